@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"io"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
@@ -14,6 +15,7 @@ type Peer struct {
 	summary
 	local      *Credentials
 	connection io.Closer
+	isInvalid  atomic.Bool
 }
 
 // summary holds what the policy and the renewal schedule need to know about a certificate.
@@ -48,8 +50,18 @@ func (c *Credentials) RegisterPeer(identity Identity, certificate *x509.Certific
 
 func (p *Peer) closeIfInvalid(policy *parsedPolicy) {
 	if policy.findIssuer(p.issuerKeyID) < 0 || policy.isRevoked(p.identity, p.policyVersion) {
+		p.isInvalid.Store(true)
 		go p.connection.Close()
 	}
+}
+
+// IsInvalid reports whether a policy has ended the connection, which may still be open. It accepts a nil peer.
+func (p *Peer) IsInvalid() bool { return p != nil && p.isInvalid.Load() }
+
+// IsRevoked reports whether the current policy revokes the peer's certificate, also after Unregister.
+// It accepts a nil peer.
+func (p *Peer) IsRevoked() bool {
+	return p != nil && p.local.trust.current.Load().isRevoked(p.identity, p.policyVersion)
 }
 
 // Unregister must be called when the connection is closed. It accepts a nil peer.

@@ -144,10 +144,11 @@ func (t *Trust) adoptPolicy(policy *certificatev1.Policy) error {
 	if err != nil {
 		return err
 	}
-	t.current.Store(parsed)
 	for peer := range t.peers {
 		peer.closeIfInvalid(parsed)
 	}
+	// UpdatePolicy reads the version without the mutex, and must not return before the peers are marked.
+	t.current.Store(parsed)
 	return nil
 }
 
@@ -159,7 +160,7 @@ func (p *parsedPolicy) findIssuer(keyID []byte) int {
 }
 
 func (p *parsedPolicy) isRevoked(identity Identity, policyVersion uint64) bool {
-	return policyVersion < p.revocationVersions[identity.String()]
+	return len(p.revocationVersions) > 0 && policyVersion < p.revocationVersions[identity.String()]
 }
 
 // IsRevoked reports whether the policy revokes certificate, which has identity.

@@ -70,8 +70,11 @@ func AppendFrame(buffer []byte, message Message) []byte {
 	return buffer
 }
 
-// WriteFrames writes frames produced by AppendFrame.
+// WriteFrames writes frames produced by AppendFrame. It fails once the certificate policy excludes the peer.
 func (c *Conn) WriteFrames(frames []byte) error {
+	if c.registration.IsInvalid() {
+		return fmt.Errorf("the certificate of %s is no longer valid: %w", c.Peer, net.ErrClosed)
+	}
 	_, err := c.stream.Write(frames)
 	return err
 }
@@ -141,6 +144,9 @@ func (c *Conn) SetReadDeadline(deadline time.Time) error { return c.stream.SetRe
 
 // SetWriteDeadline sets the time at which writes fail. A timed-out write ends the connection.
 func (c *Conn) SetWriteDeadline(deadline time.Time) error { return c.stream.SetWriteDeadline(deadline) }
+
+// IsRevoked reports whether the peer's certificate is revoked, also after Close. It accepts a nil connection.
+func (c *Conn) IsRevoked() bool { return c != nil && (c.isRevoked || c.registration.IsRevoked()) }
 
 // NetConn returns the socket as it was dialed or accepted.
 func (c *Conn) NetConn() net.Conn { return c.socket }
