@@ -1,6 +1,9 @@
 package machine
 
 import (
+	"cmp"
+	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -11,7 +14,7 @@ import (
 type departure struct{ tenantID, hostID, index uint64 }
 
 // Departures lists the hosts that lost a port and may not know it yet, which a
-// wait for a version must still count. Each controller prunes its own list; it
+// wait for a version must still count. The list may differ between replicas, and
 // never affects the result of a command. It is safe for concurrent use.
 type Departures struct {
 	// rewriteMutex is held while list is replaced, so that only additions happen meanwhile.
@@ -68,6 +71,41 @@ func (d *Departures) Prune(isSettled func(hostID, index uint64) bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.list = append(remaining, d.list[len(captured):]...)
+}
+
+// ListSettled describes the departures for which isSettled returns true, and returns the index of the first.
+// It returns nil and 0 if there is none.
+func (d *Departures) ListSettled(
+	epoch uint64, isSettled func(hostID, index uint64) bool,
+) (settled *commandv1.SettledDepartures, firstIndex uint64) {
+	settled = &commandv1.SettledDepartures{Epoch: epoch, EndIndex: math.MaxUint64, HostIndexes: map[uint64]uint64{}}
+	var lastIndex uint64
+	for _, listed := range d.capture() {
+		if isSettled(listed.hostID, listed.index) {
+			settled.HostIndexes[listed.hostID] = listed.index
+			firstIndex = cmp.Or(firstIndex, listed.index)
+			lastIndex = listed.index
+		} else {
+			settled.EndIndex = min(settled.EndIndex, listed.index)
+		}
+	}
+	if len(settled.HostIndexes) == 0 {
+		return nil, 0
+	}
+	settled.EndIndex = min(settled.EndIndex, lastIndex+1)
+	maps.DeleteFunc(settled.HostIndexes, func(_, index uint64) bool { return index < settled.EndIndex })
+	return settled, firstIndex
+}
+
+// RemoveSettled applies a result of ListSettled. It has no effect if that is nil or belongs to another epoch.
+func (d *Departures) RemoveSettled(epoch uint64, settled *commandv1.SettledDepartures) {
+	if settled == nil || settled.Epoch != epoch {
+		return
+	}
+	d.Prune(func(hostID, index uint64) bool {
+		hostIndex, isListed := settled.HostIndexes[hostID]
+		return index < settled.EndIndex || isListed && index <= hostIndex
+	})
 }
 
 // replace installs a copy of departures, with their indexes lowered to maxIndex.
