@@ -10,6 +10,7 @@ import (
 	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 // revocationImport carries revocations from the data directories of a discarded history into a new epoch.
@@ -17,7 +18,9 @@ type revocationImport struct {
 	directories []string
 	// requiresLaterState refuses directories that are all older than the epoch's initial state.
 	requiresLaterState bool
-	revocations        commandv1.Revocations
+	// credentials are those of the controller that is restored, and nil in a recovery.
+	credentials *auth.Credentials
+	revocations commandv1.Revocations
 }
 
 func (r *revocationImport) addFlag(flags *pflag.FlagSet) {

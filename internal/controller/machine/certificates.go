@@ -2,9 +2,11 @@ package machine
 
 import (
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -13,13 +15,16 @@ import (
 func (s *System) setCertificatePolicy(
 	command *commandv1.SetCertificatePolicy,
 ) (*commandv1.Result, *statev1.RegistryChange, error) {
-	version := s.registry.Replica().PacketKeys().GetCertificatePolicy().GetVersion()
-	if version > command.GetBaseVersion() {
+	previous := s.registry.Replica().PacketKeys().GetCertificatePolicy()
+	if version := previous.GetVersion(); version > command.GetBaseVersion() {
 		return nil, nil, connect.NewError(connect.CodeAborted,
 			fmt.Errorf("the certificate policy changed to version %d during the call; send a new request", version))
 	}
 	if key := command.GetAuthorityKey(); len(key) > 0 {
 		s.authorityKey = key
+	}
+	if !slices.EqualFunc(previous.GetRevocations(), command.GetPolicy().GetRevocations(), (*certificatev1.Revocation).EqualVT) {
+		s.isNewestKeyPrivate = false
 	}
 	response := &fathomv1.UpdateCertificatePolicyResponse{Version: command.GetPolicy().GetVersion()}
 	return &commandv1.Result{CertificatePolicy: response}, s.registry.SetCertificatePolicy(command.GetPolicy()), nil

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -46,6 +47,9 @@ type SystemState struct {
 	Position raftnode.Position
 	// AuthorityKey is the private key of the newest certificate authority, or nil if that is the first one.
 	AuthorityKey []byte
+	// IsNewestKeyPrivate reports that no process was fenced, deleted or revoked since the newest packet key was added.
+	// It is false before feature.Version4.
+	IsNewestKeyPrivate bool
 }
 
 // System is the raftnode.StateMachine of the system shard: hosts, packet keys and tokens.
@@ -57,7 +61,12 @@ type System struct {
 	authorityKey       []byte
 	lastUncordonIndex  uint64
 	previousEpochHosts previousEpochHosts
+	isNewestKeyPrivate bool
 }
+
+var errTokenRevoked = connect.NewError(
+	connect.CodeUnauthenticated, errors.New("authorization: the bearer token is revoked"),
+)
 
 // NewSystem returns the state of a new cluster.
 func NewSystem(shardCount int, publisher Publisher) *System {
@@ -79,7 +88,13 @@ func NewSystem(shardCount int, publisher Publisher) *System {
 func (s *System) Read(read func(SystemState)) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	read(SystemState{Registry: s.registry, Tokens: s.tokens, Position: s.position, AuthorityKey: s.authorityKey})
+	read(SystemState{
+		Registry:           s.registry,
+		Tokens:             s.tokens,
+		Position:           s.position,
+		AuthorityKey:       s.authorityKey,
+		IsNewestKeyPrivate: s.isNewestKeyPrivate,
+	})
 }
 
 // Apply implements raftnode.StateMachine.
@@ -104,7 +119,9 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 	}
 	s.previousEpochHosts.removeHosts(s.position.Epoch, command.GetSynchronizedHosts())
 	var change *statev1.RegistryChange
-	if command.GetHeader() != nil {
+	if s.GetFeatureVersion() >= feature.Version4 && s.tokens.Find(command.GetHeader().GetTokenId()).GetRevoked() {
+		entry.Result = &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_NOT_SAVED, errTokenRevoked)}
+	} else if command.GetHeader() != nil {
 		entry.Result = s.executeOnce(command.GetHeader(), 0, func() (result *commandv1.Result, err error) {
 			result, change, err = s.execute(entry, &command)
 			if err == nil {
@@ -123,6 +140,7 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 		var err error
 		change, err = s.registry.AddInitialPacketKey(secret, command.GetUnderlayMtu())
 		mustSucceed(err)
+		s.isNewestKeyPrivate = s.GetFeatureVersion() >= feature.Version4
 	}
 	var records []*feed.Record
 	if change != nil {
@@ -216,6 +234,9 @@ func (s *System) updateHost(
 	}
 	host, err := s.registry.GetHost(request.GetName())
 	mustSucceed(err)
+	if request.GetFence() {
+		s.isNewestKeyPrivate = false
+	}
 	return &commandv1.Result{Host: &fathomv1.HostWriteResponse{Version: change.GetVersion(), Host: host}}, change, nil
 }
 
@@ -234,7 +255,11 @@ func (s *System) deleteHost(command *commandv1.DeleteHost) (*commandv1.Result, *
 		)
 	}
 	change, err := s.registry.DeleteHost(command.GetName())
-	return &commandv1.Result{Host: &fathomv1.HostWriteResponse{Version: change.GetVersion(), Host: host}}, change, err
+	if err != nil {
+		return nil, nil, err
+	}
+	s.isNewestKeyPrivate = false
+	return &commandv1.Result{Host: &fathomv1.HostWriteResponse{Version: change.GetVersion(), Host: host}}, change, nil
 }
 
 func (s *System) advancePacketKeys(command *commandv1.PacketKeyStep) (*statev1.RegistryChange, error) {
@@ -245,7 +270,11 @@ func (s *System) advancePacketKeys(command *commandv1.PacketKeyStep) (*statev1.R
 	}
 	switch step {
 	case KeyStepAdd:
-		return s.registry.AddPacketKey(command.GetSecret())
+		change, err := s.registry.AddPacketKey(command.GetSecret())
+		if err == nil {
+			s.isNewestKeyPrivate = s.GetFeatureVersion() >= feature.Version4
+		}
+		return change, err
 	case KeyStepActivate:
 		return s.registry.ActivatePacketKey()
 	default:
@@ -260,6 +289,7 @@ func (s *System) StartEpoch(position raftnode.Position) {
 	s.registry.JumpEpoch(position.Epoch)
 	s.tokens.JumpEpoch(position.Epoch)
 	s.lastUncordonIndex = 0
+	s.isNewestKeyPrivate = false
 	s.previousEpochHosts = listPreviousEpochHosts(s.registry.Replica(), position.Epoch)
 	s.resetPosition(position)
 }
@@ -278,6 +308,7 @@ func (s *System) Snapshot() raftnode.SnapshotFunc {
 	header := &commandv1.SnapshotHeader{LastUncordonIndex: s.lastUncordonIndex, TokenVersion: tokenVersion}
 	header.PreviousEpochHosts = s.previousEpochHosts.encode(s.position.Epoch)
 	header.AuthorityKey = s.authorityKey
+	header.IsNewestKeyPrivate = s.isNewestKeyPrivate
 	return s.newSnapshotFunc(header, s.registry.Capture().Chunks(), listChunks)
 }
 
@@ -297,6 +328,7 @@ func (s *System) Restore(position raftnode.Position, snapshot io.Reader) error {
 	s.registry = registry
 	s.tokens = token.LoadTable(loaded.GetHeader().GetTokenVersion(), loaded.GetTokens())
 	s.authorityKey = loaded.GetHeader().GetAuthorityKey()
+	s.isNewestKeyPrivate = loaded.GetHeader().GetIsNewestKeyPrivate()
 	s.lastUncordonIndex = loaded.GetHeader().GetLastUncordonIndex()
 	s.previousEpochHosts = loadPreviousEpochHosts(
 		registry.Replica(), position.Epoch, loaded.GetHeader().GetPreviousEpochHosts())

@@ -23,7 +23,8 @@ import (
 )
 
 var (
-	errHostsChanged     = connect.NewError(connect.CodeUnavailable, errors.New("a host was cordoned during the write"))
+	// ErrOutdatedAttempt fails an attempt that was prepared before a HostBarrier. The controller prepares it again.
+	ErrOutdatedAttempt  = connect.NewError(connect.CodeUnavailable, errors.New("a host was cordoned during the write"))
 	errForeignRequestID = connect.NewError(
 		connect.CodeInvalidArgument, errors.New("request_id: already used by a deleted tenant of the same name"),
 	)
@@ -249,8 +250,9 @@ func (t *Tenants) checkAttempt(write *commandv1.Write, request *fathomv1.WriteRe
 	if tenantID := write.GetTokenTenantId(); tenantID != 0 && t.catalog.TenantName(tenantID) != request.GetTenant() {
 		return NewWriteError(fathomv1.Outcome_OUTCOME_NOT_SAVED, NewTenantDeniedError(request.GetTenant()))
 	}
-	if len(write.GetHostIds()) > 0 && write.GetRegistryIndex() < t.barrierRegistryIndex {
-		return NewWriteError(fathomv1.Outcome_OUTCOME_NOT_SAVED, errHostsChanged)
+	isTokenOutdated := write.AuthenticationIndex != nil && write.GetAuthenticationIndex() < t.barrierRegistryIndex
+	if isTokenOutdated || len(write.GetHostIds()) > 0 && write.GetRegistryIndex() < t.barrierRegistryIndex {
+		return NewWriteError(fathomv1.Outcome_OUTCOME_NOT_SAVED, ErrOutdatedAttempt)
 	}
 	return nil
 }

@@ -250,9 +250,11 @@ type Write struct {
 	HostIds       map[string]uint64 `protobuf:"bytes,4,rep,name=host_ids,json=hostIds,proto3" json:"host_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	RegistryIndex uint64            `protobuf:"varint,5,opt,name=registry_index,json=registryIndex,proto3" json:"registry_index,omitempty"`
 	// For a host token: the only host whose ports it may change.
-	TokenHostId   uint64 `protobuf:"varint,6,opt,name=token_host_id,json=tokenHostId,proto3" json:"token_host_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TokenHostId uint64 `protobuf:"varint,6,opt,name=token_host_id,json=tokenHostId,proto3" json:"token_host_id,omitempty"`
+	// The index of the system shard at which the token was valid.
+	AuthenticationIndex *uint64 `protobuf:"varint,20,opt,name=authentication_index,json=authenticationIndex,proto3,oneof" json:"authentication_index,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
@@ -327,7 +329,14 @@ func (x *Write) GetTokenHostId() uint64 {
 	return 0
 }
 
-// HostBarrier makes the shard reject later writes whose hosts were resolved
+func (x *Write) GetAuthenticationIndex() uint64 {
+	if x != nil && x.AuthenticationIndex != nil {
+		return *x.AuthenticationIndex
+	}
+	return 0
+}
+
+// HostBarrier makes the shard reject later writes whose hosts were resolved, or whose token was checked,
 // before registry_index. Its result is the number of ports on host_id.
 type HostBarrier struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1166,6 +1175,8 @@ type SnapshotHeader struct {
 	StateHash uint64 `protobuf:"fixed64,15,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	// System shard: the hosts that lack a slice of the epoch. If absent, all that were enrolled before it do.
 	PreviousEpochHosts *EpochHosts `protobuf:"bytes,40,opt,name=previous_epoch_hosts,json=previousEpochHosts,proto3" json:"previous_epoch_hosts,omitempty"`
+	// System shard, from feature version 4: no process has lost its access since the newest packet key was added.
+	IsNewestKeyPrivate bool `protobuf:"varint,7,opt,name=is_newest_key_private,json=isNewestKeyPrivate,proto3" json:"is_newest_key_private,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1261,6 +1272,13 @@ func (x *SnapshotHeader) GetPreviousEpochHosts() *EpochHosts {
 		return x.PreviousEpochHosts
 	}
 	return nil
+}
+
+func (x *SnapshotHeader) GetIsNewestKeyPrivate() bool {
+	if x != nil {
+		return x.IsNewestKeyPrivate
+	}
+	return false
 }
 
 type RequestClock struct {
@@ -1522,17 +1540,19 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"controller\x18\x01 \x01(\tR\n" +
 	"controller\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\x06R\x04hash\"\xc5\x02\n" +
+	"\x04hash\x18\x03 \x01(\x06R\x04hash\"\x96\x03\n" +
 	"\x05Write\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.fathom.command.v1.HeaderR\x06header\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12&\n" +
 	"\x0ftoken_tenant_id\x18\x03 \x01(\x04R\rtokenTenantId\x12@\n" +
 	"\bhost_ids\x18\x04 \x03(\v2%.fathom.command.v1.Write.HostIdsEntryR\ahostIds\x12%\n" +
 	"\x0eregistry_index\x18\x05 \x01(\x04R\rregistryIndex\x12\"\n" +
-	"\rtoken_host_id\x18\x06 \x01(\x04R\vtokenHostId\x1a:\n" +
+	"\rtoken_host_id\x18\x06 \x01(\x04R\vtokenHostId\x126\n" +
+	"\x14authentication_index\x18\x14 \x01(\x04H\x00R\x13authenticationIndex\x88\x01\x01\x1a:\n" +
 	"\fHostIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"M\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x17\n" +
+	"\x15_authentication_index\"M\n" +
 	"\vHostBarrier\x12%\n" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x12\x17\n" +
 	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\"\xeb\x06\n" +
@@ -1601,7 +1621,7 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"departures\x18\x05 \x03(\v2\x1c.fathom.command.v1.DepartureR\n" +
 	"departures\x12(\n" +
-	"\x06tokens\x18\x06 \x03(\v2\x10.fathom.v1.TokenR\x06tokens\"\xd7\x03\n" +
+	"\x06tokens\x18\x06 \x03(\v2\x10.fathom.v1.TokenR\x06tokens\"\x8a\x04\n" +
 	"\x0eSnapshotHeader\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x12D\n" +
 	"\rrequest_clock\x18\x02 \x01(\v2\x1f.fathom.command.v1.RequestClockR\frequestClock\x126\n" +
@@ -1612,7 +1632,8 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\rauthority_key\x182 \x01(\fR\fauthorityKey\x12\x1d\n" +
 	"\n" +
 	"state_hash\x18\x0f \x01(\x06R\tstateHash\x12O\n" +
-	"\x14previous_epoch_hosts\x18( \x01(\v2\x1d.fathom.command.v1.EpochHostsR\x12previousEpochHosts\"O\n" +
+	"\x14previous_epoch_hosts\x18( \x01(\v2\x1d.fathom.command.v1.EpochHostsR\x12previousEpochHosts\x121\n" +
+	"\x15is_newest_key_private\x18\a \x01(\bR\x12isNewestKeyPrivate\"O\n" +
 	"\fRequestClock\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x01 \x01(\x03R\telapsedMs\x12 \n" +
@@ -1725,6 +1746,7 @@ func file_fathom_command_v1_command_proto_init() {
 		return
 	}
 	file_fathom_command_v1_command_proto_msgTypes[0].OneofWrappers = []any{}
+	file_fathom_command_v1_command_proto_msgTypes[3].OneofWrappers = []any{}
 	file_fathom_command_v1_command_proto_msgTypes[5].OneofWrappers = []any{
 		(*SystemCommand_EnrollHosts)(nil),
 		(*SystemCommand_UpdateHost)(nil),

@@ -122,6 +122,10 @@ func (m *Write) CloneVT() *Write {
 		}
 		r.HostIds = tmpContainer
 	}
+	if rhs := m.AuthenticationIndex; rhs != nil {
+		tmpVal := *rhs
+		r.AuthenticationIndex = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -532,6 +536,7 @@ func (m *SnapshotHeader) CloneVT() *SnapshotHeader {
 	r.TokenVersion = m.TokenVersion
 	r.StateHash = m.StateHash
 	r.PreviousEpochHosts = m.PreviousEpochHosts.CloneVT()
+	r.IsNewestKeyPrivate = m.IsNewestKeyPrivate
 	if rhs := m.AuthorityKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -768,6 +773,9 @@ func (this *Write) EqualVT(that *Write) bool {
 		return false
 	}
 	if this.TokenHostId != that.TokenHostId {
+		return false
+	}
+	if p, q := this.AuthenticationIndex, that.AuthenticationIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1405,6 +1413,9 @@ func (this *SnapshotHeader) EqualVT(that *SnapshotHeader) bool {
 	if this.TokenVersion != that.TokenVersion {
 		return false
 	}
+	if this.IsNewestKeyPrivate != that.IsNewestKeyPrivate {
+		return false
+	}
 	if this.StateHash != that.StateHash {
 		return false
 	}
@@ -1749,6 +1760,13 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AuthenticationIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AuthenticationIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.TokenHostId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenHostId))
@@ -2827,6 +2845,16 @@ func (m *SnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x79
 	}
+	if m.IsNewestKeyPrivate {
+		i--
+		if m.IsNewestKeyPrivate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.TokenVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenVersion))
 		i--
@@ -3168,6 +3196,9 @@ func (m *Write) SizeVT() (n int) {
 	}
 	if m.TokenHostId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenHostId))
+	}
+	if m.AuthenticationIndex != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AuthenticationIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3633,6 +3664,9 @@ func (m *SnapshotHeader) SizeVT() (n int) {
 	}
 	if m.TokenVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenVersion))
+	}
+	if m.IsNewestKeyPrivate {
+		n += 2
 	}
 	if m.StateHash != 0 {
 		n += 9
@@ -4492,6 +4526,26 @@ func (m *Write) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuthenticationIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AuthenticationIndex = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6877,6 +6931,26 @@ func (m *SnapshotHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNewestKeyPrivate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNewestKeyPrivate = bool(v != 0)
 		case 15:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StateHash", wireType)
