@@ -227,6 +227,10 @@ func (g *group) stepPeerMessage(message *raftpb.Message) {
 		if message.GetType() == raftpb.MsgPreVote {
 			g.forgetSilentLeader(electionTicks / 2)
 		}
+		// A rejection starts probing, and sendAppend would take the appends that are still queued for probes.
+		if message.GetType() == raftpb.MsgAppResp && message.GetReject() {
+			g.processReady()
+		}
 		g.step(message)
 	}
 }
