@@ -3,24 +3,30 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/pflag"
 
-	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/controller/raftnode/storage"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/replication/witness"
 )
 
 // revocationImport carries revocations from the data directories of a discarded history into a new epoch.
 type revocationImport struct {
 	directories []string
-	// requiresLaterState refuses directories that are all older than the epoch's initial state.
+	// requiresLaterState refuses directories that are all outdated.
 	requiresLaterState bool
 	// credentials are those of the controller that is restored, and nil in a recovery.
 	credentials *auth.Credentials
-	revocations commandv1.Revocations
+
+	// buildPayload sets the remaining fields.
+	fencedHostCount, revokedTokenCount int
+	replacesKeys                       bool
 }
 
 func (r *revocationImport) addFlag(flags *pflag.FlagSet) {
@@ -42,29 +48,72 @@ func (r *revocationImport) buildPayload(
 	if err := loadInitial(initial); err != nil {
 		return nil, err
 	}
+	discarded, err := r.loadDirectories(clusterID, initial)
+	if err != nil {
+		return nil, err
+	}
+	revocations, err := initial.CollectRevocations(discarded...)
+	if err != nil {
+		return nil, fmt.Errorf("--revocations-from %q: %w; start the cluster from that state, "+
+			"create another operator token, and repeat the command", r.directories, err)
+	}
+	r.fencedHostCount, r.revokedTokenCount = initial.CountRevoked(revocations)
+	r.replacesKeys = revocations.PacketKeys != nil
+	return revocations.MarshalVT()
+}
+
+func (r *revocationImport) loadDirectories(clusterID string, initial *machine.History) ([]*machine.History, error) {
+	var histories []*machine.History
 	var outdated []error
-	for _, directory := range r.directories {
-		later := machine.NewOfflineSystem()
-		if err := raftnode.LoadSystemShard(directory, clusterID, later); err != nil {
+	for _, directory := range addNestedDataDirectories(r.directories) {
+		history := machine.NewOfflineSystem()
+		if err := raftnode.LoadSystemShard(directory, clusterID, history); err != nil {
 			return nil, fmt.Errorf("--revocations-from %q: %w", directory, err)
 		}
-		if err := later.CheckIncludes(initial); err != nil {
+		if err := r.checkCurrent(history, initial); err != nil {
 			outdated = append(outdated, fmt.Errorf("--revocations-from %q: %w", directory, err))
 		}
-		initial.CollectRevocations(later, &r.revocations)
+		histories = append(histories, history)
 	}
-	if r.requiresLaterState && len(outdated) == len(r.directories) {
-		return nil, errors.Join(outdated...)
+	if r.requiresLaterState && len(outdated) == len(histories) {
+		return nil, fmt.Errorf(
+			"%w; name a current data directory too, or add --accept-lost-revocations", errors.Join(outdated...))
 	}
-	return r.revocations.MarshalVT()
+	return histories, nil
+}
+
+// checkCurrent returns an error if a later state than history is known to have existed.
+func (r *revocationImport) checkCurrent(history, initial *machine.History) error {
+	if r.credentials != nil {
+		if epoch := witness.OpenStore(r.credentials).GetState().GetRecord().GetEpoch(); history.GetEpoch() < epoch {
+			return fmt.Errorf("its epoch is %d, but the cluster has since served epoch %d", history.GetEpoch(), epoch)
+		}
+	}
+	return history.CheckIncludes(initial)
+}
+
+// addNestedDataDirectories returns directories and the data directories inside them. A repeated `mv DIRECTORY OLD`
+// leaves the current one inside that of the previous restore.
+func addNestedDataDirectories(directories []string) (all []string) {
+	for _, directory := range directories {
+		all = append(all, directory)
+		// Loading the directory reports an error.
+		entries, _ := os.ReadDir(directory)
+		for _, entry := range entries {
+			if path := filepath.Join(directory, entry.Name()); storage.HasManifest(path) {
+				all = append(all, path)
+			}
+		}
+	}
+	return all
 }
 
 func (r *revocationImport) printEpoch(s *session, epoch uint64) error {
 	object := output.Object{
 		"epoch":               epoch,
-		"fenced_host_count":   len(r.revocations.HostIds),
-		"revoked_token_count": len(r.revocations.TokenIds),
-		"replaced_keys":       r.revocations.PacketKeys != nil,
+		"fenced_host_count":   r.fencedHostCount,
+		"revoked_token_count": r.revokedTokenCount,
+		"replaced_keys":       r.replacesKeys,
 	}
 	return s.printObject(object, output.Table{Columns: "epoch fenced_host_count revoked_token_count replaced_keys"})
 }

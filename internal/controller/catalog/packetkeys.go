@@ -55,12 +55,17 @@ func (r *Registry) addPacketKey(secret []byte, underlayMTU uint32) (*statev1.Reg
 		return nil, input.NewInvalidError("secret_length", len(secret), "must be %d bytes", PacketKeyLength)
 	}
 	return r.changeKeys(KeyPhaseStable, func(set *statev1.PacketKeySet) {
-		const maxKeyID = 255
-		key := &statev1.PacketKey{Id: set.SendingKeyId%maxKeyID + 1, Secret: slices.Clone(secret)}
+		key := &statev1.PacketKey{Id: GetNextKeyID(set.SendingKeyId), Secret: slices.Clone(secret)}
 		set.Keys = append(set.Keys, key)
 		set.SendingKeyId = set.Keys[0].Id
 		set.UnderlayMtu = underlayMTU
 	})
+}
+
+// GetNextKeyID returns the ID of the packet key that follows the one with id.
+func GetNextKeyID(id uint32) uint32 {
+	const maxKeyID = 255
+	return id%maxKeyID + 1
 }
 
 // ActivatePacketKey makes the new key the sending key.

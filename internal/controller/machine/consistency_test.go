@@ -16,6 +16,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/model/feature"
 )
 
 func addUnknownField[M proto.Message](message M) M {
@@ -32,8 +33,8 @@ func TestUnknownContentStopsTheReplica(t *testing.T) {
 		"fathom.v1.Operation":     m.newWrite("operation", addUnknownField(&fathomv1.Operation{})),
 		"fathom.command.v1.Write": addUnknownField(m.newWrite("command", newPortCreation("web", ""))),
 	} {
-		expected := "shard 1, log entry 2: " + messageName +
-			": unknown field number 99; this build supports feature versions up to 3, so upgrade it"
+		expected := fmt.Sprintf("shard 1, log entry 2: %s: unknown field number 99; "+
+			"this build supports feature versions up to %d, so upgrade it", messageName, feature.Latest)
 		require.PanicsWithError(t, expected, func() { m.applyWrite(write) })
 	}
 	require.Equal(t, 1, m.published.recordCount)

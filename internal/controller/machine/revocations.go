@@ -1,78 +1,171 @@
 package machine
 
 import (
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"slices"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/catalog"
-	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/controller/token"
+	"fathom.example/fathom/internal/model/feature"
 )
 
-// To make a new kind of revocation outlast a restore, add it to commandv1.Revocations, CollectRevocations and
-// ApplyEpochPayload.
+// To make a new kind of revocation outlast a restore, add it to commandv1.RevocationLedger, commandv1.Revocations,
+// CollectRevocations and ApplyEpochPayload.
 
-// discardingPublisher is the Publisher of a state machine that has no subscribers.
-type discardingPublisher struct{}
+// ErrNoOperator refuses revocations after which nobody could manage the cluster.
+var ErrNoOperator = errors.New("the states revoke each other's operator tokens, so none would remain")
 
-func (discardingPublisher) Reset(_, _ int, _, _ uint64)         {}
-func (discardingPublisher) Publish(int, uint64, []*feed.Record) {}
-
-// NewOfflineSystem returns an empty system shard for a command that reads stored data.
-func NewOfflineSystem() *System { return NewSystem(1, discardingPublisher{}) }
-
-// CheckIncludes returns an error if s is an earlier state than other.
-func (s *System) CheckIncludes(other *System) error {
-	tokenVersion, _ := s.tokens.Capture()
-	otherTokenVersion, _ := other.tokens.Capture()
-	if tokenVersion < otherTokenVersion || s.registry.Replica().Version() < other.registry.Replica().Version() {
-		return errors.New("its state is older than the backup")
+// CollectRevocations returns the payload of an epoch that starts from h, and keeps every revocation of h and of the
+// discarded histories.
+func (h *History) CollectRevocations(discarded ...*History) (*commandv1.Revocations, error) {
+	// The newest history comes first.
+	histories := append(slices.Clone(discarded), h)
+	slices.SortStableFunc(histories, func(a, b *History) int {
+		return cmp.Or(cmp.Compare(b.GetEpoch(), a.GetEpoch()), cmp.Compare(b.getKeySet().Version, a.getKeySet().Version))
+	})
+	var ledgers []*commandv1.RevocationLedger
+	for _, history := range histories {
+		ledgers = append(ledgers, history.listRevocations())
+		for _, other := range histories {
+			ledgers = append(ledgers, history.inferRevocations(other))
+		}
 	}
-	return nil
+	ledger := mergeLedgers(ledgers...)
+	revocations := &commandv1.Revocations{
+		HostIds:         ledger.HostIds,
+		TokenIds:        ledger.TokenIds,
+		KeyFingerprints: ledger.KeyFingerprints,
+		OperatorTokens:  h.listReplacementTokens(histories, ledger.TokenIds),
+	}
+	if h.tokens.Merge(revocations.OperatorTokens, revocations.TokenIds).GetOldestPermanentOperator() == nil {
+		return nil, ErrNoOperator
+	}
+	h.addPacketKeys(revocations, histories)
+	return revocations, nil
 }
 
-// CollectRevocations adds to revocations what s trusts and later no longer does. Neither may be running.
-func (s *System) CollectRevocations(later *System, revocations *commandv1.Revocations) {
-	laterRegistry := later.registry.Replica()
-	firstUnusedID := model.MakeID(laterRegistry.NextCounter(), model.SystemShard)
-	for host := range s.registry.Replica().Hosts() {
-		if _, exists := laterRegistry.Host(host.ID); !exists && host.ID < firstUnusedID {
-			revocations.HostIds = append(revocations.HostIds, host.ID)
+// listReplacementTokens returns the operator tokens that h lacks, if revokedIDs has one of h's.
+func (h *History) listReplacementTokens(histories []*History, revokedIDs []uint64) []*fathomv1.Token {
+	lostIDs := slices.DeleteFunc(slices.Clone(revokedIDs), func(id uint64) bool {
+		found := h.tokens.Find(id)
+		return found == nil || !token.IsOperator(found) || found.GetRevoked()
+	})
+	isUsable := func(candidate *fathomv1.Token) bool {
+		return token.IsPermanentOperator(candidate) && !containsSorted(revokedIDs, candidate.GetId())
+	}
+	_, candidates := h.tokens.Capture()
+	for index, history := range histories {
+		// An earlier epoch counts only if it is needed, because nobody could revoke the tokens that a restore discarded.
+		startsEpoch := index == 0 || history.GetEpoch() < histories[index-1].GetEpoch()
+		if startsEpoch && len(lostIDs) == 0 && slices.ContainsFunc(candidates, isUsable) {
+			break
+		}
+		_, tokens := history.tokens.Capture()
+		candidates = append(candidates, tokens...)
+		known := mergeLedgers(history.listRevocations(), history.inferRevocations(h))
+		lostIDs = slices.DeleteFunc(lostIDs, func(id uint64) bool { return containsSorted(known.TokenIds, id) })
+	}
+	candidates = slices.DeleteFunc(candidates, func(candidate *fathomv1.Token) bool {
+		// A release that can open h would ignore a limit that it does not know.
+		hasUnknownLimit := h.GetFeatureVersion() < feature.Version2 && !token.IsPermanentOperator(candidate)
+		return !token.IsOperator(candidate) || hasUnknownLimit || containsSorted(revokedIDs, candidate.GetId())
+	})
+	return h.tokens.Merge(nil, revokedIDs).PrepareMerge(candidates)
+}
+
+// addPacketKeys sets revocations.PacketKeys unless h keeps its key set.
+func (h *History) addPacketKeys(revocations *commandv1.Revocations, histories []*History) {
+	var sets []*statev1.PacketKeySet
+	for _, history := range histories {
+		if set := history.getKeySet(); len(set.Keys) > 0 {
+			sets = append(sets, set)
 		}
 	}
-	for host := range laterRegistry.Hosts() {
-		if earlier, _ := s.registry.Replica().Host(host.ID); host.Fenced && !earlier.Fenced {
-			revocations.HostIds = append(revocations.HostIds, host.ID)
+	if len(sets) == 0 {
+		return
+	}
+	chosen := findUsableKeySet(sets, revocations.KeyFingerprints).CloneVT()
+	if chosen == nil {
+		chosen = generateKeySet(sets)
+		for _, set := range sets {
+			for _, key := range set.Keys {
+				revocations.KeyFingerprints = append(revocations.KeyFingerprints, computeKeyFingerprint(key))
+			}
 		}
 	}
-	laterVersion, laterTokens := later.tokens.Capture()
-	_, earlierTokens := s.tokens.Capture()
-	for _, token := range earlierTokens {
-		// An evicted token may have been revoked first.
-		if id := token.GetId(); !token.GetRevoked() && id <= laterVersion && later.tokens.Find(id) == nil {
-			revocations.TokenIds = append(revocations.TokenIds, id)
+	for _, set := range sets {
+		if set.CertificatePolicy.GetVersion() > chosen.CertificatePolicy.GetVersion() {
+			chosen.CertificatePolicy = set.CertificatePolicy
 		}
 	}
-	for _, token := range laterTokens {
-		earlier := s.tokens.Find(token.GetId())
+	// ApplyEpochPayload compares the versions, because a recovery can start from a later state than h.
+	version := max(chosen.Version, h.getKeySet().Version+1)
+	chosen.Version = h.getKeySet().Version
+	if !chosen.EqualVT(h.getKeySet()) {
+		chosen.Version = version
+		revocations.PacketKeys = chosen
+	}
+}
+
+// findUsableKeySet returns the first of sets that has no retired key. It returns nil if there is none, or if two come
+// from independent rotations: each rotation may have excluded a host that has seen the other's key.
+func findUsableKeySet(sets []*statev1.PacketKeySet, retiredFingerprints []uint64) (usable *statev1.PacketKeySet) {
+	isRetired := func(key *statev1.PacketKey) bool {
+		return containsSorted(retiredFingerprints, computeKeyFingerprint(key))
+	}
+	for _, set := range sets {
 		switch {
-		case token.GetRevoked() && !earlier.GetRevoked():
-			revocations.TokenIds = append(revocations.TokenIds, token.GetId())
-		case earlier == nil && token.GetTenantId() == 0:
-			revocations.OperatorTokens = append(revocations.OperatorTokens, token)
+		case slices.ContainsFunc(set.Keys, isRetired):
+		case usable == nil:
+			usable = set
+		case !usable.Keys[0].EqualVT(set.Keys[0]):
+			return nil
 		}
 	}
-	knownVersion := max(s.registry.Replica().PacketKeys().GetVersion(), revocations.GetPacketKeys().GetVersion())
-	if laterRegistry.PacketKeys().GetVersion() > knownVersion {
-		revocations.PacketKeys = laterRegistry.PacketKeys()
+	return usable
+}
+
+// generateKeySet returns a copy of the first of sets that has only a new key, with an ID that none of them uses.
+func generateKeySet(sets []*statev1.PacketKeySet) *statev1.PacketKeySet {
+	isUsed := map[uint32]bool{}
+	for _, set := range sets {
+		for _, key := range set.Keys {
+			isUsed[key.Id] = true
+		}
 	}
+	generated := sets[0].CloneVT()
+	for isUsed[generated.SendingKeyId] {
+		delete(isUsed, generated.SendingKeyId)
+		generated.SendingKeyId = catalog.GetNextKeyID(generated.SendingKeyId)
+	}
+	generated.Keys = []*statev1.PacketKey{{Id: generated.SendingKeyId, Secret: make([]byte, catalog.PacketKeyLength)}}
+	rand.Read(generated.Keys[0].Secret)
+	return generated
+}
+
+// CountRevoked returns the number of hosts and tokens that h trusts and revocations names.
+func (h *History) CountRevoked(revocations *commandv1.Revocations) (hostCount, tokenCount int) {
+	for _, id := range revocations.GetHostIds() {
+		if host, exists := h.registry.Replica().Host(id); exists && !host.Fenced {
+			hostCount++
+		}
+	}
+	for _, id := range revocations.GetTokenIds() {
+		if found := h.tokens.Find(id); found != nil && !found.GetRevoked() {
+			tokenCount++
+		}
+	}
+	return hostCount, tokenCount
 }
 
 // ApplyEpochPayload implements raftnode.EpochPayloadApplier. The payload is a commandv1.Revocations.
 func (s *System) ApplyEpochPayload(payload []byte) {
-	revocations := new(commandv1.Revocations)
-	mustSucceed(revocations.UnmarshalVT(payload))
+	revocations := decodeRevocations(payload)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// A deleted host is fenced instead, because the restored tenants may have ports on it.
@@ -82,15 +175,29 @@ func (s *System) ApplyEpochPayload(payload []byte) {
 			mustSucceed(err)
 		}
 	}
-	revokesOperator := slices.ContainsFunc(revocations.TokenIds, func(id uint64) bool {
-		token := s.tokens.Find(id)
-		return token != nil && token.GetTenantId() == 0
-	})
-	if !revokesOperator {
-		revocations.OperatorTokens = nil
-	}
-	s.tokens = s.tokens.Merge(revocations.OperatorTokens, revocations.TokenIds)
+	s.tokens = revokeTokens(s.tokens, revocations)
 	if revocations.GetPacketKeys().GetVersion() > s.registry.Replica().PacketKeys().GetVersion() {
 		s.registry.ReplacePacketKeys(revocations.PacketKeys)
 	}
+	s.ledger = mergeLedgers(s.ledger, &commandv1.RevocationLedger{
+		HostIds: revocations.HostIds, TokenIds: revocations.TokenIds, KeyFingerprints: revocations.KeyFingerprints,
+	})
+}
+
+func decodeRevocations(payload []byte) *commandv1.Revocations {
+	revocations := new(commandv1.Revocations)
+	mustSucceed(revocations.UnmarshalVT(payload))
+	return revocations
+}
+
+// revokeTokens returns a copy of tokens to which revocations are applied.
+func revokeTokens(tokens *token.Table, revocations *commandv1.Revocations) *token.Table {
+	revokesOperator := slices.ContainsFunc(revocations.TokenIds, func(id uint64) bool {
+		found := tokens.Find(id)
+		return found != nil && found.GetTenantId() == 0
+	})
+	if !revokesOperator {
+		return tokens.Merge(nil, revocations.TokenIds)
+	}
+	return tokens.Merge(revocations.OperatorTokens, revocations.TokenIds)
 }

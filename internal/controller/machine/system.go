@@ -62,6 +62,8 @@ type System struct {
 	lastUncordonIndex  uint64
 	previousEpochHosts previousEpochHosts
 	isNewestKeyPrivate bool
+	ledger             *commandv1.RevocationLedger
+	preview            epochPreview
 }
 
 var errTokenRevoked = connect.NewError(
@@ -79,6 +81,7 @@ func NewSystem(shardCount int, publisher Publisher) *System {
 		},
 		registry: catalog.NewRegistry(),
 		tokens:   token.NewTable(),
+		ledger:   new(commandv1.RevocationLedger),
 	}
 	s.resetPosition(raftnode.Position{})
 	return s
@@ -90,7 +93,7 @@ func (s *System) Read(read func(SystemState)) {
 	defer s.mutex.RUnlock()
 	read(SystemState{
 		Registry:           s.registry,
-		Tokens:             s.tokens,
+		Tokens:             s.getVisibleTokens(),
 		Position:           s.position,
 		AuthorityKey:       s.authorityKey,
 		IsNewestKeyPrivate: s.isNewestKeyPrivate,
@@ -192,7 +195,7 @@ func (s *System) execute(
 		return &commandv1.Result{}, nil, nil
 	case *commandv1.SystemCommand_CreateToken:
 		if s.GetFeatureVersion() >= feature.Version3 {
-			s.tokens.EvictInvalid(entry.Time)
+			s.ledger.TokenIds = append(s.ledger.TokenIds, s.tokens.EvictInvalid(entry.Time)...)
 		}
 		response, err := s.tokens.Create(kind.CreateToken, entry.Time)
 		return &commandv1.Result{Token: response}, nil, err
@@ -259,6 +262,7 @@ func (s *System) deleteHost(command *commandv1.DeleteHost) (*commandv1.Result, *
 		return nil, nil, err
 	}
 	s.isNewestKeyPrivate = false
+	s.ledger.HostIds = append(s.ledger.HostIds, host.GetId())
 	return &commandv1.Result{Host: &fathomv1.HostWriteResponse{Version: change.GetVersion(), Host: host}}, change, nil
 }
 
@@ -278,6 +282,8 @@ func (s *System) advancePacketKeys(command *commandv1.PacketKeyStep) (*statev1.R
 	case KeyStepActivate:
 		return s.registry.ActivatePacketKey()
 	default:
+		retired := s.registry.Replica().PacketKeys().GetKeys()[0]
+		s.ledger.KeyFingerprints = append(s.ledger.KeyFingerprints, computeKeyFingerprint(retired))
 		return s.registry.RetirePacketKey()
 	}
 }
@@ -289,6 +295,7 @@ func (s *System) StartEpoch(position raftnode.Position) {
 	s.registry.JumpEpoch(position.Epoch)
 	s.tokens.JumpEpoch(position.Epoch)
 	s.lastUncordonIndex = 0
+	s.preview = epochPreview{}
 	s.isNewestKeyPrivate = false
 	s.previousEpochHosts = listPreviousEpochHosts(s.registry.Replica(), position.Epoch)
 	s.resetPosition(position)
@@ -299,7 +306,8 @@ func (s *System) Snapshot() raftnode.SnapshotFunc {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	tokenVersion, allTokens := s.tokens.Capture()
-	listChunks := func() (chunks []*commandv1.SnapshotChunk) {
+	chunks := encodeLedger(s.ledger)
+	listChunks := func() []*commandv1.SnapshotChunk {
 		for tokens := range slices.Chunk(allTokens, recordsPerChunk) {
 			chunks = append(chunks, &commandv1.SnapshotChunk{Tokens: tokens})
 		}
@@ -327,6 +335,7 @@ func (s *System) Restore(position raftnode.Position, snapshot io.Reader) error {
 	defer s.mutex.Unlock()
 	s.registry = registry
 	s.tokens = token.LoadTable(loaded.GetHeader().GetTokenVersion(), loaded.GetTokens())
+	s.ledger = decodeLedger(loaded)
 	s.authorityKey = loaded.GetHeader().GetAuthorityKey()
 	s.isNewestKeyPrivate = loaded.GetHeader().GetIsNewestKeyPrivate()
 	s.lastUncordonIndex = loaded.GetHeader().GetLastUncordonIndex()

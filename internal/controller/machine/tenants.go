@@ -171,6 +171,7 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 		t.stopOnUnknownContent(entry, writeRequestSchema.CheckFields(write.GetRequest(), feature.Latest))
 		t.stopOnUnknownContent(entry, requests[index].UnmarshalVT(write.GetRequest()))
 	}
+	t.Departures.RemoveSettled(t.position.Epoch, command.GetSettledDepartures())
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -37,7 +37,7 @@ func TestFullTokenTableEvictsInvalidTokens(t *testing.T) {
 	require.NotNil(t, system.tokens.Find(permanentID))
 	require.NotNil(t, system.tokens.Find(token.MaxCount), "audit records keep the names of recent tokens")
 
-	var revocations commandv1.Revocations
-	backup.CollectRevocations(system, &revocations)
+	revocations, err := backup.CollectRevocations(system)
+	require.NoError(t, err)
 	require.Equal(t, []uint64{revokedID}, revocations.TokenIds)
 }

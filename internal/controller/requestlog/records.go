@@ -29,6 +29,14 @@ func (r record) getResult() []byte {
 	return r[recordHeaderSize+width:]
 }
 
+func (r record) decodeResult() *commandv1.Result {
+	result := &commandv1.Result{}
+	if err := result.UnmarshalVT(r.getResult()); err != nil {
+		panic(err)
+	}
+	return result
+}
+
 // getFirstRecord returns nil if data is truncated.
 func getFirstRecord(data []byte) record {
 	if len(data) <= recordHeaderSize {

@@ -5,6 +5,7 @@ package requestlog
 
 import (
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -82,11 +83,22 @@ func (l *Log) Find(key Key, contentHash uint64) (*commandv1.Result, error) {
 	if full := l.overflow.findRecord(key); full != nil {
 		found = full
 	}
-	result := &commandv1.Result{}
-	if err := result.UnmarshalVT(found.getResult()); err != nil {
-		panic(err)
+	return found.decodeResult(), nil
+}
+
+// ListResults iterates over the retained results, oldest first.
+func (l *Log) ListResults() iter.Seq[*commandv1.Result] {
+	return func(yield func(*commandv1.Result) bool) {
+		for _, segment := range l.records.segments {
+			for data := segment.data; len(data) > 0; {
+				next := getFirstRecord(data)
+				if !yield(next.decodeResult()) {
+					return
+				}
+				data = data[len(next):]
+			}
+		}
 	}
-	return result, nil
 }
 
 // IsAttemptExpired reports whether the log may have discarded the record of another

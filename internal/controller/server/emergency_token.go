@@ -38,6 +38,7 @@ func (a *authenticator) prepareDiagnosis(ctx context.Context, tokenID uint64) er
 	if findRevocation(a.trust.GetPolicy(), formatTokenIdentity(tokenID)) >= 0 {
 		return errInvalidToken
 	}
+	a.shards.system.PreviewEpoch(a.shards.node.GetEpochPayloads())
 	emergency := a.shards.getEmergencyToken()
 	if emergency.GetId() == tokenID {
 		// A controller that resumes after a pause has a quorum, although its last contact is old.

@@ -50,8 +50,12 @@ func IsValid(token *fathomv1.Token, now time.Time) bool {
 	return err == nil && now.Before(expireTime)
 }
 
-// IsPermanentOperator reports whether token can administer the cluster indefinitely.
+// IsOperator reports whether token reaches every tenant and host. Its access may still be limited.
+func IsOperator(token *fathomv1.Token) bool {
+	return token.GetTenantId() == 0 && token.GetHostId() == 0
+}
+
 // IsPermanentOperator reports whether token is an operator token with full access and no expiry.
 func IsPermanentOperator(token *fathomv1.Token) bool {
-	return token.GetTenantId() == 0 && token.GetAccess() == AccessFull && token.GetExpireTime() == ""
+	return IsOperator(token) && token.GetAccess() == AccessFull && token.GetExpireTime() == ""
 }

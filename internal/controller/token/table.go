@@ -112,21 +112,25 @@ func (t *Table) Create(command *commandv1.CreateToken, now time.Time) (*fathomv1
 }
 
 // EvictInvalid removes the oldest tokens that are revoked or have expired at now, if the table is full.
-func (t *Table) EvictInvalid(now time.Time) {
+// It returns the IDs of the revoked ones.
+func (t *Table) EvictInvalid(now time.Time) (revokedIDs []uint64) {
 	if len(t.tokens) < MaxCount {
-		return
+		return nil
 	}
 	evictedCount := 0
 	t.tokens = slices.DeleteFunc(t.tokens, func(token *fathomv1.Token) bool {
 		if evictedCount == evictionCount || IsValid(token, now) {
 			return false
 		}
-		if !token.GetRevoked() {
+		if token.GetRevoked() {
+			revokedIDs = append(revokedIDs, token.GetId())
+		} else {
 			delete(t.activeIDs, token.GetName())
 		}
 		evictedCount++
 		return true
 	})
+	return revokedIDs
 }
 
 // Revoke revokes the token with name.

@@ -113,11 +113,12 @@ type TenantCommand struct {
 	// The cluster's feature version at the proposer. It raises the shard's, which selects the semantics.
 	FeatureVersion uint32 `protobuf:"varint,1,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// Independent writes, applied in order.
-	Writes        []*Write     `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
-	HostBarrier   *HostBarrier `protobuf:"bytes,3,opt,name=host_barrier,json=hostBarrier,proto3" json:"host_barrier,omitempty"`
-	StateReport   *StateReport `protobuf:"bytes,4,opt,name=state_report,json=stateReport,proto3" json:"state_report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Writes            []*Write           `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	HostBarrier       *HostBarrier       `protobuf:"bytes,3,opt,name=host_barrier,json=hostBarrier,proto3" json:"host_barrier,omitempty"`
+	StateReport       *StateReport       `protobuf:"bytes,4,opt,name=state_report,json=stateReport,proto3" json:"state_report,omitempty"`
+	SettledDepartures *SettledDepartures `protobuf:"bytes,20,opt,name=settled_departures,json=settledDepartures,proto3" json:"settled_departures,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TenantCommand) Reset() {
@@ -174,6 +175,13 @@ func (x *TenantCommand) GetHostBarrier() *HostBarrier {
 func (x *TenantCommand) GetStateReport() *StateReport {
 	if x != nil {
 		return x.StateReport
+	}
+	return nil
+}
+
+func (x *TenantCommand) GetSettledDepartures() *SettledDepartures {
+	if x != nil {
+		return x.SettledDepartures
 	}
 	return nil
 }
@@ -1392,11 +1400,13 @@ type AuditLog struct {
 	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	// Records, each five varints: version, Unix milliseconds, token ID, the field
 	// number of the first operation, and the number of operations.
-	Older         []byte `protobuf:"bytes,2,opt,name=older,proto3" json:"older,omitempty"`
-	Newer         []byte `protobuf:"bytes,3,opt,name=newer,proto3" json:"newer,omitempty"`
-	NewerCount    uint32 `protobuf:"varint,4,opt,name=newer_count,json=newerCount,proto3" json:"newer_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Older      []byte `protobuf:"bytes,2,opt,name=older,proto3" json:"older,omitempty"`
+	Newer      []byte `protobuf:"bytes,3,opt,name=newer,proto3" json:"newer,omitempty"`
+	NewerCount uint32 `protobuf:"varint,4,opt,name=newer_count,json=newerCount,proto3" json:"newer_count,omitempty"`
+	// The only field in a snapshot of the system shard. Earlier releases skip it here; in a chunk they would refuse it.
+	RevocationLedger *RevocationLedger `protobuf:"bytes,5,opt,name=revocation_ledger,json=revocationLedger,proto3" json:"revocation_ledger,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AuditLog) Reset() {
@@ -1455,6 +1465,13 @@ func (x *AuditLog) GetNewerCount() uint32 {
 		return x.NewerCount
 	}
 	return 0
+}
+
+func (x *AuditLog) GetRevocationLedger() *RevocationLedger {
+	if x != nil {
+		return x.RevocationLedger
+	}
+	return nil
 }
 
 // Departure says that a port of the tenant left the host at a log index.
@@ -1522,19 +1539,20 @@ var File_fathom_command_v1_command_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffathom/command/v1/command.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\x1ffathom/v1/cluster_service.proto\x1a\x1cfathom/v1/host_service.proto\x1a\x1ffathom/v1/network_service.proto\"\xde\x01\n" +
+	"\x1ffathom/command/v1/command.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\"fathom/command/v1/departures.proto\x1a#fathom/command/v1/revocations.proto\x1a\x1ffathom/v1/cluster_service.proto\x1a\x1cfathom/v1/host_service.proto\x1a\x1ffathom/v1/network_service.proto\"\xde\x01\n" +
 	"\x06Header\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fcontent_hash\x18\x02 \x01(\x06R\vcontentHash\x12\x19\n" +
 	"\btoken_id\x18\x03 \x01(\x04R\atokenId\x12/\n" +
 	"\arefusal\x18\x04 \x01(\v2\x15.fathom.v1.WriteErrorR\arefusal\x128\n" +
 	"\x16earliest_send_clock_ms\x18\x05 \x01(\x03H\x00R\x13earliestSendClockMs\x88\x01\x01B\x19\n" +
-	"\x17_earliest_send_clock_ms\"\xf0\x01\n" +
+	"\x17_earliest_send_clock_ms\"\xc5\x02\n" +
 	"\rTenantCommand\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x120\n" +
 	"\x06writes\x18\x02 \x03(\v2\x18.fathom.command.v1.WriteR\x06writes\x12A\n" +
 	"\fhost_barrier\x18\x03 \x01(\v2\x1e.fathom.command.v1.HostBarrierR\vhostBarrier\x12A\n" +
-	"\fstate_report\x18\x04 \x01(\v2\x1e.fathom.command.v1.StateReportR\vstateReport\"W\n" +
+	"\fstate_report\x18\x04 \x01(\v2\x1e.fathom.command.v1.StateReportR\vstateReport\x12S\n" +
+	"\x12settled_departures\x18\x14 \x01(\v2$.fathom.command.v1.SettledDeparturesR\x11settledDepartures\"W\n" +
 	"\vStateReport\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\tR\n" +
@@ -1642,13 +1660,14 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x0eRequestSegment\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"t\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\xc6\x01\n" +
 	"\bAuditLog\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x14\n" +
 	"\x05older\x18\x02 \x01(\fR\x05older\x12\x14\n" +
 	"\x05newer\x18\x03 \x01(\fR\x05newer\x12\x1f\n" +
 	"\vnewer_count\x18\x04 \x01(\rR\n" +
-	"newerCount\"W\n" +
+	"newerCount\x12P\n" +
+	"\x11revocation_ledger\x18\x05 \x01(\v2#.fathom.command.v1.RevocationLedgerR\x10revocationLedger\"W\n" +
 	"\tDeparture\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\x12\x14\n" +
@@ -1689,55 +1708,59 @@ var file_fathom_command_v1_command_proto_goTypes = []any{
 	(*Departure)(nil),                           // 17: fathom.command.v1.Departure
 	nil,                                         // 18: fathom.command.v1.Write.HostIdsEntry
 	(*v1.WriteError)(nil),                       // 19: fathom.v1.WriteError
-	(*v1.EnrollHostsRequest)(nil),               // 20: fathom.v1.EnrollHostsRequest
-	(*v1.UpdateHostRequest)(nil),                // 21: fathom.v1.UpdateHostRequest
-	(*v11.Policy)(nil),                          // 22: fathom.certificate.v1.Policy
-	(*v1.TokenTenant)(nil),                      // 23: fathom.v1.TokenTenant
-	(*v1.WriteResponse)(nil),                    // 24: fathom.v1.WriteResponse
-	(*v1.EnrollHostsResponse)(nil),              // 25: fathom.v1.EnrollHostsResponse
-	(*v1.HostWriteResponse)(nil),                // 26: fathom.v1.HostWriteResponse
-	(*v1.TokenWriteResponse)(nil),               // 27: fathom.v1.TokenWriteResponse
-	(*v1.AdvancePacketKeyRotationResponse)(nil), // 28: fathom.v1.AdvancePacketKeyRotationResponse
-	(*v1.UpdateCertificatePolicyResponse)(nil),  // 29: fathom.v1.UpdateCertificatePolicyResponse
-	(*v1.Token)(nil),                            // 30: fathom.v1.Token
+	(*SettledDepartures)(nil),                   // 20: fathom.command.v1.SettledDepartures
+	(*v1.EnrollHostsRequest)(nil),               // 21: fathom.v1.EnrollHostsRequest
+	(*v1.UpdateHostRequest)(nil),                // 22: fathom.v1.UpdateHostRequest
+	(*v11.Policy)(nil),                          // 23: fathom.certificate.v1.Policy
+	(*v1.TokenTenant)(nil),                      // 24: fathom.v1.TokenTenant
+	(*v1.WriteResponse)(nil),                    // 25: fathom.v1.WriteResponse
+	(*v1.EnrollHostsResponse)(nil),              // 26: fathom.v1.EnrollHostsResponse
+	(*v1.HostWriteResponse)(nil),                // 27: fathom.v1.HostWriteResponse
+	(*v1.TokenWriteResponse)(nil),               // 28: fathom.v1.TokenWriteResponse
+	(*v1.AdvancePacketKeyRotationResponse)(nil), // 29: fathom.v1.AdvancePacketKeyRotationResponse
+	(*v1.UpdateCertificatePolicyResponse)(nil),  // 30: fathom.v1.UpdateCertificatePolicyResponse
+	(*v1.Token)(nil),                            // 31: fathom.v1.Token
+	(*RevocationLedger)(nil),                    // 32: fathom.command.v1.RevocationLedger
 }
 var file_fathom_command_v1_command_proto_depIdxs = []int32{
 	19, // 0: fathom.command.v1.Header.refusal:type_name -> fathom.v1.WriteError
 	3,  // 1: fathom.command.v1.TenantCommand.writes:type_name -> fathom.command.v1.Write
 	4,  // 2: fathom.command.v1.TenantCommand.host_barrier:type_name -> fathom.command.v1.HostBarrier
 	2,  // 3: fathom.command.v1.TenantCommand.state_report:type_name -> fathom.command.v1.StateReport
-	0,  // 4: fathom.command.v1.Write.header:type_name -> fathom.command.v1.Header
-	18, // 5: fathom.command.v1.Write.host_ids:type_name -> fathom.command.v1.Write.HostIdsEntry
-	0,  // 6: fathom.command.v1.SystemCommand.header:type_name -> fathom.command.v1.Header
-	2,  // 7: fathom.command.v1.SystemCommand.state_report:type_name -> fathom.command.v1.StateReport
-	6,  // 8: fathom.command.v1.SystemCommand.synchronized_hosts:type_name -> fathom.command.v1.EpochHosts
-	20, // 9: fathom.command.v1.SystemCommand.enroll_hosts:type_name -> fathom.v1.EnrollHostsRequest
-	21, // 10: fathom.command.v1.SystemCommand.update_host:type_name -> fathom.v1.UpdateHostRequest
-	8,  // 11: fathom.command.v1.SystemCommand.delete_host:type_name -> fathom.command.v1.DeleteHost
-	9,  // 12: fathom.command.v1.SystemCommand.create_token:type_name -> fathom.command.v1.CreateToken
-	10, // 13: fathom.command.v1.SystemCommand.packet_key_step:type_name -> fathom.command.v1.PacketKeyStep
-	7,  // 14: fathom.command.v1.SystemCommand.set_certificate_policy:type_name -> fathom.command.v1.SetCertificatePolicy
-	22, // 15: fathom.command.v1.SetCertificatePolicy.policy:type_name -> fathom.certificate.v1.Policy
-	23, // 16: fathom.command.v1.CreateToken.tenants:type_name -> fathom.v1.TokenTenant
-	19, // 17: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
-	24, // 18: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
-	25, // 19: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
-	26, // 20: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
-	27, // 21: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
-	28, // 22: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
-	29, // 23: fathom.command.v1.Result.certificate_policy:type_name -> fathom.v1.UpdateCertificatePolicyResponse
-	13, // 24: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
-	15, // 25: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
-	16, // 26: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
-	17, // 27: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
-	30, // 28: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
-	14, // 29: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
-	6,  // 30: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	20, // 4: fathom.command.v1.TenantCommand.settled_departures:type_name -> fathom.command.v1.SettledDepartures
+	0,  // 5: fathom.command.v1.Write.header:type_name -> fathom.command.v1.Header
+	18, // 6: fathom.command.v1.Write.host_ids:type_name -> fathom.command.v1.Write.HostIdsEntry
+	0,  // 7: fathom.command.v1.SystemCommand.header:type_name -> fathom.command.v1.Header
+	2,  // 8: fathom.command.v1.SystemCommand.state_report:type_name -> fathom.command.v1.StateReport
+	6,  // 9: fathom.command.v1.SystemCommand.synchronized_hosts:type_name -> fathom.command.v1.EpochHosts
+	21, // 10: fathom.command.v1.SystemCommand.enroll_hosts:type_name -> fathom.v1.EnrollHostsRequest
+	22, // 11: fathom.command.v1.SystemCommand.update_host:type_name -> fathom.v1.UpdateHostRequest
+	8,  // 12: fathom.command.v1.SystemCommand.delete_host:type_name -> fathom.command.v1.DeleteHost
+	9,  // 13: fathom.command.v1.SystemCommand.create_token:type_name -> fathom.command.v1.CreateToken
+	10, // 14: fathom.command.v1.SystemCommand.packet_key_step:type_name -> fathom.command.v1.PacketKeyStep
+	7,  // 15: fathom.command.v1.SystemCommand.set_certificate_policy:type_name -> fathom.command.v1.SetCertificatePolicy
+	23, // 16: fathom.command.v1.SetCertificatePolicy.policy:type_name -> fathom.certificate.v1.Policy
+	24, // 17: fathom.command.v1.CreateToken.tenants:type_name -> fathom.v1.TokenTenant
+	19, // 18: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
+	25, // 19: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
+	26, // 20: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
+	27, // 21: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
+	28, // 22: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
+	29, // 23: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
+	30, // 24: fathom.command.v1.Result.certificate_policy:type_name -> fathom.v1.UpdateCertificatePolicyResponse
+	13, // 25: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
+	15, // 26: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
+	16, // 27: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
+	17, // 28: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
+	31, // 29: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
+	14, // 30: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
+	6,  // 31: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
+	32, // 32: fathom.command.v1.AuditLog.revocation_ledger:type_name -> fathom.command.v1.RevocationLedger
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_command_proto_init() }
@@ -1745,6 +1768,8 @@ func file_fathom_command_v1_command_proto_init() {
 	if File_fathom_command_v1_command_proto != nil {
 		return
 	}
+	file_fathom_command_v1_departures_proto_init()
+	file_fathom_command_v1_revocations_proto_init()
 	file_fathom_command_v1_command_proto_msgTypes[0].OneofWrappers = []any{}
 	file_fathom_command_v1_command_proto_msgTypes[3].OneofWrappers = []any{}
 	file_fathom_command_v1_command_proto_msgTypes[5].OneofWrappers = []any{

@@ -64,6 +64,7 @@ func (m *TenantCommand) CloneVT() *TenantCommand {
 	r.FeatureVersion = m.FeatureVersion
 	r.HostBarrier = m.HostBarrier.CloneVT()
 	r.StateReport = m.StateReport.CloneVT()
+	r.SettledDepartures = m.SettledDepartures.CloneVT()
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*Write, len(rhs))
 		for k, v := range rhs {
@@ -600,6 +601,7 @@ func (m *AuditLog) CloneVT() *AuditLog {
 	r := new(AuditLog)
 	r.TenantId = m.TenantId
 	r.NewerCount = m.NewerCount
+	r.RevocationLedger = m.RevocationLedger.CloneVT()
 	if rhs := m.Older; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -705,6 +707,9 @@ func (this *TenantCommand) EqualVT(that *TenantCommand) bool {
 		return false
 	}
 	if !this.StateReport.EqualVT(that.StateReport) {
+		return false
+	}
+	if !this.SettledDepartures.EqualVT(that.SettledDepartures) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1497,6 +1502,9 @@ func (this *AuditLog) EqualVT(that *AuditLog) bool {
 	if this.NewerCount != that.NewerCount {
 		return false
 	}
+	if !this.RevocationLedger.EqualVT(that.RevocationLedger) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1639,6 +1647,18 @@ func (m *TenantCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SettledDepartures != nil {
+		size, err := m.SettledDepartures.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.StateReport != nil {
 		size, err := m.StateReport.MarshalToSizedBufferVT(dAtA[:i])
@@ -3011,6 +3031,16 @@ func (m *AuditLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevocationLedger != nil {
+		size, err := m.RevocationLedger.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.NewerCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewerCount))
 		i--
@@ -3141,6 +3171,10 @@ func (m *TenantCommand) SizeVT() (n int) {
 	if m.StateReport != nil {
 		l = m.StateReport.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SettledDepartures != nil {
+		l = m.SettledDepartures.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3736,6 +3770,10 @@ func (m *AuditLog) SizeVT() (n int) {
 	if m.NewerCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewerCount))
 	}
+	if m.RevocationLedger != nil {
+		l = m.RevocationLedger.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4104,6 +4142,42 @@ func (m *TenantCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.StateReport = &StateReport{}
 			}
 			if err := m.StateReport.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledDepartures", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SettledDepartures == nil {
+				m.SettledDepartures = &SettledDepartures{}
+			}
+			if err := m.SettledDepartures.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7405,6 +7479,42 @@ func (m *AuditLog) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationLedger", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RevocationLedger == nil {
+				m.RevocationLedger = &RevocationLedger{}
+			}
+			if err := m.RevocationLedger.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,9 +32,11 @@ type Revocations struct {
 	// The operator tokens that replaced revoked ones. Without them nobody might be able to manage the cluster.
 	OperatorTokens []*v1.Token `protobuf:"bytes,3,rep,name=operator_tokens,json=operatorTokens,proto3" json:"operator_tokens,omitempty"`
 	// Set if the packet keys were rotated.
-	PacketKeys    *v11.PacketKeySet `protobuf:"bytes,4,opt,name=packet_keys,json=packetKeys,proto3" json:"packet_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PacketKeys *v11.PacketKeySet `protobuf:"bytes,4,opt,name=packet_keys,json=packetKeys,proto3" json:"packet_keys,omitempty"`
+	// See RevocationLedger.
+	KeyFingerprints []uint64 `protobuf:"fixed64,5,rep,packed,name=key_fingerprints,json=keyFingerprints,proto3" json:"key_fingerprints,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Revocations) Reset() {
@@ -95,17 +97,94 @@ func (x *Revocations) GetPacketKeys() *v11.PacketKeySet {
 	return nil
 }
 
+func (x *Revocations) GetKeyFingerprints() []uint64 {
+	if x != nil {
+		return x.KeyFingerprints
+	}
+	return nil
+}
+
+// RevocationLedger has the revocations that the registry and the token table do not show. Only a restore or recovery
+// reads it. No command may depend on it, because a replica that an earlier release has run lacks a part of it.
+type RevocationLedger struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Hosts that were deleted, or fenced in a discarded history.
+	HostIds []uint64 `protobuf:"varint,1,rep,packed,name=host_ids,json=hostIds,proto3" json:"host_ids,omitempty"`
+	// Tokens that were revoked and evicted, or revoked in a discarded history.
+	TokenIds []uint64 `protobuf:"varint,2,rep,packed,name=token_ids,json=tokenIds,proto3" json:"token_ids,omitempty"`
+	// The first 8 bytes of the SHA-256 digest of each retired packet key's secret.
+	KeyFingerprints []uint64 `protobuf:"fixed64,3,rep,packed,name=key_fingerprints,json=keyFingerprints,proto3" json:"key_fingerprints,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RevocationLedger) Reset() {
+	*x = RevocationLedger{}
+	mi := &file_fathom_command_v1_revocations_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationLedger) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationLedger) ProtoMessage() {}
+
+func (x *RevocationLedger) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_command_v1_revocations_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationLedger.ProtoReflect.Descriptor instead.
+func (*RevocationLedger) Descriptor() ([]byte, []int) {
+	return file_fathom_command_v1_revocations_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RevocationLedger) GetHostIds() []uint64 {
+	if x != nil {
+		return x.HostIds
+	}
+	return nil
+}
+
+func (x *RevocationLedger) GetTokenIds() []uint64 {
+	if x != nil {
+		return x.TokenIds
+	}
+	return nil
+}
+
+func (x *RevocationLedger) GetKeyFingerprints() []uint64 {
+	if x != nil {
+		return x.KeyFingerprints
+	}
+	return nil
+}
+
 var File_fathom_command_v1_revocations_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_revocations_proto_rawDesc = "" +
 	"\n" +
-	"#fathom/command/v1/revocations.proto\x12\x11fathom.command.v1\x1a\x1bfathom/state/v1/state.proto\x1a\x1ffathom/v1/cluster_service.proto\"\xc0\x01\n" +
+	"#fathom/command/v1/revocations.proto\x12\x11fathom.command.v1\x1a\x1bfathom/state/v1/state.proto\x1a\x1ffathom/v1/cluster_service.proto\"\xeb\x01\n" +
 	"\vRevocations\x12\x19\n" +
 	"\bhost_ids\x18\x01 \x03(\x04R\ahostIds\x12\x1b\n" +
 	"\ttoken_ids\x18\x02 \x03(\x04R\btokenIds\x129\n" +
 	"\x0foperator_tokens\x18\x03 \x03(\v2\x10.fathom.v1.TokenR\x0eoperatorTokens\x12>\n" +
 	"\vpacket_keys\x18\x04 \x01(\v2\x1d.fathom.state.v1.PacketKeySetR\n" +
-	"packetKeysB\xc6\x01\n" +
+	"packetKeys\x12)\n" +
+	"\x10key_fingerprints\x18\x05 \x03(\x06R\x0fkeyFingerprints\"u\n" +
+	"\x10RevocationLedger\x12\x19\n" +
+	"\bhost_ids\x18\x01 \x03(\x04R\ahostIds\x12\x1b\n" +
+	"\ttoken_ids\x18\x02 \x03(\x04R\btokenIds\x12)\n" +
+	"\x10key_fingerprints\x18\x03 \x03(\x06R\x0fkeyFingerprintsB\xc6\x01\n" +
 	"\x15com.fathom.command.v1B\x10RevocationsProtoP\x01Z5fathom.example/fathom/api/fathom/command/v1;commandv1\xa2\x02\x03FCX\xaa\x02\x11Fathom.Command.V1\xca\x02\x11Fathom\\Command\\V1\xe2\x02\x1dFathom\\Command\\V1\\GPBMetadata\xea\x02\x13Fathom::Command::V1b\x06proto3"
 
 var (
@@ -120,15 +199,16 @@ func file_fathom_command_v1_revocations_proto_rawDescGZIP() []byte {
 	return file_fathom_command_v1_revocations_proto_rawDescData
 }
 
-var file_fathom_command_v1_revocations_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_fathom_command_v1_revocations_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_fathom_command_v1_revocations_proto_goTypes = []any{
 	(*Revocations)(nil),      // 0: fathom.command.v1.Revocations
-	(*v1.Token)(nil),         // 1: fathom.v1.Token
-	(*v11.PacketKeySet)(nil), // 2: fathom.state.v1.PacketKeySet
+	(*RevocationLedger)(nil), // 1: fathom.command.v1.RevocationLedger
+	(*v1.Token)(nil),         // 2: fathom.v1.Token
+	(*v11.PacketKeySet)(nil), // 3: fathom.state.v1.PacketKeySet
 }
 var file_fathom_command_v1_revocations_proto_depIdxs = []int32{
-	1, // 0: fathom.command.v1.Revocations.operator_tokens:type_name -> fathom.v1.Token
-	2, // 1: fathom.command.v1.Revocations.packet_keys:type_name -> fathom.state.v1.PacketKeySet
+	2, // 0: fathom.command.v1.Revocations.operator_tokens:type_name -> fathom.v1.Token
+	3, // 1: fathom.command.v1.Revocations.packet_keys:type_name -> fathom.state.v1.PacketKeySet
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -147,7 +227,7 @@ func file_fathom_command_v1_revocations_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_command_v1_revocations_proto_rawDesc), len(file_fathom_command_v1_revocations_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

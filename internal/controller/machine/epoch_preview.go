@@ -1,0 +1,35 @@
+package machine
+
+import (
+	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/controller/token"
+)
+
+// epochPreview is the token table that an epoch would have if it started after position.
+type epochPreview struct {
+	epoch    uint64
+	position raftnode.Position
+	tokens   *token.Table
+}
+
+// PreviewEpoch makes Read show the tokens that payloads revoke and add, until the position changes. It has no
+// effect once epoch has started. The operator needs a valid token to see what a restored cluster is waiting for.
+func (s *System) PreviewEpoch(epoch uint64, payloads [][]byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if epoch <= s.position.Epoch || s.preview.epoch == epoch && s.preview.position == s.position {
+		return
+	}
+	s.preview = epochPreview{epoch: epoch, position: s.position, tokens: s.tokens}
+	for _, payload := range payloads {
+		s.preview.tokens = revokeTokens(s.preview.tokens, decodeRevocations(payload))
+	}
+}
+
+// getVisibleTokens requires the mutex.
+func (s *System) getVisibleTokens() *token.Table {
+	if s.preview.epoch > s.position.Epoch && s.preview.position == s.position {
+		return s.preview.tokens
+	}
+	return s.tokens
+}
