@@ -51,8 +51,12 @@ func Main() int {
 func Execute(ctx context.Context, root *cobra.Command) int {
 	hasStarted := false
 	visitCommands(root, func(command *cobra.Command) {
+		command.Flags().VisitAll(recordFlagValues)
 		if run := command.RunE; run != nil {
 			command.RunE = func(command *cobra.Command, arguments []string) error {
+				if err := checkFlagValues(command); err != nil {
+					return err
+				}
 				hasStarted = true
 				return run(command, arguments)
 			}

@@ -3,13 +3,13 @@ package cli
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/cli/output"
+	"fathom.example/fathom/internal/model/input"
 )
 
 var portKind = resourceKind{
@@ -109,7 +109,7 @@ func (s *session) addGenerationFlag() func() *uint32 {
 }
 
 func newPortMoveCommand() *cobra.Command {
-	w := &writer{waitsForPort: true}
+	w := &writer{}
 	move := &fathomv1.MovePort{}
 	var getGeneration func() *uint32
 	command := portKind.newWriteCommand(
@@ -119,8 +119,6 @@ func newPortMoveCommand() *cobra.Command {
 		func(name string) (*fathomv1.Operation, error) {
 			move.Name = name
 			move.ExpectedGeneration = getGeneration()
-			// After --unbind, the host to wait for is the one that lost the port.
-			w.waitsForPort = !move.Unbind
 			return &fathomv1.Operation{Kind: &fathomv1.Operation_MovePort{MovePort: move}}, nil
 		},
 	)
@@ -176,7 +174,7 @@ func (s *session) printHostPorts(ctx context.Context, host string) error {
 	}
 	ports := []any{}
 	for _, item := range slices.DeleteFunc(response.Ports, func(item *fathomv1.HostPort) bool {
-		return s.tenant != "" && item.Port.GetTenant() != strings.TrimSpace(s.tenant)
+		return s.tenant != "" && item.Port.GetTenant() != input.Trim(s.tenant)
 	}) {
 		port := output.FromMessage(item.Port)
 		port["attachment_state"] = item.AttachmentState

@@ -27,7 +27,8 @@ Below, a flag in brackets is optional, and ~=VALUE~ is its default.
 
 ~-o json~ prints one object, whose ~snake_case~ fields are always present. Versions and counts are numbers; IDs are strings.
 A write prints the resource's fields and ~version~, and with ~--wait~ also ~in_force~, ~pending_hosts~ and ~pending_gateways~.
-A list flag is repeated or comma-separated. An empty value is refused; ~update --clear FLAG~ resets a field.
+A list flag is repeated, or separated by commas or line breaks. Other flags of client commands refuse a second value, except ~--config~, ~--output~ and ~--timeout~.
+An empty value is refused; ~update --clear FLAG~ resets a field.
 
 ~~~text
 ` + exitCodeHelp + `

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -115,17 +114,11 @@ func (s *session) makeRunner(run runFunc) func(*cobra.Command, []string) error {
 	}
 }
 
-func (s *session) checkFlags() (err error) {
-	// An unset shell variable must not turn a filter into "match everything".
-	s.flags.Visit(func(flag *pflag.Flag) {
-		if value := strings.TrimSpace(flag.Value.String()); value == "" || value == "[]" {
-			err = newUsageError(`--%s "": the value is empty`, flag.Name)
-		}
-	})
+func (s *session) checkFlags() error {
 	if s.timeout < 0 || s.timeout > input.MaxWaitTimeout || s.timeout == 0 && !s.timeoutIsWait {
 		return newUsageError("--timeout %q: must be positive and at most %s", s.timeout, input.MaxWaitTimeout)
 	}
-	return err
+	return nil
 }
 
 func (s *session) connect() error {
@@ -187,7 +180,7 @@ func addDecimalFlag[T uint32 | uint64](flags *pflag.FlagSet, value *T, name, usa
 }
 
 func (f decimalFlag[T]) Set(text string) error {
-	text = strings.TrimSpace(text)
+	text = input.Trim(text)
 	number, err := strconv.ParseUint(text, 10, 64)
 	*f.value = T(number)
 	if err != nil || f.String() != text {

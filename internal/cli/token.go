@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -48,13 +49,19 @@ func newTokenCreateCommand() *cobra.Command {
 	var isOperator, isScheduler, isReadOnly bool
 	var lifetime time.Duration
 	var newConfigPath, host string
+	var tenants []string
 	command := s.newCommand(
 		"create NAME",
 		"Create a token and print its secret, which cannot be read later",
 		func(ctx context.Context, arguments []string) error {
-			request := &fathomv1.CreateTokenRequest{RequestId: s.requestID, Name: arguments[0], Tenant: s.tenant}
-			if s.flags.Changed("host") {
-				request.Host, request.Tenants, request.Tenant = host, strings.Split(s.tenant, ","), ""
+			request := &fathomv1.CreateTokenRequest{RequestId: s.requestID, Name: arguments[0]}
+			switch {
+			case host != "":
+				request.Host, request.Tenants = host, tenants
+			case len(tenants) > 1:
+				return newUsageError("--tenant %q: only a token with --host has several tenants", strings.Join(tenants, ","))
+			default:
+				request.Tenant = cmp.Or(tenants...)
 			}
 			request.Operator = isOperator || isScheduler
 			request.LifetimeSeconds = uint32(lifetime / time.Second)
@@ -82,7 +89,8 @@ func newTokenCreateCommand() *cobra.Command {
 		},
 	)
 	s.addRequestIDFlag()
-	s.addTenantFlag(command)
+	s.flags.StringSliceVarP(&tenants, "tenant", "t", nil, "tenant `name`; with --host, a list")
+	s.completeFlag(command, "tenant", "tenants", s.fetchTenants)
 	s.flags.BoolVar(&isOperator, "operator", false, "grant access to every tenant and to hosts")
 	s.flags.StringVar(
 		&newConfigPath, "write-config", "", "also write a client configuration with the new token to this `file`",
@@ -91,13 +99,13 @@ func newTokenCreateCommand() *cobra.Command {
 		&isScheduler, "scheduler", false, "grant what a VM scheduler needs: changing and binding ports of every tenant",
 	)
 	s.flags.StringVar(&host, "host", "",
-		"grant only what fathom-cni needs: this host's ports in the tenants of --tenant, separated by commas")
+		"grant only what fathom-cni needs: this host's ports in the tenants of --tenant")
 	s.flags.BoolVar(&isReadOnly, "read-only", false, "permit no change")
 	s.flags.DurationVar(&lifetime, "expires-in", 0, "lifetime of the token, such as 720h (default unlimited)")
 	command.MarkFlagsOneRequired("tenant", "operator", "scheduler")
 	command.MarkFlagsMutuallyExclusive("tenant", "operator", "scheduler")
-	command.MarkFlagsMutuallyExclusive("read-only", "scheduler")
-	command.MarkFlagsMutuallyExclusive("host", "operator", "scheduler", "read-only")
+	command.MarkFlagsMutuallyExclusive("read-only", "scheduler", "host")
+	command.MarkFlagsMutuallyExclusive("host", "operator", "scheduler")
 	return command
 }
 

@@ -108,7 +108,7 @@ func (w *writer) finishWrite(
 		summary.Columns += " dry_run"
 	} else if w.shouldWait {
 		summary.Columns = waitColumns
-		object["in_force"] = false
+		maps.Copy(object, output.FromMessage(&fathomv1.WaitForVersionResponse{}))
 		waitErr = w.waitForVersion(ctx, wait, object)
 		if waitErr != nil {
 			waitErr = exitError{fmt.Errorf("saved as version %d, but %w", wait.Version, waitErr), ExitHostsPending}
@@ -161,7 +161,7 @@ func newWaitCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				request.Version = tenant.Version
+				request.TenantId, request.Version = tenant.Id, tenant.Version
 			}
 			object := output.Object{"version": request.Version}
 			waitErr := w.waitForVersion(ctx, request, object)
