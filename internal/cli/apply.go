@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"regexp"
 	"strconv"
@@ -16,6 +17,7 @@ import (
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli/manifest"
 	"fathom.example/fathom/internal/cli/output"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // applier is a session of fathom apply.
@@ -67,17 +69,29 @@ func (s *session) readManifest(path string) (*manifest.Manifest, error) {
 	return manifest.Parse(file)
 }
 
+func (r *applier) selectPortReader(desired *manifest.Manifest) portReader {
+	if desired.Ports == nil {
+		return r.selectPorts(nil)
+	}
+	return r.listPorts
+}
+
 // planChange reads the tenant, and returns it with the plan. The tenant has ID 0 if it does not exist.
 func (r *applier) planChange(ctx context.Context, desired *manifest.Manifest) (*fathomv1.Tenant, *manifest.Plan, error) {
-	readPorts := r.listPorts
-	if desired.Ports == nil {
-		readPorts = r.selectPorts(nil)
-	}
-	tenant, current, err := r.readTenant(ctx, readPorts)
+	tenant, current, err := r.readTenant(ctx, r.selectPortReader(desired))
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		tenant, current = &fathomv1.Tenant{}, nil
 	} else if err != nil {
 		return nil, nil, r.convertReadError(err)
+	}
+	if r.flags.Changed("expected-version") && r.expectedVersion != tenant.Version {
+		return nil, nil, newNotSavedError(input.NewError(input.Conflict, "expected_version", r.expectedVersion,
+			"the tenant is at version %d", tenant.Version))
+	}
+	if exportedID := desired.GetExportedTenantID(); exportedID != 0 && exportedID != tenant.Id && !r.isForced {
+		if err := r.refuseDeletedTenant(ctx, exportedID); err != nil {
+			return nil, nil, err
+		}
 	}
 	computePlan := manifest.ComputeSafePlan
 	if r.isForced {
@@ -90,10 +104,28 @@ func (r *applier) planChange(ctx context.Context, desired *manifest.Manifest) (*
 	return tenant, plan, nil
 }
 
+var errTenantDeleted = newNotSavedError(errors.New(
+	"exported.tenant_id: the exported tenant has been deleted; use --force to apply the file regardless"))
+
+// refuseDeletedTenant accepts the ID of a tenant that exists under another name, or that this cluster never had, so
+// that an export can be copied.
+func (r *applier) refuseDeletedTenant(ctx context.Context, tenantID uint64) error {
+	// Only a wait selects a tenant by ID. It accepts any version of a deleted one.
+	_, err := r.client.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{TenantId: tenantID, Version: math.MaxUint64})
+	switch code := connect.CodeOf(err); {
+	case err == nil, code == connect.CodeFailedPrecondition, code == connect.CodePermissionDenied:
+		return errTenantDeleted
+	case code == connect.CodeOutOfRange, code == connect.CodeNotFound:
+		return nil
+	default:
+		return r.convertReadError(err)
+	}
+}
+
 // convertReadError allows for an earlier command with the same --request-id, which may have saved the write.
 func (r *applier) convertReadError(err error) error {
 	if r.requestID != "" {
-		return exitError{fmt.Errorf("outcome unknown: %w", err), ExitOutcomeUnknown}
+		return newOutcomeUnknownError(err)
 	}
 	return newNotSavedError(err)
 }
@@ -106,6 +138,7 @@ var errPlanOutdated = newNotSavedError(errors.New("the tenant changed during eac
 func (r *applier) savePlan(
 	ctx context.Context, tenant *fathomv1.Tenant, plan *manifest.Plan, request *fathomv1.WriteRequest,
 ) (*fathomv1.WriteResponse, error) {
+	request.ExpectedTenantId = tenant.Id
 	if request.ExpectedVersion != nil || r.ignoresConcurrentWrites {
 		return r.sendWrite(ctx, request)
 	}
@@ -131,40 +164,57 @@ func (r *applier) savePlan(
 	return nil, errPlanOutdated
 }
 
-func (r *applier) applyManifest(ctx context.Context, desired *manifest.Manifest, record applyRecord) error {
-	desired.Exported = record.loadBaseline()
+// saveManifest returns the plan and the result of its write. If nothing differs, the result has a version that includes
+// every change that the comparison saw, and requestID is that of the command line.
+func (r *applier) saveManifest(
+	ctx context.Context, desired *manifest.Manifest,
+) (_ *manifest.Plan, _ *fathomv1.WriteResponse, requestID string, _ error) {
 	for range maxConflictAttemptCount {
 		tenant, plan, err := r.planChange(ctx, desired)
 		if err != nil {
-			return err
+			return nil, nil, "", err
 		}
-		object := output.Object{"tenant": desired.Tenant, "changes": describeDifferences(plan.Differences)}
-		response := &fathomv1.WriteResponse{TenantId: tenant.Id, Version: tenant.Version}
-		if len(plan.Operations) > 0 {
-			request := r.makeRequest(plan.Operations)
-			response, err = r.savePlan(ctx, tenant, plan, request)
-			object["request_id"] = request.RequestId
+		if len(plan.Operations) == 0 {
+			return plan, &fathomv1.WriteResponse{TenantId: tenant.Id, Version: r.latestVersion}, r.requestID, nil
 		}
-		if errors.Is(err, errPlanOutdated) {
-			continue
+		request := r.makeRequest(plan.Operations)
+		response, err := r.savePlan(ctx, tenant, plan, request)
+		if err == nil {
+			return plan, response, request.RequestId, nil
 		}
-		if err != nil {
-			return explainOperationIndex(err, plan.Operations)
+		if !errors.Is(err, errPlanOutdated) {
+			return nil, nil, "", explainOperationIndex(err, plan.Operations)
 		}
-		if count := plan.CountKeptPorts(); count > 0 {
-			r.printWarning("%d ports that other writers changed differ from the file; --force overwrites them", count)
-		}
-		if !r.isDryRun {
-			if err := record.saveBaseline(plan.Advance(desired, response.TenantId, response.Results)); err != nil {
-				r.printWarning("the next edit of this file needs a new export: %v", err)
-			}
-		}
-		wait := &fathomv1.WaitForVersionRequest{TenantId: response.TenantId, Version: response.Version}
-		err = r.finishWrite(ctx, wait, object, output.Table{List: "changes", Columns: "action kind name details"})
-		r.warnAboutUnusedTags(ctx, plan.Operations)
+	}
+	return nil, nil, "", errPlanOutdated
+}
+
+var changesTable = output.Table{List: "changes", Columns: "action kind name details"}
+
+func (r *applier) applyManifest(ctx context.Context, desired *manifest.Manifest, record applyRecord) error {
+	desired.Exported = record.loadBaseline()
+	plan, response, requestID, err := r.saveManifest(ctx, desired)
+	if err != nil && r.requestID != "" && !r.isDryRun {
+		return r.resolveRetry(ctx, desired, err)
+	}
+	if err != nil {
 		return err
 	}
-	return errPlanOutdated
+	if count := plan.CountKeptPorts(); count > 0 {
+		r.printWarning("%d ports that other writers changed differ from the file; --force overwrites them", count)
+	}
+	if !r.isDryRun {
+		if err := record.saveBaseline(plan.Advance(desired, response.TenantId, response.Results)); err != nil {
+			r.printWarning("the next edit of this file needs a new export: %v", err)
+		}
+	}
+	object := output.Object{
+		"tenant": desired.Tenant, "changes": describeDifferences(plan.Differences), "request_id": requestID,
+	}
+	wait := &fathomv1.WaitForVersionRequest{TenantId: response.TenantId, Version: response.Version}
+	err = r.finishWrite(ctx, wait, object, changesTable)
+	r.warnAboutUnusedTags(ctx, plan.Operations)
+	return err
 }
 
 var operationIndexPattern = regexp.MustCompile(`operations\[(\d+)\]`)

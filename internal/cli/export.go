@@ -27,6 +27,8 @@ const (
 type tenantReader struct {
 	writer
 	ignoresConcurrentWrites bool
+	// latestVersion is the version at the end of the last readTenant. It includes every change that the call saw.
+	latestVersion uint64
 }
 
 func (r *tenantReader) addIgnoreWritesFlag() {
@@ -93,6 +95,7 @@ func (r *tenantReader) readTenant(ctx context.Context, readPorts portReader) (*f
 		}
 		if r.ignoresConcurrentWrites || latest.Version == previousVersion ||
 			previous != nil && reflect.DeepEqual(buildManifest(tenant, nil, lists), buildManifest(tenant, nil, previous)) {
+			r.latestVersion = latest.Version
 			return tenant, buildManifest(tenant, ports, lists), nil
 		}
 		previous, previousVersion = lists, latest.Version

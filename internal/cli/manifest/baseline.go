@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -76,12 +77,26 @@ func describePortState(message *fathomv1.Port) []any {
 	return []any{port, message.Generation}
 }
 
-// fingerprintPortState returns "" for nil.
+// fingerprintPortState returns "" for nil. It is longer than the fingerprint of earlier releases, which lacks the ID.
 func fingerprintPortState(port *fathomv1.Port) string {
 	if port == nil {
 		return ""
 	}
-	return fmt.Sprintf("%.4x", computeDigest(describePortState(port)))
+	return fmt.Sprintf("%.5x", computeDigest(append(describePortState(port), port.Id)))
+}
+
+// hasPortState reports whether the port with this name, which is nil if it does not exist, is as in the baseline.
+func (b *Baseline) hasPortState(name string, port *fathomv1.Port) bool {
+	state := b.EachPort[name].state
+	// Without the ID, only the version of its binding shows that a port was created again.
+	return state == fingerprintPortState(port) || port != nil && port.BoundVersion <= b.Version &&
+		state == fmt.Sprintf("%.4x", computeDigest(describePortState(port)))
+}
+
+// GetExportedTenantID returns the tenant ID in the file's baseline, or 0 if it has none.
+func (m *Manifest) GetExportedTenantID() uint64 {
+	id, _ := strconv.ParseUint(cmp.Or(m.Exported, &Baseline{}).TenantID, 10, 64)
+	return id
 }
 
 // Advance returns the file's baseline once plan is saved with results, or nil if the file is not an export.
@@ -100,6 +115,9 @@ func (p *Plan) Advance(file *Manifest, tenantID uint64, results []*fathomv1.Oper
 		baseline.Routes = fingerprintSection(file.Routes)
 	}
 	if file.Ports == nil {
+		if baseline.TenantID != "" {
+			baseline.TenantID = fmt.Sprint(tenantID)
+		}
 		return &baseline
 	}
 	written := map[string]*fathomv1.Port{}

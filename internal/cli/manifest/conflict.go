@@ -44,7 +44,7 @@ func keepPortsOfOthers(current, file *Manifest) (_ *Manifest, kept []Difference)
 	for _, port := range *file.Ports {
 		exported, message := file.Exported.EachPort[port.Name], current.portMessages[port.Name]
 		switch {
-		case exported.state == fingerprintPortState(message) || exported.file != fingerprintPortEntry(port):
+		case file.Exported.hasPortState(port.Name, message) || exported.file != fingerprintPortEntry(port):
 			ports = append(ports, port)
 		case message == nil:
 			keep(port.Name, "deleted")
@@ -91,7 +91,7 @@ func (p *Plan) checkConflicts(file *Manifest) error {
 			return fmt.Errorf("the file would %s: %w", description, errMayBeTruncated)
 		case difference.Kind != "port" || baseline.Ports != "":
 		case baseline.TenantID != "":
-			if baseline.EachPort[difference.Name].state != fingerprintPortState(port) {
+			if !baseline.hasPortState(difference.Name, port) {
 				outdated = append(outdated, description)
 			}
 		case p.endsBinding(difference.Name) && (port.GetHost() != "" || !showsHosts && port.GetGeneration() > 0):

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"io"
 	"strconv"
-	"strings"
 
 	"go.yaml.in/yaml/v4"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/yamlfile"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // FormatVersion is the version of an export. Unlike version 1, it requires the key end.
@@ -37,19 +37,20 @@ type Manifest struct {
 	// FromResources sets these. portMessages is indexed by name.
 	tenantID     uint64
 	portMessages map[string]*fathomv1.Port
+	resourceIDs  map[resourceKey]uint64
 }
 
 // Rule is an element of Manifest.Rules.
 type Rule struct {
-	Name           string       `yaml:"name"`
-	Direction      string       `yaml:"direction"`
-	Action         string       `yaml:"action"`
-	Priority       *decimal     `yaml:"priority,omitempty"`
-	Protocol       protocolName `yaml:"protocol,omitempty"`
-	Ports          stringList   `yaml:"ports,flow,omitempty"`
-	RemotePrefixes stringList   `yaml:"remote_prefixes,flow,omitempty"`
-	RemoteTags     stringList   `yaml:"remote_tags,flow,omitempty"`
-	TargetTags     stringList   `yaml:"target_tags,flow,omitempty"`
+	Name           string         `yaml:"name"`
+	Direction      string         `yaml:"direction"`
+	Action         string         `yaml:"action"`
+	Priority       *decimal       `yaml:"priority,omitempty"`
+	Protocol       nonEmptyString `yaml:"protocol,omitempty"`
+	Ports          stringList     `yaml:"ports,flow,omitempty"`
+	RemotePrefixes stringList     `yaml:"remote_prefixes,flow,omitempty"`
+	RemoteTags     stringList     `yaml:"remote_tags,flow,omitempty"`
+	TargetTags     stringList     `yaml:"target_tags,flow,omitempty"`
 }
 
 // Route is an element of Manifest.Routes.
@@ -59,25 +60,25 @@ type Route struct {
 	NextHop string `yaml:"next_hop"`
 }
 
-// stringList is a sequence, or one scalar whose elements are separated by commas.
+// stringList is a sequence, or one scalar whose elements are separated by commas or line breaks.
 type stringList []string
 
 func (l *stringList) UnmarshalYAML(node *yaml.Node) error {
 	if node.Kind == yaml.ScalarNode {
-		*l = strings.Split(node.Value, ",")
+		*l = input.SplitText(node.Value)
 		return nil
 	}
 	return node.Decode((*[]string)(l))
 }
 
-// protocolName refuses an empty string, which an unset template variable produces, and which would match everything.
-type protocolName string
+// nonEmptyString refuses an empty string, which an unset template variable produces, and which would select the default.
+type nonEmptyString string
 
-func (p *protocolName) UnmarshalYAML(node *yaml.Node) error {
-	if strings.TrimSpace(node.Value) == "" {
-		return errors.New("must be one protocol, or any")
+func (s *nonEmptyString) UnmarshalYAML(node *yaml.Node) error {
+	if input.Trim(node.Value) == "" {
+		return errors.New("must be one value that is not empty; omit the key for the default")
 	}
-	*p = protocolName(node.Value)
+	*s = nonEmptyString(node.Value)
 	return nil
 }
 
@@ -87,7 +88,7 @@ type decimal uint32
 func (d *decimal) UnmarshalYAML(node *yaml.Node) error { return decodeDecimal(node, d) }
 
 func decodeDecimal[T ~uint32 | ~uint64](node *yaml.Node, value *T) error {
-	text := strings.TrimSpace(node.Value)
+	text := input.Trim(node.Value)
 	number, err := strconv.ParseUint(text, 10, 64)
 	if err != nil || strconv.FormatUint(uint64(T(number)), 10) != text {
 		return errors.New("must be a decimal number without a sign or leading zeros")

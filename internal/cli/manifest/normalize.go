@@ -94,7 +94,7 @@ func convertRule(r *fathomv1.FirewallRule) Rule {
 		Direction:      r.Direction,
 		Action:         r.Action,
 		Priority:       (*decimal)(r.Priority),
-		Protocol:       protocolName(r.Protocol),
+		Protocol:       nonEmptyString(r.Protocol),
 		Ports:          r.Ports,
 		RemotePrefixes: r.RemotePrefixes,
 		RemoteTags:     r.RemoteTags,
@@ -128,11 +128,25 @@ func FromResources(
 		End:          true,
 		tenantID:     tenant.Id,
 		portMessages: map[string]*fathomv1.Port{},
+		resourceIDs:  map[resourceKey]uint64{},
 	}
 	for _, port := range ports {
 		manifest.portMessages[port.Name] = port
 	}
+	addResourceIDs(manifest, "subnet", subnets)
+	addResourceIDs(manifest, "port", ports)
+	addResourceIDs(manifest, "rule", rules)
+	addResourceIDs(manifest, "route", routes)
 	return manifest
+}
+
+func addResourceIDs[T interface {
+	GetName() string
+	GetId() uint64
+}](manifest *Manifest, kind string, resources []T) {
+	for _, resource := range resources {
+		manifest.resourceIDs[resourceKey{kind, resource.GetName()}] = resource.GetId()
+	}
 }
 
 // AddBaseline completes a result of FromResources as an export.

@@ -53,14 +53,11 @@ func ComputePlan(current, desired *Manifest) (*Plan, error) {
 	if err := checkNextHops(desired); err != nil {
 		return nil, err
 	}
-	subnets := compareSections(plan, "subnet", current.Subnets, desired.Subnets, nil)
-	ports := compareSections(plan, "port", current.Ports, desired.Ports, keepAssignedFields)
-	rules := compareSections(plan, "rule", current.Rules, desired.Rules, nil)
+	subnets, ports, rules, routes := plan.compareManifests(desired)
 	if isNewTenant && desired.Rules != nil {
 		// The default rule depends on the cluster's feature version, so it is replaced even if it seems to match.
 		rules = sectionDiff[Rule]{deleted: *current.Rules, created: *desired.Rules}
 	}
-	routes := compareSections(plan, "route", current.Routes, desired.Routes, nil)
 
 	// The API validates each operation against the result of those before it, so
 	// names, prefixes, addresses and quota are all released before any is claimed.
@@ -70,6 +67,7 @@ func ComputePlan(current, desired *Manifest) (*Plan, error) {
 	plan.claimPorts(ports)
 	plan.claimRoutes(routes)
 	plan.changeRules(rules)
+	plan.addExpectedIDs()
 	if count := len(plan.Operations); count > input.MaxOperationsPerWrite {
 		return nil, fmt.Errorf(
 			"the difference needs %d operations, but one atomic write has at most %d; apply it in smaller steps",
@@ -78,6 +76,19 @@ func ComputePlan(current, desired *Manifest) (*Plan, error) {
 		)
 	}
 	return plan, nil
+}
+
+// compareManifests sets Differences.
+func (p *Plan) compareManifests(
+	desired *Manifest,
+) (sectionDiff[Subnet], sectionDiff[Port], sectionDiff[Rule], sectionDiff[Route]) {
+	completePort := func(current, port Port) Port {
+		return keepAssignedFields(current, desired.Exported.omitExportedHost(p.current.portMessages[port.Name], port))
+	}
+	return compareSections(p, "subnet", p.current.Subnets, desired.Subnets, nil),
+		compareSections(p, "port", p.current.Ports, desired.Ports, completePort),
+		compareSections(p, "rule", p.current.Rules, desired.Rules, nil),
+		compareSections(p, "route", p.current.Routes, desired.Routes, nil)
 }
 
 // checkNextHops refuses a route to a port that the manifest deletes, which would drop.
@@ -209,7 +220,7 @@ func (p *Plan) claimPorts(ports sectionDiff[Port]) {
 		port := update.desired
 		if port.Host != update.current.Host {
 			p.add(&fathomv1.Operation{
-				Kind: &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: port.Name, Host: port.Host}},
+				Kind: &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: port.Name, Host: string(port.Host)}},
 			})
 		}
 		port.Host = update.current.Host
@@ -217,33 +228,13 @@ func (p *Plan) claimPorts(ports sectionDiff[Port]) {
 			p.add(port.buildUpdate(update.current))
 		}
 	}
-	// Requested addresses are claimed first, so that allocation does not take them.
+	// Requested addresses are claimed first, so that allocation does not take them. The order of default MACs
+	// is that of IDs, so the ports of a copied tenant are created in their original order.
 	slices.SortStableFunc(ports.created, func(a, b Port) int {
-		return min(len(b.Addresses), 1) - min(len(a.Addresses), 1)
+		return cmp.Or(min(len(b.Addresses), 1)-min(len(a.Addresses), 1), cmp.Compare(a.MAC, b.MAC))
 	})
 	for _, port := range ports.created {
 		p.add(port.buildCreation())
-	}
-}
-
-func (p *Plan) changeSubnets(subnets sectionDiff[Subnet]) {
-	for _, subnet := range subnets.deleted {
-		// A subnet that returns under another name is renamed, because ports may be using it.
-		hasSamePrefix := func(created Subnet) bool { return created.Prefix == subnet.Prefix }
-		if index := slices.IndexFunc(subnets.created, hasSamePrefix); index >= 0 {
-			p.add(subnets.created[index].buildUpdate(subnet))
-			subnets.created = slices.Delete(subnets.created, index, index+1)
-			continue
-		}
-		p.add(&fathomv1.Operation{
-			Kind: &fathomv1.Operation_DeleteSubnet{DeleteSubnet: &fathomv1.DeleteResource{Name: subnet.Name}},
-		})
-	}
-	for _, subnet := range subnets.updated {
-		p.add(subnet.desired.buildUpdate(subnet.current))
-	}
-	for _, subnet := range subnets.created {
-		p.add(subnet.buildCreation())
 	}
 }
 

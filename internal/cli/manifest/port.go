@@ -13,12 +13,12 @@ import (
 
 // Port is an element of Manifest.Ports. An omitted host, address list, MAC or rate limit keeps the assigned value.
 type Port struct {
-	Name         string     `yaml:"name"`
-	Host         string     `yaml:"host,omitempty"`
-	Addresses    stringList `yaml:"addresses,flow,omitempty"`
-	MAC          string     `yaml:"mac,omitempty"`
-	Tags         stringList `yaml:"tags,flow,omitempty"`
-	IPForwarding bool       `yaml:"ip_forwarding,omitempty"`
+	Name         string         `yaml:"name"`
+	Host         nonEmptyString `yaml:"host,omitempty"`
+	Addresses    stringList     `yaml:"addresses,flow,omitempty"`
+	MAC          nonEmptyString `yaml:"mac,omitempty"`
+	Tags         stringList     `yaml:"tags,flow,omitempty"`
+	IPForwarding bool           `yaml:"ip_forwarding,omitempty"`
 
 	MaxBitsPerSecond    *rateLimit `yaml:"max_bits_per_second,omitempty"`
 	MaxPacketsPerSecond *rateLimit `yaml:"max_packets_per_second,omitempty"`
@@ -42,9 +42,9 @@ func (l *rateLimit) getValue() uint64 { return uint64(*cmp.Or(l, new(rateLimit))
 func convertPort(p *fathomv1.Port) Port {
 	return Port{
 		Name:                p.Name,
-		Host:                p.Host,
+		Host:                nonEmptyString(p.Host),
 		Addresses:           p.Addresses,
-		MAC:                 p.Mac,
+		MAC:                 nonEmptyString(p.Mac),
 		Tags:                p.Tags,
 		IPForwarding:        p.IpForwarding,
 		MaxBitsPerSecond:    convertRateLimit(p.MaxBitsPerSecond),
@@ -58,17 +58,21 @@ func (p Port) normalize() (_ Port, err error) {
 		return p, err
 	}
 	if p.Host != "" {
-		p.Host, err = input.NormalizeName("host", p.Host)
+		host, err := input.NormalizeName("host", string(p.Host))
 		if err != nil {
 			return p, err
 		}
+		p.Host = nonEmptyString(host)
 	}
 	if p.MAC != "" {
-		mac, err := input.ParseMAC("mac", p.MAC)
+		mac, err := input.ParseMAC("mac", string(p.MAC))
 		if err != nil {
 			return p, err
 		}
-		p.MAC = mac.String()
+		p.MAC = nonEmptyString(mac.String())
+	}
+	if p.Addresses != nil && len(p.Addresses) == 0 {
+		return p, input.NewInvalidError("addresses", "[]", "a port needs an address; omit the key to keep or allocate one")
 	}
 	addresses := make([]netip.Addr, len(p.Addresses))
 	for i, value := range p.Addresses {
@@ -81,6 +85,20 @@ func (p Port) normalize() (_ Port, err error) {
 	p.Addresses = convertEach(addresses, netip.Addr.String)
 	p.Tags, err = input.NormalizeTags("tags", p.Tags, input.MaxTagsPerPort)
 	return p, err
+}
+
+// omitExportedHost removes a host that is the same as in the baseline, both in desired and in message. A tenant's token
+// sees no host, so for it the host of an operator's export would otherwise be a move.
+func (b *Baseline) omitExportedHost(message *fathomv1.Port, desired Port) Port {
+	if b == nil || message.Host != "" || desired.Host == "" || !b.hasPortState(desired.Name, message) {
+		return desired
+	}
+	unedited := convertPort(message)
+	unedited.Host = desired.Host
+	if entry := b.EachPort[desired.Name].file; entry == fingerprintPortEntry(unedited) || entry == fingerprintPortEntry(desired) {
+		desired.Host = ""
+	}
+	return desired
 }
 
 func keepAssignedFields(current, desired Port) Port {
@@ -98,9 +116,9 @@ func keepAssignedFields(current, desired Port) Port {
 func (p Port) buildCreation() *fathomv1.Operation {
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{
 		Name:                p.Name,
-		Host:                p.Host,
+		Host:                string(p.Host),
 		Addresses:           p.Addresses,
-		Mac:                 p.MAC,
+		Mac:                 string(p.MAC),
 		Tags:                p.Tags,
 		IpForwarding:        p.IPForwarding,
 		MaxBitsPerSecond:    p.MaxBitsPerSecond.getValue(),
@@ -113,7 +131,7 @@ func (p Port) buildUpdate(current Port) *fathomv1.Operation {
 	update := &fathomv1.UpdatePort{
 		Name:         p.Name,
 		Addresses:    p.Addresses,
-		Mac:          p.MAC,
+		Mac:          string(p.MAC),
 		Tags:         p.Tags,
 		IpForwarding: p.IPForwarding,
 		UpdateFields: []string{"addresses", "mac", "tags", "ip_forwarding"},
