@@ -12,6 +12,9 @@ import (
 // maxClockRewind is the step back in the entries' times that a copy allows for. After a larger one, it reads all hours.
 const maxClockRewind = time.Minute
 
+// maxHeldRangeCount bounds the ranges inside a gap. The entries of later ones count as missing.
+const maxHeldRangeCount = 100
+
 // coverageKey holds a commandv1.AuditCoverage, which is written in the same batches as the entries. It precedes every
 // entry's key and is no page's start, so the previous release ignores it.
 var coverageKey = encodeKey(0, 0, 0)
@@ -72,17 +75,46 @@ func (s *Store) recordProgress(progress Progress, isSkipped bool) {
 	shard := s.editShard(progress.ShardIndex)
 	isSkipped = isSkipped || s.hasDroppedEntry[progress.ShardIndex]
 	s.hasDroppedEntry[progress.ShardIndex] = false
+	if position.Epoch < shard.Last.GetEpoch() {
+		recordEarlierEpoch(shard, position, isSkipped)
+	}
 	if comparePositions(position, shard.Last) <= 0 {
 		return
 	}
+	if shard.Last != nil && position.Epoch > shard.Last.Epoch {
+		raiseEpochEnd(shard, shard.Last)
+	}
 	if isSkipped {
 		isInherited := s.isInherited && shard.Last == nil || shard.Gap.GetIsInherited()
-		shard.Gap = &commandv1.AuditGap{After: getCoveredPosition(shard), Through: position, IsInherited: isInherited}
+		shard.Gap = &commandv1.AuditGap{
+			After: getCoveredPosition(shard), Through: position, IsInherited: isInherited, Held: listHeldRanges(shard),
+		}
 	}
 	if position.UnixMs < shard.Last.GetUnixMs()-maxClockRewind.Milliseconds() {
 		shard.ClockRewind = position
 	}
 	shard.Last = position
+}
+
+// listHeldRanges returns the ranges after the start of the shard's gap whose entries the store has.
+func listHeldRanges(shard *commandv1.ShardCoverage) []*commandv1.AuditRange {
+	held := shard.Gap.GetHeld()
+	if shard.Gap == nil || comparePositions(shard.Last, shard.Gap.Through) <= 0 || len(held) == maxHeldRangeCount {
+		return held
+	}
+	return append(slices.Clone(held), &commandv1.AuditRange{After: shard.Gap.Through, Through: shard.Last})
+}
+
+// shrinkGap returns what remains of gap once the entries up to copied are stored, or nil.
+func shrinkGap(gap *commandv1.AuditGap, copied *commandv1.AuditPosition) *commandv1.AuditGap {
+	held := gap.Held
+	for ; len(held) > 0 && comparePositions(held[0].After, copied) <= 0; held = held[1:] {
+		copied = slices.MaxFunc([]*commandv1.AuditPosition{copied, held[0].Through}, comparePositions)
+	}
+	if comparePositions(copied, gap.Through) >= 0 {
+		return nil
+	}
+	return &commandv1.AuditGap{After: copied, Through: gap.Through, Held: held}
 }
 
 // discardCoverage records that every entry is gone.

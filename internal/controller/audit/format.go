@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
@@ -17,17 +18,20 @@ const (
 	formatMarkerName = "audit-format"
 )
 
-// checkFormat accepts a directory without a marker, which is new.
-func checkFormat(fileSystem vfs.FS, directory string) error {
+// checkFormat reports whether directory has a marker. One without it is new.
+func checkFormat(fileSystem vfs.FS, directory string) (exists bool, err error) {
 	version, err := atomicfs.ReadMarker(fileSystem, directory, formatMarkerName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
 	if err != nil {
-		return err
+		return false, err
 	}
 	if version != "" && version != formatVersion {
-		return fmt.Errorf("%w %s, expected %s: run the release that wrote it",
+		return true, fmt.Errorf("%w %s, expected %s: run the release that wrote it",
 			pebblefs.ErrUnsupportedFormat, version, formatVersion)
 	}
-	return pebblefs.CheckFormat(fileSystem, directory)
+	return version != "", pebblefs.CheckFormat(fileSystem, directory)
 }
 
 // writeFormatMarker does nothing if the marker exists. It takes a FailStopFS, because Move panics if a sync fails.

@@ -64,14 +64,29 @@ func (r *pageReader) addEntry() error {
 	r.page.Entries = append(r.page.Entries, entry)
 	r.byteCount += len(r.iterator.Value())
 	if len(r.page.Entries) >= int(r.query.GetLimit()) || r.byteCount >= maxPageBytes {
-		r.page.NextCursor = slices.Clone(r.iterator.Key())
+		r.endPage()
 	}
 	return entry.UnmarshalVT(r.iterator.Value())
 }
 
+func (r *pageReader) endPage() { r.page.NextCursor = slices.Clone(r.iterator.Key()[:keySize]) }
+
+// seekAfterCursor skips every key that starts with the cursor.
+func (r *pageReader) seekAfterCursor() {
+	if cursor := r.query.GetCursor(); len(cursor) > 0 {
+		r.iterator.SeekGE(append(slices.Clone(cursor), math.MaxUint8))
+	} else {
+		r.iterator.First()
+	}
+}
+
+// isInPage reports whether the page includes the current entry. A cursor cannot separate entries with one getKey.
+func (r *pageReader) isInPage() bool {
+	return r.iterator.Valid() && bytes.HasPrefix(r.iterator.Key(), r.page.NextCursor)
+}
+
 func (r *pageReader) readAll() error {
-	r.iterator.SeekGE(append(slices.Clone(r.query.GetCursor()), 0))
-	for ; r.iterator.Valid() && r.page.NextCursor == nil; r.iterator.Next() {
+	for r.seekAfterCursor(); r.isInPage(); r.iterator.Next() {
 		if err := r.addEntry(); err != nil {
 			return err
 		}
@@ -82,10 +97,8 @@ func (r *pageReader) readAll() error {
 func (r *pageReader) readShard() error {
 	var seekCount, filteredCount int
 	entry := &commandv1.AuditEntry{}
-	r.iterator.SeekGE(append(slices.Clone(r.query.GetCursor()), 0))
-	for r.iterator.Valid() && r.page.NextCursor == nil {
-		hour := binary.BigEndian.Uint32(r.iterator.Key())
-		tenantID := binary.BigEndian.Uint64(r.iterator.Key()[hourSize:])
+	for r.seekAfterCursor(); r.isInPage(); {
+		hour, tenantID := decodeKey(r.iterator.Key())
 		if model.ShardOfID(tenantID) != int(r.query.GetShardIndex()) {
 			end := encodeKey(hour, tenantID, math.MaxUint64)
 			r.iterator.SeekGE(end)
@@ -102,7 +115,7 @@ func (r *pageReader) readShard() error {
 				return err
 			}
 		} else if filteredCount++; filteredCount == maxFilteredCount {
-			r.page.NextCursor = slices.Clone(r.iterator.Key())
+			r.endPage()
 		}
 		r.iterator.Next()
 	}
@@ -117,8 +130,7 @@ func (r *pageReader) readTenant() error {
 		r.iterator.SeekLT(r.query.GetCursor())
 	}
 	for seekCount := 0; r.iterator.Valid() && r.page.NextCursor == nil; {
-		hour := binary.BigEndian.Uint32(r.iterator.Key())
-		foundID := binary.BigEndian.Uint64(r.iterator.Key()[hourSize:])
+		hour, foundID := decodeKey(r.iterator.Key())
 		if foundID == tenantID {
 			if err := r.addEntry(); err != nil || r.page.Entries[len(r.page.Entries)-1].GetVersion() == 1 {
 				r.page.NextCursor = nil
@@ -153,12 +165,14 @@ func MergePages(query *commandv1.AuditQuery, pages []*commandv1.AuditPage) *comm
 	merged := &commandv1.AuditPage{}
 	for _, page := range pages {
 		merged.Entries = append(merged.Entries, page.GetEntries()...)
+		// An earlier release can return a unique key.
 		cursor := page.GetNextCursor()
+		cursor = cursor[:min(len(cursor), keySize)]
 		if len(cursor) > 0 && (merged.NextCursor == nil || compareKeys(cursor, merged.NextCursor) < 0) {
 			merged.NextCursor = cursor
 		}
 	}
-	compareEntries := func(a, b *commandv1.AuditEntry) int { return compareKeys(getKey(a), getKey(b)) }
+	compareEntries := func(a, b *commandv1.AuditEntry) int { return compareKeys(getUniqueKey(a), getUniqueKey(b)) }
 	merged.Entries = slices.DeleteFunc(merged.Entries, func(entry *commandv1.AuditEntry) bool {
 		return merged.NextCursor != nil && compareKeys(getKey(entry), merged.NextCursor) > 0
 	})
@@ -167,10 +181,25 @@ func MergePages(query *commandv1.AuditQuery, pages []*commandv1.AuditPage) *comm
 		return compareEntries(a, b) == 0
 	})
 	if limit := int(query.GetLimit()); len(merged.Entries) > limit {
-		merged.Entries = merged.Entries[:limit]
-		merged.NextCursor = getKey(merged.Entries[limit-1])
+		merged.Entries = truncateEntries(merged.Entries, limit)
+		merged.NextCursor = getKey(merged.Entries[len(merged.Entries)-1])
 	}
 	return merged
+}
+
+// truncateEntries keeps entries with one getKey together. It exceeds limit only if the first ones do.
+func truncateEntries(entries []*commandv1.AuditEntry, limit int) []*commandv1.AuditEntry {
+	isSplit := func(count int) bool {
+		return count > 0 && count < len(entries) && bytes.Equal(getKey(entries[count-1]), getKey(entries[count]))
+	}
+	count := limit
+	for isSplit(count) {
+		count--
+	}
+	for count == 0 || isSplit(count) {
+		count++
+	}
+	return entries[:count]
 }
 
 // IsWithoutGaps reports whether page, an answer to a query for a tenant at currentVersion, lacks no entry.

@@ -72,16 +72,21 @@ type gapRepair struct {
 	shardIndex   int
 	gap          *commandv1.AuditGap
 	discardCount int
-	// lostBeforeMs and clockRewind are what the copied entries add to the shard's coverage.
+	// own is the shard's coverage at the start of the attempt.
+	own *commandv1.ShardCoverage
+	// lostBeforeMs, clockRewind and epochEnds are what the copied entries add to the shard's coverage.
 	lostBeforeMs int64
 	clockRewind  *commandv1.AuditPosition
+	epochEnds    []*commandv1.AuditPosition
 }
 
 // repairGap copies from one peer that has the start of the gap. If none has it, it copies what each has, and records
 // the rest as lost.
 func (s *Store) repairGap(ctx context.Context, shardIndex int, sources []copySource) error {
 	s.mutex.Lock()
-	r := &gapRepair{store: s, shardIndex: shardIndex, gap: s.coverage.Shards[shardIndex].Gap, discardCount: s.discardCount}
+	own := s.coverage.Shards[shardIndex].CloneVT()
+	r := &gapRepair{store: s, shardIndex: shardIndex, gap: own.Gap, discardCount: s.discardCount, own: own}
+	epochStartMs := min(s.getEpochStartMs(), time.Now().UnixMilli())
 	s.mutex.Unlock()
 	candidates := slices.DeleteFunc(slices.Clone(sources), func(source copySource) bool {
 		return comparePositions(r.getCoveredPosition(source.summary), r.gap.After) <= 0
@@ -113,6 +118,8 @@ func (s *Store) repairGap(ctx context.Context, shardIndex int, sources []copySou
 		}
 	}
 	if endMs := getGapEndMs(r.gap); !isInherited && endMs > 0 {
+		// The entries that a restore has discarded are lost with those of the backup.
+		endMs = max(endMs, epochStartMs)
 		r.lostBeforeMs = max(r.lostBeforeMs, endMs)
 		slog.Warn("no controller has all audit records of a shard", "shard", shardIndex, "before", time.UnixMilli(endMs).UTC())
 	}
@@ -120,22 +127,37 @@ func (s *Store) repairGap(ctx context.Context, shardIndex int, sources []copySou
 }
 
 func (r *gapRepair) getCoveredPosition(page *commandv1.AuditPage) *commandv1.AuditPosition {
-	return getCoveredPosition(findShard(page.GetCoverage(), r.shardIndex))
+	return getCoveredPositionIn(findShard(page.GetCoverage(), r.shardIndex), r.gap.Through.GetEpoch())
 }
 
 // getLostBeforeMs returns the time before which the sender of page lacks entries of the gap, or 0.
 func (r *gapRepair) getLostBeforeMs(page *commandv1.AuditPage) int64 {
-	unixMs := max(page.Coverage.GetExpiredBeforeMs(), findShard(page.Coverage, r.shardIndex).GetLostBeforeMs())
-	if unixMs <= r.gap.After.GetUnixMs() {
-		return 0
+	lostBeforeMs := findShard(page.Coverage, r.shardIndex).GetLostBeforeMs()
+	if unixMs := max(page.Coverage.GetExpiredBeforeMs(), lostBeforeMs); unixMs > r.gap.After.GetUnixMs() {
+		return unixMs
 	}
-	return unixMs
+	if r.gap.After.GetEpoch() < r.gap.Through.GetEpoch() {
+		// The later epoch may continue another history, whose entries can be older than the gap.
+		return lostBeforeMs
+	}
+	return 0
 }
 
 // copyEntries saves the source's entries of the shard from the start of the gap on.
 func (r *gapRepair) copyEntries(ctx context.Context, source copySource) error {
-	startMs := max(0, r.gap.After.GetUnixMs()-maxClockRewind.Milliseconds())
-	if rewind := findShard(source.summary.Coverage, r.shardIndex).GetClockRewind(); comparePositions(rewind, r.gap.After) > 0 {
+	shard := findShard(source.summary.Coverage, r.shardIndex)
+	startMs := r.gap.After.GetUnixMs()
+	for _, end := range shard.GetEpochEnds() {
+		if comparePositions(end, getCoveredPosition(shard)) > 0 {
+			break
+		}
+		r.epochEnds = append(r.epochEnds, end)
+		if ownEnd := findEpochEnd(r.own, end.Epoch); ownEnd != nil && comparePositions(ownEnd, end) < 0 {
+			startMs = min(startMs, ownEnd.UnixMs)
+		}
+	}
+	startMs = max(0, startMs-maxClockRewind.Milliseconds())
+	if rewind := shard.GetClockRewind(); comparePositions(rewind, r.gap.After) > 0 {
 		startMs = 0
 		r.clockRewind = slices.MaxFunc([]*commandv1.AuditPosition{r.clockRewind, rewind}, comparePositions)
 	}
@@ -171,15 +193,15 @@ func (r *gapRepair) copyEntries(ctx context.Context, source copySource) error {
 func (r *gapRepair) finish(copied *commandv1.AuditPosition) error {
 	s := r.store
 	s.mutex.Lock()
-	if s.discardCount == r.discardCount {
-		shard := s.editShard(r.shardIndex)
+	// The gap may have grown during the copy, at either end.
+	shard := s.editShard(r.shardIndex)
+	if s.discardCount == r.discardCount && comparePositions(shard.Gap.After, r.gap.After) == 0 {
 		shard.LostBeforeMs = max(shard.LostBeforeMs, r.lostBeforeMs)
 		shard.ClockRewind = slices.MaxFunc([]*commandv1.AuditPosition{shard.ClockRewind, r.clockRewind}, comparePositions)
-		// The gap may have grown during the copy.
-		shard.Gap = &commandv1.AuditGap{After: copied, Through: shard.Gap.Through}
-		if comparePositions(copied, shard.Gap.Through) >= 0 {
-			shard.Gap = nil
+		for _, end := range r.epochEnds {
+			raiseEpochEnd(shard, end)
 		}
+		shard.Gap = shrinkGap(shard.Gap, copied)
 	}
 	s.mutex.Unlock()
 	return s.Sync()

@@ -24,7 +24,7 @@ const (
 // AuditEntry is a value in a controller's audit store.
 type AuditEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 for a command of the system shard, whose version is its log index.
+	// 0 for a command of the system shard, whose version is its log index. That can repeat in another epoch.
 	TenantId uint64 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	Version  uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	UnixMs   int64  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
@@ -340,7 +340,9 @@ type ShardCoverage struct {
 	// No controller had all entries before this Unix millisecond.
 	LostBeforeMs int64 `protobuf:"varint,3,opt,name=lost_before_ms,json=lostBeforeMs,proto3" json:"lost_before_ms,omitempty"`
 	// The last log entry whose time is far before that of its predecessor.
-	ClockRewind   *AuditPosition `protobuf:"bytes,4,opt,name=clock_rewind,json=clockRewind,proto3" json:"clock_rewind,omitempty"`
+	ClockRewind *AuditPosition `protobuf:"bytes,4,opt,name=clock_rewind,json=clockRewind,proto3" json:"clock_rewind,omitempty"`
+	// The last position that the store has reached in each earlier epoch, in ascending order.
+	EpochEnds     []*AuditPosition `protobuf:"bytes,5,rep,name=epoch_ends,json=epochEnds,proto3" json:"epoch_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,13 +405,22 @@ func (x *ShardCoverage) GetClockRewind() *AuditPosition {
 	return nil
 }
 
+func (x *ShardCoverage) GetEpochEnds() []*AuditPosition {
+	if x != nil {
+		return x.EpochEnds
+	}
+	return nil
+}
+
 // AuditGap is a range of log entries whose audit entries a store has yet to copy from the others.
 type AuditGap struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	After   *AuditPosition         `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	Through *AuditPosition         `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
 	// Set if the range predates the store's coverage. The stores together are then taken to be complete.
-	IsInherited   bool `protobuf:"varint,3,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
+	IsInherited bool `protobuf:"varint,3,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
+	// The parts of the range that the store has, in ascending order.
+	Held          []*AuditRange `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +476,65 @@ func (x *AuditGap) GetIsInherited() bool {
 	return false
 }
 
+func (x *AuditGap) GetHeld() []*AuditRange {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+type AuditRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         *AuditPosition         `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	Through       *AuditPosition         `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRange) Reset() {
+	*x = AuditRange{}
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRange) ProtoMessage() {}
+
+func (x *AuditRange) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRange.ProtoReflect.Descriptor instead.
+func (*AuditRange) Descriptor() ([]byte, []int) {
+	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AuditRange) GetAfter() *AuditPosition {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *AuditRange) GetThrough() *AuditPosition {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
 // AuditPosition is a position in a shard's log, with the time of the last command up to it.
 type AuditPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -477,7 +547,7 @@ type AuditPosition struct {
 
 func (x *AuditPosition) Reset() {
 	*x = AuditPosition{}
-	mi := &file_fathom_command_v1_audit_proto_msgTypes[6]
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +559,7 @@ func (x *AuditPosition) String() string {
 func (*AuditPosition) ProtoMessage() {}
 
 func (x *AuditPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_audit_proto_msgTypes[6]
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +572,7 @@ func (x *AuditPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPosition.ProtoReflect.Descriptor instead.
 func (*AuditPosition) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{6}
+	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuditPosition) GetEpoch() uint64 {
@@ -558,16 +628,23 @@ const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"\x0eloading_shards\x18\x05 \x03(\rR\rloadingShards\"u\n" +
 	"\rAuditCoverage\x128\n" +
 	"\x06shards\x18\x01 \x03(\v2 .fathom.command.v1.ShardCoverageR\x06shards\x12*\n" +
-	"\x11expired_before_ms\x18\x02 \x01(\x03R\x0fexpiredBeforeMs\"\xdf\x01\n" +
+	"\x11expired_before_ms\x18\x02 \x01(\x03R\x0fexpiredBeforeMs\"\xa0\x02\n" +
 	"\rShardCoverage\x124\n" +
 	"\x04last\x18\x01 \x01(\v2 .fathom.command.v1.AuditPositionR\x04last\x12-\n" +
 	"\x03gap\x18\x02 \x01(\v2\x1b.fathom.command.v1.AuditGapR\x03gap\x12$\n" +
 	"\x0elost_before_ms\x18\x03 \x01(\x03R\flostBeforeMs\x12C\n" +
-	"\fclock_rewind\x18\x04 \x01(\v2 .fathom.command.v1.AuditPositionR\vclockRewind\"\xa1\x01\n" +
+	"\fclock_rewind\x18\x04 \x01(\v2 .fathom.command.v1.AuditPositionR\vclockRewind\x12?\n" +
+	"\n" +
+	"epoch_ends\x18\x05 \x03(\v2 .fathom.command.v1.AuditPositionR\tepochEnds\"\xd4\x01\n" +
 	"\bAuditGap\x126\n" +
 	"\x05after\x18\x01 \x01(\v2 .fathom.command.v1.AuditPositionR\x05after\x12:\n" +
 	"\athrough\x18\x02 \x01(\v2 .fathom.command.v1.AuditPositionR\athrough\x12!\n" +
-	"\fis_inherited\x18\x03 \x01(\bR\visInherited\"T\n" +
+	"\fis_inherited\x18\x03 \x01(\bR\visInherited\x121\n" +
+	"\x04held\x18\x04 \x03(\v2\x1d.fathom.command.v1.AuditRangeR\x04held\"\x80\x01\n" +
+	"\n" +
+	"AuditRange\x126\n" +
+	"\x05after\x18\x01 \x01(\v2 .fathom.command.v1.AuditPositionR\x05after\x12:\n" +
+	"\athrough\x18\x02 \x01(\v2 .fathom.command.v1.AuditPositionR\athrough\"T\n" +
 	"\rAuditPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x17\n" +
@@ -587,7 +664,7 @@ func file_fathom_command_v1_audit_proto_rawDescGZIP() []byte {
 	return file_fathom_command_v1_audit_proto_rawDescData
 }
 
-var file_fathom_command_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fathom_command_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fathom_command_v1_audit_proto_goTypes = []any{
 	(*AuditEntry)(nil),    // 0: fathom.command.v1.AuditEntry
 	(*AuditQuery)(nil),    // 1: fathom.command.v1.AuditQuery
@@ -595,22 +672,27 @@ var file_fathom_command_v1_audit_proto_goTypes = []any{
 	(*AuditCoverage)(nil), // 3: fathom.command.v1.AuditCoverage
 	(*ShardCoverage)(nil), // 4: fathom.command.v1.ShardCoverage
 	(*AuditGap)(nil),      // 5: fathom.command.v1.AuditGap
-	(*AuditPosition)(nil), // 6: fathom.command.v1.AuditPosition
+	(*AuditRange)(nil),    // 6: fathom.command.v1.AuditRange
+	(*AuditPosition)(nil), // 7: fathom.command.v1.AuditPosition
 }
 var file_fathom_command_v1_audit_proto_depIdxs = []int32{
-	0, // 0: fathom.command.v1.AuditPage.entries:type_name -> fathom.command.v1.AuditEntry
-	3, // 1: fathom.command.v1.AuditPage.coverage:type_name -> fathom.command.v1.AuditCoverage
-	4, // 2: fathom.command.v1.AuditCoverage.shards:type_name -> fathom.command.v1.ShardCoverage
-	6, // 3: fathom.command.v1.ShardCoverage.last:type_name -> fathom.command.v1.AuditPosition
-	5, // 4: fathom.command.v1.ShardCoverage.gap:type_name -> fathom.command.v1.AuditGap
-	6, // 5: fathom.command.v1.ShardCoverage.clock_rewind:type_name -> fathom.command.v1.AuditPosition
-	6, // 6: fathom.command.v1.AuditGap.after:type_name -> fathom.command.v1.AuditPosition
-	6, // 7: fathom.command.v1.AuditGap.through:type_name -> fathom.command.v1.AuditPosition
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: fathom.command.v1.AuditPage.entries:type_name -> fathom.command.v1.AuditEntry
+	3,  // 1: fathom.command.v1.AuditPage.coverage:type_name -> fathom.command.v1.AuditCoverage
+	4,  // 2: fathom.command.v1.AuditCoverage.shards:type_name -> fathom.command.v1.ShardCoverage
+	7,  // 3: fathom.command.v1.ShardCoverage.last:type_name -> fathom.command.v1.AuditPosition
+	5,  // 4: fathom.command.v1.ShardCoverage.gap:type_name -> fathom.command.v1.AuditGap
+	7,  // 5: fathom.command.v1.ShardCoverage.clock_rewind:type_name -> fathom.command.v1.AuditPosition
+	7,  // 6: fathom.command.v1.ShardCoverage.epoch_ends:type_name -> fathom.command.v1.AuditPosition
+	7,  // 7: fathom.command.v1.AuditGap.after:type_name -> fathom.command.v1.AuditPosition
+	7,  // 8: fathom.command.v1.AuditGap.through:type_name -> fathom.command.v1.AuditPosition
+	6,  // 9: fathom.command.v1.AuditGap.held:type_name -> fathom.command.v1.AuditRange
+	7,  // 10: fathom.command.v1.AuditRange.after:type_name -> fathom.command.v1.AuditPosition
+	7,  // 11: fathom.command.v1.AuditRange.through:type_name -> fathom.command.v1.AuditPosition
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_audit_proto_init() }
@@ -625,7 +707,7 @@ func file_fathom_command_v1_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_command_v1_audit_proto_rawDesc), len(file_fathom_command_v1_audit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,31 @@
+package audit
+
+import (
+	"crypto/rand"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+)
+
+func TestTenantThatFillsTheStoreLosesOnlyItsOwnEntries(t *testing.T) {
+	const lightID, heavyID, versionsPerHour = 1, 2, 200
+	store := openStore(t, vfs.NewMem())
+	appendVersions(store, lightID, 1, 200)
+	content := make([]byte, 64<<10)
+	for version := range int64(2 * versionsPerHour) {
+		rand.Read(content)
+		unixMs := (1 + version/versionsPerHour) * time.Hour.Milliseconds()
+		store.Append(&commandv1.AuditEntry{TenantId: heavyID, Version: uint64(version) + 1, UnixMs: unixMs, Content: content})
+	}
+	require.NoError(t, store.Sync())
+	require.NoError(t, store.database.Flush())
+	for _, expectedCount := range []int{versionsPerHour, 0} {
+		require.NoError(t, store.expireOldestHour(0))
+		require.Len(t, listVersions(t, lightID, store), 200)
+		require.Len(t, listVersions(t, heavyID, store), expectedCount)
+	}
+}
