@@ -15,6 +15,12 @@ func computeKeyFingerprint(key *statev1.PacketKey) uint64 {
 	return binary.BigEndian.Uint64(digest[:])
 }
 
+func hasRetiredKey(set *statev1.PacketKeySet, sortedFingerprints []uint64) bool {
+	return slices.ContainsFunc(set.GetKeys(), func(key *statev1.PacketKey) bool {
+		return containsSorted(sortedFingerprints, computeKeyFingerprint(key))
+	})
+}
+
 // mergeLedgers returns the union of ledgers, with sorted lists.
 func mergeLedgers(ledgers ...*commandv1.RevocationLedger) *commandv1.RevocationLedger {
 	mergeLists := func(getList func(*commandv1.RevocationLedger) []uint64) (merged []uint64) {

@@ -115,12 +115,9 @@ func (h *History) addPacketKeys(revocations *commandv1.Revocations, histories []
 // findUsableKeySet returns the first of sets that has no retired key. It returns nil if there is none, or if two come
 // from independent rotations: each rotation may have excluded a host that has seen the other's key.
 func findUsableKeySet(sets []*statev1.PacketKeySet, retiredFingerprints []uint64) (usable *statev1.PacketKeySet) {
-	isRetired := func(key *statev1.PacketKey) bool {
-		return containsSorted(retiredFingerprints, computeKeyFingerprint(key))
-	}
 	for _, set := range sets {
 		switch {
-		case slices.ContainsFunc(set.Keys, isRetired):
+		case hasRetiredKey(set, retiredFingerprints):
 		case usable == nil:
 			usable = set
 		case !usable.Keys[0].EqualVT(set.Keys[0]):
@@ -175,13 +172,20 @@ func (s *System) ApplyEpochPayload(payload []byte) {
 			mustSucceed(err)
 		}
 	}
-	s.tokens = revokeTokens(s.tokens, revocations)
-	if revocations.GetPacketKeys().GetVersion() > s.registry.Replica().PacketKeys().GetVersion() {
-		s.registry.ReplacePacketKeys(revocations.PacketKeys)
-	}
-	s.ledger = mergeLedgers(s.ledger, &commandv1.RevocationLedger{
+	ledger := &commandv1.RevocationLedger{
 		HostIds: revocations.HostIds, TokenIds: revocations.TokenIds, KeyFingerprints: revocations.KeyFingerprints,
-	})
+	}
+	s.ledger = mergeLedgers(s.ledger, ledger)
+	if s.GetFeatureVersion() >= feature.Version4 {
+		// Survivors that were prepared separately contribute their payloads in any order.
+		s.payloadLedger = mergeLedgers(s.payloadLedger, ledger)
+		revocations.TokenIds = s.payloadLedger.TokenIds
+	}
+	s.tokens = revokeTokens(s.tokens, revocations)
+	if keys := revocations.PacketKeys; keys.GetVersion() > s.registry.Replica().PacketKeys().GetVersion() &&
+		!hasRetiredKey(keys, s.payloadLedger.GetKeyFingerprints()) {
+		s.registry.ReplacePacketKeys(keys)
+	}
 }
 
 func decodeRevocations(payload []byte) *commandv1.Revocations {

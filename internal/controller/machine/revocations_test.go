@@ -105,3 +105,18 @@ func TestPendingEpochShowsItsEmergencyToken(t *testing.T) {
 	})
 	require.Equal(t, snapshot, encodeSnapshot(t, waiting), "the replicated state")
 }
+
+func TestOlderPayloadUndoesNothing(t *testing.T) {
+	s := newTestSystem(t, feature.Latest)
+	survivor := s.clone()
+	var payloads [][]byte
+	for _, names := range [][2]string{{"second", token.InitialName}, {"third", "second"}} {
+		s.runCommand(`create_token {name: %q}`, names[0])
+		s.runCommand(`revoke_token_name: %q`, names[1])
+		s.advanceKeys(rotationStepCount)
+		payloads = append([][]byte{survivor.buildPayload(s.History)}, payloads...)
+	}
+	survivor.LoadPendingEpoch(1, payloads)
+	require.Len(t, survivor.listValidTokens(), 1)
+	require.EqualValues(t, 3, survivor.getKeySet().SendingKeyId)
+}

@@ -63,7 +63,9 @@ type System struct {
 	previousEpochHosts previousEpochHosts
 	isNewestKeyPrivate bool
 	ledger             *commandv1.RevocationLedger
-	preview            epochPreview
+	// payloadLedger has the revocations of the payloads that precede StartEpoch. It is equal on all replicas.
+	payloadLedger *commandv1.RevocationLedger
+	preview       epochPreview
 }
 
 var errTokenRevoked = connect.NewError(
@@ -296,6 +298,7 @@ func (s *System) StartEpoch(position raftnode.Position) {
 	s.tokens.JumpEpoch(position.Epoch)
 	s.lastUncordonIndex = 0
 	s.preview = epochPreview{}
+	s.payloadLedger = nil
 	s.isNewestKeyPrivate = false
 	s.previousEpochHosts = listPreviousEpochHosts(s.registry.Replica(), position.Epoch)
 	s.resetPosition(position)

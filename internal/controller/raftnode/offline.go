@@ -89,7 +89,10 @@ func replaySystemShard(directory *storage.Directory, stateMachine StateMachine) 
 		}
 		stateMachine.Apply([]Entry{entry})
 	}
-	return nil
+	// A restore in progress has no manifest yet, and a recovery in progress has the previous one.
+	manifest, err := directory.ReadManifest()
+	loadPendingEpoch(stateMachine, epoch, manifest.GetCluster())
+	return err
 }
 
 // startEpoch applies an entry of kindEpoch, whose payload is a shardv1.EpochPayloads.
