@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/agent/guest/device"
 	"fathom.example/fathom/internal/agent/host"
 	"fathom.example/fathom/internal/agent/worker"
 	"fathom.example/fathom/internal/base/daemon"
@@ -56,6 +57,12 @@ func Run(ctx context.Context, config Config) (err error) {
 		ports:       map[uint64]*core.Port{},
 		attachments: map[uint64]*attachment{},
 	}}
+	// Any local user can take an abstract socket address, which must not keep the agent from starting.
+	if registration, err := device.RegisterOwner(a.table.owner); err != nil {
+		slog.Warn("other agents in this network namespace may take over this agent's devices", "error", err)
+	} else {
+		defer registration.Close()
+	}
 	a.frontend.Store(new(""))
 	a.runtime, err = host.NewRuntime(host.RuntimeConfig{
 		DataDirectory: config.DataDirectory, MemoryDirectory: "/dev/shm", PollerCount: 1,

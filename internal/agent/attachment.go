@@ -1,11 +1,9 @@
 package agent
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/guest"
@@ -31,11 +29,8 @@ type attachment struct {
 	writer guestWriter
 	host   *host.Host
 	// endpoint is nil until connect. It is not for Deliver, which can run before it is set.
-	endpoint *host.Endpoint
-	// configuredPort is the port for which the device was last configured, or nil. portTable.changeMutex guards it.
-	configuredPort *core.Port
-	// firstPort is the first one that was set. After a restart it is the saved port, for which the device is configured.
-	firstPort atomic.Pointer[core.Port]
+	endpoint   *host.Endpoint
+	configurer configurer
 
 	// outbound serves the guest's frames.
 	outbound *worker.Queue[frameBatch]
@@ -48,6 +43,10 @@ func openAttachment(host *host.Host, scheduler *worker.Scheduler, guestDevice *d
 		return nil, err
 	}
 	a := &attachment{device: guestDevice, socket: socket, host: host}
+	a.configurer = configurer{device: guestDevice, link: &a.link}
+	if guestDevice.IsConfigured {
+		a.link.OmitDefaultRoute()
+	}
 	a.writer = guestWriter{neighbors: &a.link.Neighbors, socket: socket, countDrops: a.countDrops}
 	a.outbound, err = worker.NewQueue(scheduler, socket.Descriptor(), a, &frameBatchPool)
 	if err != nil {
@@ -64,23 +63,13 @@ func (a *attachment) connect() (err error) {
 
 // setPort sets the guest's port, which is nil if it is not bound to the host.
 func (a *attachment) setPort(port *core.Port) {
-	a.firstPort.CompareAndSwap(nil, port)
 	if port != nil {
 		a.outbound.TenantID.Store(port.TenantID)
 	}
 	a.link.SetPort(port)
+	a.configurer.setPort(port)
 	a.sendAnnouncements()
 	a.writer.releasePackets()
-}
-
-// configureDevice applies port, unless that is nil or has been applied. It is not repeated after an error.
-func (a *attachment) configureDevice(port *core.Port) error {
-	if port == nil || port == a.configuredPort {
-		return nil
-	}
-	previous := cmp.Or(a.configuredPort, a.firstPort.Load())
-	a.configuredPort = port
-	return a.device.Configure(previous, port)
 }
 
 func (a *attachment) refreshNeighbors() { a.socket.WriteFrames(a.link.Neighbors.BuildRefreshQueries()) }
@@ -145,6 +134,7 @@ func (a *attachment) dropQueuedFrames() {
 
 // close stops forwarding and leaves the device as it is.
 func (a *attachment) close() {
+	a.configurer.setPort(nil)
 	a.outbound.Close()
 	a.dropQueuedFrames()
 	a.pollDevice()

@@ -78,8 +78,8 @@ func parseTarget(request *agentv1.AttachPortRequest) (device.Target, error) {
 }
 
 // DetachPort implements AgentService.
-func (a *hostAgent) DetachPort(_ context.Context, request *agentv1.DetachPortRequest) (*agentv1.Port, error) {
-	if err := a.table.detachPort(request.GetPortId()); err != nil {
+func (a *hostAgent) DetachPort(ctx context.Context, request *agentv1.DetachPortRequest) (*agentv1.Port, error) {
+	if err := a.table.detachPort(ctx, request.GetPortId()); err != nil {
 		return nil, convertError(err)
 	}
 	return a.table.describePort(request.GetPortId()), nil

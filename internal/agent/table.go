@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,12 +36,15 @@ type portTable struct {
 	owner uint64
 
 	// changeMutex serializes changes of attachments. They take milliseconds, for which the session must not wait.
+	// It is not held while a guest's interface is configured, because the guest controls how long that takes.
 	changeMutex sync.Mutex
 	mutex       sync.Mutex
 	ports       map[uint64]*core.Port
 	// attachments is written with both mutexes held, and read with either.
 	attachments map[uint64]*attachment
-	// portChanges is broadcast after each change of ports.
+	// lockedPorts has the ID of each port for which a request of the local API is in progress.
+	lockedPorts sync.Map
+	// portChanges is broadcast after each change of ports or lockedPorts.
 	portChanges notify.Signal
 }
 
@@ -125,66 +129,97 @@ func (t *portTable) findAttachment(portID uint64) *attachment {
 	return t.attachments[portID]
 }
 
+// lockPort serializes the requests for portID.
+func (t *portTable) lockPort(ctx context.Context, portID uint64) (unlock func(), err error) {
+	err = t.portChanges.WaitUntil(ctx, func() bool {
+		_, isBusy := t.lockedPorts.LoadOrStore(portID, true)
+		return !isBusy
+	})
+	return func() {
+		t.lockedPorts.Delete(portID)
+		t.portChanges.Broadcast()
+	}, err
+}
+
 // attachPort attaches target to portID.
 func (t *portTable) attachPort(ctx context.Context, portID uint64, target device.Target) error {
-	ctx, cancel := context.WithTimeout(ctx, bindingTimeout)
+	bindingContext, cancel := context.WithTimeout(ctx, bindingTimeout)
 	defer cancel()
-	var port *core.Port
-	err := t.portChanges.WaitUntil(ctx, func() bool {
-		port = t.getPort(portID)
-		return port != nil || !target.IsConfigured
-	})
+	err := t.portChanges.WaitUntil(bindingContext, func() bool { return t.getPort(portID) != nil || !target.IsConfigured })
 	if err != nil {
 		return fmt.Errorf("port_id %d is %w, so its addresses are unknown; bind it first or set no_configure",
 			portID, errNotBound)
 	}
-	// The port can change before the attachment is added.
-	defer t.portChanges.Broadcast()
-	t.changeMutex.Lock()
-	defer t.changeMutex.Unlock()
-	if existing := t.findAttachment(portID); existing != nil {
-		if err := existing.device.Reuse(target); err != nil || !target.IsConfigured {
-			return err
-		}
-		return existing.device.Configure(nil, port)
-	}
-	guestDevice, err := device.Create(t.owner, portID, target, port)
+	unlock, err := t.lockPort(ctx, portID)
 	if err != nil {
 		return err
 	}
-	if err := t.startAttachment(guestDevice, port); err != nil {
+	defer unlock()
+	existing, err := t.findReusableAttachment(portID, target)
+	if err != nil {
+		return err
+	} else if existing != nil {
+		return existing.configurer.applyRequest(target, nil)
+	}
+	guestDevice, isNew, err := t.acquireDevice(portID, target)
+	if err != nil {
+		return err
+	}
+	if err = t.startAttachment(guestDevice, target); err != nil && isNew {
 		return errors.Join(err, guestDevice.Remove())
 	}
-	return nil
+	return err
+}
+
+// findReusableAttachment returns the attachment of portID, or nil. It ends an attachment to an earlier namespace at
+// the path of target, such as that of a container before its restart.
+func (t *portTable) findReusableAttachment(portID uint64, target device.Target) (*attachment, error) {
+	t.changeMutex.Lock()
+	defer t.changeMutex.Unlock()
+	existing := t.findAttachment(portID)
+	if existing == nil || !existing.device.HasTarget(target) || !existing.device.IsNamespaceReplaced() {
+		return existing, nil
+	}
+	return nil, t.removeDevice(existing, "namespace replaced")
+}
+
+// acquireDevice creates the device of target, or returns the one that an earlier enrollment of the host has left.
+func (t *portTable) acquireDevice(portID uint64, target device.Target) (guestDevice *device.Device, isNew bool, err error) {
+	t.changeMutex.Lock()
+	defer t.changeMutex.Unlock()
+	guestDevice, err = device.Create(t.owner, portID, target, t.getPort(portID))
+	if !errors.Is(err, device.ErrInUse) {
+		return guestDevice, true, err
+	}
+	orphan, searchErr := device.FindOrphan(t.owner, portID)
+	if orphan == nil || !orphan.HasTarget(target) || orphan.IsNamespaceReplaced() {
+		return nil, false, errors.Join(err, searchErr)
+	}
+	return orphan, false, nil
 }
 
 // startAttachment configures the guest after the socket is open and before the host delivers to it. The first
-// packets of neither direction are therefore lost. port is nil if it is not bound to the host.
-func (t *portTable) startAttachment(guestDevice *device.Device, port *core.Port) error {
+// packets of neither direction are therefore lost.
+func (t *portTable) startAttachment(guestDevice *device.Device, target device.Target) error {
 	attached, err := openAttachment(t.host, t.scheduler, guestDevice)
 	if err != nil {
 		return err
 	}
-	if err := attached.configureDevice(port); err != nil {
+	err = attached.configurer.applyRequest(target, t.getPort(guestDevice.PortID))
+	if err == nil && guestDevice.Owner != t.owner {
+		err = guestDevice.SetOwner(t.owner)
+	}
+	if err != nil {
 		attached.close()
 		return err
 	}
+	t.changeMutex.Lock()
+	defer t.changeMutex.Unlock()
 	if err := t.addAttachment(attached); err != nil {
 		return err
 	}
 	go attached.forwardFrames()
 	return nil
-}
-
-// configureDevices applies the changes of ports to their devices.
-func (t *portTable) configureDevices() {
-	t.changeMutex.Lock()
-	defer t.changeMutex.Unlock()
-	for portID, attached := range t.attachments {
-		if err := attached.configureDevice(t.getPort(portID)); err != nil {
-			slog.Warn("device was not configured for its changed port", "port_id", portID, "error", err)
-		}
-	}
 }
 
 // pollDevices counts the kernel's drops, ends the attachments whose devices were deleted, and calls action for the others.
@@ -198,30 +233,40 @@ func (t *portTable) pollDevices(action func(*attachment)) {
 	}
 }
 
-func (t *portTable) detachPort(portID uint64) error {
+func (t *portTable) detachPort(ctx context.Context, portID uint64) error {
+	unlock, err := t.lockPort(ctx, portID)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	t.changeMutex.Lock()
 	defer t.changeMutex.Unlock()
-	attached := t.attachments[portID]
-	if attached == nil {
-		return fmt.Errorf("port_id %d is %w", portID, errNotAttached)
+	if attached := t.attachments[portID]; attached != nil {
+		return t.removeDevice(attached, "request")
 	}
+	orphan, err := device.FindOrphan(t.owner, portID)
+	if orphan != nil {
+		return orphan.Remove()
+	}
+	return cmp.Or(err, fmt.Errorf("port_id %d is %w", portID, errNotAttached))
+}
+
+// removeDevice ends an attachment with its device. It requires changeMutex.
+func (t *portTable) removeDevice(attached *attachment, cause string) error {
 	attached.pollDevice() // The device's counters end with it.
 	if err := attached.device.Remove(); err != nil {
 		return err
 	}
-	t.removeAttachment(attached, "request")
+	t.removeAttachment(attached, cause)
 	return nil
 }
 
-// maintainAttachments configures and polls the devices, and repeats announcements, until ctx ends.
+// maintainAttachments polls the devices, and repeats announcements, until ctx ends.
 func (t *portTable) maintainAttachments(ctx context.Context) {
 	polls := time.Tick(devicePollInterval)
 	announcements := time.Tick(guest.AnnouncementInterval)
 	for {
-		portChanged := t.portChanges.Next()
-		t.configureDevices()
 		select {
-		case <-portChanged:
 		case <-polls:
 			t.pollDevices((*attachment).refreshNeighbors)
 		case <-announcements:

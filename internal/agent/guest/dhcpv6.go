@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"io"
 	"net/netip"
 	"slices"
 
@@ -19,7 +20,7 @@ var (
 // answerDHCPv6 leases all IPv6 addresses of the port in the client's first identity association, and revokes any
 // other address (RFC 8415). It keeps no state.
 func answerDHCPv6(r *request) ([]byte, packet.DropReason) {
-	message, err := dhcpv6.MessageFromBytes(r.body)
+	message, err := parseDHCPv6Message(r.body)
 	if err != nil {
 		return nil, packet.DropMalformed
 	}
@@ -37,6 +38,39 @@ func answerDHCPv6(r *request) ([]byte, packet.DropReason) {
 	r.link.Neighbors.invalidateOtherMACs(r.sourceMAC)
 	return packet.AppendUDP(nil, netip.AddrPortFrom(LinkLocalRouter, dhcpv6.DefaultServerPort),
 		netip.AddrPortFrom(r.info.Source, dhcpv6.DefaultClientPort), reply.ToBytes()), packet.DropNone
+}
+
+// parseDHCPv6Message decodes only the options that the server uses. Others, such as a compressed domain list, can take
+// far more time to decode than their length suggests.
+func parseDHCPv6Message(body []byte) (*dhcpv6.Message, error) {
+	const headerLength = 4
+	message, err := dhcpv6.MessageFromBytes(body[:min(len(body), headerLength)])
+	if err != nil {
+		return nil, err
+	}
+	return message, message.Options.FromBytesWithParser(body[headerLength:], parseMessageOption)
+}
+
+func parseMessageOption(code dhcpv6.OptionCode, data []byte) (dhcpv6.Option, error) {
+	const associationHeaderLength = 12
+	switch {
+	case code == dhcpv6.OptionClientID || code == dhcpv6.OptionServerID:
+		return dhcpv6.ParseOption(code, data)
+	case code != dhcpv6.OptionIANA:
+		return &dhcpv6.OptionGeneric{OptionCode: code, OptionData: data}, nil
+	case len(data) < associationHeaderLength:
+		return nil, io.ErrUnexpectedEOF
+	}
+	association := &dhcpv6.OptIANA{IaId: [4]byte(data)}
+	return association, association.Options.FromBytesWithParser(data[associationHeaderLength:], parseAssociationOption)
+}
+
+func parseAssociationOption(code dhcpv6.OptionCode, data []byte) (dhcpv6.Option, error) {
+	const addressHeaderLength = 24
+	if code != dhcpv6.OptionIAAddr {
+		return &dhcpv6.OptionGeneric{OptionCode: code, OptionData: data}, nil
+	}
+	return dhcpv6.ParseOption(code, data[:min(len(data), addressHeaderLength)])
 }
 
 // buildDHCPv6Reply returns the reply to message without its identifiers, or nil.

@@ -3,22 +3,15 @@ package device
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/vishvananda/netlink"
-	"github.com/vishvananda/netns"
 	"golang.org/x/sys/unix"
 
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/guest"
-)
-
-const (
-	localRouteTimeout      = 10 * time.Second
-	localRoutePollInterval = 200 * time.Microsecond
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 // assignment is an address of a guest's interface, with the next hop of its default route.
@@ -39,23 +32,12 @@ func listAssignments(port *core.Port) (assignments []assignment) {
 	return assignments
 }
 
-func (a assignment) buildAddress() *netlink.Addr {
-	address := a.prefix.Addr()
-	entry := &netlink.Addr{IPNet: &net.IPNet{IP: address.AsSlice(), Mask: net.CIDRMask(a.prefix.Bits(), address.BitLen())}}
-	if address.Is6() {
-		entry.Flags = unix.IFA_F_NODAD
-	}
-	return entry
-}
-
-func (a assignment) buildRoute(link netlink.Link, protocol netlink.RouteProtocol) *netlink.Route {
-	return &netlink.Route{LinkIndex: link.Attrs().Index, Gw: a.router.AsSlice(), Protocol: protocol}
-}
-
-// Configure makes the device carry packets of the MTU of port. If IsConfigured is set, it also replaces the
-// addresses of previous, which may be nil, with those of port on the guest's interface, and gives the namespace a
-// default route for each of their families unless it has one.
-func (d *Device) Configure(previous, port *core.Port) error {
+// Configure makes the device and the guest's interface match port: their MTU, the MAC and, if IsConfigured is set,
+// the addresses and missing default routes. applied is the port of the last successful call, or nil to check
+// everything. former, which may be nil, is an earlier port whose addresses the agent may have added without a mark.
+//
+// The guest controls the size of its tables, and so the duration of the call.
+func (d *Device) Configure(port, applied, former *core.Port) error {
 	hostLink, err := netlink.LinkByIndex(d.link.Attrs().Index)
 	if err == nil && hostLink.Attrs().MTU < port.MTU {
 		err = netlink.LinkSetMTU(hostLink, port.MTU)
@@ -63,91 +45,78 @@ func (d *Device) Configure(previous, port *core.Port) error {
 	if err != nil {
 		return fmt.Errorf("set the MTU of device %q to %d: %w", d.Name(), port.MTU, err)
 	}
-	oldAssignments := listAssignments(previous)
-	newAssignments := listAssignments(port)
-	if !d.IsConfigured || slices.Equal(oldAssignments, newAssignments) {
+	assignments := listAssignments(port)
+	setsLink := applied == nil || applied.MAC != port.MAC
+	setsAddresses := d.IsConfigured && !slices.Equal(listAssignments(applied), assignments)
+	if d.TAP != "" || !setsLink && !setsAddresses {
 		return nil
 	}
-	namespace, err := openNamespace(d.Namespace)
-	if err != nil {
+	return d.runOnGuestInterface(func(link netlink.Link) (err error) {
+		if setsLink {
+			err = configureLink(link, port)
+		}
+		if setsAddresses {
+			err = errors.Join(err, replaceAssignments(link, listAssignments(former), assignments))
+		}
 		return err
-	}
-	defer namespace.Close()
-	if err := d.checkPeerNamespace(hostLink, namespace); err != nil {
-		return err
-	}
-	return d.runOnGuestInterface(namespace, func(link netlink.Link) error {
-		return replaceAssignments(link, oldAssignments, newAssignments)
 	})
 }
 
-// checkPeerNamespace refuses a path that names another namespace than it did, such as that of a reused process ID.
-func (d *Device) checkPeerNamespace(hostLink netlink.Link, namespace netns.NsHandle) error {
-	id, err := netlink.GetNetNsIdByFd(int(namespace))
-	if err == nil && id != hostLink.Attrs().NetNsID {
-		return fmt.Errorf("netns %q is %w: it does not hold the peer of device %q", d.Namespace, ErrUnusable, d.Name())
+func configureLink(link netlink.Link, port *core.Port) (err error) {
+	// An interface that was created before its port was bound has the lowest tenant MTU. Any other is the guest's choice.
+	if link.Attrs().MTU == geneve.TenantMTU {
+		err = netlink.LinkSetMTU(link, port.MTU)
+	}
+	if !slices.Equal(link.Attrs().HardwareAddr, port.MAC[:]) {
+		err = errors.Join(err, netlink.LinkSetHardwareAddr(link, port.MAC[:]))
 	}
 	return err
 }
 
-func replaceAssignments(link netlink.Link, oldAssignments, newAssignments []assignment) error {
-	// Deleting an IPv4 address also deletes the later ones of its subnet, so the additions come last.
-	for _, old := range oldAssignments {
-		// The deletions fail if the guest has made them itself.
-		if !slices.ContainsFunc(newAssignments, func(kept assignment) bool { return kept.router == old.router }) {
-			_ = netlink.RouteDel(old.buildRoute(link, unix.RTPROT_BOOT))
-		}
-		if !slices.Contains(newAssignments, old) {
-			_ = netlink.AddrDel(link, old.buildAddress())
-		}
-	}
-	for _, added := range newAssignments {
-		if err := addAssignment(link, added); err != nil {
-			return fmt.Errorf("address %s: %w", added.prefix.Addr(), err)
+// replaceAssignments gives link the addresses of assignments, and deletes the others that are marked as the agent's
+// or are in formerAssignments. It adds before it deletes, because the kernel deletes an interface's routes with its
+// last address. An address that fails does not keep the others from being replaced.
+func replaceAssignments(link netlink.Link, formerAssignments, assignments []assignment) error {
+	errs := []error{enableAddressPromotion(link)}
+	for _, added := range assignments {
+		if err := addAddress(link, added.prefix); err != nil {
+			errs = append(errs, fmt.Errorf("address %s: %w", added.prefix.Addr(), err))
 		}
 	}
-	return nil
+	isMarked, err := listAddresses(link)
+	if err != nil {
+		return fmt.Errorf("list addresses: %w", err)
+	}
+	var staleAssignments []assignment
+	var unroutedSubnets []netip.Prefix
+	for prefix := range isMarked {
+		hasAddress := func(a assignment) bool { return a.prefix.Addr() == prefix.Addr() }
+		switch index := slices.IndexFunc(assignments, hasAddress); {
+		case index >= 0 && assignments[index].prefix == prefix:
+		case index >= 0 && prefix.Addr().Is6():
+			// The prefix length of an IPv6 address changes only by its deletion, so a route stands for the new length.
+			unroutedSubnets = append(unroutedSubnets, assignments[index].prefix.Masked())
+		case isMarked[prefix] || slices.ContainsFunc(formerAssignments, func(a assignment) bool {
+			return a.prefix == prefix || hasAddress(a) && prefix.Addr().Is6()
+		}):
+			staleAssignments = append(staleAssignments, deriveAssignment(prefix))
+		}
+	}
+	errs = append(errs, replaceOnLinkRoutes(link, unroutedSubnets),
+		replaceDefaultRoute(link, netlink.FAMILY_V4, staleAssignments, assignments),
+		replaceDefaultRoute(link, netlink.FAMILY_V6, staleAssignments, assignments))
+	for _, stale := range staleAssignments {
+		if err := netlink.AddrDel(link, &netlink.Addr{IPNet: convertPrefix(stale.prefix)}); !errors.Is(err, unix.EADDRNOTAVAIL) {
+			errs = append(errs, err)
+		}
+	}
+	return errors.Join(errs...)
 }
 
-func addAssignment(link netlink.Link, added assignment) error {
-	err := netlink.AddrReplace(link, added.buildAddress())
-	switch {
-	case errors.Is(err, unix.EACCES):
-		return fmt.Errorf("IPv6 is %w: the namespace sets net.ipv6.conf.all.disable_ipv6 or "+
-			"net.ipv6.conf.default.disable_ipv6 to 1; set both to 0, or remove the port's IPv6 addresses", ErrUnusable)
-	case errors.Is(err, unix.EOPNOTSUPP):
-		return fmt.Errorf("IPv6 is %w: the kernel lacks it or was started with ipv6.disable=1", ErrUnusable)
-	case err != nil:
-		return err
+// deriveAssignment returns the assignment of an address whose port is no longer known.
+func deriveAssignment(prefix netip.Prefix) assignment {
+	if prefix.Addr().Is6() {
+		return assignment{prefix, guest.LinkLocalRouter}
 	}
-	if err := addDefaultRoute(link, added); err != nil {
-		return err
-	}
-	return waitForLocalRoute(added.prefix.Addr())
-}
-
-// waitForLocalRoute returns when the namespace accepts packets for address. The kernel adds the route of an IPv6
-// address in the background, even without duplicate address detection.
-func waitForLocalRoute(address netip.Addr) error {
-	for deadline := time.Now().Add(localRouteTimeout); time.Now().Before(deadline); {
-		// A guest's own routing rules can make the lookup fail, and then there is nothing to wait for.
-		if routes, _ := netlink.RouteGet(address.AsSlice()); len(routes) == 0 || routes[0].Type == unix.RTN_LOCAL {
-			return nil
-		}
-		time.Sleep(localRoutePollInterval)
-	}
-	return fmt.Errorf("the kernel added no local route within %s", localRouteTimeout)
-}
-
-func addDefaultRoute(link netlink.Link, added assignment) error {
-	// The kernel removes a route from a router advertisement when the guest enables forwarding, so it is replaced.
-	for {
-		err := netlink.RouteAdd(added.buildRoute(link, unix.RTPROT_BOOT))
-		if !errors.Is(err, unix.EEXIST) {
-			return err
-		}
-		if netlink.RouteDel(added.buildRoute(link, unix.RTPROT_RA)) != nil {
-			return nil // The namespace has a default route of its own.
-		}
-	}
+	return assignment{prefix, prefix.Masked().Addr().Next()}
 }

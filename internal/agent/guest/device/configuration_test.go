@@ -1,6 +1,7 @@
 package device
 
 import (
+	"net"
 	"net/netip"
 	"os"
 	"runtime"
@@ -22,7 +23,7 @@ func enterNewNamespace(t *testing.T) {
 
 func TestAddedIPv6AddressReceivesAtOnce(t *testing.T) {
 	enterNewNamespace(t)
-	link := &netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: "guest"}, PeerName: "host"}
+	link := &netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: "guest", Flags: net.FlagUp}, PeerName: "host"}
 	require.NoError(t, netlink.LinkAdd(link))
 	require.NoError(t, netlink.LinkSetUp(link))
 	require.NoError(t, netlink.LinkSetUp(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: link.PeerName}}))
@@ -30,7 +31,7 @@ func TestAddedIPv6AddressReceivesAtOnce(t *testing.T) {
 	address := netip.MustParseAddr("fd00::1")
 	for range 500 {
 		address = address.Next()
-		require.NoError(t, addAssignment(link, assignment{netip.PrefixFrom(address, 64), netip.MustParseAddr("fe80::1")}))
+		require.NoError(t, addAddress(link, netip.PrefixFrom(address, 64)))
 		routes, err := netlink.RouteGet(address.AsSlice())
 		require.NoError(t, err)
 		require.Equal(t, unix.RTN_LOCAL, routes[0].Type, address)

@@ -86,9 +86,14 @@ func Create(owner, portID uint64, target Target, port *core.Port) (*Device, erro
 	return d, nil
 }
 
+// HasTarget reports whether target names the guest's side of the device.
+func (d *Device) HasTarget(target Target) bool {
+	return target.TAP == d.TAP && target.Namespace == d.Namespace && target.Interface == d.Interface
+}
+
 // Reuse checks that a repeated request for an attachment names the same target. It records a new IsConfigured.
 func (d *Device) Reuse(target Target) error {
-	if target.TAP != d.TAP || target.Namespace != d.Namespace || target.Interface != d.Interface {
+	if !d.HasTarget(target) {
 		return fmt.Errorf("port_id %d is %w: it is attached to device %q", d.PortID, ErrInUse, d.Name())
 	}
 	if d.IsConfigured || !target.IsConfigured {
@@ -111,12 +116,9 @@ func parseAlias(link netlink.Link) (record Record) {
 
 // List returns the devices that Create has set up for owner.
 func List(owner uint64) (devices []*Device, err error) {
-	links, err := netlink.LinkList()
-	for errors.Is(err, netlink.ErrDumpInterrupted) {
-		links, err = netlink.LinkList()
-	}
+	links, err := listLinks()
 	if err != nil {
-		return nil, fmt.Errorf("list network devices: %w", err)
+		return nil, err
 	}
 	for _, link := range links {
 		switch record := parseAlias(link); {
@@ -131,15 +133,37 @@ func List(owner uint64) (devices []*Device, err error) {
 	return devices, nil
 }
 
+func listLinks() ([]netlink.Link, error) {
+	links, err := netlink.LinkList()
+	for errors.Is(err, netlink.ErrDumpInterrupted) {
+		links, err = netlink.LinkList()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("list network devices: %w", err)
+	}
+	return links, nil
+}
+
+// repeatInterruptedDump repeats dump a bounded number of times, because a guest can change its tables without end.
+func repeatInterruptedDump[Entry any](dump func() ([]Entry, error)) (entries []Entry, err error) {
+	const maxAttemptCount = 10
+	for range maxAttemptCount {
+		if entries, err = dump(); !errors.Is(err, netlink.ErrDumpInterrupted) {
+			break
+		}
+	}
+	return entries, err
+}
+
 // Name returns the device's name in the host's namespace.
 func (d *Device) Name() string { return d.link.Attrs().Name }
 
-// Remove ends the attachment. An adopted TAP device is left down; any other device is deleted.
+// Remove ends the attachment. An adopted TAP device is left down and empty; any other device is deleted.
 func (d *Device) Remove() (err error) {
 	if !d.IsAdopted {
 		err = netlink.LinkDel(d.link)
 	} else if err = netlink.LinkSetDown(d.link); err == nil {
-		err = errors.Join(netlink.LinkSetAlias(d.link, ""), removeIsolation(d.link))
+		err = errors.Join(discardQueuedFrames(d.link), netlink.LinkSetAlias(d.link, ""), removeIsolation(d.link))
 	}
 	if err != nil && !errors.Is(err, unix.ENODEV) {
 		return fmt.Errorf("remove device %q: %w", d.Name(), err)

@@ -1,11 +1,16 @@
 package device
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
 )
 
 func TestUDPSegmentationIsDisabledOnKernelsThatCannotDescribeIt(t *testing.T) {
@@ -27,4 +32,23 @@ func TestCreateRefusesInvalidTargets(t *testing.T) {
 		require.ErrorIs(t, err, ErrInvalid)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestMainThreadNeverEntersAGuestNamespace(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("network namespaces need root")
+	}
+	namespace, err := netns.Get()
+	require.NoError(t, err)
+	defer namespace.Close()
+	var calls sync.WaitGroup
+	for range 1000 {
+		calls.Go(func() {
+			assert.NoError(t, runInNamespace(namespace, func() error {
+				assert.NotEqual(t, unix.Getpid(), unix.Gettid())
+				return nil
+			}))
+		})
+	}
+	calls.Wait()
 }

@@ -1,13 +1,13 @@
 package device
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 
 	"github.com/vishvananda/netlink"
 )
 
-// createTAP creates a persistent TAP device or adopts an unused one, and leaves it down.
+// createTAP creates a persistent TAP device or adopts an unused one, and leaves it down and empty.
 func (d *Device) createTAP() error {
 	err := checkName("tap", d.TAP)
 	if err != nil {
@@ -18,7 +18,10 @@ func (d *Device) createTAP() error {
 		if err := checkAdoptable(d.link); err != nil {
 			return err
 		}
-		return netlink.LinkSetDown(d.link)
+		if err := netlink.LinkSetDown(d.link); err != nil {
+			return err
+		}
+		return discardQueuedFrames(d.link)
 	}
 	attributes := netlink.NewLinkAttrs()
 	attributes.Name = d.TAP
@@ -29,6 +32,24 @@ func (d *Device) createTAP() error {
 	}
 	if err := netlink.LinkAdd(d.link); err != nil {
 		return fmt.Errorf("create tap %q: %w", d.TAP, err)
+	}
+	return nil
+}
+
+// discardQueuedFrames empties the queues from which a hypervisor reads. They outlast a link that is down, but the
+// kernel resizes them to the device's transmit queue length. link must be down.
+func discardQueuedFrames(link netlink.Link) error {
+	// A length of 0 is left by a crash between the two changes, and would drop every frame.
+	const defaultQueueLength = 1000
+	current, err := netlink.LinkByIndex(link.Attrs().Index)
+	if err == nil {
+		err = netlink.LinkSetTxQLen(link, 0)
+	}
+	if err == nil {
+		err = netlink.LinkSetTxQLen(link, cmp.Or(current.Attrs().TxQLen, defaultQueueLength))
+	}
+	if err != nil {
+		return fmt.Errorf("tap %q is %w: empty its queues: %w", link.Attrs().Name, ErrUnusable, err)
 	}
 	return nil
 }
@@ -45,10 +66,9 @@ func checkAdoptable(link netlink.Link) error {
 	if link.Attrs().MasterIndex != 0 {
 		return fmt.Errorf("tap %q is %w: it belongs to a bridge or another master device", name, ErrInUse)
 	}
-	addresses, err := netlink.AddrList(link, netlink.FAMILY_ALL)
-	for errors.Is(err, netlink.ErrDumpInterrupted) {
-		addresses, err = netlink.AddrList(link, netlink.FAMILY_ALL)
-	}
+	addresses, err := repeatInterruptedDump(func() ([]netlink.Addr, error) {
+		return netlink.AddrList(link, netlink.FAMILY_ALL)
+	})
 	for _, address := range addresses {
 		if address.IP.To4() != nil || !address.IP.IsLinkLocalUnicast() {
 			return fmt.Errorf("tap %q is %w: it has the host address %s", name, ErrInUse, address.IPNet)

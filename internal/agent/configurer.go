@@ -1,0 +1,79 @@
+package agent
+
+import (
+	"cmp"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/agent/guest"
+	"fathom.example/fathom/internal/agent/guest/device"
+)
+
+// configurer keeps one device configured for its port. Each has its own goroutine, so that a guest whose namespace
+// is slow to configure delays no other. It is safe for concurrent use.
+type configurer struct {
+	device *device.Device
+	link   *guest.Link
+	// port is nil while it is not bound to the host.
+	port atomic.Pointer[core.Port]
+	// formerPort is the last port that was applied or, before that, the first that was set. After a restart that is
+	// the saved port.
+	formerPort atomic.Pointer[core.Port]
+	// isScheduled is true while a goroutine waits to apply port.
+	isScheduled atomic.Bool
+
+	// mutex guards appliedPort and the changes of device.
+	mutex sync.Mutex
+	// appliedPort is nil unless the last configuration succeeded.
+	appliedPort *core.Port
+}
+
+// setPort applies port, unless it is nil, in the background.
+func (c *configurer) setPort(port *core.Port) {
+	c.port.Store(port)
+	c.formerPort.CompareAndSwap(nil, port)
+	if port == nil || c.isScheduled.Swap(true) {
+		return
+	}
+	go func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.isScheduled.Store(false)
+		if err := c.applyPort(c.port.Load()); err != nil {
+			slog.Warn("device was not configured for its changed port", "port_id", c.device.PortID, "error", err)
+		}
+	}()
+}
+
+// applyRequest checks the whole device for a request to attach target. It uses initialPort, which may be nil,
+// until setPort has been called.
+func (c *configurer) applyRequest(target device.Target, initialPort *core.Port) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.device.Reuse(target); err != nil {
+		return err
+	}
+	if c.device.IsConfigured {
+		c.link.OmitDefaultRoute()
+	}
+	c.appliedPort = nil
+	return c.applyPort(cmp.Or(c.port.Load(), initialPort))
+}
+
+func (c *configurer) applyPort(port *core.Port) error {
+	previous := c.appliedPort
+	if port == nil || port == previous {
+		return nil
+	}
+	err := c.device.Configure(port, previous, c.formerPort.Swap(port))
+	if c.device.TAP == "" && (previous == nil || previous.MAC != port.MAC) {
+		c.link.SetGuestMAC(port.MAC)
+	}
+	c.appliedPort = nil
+	if err == nil {
+		c.appliedPort = port
+	}
+	return err
+}

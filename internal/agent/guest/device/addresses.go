@@ -1,0 +1,117 @@
+package device
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// agentProtocol marks the addresses and on-link routes that the agent has added to a guest's interface.
+	agentProtocol = 0xfa
+	// addressProtocolAttribute is IFA_PROTO. Kernels before 5.18 ignore it.
+	addressProtocolAttribute = 11
+	// promoteSecondariesSetting is IPV4_DEVCONF_PROMOTE_SECONDARIES.
+	promoteSecondariesSetting = 20
+
+	minLocalRoutePollInterval = 100 * time.Microsecond
+	maxLocalRoutePollInterval = 10 * time.Second
+)
+
+func convertPrefix(prefix netip.Prefix) *net.IPNet {
+	return &net.IPNet{IP: prefix.Addr().AsSlice(), Mask: net.CIDRMask(prefix.Bits(), prefix.Addr().BitLen())}
+}
+
+// addAddress adds prefix to link with agentProtocol, which package netlink cannot set.
+func addAddress(link netlink.Link, prefix netip.Prefix) error {
+	address := convertPrefix(prefix)
+	message := nl.NewIfAddrmsg(nl.GetIPFamily(address.IP))
+	message.Index = uint32(link.Attrs().Index)
+	message.Prefixlen = uint8(prefix.Bits())
+	request := nl.NewNetlinkRequest(unix.RTM_NEWADDR, unix.NLM_F_CREATE|unix.NLM_F_REPLACE|unix.NLM_F_ACK)
+	request.AddData(message)
+	request.AddData(nl.NewRtAttr(unix.IFA_LOCAL, address.IP))
+	request.AddData(nl.NewRtAttr(addressProtocolAttribute, []byte{agentProtocol}))
+	if prefix.Addr().Is6() {
+		message.Flags = unix.IFA_F_NODAD
+	} else {
+		broadcast := slices.Clone(address.IP)
+		for index := range broadcast {
+			broadcast[index] |= ^address.Mask[index]
+		}
+		request.AddData(nl.NewRtAttr(unix.IFA_BROADCAST, broadcast))
+	}
+	_, err := request.Execute(unix.NETLINK_ROUTE, 0)
+	switch {
+	case errors.Is(err, unix.EACCES):
+		return fmt.Errorf("IPv6 is %w: the namespace sets net.ipv6.conf.all.disable_ipv6 or "+
+			"net.ipv6.conf.default.disable_ipv6 to 1; set both to 0, or remove the port's IPv6 addresses", ErrUnusable)
+	case errors.Is(err, unix.EOPNOTSUPP):
+		return fmt.Errorf("IPv6 is %w: the kernel lacks it or was started with ipv6.disable=1", ErrUnusable)
+	case err != nil || prefix.Addr().Is4() || link.Attrs().Flags&net.FlagUp == 0:
+		return err
+	}
+	return waitForLocalRoute(prefix.Addr())
+}
+
+// waitForLocalRoute returns when the namespace accepts packets for an IPv6 address. The kernel adds its route in the
+// background, even without duplicate address detection. A route lookup would depend on the guest's routing rules.
+func waitForLocalRoute(address netip.Addr) error {
+	filter := &netlink.Route{Table: unix.RT_TABLE_UNSPEC, Type: unix.RTN_LOCAL, Dst: netlink.NewIPNet(address.AsSlice())}
+	for interval := minLocalRoutePollInterval; interval < maxLocalRoutePollInterval; interval *= 2 {
+		routes, err := listRoutes(netlink.FAMILY_V6, filter, netlink.RT_FILTER_TABLE|netlink.RT_FILTER_TYPE|netlink.RT_FILTER_DST)
+		if err != nil || len(routes) > 0 {
+			return err
+		}
+		time.Sleep(interval)
+	}
+	return fmt.Errorf("the kernel added no local route within %s", maxLocalRoutePollInterval)
+}
+
+// listAddresses returns the addresses of link, each with whether it has agentProtocol.
+func listAddresses(link netlink.Link) (map[netip.Prefix]bool, error) {
+	messages, err := repeatInterruptedDump(func() ([][]byte, error) {
+		request := nl.NewNetlinkRequest(unix.RTM_GETADDR, unix.NLM_F_DUMP)
+		request.AddData(nl.NewIfAddrmsg(netlink.FAMILY_ALL))
+		return request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWADDR)
+	})
+	if err != nil {
+		return nil, err
+	}
+	isMarked := map[netip.Prefix]bool{}
+	for _, encoded := range messages {
+		message := nl.DeserializeIfAddrmsg(encoded)
+		if int(message.Index) != link.Attrs().Index {
+			continue
+		}
+		attributes, err := nl.ParseRouteAttrAsMap(encoded[message.Len():])
+		if err != nil {
+			return nil, err
+		}
+		address, _ := netip.AddrFromSlice(attributes[unix.IFA_ADDRESS].Value)
+		prefix := netip.PrefixFrom(address, int(message.Prefixlen))
+		isMarked[prefix] = slices.Equal(attributes[addressProtocolAttribute].Value, []byte{agentProtocol})
+	}
+	return isMarked, nil
+}
+
+// enableAddressPromotion keeps the kernel from deleting, with an IPv4 address of link, the later ones of its subnet.
+func enableAddressPromotion(link netlink.Link) error {
+	message := nl.NewIfInfomsg(unix.AF_UNSPEC)
+	message.Index = int32(link.Attrs().Index)
+	settings := nl.NewRtAttr(unix.IFLA_AF_SPEC|unix.NLA_F_NESTED, nil)
+	settings.AddRtAttr(unix.AF_INET|unix.NLA_F_NESTED, nil).AddRtAttr(unix.IFLA_INET_CONF|unix.NLA_F_NESTED, nil).
+		AddRtAttr(promoteSecondariesSetting, nl.Uint32Attr(1))
+	request := nl.NewNetlinkRequest(unix.RTM_SETLINK, unix.NLM_F_ACK)
+	request.AddData(message)
+	request.AddData(settings)
+	_, err := request.Execute(unix.NETLINK_ROUTE, 0)
+	return err
+}

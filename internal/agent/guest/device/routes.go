@@ -1,0 +1,70 @@
+package device
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+)
+
+func listRoutes(family int, filter *netlink.Route, filterMask uint64) ([]netlink.Route, error) {
+	return repeatInterruptedDump(func() ([]netlink.Route, error) {
+		return netlink.RouteListFiltered(family, filter, filterMask)
+	})
+}
+
+// replaceDefaultRoute gives the namespace a default route of family through the first of assignments, unless it has
+// one of any metric. It deletes the default routes that the agent added for formerAssignments or advertised.
+func replaceDefaultRoute(link netlink.Link, family int, formerAssignments, assignments []assignment) error {
+	routes, err := listRoutes(family, &netlink.Route{}, netlink.RT_FILTER_DST)
+	if err != nil {
+		return err
+	}
+	staleRoutes := slices.DeleteFunc(slices.Clone(routes), func(route netlink.Route) bool {
+		hasRouter := func(a assignment) bool { return route.Gw.Equal(a.router.AsSlice()) }
+		isCurrent := slices.ContainsFunc(assignments, hasRouter)
+		// The kernel removes a route from a router advertisement when the guest enables forwarding, so it is replaced.
+		isStale := route.Protocol == unix.RTPROT_RA ||
+			route.Protocol == unix.RTPROT_BOOT && !isCurrent && slices.ContainsFunc(formerAssignments, hasRouter)
+		return route.LinkIndex != link.Attrs().Index || !isStale
+	})
+	index := slices.IndexFunc(assignments, func(a assignment) bool { return nl.GetIPFamily(a.router.AsSlice()) == family })
+	if index >= 0 && len(staleRoutes) == len(routes) {
+		err = netlink.RouteReplace(&netlink.Route{
+			LinkIndex: link.Attrs().Index, Gw: assignments[index].router.AsSlice(), Protocol: unix.RTPROT_BOOT,
+		})
+	}
+	for _, route := range staleRoutes {
+		err = errors.Join(err, deleteRoute(&route))
+	}
+	return err
+}
+
+// replaceOnLinkRoutes makes subnets the only IPv6 routes of link that have agentProtocol.
+func replaceOnLinkRoutes(link netlink.Link, subnets []netip.Prefix) error {
+	// The kernel's own on-link routes have metric 256, and would be merged with a route of the same metric.
+	const metric = 257
+	template := netlink.Route{LinkIndex: link.Attrs().Index, Protocol: agentProtocol, Priority: metric}
+	routes, err := listRoutes(netlink.FAMILY_V6, &template, netlink.RT_FILTER_OIF|netlink.RT_FILTER_PROTOCOL)
+	for _, subnet := range subnets {
+		template.Dst = convertPrefix(subnet)
+		err = errors.Join(err, netlink.RouteReplace(&template))
+	}
+	for _, route := range routes {
+		if !slices.ContainsFunc(subnets, func(subnet netip.Prefix) bool { return subnet.String() == route.Dst.String() }) {
+			err = errors.Join(err, deleteRoute(&route))
+		}
+	}
+	return err
+}
+
+// deleteRoute succeeds if route is already absent.
+func deleteRoute(route *netlink.Route) error {
+	if err := netlink.RouteDel(route); !errors.Is(err, unix.ESRCH) {
+		return err
+	}
+	return nil
+}
