@@ -24,14 +24,13 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 	case geneve.ControlPortQuery:
 		f.answerPortQuery(header, datagram)
 	case geneve.ControlHostReply:
-		f.gateway.subpaths.recordAnswer(datagram.Source, header.GatewayToken)
-		f.gateway.detours.recordHostReply(now, datagram.Source)
+		f.gateway.hosts.recordAnswer(now, datagram.Source, header.GatewayToken)
 	case geneve.ControlDetour:
 		if header.HopCount == 0 {
 			f.relayMessage(now, header, datagram)
 		} else {
 			host, _ := geneve.CutRelayAddress(datagram.Data[geneve.HeaderLength:])
-			f.gateway.detours.recordProbeAnswer(host, int64(header.Version))
+			f.gateway.hosts.recordProbeAnswer(now, host, datagram.Source, int64(header.Version))
 		}
 	case geneve.ControlRelay:
 		f.relayMessage(now, header, datagram)
@@ -80,7 +79,7 @@ func (f *Forwarder) relayMessage(now time.Time, header *geneve.Header, datagram 
 		f.sendAnswer(*header, geneve.ControlGatewayReply, datagram.Source, nil)
 	}
 	geneve.AppendRelayAddress(body[:0], datagram.Source)
-	f.gateway.subpaths.selectSubpath(now, header, receiver)
+	f.gateway.hosts.selectSubpath(now, header, receiver)
 	f.sendControl(header, receiver, body)
 }
 

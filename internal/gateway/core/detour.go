@@ -6,98 +6,88 @@ package core
 
 import (
 	"net/netip"
-	"sync"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"fathom.example/fathom/internal/network/geneve"
 )
 
 const (
-	detourTableBits = 12
 	// detourProbeInterval is also the time in which a probe must be answered.
 	detourProbeInterval = 200 * time.Millisecond
-	// detourLifetime is how long an answer through a peer is valid if no packet causes another probe.
-	detourLifetime = 3 * time.Second
+	// searchProbeCount peers are probed at once while none is known to reach a host.
+	searchProbeCount = 3
+	// maxDetourProbes limits the probes for all hosts in one detourProbeInterval, because congestion causes them too.
+	maxDetourProbes = 4096
 	// minHostSilence is the time after any answer of a host in which it gets no detour.
 	minHostSilence = 500 * time.Millisecond
 	// maxDetourHopCount ends a loop with a peer that passes the packet back for lack of its version.
 	maxDetourHopCount = 4
 )
 
-// detour is the state of one host that has left the checks of a subpath unanswered.
+// detour is the state of one host that has left a check unanswered.
 type detour struct {
-	host netip.AddrPort
 	// answeredAt is the time of the host's last answer without a peer.
 	answeredAt time.Time
-	// peer is that of the last probe. It may be used until validUntil.
-	peer                 netip.AddrPort
-	probedAt, validUntil time.Time
-	isProbeAnswered      bool
-	nextPeerIndex        uint64
+	// isNeeded is true if a subpath has had unansweredTimeoutCount timeouts, the last one after answeredAt.
+	isNeeded bool
+	// peer is the first through which the host answered. It is used, however rare packets are, until a probe through
+	// it stays unanswered or it leaves the pool.
+	peer            netip.AddrPort
+	probedAt        time.Time
+	isProbeAnswered bool
+	nextPeerIndex   int
 }
 
-type detourSlot struct {
-	mutex sync.Mutex
-	detour
-}
-
-// detourTable is a cache of fixed size. It is safe for concurrent use.
-type detourTable struct {
-	peers atomic.Pointer[[]netip.AddrPort]
-	slots [1 << detourTableBits]detourSlot
-}
-
-func (t *detourTable) lockSlot(host netip.AddrPort) *detourSlot {
-	slot := &t.slots[hashSubpath(host, 0)>>(64-detourTableBits)]
-	slot.mutex.Lock()
-	return slot
-}
-
-// selectPeer returns the peer that is known to reach host, and the one to probe now. Either may be invalid.
-func (t *detourTable) selectPeer(now time.Time, host netip.AddrPort) (confirmed, probed netip.AddrPort) {
-	slot := t.lockSlot(host)
-	defer slot.mutex.Unlock()
-	if slot.host != host && now.Sub(slot.probedAt) >= detourProbeInterval && !now.Before(slot.validUntil) {
-		slot.detour = detour{host: host, nextPeerIndex: hashSubpath(host, 0) >> 32}
+func (p *hostPaths) recordTimeout(timeoutCount uint8) {
+	if p.detour == nil {
+		p.detour = new(detour)
 	}
-	peers := t.peers.Load()
-	if slot.host != host || now.Sub(slot.answeredAt) < minHostSilence || peers == nil || len(*peers) == 0 {
+	p.detour.isNeeded = p.detour.isNeeded || timeoutCount == unansweredTimeoutCount
+}
+
+// selectPeer returns the peer that is to carry the packets for host, and those to probe now. Any may be invalid.
+// Probes start before a detour is needed, so that the next packet of a sparse flow can take it.
+func (g *Gateway) selectPeer(now time.Time, host netip.AddrPort) (confirmed netip.AddrPort, probed [searchProbeCount]netip.AddrPort) {
+	paths, mutex := g.hosts.lockPaths(now, host)
+	defer mutex.Unlock()
+	d := paths.detour
+	peers := g.peers.Load()
+	if d == nil || now.Sub(d.answeredAt) < minHostSilence || peers == nil {
 		return confirmed, probed
 	}
-	if now.Sub(slot.probedAt) >= detourProbeInterval {
-		if !slot.isProbeAnswered {
-			slot.peer = (*peers)[slot.nextPeerIndex%uint64(len(*peers))]
-			slot.nextPeerIndex++
-			slot.validUntil = time.Time{}
+	isProbeDue := now.Sub(d.probedAt) >= detourProbeInterval
+	if isProbeDue && (!d.isProbeAnswered || !slices.Contains(*peers, d.peer)) {
+		d.peer = netip.AddrPort{}
+	}
+	if d.isNeeded {
+		confirmed = d.peer
+	}
+	searchCount := min(searchProbeCount, len(*peers))
+	switch {
+	case isProbeDue && d.peer.IsValid() && g.detourProbes.AllowN(now, 1):
+		probed[0] = d.peer
+	case isProbeDue && !d.peer.IsValid() && g.detourProbes.AllowN(now, searchCount):
+		hostOffset := int(host.Addr().As16()[15]) + int(host.Port()) // It spreads the detours over the peers.
+		for index := range searchCount {
+			probed[index] = (*peers)[(hostOffset+d.nextPeerIndex)%len(*peers)]
+			d.nextPeerIndex++
 		}
-		slot.probedAt = now
-		slot.isProbeAnswered = false
-		probed = slot.peer
+	default:
+		return confirmed, probed
 	}
-	if now.Before(slot.validUntil) {
-		confirmed = slot.peer
-	}
+	d.probedAt = now
+	d.isProbeAnswered = false
 	return confirmed, probed
 }
 
-// recordProbeAnswer takes the answer to the probe that was sent at probedAtMicroseconds, in Unix time.
-func (t *detourTable) recordProbeAnswer(host netip.AddrPort, probedAtMicroseconds int64) {
-	slot := t.lockSlot(host)
-	defer slot.mutex.Unlock()
-	if slot.host == host && slot.probedAt.UnixMicro() == probedAtMicroseconds {
-		slot.isProbeAnswered = true
-		slot.validUntil = slot.probedAt.Add(detourLifetime)
-	}
-}
-
-// recordHostReply ends the detour to host, even if the reply is too late to confirm its subpath.
-func (t *detourTable) recordHostReply(now time.Time, host netip.AddrPort) {
-	slot := t.lockSlot(host)
-	defer slot.mutex.Unlock()
-	if slot.host == host {
-		slot.answeredAt = now
-		slot.validUntil = time.Time{}
+// recordProbeAnswer takes the answer through peer to the probe that was sent at probedAtMicroseconds, in Unix time.
+func (t *hostTable) recordProbeAnswer(now time.Time, host, peer netip.AddrPort, probedAtMicroseconds int64) {
+	paths, mutex := t.lockPaths(now, host)
+	defer mutex.Unlock()
+	if d := paths.detour; d != nil && !d.isProbeAnswered && d.probedAt.UnixMicro() == probedAtMicroseconds {
+		d.isProbeAnswered = true
+		d.peer = peer
 	}
 }
 
@@ -105,14 +95,16 @@ func (t *detourTable) recordHostReply(now time.Time, host netip.AddrPort) {
 func (f *Forwarder) selectLastHop(now time.Time, permitted *job) netip.AddrPort {
 	header := &permitted.header
 	host := permitted.verdict.nextHop
-	isUnanswered := f.gateway.subpaths.selectSubpath(now, header, host)
-	if !isUnanswered || header.HopCount > maxDetourHopCount {
+	isSuspected := f.gateway.hosts.selectSubpath(now, header, host)
+	if !isSuspected || header.HopCount > maxDetourHopCount {
 		return host
 	}
-	confirmed, probed := f.gateway.detours.selectPeer(now, host)
-	if probed.IsValid() {
-		probe := geneve.Header{Control: geneve.ControlDetour, Version: uint64(now.UnixMicro())}
-		f.sendControl(&probe, probed, geneve.AppendRelayAddress(nil, host))
+	confirmed, probed := f.gateway.selectPeer(now, host)
+	for _, peer := range probed {
+		if peer.IsValid() {
+			probe := geneve.Header{Control: geneve.ControlDetour, Version: uint64(now.UnixMicro())}
+			f.sendControl(&probe, peer, geneve.AppendRelayAddress(nil, host))
+		}
 	}
 	if !confirmed.IsValid() {
 		return host

@@ -8,6 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/gateway/gatewaytest"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/geneve"
 )
 
@@ -17,6 +20,9 @@ var poolAddresses = []netip.AddrPort{
 	netip.MustParseAddrPort("192.0.2.103:6081"),
 }
 
+// furtherHosts has the addresses of hosts that act like the server's.
+var furtherHosts = netip.MustParsePrefix("198.18.0.0/16")
+
 // gatewayPool joins three gateways and the server's host.
 type gatewayPool struct {
 	gateways map[netip.AddrPort]*fixture
@@ -24,6 +30,8 @@ type gatewayPool struct {
 	cutGateways []netip.AddrPort
 	// isHostSilent makes the host answer nothing, like an agent of the first release.
 	isHostSilent bool
+	// omitsRequests keeps the source host from requesting confirmation, as it may for sparse traffic.
+	omitsRequests bool
 	// lastHops has the gateway of each delivered packet.
 	lastHops []netip.AddrPort
 }
@@ -46,7 +54,8 @@ func (p *gatewayPool) transmitMessage(source netip.AddrPort, sent message) {
 			p.transmitMessage(destination, output)
 		}
 	}
-	if destination != serverHost.UnderlayAddress || slices.Contains(p.cutGateways, source) {
+	isServerHost := destination == serverHost.UnderlayAddress || furtherHosts.Contains(destination.Addr())
+	if !isServerHost || slices.Contains(p.cutGateways, source) {
 		return
 	}
 	if sent.header.Flags&geneve.FlagDecided != 0 {
@@ -72,7 +81,9 @@ func (p *gatewayPool) sendPackets(count int, interval time.Duration) []netip.Add
 		}
 		request := newRequest(tenantID)
 		request.address = poolAddresses[0]
-		request.header.Flags = geneve.FlagConfirm
+		if !p.omitsRequests {
+			request.header.Flags = geneve.FlagConfirm
+		}
 		request.header.ReplyPort = 6081
 		p.transmitMessage(clientHost.UnderlayAddress, request)
 	}
@@ -96,4 +107,51 @@ func TestSilentHostGetsItsPacketsWithoutADetour(t *testing.T) {
 	p := newGatewayPool(t)
 	p.isHostSilent = true
 	require.Equal(t, slices.Repeat(poolAddresses[:1], 300), p.sendPackets(300, 10*time.Millisecond))
+}
+
+func TestFlowOfAnyRateLeavesADeadLastHop(t *testing.T) {
+	for _, milliseconds := range []time.Duration{50, 200, 290, 450, 590, 700, 1000, 4000, 600_000} {
+		interval := milliseconds * time.Millisecond
+		p := newGatewayPool(t)
+		p.omitsRequests = true
+		for phase := range 4 {
+			p.cutGateways = nil
+			require.Len(t, p.sendPackets(20+phase, interval), 20+phase, interval)
+			p.cutGateways = poolAddresses[:2]
+			p.sendPackets(max(2, int(1500/milliseconds)+1), interval)
+			require.Len(t, p.sendPackets(40, interval), 40, interval)
+		}
+	}
+}
+
+func TestEveryUnreachableHostGetsADetour(t *testing.T) {
+	const hostCount = 1000
+	p := newGatewayPool(t)
+	var requests []message
+	for index := range uint64(hostCount) {
+		id := (1000 + index) << 8
+		scattered := index * index * index % 65519 // Consecutive addresses would not collide in a hash table.
+		address := netip.AddrFrom4([4]byte{198, 18, byte(scattered >> 8), byte(scattered)})
+		for _, gateway := range p.gateways {
+			gateway.PutHost(model.Host{ID: id, UnderlayAddress: netip.AddrPortFrom(address, 6081)})
+			gateway.Commit(tenantID,
+				gatewaytest.PutRoute(model.Route{ID: 999<<8 | 1, Prefix: furtherHosts, Subnet: true}),
+				gatewaytest.PutPort(&statev1.Port{Id: id | 1, HostId: id, Generation: 1, BoundVersion: 1}, address))
+		}
+		request := newRequest(tenantID)
+		request.address = poolAddresses[0]
+		request.payload = buildUDP(clientAddress, address)
+		request.header.Flags = geneve.FlagConfirm
+		request.header.ReplyPort = 6081
+		requests = append(requests, request)
+	}
+	p.cutGateways = poolAddresses[:1]
+	for range 6 {
+		p.sendPackets(1, 150*time.Millisecond)
+		p.lastHops = nil
+		for _, request := range requests {
+			p.transmitMessage(clientHost.UnderlayAddress, request)
+		}
+	}
+	require.Equal(t, hostCount, len(p.lastHops))
 }

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"fathom.example/fathom/internal/model"
 )
 
@@ -44,12 +46,13 @@ type Output interface {
 
 // Gateway is the state that all Forwarders share. It is safe for concurrent use.
 type Gateway struct {
-	config    Config
-	isServing atomic.Bool
-	hold      hold
-	subpaths  subpathTable
-	detours   detourTable
-	limiter   limiter
+	config       Config
+	isServing    atomic.Bool
+	hold         hold
+	hosts        hostTable
+	peers        atomic.Pointer[[]netip.AddrPort]
+	detourProbes *rate.Limiter
+	limiter      limiter
 }
 
 // NewGateway returns a gateway that is not serving and has no peers.
@@ -61,9 +64,10 @@ func NewGateway(config Config) *Gateway {
 		config.ChargeTenant = func(uint64, time.Duration, int) {}
 	}
 	return &Gateway{
-		config:  config,
-		hold:    hold{tenants: map[uint64]*heldTenant{}},
-		limiter: limiter{rate: float64(config.Capacity)},
+		config:       config,
+		hold:         hold{tenants: map[uint64]*heldTenant{}},
+		detourProbes: rate.NewLimiter(rate.Every(detourProbeInterval/maxDetourProbes), maxDetourProbes),
+		limiter:      limiter{rate: float64(config.Capacity)},
 	}
 }
 
@@ -75,7 +79,7 @@ func (g *Gateway) SetServing(isServing bool) { g.isServing.Store(isServing) }
 // It retains peers.
 func (g *Gateway) SetPeers(peers []netip.AddrPort) {
 	g.hold.setPeers(peers)
-	g.detours.peers.Store(&peers)
+	g.peers.Store(&peers)
 }
 
 // NotifyStateChange makes held packets due before the time that Poll last returned.

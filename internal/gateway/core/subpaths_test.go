@@ -15,7 +15,7 @@ import (
 func TestPacketsLeaveSubpathsThatTheHostDoesNotConfirm(t *testing.T) {
 	const requestedIndex, workingIndex = 15, 1
 	host := netip.MustParseAddrPort("192.0.2.1:6081")
-	table := new(subpathTable)
+	table := new(hostTable)
 	checkCount := 0
 	for milliseconds := int64(0); milliseconds < 2000; milliseconds += 10 {
 		header := geneve.Header{SubpathIndex: requestedIndex, ReplyPort: 6081}
@@ -25,7 +25,7 @@ func TestPacketsLeaveSubpathsThatTheHostDoesNotConfirm(t *testing.T) {
 		table.selectSubpath(time.UnixMilli(1e12+milliseconds), &header, host)
 		require.Equal(t, milliseconds >= 200, header.SubpathIndex == workingIndex, "at %d ms", milliseconds)
 		if header.SubpathIndex == workingIndex && header.Flags&geneve.FlagConfirm != 0 {
-			table.recordAnswer(host, header.GatewayToken)
+			table.recordAnswer(time.UnixMilli(1e12+milliseconds), host, header.GatewayToken)
 			checkCount++
 		}
 	}
