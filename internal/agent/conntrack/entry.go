@@ -66,6 +66,8 @@ type entry struct {
 	// savedAt and slot are 0 until the entry is in the storage.
 	savedAt time.Duration
 	slot    Slot
+	// hasSeenSYN is true if this table has seen the start of the connection, so any earlier record is of another one.
+	hasSeenSYN bool
 	// nextSequences holds the TCP sequence number after the last one that each side has sent.
 	nextSequences [2]uint32
 }
@@ -158,6 +160,7 @@ func (e *entry) recordSYN(sender side) {
 	if !e.isEstablished() && (sender == sidePeer || !isPeerConnecting) {
 		e.state = state{peerPortID: e.peerPortID}
 		e.setOpener(sender)
+		e.hasSeenSYN = true
 	}
 	e.ends[sender] |= endSent | endSynchronizing
 }

@@ -109,24 +109,45 @@ func (t *Table) ImportRecords(now time.Duration, records []byte) error {
 	}
 	for record := range slices.Chunk(records, RecordLength) {
 		connection, imported := (*Record)(record).decode(now)
-		if t.shouldImport(now, connection, &imported) {
-			t.commitChange(now, connection, t.insert(now, connection, imported), imported.state)
+		if !imported.hasExpired(now, connection) {
+			merged := t.mergeEntry(now, connection, imported)
+			t.commitChange(now, connection, t.insert(now, connection, merged), merged.state)
 		}
 	}
 	return nil
 }
 
-// shouldImport reports whether imported knows more than the table. An entry that the table made while the record was
-// in transit is kept, unless its opener is only assumed.
-func (t *Table) shouldImport(now time.Duration, connection key, imported *entry) bool {
-	if imported.hasExpired(now, connection) {
-		return false
+// mergeEntry returns the unsaved entry that results from imported and the one that the table has.
+func (t *Table) mergeEntry(now time.Duration, connection key, imported entry) entry {
+	if imported.ends[sidePeer]&endSynchronizing != 0 {
+		// The local port may have accepted the SYN on this host already, and a SYN-ACK makes no entry.
+		imported.ends[sideLocal] |= endAcknowledged
 	}
 	existing := t.findLive(now, connection)
 	if existing == nil || existing.activeAt < imported.activeAt {
-		return true
+		return imported
 	}
+	// The table made its entry while the record was in transit, so each has seen some of the connection's packets.
+	merged := *existing
+	hasSamePeer := existing.peerPortID == 0 || existing.peerPortID == imported.peerPortID
+	if hasSamePeer && isOpenerAssumed(now, connection, existing, &imported) {
+		merged = imported
+		merged.activeAt = existing.activeAt
+	}
+	if connection.isTCP() && (hasSamePeer || imported.peerPortID == 0) && !existing.hasSeenSYN && !imported.isClosed() {
+		const progressFlags = endSent | endAcknowledged | endFinished
+		for index := range merged.ends {
+			merged.ends[index] |= (existing.ends[index] | imported.ends[index]) & progressFlags
+		}
+		merged.flags |= existing.flags & (flagReset | flagValidReset)
+	}
+	merged.slot = 0
+	merged.savedAt = 0
+	return merged
+}
+
+// isOpenerAssumed reports whether imported knows more about the opener than the later entry existing.
+func isOpenerAssumed(now time.Duration, connection key, existing, imported *entry) bool {
 	hasYieldedEarly := existing.flags&flagYielded != 0 && now-imported.localSentAt < openerSilence
-	isAssumed := hasYieldedEarly || existing.flags&flagGuess != 0 || !connection.isTCP() && existing.isUnanswered()
-	return isAssumed && (existing.peerPortID == 0 || existing.peerPortID == imported.peerPortID)
+	return hasYieldedEarly || existing.flags&flagGuess != 0 || !connection.isTCP() && existing.isUnanswered()
 }

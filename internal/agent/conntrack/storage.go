@@ -35,7 +35,8 @@ type Storage interface {
 func (t *Table) Restore(now time.Duration, saved Saved) {
 	// The clock may have been set back while the agent was stopped.
 	connection, restored := saved.Record.decode(min(saved.SavedAt+saveInterval, now))
-	if !t.shouldImport(now, connection, &restored) {
+	existing := t.findLive(now, connection)
+	if restored.hasExpired(now, connection) || existing != nil && existing.activeAt >= restored.activeAt {
 		t.storage.Delete(saved.Slot)
 		return
 	}

@@ -78,7 +78,7 @@ func (c *connectionTracker) countEvictions(now Time, p *port) {
 // receiveConnections imports and acknowledges one chunk of a handoff. It returns false if the host has not learned
 // the new binding yet.
 func (c *connectionTracker) receiveConnections(
-	now Time, source netip.AddrPort, header *geneve.Header, records []byte, output Output,
+	now Time, source handoffRoute, header *geneve.Header, records []byte, output Output,
 ) bool {
 	p := c.findDestination(header)
 	if p == nil {
@@ -89,7 +89,7 @@ func (c *connectionTracker) receiveConnections(
 		return true
 	}
 	header.Control = controlConnectionsReceived
-	c.sendDatagram(source, header, nil, output)
+	source.sendMessage(*header, nil, controlLink{c.hostTables, output})
 	return true
 }
 

@@ -68,7 +68,7 @@ func (ps *pathSelector) probeUnconfirmedPath(now Time, p *port, rule *directRule
 	ps.probePath(now, p, rule, rule.liveness.takeProbe(now), output)
 }
 
-// probePath asks the peer to confirm the path.
+// probePath asks the peer to confirm the path. A subpath comes into use only by carrying a probe of the full MTU.
 func (ps *pathSelector) probePath(now Time, p *port, rule *directRule, request probe, output Output) {
 	message := pathMessage{
 		flags: pathRequest, bytesPerSecond: rule.bytesPerSecond, key: rule.key,
@@ -76,6 +76,9 @@ func (ps *pathSelector) probePath(now Time, p *port, rule *directRule, request p
 	}
 	if rule.isInitiator {
 		message.flags |= pathSolicit
+	}
+	if !rule.isConfirmed || !rule.liveness.isInUse(request.subpathIndex) {
+		request.length = p.MTU
 	}
 	ps.sendPathMessage(p, rule, request.subpathIndex, message.encode(request.length), output)
 }
@@ -178,7 +181,7 @@ func (ps *pathSelector) answerProbe(
 	if rule.outbound != nil && !rule.isConfirmed && request.flags&pathConfirm == 0 {
 		answer.flags |= pathRequest
 		answer.requestToken = makeRequestToken(now, rule.peerAddress)
-		length = rule.liveness.nextProbe.length
+		length = p.MTU
 	}
 	if answer.flags != 0 {
 		ps.sendPathMessage(p, rule, subpathIndex, answer.encode(length), output)

@@ -35,6 +35,8 @@ type handoff struct {
 	// target and targetAddress are zero while the port's binding is unknown.
 	target        geneve.Binding
 	targetAddress netip.AddrPort
+	// answeringGateway answered the last query. relay is that gateway in every other repetition, and otherwise invalid.
+	answeringGateway, relay netip.AddrPort
 	// isAcknowledged is indexed by chunk.
 	isAcknowledged []bool
 	nextChunkIndex int
@@ -91,10 +93,13 @@ func (s *handoffs) setTarget(now Time, target geneve.Binding, address netip.Addr
 }
 
 // receivePortAnswer handles a gateway's geneve.ControlPortAnswer.
-func (s *handoffs) receivePortAnswer(now Time, header *geneve.Header, body []byte, link controlLink) {
+func (s *handoffs) receivePortAnswer(now Time, gateway netip.AddrPort, header *geneve.Header, body []byte, link controlLink) {
 	if header.Destination.PortID == 0 {
 		s.discard(header.Source.PortID)
 		return
+	}
+	if h := s.byPortID.Get(header.Source.PortID); h != nil {
+		h.answeringGateway = gateway
 	}
 	s.setTarget(now, header.Destination, geneve.DecodeLocation(body), header.Version, link)
 }
@@ -127,6 +132,7 @@ func (s *handoffs) poll(now Time, gateways []netip.AddrPort, link controlLink) {
 		case now >= h.dueAt:
 			h.dueAt = now + h.getInterval(now)
 			h.queryGateway(gateways, link)
+			h.alternateRoute()
 			h.nextChunkIndex = 0
 			h.sendChunks(now, handoffWindow, link)
 		}
@@ -141,6 +147,15 @@ func (h *handoff) isComplete() bool {
 
 func (h *handoff) getInterval(now Time) time.Duration {
 	return min(max((now-h.departedAt)/4, minHandoffInterval), maxHandoffInterval)
+}
+
+// alternateRoute changes between the direct path and a gateway, because either may be the one that has failed.
+func (h *handoff) alternateRoute() {
+	if h.relay.IsValid() {
+		h.relay = netip.AddrPort{}
+	} else {
+		h.relay = h.answeringGateway
+	}
 }
 
 // queryGateway asks the gateways in turn, so that a failed one only delays the answer.
@@ -169,7 +184,7 @@ func (h *handoff) sendChunks(now Time, count int, link controlLink) {
 		}
 		header.Version = uint64(h.nextChunkIndex)
 		records := h.table.AppendRecords(nil, now, h.nextChunkIndex*recordsPerChunk, recordsPerChunk)
-		link.send(h.targetAddress, header, records)
+		handoffRoute{h.targetAddress, h.relay}.sendMessage(header, records, link)
 		count--
 	}
 }

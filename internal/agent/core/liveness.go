@@ -100,14 +100,20 @@ func (l *liveness) getSubpath(index uint8) *subpath {
 	return &l.subpaths[index]
 }
 
+// isInUse reports whether the flows that prefer the subpath with index take it.
+func (l *liveness) isInUse(index uint8) bool {
+	s := l.getSubpath(index)
+	return !s.isFailed && (s.confirmedAt != 0 || !l.usesOnlyConfirmed)
+}
+
 // selectSubpath returns the subpath of the flow with flowHash. If that cannot be used, it returns a replacement, and
 // occasionally probes the preferred one.
 func (l *liveness) selectSubpath(now Time, flowHash uint32, sendProbe func(probe)) uint8 {
 	index := uint8(flowHash % uint32(l.subpathCount))
-	preferred := l.getSubpath(index)
-	if !preferred.isFailed && (preferred.confirmedAt != 0 || !l.usesOnlyConfirmed) {
+	if l.isInUse(index) {
 		return index
 	}
+	preferred := l.getSubpath(index)
 	if preferred.requestedAt == 0 || now-preferred.requestedAt >= unusedSubpathProbeInterval {
 		preferred.requestedAt = now
 		sendProbe(probe{index, preferred.requestedLength})

@@ -16,6 +16,8 @@ const (
 	pathConfirm
 	// pathReject says that the sender has no rule for the receiver's direct packets, and returns them to a gateway.
 	pathReject
+	// pathHandoff is the first byte of a relayed message that is part of a handoff, and no pathMessage.
+	pathHandoff
 )
 
 // pathMessage is the body of a controlDirectPath message, whose header names the tenant and both bindings. It is

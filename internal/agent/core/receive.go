@@ -122,7 +122,9 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 		r.checker.recordGatewayReply()
 		r.selector.receiveGatewayReply(now, source, &header, output)
 	case geneve.ControlRelay:
-		r.selector.receiveRelayedMessage(now, &header, payload, output)
+		if !r.tracker.receiveRelayedHandoff(now, source, &header, payload, output) {
+			r.selector.receiveRelayedMessage(now, &header, payload, output)
+		}
 	case geneve.ControlDetour:
 		if header.HopCount > 0 {
 			r.sendDatagram(source, &geneve.Header{Control: geneve.ControlDetour, Version: header.Version}, payload, output)
@@ -130,7 +132,7 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 	case controlDirectPath:
 		r.selector.receivePathMessage(now, &header, payload, output)
 	case geneve.ControlPortAnswer:
-		r.tracker.handoffs.receivePortAnswer(now, &header, payload, controlLink{r.hostTables, output})
+		r.tracker.handoffs.receivePortAnswer(now, source, &header, payload, controlLink{r.hostTables, output})
 	case controlConnectionsReceived:
 		r.tracker.handoffs.receiveAcknowledgement(now, &header, controlLink{r.hostTables, output})
 	default:
@@ -145,11 +147,11 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 func (r *receiver) dispatchPayload(now Time, source netip.AddrPort, header *geneve.Header, payload []byte, output Output) bool {
 	switch {
 	case header.Control == controlConnections:
-		return r.tracker.receiveConnections(now, source, header, payload, output)
+		return r.tracker.receiveConnections(now, handoffRoute{host: source}, header, payload, output)
 	case header.Control == geneve.ControlNone && header.Flags&(geneve.FlagDecided|geneve.ConditionalFlags) != 0:
 		return r.receiveFromGateway(now, header, payload, output)
 	case header.Control == geneve.ControlNone && header.Flags&geneve.FlagDirect != 0:
-		r.receiveDirect(now, source, header, payload, output)
+		return r.receiveDirect(now, source, header, payload, output)
 	case header.Control == geneve.ControlNone && header.HopCount > 0 && r.selector.gateways.findGateway(source) != nil:
 		r.resendUndecided(now, source, header, payload, output)
 	default:
@@ -169,7 +171,7 @@ func (r *receiver) receiveFromGateway(now Time, header *geneve.Header, payload [
 		}
 		return hasDeparted
 	}
-	if !p.isAttached && now < p.learnedAt+holdTimeout {
+	if p.isAboutToAttach(now) {
 		return false
 	}
 	wasReturned := r.returns.redeem(now, header)
@@ -208,11 +210,12 @@ func (r *receiver) resendUndecided(now Time, gateway netip.AddrPort, header *gen
 }
 
 // receiveDirect delivers a packet that the host's own direct rule for both bindings permits, and returns any other.
-func (r *receiver) receiveDirect(now Time, source netip.AddrPort, header *geneve.Header, payload []byte, output Output) {
+// Its result is that of dispatchPayload.
+func (r *receiver) receiveDirect(now Time, source netip.AddrPort, header *geneve.Header, payload []byte, output Output) bool {
 	var info packet.Info
 	if info.Parse(payload) != nil {
 		r.dropOnHost(now, header.TenantID, packet.DropMalformed)
-		return
+		return true
 	}
 	var rule *directRule
 	p := r.findDestination(header)
@@ -226,6 +229,10 @@ func (r *receiver) receiveDirect(now Time, source netip.AddrPort, header *geneve
 	if isPathAccepted && isConfirmRequested {
 		r.selector.answerDirectPacket(source, header, &info, pathConfirm, output)
 	}
+	if isPathAccepted && p.isAboutToAttach(now) {
+		header.Flags &^= geneve.FlagConfirm // The request has been answered.
+		return false
+	}
 	if isPathAccepted && r.checkCoverage(now, rule, traffic) && rule.inbound.Permits(traffic, p.ID) {
 		if rule.inbound.DeniesOpening(traffic) {
 			header.Flags |= geneve.FlagOpeningDenied
@@ -233,7 +240,7 @@ func (r *receiver) receiveDirect(now Time, source netip.AddrPort, header *geneve
 		rule.receivedBytes += uint64(len(payload))
 		r.lastDelivered.rule = rule
 		r.deliverPacket(now, p, header, &info, Delivery{Packet: payload, Path: PathDirect}, output)
-		return
+		return true
 	}
 	if !isPathAccepted && (isConfirmRequested || now-r.lastRejectAt >= minRejectInterval) {
 		r.lastRejectAt = now
@@ -242,11 +249,15 @@ func (r *receiver) receiveDirect(now Time, source netip.AddrPort, header *geneve
 	if p == nil {
 		if departureVersion, hasDeparted := r.findDepartureVersion(header); hasDeparted {
 			r.returnAfterDeparture(now, header, payload, departureVersion, output)
-			return
+			return true
 		}
 	}
 	r.returnPacket(now, header, payload, output)
+	return true
 }
+
+// isAboutToAttach reports whether the packets for p are held for its VM.
+func (p *port) isAboutToAttach(now Time) bool { return !p.isAttached && now < p.learnedAt+holdTimeout }
 
 func (r *receiver) deliverPacket(now Time, p *port, header *geneve.Header, info *packet.Info, delivery Delivery, output Output) {
 	if !p.isAttached {
