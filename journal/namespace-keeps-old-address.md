@@ -1,0 +1,13 @@
+# A namespace kept its old address after an agent's restart
+
+**Found by** a model testing the packet path. The address changed while the agent was down and had lost its disk, or while the port was unbound. The guest stayed unreachable.
+
+**Cause.** The agent applied the difference between two remembered ports, and took the first port after a start for the applied one.
+
+**Fix.** The agent reads the interface, and marks its own addresses with `IFA_PROTO`. It deletes marked addresses that the port lacks, and those of the saved port, which earlier releases did not mark.
+
+**Test.** `TestAgentWithoutItsDiskReplacesOnlyItsOwnAddresses`.
+
+**Rejected.** Deleting every address that the port lacks would take a virtual address from a guest that is about to claim it. The device's alias has no room for eight addresses.
+
+**Cost.** Before Linux 5.18 the new address arrives, but an old one can stay beside it.

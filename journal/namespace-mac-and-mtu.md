@@ -1,0 +1,11 @@
+# A namespace kept an outdated MAC and MTU
+
+**Found by** a model testing the packet path (the MAC), and a model trying public bug reports (the MTU). `port update --mac` never reached the guest. A namespace attached before its move kept a random MAC and MTU 1,340, and lost larger datagrams silently.
+
+**Cause.** Both were set only when the veth pair was created.
+
+**Fix.** They are part of every configuration, also with `--no-configure`. The MTU is raised only from its initial value, so one that the guest chose stays. The agent resolves the guest's MAC again after a change.
+
+**Test.** `TestNamespaceGetsTheMACAndMTUOfItsPort`.
+
+**Cost.** A MAC that the guest itself gave the interface is replaced when the agent restarts.
