@@ -7,6 +7,8 @@ import (
 
 	"github.com/hashicorp/terraform-plugin-framework/types"
 	"google.golang.org/protobuf/proto"
+
+	"fathom.example/fathom/internal/model/input"
 )
 
 // reference names a resource. id is 0 if the reference has only a name.
@@ -17,6 +19,7 @@ type reference struct {
 
 // parseReference parses a name, or an id attribute: NAME/ID for a tenant, and otherwise TENANT/NAME/ID.
 func parseReference(text string) reference {
+	text = input.Trim(text)
 	parts := strings.Split(text, "/")
 	id, err := strconv.ParseUint(parts[len(parts)-1], 10, 64)
 	if len(parts) == 1 || err != nil {
@@ -37,8 +40,13 @@ func getMessageID(resource proto.Message) uint64 {
 // getNumericID returns the cluster's ID of the resource, or 0 before its creation or import.
 func (a attributes) getNumericID() uint64 { return parseReference(a.getString(idAttribute)).id }
 
+// hasSameName ignores the surrounding white space that the cluster ignores.
+func (a attributes) hasSameName(other attributes) bool {
+	return input.Trim(a.getString("name")) == input.Trim(other.getString("name"))
+}
+
 func (a attributes) formatImportID() string {
-	return strings.TrimPrefix(parseReference(a.getString("tenant")).name+"/"+a.getString("name"), "/")
+	return strings.TrimPrefix(parseReference(a.getString("tenant")).name+"/"+input.Trim(a.getString("name")), "/")
 }
 
 func (a attributes) setID(resource proto.Message) {

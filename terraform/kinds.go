@@ -63,12 +63,12 @@ var ruleKind = &resourceKind{
 		"direction": newRequiredString(`"ingress" or "egress".`),
 		"action":    newRequiredString(`"allow" or "deny".`),
 		"priority":  newNumber("The lowest number wins, and deny wins a tie.", 1000, 65535),
-		"protocol": schema.StringAttribute{
+		"protocol": refuseEmptyString(schema.StringAttribute{
 			Optional:    true,
 			Computed:    true,
 			Default:     stringdefault.StaticString("any"),
 			Description: "The name or number of an IP protocol.",
-		},
+		}),
 		"ports":           newMatchSet(`Destination ports, such as "22" or "8000-8999".`),
 		"remote_prefixes": newMatchSet(`The peer's prefixes; "internal" stands for the tenant's subnets.`),
 		"remote_tags":     newMatchSet("The peer's tags."),
@@ -106,13 +106,15 @@ var routeKind = &resourceKind{
 	},
 	buildCreation: func(planned attributes) []*fathomv1.Operation {
 		route := fillMessage(&fathomv1.Route{}, planned)
-		route.NextHop = parseReference(route.NextHop).name
-		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreateRoute{CreateRoute: route}}}
+		nextHop := parseReference(route.NextHop)
+		route.NextHop = nextHop.name
+		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreateRoute{CreateRoute: route}, ExpectedNextHopId: nextHop.id}}
 	},
 	buildUpdate: func(planned, _ attributes) []*fathomv1.Operation {
 		update := fillMessage(&fathomv1.UpdateRoute{}, planned)
-		update.NextHop = parseReference(update.NextHop).name
-		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateRoute{UpdateRoute: update}}}
+		nextHop := parseReference(update.NextHop)
+		update.NextHop = nextHop.name
+		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateRoute{UpdateRoute: update}, ExpectedNextHopId: nextHop.id}}
 	},
 	buildDeletion: func(name string) *fathomv1.Operation {
 		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: name}}}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -20,6 +21,10 @@ import (
 type resourcePlan struct {
 	// prior is empty for a creation.
 	prior, planned attributes
+	// configured is planned without defaults and computed values.
+	configured attributes
+	// removedAddresses is the private state of removedAddressesKey.
+	removedAddresses []netip.Addr
 	// replacingPaths lists the attributes whose change replaces the resource.
 	replacingPaths path.Paths
 }
@@ -32,12 +37,19 @@ func (r *managedResource) ModifyPlan(
 	if request.Plan.Raw.IsNull() {
 		return
 	}
+	result := outcome{private: response.Private, diagnostics: &response.Diagnostics}
 	plan := &resourcePlan{
-		prior:   getAttributes(ctx, request.State.Get, &response.Diagnostics),
-		planned: getAttributes(ctx, request.Plan.Get, &response.Diagnostics),
+		prior:            getAttributes(ctx, request.State.Get, &response.Diagnostics),
+		planned:          getAttributes(ctx, request.Plan.Get, &response.Diagnostics),
+		configured:       getAttributes(ctx, request.Config.Get, &response.Diagnostics),
+		removedAddresses: result.loadRemovedAddresses(ctx),
 	}
+	var replaced replacedResource
 	if len(plan.prior) > 0 {
 		r.planIdentity(plan)
+		result.savePrivate(ctx, replacedKey, replacedResource{r.getTenant(plan.prior).name, plan.prior.getString("name")})
+	} else {
+		result.loadPrivate(ctx, replacedKey, &replaced)
 	}
 	if r.kind.completePlan != nil {
 		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.kind.completePlan(ctx, r.provider.client, plan))
@@ -45,6 +57,10 @@ func (r *managedResource) ModifyPlan(
 	hasChanged := !maps.EqualFunc(plan.planned, plan.prior, attr.Value.Equal)
 	if hasChanged {
 		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.validateAttributes(plan.planned))
+		r.provider.planned.addPlan(r.kind, plan)
+	}
+	if replaced.Name != "" && !response.Diagnostics.HasError() {
+		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.validateReplacement(ctx, replaced, plan))
 	}
 	if hasChanged || plan.prior[inForceAttribute].Equal(types.BoolValue(false)) {
 		plan.planned[inForceAttribute] = types.BoolUnknown()
@@ -60,7 +76,7 @@ func (r *managedResource) planIdentity(plan *resourcePlan) {
 		plan.replacingPaths.Append(path.Root("tenant"))
 	}
 	switch {
-	case plan.planned["name"].Equal(plan.prior["name"]):
+	case plan.planned.hasSameName(plan.prior):
 	case r.kind.isRenamable:
 		plan.planned[idAttribute] = types.StringUnknown()
 	default:
@@ -87,6 +103,12 @@ func (r *managedResource) validateAttributes(planned attributes) error {
 	}
 	values.replaceUnknown(validPlaceholders)
 	operations := r.kind.buildCreation(values)
+	// The catalog stops at the first address or subnet, because it has no subnets.
+	for _, name := range operations[0].GetCreatePort().GetSubnets() {
+		if _, err := input.NormalizeName("subnets", name); err != nil {
+			return err
+		}
+	}
 	if r.kind != tenantKind {
 		operations = slices.Concat(tenantKind.buildCreation(nil), operations)
 	}

@@ -2,16 +2,15 @@ package main
 
 import (
 	"context"
-	"errors"
 	"net/netip"
 	"slices"
 
-	"connectrpc.com/connect"
+	"github.com/hashicorp/terraform-plugin-framework-validators/listvalidator"
 	"github.com/hashicorp/terraform-plugin-framework/attr"
-	"github.com/hashicorp/terraform-plugin-framework/path"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/listplanmodifier"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/planmodifier"
+	"github.com/hashicorp/terraform-plugin-framework/schema/validator"
 	"github.com/hashicorp/terraform-plugin-framework/types"
 	"google.golang.org/protobuf/proto"
 
@@ -34,14 +33,15 @@ var portKind = &resourceKind{
 			ElementType:   types.StringType,
 			Description:   "The port's addresses. They are allocated if this is omitted.",
 			PlanModifiers: []planmodifier.List{listplanmodifier.UseStateForUnknown()},
+			Validators:    []validator.List{listvalidator.SizeAtLeast(1)},
 		},
 		allocatedAttribute: schema.ListAttribute{
 			Computed:    true,
 			ElementType: types.StringType,
 			Description: "The addresses that the port has from subnets, in addition to those in addresses.",
 		},
-		"subnets":                newStringSet("The names of subnets to allocate one address from each. A change replaces the port."),
-		"mac":                    newAssignedString("The Ethernet address."),
+		"subnets":                newNonEmptySet("The names of subnets to allocate one address from each. A change replaces the port."),
+		"mac":                    refuseEmptyString(newAssignedString("The Ethernet address.")),
 		"tags":                   newStringSet("The tags that firewall rules match."),
 		"ip_forwarding":          newFlag("Lets the port send from addresses that it does not own."),
 		"max_bits_per_second":    newRateLimit(),
@@ -89,54 +89,6 @@ func excludeAddresses(addresses, excluded []string) types.List {
 	return types.ListValueMust(types.StringType, remaining)
 }
 
-func completePortPlan(ctx context.Context, fathom *client.Client, plan *resourcePlan) error {
-	if len(plan.prior) == 0 {
-		return nil
-	}
-	switch {
-	case plan.planned["addresses"].Equal(plan.prior["addresses"]):
-		plan.planned[allocatedAttribute] = plan.prior[allocatedAttribute]
-	case plan.prior[allocatedAttribute].IsNull():
-		return errors.New("addresses: the state lacks " + allocatedAttribute + "; plan without -refresh=false")
-	case !plan.planned.isKnown("addresses"):
-		plan.planned[allocatedAttribute] = types.ListUnknown(types.StringType)
-	default:
-		plan.planned[allocatedAttribute] = excludeAddresses(plan.prior.getStrings(allocatedAttribute),
-			plan.planned.getStrings("addresses"))
-	}
-	if plan.planned["subnets"].Equal(plan.prior["subnets"]) {
-		return nil
-	}
-	isSatisfied, err := hasPlannedSubnets(ctx, fathom, plan)
-	if !isSatisfied {
-		plan.replacingPaths.Append(path.Root("subnets"))
-	}
-	return err
-}
-
-// hasPlannedSubnets reports whether a port without the attribute subnets keeps an address in each planned subnet.
-// The cluster does not store that attribute, so an imported port lacks it.
-func hasPlannedSubnets(ctx context.Context, fathom *client.Client, plan *resourcePlan) (bool, error) {
-	if !plan.prior["subnets"].IsNull() || !plan.planned.isKnown("subnets") {
-		return false, nil
-	}
-	addresses := parseAddresses(listAllAddresses(plan.planned))
-	tenant := parseReference(plan.prior.getString("tenant")).name
-	for _, name := range plan.planned.getStrings("subnets") {
-		subnet, err := fathom.GetSubnet(ctx, &fathomv1.GetRequest{Tenant: tenant, Name: name})
-		if connect.CodeOf(err) == connect.CodeNotFound {
-			return false, nil
-		}
-		if err != nil {
-			return false, err
-		}
-		if prefix, err := netip.ParsePrefix(subnet.Prefix); err != nil || !slices.ContainsFunc(addresses, prefix.Contains) {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
 func listAllAddresses(values attributes) []string {
 	return slices.Concat(values.getStrings("addresses"), values.getStrings(allocatedAttribute))
 }
@@ -145,6 +97,9 @@ func buildPortUpdate(planned, prior attributes) (operations []*fathomv1.Operatio
 	name := planned.getString("name")
 	changed := planned.selectChanged(prior, "addresses", "mac", "tags", "ip_forwarding", "max_bits_per_second",
 		"max_packets_per_second")
+	if len(planned.selectChanged(prior, allocatedAttribute)) > 0 {
+		changed["addresses"] = planned["addresses"]
+	}
 	if len(changed) > 0 {
 		update := fillMessage(&fathomv1.UpdatePort{Name: name, UpdateFields: changed.listNames()}, changed)
 		if changed["addresses"] != nil {

@@ -27,6 +27,7 @@ type fathomProvider struct {
 	waitTimeout time.Duration
 	// tenantWaits maps a tenant's name to a function that returns the result of its one waitForTenant.
 	tenantWaits sync.Map
+	planned     plannedResources
 }
 
 func (p *fathomProvider) Metadata(_ context.Context, _ provider.MetadataRequest, response *provider.MetadataResponse) {
@@ -98,7 +99,6 @@ func (p *fathomProvider) waitUntilInForce(ctx context.Context, wait versionWait,
 	response, err := p.client.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{
 		TenantId:  wait.TenantID,
 		Version:   wait.Version,
-		Ports:     wait.Ports,
 		TimeoutMs: uint32(timeout.Milliseconds()),
 	})
 	if err != nil {
@@ -111,15 +111,19 @@ func (p *fathomProvider) waitUntilInForce(ctx context.Context, wait versionWait,
 	return nil
 }
 
+func (p *fathomProvider) getCurrentVersion(ctx context.Context, tenantName string) (versionWait, error) {
+	tenant, err := p.client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: tenantName})
+	return versionWait{TenantID: tenant.GetId(), Version: tenant.GetVersion()}, err
+}
+
 // waitForTenant waits for the current version of a tenant, once in each run of the provider. That version includes the
 // deletions, which leave no state in which to keep their own. isFirst is set for one caller.
 func (p *fathomProvider) waitForTenant(ctx context.Context, name string) (wait versionWait, isFirst bool, err error) {
 	shared, isLoaded := p.tenantWaits.LoadOrStore(name, sync.OnceValues(func() (versionWait, error) {
-		tenant, err := p.client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: name})
+		current, err := p.getCurrentVersion(ctx, name)
 		if err != nil {
-			return versionWait{}, err
+			return current, err
 		}
-		current := versionWait{TenantID: tenant.Id, Version: tenant.Version}
 		return current, p.waitUntilInForce(ctx, current, p.waitTimeout)
 	}))
 	wait, err = shared.(func() (versionWait, error))()

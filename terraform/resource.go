@@ -83,8 +83,6 @@ type canonicalForm map[string]string
 type versionWait struct {
 	TenantID uint64 `json:"tenant_id"`
 	Version  uint64 `json:"version"`
-	// Ports restricts the wait to their hosts.
-	Ports []string `json:"ports"`
 }
 
 // loadPrivate leaves target unchanged if key is absent, as it is for a new or imported resource.
@@ -154,13 +152,8 @@ func (r *managedResource) Create(
 	ctx context.Context, request resource.CreateRequest, response *resource.CreateResponse,
 ) {
 	planned := getAttributes(ctx, request.Plan.Get, &response.Diagnostics)
-	var awaitedPorts []string
-	if r.kind == portKind {
-		// A new port is in force once the gateways and its own host have it.
-		awaitedPorts = []string{planned.getString("name")}
-	}
 	result := outcome{&response.State, response.Private, &response.Diagnostics}
-	creation := change{planned: planned, operations: r.kind.buildCreation(planned), awaitedPorts: awaitedPorts}
+	creation := change{planned: planned, operations: r.kind.buildCreation(planned)}
 	r.applyChange(ctx, creation, result)
 }
 
@@ -170,9 +163,15 @@ func (r *managedResource) Update(
 	planned := getAttributes(ctx, request.Plan.Get, &response.Diagnostics)
 	prior := getAttributes(ctx, request.State.Get, &response.Diagnostics)
 	result := outcome{&response.State, response.Private, &response.Diagnostics}
+	if r.kind == portKind && planned[allocatedAttribute].IsUnknown() {
+		plan := &resourcePlan{prior: prior, planned: planned, removedAddresses: result.loadRemovedAddresses(ctx)}
+		if addError(&response.Diagnostics, "The allocation failed", selectFreeAddresses(ctx, r.provider.client, plan)) {
+			return
+		}
+	}
 	var operations []*fathomv1.Operation
 	switch {
-	case !planned["name"].Equal(prior["name"]):
+	case !planned.hasSameName(prior):
 		operations = append(operations, r.kind.buildDeletion(prior.getString("name")))
 		operations = append(operations, r.kind.buildCreation(planned)...)
 	case len(planned.selectSettings().selectChanged(prior)) > 0:
@@ -192,24 +191,26 @@ func (r *managedResource) Update(
 // change is the creation or update of one resource.
 type change struct {
 	// prior is nil for a creation.
-	prior        attributes
-	planned      attributes
-	operations   []*fathomv1.Operation
-	awaitedPorts []string
+	prior      attributes
+	planned    attributes
+	operations []*fathomv1.Operation
 }
 
 // applyChange reports no error once the write is saved. Terraform would taint a created resource, and the next apply
 // would delete it.
 func (r *managedResource) applyChange(ctx context.Context, applied change, result outcome) {
 	values := maps.Clone(applied.planned)
-	write, err := r.provider.client.Write(ctx, r.newWriteRequest(values, applied.operations...))
+	write, err := r.provider.sendWrite(ctx, r.newWriteRequest(values, applied.operations...))
 	if applied.prior == nil && errors.Is(err, client.ErrOutcomeUnknown) {
 		err = fmt.Errorf("%w; if the next apply finds that it exists, import %q", err, values.formatImportID())
+	} else if errors.Is(err, client.ErrOutcomeUnknown) {
+		result.savePrivate(ctx, waitKey, versionWait{})
+		result.diagnostics.Append(result.state.SetAttribute(ctx, path.Root(inForceAttribute), false)...)
 	}
 	if addError(result.diagnostics, "The write failed", err) {
 		return
 	}
-	result.savePrivate(ctx, waitKey, versionWait{write.TenantId, write.Version, applied.awaitedPorts})
+	result.savePrivate(ctx, waitKey, versionWait{write.TenantId, write.Version})
 	if err := r.addWrittenValues(ctx, write, applied, values, result); err != nil {
 		result.diagnostics.AddWarning("The change is saved, but the next refresh has to read its result", err.Error())
 		values.replaceUnknown(nil)
@@ -240,6 +241,10 @@ func (r *managedResource) addWrittenValues(
 	if port, isPort := written.(*fathomv1.Port); isPort && values[allocatedAttribute].IsUnknown() {
 		values[allocatedAttribute] = excludeAddresses(port.Addresses, values.getStrings("addresses"))
 	}
+	if r.kind == portKind && !values[allocatedAttribute].Equal(applied.prior[allocatedAttribute]) {
+		canonical["addresses"] = readMessage(written.ProtoReflect(), r.kind.definitions)["addresses"].String()
+		result.savePrivate(ctx, removedAddressesKey, []string{})
+	}
 	values.setID(written)
 	result.savePrivate(ctx, canonicalKey, canonical)
 	return nil
@@ -254,18 +259,22 @@ func (r *managedResource) finishChange(ctx context.Context, values attributes, r
 	result.saveState(ctx, values)
 }
 
-// updateInForce sets in_force, which remains true once it is. The error is the reason why it is false.
+// updateInForce waits unless in_force is true, and sets it. Without the version of the resource's last write, it waits
+// for the tenant's current one. The error is the reason why in_force is false.
 func (r *managedResource) updateInForce(
 	ctx context.Context, values attributes, timeout time.Duration, result outcome,
 ) (err error) {
+	if values.getBool(inForceAttribute) {
+		return nil
+	}
 	var wait versionWait
 	result.loadPrivate(ctx, waitKey, &wait)
-	if wait.Version != 0 && !values.getBool(inForceAttribute) {
-		err = r.provider.waitUntilInForce(ctx, wait, timeout)
+	if wait.Version == 0 {
+		wait, err = r.provider.getCurrentVersion(ctx, r.getTenant(values).name)
+		result.savePrivate(ctx, waitKey, wait)
 	}
-	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
-		// A restore discarded the version. Read shows whatever that reverted as drift.
-		err = nil
+	if err == nil {
+		err = r.provider.waitUntilInForce(ctx, wait, timeout)
 	}
 	values[inForceAttribute] = types.BoolValue(err == nil)
 	return err
@@ -307,6 +316,10 @@ func (r *managedResource) Read(ctx context.Context, request resource.ReadRequest
 		return
 	}
 	result := outcome{&response.State, response.Private, &response.Diagnostics}
+	if port, isPort := current.(*fathomv1.Port); isPort {
+		result.recordRemovedAddresses(ctx, values, port)
+	}
+	stored := maps.Clone(values)
 	canonical := canonicalForm{}
 	result.loadPrivate(ctx, canonicalKey, &canonical)
 	for name, value := range readMessage(current.ProtoReflect(), r.kind.definitions) {
@@ -319,23 +332,37 @@ func (r *managedResource) Read(ctx context.Context, request resource.ReadRequest
 		addError(&response.Diagnostics, "The read failed", r.kind.readOther(ctx, r.provider.client, values, current))
 	}
 	values.setID(current)
-	r.refreshTenantWait(ctx, values, result)
-	_ = r.updateInForce(ctx, values, 0, result) // The plan shows in_force.
+	if len(values.selectSettings().selectChanged(stored)) > 0 {
+		// The version of an import, of drift or of a write with an unknown outcome is not known.
+		result.savePrivate(ctx, waitKey, versionWait{})
+		values[inForceAttribute] = types.BoolValue(false)
+	}
+	timeout := r.provider.waitTimeout
+	if !r.refreshTenantWait(ctx, values, result) {
+		timeout = 0
+	}
+	// The plan shows in_force, so the error is not reported.
+	if err := r.updateInForce(ctx, values, timeout, result); connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		// A restore discarded the version, and values has the restored state.
+		result.savePrivate(ctx, waitKey, versionWait{})
+		_ = r.updateInForce(ctx, values, timeout, result)
+	}
 	result.savePrivate(ctx, canonicalKey, canonical)
 	result.saveState(ctx, values)
 }
 
 // refreshTenantWait warns if the current version of the resource's tenant is not in force. A tenant then waits for it.
-func (r *managedResource) refreshTenantWait(ctx context.Context, values attributes, result outcome) {
+func (r *managedResource) refreshTenantWait(ctx context.Context, values attributes, result outcome) (isInForce bool) {
 	name := r.getTenant(values).name
 	wait, isFirst, err := r.provider.waitForTenant(ctx, name)
 	if err != nil && isFirst {
 		result.diagnostics.AddWarning(fmt.Sprintf("The last change of tenant %q is not in force", name), err.Error())
 	}
-	if err != nil && wait.Version != 0 && r.kind == tenantKind {
+	if err != nil && r.kind == tenantKind {
 		result.savePrivate(ctx, waitKey, wait)
 		values[inForceAttribute] = types.BoolValue(false)
 	}
+	return err == nil
 }
 
 func (r *managedResource) Delete(

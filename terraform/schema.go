@@ -2,9 +2,11 @@ package main
 
 import (
 	"math"
+	"regexp"
 
 	"github.com/hashicorp/terraform-plugin-framework-validators/int64validator"
 	"github.com/hashicorp/terraform-plugin-framework-validators/setvalidator"
+	"github.com/hashicorp/terraform-plugin-framework-validators/stringvalidator"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/booldefault"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/int64default"
@@ -68,9 +70,22 @@ func newStringSet(description string) schema.SetAttribute {
 	return schema.SetAttribute{Optional: true, ElementType: types.StringType, Description: description}
 }
 
-// newMatchSet returns a condition of a firewall rule. An empty set is refused, because it could mean all or nothing.
-func newMatchSet(description string) schema.Attribute {
-	definition := newStringSet(description + " Omit it to match all.")
+// newNonEmptySet refuses an empty set, because it could mean all or nothing.
+func newNonEmptySet(description string) schema.Attribute {
+	definition := newStringSet(description)
 	definition.Validators = []validator.Set{setvalidator.SizeAtLeast(1)}
+	return definition
+}
+
+// newMatchSet returns a condition of a firewall rule.
+func newMatchSet(description string) schema.Attribute {
+	return newNonEmptySet(description + " Omit it to match all.")
+}
+
+// refuseEmptyString is for an attribute whose field in the API selects a default if it is empty or white space.
+func refuseEmptyString(definition schema.StringAttribute) schema.Attribute {
+	definition.Validators = []validator.String{
+		stringvalidator.RegexMatches(regexp.MustCompile(`[[:graph:]]`), "must not be empty; omit it for the default"),
+	}
 	return definition
 }

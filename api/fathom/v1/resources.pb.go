@@ -317,14 +317,14 @@ type Port struct {
 	Tags      []string `protobuf:"bytes,7,rep,name=tags,proto3" json:"tags,omitempty"`
 	// Whether the port may send from addresses that it does not own.
 	IpForwarding bool `protobuf:"varint,8,opt,name=ip_forwarding,json=ipForwarding,proto3" json:"ip_forwarding,omitempty"`
-	// The host that the port is bound to. Visible to operators only.
+	// The host that the port is bound to. A tenant token does not see it.
 	Host   string `protobuf:"bytes,9,opt,name=host,proto3" json:"host,omitempty"`
 	HostId uint64 `protobuf:"varint,10,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
 	// Incremented by each change of host; 0 if the port was never bound.
 	Generation uint32 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The tenant version that last changed the host.
 	BoundVersion uint64 `protobuf:"varint,12,opt,name=bound_version,json=boundVersion,proto3" json:"bound_version,omitempty"`
-	// Limits on the IP packets that the port sends; the excess is dropped. 0 is no limit. Only operators set them.
+	// Limits on the IP packets that the port sends; the excess is dropped. 0 is no limit. A tenant token cannot set them.
 	MaxBitsPerSecond    uint64 `protobuf:"varint,13,opt,name=max_bits_per_second,json=maxBitsPerSecond,proto3" json:"max_bits_per_second,omitempty"`
 	MaxPacketsPerSecond uint64 `protobuf:"varint,14,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -801,9 +801,11 @@ type Operation struct {
 	//	*Operation_UpdateSubnet
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// If set, the write fails with NOT_FOUND unless the subnet, port, rule or route to change has this ID.
-	ExpectedId    uint64 `protobuf:"varint,17,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpectedId uint64 `protobuf:"varint,17,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	// If set, the write fails with NOT_FOUND unless the port that a route's next_hop names has this ID.
+	ExpectedNextHopId uint64 `protobuf:"varint,18,opt,name=expected_next_hop_id,json=expectedNextHopId,proto3" json:"expected_next_hop_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -990,6 +992,13 @@ func (x *Operation) GetUpdateSubnet() *UpdateSubnet {
 func (x *Operation) GetExpectedId() uint64 {
 	if x != nil {
 		return x.ExpectedId
+	}
+	return 0
+}
+
+func (x *Operation) GetExpectedNextHopId() uint64 {
+	if x != nil {
+		return x.ExpectedNextHopId
 	}
 	return 0
 }
@@ -1373,7 +1382,7 @@ func (x *UpdateSubnet) GetUpdateFields() []string {
 type CreatePort struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// The host to bind the port to; empty leaves it unbound. Operators only.
+	// The host to bind the port to; empty leaves it unbound. A tenant token cannot set it.
 	Host string `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	// Requested addresses.
 	Addresses []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
@@ -1384,7 +1393,7 @@ type CreatePort struct {
 	Mac          string   `protobuf:"bytes,5,opt,name=mac,proto3" json:"mac,omitempty"`
 	Tags         []string `protobuf:"bytes,6,rep,name=tags,proto3" json:"tags,omitempty"`
 	IpForwarding bool     `protobuf:"varint,7,opt,name=ip_forwarding,json=ipForwarding,proto3" json:"ip_forwarding,omitempty"`
-	// Operators only.
+	// A tenant token cannot set the rate limits.
 	MaxBitsPerSecond    uint64 `protobuf:"varint,8,opt,name=max_bits_per_second,json=maxBitsPerSecond,proto3" json:"max_bits_per_second,omitempty"`
 	MaxPacketsPerSecond uint64 `protobuf:"varint,9,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -1494,7 +1503,7 @@ type UpdatePort struct {
 	IpForwarding bool     `protobuf:"varint,5,opt,name=ip_forwarding,json=ipForwarding,proto3" json:"ip_forwarding,omitempty"`
 	// The fields to replace, such as "tags". Default: those with a non-empty value.
 	UpdateFields []string `protobuf:"bytes,6,rep,name=update_fields,json=updateFields,proto3" json:"update_fields,omitempty"`
-	// Operators only.
+	// A tenant token cannot set the rate limits.
 	MaxBitsPerSecond    uint64 `protobuf:"varint,7,opt,name=max_bits_per_second,json=maxBitsPerSecond,proto3" json:"max_bits_per_second,omitempty"`
 	MaxPacketsPerSecond uint64 `protobuf:"varint,8,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -1588,7 +1597,7 @@ func (x *UpdatePort) GetMaxPacketsPerSecond() uint64 {
 }
 
 // Binds a port to another host and increments its generation. Naming the
-// current host changes nothing. Operators only.
+// current host changes nothing. It needs an operator or scheduler token.
 type MovePort struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2049,7 +2058,7 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x05state\x18\x06 \x01(\tR\x05state\x12\x1d\n" +
 	"\n" +
 	"disk_error\x18\a \x01(\tR\tdiskError\x12\x18\n" +
-	"\arelease\x18\b \x01(\tR\arelease\"\xfa\a\n" +
+	"\arelease\x18\b \x01(\tR\arelease\"\xab\b\n" +
 	"\tOperation\x12>\n" +
 	"\rcreate_tenant\x18\x01 \x01(\v2\x17.fathom.v1.CreateTenantH\x00R\fcreateTenant\x12>\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x17.fathom.v1.UpdateTenantH\x00R\fupdateTenant\x12>\n" +
@@ -2075,7 +2084,8 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\fdelete_route\x18\x0f \x01(\v2\x19.fathom.v1.DeleteResourceH\x00R\vdeleteRoute\x12>\n" +
 	"\rupdate_subnet\x18\x10 \x01(\v2\x17.fathom.v1.UpdateSubnetH\x00R\fupdateSubnet\x12\x1f\n" +
 	"\vexpected_id\x18\x11 \x01(\x04R\n" +
-	"expectedIdB\x06\n" +
+	"expectedId\x12/\n" +
+	"\x14expected_next_hop_id\x18\x12 \x01(\x04R\x11expectedNextHopIdB\x06\n" +
 	"\x04kind\"P\n" +
 	"\fCreateTenant\x12\x18\n" +
 	"\asubnets\x18\x01 \x03(\tR\asubnets\x12&\n" +

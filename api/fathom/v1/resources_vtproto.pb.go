@@ -225,6 +225,7 @@ func (m *Operation) CloneVT() *Operation {
 	}
 	r := new(Operation)
 	r.ExpectedId = m.ExpectedId
+	r.ExpectedNextHopId = m.ExpectedNextHopId
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isOperation_Kind }).CloneVT()
 	}
@@ -1053,6 +1054,9 @@ func (this *Operation) EqualVT(that *Operation) bool {
 		}
 	}
 	if this.ExpectedId != that.ExpectedId {
+		return false
+	}
+	if this.ExpectedNextHopId != that.ExpectedNextHopId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2624,6 +2628,13 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ExpectedNextHopId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedNextHopId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.ExpectedId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedId))
 		i--
@@ -4133,6 +4144,9 @@ func (m *Operation) SizeVT() (n int) {
 	}
 	if m.ExpectedId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedId))
+	}
+	if m.ExpectedNextHopId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedNextHopId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7314,6 +7328,25 @@ func (m *Operation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpectedId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedNextHopId", wireType)
+			}
+			m.ExpectedNextHopId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedNextHopId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

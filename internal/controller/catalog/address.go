@@ -24,8 +24,8 @@ func computeAddress(subnet netip.Prefix, index uint32) netip.Addr {
 	return netip.AddrFrom16(octets).Unmap()
 }
 
-// isAssignable reports whether address is in subnet and not its network, router or broadcast address.
-func isAssignable(subnet netip.Prefix, address netip.Addr) bool {
+// IsAssignable reports whether address is in subnet and not its network, router or broadcast address.
+func IsAssignable(subnet netip.Prefix, address netip.Addr) bool {
 	return subnet.Contains(address) && address != subnet.Addr() && address != model.RouterAddress(subnet) &&
 		(address.Is6() || subnet.Contains(address.Next()))
 }
@@ -67,7 +67,7 @@ func (w *write) claimAddresses(portID uint64, values []string) ([]netip.Addr, er
 			return nil, input.NewInvalidError(field, address, "is listed twice")
 		case !isInSubnet:
 			return nil, input.NewError(input.FailedPrecondition, field, address, "is not in any subnet of the tenant")
-		case !isAssignable(subnet, address):
+		case !IsAssignable(subnet, address):
 			return nil, input.NewError(
 				input.FailedPrecondition, field, address,
 				"is reserved as the network, router or broadcast address of %s", subnet,
@@ -84,7 +84,7 @@ func (w *write) claimAddresses(portID uint64, values []string) ([]netip.Addr, er
 // allocateAddress marks the subnet's lowest free address as used, unless the subnet is full.
 func (w *write) allocateAddress(subnet model.Route) (netip.Addr, bool) {
 	address := computeAddress(subnet.Prefix, w.usage.allocator.findLowestFree(subnet.ID))
-	if !isAssignable(subnet.Prefix, address) {
+	if !IsAssignable(subnet.Prefix, address) {
 		return netip.Addr{}, false
 	}
 	w.changeAddressUse(address, 1)

@@ -36,6 +36,10 @@ func (w *write) findNextHopID(value string) (uint64, error) {
 		return 0, err
 	}
 	entry, err := w.names.find(w.getScope(kindPort), "next_hop", name)
+	if err == nil {
+		err = checkID("expected_next_hop_id", w.uncheckedNextHopID, entry.id)
+	}
+	w.uncheckedNextHopID = 0
 	return entry.id, err
 }
 

@@ -53,6 +53,8 @@ type write struct {
 	tokenHostID uint64
 	// uncheckedID is the expected_id of the current operation, until findResource has checked it.
 	uncheckedID uint64
+	// uncheckedNextHopID is its expected_next_hop_id, until findNextHopID has checked it.
+	uncheckedNextHopID uint64
 	// featureVersion must guard every change to the validation, defaults or effects of a request
 	// that an earlier release could log, so that its logs replay to the same state.
 	featureVersion feature.Version
@@ -75,11 +77,15 @@ func (s *Shard) Write(request Request) (Result, error) {
 		Results:  make([]*fathomv1.OperationResult, 0, len(request.Operations)),
 	}
 	for i, operation := range request.Operations {
-		w.uncheckedID = operation.GetExpectedId()
+		w.uncheckedID, w.uncheckedNextHopID = operation.GetExpectedId(), operation.GetExpectedNextHopId()
 		resource, err := w.execute(operation)
 		if err == nil && w.uncheckedID != 0 {
 			err = input.NewInvalidError("expected_id", w.uncheckedID,
 				"applies only to an existing subnet, port, rule or route")
+		}
+		if err == nil && w.uncheckedNextHopID != 0 {
+			err = input.NewInvalidError("expected_next_hop_id", w.uncheckedNextHopID,
+				"applies only to an operation whose next_hop names a port")
 		}
 		if err != nil {
 			w.rollBack()

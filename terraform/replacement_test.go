@@ -1,0 +1,130 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const dualStackPort = `
+	resource "fathom_port" "db" {
+		tenant    = "acme"
+		name      = "db"
+		host      = "host-1"
+		addresses = ["10.0.0.10"]
+		subnets   = ["subnet-2"]
+	}
+`
+
+func newDualStackWorkspace(t *testing.T) *workspace {
+	t.Parallel()
+	w := newWorkspace(t)
+	w.runCommand("bin/fathom tenant create acme --subnet 10.0.0.0/24,fd00::/64")
+	return w
+}
+
+func TestInvalidReplacementDeletesNothing(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	w.runCommand("bin/fathom port create other -t acme --address 10.0.0.20 && bin/fathom host cordon host-2")
+	const source = `resource "terraform_data" "source" { input = "not a name" }`
+	renamedPort := strings.Replace(dualStackPort, `= "db"`, `= "sql"`, 1)
+	w.applyConfiguration(dualStackPort)
+	expectedVersion := w.getTenantVersion()
+	for _, test := range []struct{ original, replacement, expectedMessage string }{
+		{"subnet-2", "acme/subnet-2/7", `subnets "acme/subnet-2/7"`},
+		{"subnet-2", "absent", "no such subnet"},
+		{"10.0.0.10", "10.9.0.10", "is not in any subnet"},
+		{"10.0.0.10", "10.0.0.20", "is in use"},
+		{"host-1", "host-2", "cordoned"},
+		{`"sql"`, `"other"`, "already exists"},
+		{`"acme"`, `"absent"`, "no such tenant"},
+		{`"subnet-2"`, "terraform_data.source.output", "unknown until apply"},
+	} {
+		w.requireFailure(source+strings.Replace(renamedPort, test.original, test.replacement, 1), test.expectedMessage)
+		require.Equal(t, expectedVersion, w.getTenantVersion(), test.replacement)
+	}
+
+	t.Log("a replacement may use a subnet that the same plan creates")
+	require.Contains(t, w.applyConfiguration(`
+		resource "fathom_subnet" "new" {
+			tenant = "acme"
+			name   = "new"
+			prefix = "10.1.0.0/24"
+		}`+strings.NewReplacer(`"subnet-2"`, "fathom_subnet.new.name", "10.0.0.10", "10.1.0.10").Replace(dualStackPort)),
+		"2 added, 0 changed, 1 destroyed")
+}
+
+func TestEmptyValueIsRefused(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	allowRule := strings.NewReplacer("deny", "allow", `["22"]`, "null").Replace(denyRule)
+	w.requireFailure(strings.Replace(allowRule, "tcp", "", 1), "must not be empty")
+	w.requireFailure(strings.Replace(allowRule, "tcp", " ", 1), "must not be empty")
+	w.requireFailure(strings.Replace(dualStackPort, `["10.0.0.10"]`, "[]", 1), "at least 1")
+	w.requireFailure(strings.Replace(dualStackPort, `["subnet-2"]`, "[]", 1), "at least 1")
+	w.requireFailure(strings.Replace(dualStackPort, `host      = "host-1"`, `mac = ""`, 1), "must not be empty")
+	require.Equal(t, 1, w.getTenantVersion())
+}
+
+func TestPortKeepsItsIDAndTheAddressesOfItsSubnets(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	w.runCommand("bin/fathom port create db -t acme --host host-1 --address 10.0.0.10 --subnet subnet-1,subnet-2")
+	const getPort = "bin/fathom port get db -t acme"
+	expected := w.runCommand(getPort)
+	configuration := strings.Replace(dualStackPort, `"subnet-2"`, `"subnet-1", "subnet-2"`, 1)
+	w.writeFile("main.tf", configuration)
+	for _, command := range []string{
+		"tofu import fathom_port.db acme/db",
+		"bin/fathom port update db -t acme --address 10.0.0.10,10.0.0.2",
+		"bin/fathom port update db -t acme --address 10.0.0.10,fd00::2",
+	} {
+		w.runCommand(command)
+		w.applyConfiguration(configuration)
+		require.Equal(t, expected, w.runCommand(getPort), command)
+	}
+}
+
+func TestRouteDoesNotAdoptARecreatedNextHop(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	const route = `resource "fathom_route" "egress" {
+		tenant   = "acme"
+		name     = "egress"
+		prefix   = "0.0.0.0/0"
+		next_hop = %s
+	}`
+	for _, priorRoute := range []string{"", fmt.Sprintf(route, `"drop"`)} {
+		w.applyConfiguration(dualStackPort + priorRoute)
+		w.writeFile("main.tf", dualStackPort+fmt.Sprintf(route, "fathom_port.db.id"))
+		w.runCommand("tofu plan -out saved.tfplan && bin/fathom port delete db -t acme && bin/fathom port create db -t acme")
+		expectedVersion := w.getTenantVersion()
+		output, err := w.tryCommand("tofu apply saved.tfplan")
+		require.Error(t, err, output)
+		require.Contains(t, output, "another ID")
+		require.Equal(t, expectedVersion, w.getTenantVersion())
+		w.runCommand("bin/fathom port delete db -t acme")
+	}
+}
+
+func TestInForceCoversEveryHost(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	const provider = `provider "fathom" { wait_timeout = "1s" }`
+	requirePending := func(address string) {
+		t.Helper()
+		require.Contains(t, w.runCommand("tofu state show "+address), "in_force = false")
+	}
+	w.applyConfiguration(denyRule)
+	w.runCommand("bin/fathom host enroll silent --underlay-address 127.0.0.1:9")
+	w.runCommand("bin/fathom port create db -t acme --host silent --address 10.0.0.10")
+
+	t.Log("an import")
+	w.writeFile("main.tf", provider+strings.Replace(denyRule, "22", "23", 1)+dualStackPort)
+	w.runCommand("tofu import fathom_port.db acme/db")
+	requirePending("fathom_port.db")
+
+	t.Log("a replacement on another host, and a saved update that the state lacks, as after an unknown outcome")
+	w.runCommand("bin/fathom rule update deny -t acme --ports 23")
+	require.Contains(t, w.runCommand("tofu apply -auto-approve"), "1 destroyed")
+	requirePending("fathom_port.db")
+	requirePending("fathom_rule.deny")
+}
