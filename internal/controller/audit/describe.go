@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -26,6 +27,7 @@ func DescribeEntry(entry *commandv1.AuditEntry) (*fathomv1.AuditRecord, error) {
 		Version:        entry.GetVersion(),
 		Time:           time.UnixMilli(entry.GetUnixMs()).UTC().Format(time.RFC3339Nano),
 		TokenId:        entry.GetTokenId(),
+		RequestId:      string(entry.GetRequestId()),
 		OperationCount: entry.GetOperationCount(),
 	}
 	if field := operationFields.ByNumber(protoreflect.FieldNumber(entry.GetOperationField())); field != nil {
@@ -39,7 +41,7 @@ func DescribeEntry(entry *commandv1.AuditEntry) (*fathomv1.AuditRecord, error) {
 		}
 		if update := command.GetUpdateHost(); update != nil {
 			// A request ID may be invalid UTF-8, which JSON cannot hold.
-			record.RequestId = update.RequestId
+			record.RequestId = cmp.Or(record.RequestId, update.RequestId)
 			update.RequestId = ""
 		}
 		return record, addChanges(record, command)

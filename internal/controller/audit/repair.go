@@ -117,7 +117,14 @@ func (s *Store) repairGap(ctx context.Context, shardIndex int, sources []copySou
 			return err
 		}
 	}
-	if endMs := getGapEndMs(r.gap); !isInherited && endMs > 0 {
+	isLost := !isInherited
+	if isInherited {
+		var err error
+		if isLost, err = s.lacksVersions(shardIndex); err != nil {
+			return err
+		}
+	}
+	if endMs := getGapEndMs(r.gap); isLost && endMs > 0 {
 		// The entries that a restore has discarded are lost with those of the backup.
 		endMs = max(endMs, epochStartMs)
 		r.lostBeforeMs = max(r.lostBeforeMs, endMs)

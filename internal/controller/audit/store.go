@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,6 +32,9 @@ const (
 
 // Store is safe for concurrent use. A nil Store discards entries.
 type Store struct {
+	// ListTenantVersions, if set before RepairGaps, returns the current version of each of a shard's tenants by ID.
+	ListTenantVersions func(shardIndex int) map[uint64]uint64
+
 	fileSystem vfs.FS
 	directory  string
 	// databaseMutex is held for reading while database is in use. database is nil while it is closed.
@@ -39,6 +43,8 @@ type Store struct {
 	failStop      *pebblefs.FailStopFS
 	// openError is why Open left the database closed.
 	openError error
+	// stalledReadCount is the number of reads that continue after their timeout.
+	stalledReadCount atomic.Int32
 
 	// commitMutex lets a commit return only after the earlier ones, and guards unsynced.
 	commitMutex sync.Mutex

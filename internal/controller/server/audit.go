@@ -20,12 +20,28 @@ import (
 	"fathom.example/fathom/internal/model/input"
 )
 
+// auditReadTimeout bounds the wait for the local disk, after which the other controllers answer.
+const auditReadTimeout = 3 * time.Second
+
 // SetAuditStore makes every shard record its changes in store. The node must not be running yet.
 func (s *Shards) SetAuditStore(store *audit.Store) {
 	s.system.Audit = store
+	store.ListTenantVersions = s.listTenantVersions
 	for _, tenants := range s.tenantShards[1:] {
 		tenants.Audit = store
 	}
+}
+
+func (s *Shards) listTenantVersions(shardIndex int) map[uint64]uint64 {
+	versions := map[uint64]uint64{}
+	if shardIndex != model.SystemShard {
+		s.tenantShards[shardIndex].Read(func(state machine.TenantState) {
+			for tenant := range state.Catalog.Replica().Tenants() {
+				versions[tenant.ID()] = tenant.Version()
+			}
+		})
+	}
+	return versions
 }
 
 // ListAuditRecords implements NetworkService.
@@ -45,7 +61,7 @@ func (s *networkService) ListAuditRecords(
 	if err := s.shards.readTenant(ctx, s.shards.waitForShard, request.GetTenant(), readVersion); err != nil {
 		return nil, err
 	}
-	page, err := s.shards.system.Audit.ReadPage(query)
+	page, err := s.shards.system.Audit.ReadPageWithTimeout(query, auditReadTimeout)
 	if err == nil && audit.IsWithoutGaps(query, page, version) {
 		return s.shards.describeAuditPage(ctx, page, time.Time{})
 	}
@@ -119,7 +135,7 @@ func (s *Shards) readAuditPage(query *commandv1.AuditQuery) (*commandv1.AuditPag
 			loadingShards = append(loadingShards, uint32(shardIndex))
 		}
 	}
-	page, err := s.system.Audit.ReadPage(query)
+	page, err := s.system.Audit.ReadPageWithTimeout(query, auditReadTimeout)
 	if err != nil {
 		return nil, err
 	}

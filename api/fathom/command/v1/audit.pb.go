@@ -35,8 +35,10 @@ type AuditEntry struct {
 	// of the first operation's field in fathom.v1.Operation, and the number of operations.
 	OperationField uint32 `protobuf:"varint,6,opt,name=operation_field,json=operationField,proto3" json:"operation_field,omitempty"`
 	OperationCount uint32 `protobuf:"varint,7,opt,name=operation_count,json=operationCount,proto3" json:"operation_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Header.request_id of a SystemCommand.
+	RequestId     []byte `protobuf:"bytes,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditEntry) Reset() {
@@ -116,6 +118,13 @@ func (x *AuditEntry) GetOperationCount() uint32 {
 		return x.OperationCount
 	}
 	return 0
+}
+
+func (x *AuditEntry) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
 }
 
 type AuditQuery struct {
@@ -417,7 +426,8 @@ type AuditGap struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	After   *AuditPosition         `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	Through *AuditPosition         `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
-	// Set if the range predates the store's coverage. The stores together are then taken to be complete.
+	// Set if the range predates the store's coverage. The stores together are then taken to be complete,
+	// unless they lack a version of a tenant.
 	IsInherited bool `protobuf:"varint,3,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
 	// The parts of the range that the store has, in ascending order.
 	Held          []*AuditRange `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
@@ -600,7 +610,7 @@ var File_fathom_command_v1_audit_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfathom/command/v1/audit.proto\x12\x11fathom.command.v1\"\xe3\x01\n" +
+	"\x1dfathom/command/v1/audit.proto\x12\x11fathom.command.v1\"\x82\x02\n" +
 	"\n" +
 	"AuditEntry\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x18\n" +
@@ -609,7 +619,9 @@ const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"\btoken_id\x18\x04 \x01(\x04R\atokenId\x12\x18\n" +
 	"\acontent\x18\x05 \x01(\fR\acontent\x12'\n" +
 	"\x0foperation_field\x18\x06 \x01(\rR\x0eoperationField\x12'\n" +
-	"\x0foperation_count\x18\a \x01(\rR\x0eoperationCount\"\xa8\x01\n" +
+	"\x0foperation_count\x18\a \x01(\rR\x0eoperationCount\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\b \x01(\fR\trequestId\"\xa8\x01\n" +
 	"\n" +
 	"AuditQuery\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x16\n" +

@@ -38,8 +38,10 @@ type Header struct {
 	Refusal *v1.WriteError `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The client sent this attempt after the shard's RequestClock.elapsed_ms had this value.
 	EarliestSendClockMs *int64 `protobuf:"varint,5,opt,name=earliest_send_clock_ms,json=earliestSendClockMs,proto3,oneof" json:"earliest_send_clock_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For the audit record of a SystemCommand.
+	RequestId     []byte `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -105,6 +107,13 @@ func (x *Header) GetEarliestSendClockMs() int64 {
 		return *x.EarliestSendClockMs
 	}
 	return 0
+}
+
+func (x *Header) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
 }
 
 // TenantCommand is one log entry of a tenant shard.
@@ -987,7 +996,9 @@ type Result struct {
 	Token      *v1.TokenWriteResponse               `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
 	PacketKey  *v1.AdvancePacketKeyRotationResponse `protobuf:"bytes,6,opt,name=packet_key,json=packetKey,proto3" json:"packet_key,omitempty"`
 	// With error: the ID that the write's tenant name had, or 0 if no tenant had that name.
-	RefusedTenantId   uint64                              `protobuf:"varint,7,opt,name=refused_tenant_id,json=refusedTenantId,proto3" json:"refused_tenant_id,omitempty"`
+	RefusedTenantId uint64 `protobuf:"varint,7,opt,name=refused_tenant_id,json=refusedTenantId,proto3" json:"refused_tenant_id,omitempty"`
+	// With error, from feature version 4: the write's token_host_id.
+	RefusedHostId     uint64                              `protobuf:"varint,8,opt,name=refused_host_id,json=refusedHostId,proto3" json:"refused_host_id,omitempty"`
 	CertificatePolicy *v1.UpdateCertificatePolicyResponse `protobuf:"bytes,50,opt,name=certificate_policy,json=certificatePolicy,proto3" json:"certificate_policy,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1068,6 +1079,13 @@ func (x *Result) GetPacketKey() *v1.AdvancePacketKeyRotationResponse {
 func (x *Result) GetRefusedTenantId() uint64 {
 	if x != nil {
 		return x.RefusedTenantId
+	}
+	return 0
+}
+
+func (x *Result) GetRefusedHostId() uint64 {
+	if x != nil {
+		return x.RefusedHostId
 	}
 	return 0
 }
@@ -1185,8 +1203,10 @@ type SnapshotHeader struct {
 	PreviousEpochHosts *EpochHosts `protobuf:"bytes,40,opt,name=previous_epoch_hosts,json=previousEpochHosts,proto3" json:"previous_epoch_hosts,omitempty"`
 	// System shard, from feature version 4: no process has lost its access since the newest packet key was added.
 	IsNewestKeyPrivate bool `protobuf:"varint,7,opt,name=is_newest_key_private,json=isNewestKeyPrivate,proto3" json:"is_newest_key_private,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Tenant shards, from feature version 4: the ID counter at the start of the epoch.
+	EpochCounter  uint64 `protobuf:"varint,8,opt,name=epoch_counter,json=epochCounter,proto3" json:"epoch_counter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
@@ -1287,6 +1307,13 @@ func (x *SnapshotHeader) GetIsNewestKeyPrivate() bool {
 		return x.IsNewestKeyPrivate
 	}
 	return false
+}
+
+func (x *SnapshotHeader) GetEpochCounter() uint64 {
+	if x != nil {
+		return x.EpochCounter
+	}
+	return 0
 }
 
 type RequestClock struct {
@@ -1539,13 +1566,15 @@ var File_fathom_command_v1_command_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffathom/command/v1/command.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\"fathom/command/v1/departures.proto\x1a#fathom/command/v1/revocations.proto\x1a\x1ffathom/v1/cluster_service.proto\x1a\x1cfathom/v1/host_service.proto\x1a\x1ffathom/v1/network_service.proto\"\xde\x01\n" +
+	"\x1ffathom/command/v1/command.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\"fathom/command/v1/departures.proto\x1a#fathom/command/v1/revocations.proto\x1a\x1ffathom/v1/cluster_service.proto\x1a\x1cfathom/v1/host_service.proto\x1a\x1ffathom/v1/network_service.proto\"\xfd\x01\n" +
 	"\x06Header\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fcontent_hash\x18\x02 \x01(\x06R\vcontentHash\x12\x19\n" +
 	"\btoken_id\x18\x03 \x01(\x04R\atokenId\x12/\n" +
 	"\arefusal\x18\x04 \x01(\v2\x15.fathom.v1.WriteErrorR\arefusal\x128\n" +
-	"\x16earliest_send_clock_ms\x18\x05 \x01(\x03H\x00R\x13earliestSendClockMs\x88\x01\x01B\x19\n" +
+	"\x16earliest_send_clock_ms\x18\x05 \x01(\x03H\x00R\x13earliestSendClockMs\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x06 \x01(\fR\trequestIdB\x19\n" +
 	"\x17_earliest_send_clock_ms\"\xc5\x02\n" +
 	"\rTenantCommand\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x120\n" +
@@ -1617,7 +1646,7 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\rPacketKeyStep\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12&\n" +
 	"\x0fkey_set_version\x18\x02 \x01(\x04R\rkeySetVersion\x12\x16\n" +
-	"\x06secret\x18\x03 \x01(\fR\x06secret\"\xdf\x03\n" +
+	"\x06secret\x18\x03 \x01(\fR\x06secret\"\x87\x04\n" +
 	"\x06Result\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.fathom.v1.WriteErrorR\x05error\x12.\n" +
 	"\x05write\x18\x02 \x01(\v2\x18.fathom.v1.WriteResponseR\x05write\x12>\n" +
@@ -1628,7 +1657,8 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x05token\x18\x05 \x01(\v2\x1d.fathom.v1.TokenWriteResponseR\x05token\x12J\n" +
 	"\n" +
 	"packet_key\x18\x06 \x01(\v2+.fathom.v1.AdvancePacketKeyRotationResponseR\tpacketKey\x12*\n" +
-	"\x11refused_tenant_id\x18\a \x01(\x04R\x0frefusedTenantId\x12Y\n" +
+	"\x11refused_tenant_id\x18\a \x01(\x04R\x0frefusedTenantId\x12&\n" +
+	"\x0frefused_host_id\x18\b \x01(\x04R\rrefusedHostId\x12Y\n" +
 	"\x12certificate_policy\x182 \x01(\v2*.fathom.v1.UpdateCertificatePolicyResponseR\x11certificatePolicy\"\xd4\x02\n" +
 	"\rSnapshotChunk\x129\n" +
 	"\x06header\x18\x01 \x01(\v2!.fathom.command.v1.SnapshotHeaderR\x06header\x12\x18\n" +
@@ -1639,7 +1669,7 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"departures\x18\x05 \x03(\v2\x1c.fathom.command.v1.DepartureR\n" +
 	"departures\x12(\n" +
-	"\x06tokens\x18\x06 \x03(\v2\x10.fathom.v1.TokenR\x06tokens\"\x8a\x04\n" +
+	"\x06tokens\x18\x06 \x03(\v2\x10.fathom.v1.TokenR\x06tokens\"\xaf\x04\n" +
 	"\x0eSnapshotHeader\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x12D\n" +
 	"\rrequest_clock\x18\x02 \x01(\v2\x1f.fathom.command.v1.RequestClockR\frequestClock\x126\n" +
@@ -1651,7 +1681,8 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"state_hash\x18\x0f \x01(\x06R\tstateHash\x12O\n" +
 	"\x14previous_epoch_hosts\x18( \x01(\v2\x1d.fathom.command.v1.EpochHostsR\x12previousEpochHosts\x121\n" +
-	"\x15is_newest_key_private\x18\a \x01(\bR\x12isNewestKeyPrivate\"O\n" +
+	"\x15is_newest_key_private\x18\a \x01(\bR\x12isNewestKeyPrivate\x12#\n" +
+	"\repoch_counter\x18\b \x01(\x04R\fepochCounter\"O\n" +
 	"\fRequestClock\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x01 \x01(\x03R\telapsedMs\x12 \n" +

@@ -45,6 +45,11 @@ func (m *Header) CloneVT() *Header {
 		tmpVal := *rhs
 		r.EarliestSendClockMs = &tmpVal
 	}
+	if rhs := m.RequestId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RequestId = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -410,6 +415,7 @@ func (m *Result) CloneVT() *Result {
 	}
 	r := new(Result)
 	r.RefusedTenantId = m.RefusedTenantId
+	r.RefusedHostId = m.RefusedHostId
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.WriteError }); ok {
 			r.Error = vtpb.CloneVT()
@@ -538,6 +544,7 @@ func (m *SnapshotHeader) CloneVT() *SnapshotHeader {
 	r.StateHash = m.StateHash
 	r.PreviousEpochHosts = m.PreviousEpochHosts.CloneVT()
 	r.IsNewestKeyPrivate = m.IsNewestKeyPrivate
+	r.EpochCounter = m.EpochCounter
 	if rhs := m.AuthorityKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -665,6 +672,9 @@ func (this *Header) EqualVT(that *Header) bool {
 		return false
 	}
 	if p, q := this.EarliestSendClockMs, that.EarliestSendClockMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if string(this.RequestId) != string(that.RequestId) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1295,6 +1305,9 @@ func (this *Result) EqualVT(that *Result) bool {
 	if this.RefusedTenantId != that.RefusedTenantId {
 		return false
 	}
+	if this.RefusedHostId != that.RefusedHostId {
+		return false
+	}
 	if equal, ok := interface{}(this.CertificatePolicy).(interface {
 		EqualVT(*v1.UpdateCertificatePolicyResponse) bool
 	}); ok {
@@ -1419,6 +1432,9 @@ func (this *SnapshotHeader) EqualVT(that *SnapshotHeader) bool {
 		return false
 	}
 	if this.IsNewestKeyPrivate != that.IsNewestKeyPrivate {
+		return false
+	}
+	if this.EpochCounter != that.EpochCounter {
 		return false
 	}
 	if this.StateHash != that.StateHash {
@@ -1569,6 +1585,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RequestId) > 0 {
+		i -= len(m.RequestId)
+		copy(dAtA[i:], m.RequestId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RequestId)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.EarliestSendClockMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.EarliestSendClockMs))
@@ -2560,6 +2583,11 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.RefusedHostId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedHostId))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.RefusedTenantId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedTenantId))
 		i--
@@ -2865,6 +2893,11 @@ func (m *SnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x79
 	}
+	if m.EpochCounter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochCounter))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IsNewestKeyPrivate {
 		i--
 		if m.IsNewestKeyPrivate {
@@ -3144,6 +3177,10 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.EarliestSendClockMs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.EarliestSendClockMs))
+	}
+	l = len(m.RequestId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3614,6 +3651,9 @@ func (m *Result) SizeVT() (n int) {
 	if m.RefusedTenantId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefusedTenantId))
 	}
+	if m.RefusedHostId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefusedHostId))
+	}
 	if m.CertificatePolicy != nil {
 		if size, ok := interface{}(m.CertificatePolicy).(interface {
 			SizeVT() int
@@ -3701,6 +3741,9 @@ func (m *SnapshotHeader) SizeVT() (n int) {
 	}
 	if m.IsNewestKeyPrivate {
 		n += 2
+	}
+	if m.EpochCounter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochCounter))
 	}
 	if m.StateHash != 0 {
 		n += 9
@@ -3961,6 +4004,40 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.EarliestSendClockMs = &v
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestId = append(m.RequestId[:0], dAtA[iNdEx:postIndex]...)
+			if m.RequestId == nil {
+				m.RequestId = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6496,6 +6573,25 @@ func (m *Result) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedHostId", wireType)
+			}
+			m.RefusedHostId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedHostId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CertificatePolicy", wireType)
@@ -7025,6 +7121,25 @@ func (m *SnapshotHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsNewestKeyPrivate = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochCounter", wireType)
+			}
+			m.EpochCounter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochCounter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StateHash", wireType)
