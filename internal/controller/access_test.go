@@ -88,11 +88,11 @@ func testRequestIDScope(t *testing.T, c *testCluster) {
 	c.mustWrite(t, "reused", newTenantCreation("10.0.0.0/24"))
 	require.NoError(t, getError(c.client.Write(t.Context(), request)))
 	c.mustWrite(t, "reused", newTenantDeletion())
-	c.mustWrite(t, "reused", newTenantCreation("10.0.0.0/24"))
-	_, err := c.newTenantClient(t, "reused").Write(t.Context(), request)
-	require.ErrorIs(t, err, client.ErrRefused)
-	requireError(t, err, connect.CodeInvalidArgument, "deleted tenant of the same name")
-	require.Empty(t, c.listPorts(t, "reused"))
+	recreated := c.mustWrite(t, "reused", newTenantCreation("10.0.0.0/24"))
+	written, err := c.newTenantClient(t, "reused").Write(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, recreated.TenantId, written.TenantId)
+	require.Len(t, c.listPorts(t, "reused"), 1)
 }
 
 func testTokenLifecycle(t *testing.T, c *testCluster) {

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"math"
 	"slices"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
@@ -26,6 +27,13 @@ func listPreviousEpochHosts(registry *model.Registry, epoch uint64) previousEpoc
 	}
 	slices.Sort(hostIDs)
 	return previousEpochHosts{hostIDs: hostIDs}
+}
+
+// listAllHosts is listPreviousEpochHosts at the start of epoch. An ID counter that is ahead of the clock does not jump.
+func listAllHosts(registry *model.Registry, epoch uint64) previousEpochHosts {
+	all := listPreviousEpochHosts(registry, math.MaxUint64)
+	all.isReduced = slices.ContainsFunc(all.hostIDs, func(id uint64) bool { return model.CounterOfID(id) >= epoch })
+	return all
 }
 
 func loadPreviousEpochHosts(registry *model.Registry, epoch uint64, stored *commandv1.EpochHosts) previousEpochHosts {

@@ -4,20 +4,15 @@
 package machine
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"sync"
 	"sync/atomic"
-
-	"connectrpc.com/connect"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/requestlog"
-	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/replication/feed"
 )
@@ -122,57 +117,6 @@ func (b *base) GetRequestLogSize() int {
 	b.mutex.RLock()
 	defer b.mutex.RUnlock()
 	return b.requests.Size()
-}
-
-// executeOnce returns the retained result of the request, or else calls execute
-// and retains its result. Refusals are retained too: a delayed copy of a
-// refused request must not take effect when the state has changed.
-// A new refusal records tenantID, which is 0 for a request without an existing tenant.
-func (b *base) executeOnce(
-	header *commandv1.Header, tenantID uint64, execute func() (*commandv1.Result, error),
-) *commandv1.Result {
-	newFailure := func(outcome fathomv1.Outcome, err error) *commandv1.Result {
-		return &commandv1.Result{Error: NewWriteError(outcome, err), RefusedTenantId: tenantID}
-	}
-	key := requestlog.Key(header.GetKey())
-	result, err := b.requests.Find(key, header.GetContentHash())
-	switch {
-	case err != nil:
-		return newFailure(fathomv1.Outcome_OUTCOME_REFUSED, connect.NewError(connect.CodeInvalidArgument, err))
-	case result != nil:
-		return result
-	case header.EarliestSendClockMs != nil && b.requests.IsAttemptExpired(header.GetEarliestSendClockMs()):
-		return newFailure(fathomv1.Outcome_OUTCOME_NOT_SAVED, errAttemptExpired)
-	case header.GetRefusal() != nil:
-		result = &commandv1.Result{Error: header.GetRefusal(), RefusedTenantId: tenantID}
-	default:
-		result, err = execute()
-		if err != nil {
-			result = newFailure(fathomv1.Outcome_OUTCOME_REFUSED, err)
-		}
-	}
-	if b.shardIndex != model.SystemShard && b.GetFeatureVersion() >= feature.Version2 {
-		b.requests.AddWithinBudget(key, header.GetContentHash(), result)
-	} else {
-		b.requests.Add(key, header.GetContentHash(), result)
-	}
-	return result
-}
-
-// errAttemptExpired has a code that clients do not retry by themselves, because the retry window may be over.
-var errAttemptExpired = connect.NewError(connect.CodeAborted, fmt.Errorf(
-	"request_id: the connection is over %s old, so this may be a delayed copy of a request whose record has expired",
-	requestlog.MaxAttemptDelay))
-
-// NewHeader returns the header of a request whose ID is unique within scope, and whose encoding is content.
-func NewHeader(scope, requestID string, content []byte, tokenID uint64) *commandv1.Header {
-	key := sha256.Sum256([]byte(scope + "\x00" + requestID))
-	contentHash := sha256.Sum256(content)
-	return &commandv1.Header{
-		Key:         key[:requestlog.KeySize],
-		ContentHash: binary.LittleEndian.Uint64(contentHash[:]),
-		TokenId:     tokenID,
-	}
 }
 
 type command interface {

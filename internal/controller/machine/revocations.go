@@ -182,6 +182,12 @@ func (s *System) ApplyEpochPayload(payload []byte) {
 		revocations.TokenIds = s.payloadLedger.TokenIds
 	}
 	s.tokens = revokeTokens(s.tokens, revocations)
+	if s.GetFeatureVersion() >= feature.Version4 {
+		for _, added := range revocations.OperatorTokens {
+			// The ID is above the epoch if the counter was ahead of the clock.
+			s.tokens.JumpEpoch(added.GetId())
+		}
+	}
 	if keys := revocations.PacketKeys; keys.GetVersion() > s.registry.Replica().PacketKeys().GetVersion() &&
 		!hasRetiredKey(keys, s.payloadLedger.GetKeyFingerprints()) {
 		s.registry.ReplacePacketKeys(keys)

@@ -125,9 +125,9 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 	s.previousEpochHosts.removeHosts(s.position.Epoch, command.GetSynchronizedHosts())
 	var change *statev1.RegistryChange
 	if s.GetFeatureVersion() >= feature.Version4 && s.tokens.Find(command.GetHeader().GetTokenId()).GetRevoked() {
-		entry.Result = &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_NOT_SAVED, errTokenRevoked)}
+		entry.Result = newNotSavedResult(errTokenRevoked)
 	} else if command.GetHeader() != nil {
-		entry.Result = s.executeOnce(command.GetHeader(), 0, func() (result *commandv1.Result, err error) {
+		entry.Result = s.executeOnce(attempt{header: command.GetHeader()}, func() (result *commandv1.Result, err error) {
 			result, change, err = s.execute(entry, &command)
 			if err == nil {
 				s.appendAuditEntry(entry, &command)
@@ -168,10 +168,11 @@ func (s *System) appendAuditEntry(entry *raftnode.Entry, command *commandv1.Syst
 	encoded, err := content.MarshalVT()
 	mustSucceed(err)
 	s.Audit.Append(&commandv1.AuditEntry{
-		Version: entry.Index,
-		UnixMs:  entry.Time.UnixMilli(),
-		TokenId: command.GetHeader().GetTokenId(),
-		Content: encoded,
+		Version:   entry.Index,
+		UnixMs:    entry.Time.UnixMilli(),
+		TokenId:   command.GetHeader().GetTokenId(),
+		Content:   encoded,
+		RequestId: command.GetHeader().GetRequestId(),
 	})
 }
 
@@ -300,7 +301,7 @@ func (s *System) StartEpoch(position raftnode.Position) {
 	s.preview = epochPreview{}
 	s.payloadLedger = nil
 	s.isNewestKeyPrivate = false
-	s.previousEpochHosts = listPreviousEpochHosts(s.registry.Replica(), position.Epoch)
+	s.previousEpochHosts = listAllHosts(s.registry.Replica(), position.Epoch)
 	s.resetPosition(position)
 }
 

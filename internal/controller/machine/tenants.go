@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -22,13 +21,8 @@ import (
 	"fathom.example/fathom/internal/replication/feed"
 )
 
-var (
-	// ErrOutdatedAttempt fails an attempt that was prepared before a HostBarrier. The controller prepares it again.
-	ErrOutdatedAttempt  = connect.NewError(connect.CodeUnavailable, errors.New("a host was cordoned during the write"))
-	errForeignRequestID = connect.NewError(
-		connect.CodeInvalidArgument, errors.New("request_id: already used by a deleted tenant of the same name"),
-	)
-)
+// ErrOutdatedAttempt fails an attempt that was prepared before a HostBarrier. The controller prepares it again.
+var ErrOutdatedAttempt = connect.NewError(connect.CodeUnavailable, errors.New("a host was cordoned during the write"))
 
 // NewTenantDeniedError is the refusal of a token that does not belong to the tenant with this name.
 func NewTenantDeniedError(tenant string) error {
@@ -54,6 +48,8 @@ type TenantState struct {
 	// RegistryIndex is the index of the system shard that has every host that Catalog names.
 	RegistryIndex  uint64
 	RecentVersions *RecentVersions
+	// EpochCounter is above the counter of each ID from an earlier epoch, and of no other.
+	EpochCounter uint64
 }
 
 // TenantSummary is what admission control needs to know about a tenant.
@@ -84,6 +80,8 @@ type Tenants struct {
 	catalog               *catalog.Shard
 	requiredRegistryIndex uint64
 	barrierRegistryIndex  uint64
+	// epochCounter is that of commandv1.SnapshotHeader.
+	epochCounter uint64
 	// isFreeingMemory is set while freeDeletedTenants runs.
 	isFreeingMemory bool
 	// summaries holds every tenant's TenantSummary by name. Admission runs in the
@@ -113,6 +111,7 @@ func (t *Tenants) Read(read func(TenantState)) {
 	defer t.mutex.RUnlock()
 	read(TenantState{
 		Catalog: t.catalog, Position: t.position, RegistryIndex: t.requiredRegistryIndex, RecentVersions: &t.recentVersions,
+		EpochCounter: max(t.epochCounter, t.position.Epoch),
 	})
 }
 
@@ -224,7 +223,13 @@ func (t *Tenants) applyWrite(
 	if failure := t.checkAttempt(write, request); failure != nil {
 		return &commandv1.Result{Error: failure}, nil
 	}
-	retained := t.executeOnce(write.GetHeader(), tenantID, func() (*commandv1.Result, error) {
+	current := attempt{
+		header:        write.GetHeader(),
+		tenantID:      tenantID,
+		tokenTenantID: write.GetTokenTenantId(),
+		tokenHostID:   write.GetTokenHostId(),
+	}
+	result = t.executeOnce(current, func() (*commandv1.Result, error) {
 		written, err := t.executeWrite(entry, write, request)
 		if err != nil {
 			return nil, err
@@ -233,17 +238,7 @@ func (t *Tenants) applyWrite(
 		mustSucceed(err)
 		return convertResult(written), nil
 	})
-	return convertRetainedResult(write.GetTokenTenantId(), retained), change
-}
-
-// convertRetainedResult returns the answer to a token of tokenTenantID, which is 0 for an operator, and may modify
-// retained. A tenant token gets neither a result nor a refusal that was retained before its tenant existed.
-func convertRetainedResult(tokenTenantID uint64, retained *commandv1.Result) *commandv1.Result {
-	if tokenTenantID != 0 && tokenTenantID != cmp.Or(retained.GetWrite().GetTenantId(), retained.GetRefusedTenantId()) {
-		return &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, errForeignRequestID)}
-	}
-	retained.RefusedTenantId = 0 // Only the request log keeps it.
-	return retained
+	return result, change
 }
 
 // checkAttempt returns a failure that depends on the attempt, not on the request, and so is not retained.
@@ -325,6 +320,12 @@ func (t *Tenants) StartEpoch(position raftnode.Position) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.catalog.JumpEpoch(position.Epoch)
+	if t.GetFeatureVersion() >= feature.Version4 {
+		t.catalog.AdvanceCounter(func(counter uint64) uint64 {
+			t.epochCounter = counter
+			return counter
+		})
+	}
 	// Indexes of the previous epoch say nothing about this one.
 	t.requiredRegistryIndex = 0
 	t.barrierRegistryIndex = 0
@@ -347,6 +348,7 @@ func (t *Tenants) Snapshot() raftnode.SnapshotFunc {
 	header := &commandv1.SnapshotHeader{
 		RequiredRegistryIndex: t.requiredRegistryIndex,
 		BarrierRegistryIndex:  t.barrierRegistryIndex,
+		EpochCounter:          t.epochCounter,
 	}
 	return t.newSnapshotFunc(header, t.catalog.Capture().Chunks(), listChunks)
 }
@@ -374,6 +376,7 @@ func (t *Tenants) Restore(position raftnode.Position, snapshot io.Reader) error 
 	t.Departures.replace(decodeDepartures(loaded.GetDepartures()), position.Index)
 	t.requiredRegistryIndex = loaded.GetHeader().GetRequiredRegistryIndex()
 	t.barrierRegistryIndex = loaded.GetHeader().GetBarrierRegistryIndex()
+	t.epochCounter = loaded.GetHeader().GetEpochCounter()
 	t.summaries.Store(summarizeTenants(restored))
 	t.restoreBase(position, loaded.GetHeader(), requests)
 	return nil

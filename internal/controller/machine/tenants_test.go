@@ -136,10 +136,13 @@ func TestRetainedRefusalDoesNotReachALaterTenant(t *testing.T) {
 	second := m.applyWrite(
 		m.newWrite(
 			"recreate",
-			&fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{}}},
+			&fathomv1.Operation{
+				Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/8"}}},
+			},
 		),
 	)
 	m.reload()
 	write.TokenTenantId = second.Write.TenantId
-	require.Contains(t, m.applyWrite(write).Error.GetMessage(), "deleted tenant")
+	require.Nil(t, m.applyWrite(m.newWrite("boot", newPortCreation("web", ""))).Error)
+	require.Equal(t, second.Write.TenantId, m.applyWrite(write).Write.GetTenantId())
 }

@@ -48,7 +48,11 @@ func (i keyIndex) addKey(key Key, at location) {
 	}
 }
 
-func (i keyIndex) removeKey(key Key) {
+// removeKey does nothing if key has moved to another location.
+func (i keyIndex) removeKey(key Key, at location) {
+	if current, _ := i.findCandidate(key); current != at {
+		return
+	}
 	if _, isCollision := i.collisions[key]; isCollision {
 		delete(i.collisions, key)
 	} else {

@@ -19,6 +19,13 @@ const (
 // Key identifies a request. It is part of a cryptographic hash.
 type Key [KeySize]byte
 
+// Derive returns another key for each pair of values, and k itself for two zeros.
+func (k Key) Derive(first, second uint64) Key {
+	binary.LittleEndian.PutUint64(k[:], binary.LittleEndian.Uint64(k[:])^first)
+	binary.LittleEndian.PutUint64(k[8:], binary.LittleEndian.Uint64(k[8:])^second)
+	return k
+}
+
 // record is a key, an 8-byte content hash, a varint length and an encoded commandv1.Result.
 type record []byte
 
@@ -66,13 +73,17 @@ type recordList struct {
 
 func newRecordList() recordList { return recordList{index: newKeyIndex()} }
 
+func (l *recordList) getSegment(at location) segment {
+	return l.segments[(at.getSegmentNumber()-l.firstSegmentNumber)%maxSegmentCount]
+}
+
 // findRecord returns the record of key, or nil.
 func (l *recordList) findRecord(key Key) record {
 	at, ok := l.index.findCandidate(key)
 	if !ok {
 		return nil
 	}
-	data := l.segments[(at.getSegmentNumber()-l.firstSegmentNumber)%maxSegmentCount].data[at.getOffset():]
+	data := l.getSegment(at).data[at.getOffset():]
 	if Key(data) != key {
 		return nil
 	}
@@ -114,6 +125,9 @@ func (l *recordList) appendSegment(loaded segment, visit func(record)) error {
 		if next == nil {
 			return errors.New("request segment has a truncated record")
 		}
+		if at, _ := l.index.findCandidate(Key(next)); l.findRecord(Key(next)) != nil {
+			l.index.removeKey(Key(next), at) // The record was renewed.
+		}
 		l.indexRecord(next, offset)
 		visit(next)
 		offset += len(next)
@@ -125,7 +139,7 @@ func (l *recordList) appendSegment(loaded segment, visit func(record)) error {
 func (l *recordList) discardOldestSegment(visit func(record)) {
 	for data := l.segments[0].data; len(data) > 0; {
 		discarded := getFirstRecord(data)
-		l.index.removeKey(Key(discarded))
+		l.index.removeKey(Key(discarded), makeLocation(l.firstSegmentNumber, len(l.segments[0].data)-len(data)))
 		l.byteCount -= len(discarded)
 		visit(discarded)
 		data = data[len(discarded):]

@@ -35,6 +35,9 @@ const (
 	maxClockStep = 2 * time.Second
 )
 
+// SummarizedRefusal replaces the message of a refusal.
+const SummarizedRefusal = "refused earlier"
+
 // ErrKeyReused means that the key belongs to a request with other content.
 var ErrKeyReused = errors.New("request_id: already used by a request with different content")
 
@@ -84,6 +87,24 @@ func (l *Log) Find(key Key, contentHash uint64) (*commandv1.Result, error) {
 		found = full
 	}
 	return found.decodeResult(), nil
+}
+
+// FindAny returns the result under key, whatever the content of its request, or nil. It may be a summary.
+func (l *Log) FindAny(key Key) *commandv1.Result {
+	if found := l.records.findRecord(key); found != nil {
+		return found.decodeResult()
+	}
+	return nil
+}
+
+// Renew makes the record of key, which must exist, last for at least another RetryWindow.
+func (l *Log) Renew(key Key) {
+	at, _ := l.records.index.findCandidate(key)
+	if l.elapsedMs-l.records.getSegment(at).elapsedMs > MaxAttemptDelay.Milliseconds() {
+		found := l.records.findRecord(key)
+		l.records.index.removeKey(key, at)
+		l.Add(key, found.getContentHash(), found.decodeResult())
+	}
 }
 
 // ListResults iterates over the retained results, oldest first.
@@ -140,7 +161,7 @@ func summarizeResult(result *commandv1.Result) *commandv1.Result {
 			Error: &fathomv1.WriteError{
 				Outcome: failure.GetOutcome(),
 				Code:    failure.GetCode(),
-				Message: "refused earlier",
+				Message: SummarizedRefusal,
 			},
 			RefusedTenantId: result.GetRefusedTenantId(),
 		}
