@@ -112,7 +112,7 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 		return 0, err
 	}
 	backupEpoch, membership, err := importSnapshots(
-		directory, config.Bootstrap.ShardCount, input, func(int) bool { return true },
+		directory, config.Bootstrap.ShardCount, input, func(int, *shardv1.Snapshot) (bool, error) { return true, nil },
 	)
 	if err != nil {
 		return 0, err
@@ -177,11 +177,11 @@ func (r backupReader) readHeader(clusterID string, shardCount int) error {
 	return nil
 }
 
-// importSnapshots stores the backup's snapshots of the needed shards that directory lacks.
-// It returns their highest epoch, and
-// the membership of shard 0.
+// importSnapshots stores the backup's snapshots that directory lacks and selectSnapshot, which may modify them, accepts.
+// It returns their highest epoch, and the membership of shard 0.
 func importSnapshots(
-	directory *storage.Directory, shardCount int, input backupReader, isNeeded func(shardIndex int) bool,
+	directory *storage.Directory, shardCount int, input backupReader,
+	selectSnapshot func(shardIndex int, snapshot *shardv1.Snapshot) (bool, error),
 ) (epoch uint64, membership *shardv1.Membership, err error) {
 	store, err := directory.OpenStore(slog.Default(), func(error) {})
 	if err != nil {
@@ -205,7 +205,11 @@ func importSnapshots(
 		}
 		epoch = max(epoch, snapshot.State.Epoch)
 		membership = snapshot.State.Membership
-		if log := logs[shardIndex]; !isNeeded(shardIndex) || log.Snapshot.Index > 0 || len(log.Entries) > 0 {
+		isNeeded, err := selectSnapshot(shardIndex, snapshot)
+		if err != nil {
+			return 0, nil, err
+		}
+		if log := logs[shardIndex]; !isNeeded || log.Snapshot.Index > 0 || len(log.Entries) > 0 {
 			store.RemoveSnapshot(snapshot.File)
 			continue
 		}

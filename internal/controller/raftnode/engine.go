@@ -37,7 +37,7 @@ type engine struct {
 	directory *storage.Directory
 	manifest  *shardv1.Manifest
 	store     *storage.Store
-	// selfID is 0 if this node is not a member. There are no groups then.
+	// selfID is 0 if this node is not a member, or refuses an epoch. There are no groups then.
 	selfID    uint64
 	epoch     uint64
 	startTime time.Time
@@ -90,6 +90,9 @@ func newEngine(node *Node, directory *storage.Directory, manifest *shardv1.Manif
 		inboundStreams: make(map[uint64]*inboundStream),
 		peers:          make(map[uint64]*peer),
 	}
+	if node.refusal.Load() != nil {
+		e.selfID = 0
+	}
 	e.nextSequence.Store(rand.Uint64())
 	e.ctx, e.stop = context.WithCancelCause(context.Background())
 	return e
@@ -98,7 +101,9 @@ func newEngine(node *Node, directory *storage.Directory, manifest *shardv1.Manif
 // run returns nil after shutdown has been canceled, or the cause passed to stop.
 func (e *engine) run(shutdown context.Context) error {
 	defer e.stop(nil)
-	if e.selfID == 0 {
+	if refusal := e.node.refusal.Load(); refusal != nil {
+		e.node.publishStopped(refusal.Error())
+	} else if e.selfID == 0 {
 		e.node.publishStopped(fmt.Sprintf("%q is not a member of the cluster; add it to join", e.node.name))
 	} else if err := e.openGroups(); err != nil {
 		return err

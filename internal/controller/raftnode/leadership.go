@@ -49,7 +49,7 @@ func (g *group) setLeader(leaderID uint64) {
 		if g.state.Epoch < g.engine.epoch {
 			var payloads []byte
 			if g.index == systemShard {
-				payloads = mustEncode(g.engine.manifest.Cluster.EpochPayloads.MarshalVT())
+				payloads = mustEncode(g.engine.node.cluster.Load().EpochPayloads.MarshalVT())
 			}
 			g.appendEntries(newEntryData(kindEpoch, 0, g.engine.epoch, payloads))
 		}

@@ -47,6 +47,8 @@ type Node struct {
 	witnessView    atomic.Pointer[witnessView]
 	leadersChanged notify.Signal
 	unappliedTasks taskCounter
+	// refusal is nil unless the logs are kept out of a later epoch.
+	refusal atomic.Pointer[epochRefusal]
 	// confirmationCount is the number of running ConfirmMembership calls.
 	confirmationCount atomic.Int32
 }

@@ -6,6 +6,7 @@ package raftnode
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -83,13 +84,19 @@ func closeWhenDone(ctx context.Context, conn *wire.Conn) func() {
 }
 
 func (e *engine) newHello(recipientID uint64) *shardv1.Hello {
-	return &shardv1.Hello{Cluster: e.node.cluster.Load(), SenderId: e.selfID, RecipientId: recipientID}
+	hello := &shardv1.Hello{Cluster: e.node.cluster.Load(), SenderId: e.selfID, RecipientId: recipientID}
+	if refusal := e.node.refusal.Load(); refusal != nil {
+		hello.EpochRefusal = refusal.Error()
+	}
+	return hello
 }
 
 // checkHello learns from hello, and verifies that its sender is the member that
 // the certificate names and that it addresses this member.
 func (e *engine) checkHello(conn *wire.Conn, hello *shardv1.Hello) error {
-	if err := e.observeCluster(hello.Cluster); err != nil {
+	if err := e.observeCluster(hello.Cluster); hello.EpochRefusal != "" {
+		return errors.New(hello.EpochRefusal)
+	} else if err != nil {
 		return err
 	}
 	if sender := findMemberByName(e.getMembership(), conn.Peer.Name); sender == nil || sender.Id != hello.SenderId {
@@ -124,11 +131,11 @@ func (e *engine) exchangeHellos(conn *wire.Conn, member Member, hello *shardv1.H
 	if conn.Peer.Name != member.Name {
 		return fmt.Errorf("%q listens on %s, expected %q", conn.Peer.Name, member.PeerAddress, member.Name)
 	}
-	if err := conn.WriteMessageWithTimeout(hello, peerTimeout); err != nil {
+	if err := e.writeHello(conn, hello); err != nil {
 		return err
 	}
-	reply := new(shardv1.Hello)
-	if err := conn.ReadMessageWithTimeout(reply, peerTimeout); err != nil {
+	reply, err := readHello(conn)
+	if err != nil {
 		return err
 	}
 	return e.checkHello(conn, reply)

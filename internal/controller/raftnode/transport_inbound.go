@@ -35,13 +35,13 @@ func (e *engine) serveConnection(conn *wire.Conn) {
 }
 
 func (e *engine) handleInbound(conn *wire.Conn) error {
-	hello := new(shardv1.Hello)
-	if err := conn.ReadMessageWithTimeout(hello, peerTimeout); err != nil {
+	hello, err := readHello(conn)
+	if err != nil {
 		return err
 	}
 	refusal := e.checkHello(conn, hello)
 	// A refused peer gets the reply too: it may learn its removal or a new epoch.
-	if err := conn.WriteMessageWithTimeout(e.newHello(hello.SenderId), peerTimeout); err != nil || refusal != nil {
+	if err := e.writeHello(conn, e.newHello(hello.SenderId)); err != nil || refusal != nil {
 		return errors.Join(refusal, err)
 	}
 	if hello.SnapshotOffer != nil {
@@ -67,8 +67,7 @@ func (e *engine) handleInbound(conn *wire.Conn) error {
 // announceRemoval sends the membership to a revoked peer that is not in it, which then stops answering as a member.
 // It uses nothing that the peer sends.
 func (n *Node) announceRemoval(_ context.Context, conn *wire.Conn) {
-	cluster := n.cluster.Load().CloneVT()
-	cluster.EpochPayloads = nil // They can hold packet keys.
+	cluster := replaceEpochPayloads(n.cluster.Load(), nil) // They can hold packet keys.
 	hello := new(shardv1.Hello)
 	if findMemberByName(cluster.Membership, conn.Peer.Name) == nil && conn.ReadMessageWithTimeout(hello, peerTimeout) == nil {
 		// The peer dials again if this is lost.
@@ -154,7 +153,7 @@ func delayAcknowledgements(conn *wire.Conn) {
 // readBatch returns the next batch, which it reassembles if it is fragmented.
 func (e *engine) readBatch(conn *wire.Conn, senderID uint64) (*shardv1.Batch, error) {
 	var fragments [][]byte
-	for len(fragments)*fragmentSize < peerProtocol.MaxFrameSize {
+	for len(fragments)*fragmentSize < maxBatchSize {
 		batch := new(shardv1.Batch)
 		if err := conn.ReadMessage(batch); err != nil || batch.Fragment == nil {
 			return batch, err
@@ -170,5 +169,5 @@ func (e *engine) readBatch(conn *wire.Conn, senderID uint64) (*shardv1.Batch, er
 			return whole, whole.UnmarshalVT(bytes.Join(fragments, nil))
 		}
 	}
-	return nil, fmt.Errorf("fragmented batch exceeds the limit of %d bytes", peerProtocol.MaxFrameSize)
+	return nil, fmt.Errorf("fragmented batch exceeds the limit of %d bytes", maxBatchSize)
 }

@@ -17,6 +17,8 @@ import (
 const (
 	redialDelay  = 50 * time.Millisecond
 	fragmentSize = 128 << 10
+	// maxBatchSize leaves room for the largest entry, which is the one that starts an epoch.
+	maxBatchSize = maxEpochPayloadsSize + 4*MaxCommandSize
 	// maxOutboundBytes bounds the messages that wait for one connection.
 	maxOutboundBytes = 128 << 20
 )

@@ -143,10 +143,11 @@ type Request struct {
 	Subscriptions []*Subscription        `protobuf:"bytes,1,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	Barriers      []*Barrier             `protobuf:"bytes,2,rep,name=barriers,proto3" json:"barriers,omitempty"`
 	// The remaining fields are sent to controllers only.
-	Acknowledged *Positions  `protobuf:"bytes,3,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	Info         *MemberInfo `protobuf:"bytes,4,opt,name=info,proto3" json:"info,omitempty"`
-	Answer       *Answer     `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
-	WitnessState *v1.State   `protobuf:"bytes,15,opt,name=witness_state,json=witnessState,proto3" json:"witness_state,omitempty"`
+	Acknowledged *Positions   `protobuf:"bytes,3,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	Info         *MemberInfo  `protobuf:"bytes,4,opt,name=info,proto3" json:"info,omitempty"`
+	Answer       *Answer      `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
+	WitnessState *v1.State    `protobuf:"bytes,15,opt,name=witness_state,json=witnessState,proto3" json:"witness_state,omitempty"`
+	Progress     *v1.Progress `protobuf:"bytes,16,opt,name=progress,proto3" json:"progress,omitempty"`
 	// While true, the controller sends the membership, and a frontend gets stable positions without delay.
 	IsStatusSource *bool `protobuf:"varint,6,opt,name=is_status_source,json=isStatusSource,proto3,oneof" json:"is_status_source,omitempty"`
 	// A frontend's publications since its previous Request.
@@ -225,6 +226,13 @@ func (x *Request) GetAnswer() *Answer {
 func (x *Request) GetWitnessState() *v1.State {
 	if x != nil {
 		return x.WitnessState
+	}
+	return nil
+}
+
+func (x *Request) GetProgress() *v1.Progress {
+	if x != nil {
+		return x.Progress
 	}
 	return nil
 }
@@ -485,6 +493,8 @@ type Frame struct {
 	Queries []*Query   `protobuf:"bytes,12,rep,name=queries,proto3" json:"queries,omitempty"`
 	// Sent only to a member that has reported a witness_state.
 	WitnessUpdate *v1.State `protobuf:"bytes,30,opt,name=witness_update,json=witnessUpdate,proto3" json:"witness_update,omitempty"`
+	// The progress of the shards that the controller leads.
+	Progress *v1.Progress `protobuf:"bytes,31,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Accompanies heartbeat: true if the controller has waited for the link's next Request for over 100 ms.
 	IsRequestOverdue bool `protobuf:"varint,13,opt,name=is_request_overdue,json=isRequestOverdue,proto3" json:"is_request_overdue,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -615,6 +625,13 @@ func (x *Frame) GetQueries() []*Query {
 func (x *Frame) GetWitnessUpdate() *v1.State {
 	if x != nil {
 		return x.WitnessUpdate
+	}
+	return nil
+}
+
+func (x *Frame) GetProgress() *v1.Progress {
+	if x != nil {
+		return x.Progress
 	}
 	return nil
 }
@@ -1096,14 +1113,15 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\x19fathom/feed/v1/feed.proto\x12\x0efathom.feed.v1\x1a\x1bfathom/feed/v1/member.proto\x1a\x1bfathom/query/v1/query.proto\x1a\x1ffathom/witness/v1/witness.proto\"O\n" +
 	"\x05Hello\x12#\n" +
 	"\rtunnel_target\x18\x02 \x01(\tR\ftunnelTarget\x12\x1b\n" +
-	"\thop_count\x18\x03 \x01(\rR\bhopCountJ\x04\b\x01\x10\x02\"\x85\x04\n" +
+	"\thop_count\x18\x03 \x01(\rR\bhopCountJ\x04\b\x01\x10\x02\"\xbe\x04\n" +
 	"\aRequest\x12B\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x1c.fathom.feed.v1.SubscriptionR\rsubscriptions\x123\n" +
 	"\bbarriers\x18\x02 \x03(\v2\x17.fathom.feed.v1.BarrierR\bbarriers\x12=\n" +
 	"\facknowledged\x18\x03 \x01(\v2\x19.fathom.feed.v1.PositionsR\facknowledged\x12.\n" +
 	"\x04info\x18\x04 \x01(\v2\x1a.fathom.feed.v1.MemberInfoR\x04info\x12.\n" +
 	"\x06answer\x18\x05 \x01(\v2\x16.fathom.feed.v1.AnswerR\x06answer\x12=\n" +
-	"\rwitness_state\x18\x0f \x01(\v2\x18.fathom.witness.v1.StateR\fwitnessState\x12-\n" +
+	"\rwitness_state\x18\x0f \x01(\v2\x18.fathom.witness.v1.StateR\fwitnessState\x127\n" +
+	"\bprogress\x18\x10 \x01(\v2\x1b.fathom.witness.v1.ProgressR\bprogress\x12-\n" +
 	"\x10is_status_source\x18\x06 \x01(\bH\x00R\x0eisStatusSource\x88\x01\x01\x12=\n" +
 	"\vsettlements\x18\x1e \x03(\v2\x1b.fathom.query.v1.SettlementR\vsettlements\x12 \n" +
 	"\fsend_time_us\x18\a \x01(\x04R\n" +
@@ -1128,7 +1146,7 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\xe5\x06\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\x9e\a\n" +
 	"\x05Frame\x129\n" +
 	"\n" +
 	"rejections\x18\x01 \x03(\v2\x19.fathom.feed.v1.RejectionR\n" +
@@ -1148,7 +1166,8 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	" \x01(\bH\x00R\x1eneedsImmediateAcknowledgements\x88\x01\x01\x123\n" +
 	"\aawaited\x18\v \x01(\v2\x19.fathom.feed.v1.PositionsR\aawaited\x12/\n" +
 	"\aqueries\x18\f \x03(\v2\x15.fathom.feed.v1.QueryR\aqueries\x12?\n" +
-	"\x0ewitness_update\x18\x1e \x01(\v2\x18.fathom.witness.v1.StateR\rwitnessUpdate\x12,\n" +
+	"\x0ewitness_update\x18\x1e \x01(\v2\x18.fathom.witness.v1.StateR\rwitnessUpdate\x127\n" +
+	"\bprogress\x18\x1f \x01(\v2\x1b.fathom.witness.v1.ProgressR\bprogress\x12,\n" +
 	"\x12is_request_overdue\x18\r \x01(\bR\x10isRequestOverdueB#\n" +
 	"!_needs_immediate_acknowledgements\"b\n" +
 	"\tRejection\x12'\n" +
@@ -1221,9 +1240,10 @@ var file_fathom_feed_v1_feed_proto_goTypes = []any{
 	(*MemberInfo)(nil),     // 15: fathom.feed.v1.MemberInfo
 	(*Answer)(nil),         // 16: fathom.feed.v1.Answer
 	(*v1.State)(nil),       // 17: fathom.witness.v1.State
-	(*v11.Settlement)(nil), // 18: fathom.query.v1.Settlement
-	(*Membership)(nil),     // 19: fathom.feed.v1.Membership
-	(*Query)(nil),          // 20: fathom.feed.v1.Query
+	(*v1.Progress)(nil),    // 18: fathom.witness.v1.Progress
+	(*v11.Settlement)(nil), // 19: fathom.query.v1.Settlement
+	(*Membership)(nil),     // 20: fathom.feed.v1.Membership
+	(*Query)(nil),          // 21: fathom.feed.v1.Query
 }
 var file_fathom_feed_v1_feed_proto_depIdxs = []int32{
 	3,  // 0: fathom.feed.v1.Request.subscriptions:type_name -> fathom.feed.v1.Subscription
@@ -1232,27 +1252,29 @@ var file_fathom_feed_v1_feed_proto_depIdxs = []int32{
 	15, // 3: fathom.feed.v1.Request.info:type_name -> fathom.feed.v1.MemberInfo
 	16, // 4: fathom.feed.v1.Request.answer:type_name -> fathom.feed.v1.Answer
 	17, // 5: fathom.feed.v1.Request.witness_state:type_name -> fathom.witness.v1.State
-	18, // 6: fathom.feed.v1.Request.settlements:type_name -> fathom.query.v1.Settlement
-	0,  // 7: fathom.feed.v1.Subscription.kind:type_name -> fathom.feed.v1.Subscription.Kind
-	4,  // 8: fathom.feed.v1.Subscription.last_record:type_name -> fathom.feed.v1.RecordDigest
-	7,  // 9: fathom.feed.v1.Frame.rejections:type_name -> fathom.feed.v1.Rejection
-	10, // 10: fathom.feed.v1.Frame.snapshot_chunks:type_name -> fathom.feed.v1.SnapshotChunk
-	9,  // 11: fathom.feed.v1.Frame.batches:type_name -> fathom.feed.v1.Batch
-	12, // 12: fathom.feed.v1.Frame.heartbeat:type_name -> fathom.feed.v1.Heartbeat
-	5,  // 13: fathom.feed.v1.Frame.barrier_results:type_name -> fathom.feed.v1.Barrier
-	14, // 14: fathom.feed.v1.Frame.stable:type_name -> fathom.feed.v1.Positions
-	19, // 15: fathom.feed.v1.Frame.membership:type_name -> fathom.feed.v1.Membership
-	14, // 16: fathom.feed.v1.Frame.awaited:type_name -> fathom.feed.v1.Positions
-	20, // 17: fathom.feed.v1.Frame.queries:type_name -> fathom.feed.v1.Query
-	17, // 18: fathom.feed.v1.Frame.witness_update:type_name -> fathom.witness.v1.State
-	8,  // 19: fathom.feed.v1.Batch.records:type_name -> fathom.feed.v1.Record
-	11, // 20: fathom.feed.v1.SnapshotChunk.start:type_name -> fathom.feed.v1.SnapshotStart
-	13, // 21: fathom.feed.v1.Heartbeat.offers:type_name -> fathom.feed.v1.ShardOffer
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 6: fathom.feed.v1.Request.progress:type_name -> fathom.witness.v1.Progress
+	19, // 7: fathom.feed.v1.Request.settlements:type_name -> fathom.query.v1.Settlement
+	0,  // 8: fathom.feed.v1.Subscription.kind:type_name -> fathom.feed.v1.Subscription.Kind
+	4,  // 9: fathom.feed.v1.Subscription.last_record:type_name -> fathom.feed.v1.RecordDigest
+	7,  // 10: fathom.feed.v1.Frame.rejections:type_name -> fathom.feed.v1.Rejection
+	10, // 11: fathom.feed.v1.Frame.snapshot_chunks:type_name -> fathom.feed.v1.SnapshotChunk
+	9,  // 12: fathom.feed.v1.Frame.batches:type_name -> fathom.feed.v1.Batch
+	12, // 13: fathom.feed.v1.Frame.heartbeat:type_name -> fathom.feed.v1.Heartbeat
+	5,  // 14: fathom.feed.v1.Frame.barrier_results:type_name -> fathom.feed.v1.Barrier
+	14, // 15: fathom.feed.v1.Frame.stable:type_name -> fathom.feed.v1.Positions
+	20, // 16: fathom.feed.v1.Frame.membership:type_name -> fathom.feed.v1.Membership
+	14, // 17: fathom.feed.v1.Frame.awaited:type_name -> fathom.feed.v1.Positions
+	21, // 18: fathom.feed.v1.Frame.queries:type_name -> fathom.feed.v1.Query
+	17, // 19: fathom.feed.v1.Frame.witness_update:type_name -> fathom.witness.v1.State
+	18, // 20: fathom.feed.v1.Frame.progress:type_name -> fathom.witness.v1.Progress
+	8,  // 21: fathom.feed.v1.Batch.records:type_name -> fathom.feed.v1.Record
+	11, // 22: fathom.feed.v1.SnapshotChunk.start:type_name -> fathom.feed.v1.SnapshotStart
+	13, // 23: fathom.feed.v1.Heartbeat.offers:type_name -> fathom.feed.v1.ShardOffer
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_fathom_feed_v1_feed_proto_init() }

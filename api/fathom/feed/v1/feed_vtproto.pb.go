@@ -70,6 +70,13 @@ func (m *Request) CloneVT() *Request {
 			r.WitnessState = proto.Clone(rhs).(*v1.State)
 		}
 	}
+	if rhs := m.Progress; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Progress }); ok {
+			r.Progress = vtpb.CloneVT()
+		} else {
+			r.Progress = proto.Clone(rhs).(*v1.Progress)
+		}
+	}
 	if rhs := m.IsStatusSource; rhs != nil {
 		tmpVal := *rhs
 		r.IsStatusSource = &tmpVal
@@ -213,6 +220,13 @@ func (m *Frame) CloneVT() *Frame {
 			r.WitnessUpdate = vtpb.CloneVT()
 		} else {
 			r.WitnessUpdate = proto.Clone(rhs).(*v1.State)
+		}
+	}
+	if rhs := m.Progress; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Progress }); ok {
+			r.Progress = vtpb.CloneVT()
+		} else {
+			r.Progress = proto.Clone(rhs).(*v1.Progress)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -467,6 +481,13 @@ func (this *Request) EqualVT(that *Request) bool {
 	} else if !proto.Equal(this.WitnessState, that.WitnessState) {
 		return false
 	}
+	if equal, ok := interface{}(this.Progress).(interface{ EqualVT(*v1.Progress) bool }); ok {
+		if !equal.EqualVT(that.Progress) {
+			return false
+		}
+	} else if !proto.Equal(this.Progress, that.Progress) {
+		return false
+	}
 	if len(this.Settlements) != len(that.Settlements) {
 		return false
 	}
@@ -705,6 +726,13 @@ func (this *Frame) EqualVT(that *Frame) bool {
 			return false
 		}
 	} else if !proto.Equal(this.WitnessUpdate, that.WitnessUpdate) {
+		return false
+	}
+	if equal, ok := interface{}(this.Progress).(interface{ EqualVT(*v1.Progress) bool }); ok {
+		if !equal.EqualVT(that.Progress) {
+			return false
+		}
+	} else if !proto.Equal(this.Progress, that.Progress) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1033,6 +1061,30 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if m.Progress != nil {
+		if vtmsg, ok := interface{}(m.Progress).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Progress)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.WitnessState != nil {
 		if vtmsg, ok := interface{}(m.WitnessState).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -1321,6 +1373,30 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Progress != nil {
+		if vtmsg, ok := interface{}(m.Progress).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Progress)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
 	}
 	if m.WitnessUpdate != nil {
 		if vtmsg, ok := interface{}(m.WitnessUpdate).(interface {
@@ -1938,6 +2014,16 @@ func (m *Request) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Progress != nil {
+		if size, ok := interface{}(m.Progress).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Progress)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if len(m.Settlements) > 0 {
 		for _, e := range m.Settlements {
 			if size, ok := interface{}(e).(interface {
@@ -2095,6 +2181,16 @@ func (m *Frame) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.WitnessUpdate)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Progress != nil {
+		if size, ok := interface{}(m.Progress).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Progress)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2660,6 +2756,50 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.WitnessState); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Progress", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Progress == nil {
+				m.Progress = &v1.Progress{}
+			}
+			if unmarshal, ok := interface{}(m.Progress).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Progress); err != nil {
 					return err
 				}
 			}
@@ -3630,6 +3770,50 @@ func (m *Frame) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.WitnessUpdate); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Progress", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Progress == nil {
+				m.Progress = &v1.Progress{}
+			}
+			if unmarshal, ok := interface{}(m.Progress).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Progress); err != nil {
 					return err
 				}
 			}

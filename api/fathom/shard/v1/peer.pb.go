@@ -7,6 +7,7 @@
 package shardv1
 
 import (
+	v1 "fathom.example/fathom/api/fathom/witness/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -34,8 +35,14 @@ type Hello struct {
 	SnapshotOffer *Envelope `protobuf:"bytes,4,opt,name=snapshot_offer,json=snapshotOffer,proto3" json:"snapshot_offer,omitempty"`
 	// Set by the dialer of a backup connection. The acceptor answers with a Snapshot and its SnapshotChunk messages.
 	BackupShardIndex *uint32 `protobuf:"varint,5,opt,name=backup_shard_index,json=backupShardIndex,proto3,oneof" json:"backup_shard_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Asks the acceptor of a backup connection for an empty Snapshot as soon as it has captured the state.
+	RequestsCaptureNotice bool `protobuf:"varint,6,opt,name=requests_capture_notice,json=requestsCaptureNotice,proto3" json:"requests_capture_notice,omitempty"`
+	// Set if SnapshotChunk messages follow, which hold this many bytes of the encoded epoch_payloads of cluster.
+	EpochPayloadsSize uint64 `protobuf:"varint,7,opt,name=epoch_payloads_size,json=epochPayloadsSize,proto3" json:"epoch_payloads_size,omitempty"`
+	// Why the sender keeps its logs out of a recovery that names it.
+	EpochRefusal  string `protobuf:"bytes,8,opt,name=epoch_refusal,json=epochRefusal,proto3" json:"epoch_refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -101,6 +108,27 @@ func (x *Hello) GetBackupShardIndex() uint32 {
 		return *x.BackupShardIndex
 	}
 	return 0
+}
+
+func (x *Hello) GetRequestsCaptureNotice() bool {
+	if x != nil {
+		return x.RequestsCaptureNotice
+	}
+	return false
+}
+
+func (x *Hello) GetEpochPayloadsSize() uint64 {
+	if x != nil {
+		return x.EpochPayloadsSize
+	}
+	return 0
+}
+
+func (x *Hello) GetEpochRefusal() string {
+	if x != nil {
+		return x.EpochRefusal
+	}
+	return ""
 }
 
 // PeerStatus is the heartbeat of a connection.
@@ -897,7 +925,9 @@ type RejoinReport struct {
 	// Set while the sender runs an operator's confirmation, which stands in for the witnesses.
 	IsConfirmedByOperator bool `protobuf:"varint,8,opt,name=is_confirmed_by_operator,json=isConfirmedByOperator,proto3" json:"is_confirmed_by_operator,omitempty"`
 	// Set if the replica has not served since its start.
-	IsStarting    bool `protobuf:"varint,9,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	IsStarting bool `protobuf:"varint,9,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	// What the sender knows of the shard from outside its data directory.
+	Progress      *v1.ShardProgress `protobuf:"bytes,10,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +1025,13 @@ func (x *RejoinReport) GetIsStarting() bool {
 	return false
 }
 
+func (x *RejoinReport) GetProgress() *v1.ShardProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
 // RejoinGrant says that a quorum has committed a marker entry, which was
 // appended after the recipient's incarnation started.
 type RejoinGrant struct {
@@ -1061,13 +1098,16 @@ var File_fathom_shard_v1_peer_proto protoreflect.FileDescriptor
 
 const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1afathom/shard/v1/peer.proto\x12\x0ffathom.shard.v1\x1a\x1dfathom/shard/v1/storage.proto\"\x87\x02\n" +
+	"\x1afathom/shard/v1/peer.proto\x12\x0ffathom.shard.v1\x1a\x1dfathom/shard/v1/storage.proto\x1a\x1ffathom/witness/v1/witness.proto\"\x94\x03\n" +
 	"\x05Hello\x122\n" +
 	"\acluster\x18\x01 \x01(\v2\x18.fathom.shard.v1.ClusterR\acluster\x12\x1b\n" +
 	"\tsender_id\x18\x02 \x01(\x04R\bsenderId\x12!\n" +
 	"\frecipient_id\x18\x03 \x01(\x04R\vrecipientId\x12@\n" +
 	"\x0esnapshot_offer\x18\x04 \x01(\v2\x19.fathom.shard.v1.EnvelopeR\rsnapshotOffer\x121\n" +
-	"\x12backup_shard_index\x18\x05 \x01(\rH\x00R\x10backupShardIndex\x88\x01\x01B\x15\n" +
+	"\x12backup_shard_index\x18\x05 \x01(\rH\x00R\x10backupShardIndex\x88\x01\x01\x126\n" +
+	"\x17requests_capture_notice\x18\x06 \x01(\bR\x15requestsCaptureNotice\x12.\n" +
+	"\x13epoch_payloads_size\x18\a \x01(\x04R\x11epochPayloadsSize\x12#\n" +
+	"\repoch_refusal\x18\b \x01(\tR\fepochRefusalB\x15\n" +
 	"\x13_backup_shard_index\"'\n" +
 	"\n" +
 	"PeerStatus\x12\x19\n" +
@@ -1128,7 +1168,7 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1b\n" +
 	"\tis_silent\x18\x03 \x01(\bR\bisSilent\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x04 \x01(\x04R\treplicaId\"\xf8\x02\n" +
+	"replica_id\x18\x04 \x01(\x04R\treplicaId\"\xb6\x03\n" +
 	"\fRejoinReport\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.fathom.shard.v1.RejoinRequestR\arequest\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1142,7 +1182,9 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"replica_id\x18\a \x01(\x04R\treplicaId\x127\n" +
 	"\x18is_confirmed_by_operator\x18\b \x01(\bR\x15isConfirmedByOperator\x12\x1f\n" +
 	"\vis_starting\x18\t \x01(\bR\n" +
-	"isStarting\"Y\n" +
+	"isStarting\x12<\n" +
+	"\bprogress\x18\n" +
+	" \x01(\v2 .fathom.witness.v1.ShardProgressR\bprogress\"Y\n" +
 	"\vRejoinGrant\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1178,6 +1220,7 @@ var file_fathom_shard_v1_peer_proto_goTypes = []any{
 	(*RejoinGrant)(nil),      // 12: fathom.shard.v1.RejoinGrant
 	(*Cluster)(nil),          // 13: fathom.shard.v1.Cluster
 	(*Configuration)(nil),    // 14: fathom.shard.v1.Configuration
+	(*v1.ShardProgress)(nil), // 15: fathom.witness.v1.ShardProgress
 }
 var file_fathom_shard_v1_peer_proto_depIdxs = []int32{
 	13, // 0: fathom.shard.v1.Hello.cluster:type_name -> fathom.shard.v1.Cluster
@@ -1195,11 +1238,12 @@ var file_fathom_shard_v1_peer_proto_depIdxs = []int32{
 	14, // 12: fathom.shard.v1.ShardReport.configuration:type_name -> fathom.shard.v1.Configuration
 	10, // 13: fathom.shard.v1.RejoinReport.request:type_name -> fathom.shard.v1.RejoinRequest
 	14, // 14: fathom.shard.v1.RejoinReport.configuration:type_name -> fathom.shard.v1.Configuration
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 15: fathom.shard.v1.RejoinReport.progress:type_name -> fathom.witness.v1.ShardProgress
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_fathom_shard_v1_peer_proto_init() }

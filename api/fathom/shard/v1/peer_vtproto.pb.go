@@ -6,6 +6,7 @@ package shardv1
 
 import (
 	binary "encoding/binary"
+	v1 "fathom.example/fathom/api/fathom/witness/v1"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -29,6 +30,9 @@ func (m *Hello) CloneVT() *Hello {
 	r.SenderId = m.SenderId
 	r.RecipientId = m.RecipientId
 	r.SnapshotOffer = m.SnapshotOffer.CloneVT()
+	r.RequestsCaptureNotice = m.RequestsCaptureNotice
+	r.EpochPayloadsSize = m.EpochPayloadsSize
+	r.EpochRefusal = m.EpochRefusal
 	if rhs := m.BackupShardIndex; rhs != nil {
 		tmpVal := *rhs
 		r.BackupShardIndex = &tmpVal
@@ -376,6 +380,13 @@ func (m *RejoinReport) CloneVT() *RejoinReport {
 	r.ReplicaId = m.ReplicaId
 	r.IsConfirmedByOperator = m.IsConfirmedByOperator
 	r.IsStarting = m.IsStarting
+	if rhs := m.Progress; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ShardProgress }); ok {
+			r.Progress = vtpb.CloneVT()
+		} else {
+			r.Progress = proto.Clone(rhs).(*v1.ShardProgress)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -425,6 +436,15 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if p, q := this.BackupShardIndex, that.BackupShardIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.RequestsCaptureNotice != that.RequestsCaptureNotice {
+		return false
+	}
+	if this.EpochPayloadsSize != that.EpochPayloadsSize {
+		return false
+	}
+	if this.EpochRefusal != that.EpochRefusal {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -993,6 +1013,13 @@ func (this *RejoinReport) EqualVT(that *RejoinReport) bool {
 	if this.IsStarting != that.IsStarting {
 		return false
 	}
+	if equal, ok := interface{}(this.Progress).(interface{ EqualVT(*v1.ShardProgress) bool }); ok {
+		if !equal.EqualVT(that.Progress) {
+			return false
+		}
+	} else if !proto.Equal(this.Progress, that.Progress) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1057,6 +1084,28 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EpochRefusal) > 0 {
+		i -= len(m.EpochRefusal)
+		copy(dAtA[i:], m.EpochRefusal)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EpochRefusal)))
+		i--
+		dAtA[i] = 0x42
+	}
+	if m.EpochPayloadsSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochPayloadsSize))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.RequestsCaptureNotice {
+		i--
+		if m.RequestsCaptureNotice {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.BackupShardIndex != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.BackupShardIndex))
@@ -1897,6 +1946,28 @@ func (m *RejoinReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Progress != nil {
+		if vtmsg, ok := interface{}(m.Progress).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Progress)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.IsStarting {
 		i--
 		if m.IsStarting {
@@ -2041,6 +2112,16 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.BackupShardIndex != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.BackupShardIndex))
+	}
+	if m.RequestsCaptureNotice {
+		n += 2
+	}
+	if m.EpochPayloadsSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochPayloadsSize))
+	}
+	l = len(m.EpochRefusal)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2418,6 +2499,16 @@ func (m *RejoinReport) SizeVT() (n int) {
 	if m.IsStarting {
 		n += 2
 	}
+	if m.Progress != nil {
+		if size, ok := interface{}(m.Progress).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Progress)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2608,6 +2699,77 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.BackupShardIndex = &v
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsCaptureNotice", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsCaptureNotice = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochPayloadsSize", wireType)
+			}
+			m.EpochPayloadsSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochPayloadsSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochRefusal", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EpochRefusal = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4605,6 +4767,50 @@ func (m *RejoinReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsStarting = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Progress", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Progress == nil {
+				m.Progress = &v1.ShardProgress{}
+			}
+			if unmarshal, ok := interface{}(m.Progress).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Progress); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

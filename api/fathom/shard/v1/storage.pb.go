@@ -435,8 +435,12 @@ type Cluster struct {
 	EpochPayloads  *EpochPayloads `protobuf:"bytes,6,opt,name=epoch_payloads,json=epochPayloads,proto3" json:"epoch_payloads,omitempty"`
 	// Set in every epoch above 0, for the previous release: a shard of which no member has data must not start.
 	RefusesEmptyShards bool `protobuf:"varint,7,opt,name=refuses_empty_shards,json=refusesEmptyShards,proto3" json:"refuses_empty_shards,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// After a recovery: the latest epoch that had started in the logs of the prepared member.
+	RecoveredEpoch uint64 `protobuf:"varint,8,opt,name=recovered_epoch,json=recoveredEpoch,proto3" json:"recovered_epoch,omitempty"`
+	// The shards that are known to have lost committed entries. They do not serve again in that epoch.
+	Rollbacks     []*Rollback `protobuf:"bytes,9,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -518,6 +522,72 @@ func (x *Cluster) GetRefusesEmptyShards() bool {
 	return false
 }
 
+func (x *Cluster) GetRecoveredEpoch() uint64 {
+	if x != nil {
+		return x.RecoveredEpoch
+	}
+	return 0
+}
+
+func (x *Cluster) GetRollbacks() []*Rollback {
+	if x != nil {
+		return x.Rollbacks
+	}
+	return nil
+}
+
+type Rollback struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ShardIndex    uint32                 `protobuf:"varint,2,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rollback) Reset() {
+	*x = Rollback{}
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rollback) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rollback) ProtoMessage() {}
+
+func (x *Rollback) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
+func (*Rollback) Descriptor() ([]byte, []int) {
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Rollback) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Rollback) GetShardIndex() uint32 {
+	if x != nil {
+		return x.ShardIndex
+	}
+	return 0
+}
+
 // EpochPayloads are opaque commands that shard 0 applies when the epoch starts.
 type EpochPayloads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -528,7 +598,7 @@ type EpochPayloads struct {
 
 func (x *EpochPayloads) Reset() {
 	*x = EpochPayloads{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +610,7 @@ func (x *EpochPayloads) String() string {
 func (*EpochPayloads) ProtoMessage() {}
 
 func (x *EpochPayloads) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +623,7 @@ func (x *EpochPayloads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochPayloads.ProtoReflect.Descriptor instead.
 func (*EpochPayloads) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{6}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EpochPayloads) GetPayloads() [][]byte {
@@ -577,7 +647,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +659,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +672,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{7}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Manifest) GetMemberName() string {
@@ -640,7 +710,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +722,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +735,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardState) GetEpoch() uint64 {
@@ -703,7 +773,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +785,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +798,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{9}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -765,7 +835,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[10]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +847,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[10]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +860,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{10}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Snapshot) GetIndex() uint64 {
@@ -835,7 +905,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[11]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +917,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[11]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +930,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{11}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -925,7 +995,7 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\x12\x1b\n" +
 	"\tvoter_ids\x18\x04 \x03(\x04R\bvoterIds\x12\x1f\n" +
 	"\vlearner_ids\x18\x05 \x03(\x04R\n" +
-	"learnerIds\"\xf4\x02\n" +
+	"learnerIds\"\xd6\x03\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -937,7 +1007,13 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"membership\x12'\n" +
 	"\x0fancestor_epochs\x18\x05 \x03(\x04R\x0eancestorEpochs\x12E\n" +
 	"\x0eepoch_payloads\x18\x06 \x01(\v2\x1e.fathom.shard.v1.EpochPayloadsR\repochPayloads\x120\n" +
-	"\x14refuses_empty_shards\x18\a \x01(\bR\x12refusesEmptyShards\"+\n" +
+	"\x14refuses_empty_shards\x18\a \x01(\bR\x12refusesEmptyShards\x12'\n" +
+	"\x0frecovered_epoch\x18\b \x01(\x04R\x0erecoveredEpoch\x127\n" +
+	"\trollbacks\x18\t \x03(\v2\x19.fathom.shard.v1.RollbackR\trollbacks\"A\n" +
+	"\bRollback\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vshard_index\x18\x02 \x01(\rR\n" +
+	"shardIndex\"+\n" +
 	"\rEpochPayloads\x12\x1a\n" +
 	"\bpayloads\x18\x01 \x03(\fR\bpayloads\"\x8d\x01\n" +
 	"\bManifest\x12\x1f\n" +
@@ -981,7 +1057,7 @@ func file_fathom_shard_v1_storage_proto_rawDescGZIP() []byte {
 	return file_fathom_shard_v1_storage_proto_rawDescData
 }
 
-var file_fathom_shard_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fathom_shard_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fathom_shard_v1_storage_proto_goTypes = []any{
 	(*Member)(nil),        // 0: fathom.shard.v1.Member
 	(*Membership)(nil),    // 1: fathom.shard.v1.Membership
@@ -989,12 +1065,13 @@ var file_fathom_shard_v1_storage_proto_goTypes = []any{
 	(*Placement)(nil),     // 3: fathom.shard.v1.Placement
 	(*Configuration)(nil), // 4: fathom.shard.v1.Configuration
 	(*Cluster)(nil),       // 5: fathom.shard.v1.Cluster
-	(*EpochPayloads)(nil), // 6: fathom.shard.v1.EpochPayloads
-	(*Manifest)(nil),      // 7: fathom.shard.v1.Manifest
-	(*ShardState)(nil),    // 8: fathom.shard.v1.ShardState
-	(*SnapshotFile)(nil),  // 9: fathom.shard.v1.SnapshotFile
-	(*Snapshot)(nil),      // 10: fathom.shard.v1.Snapshot
-	(*BackupHeader)(nil),  // 11: fathom.shard.v1.BackupHeader
+	(*Rollback)(nil),      // 6: fathom.shard.v1.Rollback
+	(*EpochPayloads)(nil), // 7: fathom.shard.v1.EpochPayloads
+	(*Manifest)(nil),      // 8: fathom.shard.v1.Manifest
+	(*ShardState)(nil),    // 9: fathom.shard.v1.ShardState
+	(*SnapshotFile)(nil),  // 10: fathom.shard.v1.SnapshotFile
+	(*Snapshot)(nil),      // 11: fathom.shard.v1.Snapshot
+	(*BackupHeader)(nil),  // 12: fathom.shard.v1.BackupHeader
 }
 var file_fathom_shard_v1_storage_proto_depIdxs = []int32{
 	0,  // 0: fathom.shard.v1.Membership.members:type_name -> fathom.shard.v1.Member
@@ -1003,17 +1080,18 @@ var file_fathom_shard_v1_storage_proto_depIdxs = []int32{
 	4,  // 3: fathom.shard.v1.Placement.configuration:type_name -> fathom.shard.v1.Configuration
 	1,  // 4: fathom.shard.v1.Cluster.initial_membership:type_name -> fathom.shard.v1.Membership
 	1,  // 5: fathom.shard.v1.Cluster.membership:type_name -> fathom.shard.v1.Membership
-	6,  // 6: fathom.shard.v1.Cluster.epoch_payloads:type_name -> fathom.shard.v1.EpochPayloads
-	5,  // 7: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
-	4,  // 8: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
-	1,  // 9: fathom.shard.v1.ShardState.membership:type_name -> fathom.shard.v1.Membership
-	8,  // 10: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
-	9,  // 11: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 6: fathom.shard.v1.Cluster.epoch_payloads:type_name -> fathom.shard.v1.EpochPayloads
+	6,  // 7: fathom.shard.v1.Cluster.rollbacks:type_name -> fathom.shard.v1.Rollback
+	5,  // 8: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
+	4,  // 9: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
+	1,  // 10: fathom.shard.v1.ShardState.membership:type_name -> fathom.shard.v1.Membership
+	9,  // 11: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
+	10, // 12: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_fathom_shard_v1_storage_proto_init() }
@@ -1027,7 +1105,7 @@ func file_fathom_shard_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_shard_v1_storage_proto_rawDesc), len(file_fathom_shard_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -184,6 +184,130 @@ func (x *State) GetRecord() *Record {
 	return nil
 }
 
+// Progress says how far the shards are known to have committed. It is stored beside the credentials too.
+type Progress struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Epoch     uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// By shard index.
+	Shards        []*ShardProgress `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_fathom_witness_v1_witness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_witness_v1_witness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_fathom_witness_v1_witness_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Progress) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Progress) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Progress) GetShards() []*ShardProgress {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type ShardProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest committed entry whose term is known.
+	Term  uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The highest committed index.
+	MaxIndex      uint64 `protobuf:"varint,3,opt,name=max_index,json=maxIndex,proto3" json:"max_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardProgress) Reset() {
+	*x = ShardProgress{}
+	mi := &file_fathom_witness_v1_witness_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardProgress) ProtoMessage() {}
+
+func (x *ShardProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_witness_v1_witness_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardProgress.ProtoReflect.Descriptor instead.
+func (*ShardProgress) Descriptor() ([]byte, []int) {
+	return file_fathom_witness_v1_witness_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ShardProgress) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ShardProgress) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardProgress) GetMaxIndex() uint64 {
+	if x != nil {
+		return x.MaxIndex
+	}
+	return 0
+}
+
 var File_fathom_witness_v1_witness_proto protoreflect.FileDescriptor
 
 const file_fathom_witness_v1_witness_proto_rawDesc = "" +
@@ -202,7 +326,16 @@ const file_fathom_witness_v1_witness_proto_rawDesc = "" +
 	"\x03mac\x18\b \x01(\fR\x03mac\"\\\n" +
 	"\x05State\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x121\n" +
-	"\x06record\x18\x02 \x01(\v2\x19.fathom.witness.v1.RecordR\x06recordB\xc2\x01\n" +
+	"\x06record\x18\x02 \x01(\v2\x19.fathom.witness.v1.RecordR\x06record\"y\n" +
+	"\bProgress\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x128\n" +
+	"\x06shards\x18\x03 \x03(\v2 .fathom.witness.v1.ShardProgressR\x06shards\"V\n" +
+	"\rShardProgress\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1b\n" +
+	"\tmax_index\x18\x03 \x01(\x04R\bmaxIndexB\xc2\x01\n" +
 	"\x15com.fathom.witness.v1B\fWitnessProtoP\x01Z5fathom.example/fathom/api/fathom/witness/v1;witnessv1\xa2\x02\x03FWX\xaa\x02\x11Fathom.Witness.V1\xca\x02\x11Fathom\\Witness\\V1\xe2\x02\x1dFathom\\Witness\\V1\\GPBMetadata\xea\x02\x13Fathom::Witness::V1b\x06proto3"
 
 var (
@@ -217,18 +350,21 @@ func file_fathom_witness_v1_witness_proto_rawDescGZIP() []byte {
 	return file_fathom_witness_v1_witness_proto_rawDescData
 }
 
-var file_fathom_witness_v1_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_fathom_witness_v1_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_fathom_witness_v1_witness_proto_goTypes = []any{
-	(*Record)(nil), // 0: fathom.witness.v1.Record
-	(*State)(nil),  // 1: fathom.witness.v1.State
+	(*Record)(nil),        // 0: fathom.witness.v1.Record
+	(*State)(nil),         // 1: fathom.witness.v1.State
+	(*Progress)(nil),      // 2: fathom.witness.v1.Progress
+	(*ShardProgress)(nil), // 3: fathom.witness.v1.ShardProgress
 }
 var file_fathom_witness_v1_witness_proto_depIdxs = []int32{
 	0, // 0: fathom.witness.v1.State.record:type_name -> fathom.witness.v1.Record
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: fathom.witness.v1.Progress.shards:type_name -> fathom.witness.v1.ShardProgress
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_fathom_witness_v1_witness_proto_init() }
@@ -242,7 +378,7 @@ func file_fathom_witness_v1_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_witness_v1_witness_proto_rawDesc), len(file_fathom_witness_v1_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,125 @@
+package raftnode
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/controller/raftnode/storage"
+)
+
+// epochRefusal says why a survivor neither takes its logs into a recovery nor discards them.
+type epochRefusal struct {
+	epoch              uint64
+	memberName, reason string
+}
+
+func (r *epochRefusal) Error() string {
+	return fmt.Sprintf("%[1]s refuses the recovery to epoch %[2]d, because %[3]s; stop the survivors, and either run "+
+		"`fathom cluster recover` on %[1]s to keep its data, or move its data directory aside to discard it",
+		r.memberName, r.epoch, r.reason)
+}
+
+func (r *epochRefusal) getEpoch() uint64 {
+	if r == nil {
+		return 0
+	}
+	return r.epoch
+}
+
+// logHistory identifies the history that a data directory holds. The manifest alone does not, because its epoch
+// may be one that was only prepared.
+type logHistory struct {
+	isEmpty bool
+	// epoch is the latest one that has started in a log, or that a restore has supplied the logs of.
+	epoch uint64
+	// systemEpoch is the latest one whose start the system shard is known to have committed.
+	systemEpoch uint64
+}
+
+// listEpochs returns the epochs whose logs cluster continues, and its own. The first is 0 or that of a restore.
+func listEpochs(cluster *shardv1.Cluster) []uint64 {
+	return append(slices.Clone(cluster.AncestorEpochs), cluster.Membership.Epoch)
+}
+
+// readLogHistory requires that no store of directory is open. cluster is the record in its manifest.
+func readLogHistory(directory *storage.Directory, cluster *shardv1.Cluster) (logHistory, error) {
+	history := logHistory{isEmpty: true, epoch: listEpochs(cluster)[0]}
+	store, err := directory.OpenStore(slog.Default(), func(error) {})
+	if err != nil {
+		return history, err
+	}
+	logs, err := store.LoadLogs(int(cluster.ShardCount))
+	for shardIndex, log := range logs {
+		history.isEmpty = history.isEmpty && log.Snapshot.Index == 0 && len(log.Entries) == 0
+		committedEpoch := log.Snapshot.GetState().GetEpoch()
+		history.epoch = max(history.epoch, committedEpoch)
+		for _, entry := range log.Entries {
+			if data := entryData(entry.Data); entry.GetType() == raftpb.EntryNormal && data.getKind() == kindEpoch {
+				history.epoch = max(history.epoch, data.getSequence())
+				if entry.GetIndex() <= log.HardState.GetCommit() {
+					committedEpoch = max(committedEpoch, data.getSequence())
+				}
+			}
+		}
+		if shardIndex == systemShard {
+			history.systemEpoch = committedEpoch
+		}
+	}
+	return history, errors.Join(err, store.Close())
+}
+
+// adoptCluster makes next the directory's record, and discards logs that next supersedes. The logs of a non-member stay
+// until it is added. If next neither continues nor supersedes them, the node waits for the operator instead.
+func (n *Node) adoptCluster(directory *storage.Directory, previous, next *shardv1.Cluster) error {
+	history, err := readLogHistory(directory, previous)
+	if err != nil && !errors.Is(err, storage.ErrCorrupt) {
+		return err
+	}
+	id := findMemberByName(next.Membership, n.name).GetId()
+	isContinued, refusalReason := history.isContinuedBy(previous, next, n.name)
+	if refusalReason != "" {
+		refusal := &epochRefusal{epoch: next.Membership.Epoch, memberName: n.name, reason: refusalReason}
+		n.logger.Error("stopped serving", "reason", refusal)
+		n.refusal.Store(refusal)
+		return nil
+	}
+	n.refusal.Store(nil)
+	n.logger.Info("adopting a new identity", "epoch", next.Membership.Epoch, "member_id", id)
+	if id != 0 && !isContinued {
+		if err := n.discardData(directory, "they belong to another epoch or member ID"); err != nil {
+			return err
+		}
+	}
+	if history.systemEpoch < previous.Membership.Epoch {
+		next = addEpochPayloads(next, previous.EpochPayloads)
+	}
+	return directory.WriteManifest(&shardv1.Manifest{MemberName: n.name, Cluster: next})
+}
+
+// isContinuedBy reports whether next is a recovery in which the logs take part. They belong to the member with this name,
+// whose record is previous. refusalReason is set if they must not be discarded either.
+func (h logHistory) isContinuedBy(previous, next *shardv1.Cluster, name string) (isContinued bool, refusalReason string) {
+	former := findMemberByName(previous.Membership, name)
+	survivor := findMemberByID(next.InitialMembership, findMemberByName(next.Membership, name).GetId())
+	switch {
+	case h.isEmpty || survivor == nil || previous.Membership.Epoch == next.Membership.Epoch:
+		return false, ""
+	case h.epoch < listEpochs(next)[0]:
+		// A restore has replaced this history.
+		return false, ""
+	case h.epoch < next.RecoveredEpoch && former.GetId() != survivor.Id && slices.Contains(next.AncestorEpochs, h.epoch):
+		// An earlier recovery has continued without these logs, so their terms do not compare with the others'.
+		return false, ""
+	case !slices.Contains(next.AncestorEpochs, h.epoch):
+		return false, fmt.Sprintf("it has the data of epoch %d, which the prepared controller has missed", h.epoch)
+	case former != nil && former.PeerAddress != survivor.PeerAddress:
+		return false, fmt.Sprintf("its address is %s, and the prepared controller expects %s",
+			former.PeerAddress, survivor.PeerAddress)
+	}
+	return true, ""
+}

@@ -1,0 +1,126 @@
+package raftnode
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// prepareRecovery runs Recover on the stopped node n. payload may be nil.
+func (c *testCluster) prepareRecovery(n *testNode, payload []byte, survivors ...*testNode) uint64 {
+	epoch, err := Recover(RecoverConfig{
+		DataDirectory: dataDirectory, FS: n.disk, MemberNames: listNames(survivors),
+		BuildEpochPayload: func(string, func(StateMachine) error) ([]byte, error) { return payload, nil },
+	})
+	require.NoError(c.t, err)
+	return epoch
+}
+
+func TestRecoveryKeepsTheLogOfASurvivorWithANewMemberID(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{memberCount: 4})
+	replaced, outdated := c.nodes[0], c.nodes[1]
+	c.waitUntilPlacementsRecorded(outdated)
+	c.crash(outdated)
+	c.startRemoval(c.nodes[2], replaced)
+	c.waitForReason(replaced, "is not a member")
+	c.addMember(c.nodes[2], replaced)
+	require.Eventually(t, func() bool {
+		status := replaced.getProcess().Status()
+		return !slices.ContainsFunc(status.Shards, func(shard ReplicaStatus) bool { return !shard.IsServing })
+	}, testTimeout, testPollInterval)
+	c.write(replaced, 5)
+	c.stop(c.nodes...)
+
+	epoch := c.prepareRecovery(outdated, nil, replaced, outdated)
+	c.start(replaced, outdated)
+	c.waitForEpoch(epoch, replaced, outdated)
+	c.verify(replaced, outdated)
+}
+
+// payloadRecorder is a system shard that records the sizes of its epoch payloads.
+type payloadRecorder struct {
+	StateMachine
+	sizes *sync.Map
+}
+
+func (r payloadRecorder) ApplyEpochPayload(payload []byte) { r.sizes.Store(len(payload), true) }
+
+// startClusterWithPayloads also returns a function that lists the sizes of the payloads that the first node has applied.
+func startClusterWithPayloads(t *testing.T) (c *testCluster, listSizes func() []int) {
+	var sizes sync.Map
+	c = startTestCluster(t, clusterOptions{configure: func(n *testNode, config *Config) {
+		recorder := payloadRecorder{config.StateMachines[systemShard], new(sync.Map)}
+		if n == n.cluster.nodes[0] {
+			recorder.sizes = &sizes
+		}
+		config.StateMachines[systemShard] = recorder
+	}})
+	return c, func() (listed []int) {
+		for size := range sizes.Range {
+			listed = append(listed, size.(int))
+		}
+		return listed
+	}
+}
+
+func TestRecoveryOnEachSurvivorKeepsAllLogsAndPayloads(t *testing.T) {
+	for name, currentIndex := range map[string]int{"current survivor first": 0, "current survivor last": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, listPayloadSizes := startClusterWithPayloads(t)
+			survivors := c.nodes[:2]
+			c.crash(survivors[1-currentIndex])
+			c.write(survivors[currentIndex], 5)
+			c.stop(c.nodes...)
+
+			c.prepareRecovery(survivors[0], make([]byte, 1), survivors...)
+			epoch := c.prepareRecovery(survivors[1], make([]byte, 2), survivors...)
+			c.start(survivors...)
+			c.waitForEpoch(epoch, survivors...)
+			c.verify(survivors...)
+			require.ElementsMatch(t, []int{1, 2}, listPayloadSizes())
+		})
+	}
+}
+
+func TestEpochStartsWithPayloadsAboveTheFrameLimit(t *testing.T) {
+	c, listPayloadSizes := startClusterWithPayloads(t)
+	c.stop(c.nodes...)
+	size := peerProtocol.MaxFrameSize + 1<<20
+	epoch := c.prepareRecovery(c.nodes[1], make([]byte, size), c.nodes[:2]...)
+	c.start(c.nodes[:2]...)
+	c.waitForEpoch(epoch, c.nodes[:2]...)
+	require.Equal(t, []int{size}, listPayloadSizes())
+}
+
+func TestSurvivorRefusesARecoveryThatHasMissedItsEpoch(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{})
+	survivors := c.nodes[:2]
+	current, outdated := survivors[0], survivors[1]
+	c.stop(c.nodes...)
+	loadOldDisk := copyDisks([]*testNode{outdated})
+	c.start(outdated)
+	c.waitForEpoch(c.recover(current, survivors...), survivors...)
+	c.write(current, 5)
+	backup := c.takeBackup(current)
+	c.stop(survivors...)
+	loadOldDisk()
+
+	_, err := Recover(RecoverConfig{
+		DataDirectory: dataDirectory, FS: outdated.disk, MemberNames: listNames(survivors),
+		Backup: bytes.NewReader(backup.Bytes()),
+	})
+	require.ErrorContains(t, err, "which this controller has missed")
+	c.prepareRecovery(outdated, nil, survivors...)
+	c.start(survivors...)
+	for _, n := range survivors {
+		c.waitForReason(n, "`fathom cluster recover` on controller-1")
+	}
+	c.waitForEpoch(c.recover(current, survivors...), survivors...)
+	c.verify(survivors...)
+}
