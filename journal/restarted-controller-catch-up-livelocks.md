@@ -2,13 +2,15 @@
 
 **Found by** a model testing the core. About one start in four with a backlog of 3 MiB per shard was not ready after 15 s.
 
-**Cause.** The leader removes the entries from a large probe, and took every append for a probe if the follower was in the probing state when the append was *sent*. An
-acknowledgement and an outdated rejection often arrive in one batch. The first made the library produce the whole backlog, the second started probing, and all of those
-appends then left without entries. The follower acknowledged the first and rejected the others, which repeated the batch.
+**Cause.** The probe that followed a rejection was large, and so left without entries. Its repetitions after each heartbeat had one entry. The leader continued from the
+answer to the first, when the follower had already committed that entry. Raft ignores an append that starts below the commit index, so the rest of the backlog was rejected,
+and each cycle gained one entry.
 
-**Fix.** The leader sends what is queued before it handles a rejection, so an append is judged by the state that produced it. That covers a restart, a pause and a move alike.
-The finder had tried keeping one entry in each stripped append. That leaves the rejections, and repeats an entry of 8 MiB at every heartbeat.
+**Fix.** Every copy of a probe has the same length: the first entry, or none if that is large. That covers a restart, a pause and a move alike.
 
-**Test.** `TestAppendsKeepTheirEntriesAfterAnOutdatedRejection`.
+**A wrong guess.** From reading the code, I blamed something else: appends that were still queued when a rejection arrived were taken for probes. A unit test confirmed that
+defect, and the leader now sends them first. The original case still failed, and only a trace of the messages showed why.
 
-**Cost.** None on the write path: rejections occur only while a follower catches up.
+**Test.** `TestAppendsToAReturnedFollowerMakeProgress` checks both.
+
+**Cost.** The leader looks up the follower's state for each append of several entries. A follower with a short backlog needs one more round trip.

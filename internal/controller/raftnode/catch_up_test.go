@@ -1,53 +1,64 @@
 package raftnode
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A follower's responses to several probes can arrive in one batch. If the appends that answer them had no entries,
-// they would cause the same responses again.
-func TestAppendsKeepTheirEntriesAfterAnOutdatedRejection(t *testing.T) {
+// exchangeAppends gives g, the leader, one batch of responses from a disconnected follower, and returns the appends
+// that it sends. It must run in the event loop.
+func exchangeAppends(g *group, followerID uint64, responses ...*raftpb.Message) (appends []*raftpb.Message) {
+	p := g.engine.peers[followerID]
+	p.stream = &outboundStream{messages: newQueue[peerMessage]()}
+	for _, response := range responses {
+		response.From, response.To, response.Term = &followerID, &g.replicaID, g.hardState.Term
+		g.receive(followerID, peerMessage{raftMessage: response})
+	}
+	g.processReady()
+	for _, message := range p.pending {
+		if message.raftMessage.GetType() == raftpb.MsgApp {
+			appends = append(appends, message.raftMessage)
+		}
+	}
+	p.stream, p.pending = nil, nil
+	return appends
+}
+
+func TestAppendsToAReturnedFollowerMakeProgress(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, clusterOptions{shardCount: 1})
 	follower := c.nodes[2]
 	followerID := follower.getProcess().engine.Load().selfID
-	lastIndex := follower.getProcess().ShardStatus(systemShard).CommitIndex
 	c.crash(follower)
 	for range 8 {
 		c.waitUntil(func() error {
-			_, err := c.nodes[0].getProcess().Propose(t.Context(), systemShard, make([]byte, maxAppendBytes/4))
+			_, err := c.nodes[0].getProcess().Propose(t.Context(), systemShard, make([]byte, maxProbeBytes/2))
 			return err
 		})
 	}
 
-	var sent []peerMessage
-	for len(sent) == 0 {
+	var appends []*raftpb.Message
+	for len(appends) == 0 { // The node may have stopped leading.
 		e := c.waitForLeader(systemShard, c.nodes[:2]...).getProcess().engine.Load()
-		results := make(chan []peerMessage)
+		results := make(chan []*raftpb.Message)
 		e.post(func() {
 			g := e.findGroup(systemShard)
-			p := e.peers[followerID]
 			g.processReady()
 			g.raft.ReportUnreachable(followerID)
-			p.stream = &outboundStream{messages: newQueue[peerMessage]()}
-			matchIndex := max(lastIndex, g.getProgress(followerID).Match)
-			for _, index := range []uint64{matchIndex, g.lastEntry.index} {
-				g.receive(followerID, peerMessage{raftMessage: &raftpb.Message{
-					Type: raftpb.MsgAppResp.Enum(), From: &followerID, To: &g.replicaID, Term: g.hardState.Term,
-					Index: &index, Reject: new(index > matchIndex), RejectHint: &matchIndex,
-				}})
-			}
-			g.processReady()
-			results <- p.pending
-			p.stream, p.pending = nil, nil
+			matchIndex := g.getProgress(followerID).Match
+			results <- exchangeAppends(g, followerID,
+				&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), Index: &matchIndex},
+				&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), Index: new(g.lastEntry.index), Reject: new(true)},
+				&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum()},
+			)
 		})
-		sent = <-results
+		appends = <-results
 	}
-	require.True(t, slices.ContainsFunc(sent, func(message peerMessage) bool {
-		return message.estimateSize() > maxAppendBytes/2
-	}), "none of %d messages has the entries that the follower lacks", len(sent))
+	require.Len(t, appends, 3)
+	backlog, probe, repeatedProbe := appends[0], appends[1], appends[2]
+	require.GreaterOrEqual(t, len(backlog.Entries), 8, "entries of an append that preceded an outdated rejection")
+	require.Equal(t, probe.GetIndex(), repeatedProbe.GetIndex())
+	require.Len(t, repeatedProbe.Entries, len(probe.Entries))
 }

@@ -364,12 +364,17 @@ func (g *group) deliver(message *raftpb.Message) {
 	}
 }
 
-// sendAppend sends a large probe without its entries. The library repeats a probe
-// after every heartbeat, and the copies would delay the answer that ends them.
+// sendAppend reduces a probe to its first entry, or to none if that is large. The library repeats a probe after every
+// heartbeat, and large copies would delay the answer that ends them. All copies must end at the same index: the leader
+// continues from the first answer, and a follower ignores an append that starts before an entry that it has committed.
 func (g *group) sendAppend(message *raftpb.Message) {
 	outgoing := peerMessage{shardIndex: g.index, raftMessage: message}
-	if outgoing.estimateSize() > maxProbeBytes && g.getProgress(message.GetTo()).State == tracker.StateProbe {
-		message.Entries = nil
+	probeLength := 1
+	if len(message.Entries) > 0 && len(message.Entries[0].Data) > maxProbeBytes {
+		probeLength = 0
+	}
+	if len(message.Entries) > probeLength && g.getProgress(message.GetTo()).State == tracker.StateProbe {
+		message.Entries = message.Entries[:probeLength]
 	}
 	if !g.engine.send(getMemberID(message.GetTo()), outgoing) {
 		g.raft.ReportUnreachable(message.GetTo())
