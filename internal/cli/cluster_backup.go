@@ -66,6 +66,7 @@ func newClusterRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			revocations.credentials = credentials
 			file, err := bootstrap.LoadFile(filepath.Join(credentialsDirectory, bootstrap.FileName))
 			if err != nil {
 				return err

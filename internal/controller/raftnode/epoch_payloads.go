@@ -33,12 +33,12 @@ func replaceEpochPayloads(cluster *shardv1.Cluster, payloads *shardv1.EpochPaylo
 	return copied
 }
 
-// addEpochPayloads returns cluster, or a copy that also has the payloads in added.
+// addEpochPayloads returns cluster, or a copy whose payloads follow those in added, which were prepared earlier.
 func addEpochPayloads(cluster *shardv1.Cluster, added *shardv1.EpochPayloads) *shardv1.Cluster {
-	for _, payload := range added.GetPayloads() {
+	for _, payload := range slices.Backward(added.GetPayloads()) {
 		known := cluster.EpochPayloads.GetPayloads()
 		if !slices.ContainsFunc(known, func(other []byte) bool { return bytes.Equal(payload, other) }) {
-			cluster = replaceEpochPayloads(cluster, &shardv1.EpochPayloads{Payloads: append(slices.Clone(known), payload)})
+			cluster = replaceEpochPayloads(cluster, &shardv1.EpochPayloads{Payloads: append([][]byte{payload}, known...)})
 		}
 	}
 	return cluster
