@@ -15,8 +15,9 @@ import (
 
 const (
 	keyPollInterval = 200 * time.Millisecond
-	// lastKeyStep ends a rotation.
-	lastKeyStep = "retire"
+	// firstKeyStep starts a rotation, and lastKeyStep ends it.
+	firstKeyStep = "add"
+	lastKeyStep  = "retire"
 )
 
 var keyStatusTable = output.Table{
@@ -52,22 +53,28 @@ func newKeyRotateCommand() *cobra.Command {
 	)
 	command.Long = command.Short + ".\n\n" +
 		"Each step waits until every host has acknowledged the one before. After --timeout the command\n" +
-		"names the blocking hosts and exits with code 5. Repeat it when they are back or fenced."
+		"names the blocking hosts and exits with code 5. Repeat it when they are back or fenced.\n" +
+		"If a process was fenced or revoked after the new key was added, a second rotation follows."
 	return command
 }
 
 func (s *session) rotatePacketKey(ctx context.Context) error {
 	deadline := time.Now().Add(s.timeout)
 	printStatus := s.printResponse(keyStatusTable)
-	for isFinished := false; ; {
+	var hasAddedKey, hasRetiredKey bool
+	for {
 		status, err := s.client.GetPacketKeyStatus(ctx, &fathomv1.GetPacketKeyStatusRequest{})
-		if err != nil || isFinished {
+		if err != nil || hasRetiredKey && !isKeyExposed(status, hasAddedKey) {
 			return printStatus(status, err)
 		}
 		switch {
 		case status.GetBlockingHostCount() == 0 && len(status.GetBlockingGateways()) == 0:
+			startTime := time.Now()
 			err = s.advanceKeyRotation(ctx, status.GetNextStep())
-			isFinished = status.GetNextStep() == lastKeyStep
+			// The timeout limits only the waits for acknowledgements.
+			deadline = deadline.Add(time.Since(startTime))
+			hasAddedKey = hasAddedKey || status.GetNextStep() == firstKeyStep
+			hasRetiredKey = status.GetNextStep() == lastKeyStep
 		case time.Now().Before(deadline):
 			err = notify.Sleep(ctx, keyPollInterval)
 		default:
@@ -79,6 +86,12 @@ func (s *session) rotatePacketKey(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// isKeyExposed reports whether an excluded process may know the newest key. A cluster whose upgrade is not finalized
+// does not record that, so there only a key that this command has added is known to be newer than every exclusion.
+func isKeyExposed(status *fathomv1.PacketKeyStatus, hasAddedKey bool) bool {
+	return status.GetNewestKeyExposed() || status.NewestKeyExposed == nil && !hasAddedKey
 }
 
 func (s *session) advanceKeyRotation(ctx context.Context, step string) error {

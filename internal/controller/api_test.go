@@ -28,6 +28,8 @@ func TestAPI(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *testCluster){
 		"RequestID":             testRequestID,
 		"RequestIDScope":        testRequestIDScope,
+		"RequestIDSpellings":    testRequestIDSpellings,
+		"UndecodableCalls":      testUndecodableCalls,
 		"RequestBudget":         testRequestBudget,
 		"RefusalIsFinal":        testRefusalIsFinal,
 		"InvalidWrites":         testInvalidWrites,

@@ -177,5 +177,6 @@ func TestPacketKeyRotationWithHostAway(t *testing.T) {
 
 	require.NoError(t, getError(c.client.UpdateHost(t.Context(),
 		&fathomv1.UpdateHostRequest{Name: "host-2", Fence: true})))
-	require.Equal(t, []any{3.0}, c.mustRunCommand(t, "key", "rotate", "--timeout", timeout)["key_ids"])
+	// Key 3 was sent to the host before its fence.
+	require.Equal(t, []any{4.0}, c.mustRunCommand(t, "key", "rotate", "--timeout", timeout)["key_ids"])
 }

@@ -1124,8 +1124,11 @@ type PacketKeyStatus struct {
 	BlockingHosts     []string `protobuf:"bytes,5,rep,name=blocking_hosts,json=blockingHosts,proto3" json:"blocking_hosts,omitempty"`
 	BlockingHostCount uint32   `protobuf:"varint,6,opt,name=blocking_host_count,json=blockingHostCount,proto3" json:"blocking_host_count,omitempty"`
 	BlockingGateways  []string `protobuf:"bytes,7,rep,name=blocking_gateways,json=blockingGateways,proto3" json:"blocking_gateways,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Whether a process that has been fenced, deleted or revoked may know the newest key, so that only a rotation that
+	// starts later excludes it. Absent below feature version 4.
+	NewestKeyExposed *bool `protobuf:"varint,8,opt,name=newest_key_exposed,json=newestKeyExposed,proto3,oneof" json:"newest_key_exposed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PacketKeyStatus) Reset() {
@@ -1205,6 +1208,13 @@ func (x *PacketKeyStatus) GetBlockingGateways() []string {
 		return x.BlockingGateways
 	}
 	return nil
+}
+
+func (x *PacketKeyStatus) GetNewestKeyExposed() bool {
+	if x != nil && x.NewestKeyExposed != nil {
+		return *x.NewestKeyExposed
+	}
+	return false
 }
 
 type AdvancePacketKeyRotationRequest struct {
@@ -2275,7 +2285,7 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x1fUpdateCertificatePolicyResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\funknown_name\x18\x02 \x01(\bR\vunknownName\"\x1b\n" +
-	"\x19GetPacketKeyStatusRequest\"\x8b\x02\n" +
+	"\x19GetPacketKeyStatusRequest\"\xd5\x02\n" +
 	"\x0fPacketKeyStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\akey_ids\x18\x02 \x03(\rR\x06keyIds\x12$\n" +
@@ -2283,7 +2293,9 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\tnext_step\x18\x04 \x01(\tR\bnextStep\x12%\n" +
 	"\x0eblocking_hosts\x18\x05 \x03(\tR\rblockingHosts\x12.\n" +
 	"\x13blocking_host_count\x18\x06 \x01(\rR\x11blockingHostCount\x12+\n" +
-	"\x11blocking_gateways\x18\a \x03(\tR\x10blockingGateways\"T\n" +
+	"\x11blocking_gateways\x18\a \x03(\tR\x10blockingGateways\x121\n" +
+	"\x12newest_key_exposed\x18\b \x01(\bH\x00R\x10newestKeyExposed\x88\x01\x01B\x15\n" +
+	"\x13_newest_key_exposed\"T\n" +
 	"\x1fAdvancePacketKeyRotationRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -2474,6 +2486,7 @@ func file_fathom_v1_cluster_service_proto_init() {
 		(*UpdateCertificatePolicyRequest_AuthorityStep)(nil),
 		(*UpdateCertificatePolicyRequest_ApiNames)(nil),
 	}
+	file_fathom_v1_cluster_service_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -437,6 +437,10 @@ func (m *PacketKeyStatus) CloneVT() *PacketKeyStatus {
 		copy(tmpContainer, rhs)
 		r.BlockingGateways = tmpContainer
 	}
+	if rhs := m.NewestKeyExposed; rhs != nil {
+		tmpVal := *rhs
+		r.NewestKeyExposed = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1420,6 +1424,9 @@ func (this *PacketKeyStatus) EqualVT(that *PacketKeyStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if p, q := this.NewestKeyExposed, that.NewestKeyExposed; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2891,6 +2898,16 @@ func (m *PacketKeyStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewestKeyExposed != nil {
+		i--
+		if *m.NewestKeyExposed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.BlockingGateways) > 0 {
 		for iNdEx := len(m.BlockingGateways) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.BlockingGateways[iNdEx])
@@ -4266,6 +4283,9 @@ func (m *PacketKeyStatus) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NewestKeyExposed != nil {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7419,6 +7439,27 @@ func (m *PacketKeyStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.BlockingGateways = append(m.BlockingGateways, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestKeyExposed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.NewestKeyExposed = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

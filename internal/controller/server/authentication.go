@@ -11,6 +11,7 @@ import (
 
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
 	"fathom.example/fathom/internal/controller/admission"
+	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
@@ -41,7 +42,7 @@ type authenticator struct {
 	callCounts, requestBytes admission.Counter
 }
 
-// requireToken authenticates and authorizes each call before its body is read.
+// requireToken authenticates and authorizes each call before its body is read. See revocation.go for the later checks.
 func (a *authenticator) requireToken(next http.Handler, errorWriter *connect.ErrorWriter) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		caller, err := a.admitCall(request)
@@ -101,6 +102,10 @@ func (a *authenticator) authenticate(ctx context.Context, procedure, authorizati
 	if !ok || !strings.EqualFold(scheme, "Bearer") {
 		return caller{}, errInvalidToken
 	}
+	if found, _, err := a.shards.findCaller(tokenID); err == nil && a.shards.checkQuorumContact(model.SystemShard) == nil {
+		// refreshCaller follows, so a controller that is too distant for a lease needs only one read barrier.
+		return found, nil
+	}
 	if err := a.prepareTokens(ctx, procedure, tokenID); err != nil {
 		return caller{}, err
 	}
@@ -110,24 +115,34 @@ func (a *authenticator) authenticate(ctx context.Context, procedure, authorizati
 			return caller{}, err
 		}
 	}
-	return a.findCaller(tokenID)
+	found, _, err := a.shards.findCaller(tokenID)
+	return found, err
 }
 
-// refreshCaller authenticates the caller of a stream again.
-func (a *authenticator) refreshCaller(ctx context.Context) (caller, error) {
-	tokenID := getCaller(ctx).GetId()
-	if err := a.prepareTokens(ctx, fathomv1connect.NetworkServiceStreamWritesProcedure, tokenID); err != nil {
-		return caller{}, err
+// refreshCaller returns an error unless the token of the call is still valid.
+func (a *authenticator) refreshCaller(ctx context.Context, procedure string) error {
+	if err := a.prepareTokens(ctx, procedure, getCaller(ctx).GetId()); err != nil {
+		return err
 	}
-	return a.findCaller(tokenID)
+	return a.shards.checkLocalToken(ctx)
 }
 
-func (a *authenticator) findCaller(tokenID uint64) (caller, error) {
-	found := a.shards.findToken(tokenID)
-	if !token.IsValid(found, time.Now()) || found.GetHostId() != 0 && a.shards.isHostRetired(found.GetHostId()) {
-		return caller{}, errInvalidToken
+// checkLocalToken is refreshCaller with a token table of any age.
+func (s *Shards) checkLocalToken(ctx context.Context) error {
+	_, _, err := s.findCaller(getCaller(ctx).GetId())
+	return err
+}
+
+// findCaller returns the token with tokenID if it is valid at systemIndex, the local position of the system shard.
+func (s *Shards) findCaller(tokenID uint64) (found caller, systemIndex uint64, err error) {
+	s.system.Read(func(state machine.SystemState) {
+		found.Token = state.Tokens.Find(tokenID)
+		systemIndex = state.Position.Index
+	})
+	if !token.IsValid(found.Token, time.Now()) || found.GetHostId() != 0 && s.isHostRetired(found.GetHostId()) {
+		return caller{}, 0, errInvalidToken
 	}
-	return caller{found}, nil
+	return found, systemIndex, nil
 }
 
 // prepareTokens returns nil once the local token table has every revocation that was acknowledged before the call.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/netip"
-	"strings"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -14,6 +14,7 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/renewal"
 )
 
 const (
@@ -68,7 +69,31 @@ func (s *clusterService) UpdateCertificatePolicy(
 	}
 	response := result.GetCertificatePolicy()
 	response.UnknownName = isNameUnknown
+	if request.GetRevoke() != nil {
+		if err := s.waitForServers(ctx, response.GetVersion()); err != nil {
+			return nil, newIncompleteError(err)
+		}
+	}
 	return response, nil
+}
+
+// waitForServers returns once each server has saved the policy with version, or has not answered in time.
+// Such a server adopts the policy before it passes on a later packet key; see policyPublisher.
+func (s *clusterService) waitForServers(ctx context.Context, version uint64) error {
+	waitContext, cancel := context.WithTimeout(ctx, 3*renewal.CheckInterval)
+	defer cancel()
+	addresses := s.inspector.listServers()
+	for _, revocation := range s.issuer.adoptPolicy().GetRevocations() {
+		if revocation.GetVersion() == version {
+			delete(addresses, revocation.GetIdentity())
+		}
+	}
+	var calls sync.WaitGroup
+	for _, address := range addresses {
+		calls.Go(func() { _ = s.issuer.waitForPolicy(waitContext, address, version) })
+	}
+	calls.Wait()
+	return ctx.Err()
 }
 
 // parseAPIName refuses an IP address, which clients do not compare with the DNS names of a certificate.
@@ -117,7 +142,7 @@ func (s *clusterService) advanceAuthority(
 	policy := change.Policy
 	step := getNextAuthorityStep(policy)
 	switch {
-	case !strings.EqualFold(strings.TrimSpace(requestedStep), step):
+	case input.NormalizeKeyword(requestedStep) != step:
 		return newError(connect.CodeFailedPrecondition, "authority_step %.100q: the next step is %q", requestedStep,
 			step)
 	case status.BlockingCount > 0:

@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"net/netip"
 	"strconv"
-	"strings"
 
 	"connectrpc.com/connect"
 
@@ -84,7 +83,7 @@ func (s *clusterService) renewCertificate(
 func (s *clusterService) resolveIdentity(
 	ctx context.Context, request *fathomv1.IssueCertificateRequest,
 ) (auth.Identity, error) {
-	role := auth.Role(strings.ToLower(strings.TrimSpace(request.GetRole())))
+	role := auth.Role(input.NormalizeKeyword(request.GetRole()))
 	var name string
 	var err error
 	switch {

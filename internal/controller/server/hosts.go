@@ -46,13 +46,14 @@ func (s *hostService) EnrollHosts(
 	if err != nil {
 		return nil, err
 	}
+	s.issuer.adoptPolicy()
 	var signers errgroup.Group
 	// Half of the cores stay free for Raft and writes.
 	signers.SetLimit(max(1, processors.MaxCount/2))
 	for index, host := range result.GetEnrollment().GetHosts() {
 		if publicKey := hosts[index].GetPublicKey(); len(publicKey) > 0 {
 			signers.Go(func() (err error) {
-				host.Certificate, err = s.authority.IssueCertificate(auth.RoleHost,
+				host.Certificate, err = s.issuer.Authority.IssueCertificate(auth.RoleHost,
 					strconv.FormatUint(host.GetId(), 10), publicKey)
 				return err
 			})
@@ -74,9 +75,12 @@ func (s *hostService) UpdateHost(
 		return nil, err
 	}
 	if request.GetCordoned() || request.GetFence() {
-		barrier := &commandv1.HostBarrier{HostId: result.GetHost().GetHost().GetId()}
-		s.shards.system.Read(func(state machine.SystemState) { barrier.RegistryIndex = state.Position.Index })
-		if _, err := s.proposeHostBarrier(ctx, barrier); err != nil {
+		barrier := &commandv1.HostBarrier{HostId: result.GetHost().GetHost().GetId(), RegistryIndex: s.shards.getSystemIndex()}
+		_, err := s.proposeHostBarrier(ctx, barrier)
+		if err == nil && request.GetFence() {
+			err = s.shards.waitForHostTokens(ctx, barrier.GetHostId())
+		}
+		if err != nil {
 			return nil, newIncompleteError(err)
 		}
 	}
@@ -115,16 +119,18 @@ func (s *hostService) DeleteHost(
 	}
 	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_DeleteHost{DeleteHost: deletion}}
 	result, err := s.writes.writeSystem(ctx, request, request.GetName(), command, refusal)
-	return result.GetHost(), err
+	if err != nil {
+		return nil, err
+	}
+	if err := s.shards.waitForHostTokens(ctx, result.GetHost().GetHost().GetId()); err != nil {
+		return nil, newIncompleteError(err)
+	}
+	return result.GetHost(), nil
 }
 
 // proposeHostBarrier saves barrier in every tenant shard, and returns the number of ports on its host.
 func (s *hostService) proposeHostBarrier(ctx context.Context, barrier *commandv1.HostBarrier) (int64, error) {
-	command := mustMarshal(&commandv1.TenantCommand{
-		FeatureVersion: uint32(s.shards.system.GetFeatureVersion()),
-		HostBarrier:    barrier,
-	})
-	answers, err := s.shards.queryAllShards(ctx, &commandv1.ShardQuery{HostBarrier: command})
+	answers, err := s.shards.queryAllShards(ctx, s.shards.newBarrierQuery(barrier))
 	var portCount int64
 	for _, answer := range answers {
 		portCount += int64(answer.GetHostPortCount())

@@ -33,13 +33,15 @@ func (s *Server) serveAPI(ctx context.Context, listener net.Listener) error {
 		connect.WithReadMaxBytes(apicodec.MaxMessageSize),
 		connect.WithInterceptors(
 			connect.UnaryInterceptorFunc(s.interceptUnary),
+			s.authenticator,
 			connect.UnaryInterceptorFunc(s.network.forwarder.interceptUnary),
 			connect.UnaryInterceptorFunc(s.reads.interceptUnary),
 		),
 	)
 	mux := http.NewServeMux()
 	addService := func(path string, handler http.Handler) {
-		mux.Handle(path, s.authenticator.requireToken(handler, connect.NewErrorWriter(options)))
+		errorWriter := connect.NewErrorWriter(options)
+		mux.Handle(path, s.authenticator.requireToken(addOutcomeToDecodingErrors(handler, errorWriter), errorWriter))
 	}
 	addService(fathomv1connect.NewNetworkServiceHandler(s.network, options))
 	addService(fathomv1connect.NewHostServiceHandler(s.hosts, options))
@@ -94,6 +96,7 @@ func (s *Server) serveAPI(ctx context.Context, listener net.Listener) error {
 func (s *Server) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		startTime := time.Now()
+		markDecoded(ctx)
 		_, err = encodeRequest(request.Any().(generatedMessage))
 		if err == nil {
 			response, err = next(ctx, request)

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"crypto/rand"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,6 +16,7 @@ import (
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -24,6 +24,9 @@ import (
 const maxNamesInError = 10
 
 const initialKeyRetryInterval = 20 * time.Millisecond
+
+// maxPacketLifetime is the time for which a packet may be queued in the underlay and in its receiver.
+const maxPacketLifetime = 2 * time.Second
 
 // GetPacketKeyStatus implements ClusterService.
 func (s *clusterService) GetPacketKeyStatus(
@@ -41,6 +44,9 @@ func (s *clusterService) GetPacketKeyStatus(
 		status.NextStep = machine.GetNextKeyStep(state.Registry)
 		for _, key := range keys.GetKeys() {
 			status.KeyIds = append(status.KeyIds, key.GetId())
+		}
+		if s.shards.system.GetFeatureVersion() >= feature.Version4 {
+			status.NewestKeyExposed = new(!state.IsNewestKeyPrivate)
 		}
 		position = state.Position
 	})
@@ -99,7 +105,7 @@ func (s *clusterService) AdvancePacketKeyRotation(
 		return nil, err
 	}
 	step := &commandv1.PacketKeyStep{
-		Step:          strings.ToLower(strings.TrimSpace(request.GetStep())),
+		Step:          input.NormalizeKeyword(request.GetStep()),
 		KeySetVersion: status.GetVersion(),
 	}
 	var refusal error
@@ -118,12 +124,28 @@ func (s *clusterService) AdvancePacketKeyRotation(
 		)
 	case step.GetStep() == machine.KeyStepAdd:
 		step.Secret = newPacketKeySecret()
+	case step.GetStep() == machine.KeyStepRetire:
+		if err := s.waitForQueuedPackets(ctx, status.GetSendingKeyId(), step); err != nil {
+			return nil, err
+		}
 	}
 	result, err := s.writes.writeSystem(
 		ctx, request, status.GetNextStep(),
 		&commandv1.SystemCommand{Kind: &commandv1.SystemCommand_PacketKeyStep{PacketKeyStep: step}}, refusal,
 	)
 	return result.GetPacketKey(), err
+}
+
+// waitForQueuedPackets is called once every process sends with sendingKeyID, and waits for the packets that have the
+// previous key. It updates the key set version of step, which a change of the certificate policy may have raised.
+func (s *clusterService) waitForQueuedPackets(ctx context.Context, sendingKeyID uint32, step *commandv1.PacketKeyStep) error {
+	err := notify.Sleep(ctx, maxPacketLifetime)
+	s.shards.system.Read(func(state machine.SystemState) {
+		if keys := state.Registry.Replica().PacketKeys(); keys.GetKeys()[len(keys.GetKeys())-1].GetId() == sendingKeyID {
+			step.KeySetVersion = keys.GetVersion()
+		}
+	})
+	return err
 }
 
 // createInitialPacketKey gives a new cluster its key, its underlay MTU and its feature version.

@@ -79,7 +79,7 @@ func (q *writeQueue) popRound(now time.Time) (writes []*pendingWrite) {
 		return nil
 	}
 	for write := range q.PopRound(int(pacingFactor * min(elapsed, maxQuantum/pacingFactor))) {
-		if now.Sub(write.receiptTime) > maxQueueDelay {
+		if now.Sub(write.receiptTime)-write.preparationDuration > maxQueueDelay {
 			write.fail(newNotSavedError(errQueueFull))
 			continue
 		}

@@ -47,10 +47,10 @@ type networkService struct {
 
 // hostService implements fathomv1connect.HostServiceHandler.
 type hostService struct {
-	shards    *Shards
-	members   *memberQuerier
-	writes    *writePipeline
-	authority *auth.Authority
+	shards  *Shards
+	members *memberQuerier
+	writes  *writePipeline
+	issuer  *Issuer
 }
 
 // clusterService implements fathomv1connect.ClusterServiceHandler.
@@ -108,7 +108,7 @@ func New(config Config) *Server {
 	}
 	s.network = &networkService{versionWaiter: waiter, shards: shards, writes: writes, authenticator: s.authenticator}
 	s.network.forwarder = newForwarder(config)
-	s.hosts = &hostService{shards: shards, members: members, writes: writes, authority: config.Issuer.Authority}
+	s.hosts = &hostService{shards: shards, members: members, writes: writes, issuer: config.Issuer}
 	shards.usage = config.Usage
 	s.cluster = &clusterService{
 		hops:        &writes.hops,

@@ -13,6 +13,7 @@ import (
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/feed"
 )
 
@@ -22,6 +23,7 @@ type Shards struct {
 	InitialUnderlayMTU int
 
 	controllerName string
+	trust          *auth.Trust
 	node           *raftnode.Node
 	system         *machine.System
 	// tenantShards is indexed by shard index; element 0 is nil.
@@ -41,7 +43,8 @@ type tenantShard struct {
 func (s *Shards) Open(config raftnode.Config, publisher machine.Publisher) (node *raftnode.Node, err error) {
 	shardCount := config.Bootstrap.ShardCount
 	s.controllerName = config.Credentials.Identity().Name
-	s.system = machine.NewSystem(shardCount, publisher)
+	s.trust = config.Credentials.Trust()
+	s.system = machine.NewSystem(shardCount, policyPublisher{publisher, s.trust})
 	s.tenantShards = make([]*tenantShard, shardCount)
 	config.StateMachines = []raftnode.StateMachine{s.system}
 	for index := 1; index < shardCount; index++ {
@@ -61,7 +64,10 @@ func (s *Shards) SupportsWitnesses() bool { return s.system.GetFeatureVersion() 
 // CaptureShard returns the state that frontends and gateways load.
 func (s *Shards) CaptureShard(shardIndex int) (feed.ShardSnapshot, error) {
 	if shardIndex == model.SystemShard {
-		return s.system.CaptureReplica(), nil
+		snapshot := s.system.CaptureReplica()
+		// See policyPublisher.
+		_ = s.trust.UpdatePolicy(s.getCertificatePolicy())
+		return snapshot, nil
 	}
 	return s.tenantShards[shardIndex].CaptureReplica(), nil
 }

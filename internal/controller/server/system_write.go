@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -29,7 +30,10 @@ func (p *writePipeline) writeSystem(
 	if err != nil {
 		return nil, convertWriteError(newRefusal(err))
 	}
-	action := string(request.ProtoReflect().Descriptor().Name())
+	// Another spelling of the request ID is not other content.
+	message := request.ProtoReflect()
+	message.Set(message.Descriptor().Fields().ByName("request_id"), protoreflect.ValueOfString(requestID))
+	action := string(message.Descriptor().Name())
 	caller := getCaller(ctx)
 	command.Header = machine.NewHeader("", requestID, append(mustMarshal(request), action...), caller.GetId())
 	if refusal != nil {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 
@@ -8,7 +9,6 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model"
@@ -104,11 +104,8 @@ func (s *clusterService) RevokeToken(
 	if err != nil {
 		return nil, err
 	}
-	// Each lease that began before the commit has ended after this delay.
-	if err := notify.Sleep(ctx, tokenLease); err != nil {
-		return nil, newIncompleteError(err)
-	}
-	if err := s.publishEmergencyRevocation(ctx, result.GetToken().GetToken()); err != nil {
+	revoked := result.GetToken().GetToken()
+	if err := cmp.Or(s.shards.enforceRevocation(ctx, revoked), s.publishEmergencyRevocation(ctx, revoked)); err != nil {
 		return nil, newIncompleteError(err)
 	}
 	return result.GetToken(), nil

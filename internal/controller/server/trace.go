@@ -116,7 +116,7 @@ func (p *tracedPacket) parseService(request *fathomv1.TraceRequest) error {
 	if err != nil {
 		return err
 	}
-	switch isDefault := strings.TrimSpace(request.GetProtocol()) == ""; {
+	switch isDefault := input.Trim(request.GetProtocol()) == ""; {
 	case isDefault && p.destinationAddress.Is4():
 		protocol = unix.IPPROTO_ICMP
 	case isDefault:

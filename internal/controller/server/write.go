@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -30,7 +29,11 @@ const (
 	// unless it concerns an existing rule, whose lists it need not repeat.
 	resultOverheadBytes = 150
 	maxRuleResultBytes  = 2700
+	// maxResubmissionCount bounds the attempts of a write that one barrier after another overtakes.
+	maxResubmissionCount = 8
 )
+
+var outdatedAttemptFailure = newNotSavedError(machine.ErrOutdatedAttempt)
 
 // writePipeline takes every write from its validation through admission to its result.
 type writePipeline struct {
@@ -123,27 +126,42 @@ func (p *writePipeline) startWrite(
 		TokenTenantId: caller.findTenantID(request.GetTenant()),
 		TokenHostId:   caller.GetHostId(),
 	}
+	write.submitAfterBarrier = func() { p.submitAfterBarrier(ctx, write, tenants, request) }
 	if p.resolveHosts(write.command, request) && !request.GetDryRun() {
 		p.submitWrite(ctx, write, tenants)
 		return
 	}
-	go func() {
-		// A refusal for an unknown or cordoned host must not come from a stale registry.
-		err := p.shards.waitForShard(ctx, model.SystemShard)
-		if err == nil && request.GetDryRun() {
-			err = p.shards.waitForShard(ctx, tenants.index)
-			write.runDry = func() *commandv1.Result { return p.runDry(write, tenants, request) }
-		}
-		if err != nil {
-			write.fail(newNotSavedError(err))
-			return
-		}
-		p.resolveHosts(write.command, request)
-		p.submitWrite(ctx, write, tenants)
-	}()
+	// A refusal for an unknown or cordoned host must not come from a stale registry.
+	go write.submitAfterBarrier()
+}
+
+// submitAfterBarrier submits write with the hosts and tokens of the current system shard.
+func (p *writePipeline) submitAfterBarrier(
+	ctx context.Context, write *pendingWrite, tenants *tenantShard, request *fathomv1.WriteRequest,
+) {
+	err := p.shards.waitForShard(ctx, model.SystemShard)
+	if err == nil && request.GetDryRun() {
+		err = p.shards.waitForShard(ctx, tenants.index)
+		write.runDry = func() *commandv1.Result { return p.runDry(write, tenants, request) }
+	}
+	if err != nil {
+		write.fail(newNotSavedError(err))
+		return
+	}
+	write.preparationDuration = time.Since(write.receiptTime)
+	p.resolveHosts(write.command, request)
+	p.submitWrite(ctx, write, tenants)
 }
 
 func (p *writePipeline) submitWrite(ctx context.Context, write *pendingWrite, tenants *tenantShard) {
+	_, systemIndex, err := p.shards.findCaller(write.command.GetHeader().GetTokenId())
+	if err != nil {
+		write.fail(newNotSavedError(err))
+		return
+	}
+	if write.featureVersion >= feature.Version4 {
+		write.command.AuthenticationIndex = &systemIndex
+	}
 	if write.sizeError != nil {
 		// The shard applies this refusal unless the write is a retry.
 		write.command.Header.Refusal = newRefusal(write.sizeError)
@@ -179,6 +197,11 @@ type pendingWrite struct {
 	sizeError      error
 	// runDry is set for a dry run, which takes its turn in the queue but does not enter the log.
 	runDry func() *commandv1.Result
+	// submitAfterBarrier blocks. It has been called resubmissionCount times for machine.ErrOutdatedAttempt.
+	submitAfterBarrier func()
+	resubmissionCount  int
+	// preparationDuration is the time after receiptTime that does not count as a wait in the queue.
+	preparationDuration time.Duration
 }
 
 func (w *pendingWrite) answer(result *commandv1.Result) {
@@ -188,6 +211,12 @@ func (w *pendingWrite) answer(result *commandv1.Result) {
 
 // finish answers an admitted write, and charges cost to its tenant.
 func (w *pendingWrite) finish(result *commandv1.Result, cost time.Duration) {
+	if result.GetError().EqualVT(outdatedAttemptFailure) && w.resubmissionCount < maxResubmissionCount {
+		// The barrier is nearly always that of another host or token.
+		w.resubmissionCount++
+		go w.submitAfterBarrier()
+		return
+	}
 	w.ticket.Finish(cost, time.Now())
 	if result.GetWrite() != nil && w.runDry == nil {
 		w.pipeline.recordHops(result.GetWrite(), w.receiptTime)
@@ -223,7 +252,7 @@ func encodeWrite(request *fathomv1.WriteRequest) (encoded []byte, err error) {
 }
 
 func normalizeRequestID(requestID string) (string, error) {
-	requestID = strings.TrimSpace(requestID)
+	requestID = input.Trim(requestID)
 	if requestID == "" || len(requestID) > maxRequestIDLength {
 		return "", newError(
 			connect.CodeInvalidArgument, "request_id %.140q: must have 1 to %d bytes", requestID, maxRequestIDLength,

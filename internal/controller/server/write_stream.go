@@ -137,12 +137,16 @@ func (s *networkService) receiveWrites(ctx context.Context, stream *writeStream,
 			return err
 		}
 		// The token may have been revoked since the previous message.
-		caller, callerErr := s.authenticator.refreshCaller(ctx)
+		callerErr := s.authenticator.refreshCaller(ctx, stream.Spec().Procedure)
 		for _, write := range message.GetWrites() {
 			sequence := write.GetSequence()
 			weight := int64(min(max(len(write.GetRequest().GetOperations()), 1), input.MaxOperationsPerWrite))
-			if err := buffer.capacity.Acquire(ctx, weight); err != nil {
-				return err
+			if !buffer.capacity.TryAcquire(weight) {
+				if err := buffer.capacity.Acquire(ctx, weight); err != nil {
+					return err
+				}
+				// The client decides how long that takes.
+				callerErr = s.authenticator.refreshCaller(ctx, stream.Spec().Procedure)
 			}
 			done := func(result *commandv1.Result) {
 				streamed := &fathomv1.StreamedResult{Sequence: sequence, Response: result.GetWrite(), Error: result.GetError()}
@@ -153,7 +157,7 @@ func (s *networkService) receiveWrites(ctx context.Context, stream *writeStream,
 			} else if shardIndex := s.forwarder.findShard(ctx, write.GetRequest()); !s.shards.isLocal(shardIndex) {
 				s.forwarder.startWrite(ctx, shardIndex, write.GetRequest(), done)
 			} else {
-				s.writes.startWrite(ctx, caller, write.GetRequest(), done)
+				s.writes.startWrite(ctx, getCaller(ctx), write.GetRequest(), done)
 			}
 		}
 		getChargedBody(ctx).finishMessage()

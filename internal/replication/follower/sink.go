@@ -65,10 +65,17 @@ func (s sink) InstallSnapshots(shards []int, positions model.Positions, registry
 	s.Lock()
 	defer s.Unlock()
 	*s.State = state
+	s.adoptPolicy()
 	s.config.Observer.HandleSnapshot(shards)
 	// Decoding leaves about as much garbage as the state's own size.
 	go debug.FreeOSMemory()
 	return nil
+}
+
+// adoptPolicy is called before the write lock is released, so that no host or member gets a packet key that was added
+// after its revocation. The renewer logs a failure.
+func (s sink) adoptPolicy() {
+	_ = s.config.Credentials.Trust().UpdatePolicy(s.State.Registry.PacketKeys().GetCertificatePolicy())
 }
 
 // minParallelRecordCount records take 0.2 ms to decode, which is worth waking another processor.
@@ -109,6 +116,9 @@ func (s sink) ApplyBatches(batches []*feedv1.Batch) (appliedCount int, err error
 		lock.acquire()
 		if err := s.State.ApplyDecoded(int(batch.Shard), batch.Index, decoded[offset], s.config.Observer); err != nil {
 			return offset, s.stopIfUnknown(err)
+		}
+		if batch.Shard == model.SystemShard {
+			s.adoptPolicy()
 		}
 	}
 	if s.State.HasDeferredWork() {

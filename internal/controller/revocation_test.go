@@ -1,0 +1,185 @@
+package controller_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/network/auth"
+)
+
+// delayedBody calls beforeRead at its first Read.
+type delayedBody struct {
+	io.ReadCloser
+	beforeRead func()
+}
+
+func (b *delayedBody) Read(buffer []byte) (int, error) {
+	if b.beforeRead != nil {
+		b.beforeRead()
+		b.beforeRead = nil
+	}
+	return b.ReadCloser.Read(buffer)
+}
+
+// delayingClient calls beforeBody when the controller has accepted the headers of a call and asks for its body.
+type delayingClient struct {
+	*httpClient
+	beforeBody func()
+}
+
+func (d delayingClient) Do(request *http.Request) (*http.Response, error) {
+	d.transport.ExpectContinueTimeout = testTimeout
+	request.Header.Set("Expect", "100-continue")
+	request.Body = &delayedBody{request.Body, d.beforeBody}
+	return d.httpClient.Do(request)
+}
+
+func TestRevocationEndsCallsInProgress(t *testing.T) {
+	c := startCluster(t, 1, 0)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
+	defer cancel()
+	c.enrollHost(t, "absent", "127.0.2.1:1000")
+	c.mustWrite(t, "acme", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "absent"))
+	revokeToken := func(name string) {
+		assert.NoError(t, getError(c.client.RevokeToken(ctx, &fathomv1.RevokeTokenRequest{Name: name})))
+	}
+	deletion := newWrite("acme", newPortDeletion("web"))
+	deletion.RequestId = "late"
+
+	t.Run("Wait", func(t *testing.T) {
+		caller := c.createHTTPClient(t, &fathomv1.CreateTokenRequest{Name: "wait", Tenant: "acme"})
+		isBodyRequested := make(chan struct{})
+		errs := make(chan error, 1)
+		go func() {
+			delaying := delayingClient{caller, func() { close(isBodyRequested) }}
+			request := &fathomv1.WaitForVersionRequest{
+				Tenant: "acme", Version: 1, TimeoutMs: uint32(testTimeout.Milliseconds()), WaitForUnreachableHosts: true,
+			}
+			errs <- getError(fathomv1connect.NewNetworkServiceClient(delaying, caller.baseURL).WaitForVersion(ctx, request))
+		}()
+		<-isBodyRequested
+		startTime := time.Now()
+		revokeToken("wait")
+		requireError(t, <-errs, connect.CodeUnauthenticated, "revoked")
+		require.Less(t, time.Since(startTime), testTimeout)
+	})
+
+	for name, call := range map[string]func(connect.HTTPClient, string) error{
+		"write": func(caller connect.HTTPClient, baseURL string) error {
+			return getError(fathomv1connect.NewNetworkServiceClient(caller, baseURL).Write(ctx, deletion))
+		},
+		"read": func(caller connect.HTTPClient, baseURL string) error {
+			request := &fathomv1.ListRequest{Tenant: "acme"}
+			return getError(fathomv1connect.NewNetworkServiceClient(caller, baseURL).ListPorts(ctx, request))
+		},
+		"token": func(caller connect.HTTPClient, baseURL string) error {
+			request := &fathomv1.CreateTokenRequest{RequestId: "late", Name: "late", Operator: true}
+			return getError(fathomv1connect.NewClusterServiceClient(caller, baseURL).CreateToken(ctx, request))
+		},
+		"backup": func(caller connect.HTTPClient, baseURL string) error {
+			stream, err := fathomv1connect.NewClusterServiceClient(caller, baseURL).Backup(ctx, &fathomv1.BackupRequest{})
+			require.NoError(t, err)
+			defer stream.Close()
+			stream.Receive()
+			return stream.Err()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			caller := c.createHTTPClient(t, &fathomv1.CreateTokenRequest{Name: name, Operator: true})
+			err := call(delayingClient{caller, func() { revokeToken(name) }}, caller.baseURL)
+			requireError(t, err, connect.CodeUnauthenticated, "revoked")
+		})
+	}
+
+	t.Run("Fence", func(t *testing.T) {
+		caller := c.createHTTPClient(t, &fathomv1.CreateTokenRequest{Name: "host", Host: "absent", Tenants: []string{"acme"}})
+		delaying := delayingClient{caller, func() {
+			startTime := time.Now()
+			assert.NoError(t, getError(c.client.UpdateHost(ctx, &fathomv1.UpdateHostRequest{Name: "absent", Fence: true})))
+			assert.GreaterOrEqual(t, time.Since(startTime), 600*time.Millisecond, "the fence must outlast a token lease")
+		}}
+		err := getError(fathomv1connect.NewNetworkServiceClient(delaying, caller.baseURL).Write(ctx, deletion))
+		requireError(t, err, connect.CodeUnauthenticated, "revoked")
+	})
+	require.Len(t, c.listPorts(t, "acme"), 1)
+}
+
+// Cordons and revocations make a shard fail the writes that were prepared before them.
+func TestBarriersFailNoUnrelatedWrite(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	c.enrollHost(t, "used", "127.0.2.1:1000")
+	c.enrollHost(t, "cordoned", "127.0.2.2:1000")
+	c.mustWrite(t, "acme", newTenantCreation("10.0.0.0/16"))
+	caller := newHTTPClient(t, c.client.Config())
+	stream, err := fathomv1connect.NewNetworkServiceClient(caller, caller.baseURL).StreamWrites(t.Context())
+	require.NoError(t, err)
+	const batchSize = 200
+	for round := range 10 {
+		cordonErrors := make(chan error, 1)
+		go func() {
+			request := &fathomv1.UpdateHostRequest{Name: "cordoned", Cordoned: new(true)}
+			cordonErrors <- getError(c.client.UpdateHost(t.Context(), request))
+		}()
+		batch := &fathomv1.StreamWritesRequest{}
+		for index := range batchSize {
+			name := formatPortName(round*batchSize + index)
+			write := &fathomv1.WriteRequest{Tenant: "acme", RequestId: name}
+			for range 5 {
+				write.Operations = append(write.Operations, newPortCreation(name, "used"), newPortDeletion(name))
+			}
+			batch.Writes = append(batch.Writes, &fathomv1.StreamedWrite{Request: write})
+		}
+		require.NoError(t, stream.Send(batch))
+		for resultCount := 0; resultCount < batchSize; {
+			response, err := stream.Receive()
+			require.NoError(t, err)
+			for _, result := range response.Results {
+				require.NotContains(t, result.GetError().GetMessage(), "cordoned")
+			}
+			resultCount += len(response.Results)
+		}
+		require.NoError(t, <-cordonErrors)
+	}
+	require.NoError(t, stream.CloseRequest())
+}
+
+func TestKeyRotationExcludesARevokedGateway(t *testing.T) {
+	c := startSizedCluster(t, devcluster.Size{Controllers: 3, Frontends: 1, Gateways: 2, TenantShardCount: 1})
+	request := &fathomv1.AdvancePacketKeyRotationRequest{Step: "add"}
+	require.NoError(t, getError(c.client.AdvancePacketKeyRotation(t.Context(), request)))
+	revoked, err := auth.LoadCredentials(filepath.Join(c.Directory, "gateway-2"), auth.RoleGateway)
+	require.NoError(t, err)
+
+	c.mustRunCommand(t, "certificate", "revoke", "gateway", "gateway-2")
+	for _, name := range []string{"controller-1", "controller-2", "controller-3", "frontend-1", "gateway-1"} {
+		trust, err := auth.LoadTrust(filepath.Join(c.Directory, name))
+		require.NoError(t, err)
+		assert.True(t, trust.IsRevoked(revoked.Identity(), revoked.Certificate()), name)
+	}
+	// The gateway has received key 2.
+	require.Equal(t, []any{3.0}, c.mustRunCommand(t, "key", "rotate", "--timeout", testTimeout.String())["key_ids"])
+}
+
+func TestRetirementOfAKeyWaitsForQueuedPackets(t *testing.T) {
+	c := startCluster(t, 1, 0)
+	var startTime time.Time
+	for _, step := range []string{"add", "activate", "retire"} {
+		waitUntil(t, func(collect *assert.CollectT) {
+			startTime = time.Now()
+			request := &fathomv1.AdvancePacketKeyRotationRequest{Step: step}
+			require.NoError(collect, getError(c.client.AdvancePacketKeyRotation(t.Context(), request)))
+		})
+	}
+	require.GreaterOrEqual(t, time.Since(startTime), 2*time.Second)
+}

@@ -1,0 +1,163 @@
+package server
+
+// A token can end at any time during a call. A call that changes state is therefore authenticated again when its
+// request has been read, and one that only reads when its response is ready. A command that is on its way to a log
+// is failed by the state machine: the system shard has the token table, and each tenant shard gets a barrier.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/controller/token"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
+)
+
+// tokenCheckInterval is below tokenLease, so that a long call is canceled before the revocation of its token returns.
+const tokenCheckInterval = tokenLease / 2
+
+// WrapUnary implements connect.Interceptor.
+func (a *authenticator) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		procedure := request.Spec().Procedure
+		isRead := request.Spec().IdempotencyLevel == connect.IdempotencyNoSideEffects
+		err := a.shards.checkLocalToken(ctx)
+		if err == nil && !isRead {
+			err = a.refreshCaller(ctx, procedure)
+		}
+		if err != nil {
+			return nil, err
+		}
+		// A write must get its result, and a token may revoke itself.
+		if procedure == fathomv1connect.NetworkServiceWriteProcedure ||
+			procedure == fathomv1connect.ClusterServiceRevokeTokenProcedure {
+			return next(ctx, request)
+		}
+		callContext, stopWatching := a.watchToken(ctx)
+		defer stopWatching()
+		response, err := next(callContext, request)
+		if isRead && ctx.Err() == nil {
+			if err := a.authorizeResponse(ctx, procedure); err != nil {
+				return nil, err
+			}
+		} else if err != nil && errors.Is(context.Cause(callContext), errInvalidToken) {
+			return nil, newIncompleteError(errInvalidToken)
+		}
+		return response, err
+	}
+}
+
+// watchToken returns a context that is canceled when the local table shows that the token of the call has ended.
+func (a *authenticator) watchToken(ctx context.Context) (watched context.Context, stopWatching func()) {
+	watched, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(tokenCheckInterval, func() {
+		var err error
+		for err == nil {
+			if err = a.shards.checkLocalToken(ctx); err == nil {
+				err = notify.Sleep(watched, tokenCheckInterval)
+			}
+		}
+		cancel(err)
+	})
+	return watched, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// authorizeResponse returns an error unless the token of the call may get what has been read so far.
+func (a *authenticator) authorizeResponse(ctx context.Context, procedure string) error {
+	tokenID := getCaller(ctx).GetId()
+	if tokenID != a.shards.getEmergencyToken().GetId() {
+		return a.refreshCaller(ctx, procedure)
+	}
+	// Its revocation succeeds only once it is in this controller's policy, so a diagnosis does not wait for a quorum twice.
+	if findRevocation(a.trust.GetPolicy(), formatTokenIdentity(tokenID)) >= 0 {
+		return errInvalidToken
+	}
+	return nil
+}
+
+// WrapStreamingClient implements connect.Interceptor.
+func (a *authenticator) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+// WrapStreamingHandler implements connect.Interceptor. StreamWrites makes its own checks, so that each write gets a result.
+func (a *authenticator) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		if conn.Spec().StreamType != connect.StreamTypeServer {
+			return next(ctx, conn)
+		}
+		hasSent := false
+		return next(ctx, &authorizedStream{conn, func() error {
+			if hasSent {
+				// The content was captured before the first message, so an election need not end the stream.
+				return a.shards.checkLocalToken(ctx)
+			}
+			hasSent = true
+			return a.refreshCaller(ctx, conn.Spec().Procedure)
+		}})
+	}
+}
+
+// authorizedStream calls checkToken before it sends each message.
+type authorizedStream struct {
+	connect.StreamingHandlerConn
+	checkToken func() error
+}
+
+func (s *authorizedStream) Send(message any) error {
+	if err := s.checkToken(); err != nil {
+		return err
+	}
+	return s.StreamingHandlerConn.Send(message)
+}
+
+// enforceRevocation returns nil once no call of revoked can have an effect. The revocation must be committed.
+func (s *Shards) enforceRevocation(ctx context.Context, revoked *fathomv1.Token) error {
+	// Each lease that began before the commit has ended by then.
+	leaseEndTime := time.Now().Add(tokenLease)
+	if s.system.GetFeatureVersion() >= feature.Version4 && revoked.GetAccess() != token.AccessReadOnly {
+		query := s.newBarrierQuery(&commandv1.HostBarrier{RegistryIndex: s.getSystemIndex()})
+		_, err := s.queryShards(ctx, func(shardIndex int) *commandv1.ShardQuery {
+			if revoked.GetTenantId() != 0 && model.ShardOfID(revoked.GetTenantId()) != shardIndex {
+				return nil
+			}
+			return query
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return notify.Sleep(ctx, time.Until(leaseEndTime))
+}
+
+// waitForHostTokens returns nil once every controller refuses the tokens of a host that has been fenced or deleted.
+func (s *Shards) waitForHostTokens(ctx context.Context, hostID uint64) error {
+	var tokens []*fathomv1.Token
+	s.system.Read(func(state machine.SystemState) { tokens = state.Tokens.List(0, token.MaxCount) })
+	if !slices.ContainsFunc(tokens, func(listed *fathomv1.Token) bool { return listed.GetHostId() == hostID }) {
+		return nil
+	}
+	return notify.Sleep(ctx, tokenLease)
+}
+
+func (s *Shards) newBarrierQuery(barrier *commandv1.HostBarrier) *commandv1.ShardQuery {
+	command := &commandv1.TenantCommand{FeatureVersion: uint32(s.system.GetFeatureVersion()), HostBarrier: barrier}
+	return &commandv1.ShardQuery{HostBarrier: mustMarshal(command)}
+}
+
+func (s *Shards) getSystemIndex() (index uint64) {
+	s.system.Read(func(state machine.SystemState) { index = state.Position.Index })
+	return index
+}
