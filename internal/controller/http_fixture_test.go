@@ -1,26 +1,36 @@
 package controller_test
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
+	"regexp"
 	"testing"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/network/auth"
 )
 
-// httpClient makes each call once, to one controller. It is a connect.HTTPClient.
+// stalenessPattern matches the errors of a controller that a loaded machine has kept from its quorum for 600 ms.
+var stalenessPattern = regexp.MustCompile("has no contact with a quorum|is behind in applying writes")
+
+// httpClient is a connect.HTTPClient of one controller. It repeats a call only after the HTTP status 503.
 type httpClient struct {
 	transport *http.Transport
 	baseURL   string
 	token     string
 	// header is added to each request.
 	header http.Header
+	// beforeBody, if set, is called when the controller has accepted the headers of a request, and asks for its body.
+	beforeBody func()
 }
 
 // newHTTPClient uses the token and the first endpoint of config.
@@ -28,6 +38,7 @@ func newHTTPClient(t testing.TB, config client.Config) *httpClient {
 	trust, err := auth.ParseTrust([]byte(config.CACertificate))
 	require.NoError(t, err)
 	transport := &http.Transport{TLSClientConfig: trust.NewAPIClientConfig(), ForceAttemptHTTP2: true}
+	transport.ExpectContinueTimeout = testTimeout
 	t.Cleanup(transport.CloseIdleConnections)
 	return &httpClient{transport: transport, baseURL: "https://" + config.Endpoints[0], token: config.Token}
 }
@@ -46,7 +57,60 @@ func (h *httpClient) Do(request *http.Request) (*http.Response, error) {
 	for name, values := range h.header {
 		request.Header.Set(name, values[0])
 	}
-	return h.transport.RoundTrip(request)
+	for deadline := time.Now().Add(testTimeout); ; time.Sleep(50 * time.Millisecond) {
+		attempt := request.Clone(request.Context())
+		if request.GetBody != nil {
+			attempt.Body, _ = request.GetBody()
+		}
+		if h.beforeBody != nil {
+			attempt.Header.Set("Expect", "100-continue")
+			attempt.Body = delayedBody{attempt.Body, h.beforeBody}
+		}
+		response, err := h.transport.RoundTrip(attempt)
+		if err != nil || response.StatusCode != http.StatusServiceUnavailable || request.GetBody == nil ||
+			time.Now().After(deadline) {
+			return response, err
+		}
+		response.Body.Close()
+	}
+}
+
+type delayedBody struct {
+	io.ReadCloser
+	beforeRead func()
+}
+
+func (b delayedBody) Read(buffer []byte) (int, error) {
+	b.beforeRead()
+	return b.ReadCloser.Read(buffer)
+}
+
+type writeStream = connect.BidiStreamForClientSimple[fathomv1.StreamWritesRequest, fathomv1.StreamWritesResponse]
+
+// openWriteStream returns a stream that the controller has accepted.
+func openWriteStream(ctx context.Context, t testing.TB, service fathomv1connect.NetworkServiceClient) (stream *writeStream) {
+	waitUntil(t, func(collect *assert.CollectT) {
+		var err error
+		stream, err = service.StreamWrites(ctx)
+		require.NoError(collect, err)
+		require.NoError(collect, getError(stream.Receive()))
+	})
+	return stream
+}
+
+// sendStreamedWrite returns the first result of write that does not match stalenessPattern.
+func sendStreamedWrite(t testing.TB, stream *writeStream, write *fathomv1.WriteRequest) *fathomv1.StreamedResult {
+	for ; ; time.Sleep(50 * time.Millisecond) {
+		err := stream.Send(&fathomv1.StreamWritesRequest{Writes: []*fathomv1.StreamedWrite{{Request: write}}})
+		var response *fathomv1.StreamWritesResponse
+		for err == nil && len(response.GetResults()) == 0 {
+			response, err = stream.Receive()
+		}
+		require.NoError(t, err)
+		if result := response.Results[0]; !stalenessPattern.MatchString(result.GetError().GetMessage()) {
+			return result
+		}
+	}
 }
 
 type jsonResponse struct {

@@ -38,58 +38,56 @@ func testRequestBudget(t *testing.T, c *testCluster) {
 	baseURL := "https://" + config.Endpoints[0]
 	padding := strings.Repeat(" ", apicodec.MaxUncheckedSize)
 
-	responses := make(chan string, maxLargeRequestCount+1)
-	var bodyEnds []io.Closer
-	for range cap(responses) {
-		reader, writer := io.Pipe()
-		bodyEnds = append(bodyEnds, writer)
-		request, err := http.NewRequestWithContext(
-			ctx, http.MethodPost, baseURL+fathomv1connect.NetworkServiceWriteProcedure, reader,
-		)
-		require.NoError(t, err)
-		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + config.Token}}
-		go func() {
-			_, _ = io.WriteString(
-				writer,
-				`{"tenant": "budget", "dry_run": true, "operations": [{"create_port": {"name": "web"}}]}`+padding,
+	waitUntil(t, func(collect *assert.CollectT) {
+		responses := make(chan string, maxLargeRequestCount+1)
+		var bodyEnds []io.Closer
+		for range cap(responses) {
+			reader, writer := io.Pipe()
+			bodyEnds = append(bodyEnds, writer)
+			request, err := http.NewRequestWithContext(
+				ctx, http.MethodPost, baseURL+fathomv1connect.NetworkServiceWriteProcedure, reader,
 			)
-		}()
-		go func() {
-			var text []byte
-			if response, err := httpClient.Do(request); err == nil {
-				text, _ = io.ReadAll(response.Body)
-				response.Body.Close()
-			}
-			responses <- string(text)
-		}()
-	}
-	refusal := <-responses
-	require.Contains(t, refusal, "bytes of requests in progress")
-	require.Contains(t, refusal, "OUTCOME_NOT_SAVED")
-	for _, bodyEnd := range bodyEnds {
-		require.NoError(t, bodyEnd.Close())
-	}
-	for range maxLargeRequestCount {
-		assert.Regexp(t, "tenant_id|resource_exhausted", <-responses)
-	}
+			require.NoError(t, err)
+			request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + config.Token}}
+			go func() {
+				_, _ = io.WriteString(
+					writer,
+					`{"tenant": "budget", "dry_run": true, "operations": [{"create_port": {"name": "web"}}]}`+padding,
+				)
+			}()
+			go func() {
+				var text []byte
+				if response, err := httpClient.Do(request); err == nil {
+					text, _ = io.ReadAll(response.Body)
+					response.Body.Close()
+				}
+				responses <- string(text)
+			}()
+		}
+		texts := []string{<-responses}
+		for _, bodyEnd := range bodyEnds {
+			require.NoError(t, bodyEnd.Close())
+		}
+		for range maxLargeRequestCount {
+			texts = append(texts, <-responses)
+		}
+		require.NotRegexp(collect, stalenessPattern, strings.Join(texts, ""))
+		assert.Contains(t, texts[0], "bytes of requests in progress")
+		assert.Contains(t, texts[0], "OUTCOME_NOT_SAVED")
+		for _, text := range texts[1:] {
+			assert.Regexp(t, "tenant_id|resource_exhausted", text)
+		}
+	})
 
 	// A stream's total may exceed the limit, because each message releases its charge.
 	ctx, call := connect.NewClientContext(ctx)
 	call.RequestHeader().Set("Authorization", "Bearer "+config.Token)
-	stream, err := fathomv1connect.NewNetworkServiceClient(httpClient, baseURL).StreamWrites(ctx)
-	require.NoError(t, err)
+	stream := openWriteStream(ctx, t, fathomv1connect.NewNetworkServiceClient(httpClient, baseURL))
 	for index := range 4 * maxLargeRequestCount {
 		write := newWrite("budget"+padding, newPortCreation(formatPortName(index), ""))
 		write.RequestId = fmt.Sprint(index)
 		write.DryRun = index%2 == 0
-		require.NoError(t,
-			stream.Send(&fathomv1.StreamWritesRequest{Writes: []*fathomv1.StreamedWrite{{Request: write}}}))
-		var response *fathomv1.StreamWritesResponse
-		for len(response.GetResults()) == 0 {
-			response, err = stream.Receive()
-			require.NoError(t, err)
-		}
-		require.Nil(t, response.Results[0].Error)
+		require.Nil(t, sendStreamedWrite(t, stream, write).Error)
 	}
 	require.NoError(t, stream.CloseRequest())
 }

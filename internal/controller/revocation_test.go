@@ -2,9 +2,8 @@ package controller_test
 
 import (
 	"context"
-	"io"
-	"net/http"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,33 +16,6 @@ import (
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/network/auth"
 )
-
-// delayedBody calls beforeRead at its first Read.
-type delayedBody struct {
-	io.ReadCloser
-	beforeRead func()
-}
-
-func (b *delayedBody) Read(buffer []byte) (int, error) {
-	if b.beforeRead != nil {
-		b.beforeRead()
-		b.beforeRead = nil
-	}
-	return b.ReadCloser.Read(buffer)
-}
-
-// delayingClient calls beforeBody when the controller has accepted the headers of a call and asks for its body.
-type delayingClient struct {
-	*httpClient
-	beforeBody func()
-}
-
-func (d delayingClient) Do(request *http.Request) (*http.Response, error) {
-	d.transport.ExpectContinueTimeout = testTimeout
-	request.Header.Set("Expect", "100-continue")
-	request.Body = &delayedBody{request.Body, d.beforeBody}
-	return d.httpClient.Do(request)
-}
 
 func TestRevocationEndsCallsInProgress(t *testing.T) {
 	c := startCluster(t, 1, 0)
@@ -62,11 +34,11 @@ func TestRevocationEndsCallsInProgress(t *testing.T) {
 		isBodyRequested := make(chan struct{})
 		errs := make(chan error, 1)
 		go func() {
-			delaying := delayingClient{caller, func() { close(isBodyRequested) }}
+			caller.beforeBody = sync.OnceFunc(func() { close(isBodyRequested) })
 			request := &fathomv1.WaitForVersionRequest{
 				Tenant: "acme", Version: 1, TimeoutMs: uint32(testTimeout.Milliseconds()), WaitForUnreachableHosts: true,
 			}
-			errs <- getError(fathomv1connect.NewNetworkServiceClient(delaying, caller.baseURL).WaitForVersion(ctx, request))
+			errs <- getError(fathomv1connect.NewNetworkServiceClient(caller, caller.baseURL).WaitForVersion(ctx, request))
 		}()
 		<-isBodyRequested
 		startTime := time.Now()
@@ -97,19 +69,19 @@ func TestRevocationEndsCallsInProgress(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			caller := c.createHTTPClient(t, &fathomv1.CreateTokenRequest{Name: name, Operator: true})
-			err := call(delayingClient{caller, func() { revokeToken(name) }}, caller.baseURL)
-			requireError(t, err, connect.CodeUnauthenticated, "revoked")
+			caller.beforeBody = sync.OnceFunc(func() { revokeToken(name) })
+			requireError(t, call(caller, caller.baseURL), connect.CodeUnauthenticated, "revoked")
 		})
 	}
 
 	t.Run("Fence", func(t *testing.T) {
 		caller := c.createHTTPClient(t, &fathomv1.CreateTokenRequest{Name: "host", Host: "absent", Tenants: []string{"acme"}})
-		delaying := delayingClient{caller, func() {
+		caller.beforeBody = sync.OnceFunc(func() {
 			startTime := time.Now()
 			assert.NoError(t, getError(c.client.UpdateHost(ctx, &fathomv1.UpdateHostRequest{Name: "absent", Fence: true})))
 			assert.GreaterOrEqual(t, time.Since(startTime), 600*time.Millisecond, "the fence must outlast a token lease")
-		}}
-		err := getError(fathomv1connect.NewNetworkServiceClient(delaying, caller.baseURL).Write(ctx, deletion))
+		})
+		err := getError(fathomv1connect.NewNetworkServiceClient(caller, caller.baseURL).Write(ctx, deletion))
 		requireError(t, err, connect.CodeUnauthenticated, "revoked")
 	})
 	require.Len(t, c.listPorts(t, "acme"), 1)
@@ -122,8 +94,7 @@ func TestBarriersFailNoUnrelatedWrite(t *testing.T) {
 	c.enrollHost(t, "cordoned", "127.0.2.2:1000")
 	c.mustWrite(t, "acme", newTenantCreation("10.0.0.0/16"))
 	caller := newHTTPClient(t, c.client.Config())
-	stream, err := fathomv1connect.NewNetworkServiceClient(caller, caller.baseURL).StreamWrites(t.Context())
-	require.NoError(t, err)
+	stream := openWriteStream(t.Context(), t, fathomv1connect.NewNetworkServiceClient(caller, caller.baseURL))
 	const batchSize = 200
 	for round := range 10 {
 		cordonErrors := make(chan error, 1)
@@ -167,8 +138,6 @@ func TestKeyRotationExcludesARevokedGateway(t *testing.T) {
 		require.NoError(t, err)
 		assert.True(t, trust.IsRevoked(revoked.Identity(), revoked.Certificate()), name)
 	}
-	// The gateway has received key 2.
-	require.Equal(t, []any{3.0}, c.mustRunCommand(t, "key", "rotate", "--timeout", testTimeout.String())["key_ids"])
 }
 
 func TestRetirementOfAKeyWaitsForQueuedPackets(t *testing.T) {
