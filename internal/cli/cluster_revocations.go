@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/pflag"
 
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
@@ -106,6 +109,28 @@ func addNestedDataDirectories(directories []string) (all []string) {
 		}
 	}
 	return all
+}
+
+// maxGenerationWait bounds the delay of a restore for ports that have moved more than once per second.
+const maxGenerationWait = time.Minute
+
+// waitForGenerations returns once a new epoch would repeat no port generation of the discarded history.
+func (r *revocationImport) waitForGenerations(ctx context.Context, s *session, cluster raftnode.Bootstrap) error {
+	for _, directory := range addNestedDataDirectories(r.directories) {
+		lastTime, err := machine.FindLastGenerationTime(directory, cluster.ClusterID, cluster.ShardCount)
+		switch delay := time.Until(lastTime); {
+		case err != nil:
+			s.printWarning("cannot read the port generations in %q: %v", directory, err)
+		case delay > maxGenerationWait:
+			s.printWarning("a restore before %s can repeat a port generation", lastTime.UTC().Format(time.RFC3339))
+		case delay > 0:
+			s.printWarning("waiting %s, so that no port generation repeats", delay.Round(time.Millisecond))
+			if err := notify.Sleep(ctx, delay); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (r *revocationImport) printEpoch(s *session, epoch uint64) error {

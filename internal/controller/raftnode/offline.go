@@ -22,7 +22,7 @@ func (build EpochPayloadFunc) addPayload(cluster *shardv1.Cluster, directory *st
 		return nil
 	}
 	payload, err := build(cluster.ClusterId, func(stateMachine StateMachine) error {
-		return replaySystemShard(directory, stateMachine)
+		return replayShard(directory, systemShard, stateMachine)
 	})
 	if len(payload) > 0 {
 		cluster.EpochPayloads = &shardv1.EpochPayloads{Payloads: append(cluster.EpochPayloads.GetPayloads(), payload)}
@@ -50,9 +50,14 @@ func openStoppedDirectory(fileSystem vfs.FS, path string) (*storage.Directory, *
 	return directory, manifest, nil
 }
 
-// LoadSystemShard fills an empty state machine from the data directory of a stopped node, and modifies no file.
-// It applies the whole log, because the node may not have learned that its last entries were committed.
+// LoadSystemShard is LoadShard for shard 0.
 func LoadSystemShard(path, clusterID string, stateMachine StateMachine) error {
+	return LoadShard(path, clusterID, systemShard, stateMachine)
+}
+
+// LoadShard fills an empty state machine from the data directory of a stopped node, and modifies no file.
+// It applies the whole log, because the node may not have learned that its last entries were committed.
+func LoadShard(path, clusterID string, shardIndex int, stateMachine StateMachine) error {
 	directory, manifest, err := openStoppedDirectory(nil, path)
 	if err != nil {
 		return err
@@ -63,11 +68,11 @@ func LoadSystemShard(path, clusterID string, stateMachine StateMachine) error {
 			"data directory %q is of cluster %q, expected %q", path, manifest.Cluster.ClusterId, clusterID,
 		)
 	}
-	return replaySystemShard(directory, stateMachine)
+	return replayShard(directory, shardIndex, stateMachine)
 }
 
-func replaySystemShard(directory *storage.Directory, stateMachine StateMachine) error {
-	log, err := directory.ReadLog(systemShard, func(snapshot *shardv1.Snapshot, input io.Reader) error {
+func replayShard(directory *storage.Directory, shardIndex int, stateMachine StateMachine) error {
+	log, err := directory.ReadLog(shardIndex, func(snapshot *shardv1.Snapshot, input io.Reader) error {
 		return stateMachine.Restore(Position{Epoch: snapshot.State.Epoch, Index: snapshot.Index}, input)
 	})
 	if err != nil {
