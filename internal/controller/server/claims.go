@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -129,6 +130,19 @@ func (t *ClaimTable) setClaim(hostID uint64, added hostClaim) {
 	t.byHost[hostID] = append(slices.DeleteFunc(t.byHost[hostID], func(listed hostClaim) bool {
 		return listed.source.frontend == added.source.frontend || replacesFinal && listed.isFinal()
 	}), added)
+}
+
+// removeHosts forgets the claims of the hosts for which isDeleted returns true. It calls that without the lock.
+func (t *ClaimTable) removeHosts(isDeleted func(hostID uint64) bool) {
+	t.mutex.Lock()
+	hostIDs := slices.AppendSeq(make([]uint64, 0, len(t.byHost)), maps.Keys(t.byHost))
+	t.mutex.Unlock()
+	hostIDs = slices.DeleteFunc(hostIDs, func(hostID uint64) bool { return !isDeleted(hostID) })
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, hostID := range hostIDs {
+		delete(t.byHost, hostID)
+	}
 }
 
 // hasClaim reports whether a claim for the host matches.

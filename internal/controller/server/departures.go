@@ -3,17 +3,28 @@ package server
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model/feature"
 )
 
-const departurePruneInterval = time.Second
+const (
+	departurePruneInterval = time.Second
+	// These are multiples of departurePruneInterval.
+	followerDelayRoundCount = 2
+	claimPruneRoundCount    = 10
+)
 
-// newSettlementCheck returns a function that reports whether a host has saved the changes of its ports up to a position.
-// It first asks the frontends that publish no claims.
-func (v *versionWaiter) newSettlementCheck(ctx context.Context) func(hostID uint64, shard int, epoch, index uint64) bool {
+// settlementCheck reports whether a host has saved the changes of its ports up to a position.
+type settlementCheck func(hostID uint64, shard int, epoch, index uint64) bool
+
+// newSettlementCheck first asks the frontends that publish no claims.
+func (v *versionWaiter) newSettlementCheck(ctx context.Context) settlementCheck {
 	request := &queryv1.Request{Query: &queryv1.Request_SettledHosts{SettledHosts: &queryv1.SettledHostsRequest{}}}
 	answered := map[uint64]*queryv1.Claim{}
 	for answer := range v.members.queryListedMembers(ctx, v.listFrontendsWithoutClaims(), request) {
@@ -29,19 +40,68 @@ func (v *versionWaiter) newSettlementCheck(ctx context.Context) func(hostID uint
 	}
 }
 
-// pruneDepartures forgets the departures that their host has saved, and those of fenced and deleted hosts, until ctx ends.
+// pruneDepartures forgets the departures that their host has saved or whose host has stopped, and the claims of deleted
+// hosts, until ctx ends.
 func (v *versionWaiter) pruneDepartures(ctx context.Context) {
-	hasDepartures := func(tenants *tenantShard) bool { return tenants.Departures.Len() > 0 }
-	for notify.Sleep(ctx, departurePruneInterval) == nil {
-		if !slices.ContainsFunc(v.shards.tenantShards[1:], hasDepartures) {
+	var pruners []*departurePruner
+	for _, tenants := range v.shards.tenantShards[1:] {
+		pruners = append(pruners, &departurePruner{waiter: v, tenants: tenants})
+	}
+	hasDepartures := func(pruner *departurePruner) bool { return pruner.tenants.Departures.Len() > 0 }
+	for round := 1; notify.Sleep(ctx, departurePruneInterval) == nil; round++ {
+		if round%claimPruneRoundCount == 0 {
+			v.claims.removeHosts(v.shards.isHostDeleted)
+		}
+		if !slices.ContainsFunc(pruners, hasDepartures) {
 			continue
 		}
 		isSettled := v.newSettlementCheck(ctx)
-		for _, tenants := range v.shards.tenantShards[1:] {
-			epoch := v.shards.node.ShardStatus(tenants.index).Applied.Epoch
-			tenants.Departures.Prune(func(hostID, index uint64) bool {
-				return isSettled(hostID, tenants.index, epoch, index) || v.shards.isHostRetired(hostID)
-			})
+		var running sync.WaitGroup
+		for _, pruner := range pruners {
+			running.Go(func() { pruner.pruneShard(ctx, isSettled) })
 		}
+		running.Wait()
+	}
+}
+
+func (s *Shards) isHostDeleted(hostID uint64) (isDeleted bool) {
+	s.system.Read(func(state machine.SystemState) { isDeleted = state.Registry.Replica().IsDeleted(hostID) })
+	return isDeleted
+}
+
+// departurePruner removes the settled departures of one shard.
+type departurePruner struct {
+	waiter  *versionWaiter
+	tenants *tenantShard
+	// firstIndex has been that of the first settled departure for unchangedRoundCount rounds.
+	firstIndex          uint64
+	unchangedRoundCount int
+}
+
+// pruneShard goes through the log, because a replay restores the departures, and the claims do not outlive the frontends.
+// A follower proposes only what the leader does not, since that may lack a claim.
+func (p *departurePruner) pruneShard(ctx context.Context, hasSaved settlementCheck) {
+	shards, departures := p.waiter.shards, &p.tenants.Departures
+	status := shards.node.ShardStatus(p.tenants.index)
+	isSettled := func(hostID, index uint64) bool {
+		return hasSaved(hostID, p.tenants.index, status.Applied.Epoch, index) || p.waiter.hasHostStopped(hostID)
+	}
+	version := shards.system.GetFeatureVersion()
+	if version < feature.Version4 {
+		departures.Prune(isSettled)
+		return
+	}
+	settled, firstIndex := departures.ListSettled(status.Applied.Epoch, isSettled)
+	if p.unchangedRoundCount++; firstIndex != p.firstIndex {
+		p.firstIndex, p.unchangedRoundCount = firstIndex, 0
+	}
+	if settled == nil {
+		departures.Prune(func(_, _ uint64) bool { return false }) // It removes the repeated ones.
+	} else if status.IsLeader || p.unchangedRoundCount >= followerDelayRoundCount {
+		ctx, cancel := context.WithTimeout(ctx, departurePruneInterval)
+		defer cancel()
+		command := &commandv1.TenantCommand{FeatureVersion: uint32(version), SettledDepartures: settled}
+		// The next round repeats a proposal that fails.
+		_, _ = shards.propose(ctx, p.tenants.index, mustMarshal(command))
 	}
 }

@@ -20,6 +20,9 @@ import (
 // reconnectTimeout is how long a host may be without a session before it counts as unreachable.
 const reconnectTimeout = 2 * time.Second
 
+// failoverTimeout is how long a running host may stay with a frontend that is silent or cut from the controllers.
+const failoverTimeout = 5 * time.Second
+
 // versionWaiter finds out when a tenant version is in force.
 type versionWaiter struct {
 	shards  *Shards
@@ -145,6 +148,10 @@ func (w *versionWait) resolveTarget(state machine.TenantState, portNames []strin
 	switch {
 	case w.version == 0:
 		return newError(connect.CodeInvalidArgument, "version 0: versions start at 1")
+	case tenant == nil && max(model.CounterOfID(w.tenantID), w.version) < w.epoch:
+		// An epoch raises the ID counter and the versions to its own number. Whether the tenant of an earlier version
+		// was deleted or discarded is unknown.
+		return newTenantIDError(w.tenantID)
 	case tenant == nil && state.Catalog.Replica().IsDeleted(w.tenantID) && len(portNames) == 0:
 		w.index = state.RecentVersions.FindIndex(w.tenantID, math.MaxUint64, state.Position.Index)
 		return nil
@@ -172,23 +179,41 @@ func (w *versionWait) resolveTarget(state machine.TenantState, portNames []strin
 func (v *versionWaiter) listAwaitedHosts(wait *versionWait) []uint64 {
 	hostIDs := slices.Collect(maps.Keys(wait.portHostIDs))
 	if wait.isWholeTenant() {
-		tenants := v.shards.tenantShards[model.ShardOfID(wait.tenantID)]
-		tenants.Read(func(state machine.TenantState) {
-			if tenant := state.Catalog.Replica().Tenant(wait.tenantID); tenant != nil {
-				hostIDs = state.Catalog.ListHostIDs(tenant)
-			}
-		})
+		hostIDs = v.shards.listTenantHosts(wait.tenantID)
 		// Departures are read last, so that a port which leaves meanwhile is in one of the two lists.
-		hostIDs = append(hostIDs, v.shards.removeDeletedHosts(tenants.Departures.ListHosts(wait.tenantID))...)
+		departedIDs := v.shards.tenantShards[model.ShardOfID(wait.tenantID)].Departures.ListHosts(wait.tenantID)
+		hostIDs = append(hostIDs, v.removeStoppedHosts(wait.tenantID, departedIDs)...)
 	}
 	return slices.DeleteFunc(hostIDs, func(hostID uint64) bool { return hostID == 0 })
 }
 
-func (s *Shards) removeDeletedHosts(hostIDs []uint64) []uint64 {
-	s.system.Read(func(state machine.SystemState) {
-		hostIDs = slices.DeleteFunc(hostIDs, state.Registry.Replica().IsDeleted)
+// listTenantHosts returns the hosts with a port of the tenant.
+func (s *Shards) listTenantHosts(tenantID uint64) (hostIDs []uint64) {
+	s.readShardOfID(tenantID, func(state machine.TenantState) {
+		if tenant := state.Catalog.Replica().Tenant(tenantID); tenant != nil {
+			hostIDs = state.Catalog.ListHostIDs(tenant)
+		}
 	})
 	return hostIDs
+}
+
+// hasHostStopped reports whether a host is fenced or deleted, and no frontend has yet to tell it so.
+func (v *versionWaiter) hasHostStopped(hostID uint64) bool {
+	return v.shards.isHostRetired(hostID) && !v.claims.hasClaim(hostID, func(claim hostClaim) bool {
+		return !claim.isFinal() && time.Since(claim.source.receivedAt) < failoverTimeout
+	})
+}
+
+// removeStoppedHosts removes from hostIDs, in place, those that have stopped and have no port of the tenant.
+func (v *versionWaiter) removeStoppedHosts(tenantID uint64, hostIDs []uint64) []uint64 {
+	getBoundHosts := sync.OnceValue(func() hostSet {
+		bound := hostSet{}
+		bound.add(v.shards.listTenantHosts(tenantID)...)
+		return bound
+	})
+	return slices.DeleteFunc(hostIDs, func(hostID uint64) bool {
+		return v.hasHostStopped(hostID) && !getBoundHosts().contains(hostID)
+	})
 }
 
 // waitForHosts returns the hosts that are pending at deadline. Unless waitsForUnreachable is set, it returns as soon as

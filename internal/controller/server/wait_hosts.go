@@ -171,7 +171,7 @@ func (w *hostWatch) listPending() (hostIDs []uint64, unreachableTime time.Durati
 	if time.Since(w.listedAt) >= pendingListLifetime {
 		var isConnected bool
 		w.pendingIDs, _, isConnected = w.waiter.claims.listPending(w.pendingIDs, w.watcher.target)
-		w.pendingIDs = w.waiter.shards.removeDeletedHosts(w.pendingIDs)
+		w.pendingIDs = w.waiter.removeStoppedHosts(w.watcher.target.tenantID, w.pendingIDs)
 		w.listedAt = time.Now()
 		if isConnected {
 			w.connectedAt = w.listedAt
