@@ -33,18 +33,25 @@ type hostConnection struct {
 	hostID  uint64
 
 	// The remaining fields belong to the loop.
-	session   *core.Session
-	isRefused bool
-	traced    tracedUpdate
+	session             *core.Session
+	isRefused           bool
+	acceptsLargeUpdates bool
+	traced              tracedUpdate
 }
 
 // queueFrame adds message to the next write. A message that the host would not accept becomes a Refusal.
 func (c *hostConnection) queueFrame(message *sessionv1.FrontendMessage) {
-	if size := message.SizeVT(); size > sessionv1.MaxFrameSize {
+	maxSize := sessionv1.MaxFrameSize
+	if c.acceptsLargeUpdates {
+		maxSize = sessionv1.MaxUpdateSize
+	}
+	if size := message.SizeVT(); size > maxSize {
 		message = &sessionv1.FrontendMessage{Refusal: &sessionv1.Refusal{
 			Reason: sessionv1.Refusal_REASON_OVERSIZED,
-			Detail: fmt.Sprintf("update of %d bytes: expected at most %d", size, sessionv1.MaxFrameSize),
+			Detail: fmt.Sprintf("update of %d bytes: expected at most %d", size, maxSize),
 		}}
+	} else if size > sessionv1.MaxFrameSize {
+		c.conn.NetConn().(*admittedSocket).reserveBacklog(size)
 	}
 	if c.isRefused {
 		return
@@ -71,6 +78,7 @@ func (s *server) serveHost(ctx context.Context, conn *wire.Conn) {
 	hello, err := c.exchangeGreeting(ctx)
 	if hello != nil && err == nil {
 		c.loop.enqueueCall(func(now time.Duration) {
+			c.acceptsLargeUpdates = hello.AcceptsLargeUpdates
 			c.session = c.loop.core.OpenSession(now, hostID, hello, c.tickKey, c)
 			if hello.Restarted {
 				notify.Wake(s.barrierRequests)

@@ -8,8 +8,8 @@ import (
 	"fathom.example/fathom/internal/network/wire"
 )
 
-// maxBacklogSize bounds the unsent bytes of one socket. The core's flow control
-// keeps a working host far below it.
+// maxBacklogSize bounds the unsent bytes of one socket, beside its largest update. The core's flow control
+// keeps a working host below it.
 const maxBacklogSize = 32 << 20
 
 // bufferingSocket writes what the kernel takes at once, and leaves the rest to a
@@ -18,14 +18,22 @@ const maxBacklogSize = 32 << 20
 type bufferingSocket struct {
 	*wire.Socket
 
-	mutex      sync.Mutex
-	backlog    []byte
-	isDraining bool
+	mutex        sync.Mutex
+	backlog      []byte
+	isDraining   bool
+	reservedSize int
 }
 
 // newBufferingSocket wraps a TCP connection so that its writes never block.
 func newBufferingSocket(conn net.Conn) *bufferingSocket {
 	return &bufferingSocket{Socket: wire.NewSocket(conn.(*net.TCPConn))}
+}
+
+// reserveBacklog raises the limit of the backlog for an update of size bytes.
+func (s *bufferingSocket) reserveBacklog(size int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reservedSize = max(s.reservedSize, size)
 }
 
 func (s *bufferingSocket) Write(data []byte) (int, error) {
@@ -40,8 +48,8 @@ func (s *bufferingSocket) Write(data []byte) (int, error) {
 		s.isDraining = true
 		go s.drainBacklog()
 	}
-	if len(s.backlog)+len(data) > maxBacklogSize {
-		return writtenCount, fmt.Errorf("more than %d bytes are unsent to %s", maxBacklogSize, s.RemoteAddr())
+	if maxSize := maxBacklogSize + s.reservedSize; len(s.backlog)+len(data) > maxSize {
+		return writtenCount, fmt.Errorf("more than %d bytes are unsent to %s", maxSize, s.RemoteAddr())
 	}
 	s.backlog = append(s.backlog, data[writtenCount:]...)
 	return len(data), nil

@@ -15,13 +15,46 @@ import (
 
 // decodedUpdate holds the validated parts of an Update, so that applying it cannot fail halfway.
 type decodedUpdate struct {
-	ports          []*Port
+	DecodedPorts
 	newHosts       []netip.AddrPort // of each departure; invalid if the port is on no host
 	permissionSets permissionSets
 	rules          []ruleSpec
 	removedRules   []portFlow
 	gateways       []netip.AddrPort
 	keyRing        *geneve.KeyRing
+}
+
+// DecodedPorts is the part of a decoded Update that grows with the host's ports, and does not depend on its state.
+type DecodedPorts struct {
+	ports []*Port
+	// tenantIDs holds those of Update.versions. portIDs holds those of ports if the update replaces the slice.
+	tenantIDs, portIDs map[uint64]bool
+}
+
+// DecodePorts validates the ports of update and retains them. It needs no access to a Machine, so it delays no packet.
+func DecodePorts(update *sessionv1.Update) (decoded DecodedPorts, err error) {
+	if err := sessioncodec.ValidateVersions(update.Versions); err != nil || len(update.Ports) == 0 && !update.Replace {
+		return decoded, err
+	}
+	decoded.tenantIDs = map[uint64]bool{}
+	for versions := range sessioncodec.IterateVersions(update.Versions) {
+		decoded.tenantIDs[versions.TenantID] = true
+	}
+	if update.Replace {
+		decoded.portIDs = make(map[uint64]bool, len(update.Ports))
+	}
+	for _, message := range update.Ports {
+		if !decoded.tenantIDs[message.GetTenantId()] {
+			return decoded, fmt.Errorf("port %d has tenant %d, which is not in versions", message.GetPortId(), message.GetTenantId())
+		}
+		if update.Replace {
+			decoded.portIDs[message.GetPortId()] = true
+		}
+	}
+	if err = sessioncodec.ExpandPorts(update.Ports); err == nil {
+		decoded.ports, err = decodeAll("ports", update.Ports, DecodePort)
+	}
+	return decoded, err
 }
 
 // decodeAll decodes each element of a repeated field.
@@ -39,12 +72,12 @@ func decodeAll[Message, Value any](field string, messages []Message, decode func
 	return values, nil
 }
 
-func (s *synchronizer) decodeUpdate(update *sessionv1.Update) (decoded decodedUpdate, err error) {
-	var errs [8]error
+func (s *synchronizer) decodeUpdate(update *sessionv1.Update, ports DecodedPorts) (decoded decodedUpdate, err error) {
+	decoded.DecodedPorts = ports
+	var errs [7]error
 	errs[0] = s.validateVersions(update)
-	decoded.ports, errs[1] = decodeAll("ports", update.Ports, DecodePort)
 	decoded.newHosts, errs[2] = decodeAll("departures", update.Departures, decodeNewHost)
-	decoded.permissionSets, errs[7] = decodePermissionSets(update.PermissionSets)
+	decoded.permissionSets, errs[1] = decodePermissionSets(update.PermissionSets)
 	decoded.rules, errs[3] = decodeAll("rules", update.Rules, func(message *sessionv1.DirectRule) (ruleSpec, error) {
 		return decodeRule(message, decoded.permissionSets, s.permissionSets)
 	})
@@ -54,32 +87,15 @@ func (s *synchronizer) decodeUpdate(update *sessionv1.Update) (decoded decodedUp
 	return decoded, errors.Join(errs[:]...)
 }
 
-// validateVersions checks that no slice version decreases, and that the tenant of each port is listed.
+// validateVersions checks that no slice version decreases.
 func (s *synchronizer) validateVersions(update *sessionv1.Update) error {
-	if err := sessioncodec.ValidateVersions(update.Versions); err != nil {
-		return err
-	}
 	for versions := range sessioncodec.IterateVersions(update.Versions) {
 		if t := s.tenants.Find(versions.TenantID); t != nil && versions.Slice < t.sliceVersion {
 			return fmt.Errorf("tenant %d has slice version %d: expected at least %d",
 				versions.TenantID, versions.Slice, t.sliceVersion)
 		}
 	}
-	for _, message := range update.Ports {
-		if !isTenantListed(update, message.GetTenantId()) {
-			return fmt.Errorf("port %d has tenant %d, which is not in versions", message.GetPortId(), message.GetTenantId())
-		}
-	}
 	return nil
-}
-
-func isTenantListed(update *sessionv1.Update, tenantID uint64) bool {
-	for versions := range sessioncodec.IterateVersions(update.Versions) {
-		if versions.TenantID == tenantID {
-			return true
-		}
-	}
-	return false
 }
 
 func decodeNewHost(message *sessionv1.Departure) (netip.AddrPort, error) {

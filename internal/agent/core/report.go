@@ -18,6 +18,8 @@ const (
 	// maxPendingFlows bounds the reports that wait for a session. A flow whose report is discarded is reported again
 	// in its next interval.
 	maxPendingFlows = 4 * sessioncodec.MaxFlowsPerReport
+	// maxListedCount bounds the ports, the versions and the attachments of one message, which then fits in a frame.
+	maxListedCount = 200_000
 	// peerRequestWindow is the time in which a peer's flow is requested at most once.
 	peerRequestWindow = 100 * time.Millisecond
 	// dropReportInterval is the period of reports of the drop counters while they change.
@@ -139,6 +141,9 @@ func (s *synchronizer) TakeReport(report *sessionv1.Report) bool {
 		s.sequence.reported = s.sequence.durable
 	}
 	for tenantID, t := range s.tenants.All() {
+		if len(report.Versions) == 2*maxListedCount {
+			break
+		}
 		if version := &t.version; version.durable > version.reported {
 			report.Versions = append(report.Versions, tenantID, version.durable)
 			version.reported = version.durable
@@ -157,6 +162,9 @@ func (s *synchronizer) TakeReport(report *sessionv1.Report) bool {
 		return true
 	})
 	r.attachments.DeleteFunc(func(portID uint64, isAttached *bool) bool {
+		if len(report.Attachments) == maxListedCount {
+			return false
+		}
 		report.Attachments = append(report.Attachments, &sessionv1.Attachment{PortId: portID, Attached: *isAttached})
 		return true
 	})
@@ -168,7 +176,7 @@ func (s *synchronizer) TakeReport(report *sessionv1.Report) bool {
 		report.DropCounters = r.encodeDrops()
 	}
 	s.changes.reported = s.changes.durable
-	r.hasDurableProgress = false
+	r.hasDurableProgress = len(report.Versions) == 2*maxListedCount
 	r.areDropsDue = false
 	return report.AcknowledgedSequence != 0 || len(report.Versions)+countEvents(report) > 0
 }
@@ -197,9 +205,10 @@ func (s *synchronizer) StartSession(tickKey []byte) *sessionv1.Hello {
 		Epoch: s.epoch, Indexes: slices.Clone(s.indexes),
 		Restarted: s.needsBarrier(), Report: &sessionv1.Report{}, AcceptsPermissionSets: true,
 		FeatureVersion: uint32(feature.Latest), Release: feature.GetRelease(),
-		AcceptsTicks: s.ticks.key != nil,
+		AcceptsTicks: s.ticks.key != nil, AcceptsLargeUpdates: true,
 	}
 	s.permissionSets = nil
+	s.isSessionFenced = false
 	s.sequence = progress{}
 	for _, t := range s.tenants.All() {
 		t.version.reported = 0
@@ -214,7 +223,7 @@ func (s *synchronizer) StartSession(tickKey []byte) *sessionv1.Hello {
 	}
 	for _, entry := range s.ports.Entries() {
 		p := entry.Value
-		hello.Ports = append(hello.Ports, &sessionv1.HeldPort{TenantId: p.TenantID, PortId: p.ID, Generation: p.Generation})
+		isListed := len(hello.Ports) < maxListedCount
 		if p.isAttached {
 			r.attachments.Set(p.ID, true)
 		}
@@ -222,6 +231,10 @@ func (s *synchronizer) StartSession(tickKey []byte) *sessionv1.Hello {
 			hello.Flows = append(hello.Flows, &sessionv1.HeldFlow{
 				Key: encodeFlowKey(p.ID, rule.key), Initiator: rule.isInitiator, PeerPortId: rule.peer.PortID,
 			})
+			isListed = true
+		}
+		if isListed {
+			hello.Ports = append(hello.Ports, &sessionv1.HeldPort{TenantId: p.TenantID, PortId: p.ID, Generation: p.Generation})
 		}
 	}
 	s.TakeReport(hello.Report)

@@ -29,7 +29,9 @@ type SavedState struct {
 
 // Saver encodes saved state into buffers that it reuses. One Saver can serve any number of Machines in turn.
 type Saver struct {
-	update     sessionv1.Update
+	update sessionv1.Update
+	// slice is nil unless the last CaptureState found it changed.
+	slice      *sessionv1.Update
 	state      SavedState
 	ports      []*sessionv1.Port
 	departures []*sessionv1.Departure
@@ -43,6 +45,26 @@ func (s *synchronizer) NeedsSave() bool {
 // BeginSave returns the records that have changed, valid until saver is used again. A nil record is unchanged.
 // The caller must call FinishSave when they are durable, before the next BeginSave.
 func (s *synchronizer) BeginSave(saver *Saver) SavedState {
+	s.CaptureState(saver)
+	return saver.EncodeState()
+}
+
+// EncodeState is the second half of BeginSave. It needs no access to the Machine, so it delays no packet.
+func (s *Saver) EncodeState() SavedState {
+	changed := SavedState{Versions: s.state.Versions}
+	if s.slice != nil {
+		if s.slice.SizeVT() > sessionv1.MaxFrameSize {
+			// Release a2b6ac0 ignores repeats_dns, but cannot serve such a slice either.
+			s.slice.Ports = sessioncodec.CompactPorts(s.slice.Ports)
+		}
+		s.state.Slice = appendUpdate(append(s.state.Slice[:0], savedFormatVersion), s.slice)
+		changed.Slice = s.state.Slice
+	}
+	return changed
+}
+
+// CaptureState is the first half of BeginSave.
+func (s *synchronizer) CaptureState(saver *Saver) {
 	s.sequence.saving = s.sequence.applied
 	versions := saver.update.Versions[:0]
 	for tenantID, t := range s.tenants.All() {
@@ -55,14 +77,12 @@ func (s *synchronizer) BeginSave(saver *Saver) SavedState {
 	}
 	saver.update = sessionv1.Update{Versions: versions, Epoch: s.epoch, Indexes: s.indexes}
 	saver.state.Versions = appendUpdate(append(saver.state.Versions[:0], savedFormatVersion), &saver.update)
-	changed := SavedState{Versions: saver.state.Versions}
+	saver.slice = nil
 	if s.hasUnsavedSlice {
-		saver.state.Slice = s.appendSlice(saver.state.Slice[:0], saver)
-		changed.Slice = saver.state.Slice
+		saver.slice = s.captureSlice(saver)
 	}
 	s.changes.saving = s.changes.applied
 	s.hasUnsavedSlice = false
-	return changed
 }
 
 // FinishSave makes the versions and the sequence number of the last BeginSave reportable.
@@ -75,8 +95,8 @@ func (s *synchronizer) FinishSave() {
 	s.report.hasDurableProgress = true
 }
 
-// appendSlice appends the Slice record.
-func (s *synchronizer) appendSlice(record []byte, saver *Saver) []byte {
+// captureSlice returns the content of the Slice record. What it shares with the Machine is immutable.
+func (s *synchronizer) captureSlice(saver *Saver) *sessionv1.Update {
 	ports := saver.ports[:0]
 	for _, entry := range s.ports.Entries() {
 		ports = append(ports, entry.Value.Message)
@@ -91,9 +111,9 @@ func (s *synchronizer) appendSlice(record []byte, saver *Saver) []byte {
 		}
 	}
 	saver.ports = ports
-	return appendUpdate(append(record, savedFormatVersion), &sessionv1.Update{
+	return &sessionv1.Update{
 		PacketKeys: s.packetKeys, Frontends: s.frontends, Gateways: s.gatewayPool, Ports: ports, Departures: departures,
-	})
+	}
 }
 
 func appendUpdate(record []byte, update *sessionv1.Update) []byte {
@@ -114,8 +134,9 @@ func (s *synchronizer) Restore(now Time, state SavedState) error {
 			return fmt.Errorf("decode saved state: %w", err)
 		}
 	}
-	decoded, err := s.decodeUpdate(&update)
-	if err != nil {
+	ports, portErr := DecodePorts(&update)
+	decoded, err := s.decodeUpdate(&update, ports)
+	if err = errors.Join(portErr, err); err != nil {
 		return fmt.Errorf("validate saved state: %w", err)
 	}
 	s.applyHostSettings(now, &update, &decoded)

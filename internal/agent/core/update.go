@@ -33,6 +33,8 @@ type synchronizer struct {
 	// permissionSets holds those that the current session's rules may name.
 	permissionSets permissionSets
 	isSynchronized bool
+	// isSessionFenced is true from ApplyFence until the next session starts.
+	isSessionFenced bool
 	// unreadShards is that of the last update that replaced the slice.
 	unreadShards []uint32
 	// attachedPorts includes ports that are not bound to the host.
@@ -65,10 +67,21 @@ func (s *synchronizer) SetAttached(now Time, portID uint64, isAttached bool, out
 // the caller must end the session. The Machine retains the sub-messages of update, but not its arrays of numbers.
 // havePortsChanged is true if the result of ListPorts may have changed.
 func (s *synchronizer) ApplyUpdate(now Time, update *sessionv1.Update, output Output) (havePortsChanged bool, err error) {
+	ports, err := DecodePorts(update)
+	if err != nil {
+		return false, fmt.Errorf("update %d: %w", update.Sequence, err)
+	}
+	return s.ApplyDecodedUpdate(now, update, ports, output)
+}
+
+// ApplyDecodedUpdate is ApplyUpdate for a caller that has called DecodePorts.
+func (s *synchronizer) ApplyDecodedUpdate(
+	now Time, update *sessionv1.Update, ports DecodedPorts, output Output,
+) (havePortsChanged bool, err error) {
 	if err := s.validateSequence(update); err != nil {
 		return false, err
 	}
-	decoded, err := s.decodeUpdate(update)
+	decoded, err := s.decodeUpdate(update, ports)
 	if err != nil {
 		return false, fmt.Errorf("update %d: %w", update.Sequence, err)
 	}
@@ -102,6 +115,8 @@ func (s *synchronizer) recordStaleness(now Time, stalenessMs uint32) {
 
 func (s *synchronizer) validateSequence(update *sessionv1.Update) error {
 	switch {
+	case s.isSessionFenced:
+		return fmt.Errorf("update %d follows the host's fence", update.Sequence)
 	case update.Sequence == 0:
 		return nil
 	case update.Sequence != s.sequence.applied+1:
@@ -229,22 +244,27 @@ func (s *synchronizer) applyDeparture(now Time, departure *sessionv1.Departure, 
 
 // removeObsoleteState removes the tenants in removed_tenant_ids and, if update replaces the slice, all that it omits.
 func (s *synchronizer) removeObsoleteState(now Time, update *sessionv1.Update, decoded *decodedUpdate, output Output) {
-	s.tenants.DeleteFunc(func(tenantID uint64, _ *tenant) bool {
-		return slices.Contains(update.RemovedTenantIds, tenantID) || update.Replace && !isTenantListed(update, tenantID)
-	})
+	for _, tenantID := range update.RemovedTenantIds {
+		s.tenants.Delete(tenantID)
+	}
+	if update.Replace {
+		s.tenants.DeleteFunc(func(tenantID uint64, _ *tenant) bool { return !decoded.tenantIDs[tenantID] })
+	}
 	listedRules := make(map[portFlow]bool, len(decoded.rules))
 	for _, spec := range decoded.rules {
 		listedRules[portFlow{spec.local.PortID, spec.key}] = true
 	}
 	for _, entry := range slices.Clone(s.ports.Entries()) {
 		p := entry.Value
-		isSamePort := func(listed *Port) bool { return listed.ID == p.ID }
-		if s.tenants.Find(p.TenantID) == nil || update.Replace && !slices.ContainsFunc(decoded.ports, isSamePort) {
+		if s.tenants.Find(p.TenantID) == nil || update.Replace && !decoded.portIDs[p.ID] {
 			s.removePort(now, p, output)
 			continue
 		}
+		if !update.Replace || update.KeepsRules {
+			continue
+		}
 		for _, rule := range slices.Collect(p.rules.all()) {
-			if update.Replace && !update.KeepsRules && !listedRules[portFlow{p.ID, rule.key}] {
+			if !listedRules[portFlow{p.ID, rule.key}] {
 				s.offloader.removeRule(now, p, rule, output)
 			}
 		}

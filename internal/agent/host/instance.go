@@ -177,15 +177,18 @@ func (i *instance) handleTimers() {
 // BeginSave implements store.Saveable.
 func (i *instance) BeginSave(saver *core.Saver) (hostID uint64, changed core.SavedState) {
 	i.host.mutex.Lock()
-	defer i.host.mutex.Unlock()
 	i.isSaveQueued = false
 	if i.isStopped {
+		i.host.mutex.Unlock()
 		return i.host.id, core.SavedState{}
 	}
-	changed = i.machine.BeginSave(saver)
-	if i.hasStaleConnections {
+	i.machine.CaptureState(saver)
+	hasStaleConnections := i.hasStaleConnections
+	i.hasStaleConnections = false
+	i.host.mutex.Unlock()
+	changed = saver.EncodeState()
+	if hasStaleConnections {
 		changed.Connections = []byte{}
-		i.hasStaleConnections = false
 	}
 	return i.host.id, changed
 }

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -106,14 +105,25 @@ func (s *portQueues) assignPorts(ports []*core.Port) error {
 	if s == nil {
 		return nil
 	}
+	queueByPort := make(map[uint64]*portQueue, len(ports))
+	for _, port := range ports {
+		queueByPort[port.ID] = nil
+	}
+	var unusedQueues []*portQueue
 	for _, queue := range s.listQueues() {
-		if !slices.ContainsFunc(ports, func(port *core.Port) bool { return port.ID == queue.portID.Load() }) {
+		if _, isBound := queueByPort[queue.portID.Load()]; isBound {
+			queueByPort[queue.portID.Load()] = queue
+		} else {
 			queue.portID.Store(0)
+			unusedQueues = append(unusedQueues, queue)
 		}
 	}
 	var err error
 	for _, port := range ports {
-		queue := cmp.Or(s.findQueue(port.ID), s.findQueue(0))
+		queue := queueByPort[port.ID]
+		if queue == nil && len(unusedQueues) > 0 {
+			queue, unusedQueues = unusedQueues[0], unusedQueues[1:]
+		}
 		if queue == nil && err == nil && len(s.listQueues()) < maxQueuedPorts {
 			queue, err = s.addQueue()
 		}
@@ -123,15 +133,6 @@ func (s *portQueues) assignPorts(ports []*core.Port) error {
 		}
 	}
 	return errors.Join(err, s.instance.socket.AttachSocketSelector(s.buildSelector()))
-}
-
-func (s *portQueues) findQueue(portID uint64) *portQueue {
-	for _, queue := range s.listQueues() {
-		if queue.portID.Load() == portID {
-			return queue
-		}
-	}
-	return nil
 }
 
 func (s *portQueues) addQueue() (*portQueue, error) {

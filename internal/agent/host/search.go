@@ -7,10 +7,8 @@ import (
 	"slices"
 	"time"
 
-	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/backoff"
 	"fathom.example/fathom/internal/base/notify"
-	"fathom.example/fathom/internal/session/sessionfailure"
 	"fathom.example/fathom/internal/session/sessionorder"
 )
 
@@ -88,7 +86,7 @@ func (state *searchState) getOverloadDelay() time.Duration {
 
 func (state *searchState) recordFailedAttempt(err error) {
 	state.failureCount++
-	state.isFenced = isFencedRefusal(err)
+	state.isFenced = findFencedRefusal(err) != nil
 	state.wasLastAttemptCheap = true
 	if errors.Is(err, errHandshakeTimeout) {
 		state.timeoutCount++
@@ -99,17 +97,12 @@ func (state *searchState) recordFailedAttempt(err error) {
 
 func (state *searchState) recordSessionEnd(conn *connection, duration time.Duration, err error) {
 	state.recordHandshake(duration)
-	state.isFenced = isFencedRefusal(err)
+	state.isFenced = findFencedRefusal(err) != nil
 	if conn.hasSlice {
 		state.lastAddress = conn.address
 	} else {
 		state.failureCount++
 	}
-}
-
-func isFencedRefusal(err error) bool {
-	var refusal sessionfailure.RefusalError
-	return errors.As(err, &refusal) && refusal.Reason == sessionv1.Refusal_REASON_FENCED
 }
 
 // getSearchReason requires host.mutex.
@@ -251,6 +244,7 @@ func (s *session) beginDial(plan *attempt) (isNeeded bool) {
 // runAttempt hands a new connection to the session if it is better than the current one, and returns true if so.
 func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted bool) {
 	conn, err := s.reachFrontend(ctx, plan)
+	s.stopForwardingIfFenced(err)
 	s.withLock(func() {
 		isAccepted = err == nil && s.ctx.Err() == nil && s.isImprovement(conn)
 		s.search.attempt = nil

@@ -108,6 +108,7 @@ func (s *session) run() {
 		case next := <-s.replacements:
 			startedAt := time.Now()
 			err := s.serve(next)
+			s.stopForwardingIfFenced(err)
 			next.Close()
 			s.recordFailure(next.address, err)
 			s.withLock(func() {
@@ -134,6 +135,7 @@ func (s *session) serve(conn *connection) error {
 	if err := s.sendHello(conn); err != nil {
 		return err
 	}
+	conn.RaiseReadLimit(sessionv1.MaxUpdateSize)
 	var update sessionv1.Update
 	for {
 		// The common message is decoded into the arrays of the previous one.
@@ -195,13 +197,17 @@ func (s *session) sendHello(conn *connection) error {
 }
 
 func (s *session) applyUpdate(update *sessionv1.Update) error {
+	decodedPorts, err := core.DecodePorts(update)
+	if err != nil {
+		return err
+	}
 	s.updateMutex.Lock()
 	defer s.updateMutex.Unlock()
 	if update.Sequence != 0 {
 		s.instance.drainSocket()
 	}
 	step := s.instance.beginStep() // It is not nil: an instance stops after its session.
-	havePortsChanged, err := step.machine.ApplyUpdate(step.now, update, step)
+	havePortsChanged, err := step.machine.ApplyDecodedUpdate(step.now, update, decodedPorts, step)
 	s.recordFrame(step.now, update)
 	if tick := step.machine.ApplyEarlyTick(step.now, step); tick != nil {
 		s.recordTick(step.now, tick.Interval, tick.StalenessMs)

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -89,6 +90,7 @@ func (s *session) maintainStandby(conn *connection, address string) {
 	if err == nil {
 		err = probeStandby(s.ctx, conn, handshakeTimeouts.Max)
 	}
+	s.stopForwardingIfFenced(err)
 	s.withLock(func() {
 		state := &s.standby
 		state.isMaintaining = false
@@ -133,7 +135,7 @@ func probeStandby(ctx context.Context, conn *connection, timeout time.Duration) 
 		return ctx.Err()
 	case err != nil:
 	case message.Greeting == nil:
-		err = sessionfailure.RefusalError{Refusal: &sessionv1.Refusal{Detail: "no standby connection"}}
+		err = sessionfailure.RefusalError{Refusal: cmp.Or(message.Refusal, &sessionv1.Refusal{Detail: "no standby connection"})}
 	default:
 		conn.greetingStaleness = time.Duration(message.Greeting.StalenessMs) * time.Millisecond
 		return nil

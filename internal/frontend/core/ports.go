@@ -8,6 +8,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/netipcodec"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 // maxUnsentBindingCount bounds Session.unsentBindings. Without a departure, a host only holds packets for longer.
@@ -121,6 +122,9 @@ func appendPorts(state *model.State, session *Session, update *sessionv1.Update)
 			tenantID: held.tenantID, generation: port.Generation(), isHeld: true, isAttached: held.isAttached,
 		})
 		update.Ports = append(update.Ports, encodePort(state, port))
+	}
+	if session.acceptsLargeUpdates {
+		update.Ports = sessioncodec.CompactPorts(update.Ports)
 	}
 	update.Departures = append(update.Departures, session.unsentBindings...)
 	session.unsentBindings = nil

@@ -2,6 +2,7 @@ package core
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 	"unique"
 
@@ -16,6 +17,8 @@ const (
 	// large, get only ruleWindow of that, so that ports never wait for them.
 	sliceWindow = 64
 	ruleWindow  = 16
+	// portWindow is the number of ports in unacknowledged updates that closes the window too, which bounds their bytes.
+	portWindow = 4096
 )
 
 type phase uint8
@@ -44,8 +47,9 @@ type Session struct {
 	settlement sessionSettlement
 	phase      phase
 	// isQueued and isUpkeepQueued are true while the session has a task of enqueueSession or enqueueUpkeep.
-	isQueued       bool
-	isUpkeepQueued bool
+	isQueued            bool
+	isUpkeepQueued      bool
+	acceptsLargeUpdates bool
 
 	// What the next sequenced update must cover.
 	needsReplace  bool
@@ -58,6 +62,8 @@ type Session struct {
 
 	sentSequence         uint64
 	acknowledgedSequence uint64
+	// unacknowledgedPorts has an element for each unacknowledged update with ports or departures.
+	unacknowledgedPorts []sentPorts
 	// replaceSequence is that of the last update with the whole slice.
 	replaceSequence uint64
 	// sentKeySetVersion went out in the update with keySetSequence.
@@ -109,6 +115,18 @@ type sessionTimes struct {
 	redirectedAt time.Duration
 }
 
+type sentPorts struct {
+	sequence uint64
+	count    int
+}
+
+func (s *Session) countUnacknowledgedPorts() (count int) {
+	for _, sent := range s.unacknowledgedPorts {
+		count += sent.count
+	}
+	return count
+}
+
 // roundTrip is a request for the acknowledgement of a new update on the connection.
 type roundTrip struct {
 	// sequence is 0 until that update is sent.
@@ -123,7 +141,7 @@ func (s *Session) getListIndex() *int { return &s.listIndex }
 
 // isSynchronized reports whether the host has acknowledged a whole slice of the current replica.
 func (s *Session) isSynchronized() bool {
-	return s.phase == phaseActive && !s.needsReplace && s.acknowledgedSequence >= s.replaceSequence
+	return s.phase == phaseActive && !s.needsReplace && s.acknowledgedSequence >= s.replaceSequence && !s.mayBeAbandoned()
 }
 
 // isIdle reports whether the host is sent its slice, and has acknowledged every update.
@@ -137,6 +155,9 @@ func (s *Session) canServe(priority class) bool {
 		return false
 	}
 	unacknowledgedCount := s.sentSequence - s.acknowledgedSequence
+	if s.countUnacknowledgedPorts() >= portWindow {
+		unacknowledgedCount = sliceWindow
+	}
 	switch priority {
 	case classPorts:
 		return unacknowledgedCount < sliceWindow
@@ -159,7 +180,11 @@ func (s *Session) needsRoundTrip() bool {
 	return len(s.roundTrips) > 0 && s.roundTrips[len(s.roundTrips)-1].sequence == 0
 }
 
-func (s *Session) recordSentUpdate(now time.Duration, sequence uint64) {
+func (s *Session) recordSentUpdate(now time.Duration, update *sessionv1.Update) {
+	sequence := update.Sequence
+	if count := len(update.Ports) + len(update.Departures); count > 0 {
+		s.unacknowledgedPorts = append(s.unacknowledgedPorts, sentPorts{sequence, count})
+	}
 	if s.acknowledgedSequence == s.sentSequence {
 		s.times.lastProgressAt = now
 	}
@@ -171,6 +196,7 @@ func (s *Session) recordSentUpdate(now time.Duration, sequence uint64) {
 
 func (s *Session) recordAcknowledgement(now time.Duration, sequence uint64) {
 	s.acknowledgedSequence = sequence
+	s.unacknowledgedPorts = slices.DeleteFunc(s.unacknowledgedPorts, func(sent sentPorts) bool { return sent.sequence <= sequence })
 	s.times.lastProgressAt = now
 	if sequence >= s.keySetSequence {
 		s.acknowledgedKeySetVersion = s.sentKeySetVersion

@@ -60,7 +60,10 @@ func newRefusal(reason sessionv1.Refusal_Reason, format string, arguments ...any
 func (t *sessionTable) checkFencing(hostID uint64) *sessionv1.Refusal {
 	registry := t.frontend.state.Registry
 	if host, _ := registry.Host(hostID); host.Fenced || registry.IsDeleted(hostID) {
-		return newRefusal(sessionv1.Refusal_REASON_FENCED, "host %d is fenced or deleted", hostID)
+		refusal := newRefusal(sessionv1.Refusal_REASON_FENCED, "host %d is fenced or deleted", hostID)
+		positions := t.frontend.state.Positions.Clone()
+		refusal.Epoch, refusal.Indexes = positions.Epoch, positions.Indexes
+		return refusal
 	}
 	return nil
 }
@@ -106,6 +109,8 @@ func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, tickKe
 		build:          internBuild(hello),
 		dirtyParts:     allParts,
 		helloPositions: model.Positions{Epoch: hello.Epoch, Indexes: hello.Indexes},
+
+		acceptsLargeUpdates: hello.AcceptsLargeUpdates,
 	}
 	if hello.Restarted {
 		session.requiredBarrier = t.frontend.startedBarrier + 1
@@ -207,6 +212,7 @@ func (t *sessionTable) markWholeSlice(session *Session) {
 // markShards makes the session's next update cover the host's ports in tenant shards, and any new packet keys.
 func (t *sessionTable) markShards(session *Session, shards []int) {
 	state := t.frontend.state
+	session.settlement.requiredCutNumber = t.frontend.settlement.cutCount + 1
 	for _, tenantID := range sortIDs(&session.tenants) {
 		if slices.Contains(shards, model.ShardOfID(tenantID)) {
 			session.tenants.Get(tenantID).markAllPorts()

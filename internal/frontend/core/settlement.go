@@ -35,6 +35,8 @@ type claim struct {
 // sessionSettlement says how far a host has come.
 type sessionSettlement struct {
 	settled claim
+	// requiredCutNumber is that of the first cut after the last snapshot of a tenant shard, or 0 once that is settled.
+	requiredCutNumber uint64
 	// The host is published as covered by the shared claim if isCovered is true, and otherwise with published.
 	isPublished bool
 	isCovered   bool
@@ -53,12 +55,19 @@ func (s *Session) settle(reached *cut, targets []versionTarget) {
 		return
 	}
 	*settled = claim{cut: reached}
+	if reached.number >= s.settlement.requiredCutNumber {
+		s.settlement.requiredCutNumber = 0
+	}
 	for _, target := range targets {
 		if entry := target.entry; entry.reportedVersion < target.version {
 			settled.exceptions = append(settled.exceptions, entry.tenant.id, entry.reportedVersion)
 		}
 	}
 }
+
+// mayBeAbandoned reports whether the host has not answered since a snapshot. If it has left this session, another frontend
+// may have sent it a port whose creation and deletion the snapshot skipped.
+func (s *Session) mayBeAbandoned() bool { return s.settlement.requiredCutNumber != 0 }
 
 func (s *Session) settleByAcknowledgement() {
 	state := &s.settlement
@@ -173,7 +182,8 @@ func (f *Frontend) PublishSettlement() *queryv1.Settlement {
 
 func (t *settlementTracker) publishSessions(sessions *sessionTable, encoder settlementEncoder) {
 	for _, session := range sessions.newlyClosed {
-		if sessions.byHost[session.hostID] == session {
+		// A forgotten session must leave the shared claim too.
+		if latest := sessions.byHost[session.hostID]; latest == session || latest == nil {
 			session.settlement.isPublished = true
 			session.settlement.published = session.settlement.settled
 			encoder.addSession(session)

@@ -98,8 +98,11 @@ func (t *tickSender) tickGroup(due *group) []Datagram {
 func (t *tickSender) tickMember(session *Session, isIncluded bool) (lacksVersion bool) {
 	sent := t.collectVersions(session)
 	lacksVersion = len(t.versions) > 0
-	if !lacksVersion && sent.isSettling && session.isIdle() {
+	if !lacksVersion && sent.isSettling && session.isIdle() && !session.mayBeAbandoned() {
 		session.settle(t.loop.frontend.settlement.current, sent.heldBack)
+	}
+	if session.mayBeAbandoned() && !session.usesTicks() {
+		session.times.connectionCheckAt = 0
 	}
 	member := &session.member
 	member.areVersionsInTick = session.usesTicks() && len(t.versions) <= sessiontick.MaxVersionCount
@@ -127,7 +130,9 @@ func (t *tickSender) countMissedTick(member *groupMember) {
 
 // tickHost returns a tick that goes straight to the host of entry, if that lacks an immediate version and may have it.
 func (t *tickSender) tickHost(entry *hostTenant) []Datagram {
-	if !entry.needsImmediateVersion() ||
+	// The task may have outlived entry, which then knows nothing of the tenant's later ports and rules on the host.
+	isHeld := entry.session.tenants.Get(entry.tenant.id) == entry && entry.removalSequence == 0
+	if !isHeld || !entry.needsImmediateVersion() ||
 		entry.getEnforcedVersion() <= max(entry.sentAppliedVersion, entry.reportedVersion) {
 		return nil
 	}

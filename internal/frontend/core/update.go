@@ -181,7 +181,7 @@ func (b *updateBuilder) finishSequencedUpdate(session *Session) {
 	}
 	jitter := time.Duration(mixHash(session.hostID, b.update.Sequence) % uint64(connectionCheckInterval/2))
 	session.times.connectionCheckAt = now + connectionCheckInterval - jitter
-	session.recordSentUpdate(now, b.update.Sequence)
+	session.recordSentUpdate(now, &b.update)
 	if session.phase == phaseActive && !session.member.areVersionsInTick {
 		b.frontend.settlement.proposeByUpdate(session)
 	}

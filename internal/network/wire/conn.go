@@ -51,6 +51,7 @@ type Conn struct {
 	registration *auth.Peer
 	isRevoked    bool
 	maxFrameSize int
+	maxReadSize  int
 	length       [LengthSize]byte
 	readBuffer   []byte
 }
@@ -84,15 +85,18 @@ func (c *Conn) WriteMessage(message Message) error {
 	buffer := writeBuffers.Get().(*[]byte)
 	defer writeBuffers.Put(buffer)
 	*buffer = AppendFrame((*buffer)[:0], message)
-	if err := c.checkFrameSize(len(*buffer) - LengthSize); err != nil {
+	if err := c.checkFrameSize(len(*buffer)-LengthSize, c.maxFrameSize); err != nil {
 		return err
 	}
 	return c.WriteFrames(*buffer)
 }
 
-func (c *Conn) checkFrameSize(size int) error {
-	if size > c.maxFrameSize {
-		return fmt.Errorf("%w: %d bytes with peer %s: the limit is %d", ErrFrameTooLarge, size, c.Peer, c.maxFrameSize)
+// RaiseReadLimit makes later reads accept frames of up to maxSize bytes. Only the reading goroutine may call it.
+func (c *Conn) RaiseReadLimit(maxSize int) { c.maxReadSize = maxSize }
+
+func (c *Conn) checkFrameSize(size, maxSize int) error {
+	if size > maxSize {
+		return fmt.Errorf("%w: %d bytes with peer %s: the limit is %d", ErrFrameTooLarge, size, c.Peer, maxSize)
 	}
 	return nil
 }
@@ -106,7 +110,7 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 		return nil, err
 	}
 	size := int(binary.BigEndian.Uint32(c.length[:]))
-	if err := c.checkFrameSize(size); err != nil {
+	if err := c.checkFrameSize(size, max(c.maxFrameSize, c.maxReadSize)); err != nil {
 		return nil, err
 	}
 	c.readBuffer = slices.Grow(c.readBuffer[:0], size)[:size]

@@ -65,7 +65,7 @@ const (
 	Refusal_REASON_UNAVAILABLE Refusal_Reason = 1
 	// The replica did not reach the positions in Hello, or does not know the host yet.
 	Refusal_REASON_BEHIND Refusal_Reason = 2
-	// The host is fenced or deleted.
+	// The host is fenced or deleted. It removes all its ports.
 	Refusal_REASON_FENCED Refusal_Reason = 3
 	// The same host opened a newer session.
 	Refusal_REASON_SUPERSEDED Refusal_Reason = 4
@@ -391,11 +391,14 @@ func (x *Greeting) GetAcceptsStandby() bool {
 }
 
 // Refusal is the last frame of a session, and may take the place of Greeting.
-// The host keeps all its state and tries another frontend, with backoff.
+// The host tries another frontend, with backoff. It keeps its state, except after REASON_FENCED.
 type Refusal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reason        Refusal_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=fathom.session.v1.Refusal_Reason" json:"reason,omitempty"`
-	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason Refusal_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=fathom.session.v1.Refusal_Reason" json:"reason,omitempty"`
+	Detail string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	// With REASON_FENCED: the frontend's positions.
+	Epoch         uint64   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Indexes       []uint64 `protobuf:"varint,4,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +447,20 @@ func (x *Refusal) GetDetail() string {
 	return ""
 }
 
+func (x *Refusal) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Refusal) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
 // Hello states what the host holds. The frontend keeps no history of a host.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -457,14 +474,14 @@ type Hello struct {
 	// version, and its Updates have no ports, versions or indexes, only direct rules.
 	Restarted bool `protobuf:"varint,3,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	// The ports in the host's slice. The first Update has a Departure for each
-	// that is no longer bound here with this generation.
+	// that is no longer bound here with this generation. A crowded host lists only some, but all that have a direct rule.
 	Ports []*HeldPort `protobuf:"bytes,4,rep,name=ports,proto3" json:"ports,omitempty"`
 	// The host's direct rules. They are resolved again and kept, so a change of
 	// frontend moves no traffic.
 	Flows []*HeldFlow `protobuf:"bytes,5,rep,name=flows,proto3" json:"flows,omitempty"`
 	// The host's complete reportable state: all applied versions (none if
 	// restarted), attachments and drop counters. Its
-	// acknowledged_sequence is 0.
+	// acknowledged_sequence is 0. What exceeds one Report follows in others.
 	Report *Report `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
 	// True if Greeting had a tick_key and the host will use it.
 	AcceptsTicks bool `protobuf:"varint,40,opt,name=accepts_ticks,json=acceptsTicks,proto3" json:"accepts_ticks,omitempty"`
@@ -475,9 +492,11 @@ type Hello struct {
 	// The highest cluster feature version that the agent supports; 0 stands for 2.
 	FeatureVersion uint32 `protobuf:"varint,20,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// As `fathom --version` prints it; empty for c72763b.
-	Release       string `protobuf:"bytes,21,opt,name=release,proto3" json:"release,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Release string `protobuf:"bytes,21,opt,name=release,proto3" json:"release,omitempty"`
+	// True if the host knows PortAddress.repeats_dns, and reads frames of up to MaxUpdateSize.
+	AcceptsLargeUpdates bool `protobuf:"varint,22,opt,name=accepts_large_updates,json=acceptsLargeUpdates,proto3" json:"accepts_large_updates,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -585,6 +604,13 @@ func (x *Hello) GetRelease() string {
 		return x.Release
 	}
 	return ""
+}
+
+func (x *Hello) GetAcceptsLargeUpdates() bool {
+	if x != nil {
+		return x.AcceptsLargeUpdates
+	}
+	return false
 }
 
 // HeldPort identifies a binding that the host holds.
@@ -1413,10 +1439,12 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\bGreeting\x12!\n" +
 	"\fstaleness_ms\x18\x01 \x01(\rR\vstalenessMs\x12\x19\n" +
 	"\btick_key\x18\x03 \x01(\fR\atickKey\x12'\n" +
-	"\x0faccepts_standby\x18\x04 \x01(\bR\x0eacceptsStandbyJ\x04\b\x02\x10\x03\"\xff\x01\n" +
+	"\x0faccepts_standby\x18\x04 \x01(\bR\x0eacceptsStandbyJ\x04\b\x02\x10\x03\"\xaf\x02\n" +
 	"\aRefusal\x129\n" +
 	"\x06reason\x18\x01 \x01(\x0e2!.fathom.session.v1.Refusal.ReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xa0\x01\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aindexes\x18\x04 \x03(\x04R\aindexes\"\xa0\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x01\x12\x11\n" +
@@ -1424,7 +1452,7 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\rREASON_FENCED\x10\x03\x12\x15\n" +
 	"\x11REASON_SUPERSEDED\x10\x04\x12\x13\n" +
 	"\x0fREASON_PROTOCOL\x10\x05\x12\x14\n" +
-	"\x10REASON_OVERSIZED\x10\x06\"\xaf\x03\n" +
+	"\x10REASON_OVERSIZED\x10\x06\"\xe3\x03\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1c\n" +
@@ -1436,7 +1464,8 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\brack_key\x18) \x01(\x06R\arackKey\x126\n" +
 	"\x17accepts_permission_sets\x18\b \x01(\bR\x15acceptsPermissionSets\x12'\n" +
 	"\x0ffeature_version\x18\x14 \x01(\rR\x0efeatureVersion\x12\x18\n" +
-	"\arelease\x18\x15 \x01(\tR\areleaseJ\x04\b\a\x10\b\"`\n" +
+	"\arelease\x18\x15 \x01(\tR\arelease\x122\n" +
+	"\x15accepts_large_updates\x18\x16 \x01(\bR\x13acceptsLargeUpdatesJ\x04\b\a\x10\b\"`\n" +
 	"\bHeldPort\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +

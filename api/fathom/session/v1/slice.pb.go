@@ -155,8 +155,10 @@ type PortAddress struct {
 	// Addr: the subnet's router, for which the host answers.
 	Router []byte `protobuf:"bytes,2,opt,name=router,proto3" json:"router,omitempty"`
 	// Addr each: the subnet's DNS servers.
-	DnsServers    [][]byte `protobuf:"bytes,3,rep,name=dns_servers,json=dnsServers,proto3" json:"dns_servers,omitempty"`
-	SearchDomain  string   `protobuf:"bytes,4,opt,name=search_domain,json=searchDomain,proto3" json:"search_domain,omitempty"`
+	DnsServers   [][]byte `protobuf:"bytes,3,rep,name=dns_servers,json=dnsServers,proto3" json:"dns_servers,omitempty"`
+	SearchDomain string   `protobuf:"bytes,4,opt,name=search_domain,json=searchDomain,proto3" json:"search_domain,omitempty"`
+	// Stands for the last dns_servers and search_domain that this Update has for the same tenant and router.
+	RepeatsDns    bool `protobuf:"varint,5,opt,name=repeats_dns,json=repeatsDns,proto3" json:"repeats_dns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +219,13 @@ func (x *PortAddress) GetSearchDomain() string {
 		return x.SearchDomain
 	}
 	return ""
+}
+
+func (x *PortAddress) GetRepeatsDns() bool {
+	if x != nil {
+		return x.RepeatsDns
+	}
+	return false
 }
 
 // Departure ends a binding. The host keeps it as a tombstone for a bounded time.
@@ -897,13 +906,15 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\x13max_bits_per_second\x18\b \x01(\x04R\x10maxBitsPerSecond\x123\n" +
 	"\x16max_packets_per_second\x18\t \x01(\x04R\x13maxPacketsPerSecond\x12!\n" +
 	"\funderlay_mtu\x18\n" +
-	" \x01(\rR\vunderlayMtu\"\x83\x01\n" +
+	" \x01(\rR\vunderlayMtu\"\xa4\x01\n" +
 	"\vPortAddress\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06router\x18\x02 \x01(\fR\x06router\x12\x1f\n" +
 	"\vdns_servers\x18\x03 \x03(\fR\n" +
 	"dnsServers\x12#\n" +
-	"\rsearch_domain\x18\x04 \x01(\tR\fsearchDomain\"\x8b\x02\n" +
+	"\rsearch_domain\x18\x04 \x01(\tR\fsearchDomain\x12\x1f\n" +
+	"\vrepeats_dns\x18\x05 \x01(\bR\n" +
+	"repeatsDns\"\x8b\x02\n" +
 	"\tDeparture\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +

@@ -62,6 +62,7 @@ func (m *PortAddress) CloneVT() *PortAddress {
 	}
 	r := new(PortAddress)
 	r.SearchDomain = m.SearchDomain
+	r.RepeatsDns = m.RepeatsDns
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -413,6 +414,9 @@ func (this *PortAddress) EqualVT(that *PortAddress) bool {
 		}
 	}
 	if this.SearchDomain != that.SearchDomain {
+		return false
+	}
+	if this.RepeatsDns != that.RepeatsDns {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -868,6 +872,16 @@ func (m *PortAddress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RepeatsDns {
+		i--
+		if m.RepeatsDns {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.SearchDomain) > 0 {
 		i -= len(m.SearchDomain)
@@ -1585,6 +1599,9 @@ func (m *PortAddress) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RepeatsDns {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2284,6 +2301,26 @@ func (m *PortAddress) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.SearchDomain = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsDns", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RepeatsDns = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
