@@ -46,9 +46,11 @@ func CompactPorts(ports []*sessionv1.Port) []*sessionv1.Port {
 
 // copyPort shares everything with port but the array of its addresses. CloneVT would copy the DNS settings too.
 func copyPort(port *sessionv1.Port) *sessionv1.Port {
-	copied := *port //nolint:govet // No session message is used through reflection, so its lock is never held.
-	copied.Addresses = slices.Clone(port.Addresses)
-	return &copied
+	return &sessionv1.Port{
+		TenantId: port.TenantId, PortId: port.PortId, Generation: port.Generation, BoundVersion: port.BoundVersion, Mac: port.Mac,
+		Addresses: slices.Clone(port.Addresses), IpForwarding: port.IpForwarding, UnderlayMtu: port.UnderlayMtu,
+		MaxBitsPerSecond: port.MaxBitsPerSecond, MaxPacketsPerSecond: port.MaxPacketsPerSecond,
+	}
 }
 
 // ExpandPorts undoes CompactPorts in place. The addresses of a subnet then share the memory of its DNS settings.
