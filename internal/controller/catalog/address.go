@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/input"
@@ -53,6 +54,18 @@ func (w *write) releaseAddresses(port model.Port) {
 	}
 }
 
+// ownerPrefix precedes the name of an address's port at the end of a refusal.
+const ownerPrefix = " by port "
+
+// RedactRefusal returns the message of a refusal for a host token, which may not learn the names of other ports. The
+// request log retains the whole message, as in every feature version.
+func RedactRefusal(message string) string {
+	if redacted, _, found := strings.Cut(message, ownerPrefix); found {
+		return redacted + " by another port"
+	}
+	return message
+}
+
 // claimAddresses validates the addresses requested for a port, and marks them as used.
 func (w *write) claimAddresses(portID uint64, values []string) ([]netip.Addr, error) {
 	const field = "addresses"
@@ -74,7 +87,7 @@ func (w *write) claimAddresses(portID uint64, values []string) ([]netip.Addr, er
 			)
 		case isOwned && owner.ID() != portID:
 			return nil, input.NewError(input.AlreadyExists, field, address,
-				"is in use by port %s", w.PortName(owner.ID()))
+				"is in use"+ownerPrefix+"%s", w.PortName(owner.ID()))
 		}
 		w.changeAddressUse(address, 1)
 	}

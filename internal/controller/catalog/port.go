@@ -10,6 +10,7 @@ import (
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -149,7 +150,7 @@ func (w *write) bindPort(port *statev1.Port, hostID uint64) {
 	port.Generation++
 	// A discarded history may have moved a port that predates the epoch. The epoch
 	// in seconds is above the generations that it issued.
-	if model.CounterOfID(port.Id) < w.epoch {
+	if model.CounterOfID(port.Id) < max(w.epoch, w.epochCounter) {
 		port.Generation = max(port.Generation, uint32(time.UnixMicro(int64(w.epoch)).Unix()))
 	}
 }
@@ -175,12 +176,13 @@ func NewForeignPortError(name string) error {
 // findPort returns an existing port, whose generation must equal expectedGeneration unless that is nil.
 func (w *write) findPort(name string, expectedGeneration *uint32) (nameEntry, model.Port, error) {
 	entry, err := w.findResource(kindPort, name)
-	if err != nil {
-		return entry, model.Port{}, err
+	port, found := w.tenant.Port(entry.id)
+	// The refusal of a wrong expected_id would let a host token find the ID of another host's port.
+	if found && w.tokenHostID != 0 && w.tokenHostID != port.HostID() && (err == nil || w.featureVersion >= feature.Version4) {
+		err = NewForeignPortError(entry.name)
 	}
-	port, _ := w.tenant.Port(entry.id)
-	if w.tokenHostID != 0 && w.tokenHostID != port.HostID() {
-		return entry, port, NewForeignPortError(entry.name)
+	if err != nil {
+		return entry, port, err
 	}
 	if expectedGeneration != nil && *expectedGeneration != port.Generation() {
 		err = input.NewError(

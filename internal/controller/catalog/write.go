@@ -28,6 +28,9 @@ type Request struct {
 	DryRun bool
 	// FeatureVersion selects the validation rules and defaults. Zero selects feature.Latest.
 	FeatureVersion feature.Version
+	// EpochCounter, unless 0, is the ID counter at the start of the epoch, which exceeds the epoch if it was ahead of
+	// the clock.
+	EpochCounter uint64
 }
 
 // Result describes a successful write.
@@ -44,13 +47,14 @@ type Result struct {
 // write is a Request in progress.
 type write struct {
 	*Shard
-	transaction *model.Transaction
-	tenant      *model.Tenant
-	tenantEntry nameEntry
-	usage       *tenantUsage
-	leftHostIDs []uint64
-	hostIDs     map[string]uint64
-	tokenHostID uint64
+	transaction  *model.Transaction
+	tenant       *model.Tenant
+	tenantEntry  nameEntry
+	usage        *tenantUsage
+	leftHostIDs  []uint64
+	hostIDs      map[string]uint64
+	tokenHostID  uint64
+	epochCounter uint64
 	// uncheckedID is the expected_id of the current operation, until findResource has checked it.
 	uncheckedID uint64
 	// uncheckedNextHopID is its expected_next_hop_id, until findNextHopID has checked it.
@@ -144,7 +148,7 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 		return nil, err
 	}
 	w := &write{Shard: s, hostIDs: request.HostIDs, rollbackSteps: make([]func(), 0, 3*len(request.Operations))}
-	w.tokenHostID = request.TokenHostID
+	w.tokenHostID, w.epochCounter = request.TokenHostID, request.EpochCounter
 	w.featureVersion = cmp.Or(request.FeatureVersion, feature.Latest)
 	var version uint64
 	isNew := request.Operations[0].GetCreateTenant() != nil
