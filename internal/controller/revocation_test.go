@@ -2,6 +2,8 @@ package controller_test
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -138,6 +140,8 @@ func TestKeyRotationExcludesARevokedGateway(t *testing.T) {
 		require.NoError(t, err)
 		assert.True(t, trust.IsRevoked(revoked.Identity(), revoked.Certificate()), name)
 	}
+	// The gateway has received key 2.
+	require.Equal(t, []any{3.0}, c.mustRunCommand(t, "key", "rotate", "--timeout", testTimeout.String())["key_ids"])
 }
 
 func TestRetirementOfAKeyWaitsForQueuedPackets(t *testing.T) {
@@ -151,4 +155,25 @@ func TestRetirementOfAKeyWaitsForQueuedPackets(t *testing.T) {
 		})
 	}
 	require.GreaterOrEqual(t, time.Since(startTime), 2*time.Second)
+}
+
+func TestReissuedGatewayBlocksTheReplacementOfTheAuthority(t *testing.T) {
+	c := startCluster(t, 1, 0)
+	require.NoError(t, c.Kill("gateway-1"))
+	c.mustRunCommand(t, "certificate", "revoke", "gateway", "gateway-1")
+	directory := filepath.Join(c.Directory, "gateway-1")
+	require.NoError(t, os.Remove(filepath.Join(directory, auth.CertificateFile)))
+	c.mustRunCommand(t, "certificate", "issue", "gateway", "gateway-1", "--credentials", directory)
+	c.startAll(t)
+
+	require.NoError(t, c.Kill("gateway-1"))
+	waitUntil(t, func(collect *assert.CollectT) {
+		status, err := c.client.GetStatus(t.Context(), &fathomv1.GetStatusRequest{})
+		require.NoError(collect, err)
+		require.Contains(collect, fmt.Sprint(status.Problems), "gateway-1")
+	})
+	c.mustRunCommand(t, "certificate", "ca", "add")
+	status, err := c.client.GetCertificateStatus(t.Context(), &fathomv1.GetCertificateStatusRequest{})
+	require.NoError(t, err)
+	require.Contains(t, status.Blocking, "gateway/gateway-1")
 }

@@ -54,10 +54,7 @@ func (i *certificateInspector) listServers() map[string]string {
 	}
 	for _, role := range []auth.Role{auth.RoleFrontend, auth.RoleGateway} {
 		for _, member := range i.members.hub.ListMembers(role) {
-			name := member.Identity.String()
-			if member.IsResponsive() || findRevocation(i.issuer.Authority.GetPolicy(), name) < 0 {
-				addresses[name] = member.Info.GetFeedAddress()
-			}
+			addresses[member.Identity.String()] = member.Info.GetFeedAddress()
 		}
 	}
 	return addresses
@@ -107,8 +104,14 @@ func (i *certificateInspector) resolveHostNames(identities []string) []string {
 func (i *certificateInspector) inspectPeriodically(ctx context.Context) {
 	interval := min(maxInspectionInterval, i.issuer.Authority.GetLifetime()/inspectionsPerLifetime)
 	for notify.Sleep(ctx, interval) == nil {
-		i.restoreLocalPolicy(ctx)
 		i.latest.Store(i.inspectCluster(ctx))
+	}
+}
+
+// restorePolicyPeriodically calls restoreLocalPolicy until ctx ends.
+func (i *certificateInspector) restorePolicyPeriodically(ctx context.Context) {
+	for notify.Sleep(ctx, renewal.CheckInterval) == nil {
+		i.restoreLocalPolicy(ctx)
 	}
 }
 
@@ -119,7 +122,7 @@ func (i *certificateInspector) restoreLocalPolicy(ctx context.Context) {
 	if local.GetVersion() <= replicated.GetVersion() || i.issuer.Shards.system.GetFeatureVersion() < feature.Version2 {
 		return
 	}
-	// A failure is retried at the next inspection.
+	// A failure is retried at the next call.
 	_ = i.issuer.proposePolicy(ctx, &commandv1.SetCertificatePolicy{Policy: local, BaseVersion: replicated.GetVersion()})
 }
 

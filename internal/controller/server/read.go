@@ -73,7 +73,8 @@ func listResources[T any](
 		}
 		return nil
 	}
-	for prepare := s.waitForShard; err == nil && !isComplete; prepare = s.acceptStale {
+	checkServing := func(_ context.Context, shardIndex int) error { return s.checkServing(shardIndex) }
+	for prepare := s.waitForShard; err == nil && !isComplete; prepare = checkServing {
 		err = s.readTenant(ctx, prepare, request.GetTenant(), readStep)
 	}
 	return page, err

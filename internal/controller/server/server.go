@@ -128,6 +128,7 @@ func New(config Config) *Server {
 		shards.repairAuditGaps,
 		config.Issuer.maintainOwnCertificate,
 		inspector.inspectPeriodically,
+		inspector.restorePolicyPeriodically,
 		writes.runProposers,
 		writes.watchLoad,
 		config.Claims.wakeWatchers,

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"iter"
 
+	"connectrpc.com/connect"
+
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/usage"
@@ -127,7 +129,8 @@ func (s *Shards) readTenant(
 		tenant, err = state.Catalog.FindTenant(name)
 		switch {
 		case !caller.isOperator() && (err != nil || !caller.reachesTenant(tenant.ID())):
-			err = machine.NewTenantDeniedError(name)
+			err = newError(connect.CodePermissionDenied, "tenant %q: the token belongs to another or a deleted tenant; %s",
+				name, input.DeletedTenantReason)
 		case err == nil:
 			err = read(state, tenant)
 		}

@@ -36,6 +36,9 @@ func (p *writePipeline) writeSystem(
 	action := string(message.Descriptor().Name())
 	caller := getCaller(ctx)
 	command.Header = machine.NewHeader("", requestID, append(mustMarshal(request), action...), caller.GetId())
+	if p.shards.system.GetFeatureVersion() >= feature.Version4 {
+		command.Header.RequestId = []byte(requestID)
+	}
 	if refusal != nil {
 		command.Header.Refusal = newRefusal(refusal)
 	}

@@ -47,7 +47,8 @@ type Authority struct {
 	directory string
 	mutex     sync.Mutex
 	// keys holds the private keys of the trusted authorities, in PKCS #8 form.
-	keys [][]byte
+	keys          [][]byte
+	hasUnsavedKey bool
 }
 
 // GenerateKey returns a new P-256 private key in PKCS #8 form and its public key in PKIX form.
@@ -121,18 +122,20 @@ func (a *Authority) Save(directory string) error {
 }
 
 // AddKey adds the key of a new authority, also to the directory from which a was loaded.
-// It ignores an empty or known key.
+// It ignores an empty or known key, and repeats a write that has failed.
 func (a *Authority) AddKey(keyDER []byte) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(keyDER) == 0 || slices.ContainsFunc(a.keys, func(known []byte) bool { return bytes.Equal(known, keyDER) }) {
+	if len(keyDER) > 0 && !slices.ContainsFunc(a.keys, func(known []byte) bool { return bytes.Equal(known, keyDER) }) {
+		a.keys = append(a.keys, keyDER)
+		a.hasUnsavedKey = a.directory != ""
+	}
+	if !a.hasUnsavedKey {
 		return nil
 	}
-	a.keys = append(a.keys, keyDER)
-	if a.directory == "" {
-		return nil
-	}
-	return writeFile(a.directory, AuthorityKeyFile, encodePEMBlocks(keyBlockType, a.keys...))
+	err := writeFile(a.directory, AuthorityKeyFile, encodePEMBlocks(keyBlockType, a.keys...))
+	a.hasUnsavedKey = err != nil
+	return err
 }
 
 // GetLifetime returns the validity period of the certificates that a issues.

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 )
 
 // reloadInterval is the minimum time between two reads of a credentials directory.
@@ -24,6 +26,8 @@ type Credentials struct {
 	directory string
 	// savedPolicyVersion is the version of the policy in directory.
 	savedPolicyVersion atomic.Uint64
+	// minPolicyVersion is the version under which the first certificate was issued.
+	minPolicyVersion uint64
 
 	mutex      sync.Mutex
 	current    *tls.Certificate
@@ -49,7 +53,7 @@ func NewCredentials(trust *Trust, certificateDER, keyDER []byte) (*Credentials, 
 		return nil, fmt.Errorf("key does not match the certificate of %s", identity)
 	}
 	current := &tls.Certificate{Certificate: [][]byte{certificateDER}, PrivateKey: key, Leaf: leaf}
-	return &Credentials{trust: trust, identity: identity, current: current}, nil
+	return &Credentials{trust: trust, identity: identity, current: current, minPolicyVersion: getPolicyVersion(leaf)}, nil
 }
 
 // LoadCredentials reads a credentials directory whose certificate must have role.
@@ -83,6 +87,15 @@ func (c *Credentials) Save(directory string) error {
 		c.trust.save(directory),
 		writeFile(directory, KeyFile, encodePEMBlocks(keyBlockType, keyDER)),
 		writeFile(directory, CertificateFile, encodePEMBlocks(certificateBlockType, current.Certificate[0])))
+}
+
+// UpdatePolicy is Trust.UpdatePolicy, but ignores a policy from before the certificate was issued. New credentials
+// have no policy, and a restored cluster can publish one that lacks their authority.
+func (c *Credentials) UpdatePolicy(policy *certificatev1.Policy) error {
+	if policy.GetVersion() < c.minPolicyVersion {
+		return nil
+	}
+	return c.trust.UpdatePolicy(policy)
 }
 
 // SavePolicy writes the certificate policy to the directory from which c was loaded, unless that has it.
@@ -161,6 +174,8 @@ func (c *Credentials) getCertificate() *tls.Certificate {
 		slog.Warn("keeping the loaded certificate", "directory", c.directory, "error", err)
 		return c.current
 	}
+	// New credentials in the directory have no policy, so SavePolicy must write it again.
+	c.savedPolicyVersion.Store(reloaded.getSavedPolicyVersion())
 	c.current = reloaded.current
 	return c.current
 }

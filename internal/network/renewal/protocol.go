@@ -19,7 +19,10 @@ import (
 	"fathom.example/fathom/internal/network/wire"
 )
 
-const callTimeout = 3 * time.Second
+const (
+	callTimeout        = 3 * time.Second
+	maxRenewalAttempts = 3
+)
 
 var protocol = wire.Protocol{Name: "fathom-certificate/1", MaxFrameSize: 4 << 20}
 
@@ -63,15 +66,18 @@ type Client struct {
 	LocalAddress netip.Addr
 }
 
-// RenewCertificate asks the server at one of addresses, chosen at random.
+// RenewCertificate asks up to maxRenewalAttempts of addresses in random order, until one succeeds.
 func (c Client) RenewCertificate(
 	ctx context.Context, addresses []string, certificate *x509.Certificate,
 ) ([]byte, error) {
-	if len(addresses) == 0 {
-		return nil, errors.New("no server that renews certificates is known")
+	var response *certificatev1.Response
+	err := errors.New("no server that renews certificates is known")
+	for _, index := range rand.Perm(len(addresses))[:min(len(addresses), maxRenewalAttempts)] {
+		response, err = c.callServer(ctx, addresses[index], &certificatev1.Request{Certificate: certificate.Raw})
+		if err == nil {
+			break
+		}
 	}
-	response, err := c.callServer(ctx, addresses[rand.IntN(len(addresses))],
-		&certificatev1.Request{Certificate: certificate.Raw})
 	return response.GetCertificate(), err
 }
 

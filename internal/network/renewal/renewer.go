@@ -69,11 +69,10 @@ func Run(ctx context.Context, renewers ...*Renewer) {
 }
 
 func (r *Renewer) applyPolicy() {
-	trust := r.Credentials.Trust()
-	if err := trust.UpdatePolicy(r.GetPolicy()); err != nil {
+	if err := r.Credentials.UpdatePolicy(r.GetPolicy()); err != nil {
 		slog.Error("the certificate policy is invalid", "error", err)
 	}
-	version := trust.GetPolicy().Version
+	version := r.Credentials.Trust().GetPolicy().Version
 	// A failure is retried at each check, and logged once.
 	saveErr := r.Credentials.SavePolicy()
 	if version == r.policyVersion {

@@ -75,7 +75,7 @@ func (s sink) InstallSnapshots(shards []int, positions model.Positions, registry
 // adoptPolicy is called before the write lock is released, so that no host or member gets a packet key that was added
 // after its revocation. The renewer logs a failure.
 func (s sink) adoptPolicy() {
-	_ = s.config.Credentials.Trust().UpdatePolicy(s.State.Registry.PacketKeys().GetCertificatePolicy())
+	_ = s.config.Credentials.UpdatePolicy(s.State.Registry.PacketKeys().GetCertificatePolicy())
 }
 
 // minParallelRecordCount records take 0.2 ms to decode, which is worth waking another processor.

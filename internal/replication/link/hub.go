@@ -175,6 +175,7 @@ func (h *Hub) handleRequest(current *memberLink, request *feedv1.Request) {
 			record.link.conn.Close()
 		}
 		record.link = current
+		record.lastConn = current.conn
 		current.isAdopted = true
 	}
 	if record.link != current {

@@ -66,7 +66,7 @@ func (h *Hub) updateStates(now time.Time, head model.Positions) (hasStateChanged
 	var gateways []*memberRecord
 	var poolSize int
 	for identity, record := range h.members {
-		hasLeft := record.link == nil && record.Info.GetIsDraining()
+		hasLeft := record.link == nil && (record.Info.GetIsDraining() || record.lastConn.IsRevoked())
 		if hasLeft || now.Sub(record.LastContact) > forgetAfter {
 			h.forgetMember(record)
 			hasStateChanged = true

@@ -8,6 +8,7 @@ import (
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/wire"
 )
 
 const (
@@ -33,7 +34,9 @@ const (
 type memberRecord struct {
 	Member
 	// link is nil while the member is disconnected.
-	link          *memberLink
+	link *memberLink
+	// lastConn is the connection of the latest link.
+	lastConn      *wire.Conn
 	previousState feedv1.MemberState
 	// awaited is what a gateway has been asked to acknowledge without delay.
 	awaited model.Positions
