@@ -27,6 +27,11 @@ func TestRepeatedLogIndexOverwritesNoEntry(t *testing.T) {
 	appendEpochs(first, 1, 3) // The log is replayed.
 	second := openStore(t, vfs.NewMem())
 	appendEpochs(second, 3, 2, 1)
+	// An earlier release replays the last epoch.
+	replayed := &commandv1.AuditEntry{Version: 2, UnixMs: 3000}
+	encoded, err := replayed.MarshalVT()
+	require.NoError(t, err)
+	require.NoError(t, first.database.Set(getKey(replayed), encoded, nil))
 	for _, stores := range [][]*Store{{first}, {second}, {first, second}} {
 		require.Len(t, listVersions(t, 0, stores...), 3*indexCount)
 	}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"time"
@@ -41,8 +42,8 @@ func getUniqueKey(entry *commandv1.AuditEntry) []byte {
 	return binary.BigEndian.AppendUint64(getKey(entry), uint64(entry.GetUnixMs()))
 }
 
-// shortenKeys moves each entry of batch from its unique key to that of getKey, unless another entry is there.
-// Earlier releases store it there, and accept no longer key as a page token.
+// shortenKeys completes batch so that the newest entry with each getKey is stored under that, and the others under
+// their unique keys. An earlier release writes it there when it replays the log, and accepts no longer page token.
 func shortenKeys(database *pebble.DB, batch *pebble.Batch) error {
 	moves := database.NewIndexedBatch()
 	defer moves.Close()
@@ -54,25 +55,24 @@ func shortenKeys(database *pebble.DB, batch *pebble.Batch) error {
 		if len(key) == keySize {
 			continue
 		}
-		occupant, err := readEntry(moves, key[:keySize])
-		if err == nil && (occupant == nil || string(getUniqueKey(occupant)) == string(key)) {
-			err = errors.Join(moves.Delete(key, nil), moves.Set(key[:keySize], value, nil))
-		}
-		if err != nil {
+		if err := shortenKey(moves, key, value); err != nil {
 			return err
 		}
 	}
 }
 
-// readEntry returns nil if key is absent.
-func readEntry(reader pebble.Reader, key []byte) (*commandv1.AuditEntry, error) {
-	value, closer, err := reader.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
+func shortenKey(moves *pebble.Batch, uniqueKey, value []byte) error {
+	stored, closer, err := moves.Get(uniqueKey[:keySize])
+	if err == nil {
+		defer closer.Close()
+		occupant := &commandv1.AuditEntry{}
+		if err := occupant.UnmarshalVT(stored); err != nil || bytes.Compare(getUniqueKey(occupant), uniqueKey) > 0 {
+			return err
+		}
+		err = moves.Set(getUniqueKey(occupant), stored, nil)
 	}
-	if err != nil {
-		return nil, err
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		return err
 	}
-	entry := &commandv1.AuditEntry{}
-	return entry, errors.Join(entry.UnmarshalVT(value), closer.Close())
+	return errors.Join(moves.Delete(uniqueKey, nil), moves.Set(uniqueKey[:keySize], value, nil))
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model/feature"
 )
@@ -27,4 +29,16 @@ func TestEpochBehindTheIDCounterTreatsEveryHostAndTokenAsOlder(t *testing.T) {
 
 	restored = earlyBackup.prepareRestore(s.History).startPendingEpoch()
 	require.Greater(t, restored.runCommand(`create_token {name: "later"}`).Token.Token.Id, replacement.Id)
+}
+
+func TestGenerationJumpsAlthoughTheIDCounterIsAheadOfTheEpoch(t *testing.T) {
+	m := newTestTenants(t)
+	require.Nil(t, m.applyWrite(m.newWrite("old", newPortCreation("old", ""))).Error)
+	epochTime := time.Now().Add(-time.Hour)
+	m.StartEpoch(raftnode.Position{Epoch: uint64(epochTime.UnixMicro()), Index: m.position.Index + 1})
+	m.reload()
+	move := &fathomv1.Operation{Kind: &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: "old", Host: "host-1"}}}
+	results := m.applyWrite(m.newBoundWrite("bind", 1, move, newPortCreation("new", "host-1"))).Write.Results
+	require.EqualValues(t, epochTime.Unix(), results[0].GetPort().Generation)
+	require.EqualValues(t, 1, results[1].GetPort().Generation)
 }

@@ -104,6 +104,7 @@ func TestHostTokenGetsNoRetainedResultAboutAnotherHost(t *testing.T) {
 	creation.GetCreatePort().Addresses = created.Write.Results[0].GetPort().Addresses
 	conflict := m.newWrite("conflict", creation)
 	require.Contains(t, m.applyWrite(conflict).Error.GetMessage(), "payroll")
+	require.NotContains(t, applyAs(2*testHostID, m.newWrite("own-conflict", creation)).Error.Message, "payroll")
 	deletion := m.newWrite("delete", newPortDeletion("payroll"))
 	deleted := m.applyWrite(deletion)
 

@@ -146,9 +146,9 @@ func (t *Tenants) DryRun(
 	if refusal := write.GetHeader().GetRefusal(); refusal != nil {
 		return &commandv1.Result{Error: refusal}
 	}
-	result, err := t.catalog.Write(newCatalogRequest(write, request, max(version, t.GetFeatureVersion())))
+	result, err := t.catalog.Write(t.newCatalogRequest(write, request, max(version, t.GetFeatureVersion())))
 	if err != nil {
-		return &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, err)}
+		return redactResult(write, &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, err)})
 	}
 	return convertResult(result)
 }
@@ -238,7 +238,15 @@ func (t *Tenants) applyWrite(
 		mustSucceed(err)
 		return convertResult(written), nil
 	})
-	return result, change
+	return redactResult(write, result), change
+}
+
+// redactResult removes the names of other ports from the refusal of a host token's write.
+func redactResult(write *commandv1.Write, result *commandv1.Result) *commandv1.Result {
+	if write.GetTokenHostId() != 0 && result.GetError() != nil {
+		result.Error.Message = catalog.RedactRefusal(result.Error.Message)
+	}
+	return result
 }
 
 // checkAttempt returns a failure that depends on the attempt, not on the request, and so is not retained.
@@ -256,7 +264,7 @@ func (t *Tenants) checkAttempt(write *commandv1.Write, request *fathomv1.WriteRe
 func (t *Tenants) executeWrite(
 	entry *raftnode.Entry, write *commandv1.Write, request *fathomv1.WriteRequest,
 ) (catalog.Result, error) {
-	result, err := t.catalog.Write(newCatalogRequest(write, request, t.GetFeatureVersion()))
+	result, err := t.catalog.Write(t.newCatalogRequest(write, request, t.GetFeatureVersion()))
 	if err != nil {
 		return result, err
 	}
@@ -296,7 +304,9 @@ func (t *Tenants) freeDeletedTenants() {
 	}
 }
 
-func newCatalogRequest(write *commandv1.Write, request *fathomv1.WriteRequest, version feature.Version) catalog.Request {
+func (t *Tenants) newCatalogRequest(
+	write *commandv1.Write, request *fathomv1.WriteRequest, version feature.Version,
+) catalog.Request {
 	return catalog.Request{
 		Tenant:           request.GetTenant(),
 		Operations:       request.GetOperations(),
@@ -306,6 +316,7 @@ func newCatalogRequest(write *commandv1.Write, request *fathomv1.WriteRequest, v
 		HostIDs:          write.GetHostIds(),
 		DryRun:           request.GetDryRun(),
 		FeatureVersion:   version,
+		EpochCounter:     t.epochCounter,
 	}
 }
 
