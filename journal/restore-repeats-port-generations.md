@@ -1,6 +1,6 @@
 # A second restore repeated port generations
 
-A model reviewing the code suspected it, and `TestRestoreRepeatsNoPortGeneration` showed it. Generations jump to the epoch in seconds, so a port that has moved more than
+A model reading the code suspected it, and `TestRestoreRepeatsNoPortGeneration` showed it. Generations jump to the epoch in seconds, so a port that has moved more than
 once per second since one restore is ahead of the next.
 
 | Option | Assessment |
