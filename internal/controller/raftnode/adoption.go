@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -56,21 +57,24 @@ func readLogHistory(directory *storage.Directory, cluster *shardv1.Cluster) (log
 	logs, err := store.LoadLogs(int(cluster.ShardCount))
 	for shardIndex, log := range logs {
 		history.isEmpty = history.isEmpty && log.Snapshot.Index == 0 && len(log.Entries) == 0
-		committedEpoch := log.Snapshot.GetState().GetEpoch()
-		history.epoch = max(history.epoch, committedEpoch)
-		for _, entry := range log.Entries {
-			if data := entryData(entry.Data); entry.GetType() == raftpb.EntryNormal && data.getKind() == kindEpoch {
-				history.epoch = max(history.epoch, data.getSequence())
-				if entry.GetIndex() <= log.HardState.GetCommit() {
-					committedEpoch = max(committedEpoch, data.getSequence())
-				}
-			}
-		}
+		history.epoch = max(history.epoch, findLastEpoch(log, math.MaxUint64))
 		if shardIndex == systemShard {
-			history.systemEpoch = committedEpoch
+			history.systemEpoch = findLastEpoch(log, log.HardState.GetCommit())
 		}
 	}
 	return history, errors.Join(err, store.Close())
+}
+
+// findLastEpoch returns the latest epoch that log starts at or before maxIndex.
+func findLastEpoch(log storage.Log, maxIndex uint64) uint64 {
+	epoch := log.Snapshot.GetState().GetEpoch()
+	for _, entry := range log.Entries {
+		data := entryData(entry.Data)
+		if entry.GetType() == raftpb.EntryNormal && data.getKind() == kindEpoch && entry.GetIndex() <= maxIndex {
+			epoch = max(epoch, data.getSequence())
+		}
+	}
+	return epoch
 }
 
 // adoptCluster makes next the directory's record, and discards logs that next supersedes. The logs of a non-member stay

@@ -124,3 +124,25 @@ func TestSurvivorRefusesARecoveryThatHasMissedItsEpoch(t *testing.T) {
 	c.waitForEpoch(c.recover(current, survivors...), survivors...)
 	c.verify(survivors...)
 }
+
+func TestRecoveryUsesTheLatestOfItsBackups(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{})
+	survivor := c.nodes[2]
+	c.stop(survivor)
+	var backups []*bytes.Buffer
+	for range 2 {
+		c.write(c.nodes[0], 3)
+		backups = append(backups, c.takeBackup(c.nodes[0]))
+	}
+	c.crash(c.nodes[:2]...)
+	for _, index := range []int{0, 1, 0} {
+		_, err := Recover(RecoverConfig{
+			DataDirectory: dataDirectory, FS: survivor.disk, MemberNames: listNames(c.nodes[2:]),
+			Backup: bytes.NewReader(backups[index].Bytes()),
+		})
+		require.NoError(t, err)
+	}
+	c.start(survivor)
+	c.verify(survivor)
+}

@@ -11,6 +11,7 @@ import (
 	"hash"
 	"io"
 	"log/slog"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -112,7 +113,7 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 		return 0, err
 	}
 	backupEpoch, membership, err := importSnapshots(
-		directory, config.Bootstrap.ShardCount, input, func(int, *shardv1.Snapshot) (bool, error) { return true, nil },
+		directory, config.Bootstrap.ShardCount, input, func(*shardv1.Snapshot) error { return nil },
 	)
 	if err != nil {
 		return 0, err
@@ -177,11 +178,10 @@ func (r backupReader) readHeader(clusterID string, shardCount int) error {
 	return nil
 }
 
-// importSnapshots stores the backup's snapshots that directory lacks and selectSnapshot, which may modify them, accepts.
+// importSnapshots stores the backup's snapshots that are ahead of the logs in directory, after prepareSnapshot.
 // It returns their highest epoch, and the membership of shard 0.
 func importSnapshots(
-	directory *storage.Directory, shardCount int, input backupReader,
-	selectSnapshot func(shardIndex int, snapshot *shardv1.Snapshot) (bool, error),
+	directory *storage.Directory, shardCount int, input backupReader, prepareSnapshot func(*shardv1.Snapshot) error,
 ) (epoch uint64, membership *shardv1.Membership, err error) {
 	store, err := directory.OpenStore(slog.Default(), func(error) {})
 	if err != nil {
@@ -205,21 +205,31 @@ func importSnapshots(
 		}
 		epoch = max(epoch, snapshot.State.Epoch)
 		membership = snapshot.State.Membership
-		isNeeded, err := selectSnapshot(shardIndex, snapshot)
-		if err != nil {
+		if err := prepareSnapshot(snapshot); err != nil {
 			return 0, nil, err
 		}
-		if log := logs[shardIndex]; !isNeeded || log.Snapshot.Index > 0 || len(log.Entries) > 0 {
+		if !isAheadOfLog(snapshot, logs[shardIndex]) {
 			store.RemoveSnapshot(snapshot.File)
 			continue
 		}
 		hardState := &raftpb.HardState{Term: &snapshot.Term, Commit: &snapshot.Index}
-		updates = append(
-			updates, storage.Update{ShardIndex: shardIndex, Snapshot: snapshot, HardState: hardState, MustSync: true},
-		)
+		updates = append(updates, storage.Update{
+			ShardIndex: shardIndex, Snapshot: snapshot, TruncateIndex: snapshot.Index + 1, HardState: hardState, MustSync: true,
+		})
 	}
 	if err := input.verifyDigest(); err != nil {
 		return 0, nil, err
 	}
 	return epoch, membership, store.Write(updates)
+}
+
+func isAheadOfLog(snapshot *shardv1.Snapshot, log storage.Log) bool {
+	if epoch := findLastEpoch(log, math.MaxUint64); snapshot.State.Epoch != epoch {
+		return snapshot.State.Epoch > epoch
+	}
+	last := entryID{log.Snapshot.Term, log.Snapshot.Index}
+	if len(log.Entries) > 0 {
+		last = getEntryID(log.Entries[len(log.Entries)-1])
+	}
+	return last.isBefore(entryID{snapshot.Term, snapshot.Index})
 }

@@ -153,6 +153,7 @@ func (e *engine) openGroups() (err error) {
 	e.tasks.Go(e.maintainMembership)
 	if e.node.config.Witnesses != nil {
 		e.tasks.Go(e.watchWitnesses)
+		e.tasks.Go(e.watchProgress)
 	}
 	return nil
 }

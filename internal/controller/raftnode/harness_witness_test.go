@@ -52,6 +52,8 @@ type testWitness struct {
 	file *recordFile
 	// store is nil while the process is stopped. testWitnesses.mutex guards it.
 	store *witness.Store
+	// progress survives restarts. testWitnesses.mutex guards it.
+	progress *witnessv1.Progress
 }
 
 func (c *testCluster) addWitness() *testWitness {
@@ -79,6 +81,7 @@ func (w *testWitnesses) eraseRecords(processes ...*testWitness) {
 	w.setRunning(false, processes...)
 	for _, process := range processes {
 		process.file.replaceRecord(nil)
+		process.progress = nil
 	}
 	w.setRunning(true, processes...)
 }
@@ -97,8 +100,17 @@ func (w *testWitnesses) listReachable() (reachable []witness.Witness) {
 				process.store.ApplyUpdate(update)
 			}
 		}
-		reachable = append(reachable,
-			witness.Witness{Name: process.name, State: process.store.GetState(), SendUpdate: sendUpdate})
+		sendProgress := func(progress *witnessv1.Progress) {
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			if process.store != nil {
+				process.progress = witness.MergeProgress(process.progress, progress)
+			}
+		}
+		reachable = append(reachable, witness.Witness{
+			Name: process.name, State: process.store.GetState(), SendUpdate: sendUpdate,
+			Progress: process.progress, SendProgress: sendProgress,
+		})
 	}
 	return reachable
 }

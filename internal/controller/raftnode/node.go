@@ -18,6 +18,7 @@ import (
 	"fathom.example/fathom/internal/controller/raftnode/storage"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/wire"
+	"fathom.example/fathom/internal/replication/witness"
 )
 
 // restartBackoff gives the delay before storage is reopened.
@@ -38,6 +39,7 @@ type Node struct {
 	endpoint *wire.Endpoint
 	metrics  *metrics
 	replicas []*replica
+	progress *witness.ProgressStore
 
 	// engine is nil while storage is not open.
 	engine atomic.Pointer[engine]
@@ -63,6 +65,7 @@ func New(config Config) (*Node, error) {
 		name:     config.Credentials.Identity().Name,
 		logger:   config.Logger,
 		endpoint: wire.NewEndpoint(config.Credentials, peerProtocol, auth.RoleController),
+		progress: witness.OpenProgressStore(config.Credentials),
 	}
 	node.endpoint.AnswerRevokedPeers(node.announceRemoval)
 	if address, err := netip.ParseAddrPort(config.Listener.Addr().String()); err == nil {
@@ -120,6 +123,7 @@ func (n *Node) Run(ctx context.Context) error {
 			}
 		})
 	})
+	server.Go(func() { n.progress.Run(serverCtx) })
 	return n.superviseEngines(ctx, directory)
 }
 
@@ -180,6 +184,9 @@ func (n *Node) runEngine(ctx context.Context, directory *storage.Directory) erro
 	case errors.Is(err, errSuperseded):
 		n.logger.Error("stopped serving", "reason", err)
 		return nil
+	case errors.Is(err, errRolledBack):
+		manifest.Cluster = n.cluster.Load()
+		return directory.WriteManifest(manifest)
 	case errors.Is(err, storage.ErrCorrupt):
 		manifest = &shardv1.Manifest{MemberName: n.name, Cluster: n.cluster.Load(), HasDiscardedData: true}
 		if writeErr := directory.WriteManifest(manifest); writeErr != nil {

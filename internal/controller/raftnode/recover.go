@@ -16,7 +16,7 @@ type RecoverConfig struct {
 	// MemberNames are the surviving members, including this one. All others
 	// are removed.
 	MemberNames []string
-	// Backup, if set, supplies the shards of which no survivor has a replica.
+	// Backup, if set, supplies the shards of which no survivor has a more recent replica.
 	Backup io.Reader
 	// BuildEpochPayload is optional.
 	BuildEpochPayload EpochPayloadFunc
@@ -79,7 +79,8 @@ func Recover(config RecoverConfig) (uint64, error) {
 	return membership.Epoch, directory.WriteManifest(manifest)
 }
 
-// supplyLostShards imports from the backup the shards of which no survivor is a voter.
+// supplyLostShards imports the shards in which the backup is ahead of directory. It requires a backup if no survivor is
+// a voter of some shard.
 func (c RecoverConfig) supplyLostShards(directory *storage.Directory, manifest *shardv1.Manifest) error {
 	cluster := manifest.Cluster
 	var lostShards []int
@@ -108,22 +109,18 @@ func (c RecoverConfig) supplyLostShards(directory *storage.Directory, manifest *
 	if err := input.readHeader(cluster.ClusterId, int(cluster.ShardCount)); err != nil {
 		return err
 	}
-	selfID := findMemberByName(cluster.Membership, manifest.MemberName).Id
-	selectSnapshot := func(shardIndex int, snapshot *shardv1.Snapshot) (bool, error) {
-		if snapshot.State.Epoch > cluster.RecoveredEpoch && !slices.Contains(listEpochs(cluster), snapshot.State.Epoch) {
-			return false, newInvalidArgumentError(
-				"the backup is of epoch %d, which this controller has missed; prepare another survivor, or restore the backup",
-				snapshot.State.Epoch,
-			)
-		}
-		if snapshot.State.Epoch < cluster.RecoveredEpoch {
+	_, _, err := importSnapshots(directory, int(cluster.ShardCount), input, func(snapshot *shardv1.Snapshot) error {
+		epoch := snapshot.State.Epoch
+		if epoch < cluster.RecoveredEpoch {
 			// The backup may be of a discarded history, whose terms must not outrank the log of a survivor.
 			snapshot.Term = 1
+		} else if !slices.Contains(listEpochs(cluster), epoch) {
+			return newInvalidArgumentError(
+				"the backup is of epoch %d, which this controller has missed; prepare another survivor, or restore the backup",
+				epoch,
+			)
 		}
-		// A shard that is placed here and empty is one for which an earlier recovery found no data.
-		_, state := findPlacedReplica(getPlacement(cluster.Membership, shardIndex), selfID)
-		return slices.Contains(lostShards, shardIndex) || state == Placed, nil
-	}
-	_, _, err := importSnapshots(directory, int(cluster.ShardCount), input, selectSnapshot)
+		return nil
+	})
 	return err
 }

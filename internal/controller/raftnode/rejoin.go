@@ -18,6 +18,7 @@ package raftnode
 //   - Reports from all other voters, whatever their phase. The floor is their highest
 //     term and their most recent log. This needs no leader, so it ends a cold start.
 //     In the system shard, witnesses must show that those are the current voters.
+//     In every shard, the floor must reach what other processes know: see progress.go.
 
 import (
 	"cmp"
@@ -106,6 +107,7 @@ func (g *group) newRejoinReport(request *shardv1.RejoinRequest) *shardv1.RejoinR
 		Configuration: g.state.Configuration,
 		HasHistory:    g.hasHistory(),
 		IsStarting:    !g.isServing(),
+		Progress:      g.getKnownProgress(),
 
 		IsConfirmedByOperator: g.engine.node.confirmationCount.Load() > 0,
 	}
@@ -172,7 +174,8 @@ func (g *group) grantRejoin(marker entryData, id entryID) {
 
 func (g *group) handleRejoinGrant(grant *shardv1.RejoinGrant) {
 	floor := entryID{grant.Term, grant.Index}
-	if g.raft == nil && grant.Incarnation == g.incarnation && !g.isRefutedByWitnesses(floor) {
+	if g.raft == nil && grant.Incarnation == g.incarnation && !g.isRefutedByWitnesses(floor) &&
+		!g.engine.isRolledBack(g.index) {
 		g.rejoin.isGranted = true
 		g.endSilence(grant.Term, floor)
 	}
@@ -291,6 +294,8 @@ func (g *group) describeRejoinWait() string {
 // describeMissingProof returns "" if summary yields a floor.
 func (g *group) describeMissingProof(summary reportSummary) string {
 	switch {
+	case g.engine.isRolledBack(g.index):
+		return rollbackReason
 	case summary.hasLostQuorum:
 		return "cannot prove safety: a majority of the members lost their data, and acknowledged writes may be lost with it; " +
 			"restore their disks or a backup, or accept the loss with `fathom cluster recover`"
@@ -299,7 +304,7 @@ func (g *group) describeMissingProof(summary reportSummary) string {
 	case len(summary.missingIDs) > 0:
 		return g.describeMissingReports(summary.missingIDs)
 	default:
-		return g.describeWitnessWait(summary.floor)
+		return cmp.Or(g.describeWitnessWait(summary.floor), g.describeProgressWait(summary))
 	}
 }
 

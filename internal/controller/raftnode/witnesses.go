@@ -28,6 +28,9 @@ import (
 	"fathom.example/fathom/internal/replication/witness"
 )
 
+const oldDisksReason = "cannot prove safety: a witness knows a later state than the controllers that answer, so their disks " +
+	"are old; start the current controllers, or accept the loss with `fathom cluster restore` or `recover`"
+
 // errSuperseded stops an engine that serves although a later state exists.
 var errSuperseded = errors.New("a witness knows a later state")
 
@@ -62,6 +65,8 @@ type witnessView struct {
 	latest *witnessv1.Record
 	// holders are the reachable processes that have a record, the preferred ones first.
 	holders []witness.Witness
+	// progress is that of each reachable process.
+	progress []*witnessv1.Progress
 	// contactTimes has the time at which each of the membership's witnesses was last among holders.
 	contactTimes map[string]time.Time
 }
@@ -131,7 +136,7 @@ func (e *engine) watchWitnesses() {
 func (e *engine) publishWitnessView(reachable []witness.Witness) *witnessView {
 	config := e.node.config.Witnesses
 	previous := e.node.witnessView.Load()
-	view := &witnessView{latest: previous.latest, contactTimes: map[string]time.Time{}}
+	view := &witnessView{latest: previous.latest, progress: listProgress(reachable), contactTimes: map[string]time.Time{}}
 	for _, candidate := range reachable {
 		if record := candidate.State.Record; config.isAuthentic(record) {
 			view.holders = append(view.holders, candidate)
@@ -183,7 +188,9 @@ func (e *engine) synchronizeRecords(view *witnessView, reachable []witness.Witne
 		e.stop(errSuperseded)
 		return
 	}
-	e.node.witnessView.Store(&witnessView{latest: record, holders: view.holders, contactTimes: view.contactTimes})
+	updated := *view
+	updated.latest = record
+	e.node.witnessView.Store(&updated)
 	for _, candidate := range outdated {
 		candidate.SendUpdate(&witnessv1.State{Incarnation: candidate.State.Incarnation, Record: record})
 	}
@@ -229,8 +236,7 @@ func (g *group) describeWitnessWait(floor entryID) string {
 		return ""
 	}
 	if g.isRefutedByWitnesses(floor) {
-		return "cannot prove safety: a witness knows a later state than the controllers that answer, so their disks " +
-			"are old; start the current controllers, or accept the loss with `fathom cluster restore` or `recover`"
+		return oldDisksReason
 	}
 	view := g.engine.node.witnessView.Load()
 	record := g.getLatestRecord(view)

@@ -41,6 +41,7 @@ type Client struct {
 	config                           ClientConfig
 	controllerEndpoint, peerEndpoint *wire.Endpoint
 	witnessStore                     *witness.Store
+	progressStore                    *witness.ProgressStore
 	// acknowledged and info are immutable, and replaced only when their content changes.
 	acknowledged atomic.Pointer[model.Positions]
 	info         atomic.Pointer[feedv1.MemberInfo]
@@ -63,6 +64,7 @@ func NewClient(config ClientConfig) *Client {
 		controllerEndpoint: wire.NewEndpoint(config.Credentials, Protocol, auth.RoleController),
 		peerEndpoint:       wire.NewEndpoint(config.Credentials, Protocol, auth.RoleFrontend, auth.RoleGateway),
 		witnessStore:       witness.OpenStore(config.Credentials),
+		progressStore:      witness.OpenProgressStore(config.Credentials),
 		routes:             map[string]*route{},
 	}
 	c.peerEndpoint.LocalAddress = config.LocalAddress
@@ -92,6 +94,7 @@ func (c *Client) Run(ctx context.Context) {
 	c.tasks.Go(func() { c.config.Subscriber.Run(ctx) })
 	// Heartbeats do not wait for GetInfo, so a member that is merely busy does not appear to have failed.
 	c.tasks.Go(func() { c.sendHeartbeats(ctx) })
+	c.tasks.Go(func() { c.progressStore.Run(ctx) })
 	for range peerLinkCount {
 		c.tasks.Go(func() { c.maintainPeerLink(ctx) })
 	}
@@ -99,6 +102,8 @@ func (c *Client) Run(ctx context.Context) {
 	for notify.Sleep(ctx, infoInterval) == nil {
 		c.updateRoutes(ctx)
 		c.refreshInfo()
+		acknowledged := c.acknowledged.Load()
+		c.progressStore.AddProgress(witness.NewProgress(acknowledged.Epoch, acknowledged.Indexes))
 	}
 }
 

@@ -106,8 +106,9 @@ type memberLink struct {
 	isStatusSource atomic.Bool
 	// isAdopted and isImmediate are guarded by Hub.mutex. isImmediate is the last needs_immediate_acknowledgements.
 	isAdopted, isImmediate bool
-	// witnessState is guarded by Hub.mutex. It is nil if the member has reported none.
+	// witnessState and progress are guarded by Hub.mutex. Each is nil if the member has reported none.
 	witnessState *witnessv1.State
+	progress     *witnessv1.Progress
 	// sent belongs to the writing goroutine.
 	sent model.FeedStatus
 }
@@ -188,6 +189,7 @@ func (h *Hub) handleRequest(current *memberLink, request *feedv1.Request) {
 		}
 	}
 	current.witnessState = cmp.Or(request.WitnessState, current.witnessState)
+	current.progress = cmp.Or(request.Progress, current.progress)
 	if request.Info != nil {
 		record.Info = request.Info
 	}

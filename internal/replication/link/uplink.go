@@ -36,6 +36,7 @@ type uplink struct {
 	sentInfo         *feedv1.MemberInfo
 	settlements      settlementQueue
 	sentWitnessState *witnessv1.State
+	sentProgress     *witnessv1.Progress
 	isImmediate      bool
 	awaited          model.Positions
 }
@@ -95,6 +96,10 @@ func (u *uplink) addReport(request *feedv1.Request) {
 	if state := u.client.witnessStore.GetState(); state != u.sentWitnessState {
 		request.WitnessState = state
 		u.sentWitnessState = state
+	}
+	if progress := u.client.progressStore.GetProgress(); progress != u.sentProgress {
+		request.Progress = progress
+		u.sentProgress = progress
 	}
 }
 
@@ -157,6 +162,7 @@ func (u *uplink) handleFrames(ctx context.Context, queue <-chan *feedv1.Frame) {
 			if update := frame.WitnessUpdate; update != nil {
 				u.client.tasks.Go(func() { u.client.witnessStore.ApplyUpdate(update) })
 			}
+			u.client.progressStore.AddProgress(frame.Progress)
 			for _, query := range frame.Queries {
 				queries.receiveQuery(ctx, query)
 			}

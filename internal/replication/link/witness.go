@@ -22,6 +22,12 @@ func (h *Hub) ListWitnesses() (witnesses []witness.Witness) {
 				Name:  member.Identity.String(),
 				Zone:  member.Info.GetZone(),
 				State: current.witnessState,
+				Progress: witness.MergeProgress(
+					current.progress, witness.NewProgress(member.Acknowledged.Epoch, member.Acknowledged.Indexes),
+				),
+				SendProgress: func(progress *witnessv1.Progress) {
+					current.frames.send(func(frame *feedv1.Frame) { frame.Progress = progress })
+				},
 				SendUpdate: func(update *witnessv1.State) {
 					current.frames.send(func(frame *feedv1.Frame) { frame.WitnessUpdate = update })
 				},

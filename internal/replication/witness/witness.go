@@ -1,22 +1,14 @@
-// Package witness stores, beside a process's credentials, the latest record of which controllers may vote.
-// internal/controller/raftnode/witnesses.go explains how the records are used.
+// Package witness stores, beside a process's credentials, which controllers may vote and how far each shard has committed.
+// internal/controller/raftnode/witnesses.go and progress.go explain how that is used.
 package witness
 
 import (
 	"cmp"
-	"errors"
-	"io/fs"
-	"log/slog"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/protobuf/encoding/protojson"
-
 	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
-	"fathom.example/fathom/internal/base/durable"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -39,39 +31,30 @@ type Witness struct {
 	State      *witnessv1.State
 	// SendUpdate passes its argument to the process's Store.ApplyUpdate. It does not block, and may be lost.
 	SendUpdate func(*witnessv1.State)
+	// Progress includes the positions that the process has acknowledged.
+	Progress *witnessv1.Progress
+	// SendProgress is like SendUpdate, for ProgressStore.AddProgress.
+	SendProgress func(*witnessv1.Progress)
 }
 
 // Store holds one process's record. It is safe for concurrent use.
 type Store struct {
-	// path is empty if the credentials have no directory. The store then stays empty.
-	path string
 	// state has only a record that is durable. Its target is immutable.
 	state atomic.Pointer[witnessv1.State]
 
-	// mutex is held during a write, and guards hasWriteFailed.
-	mutex          sync.Mutex
-	hasWriteFailed bool
+	// mutex is held during a write, and guards file.
+	mutex sync.Mutex
+	file  recordFile
 }
 
 // OpenStore loads the record in the directory of credentials. It ignores one that is unreadable or of another cluster.
 func OpenStore(credentials *auth.Credentials) *Store {
-	s := &Store{}
+	s := &Store{file: newRecordFile(credentials, FileName)}
 	state := &witnessv1.State{Incarnation: rand.Uint64()}
-	s.state.Store(state)
-	if credentials.Directory() == "" {
-		return s
-	}
-	s.path = filepath.Join(credentials.Directory(), FileName)
-	record := &witnessv1.Record{}
-	content, err := os.ReadFile(s.path)
-	if err == nil {
-		err = protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(content, record)
-	}
-	if err == nil && record.ClusterId == credentials.Identity().ClusterID {
+	if record := new(witnessv1.Record); s.file.readRecord(record) {
 		state.Record = record
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("ignoring the witness record", "path", s.path, "cluster_id", record.ClusterId, "error", err)
 	}
+	s.state.Store(state)
 	return s
 }
 
@@ -81,7 +64,7 @@ func (s *Store) GetState() *witnessv1.State { return s.state.Load() }
 // ApplyUpdate writes the record of update if that names this incarnation and is later than the stored one.
 // It returns at once if another call is writing, because controllers repeat an update until GetState shows it.
 func (s *Store) ApplyUpdate(update *witnessv1.State) {
-	if s.path == "" || !s.mutex.TryLock() {
+	if !s.mutex.TryLock() {
 		return
 	}
 	defer s.mutex.Unlock()
@@ -89,14 +72,7 @@ func (s *Store) ApplyUpdate(update *witnessv1.State) {
 		CompareRecords(update.Record, current.Record) <= 0 {
 		return
 	}
-	content, err := protojson.Marshal(update.Record)
-	if err == nil {
-		err = durable.WriteFile(s.path, append(content, '\n'), 0o644)
-	}
-	if err == nil {
+	if s.file.writeRecord(update.Record) {
 		s.state.Store(update)
-	} else if !s.hasWriteFailed {
-		slog.Warn("cannot write the witness record", "path", s.path, "error", err)
 	}
-	s.hasWriteFailed = err != nil
 }

@@ -1,0 +1,92 @@
+package raftnode
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/replication/witness"
+)
+
+const tenantShard = 1
+
+// writeWitnessed saves a command in tenantShard, and waits until the running witnesses know of it.
+func (c *testCluster) writeWitnessed(n *testNode) {
+	c.waitUntil(func() error { return c.ledger.propose(c.t.Context(), n.getProcess(), tenantShard) })
+	var position Position
+	c.waitUntil(func() (err error) {
+		position, err = n.getProcess().ReadBarrier(c.t.Context(), tenantShard)
+		return err
+	})
+	c.waitUntil(func() error {
+		for _, candidate := range c.witnesses.listReachable() {
+			if witness.GetShardProgress(candidate.Progress, position.Epoch, tenantShard).GetIndex() < position.Index {
+				return fmt.Errorf("%s has not reached %+v", candidate.Name, position)
+			}
+		}
+		return nil
+	})
+}
+
+func TestTenantShardOnOldDisksWaitsForTheCurrentOnes(t *testing.T) {
+	c := startWitnessedCluster(t, 3)
+	c.waitUntilPlacementsRecorded(c.nodes[0])
+	c.waitForWitnesses(c.nodes...)
+	loadOldDisks := copyDisks(c.nodes)
+	c.writeWitnessed(c.nodes[0])
+	c.crash(c.nodes...)
+	loadCurrentDisks := copyDisks(c.nodes)
+	loadOldDisks()
+	c.start(c.nodes...)
+	for _, n := range c.nodes {
+		c.waitForReason(n, reasonOldDisks)
+	}
+	require.ErrorIs(t, c.ledger.propose(t.Context(), c.nodes[0].getProcess(), tenantShard), ErrNotSaved)
+
+	// Any two disks have the write. The third keeps what shard 0 has committed meanwhile.
+	c.waitForWitnesses(c.nodes...)
+	c.stop(c.nodes...)
+	thirdDisk := c.nodes[2].disk
+	loadCurrentDisks()
+	c.nodes[2].disk = thirdDisk
+	c.start(c.nodes...)
+	c.verify(c.nodes...)
+}
+
+func TestLateWitnessStopsAShardThatStartedFromOldDisks(t *testing.T) {
+	for name, newCount := range map[string]int{"shorter log": 1, "longer log": 20} {
+		t.Run(name, func(t *testing.T) {
+			c := startWitnessedCluster(t, 3)
+			late, others := c.witnesses.processes[0], c.witnesses.processes[1:]
+			c.waitUntilPlacementsRecorded(c.nodes[0])
+			c.witnesses.setRunning(false, others...)
+			loadOldDisks := copyDisks(c.nodes)
+			for range 10 {
+				c.writeWitnessed(c.nodes[0])
+			}
+			c.crash(c.nodes...)
+			loadOldDisks()
+			for _, n := range c.nodes {
+				n.recordFile.replaceRecord(nil)
+			}
+			c.ledger.truncate(systemShard, 0)
+			c.ledger.truncate(tenantShard, 0)
+			c.witnesses.setRunning(false, late)
+			c.witnesses.setRunning(true, others...)
+			c.start(c.nodes...)
+			c.write(c.nodes[0], newCount)
+
+			c.witnesses.setRunning(true, late)
+			for _, n := range c.nodes {
+				c.waitForReason(n, rollbackReason)
+			}
+			c.crash(c.nodes...)
+			c.witnesses.setRunning(false, late)
+			c.start(c.nodes...)
+			c.waitForReason(c.nodes[0], rollbackReason)
+			c.waitForEpoch(c.recover(c.nodes[0], c.nodes...), c.nodes...)
+			c.verify(c.nodes...)
+		})
+	}
+}
