@@ -14,6 +14,7 @@ import (
 	"fathom.example/fathom/internal/controller/bootstrap"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/replication/witness"
 )
 
 func newClusterBackupCommand() *cobra.Command {
@@ -53,7 +54,7 @@ func newClusterRestoreCommand() *cobra.Command {
 	command := s.newOfflineCommand(
 		"restore FILE",
 		"Prepare one stopped controller to start a new epoch from a backup",
-		func(_ context.Context, arguments []string) error {
+		func(ctx context.Context, arguments []string) error {
 			if len(revocations.directories) == 0 && !acceptsLostRevocations {
 				return errors.New(
 					"hosts that were fenced, credentials that were revoked and keys that were retired after the backup " +
@@ -76,15 +77,23 @@ func newClusterRestoreCommand() *cobra.Command {
 				return err
 			}
 			file.Members = bootstrap.ListMembers(controllers)
+			if err := revocations.waitForGenerations(ctx, s, file.Bootstrap); err != nil {
+				return err
+			}
 			backup, err := os.Open(arguments[0])
 			if err != nil {
 				return err
 			}
 			defer backup.Close()
+			// The controller may run as another user, who owns only the data directory.
+			if err := os.MkdirAll(filepath.Dir(filepath.Clean(dataDirectory)), 0o755); err != nil {
+				return err
+			}
 			epoch, err := raftnode.Restore(raftnode.RestoreConfig{
 				Name:              credentials.Identity().Name,
 				DataDirectory:     dataDirectory,
 				Bootstrap:         file.Bootstrap,
+				KnownEpoch:        witness.ReadLastEpoch(credentials),
 				BuildEpochPayload: revocations.buildPayload,
 			}, backup)
 			if err == nil {
@@ -144,7 +153,7 @@ func newClusterRecoverCommand() *cobra.Command {
 		"controllers will not return. Writes that only they hold are lost. Then start all survivors."
 	s.flags.StringVar(&config.DataDirectory, "data-dir", "", "the controller's data `directory`")
 	s.flags.StringVar(&backupPath, "backup", "",
-		"backup `file` that supplies the shards of which no survivor has a replica")
+		"backup `file` that supplies the shards of which no survivor has a more recent replica")
 	s.flags.StringSliceVar(
 		&config.MemberNames, "survivors", nil, "`names` of the controllers that remain, including this one",
 	)

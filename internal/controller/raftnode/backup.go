@@ -82,6 +82,8 @@ type RestoreConfig struct {
 	DataDirectory string
 	// Bootstrap lists the members of the new epoch. If it lists none, they are the backup's.
 	Bootstrap Bootstrap
+	// KnownEpoch is one that the cluster has served. The new one is later, even if the clock is not.
+	KnownEpoch uint64
 	// BuildEpochPayload is optional.
 	BuildEpochPayload EpochPayloadFunc
 	// FS defaults to the operating system's file system.
@@ -131,7 +133,7 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 			return 0, err
 		}
 	}
-	cluster, err := newCluster(config.Bootstrap, chooseEpoch(backupEpoch))
+	cluster, err := newCluster(config.Bootstrap, chooseEpoch(max(backupEpoch, config.KnownEpoch)))
 	if err != nil {
 		return 0, err
 	}

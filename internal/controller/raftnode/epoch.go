@@ -63,8 +63,11 @@ func (e *engine) observeMembership(membership *shardv1.Membership) {
 	e.post(e.followMembership)
 }
 
-// chooseEpoch returns the time in Unix microseconds, or the successor of
-// knownEpoch if the clock is behind it.
+// chooseEpoch returns the time in Unix microseconds, unless the clock is behind knownEpoch. A tenant's versions count
+// from the epoch, so the result then leaves room for those of knownEpoch.
 func chooseEpoch(knownEpoch uint64) uint64 {
-	return max(uint64(time.Now().UnixMicro()), knownEpoch+1)
+	if now := uint64(time.Now().UnixMicro()); now > knownEpoch {
+		return now
+	}
+	return knownEpoch + uint64(time.Minute.Microseconds())
 }

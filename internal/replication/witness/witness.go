@@ -76,3 +76,8 @@ func (s *Store) ApplyUpdate(update *witnessv1.State) {
 		s.state.Store(update)
 	}
 }
+
+// ReadLastEpoch returns the latest epoch that a file in the directory of credentials names, or 0.
+func ReadLastEpoch(credentials *auth.Credentials) uint64 {
+	return max(OpenStore(credentials).GetState().Record.GetEpoch(), OpenProgressStore(credentials).GetProgress().Epoch)
+}
