@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/containernetworking/cni/pkg/types"
+	current "github.com/containernetworking/cni/pkg/types/100"
+	"github.com/vishvananda/netlink"
 
 	agentv1 "fathom.example/fathom/api/fathom/agent/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -24,18 +27,30 @@ func (p *plugin) addContainer(ctx context.Context) error {
 	if err := cmp.Or(err, p.runOnInterface(requireNoInterface), p.agentErr); err != nil {
 		return err
 	}
+	lock, err := p.lockPort(ctx, p.portName)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	write, err := p.createPort(ctx, requested)
 	if err != nil {
 		return fmt.Errorf("create port %q: %w", p.portName, err)
 	}
-	attached, err := p.attachPort(ctx, write)
+	port, err := p.findCreatedPort(ctx, write)
+	if err != nil {
+		return fmt.Errorf("read port %q: %w", p.portName, err)
+	}
+	err = p.waitForPort(ctx, write)
+	if err == nil && len(requested.IPs) > 0 && len(p.config.Subnets) > 0 {
+		err = p.checkSubnets(ctx, port)
+	}
 	if err == nil {
-		err = errors.Join(p.runOnInterface(p.markInterface), extendResult(result, attached),
-			limitIngress(attached.Device, p.config.RuntimeConfig.Bandwidth.IngressRate))
+		err = p.attachPort(ctx, port, result)
 	}
 	if err != nil {
 		// The attachment may have failed because ctx ended.
-		return errors.Join(fmt.Errorf("attach port %q: %w", p.portName, err), p.deleteContainer(context.WithoutCancel(ctx)))
+		return errors.Join(fmt.Errorf("attach port %q: %w", p.portName, err), p.deleteInterface(port),
+			p.deletePort(context.WithoutCancel(ctx), port))
 	}
 	return types.PrintResult(result, p.config.CNIVersion)
 }
@@ -60,35 +75,56 @@ func (p *plugin) createPort(ctx context.Context, requested addressRequest) (*fat
 	write, err := p.writeOperations(ctx, creation)
 	if connect.CodeOf(err) == connect.CodeAlreadyExists {
 		if stale, readErr := p.getPort(ctx, p.portName); readErr == nil && !p.hasDevice(stale.Id) {
-			return p.writeOperations(ctx, buildDeletion(p.portName), creation)
+			return p.writeOperations(ctx, buildDeletion(stale), creation)
 		}
 	}
 	return write, err
 }
 
-// attachPort connects the container to the port that write created.
-func (p *plugin) attachPort(ctx context.Context, write *fathomv1.WriteResponse) (*agentv1.Port, error) {
+// findCreatedPort reads the port if write is the response to a retry that omits its results.
+func (p *plugin) findCreatedPort(ctx context.Context, write *fathomv1.WriteResponse) (*fathomv1.Port, error) {
+	if write.ResultsOmitted {
+		return p.getPort(ctx, p.portName)
+	}
+	return write.Results[len(write.Results)-1].GetPort(), nil
+}
+
+// waitForPort returns when the gateways and this host have the port that write created.
+func (p *plugin) waitForPort(ctx context.Context, write *fathomv1.WriteResponse) error {
 	wait, err := p.cluster.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{
 		TenantId:  write.TenantId,
 		Version:   write.Version,
 		Ports:     []string{p.portName},
 		TimeoutMs: uint32(waitTimeout.Milliseconds()),
 	})
-	if err != nil {
-		return nil, err
+	if err == nil && !wait.InForce {
+		return connect.NewError(connect.CodeUnavailable,
+			fmt.Errorf("host %q or a gateway lacks version %d", p.config.Host, write.Version))
 	}
-	if !wait.InForce {
-		err := fmt.Errorf("host %q or a gateway lacks version %d", p.config.Host, write.Version)
-		return nil, connect.NewError(connect.CodeUnavailable, err)
-	}
-	// The response to a retried write can omit its results.
-	port, err := p.getPort(ctx, p.portName)
-	if err != nil {
-		return nil, err
-	}
-	return p.agent.AttachPort(ctx, &agentv1.AttachPortRequest{
+	return err
+}
+
+// attachPort connects the container to port, and adds the interface to result.
+func (p *plugin) attachPort(ctx context.Context, port *fathomv1.Port, result *current.Result) error {
+	attached, err := p.agent.AttachPort(ctx, &agentv1.AttachPortRequest{
 		PortId:    port.Id,
 		Netns:     p.arguments.Netns,
 		Interface: p.arguments.IfName,
+	})
+	if err != nil {
+		return err
+	}
+	previousRouteCount := len(result.Routes)
+	return p.runOnInterface(func(handle *netlink.Handle, link netlink.Link) error {
+		if err := errors.Join(p.markInterface(handle, link), extendResult(result, attached),
+			limitIngress(attached.Device, p.config.RuntimeConfig.Bandwidth.IngressRate)); err != nil {
+			return err
+		}
+		// The agent adds a default route only if the namespace has none.
+		routes, err := listRoutes(handle, link)
+		installed := slices.DeleteFunc(result.Routes[previousRouteCount:],
+			func(route *types.Route) bool { return !containsRoute(routes, route) })
+		result.Routes = result.Routes[:previousRouteCount+len(installed)]
+		return err
 	})
 }

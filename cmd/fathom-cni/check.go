@@ -46,8 +46,8 @@ func (p *plugin) checkReadiness(ctx context.Context) error {
 	if p.agentErr != nil {
 		return types.NewError(errorCodeLimitedConnectivity, p.agentErr.Error(), "")
 	}
-	if p.agentStatus.Frontend == "" {
-		return types.NewError(errorCodeNotAvailable, "the agent has no session with a frontend", "")
+	if p.agentStatus.Frontend == "" || p.agentStatus.FrontendUnresponsive {
+		return types.NewError(errorCodeNotAvailable, "the agent has no session with a frontend that sends changes", "")
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()

@@ -12,6 +12,8 @@ import (
 	"github.com/containernetworking/cni/pkg/types"
 	current "github.com/containernetworking/cni/pkg/types/100"
 	"github.com/containernetworking/cni/pkg/version"
+
+	"fathom.example/fathom/internal/model/input"
 )
 
 // networkConfig is the plugin's entry in a CNI network configuration. Runtimes add keys of their
@@ -73,7 +75,7 @@ func parseConfig(data []byte) (*networkConfig, error) {
 	if err != nil {
 		return nil, err
 	}
-	if config.Tenant == "" {
+	if config.Tenant = input.Trim(config.Tenant); config.Tenant == "" {
 		return nil, errors.New(`tenant "": is required`)
 	}
 	if config.Host == "" {

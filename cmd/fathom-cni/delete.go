@@ -4,26 +4,48 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
 
 	agentv1 "fathom.example/fathom/api/fathom/agent/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // deleteContainer deletes the interface even without a quorum. It then fails, so that the runtime retries for the port.
 func (p *plugin) deleteContainer(ctx context.Context) error {
-	interfaceErr := p.deleteInterface()
+	interfaceErr := p.deleteInterface(nil)
 	port, err := p.getPort(ctx, p.portName)
-	switch {
-	case err == nil:
-		err = p.deletePort(ctx, port)
-	case connect.CodeOf(err) == connect.CodeNotFound, connect.CodeOf(err) == connect.CodePermissionDenied:
-		// A host token is denied a tenant that was deleted, and with it the port.
-		err = nil
+	if err != nil {
+		return errors.Join(interfaceErr, p.ignoreAbsentPort(err))
 	}
-	return errors.Join(interfaceErr, err)
+	// If the read was slow, the runtime may have repeated DEL, and then called ADD.
+	if err := p.waitForAddition(ctx, p.portName); err != nil {
+		return err
+	}
+	if p.agentErr == nil && !p.hasDevice(port.Id) {
+		if p.readAgentStatus(ctx); p.hasDevice(port.Id) {
+			return interfaceErr
+		}
+	}
+	return errors.Join(p.deleteInterface(port), p.deletePort(ctx, port))
+}
+
+// ignoreAbsentPort returns err, the error of a read of the port, unless the port is known not to exist.
+func (p *plugin) ignoreAbsentPort(err error) error {
+	if connect.CodeOf(err) != connect.CodePermissionDenied {
+		return ignoreNotFound(err)
+	}
+	mayExist := p.agentErr != nil || slices.ContainsFunc(p.agentStatus.Ports, func(port *agentv1.Port) bool {
+		return port.State == "detached" || port.State == "attached" && port.Interface == p.arguments.IfName &&
+			(port.Netns == p.arguments.Netns || p.arguments.Netns == "")
+	})
+	if mayExist && !strings.Contains(err.Error(), input.DeletedTenantReason) {
+		return err
+	}
+	return nil
 }
 
 // deletePort detaches port if the agent runs. Otherwise the deletion still ends the port's traffic.
@@ -34,15 +56,18 @@ func (p *plugin) deletePort(ctx context.Context, port *fathomv1.Port) error {
 		defer cancel()
 		_, detachErr = p.agent.DetachPort(ctx, &agentv1.DetachPortRequest{PortId: port.Id})
 	}
-	_, err := p.writeOperations(ctx, buildDeletion(port.Name))
+	_, err := p.writeOperations(ctx, buildDeletion(port))
 	if err := errors.Join(ignoreNotFound(detachErr), ignoreNotFound(err)); err != nil {
 		return fmt.Errorf("delete port %q: %w", port.Name, err)
 	}
 	return nil
 }
 
-func buildDeletion(portName string) *fathomv1.Operation {
-	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: portName}}}
+func buildDeletion(port *fathomv1.Port) *fathomv1.Operation {
+	return &fathomv1.Operation{
+		Kind:       &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: port.Name}},
+		ExpectedId: port.Id,
+	}
 }
 
 func ignoreNotFound(err error) error {
@@ -67,10 +92,25 @@ func (p *plugin) collectGarbage(ctx context.Context) error {
 	for _, attachment := range p.config.ValidAttachments {
 		isListed[p.config.getPortName(attachment.ContainerID, attachment.IfName)] = true
 	}
+	var candidates []*fathomv1.Port
+	hadDevice := map[uint64]bool{}
 	for _, entry := range bound.Ports {
 		port := entry.GetPort()
-		isInUse := isListed[port.Name] || !hasList && p.hasDevice(port.Id)
+		hadDevice[port.Id] = p.hasDevice(port.Id)
+		isInUse := isListed[port.Name] || !hasList && hadDevice[port.Id]
 		if port.Tenant == p.config.Tenant && strings.HasPrefix(port.Name, p.config.getPortNamePrefix()) && !isInUse {
+			if err := p.waitForAddition(ctx, port.Name); err != nil {
+				return err
+			}
+			candidates = append(candidates, port)
+		}
+	}
+	// A port that has been attached since the start belongs to an ADD that overlapped this command.
+	if p.readAgentStatus(ctx); !hasList && p.agentErr != nil {
+		return p.agentErr
+	}
+	for _, port := range candidates {
+		if hadDevice[port.Id] || !p.hasDevice(port.Id) {
 			err = errors.Join(err, p.deletePort(ctx, port))
 		}
 	}

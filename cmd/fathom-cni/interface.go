@@ -12,6 +12,8 @@ import (
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
 	"golang.org/x/sys/unix"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 )
 
 // runOnInterface calls action with the container's interface, which is nil if the namespace lacks it.
@@ -54,9 +56,14 @@ func (p *plugin) markInterface(handle *netlink.Handle, link netlink.Link) error 
 }
 
 // deleteInterface spares another network's interface, because a runtime also calls DEL after ADD found the name in use.
-func (p *plugin) deleteInterface() error {
+// An interrupted ADD leaves no alias; port, unless nil, then identifies the interface by its MAC.
+func (p *plugin) deleteInterface(port *fathomv1.Port) error {
 	err := p.runOnInterface(func(handle *netlink.Handle, link netlink.Link) error {
-		if link == nil || link.Attrs().Alias != p.portName {
+		if link == nil {
+			return nil
+		}
+		isUnmarked := port != nil && link.Attrs().Alias == "" && link.Attrs().HardwareAddr.String() == port.Mac
+		if link.Attrs().Alias != p.portName && !isUnmarked {
 			return nil
 		}
 		return handle.LinkDel(link)
@@ -77,8 +84,7 @@ func checkInterface(handle *netlink.Handle, link netlink.Link, expected *current
 		return errors.New("is down")
 	}
 	addresses, addressErr := handle.AddrList(link, netlink.FAMILY_ALL)
-	routes, routeErr := handle.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{LinkIndex: link.Attrs().Index},
-		netlink.RT_FILTER_OIF|netlink.RT_FILTER_TABLE)
+	routes, routeErr := listRoutes(handle, link)
 	if err := errors.Join(addressErr, routeErr); err != nil {
 		return err
 	}
@@ -91,13 +97,22 @@ func checkInterface(handle *netlink.Handle, link netlink.Link, expected *current
 		isListed := slices.ContainsFunc(listedRoutes, func(listed *types.Route) bool {
 			return listed.GW.Equal(route.GW) && listed.Dst.String() == route.Dst.String()
 		})
-		if isListed && !slices.ContainsFunc(routes, func(actual netlink.Route) bool {
-			return actual.Gw.Equal(route.GW) && actual.Dst.String() == route.Dst.String()
-		}) {
+		if isListed && !containsRoute(routes, route) {
 			return fmt.Errorf("lacks the route to %s via %s", &route.Dst, route.GW)
 		}
 	}
 	return nil
+}
+
+func listRoutes(handle *netlink.Handle, link netlink.Link) ([]netlink.Route, error) {
+	return handle.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{LinkIndex: link.Attrs().Index},
+		netlink.RT_FILTER_OIF|netlink.RT_FILTER_TABLE)
+}
+
+func containsRoute(routes []netlink.Route, route *types.Route) bool {
+	return slices.ContainsFunc(routes, func(actual netlink.Route) bool {
+		return actual.Gw.Equal(route.GW) && actual.Dst.String() == route.Dst.String()
+	})
 }
 
 // limitIngress shapes what the agent sends on the host's end of the interface. A bitsPerSecond of 0 is no limit.

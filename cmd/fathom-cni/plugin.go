@@ -16,6 +16,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/agent/agentclient"
+	"fathom.example/fathom/internal/cli/conditional"
 )
 
 const (
@@ -35,7 +36,7 @@ type plugin struct {
 	portName  string
 	cluster   *client.Client
 	agent     agentv1connect.AgentServiceClient
-	// agentStatus is as of the start of the invocation. It is nil if agentErr is not.
+	// agentStatus is as of the last readAgentStatus. It is nil if agentErr is not.
 	agentStatus *agentv1.Status
 	agentErr    error
 }
@@ -53,6 +54,10 @@ func newHandler(run func(*plugin, context.Context) error) func(*skel.CmdArgs) er
 			config:    config,
 			portName:  config.getPortName(arguments.ContainerID, arguments.IfName),
 			agent:     agentclient.New(config.Socket),
+		}
+		// A runtime may abandon an ADD without ending it. The agent's status must include its result.
+		if err := p.waitForAddition(ctx, p.portName); err != nil {
+			return types.NewError(types.ErrTryAgainLater, "Fathom is unavailable", err.Error())
 		}
 		p.readAgentStatus(ctx)
 		if err := p.openCluster(); err != nil {
@@ -74,6 +79,7 @@ func (p *plugin) readAgentStatus(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	status, err := p.agent.GetStatus(ctx, &agentv1.GetStatusRequest{})
+	p.agentErr = nil
 	if err != nil {
 		p.agentErr = fmt.Errorf("the agent does not answer: %w", err)
 	}
@@ -103,7 +109,7 @@ func (p *plugin) getPort(ctx context.Context, name string) (*fathomv1.Port, erro
 }
 
 func (p *plugin) writeOperations(ctx context.Context, operations ...*fathomv1.Operation) (*fathomv1.WriteResponse, error) {
-	return p.cluster.Write(ctx, &fathomv1.WriteRequest{
+	return conditional.Write(ctx, p.cluster, &fathomv1.WriteRequest{
 		Tenant:     p.config.Tenant,
 		Operations: operations,
 	})

@@ -33,6 +33,7 @@ func (a *hostAgent) buildStatus() *agentv1.Status {
 	status := &agentv1.Status{
 		HostId: host.ID(), UnderlayAddress: host.UnderlayAddress().String(), Frontend: *a.frontend.Load(),
 		Synchronized: tables.Synchronized, UnderlayFault: tables.UnderlayFault, Counters: convertCounters(tables.Counters),
+		FrontendUnresponsive: host.IsFrontendUnresponsive(),
 	}
 	for _, tenant := range tables.Tenants {
 		status.Tenants = append(status.Tenants, &agentv1.Tenant{

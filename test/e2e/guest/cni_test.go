@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	agentv1 "fathom.example/fathom/api/fathom/agent/v1"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
 )
 
 // cniRuntime runs fathom-cni through cnitool, with one network for each host of a cluster.
@@ -264,4 +265,35 @@ func BenchmarkCNI(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestCNIPluginMatchesTheInterface(t *testing.T) {
+	c := startCluster(t, "")
+	r, h := newCNIRuntime(c), c.hosts[0]
+	runCase := func(name string, check func(r *cniRuntime, container namespace)) {
+		t.Run(name, func(t *testing.T) { check(&cniRuntime{namespace{t: t}, r.directory}, createNamespace(t)) })
+	}
+	runCase("RequestedAddressIsInTheSubnets", func(r *cniRuntime, container namespace) {
+		const keys = `, "subnets": ["subnet-1"], "runtimeConfig": {"ips": [%q]}`
+		r.requireCode(types.ErrInvalidNetworkConfig, "ADD", h, container, fmt.Sprintf(keys, "10.0.1.7"))
+		c.requirePortCount(0)
+		r.requireCode(0, "ADD", h, container, fmt.Sprintf(keys, "10.0.0.7"))
+	})
+	runCase("ResultHasOnlyInstalledRoutes", func(r *cniRuntime, container namespace) {
+		container.run("ip link set lo up && ip route add default dev lo")
+		result := r.requireCode(0, "ADD", h, container, "")
+		r.requireCode(0, "CHECK", h, container, `, "prevResult": `+result)
+	})
+	runCase("DELRemovesTheInterfaceOfAnInterruptedADD", func(r *cniRuntime, container namespace) {
+		const mac = "02:00:00:00:01:09"
+		r.requireCode(0, "ADD", h, container, fmt.Sprintf(`, "runtimeConfig": {"mac": %q}`, mac))
+		container.run("ip link delete eth0 && ip link add eth0 address %s type veth", mac)
+		r.requireCode(0, "DEL", h, container, "")
+		container.run("! ip link show eth0")
+	})
+	require.NoError(t, c.Pause(c.ListNames(inventory.Frontend)...))
+	waitUntil(t, "STATUS fails without a responsive frontend", func() bool {
+		code, _ := r.invokePlugin("STATUS", h, namespace{}, "")
+		return code == 50
+	})
 }

@@ -202,8 +202,10 @@ type Status struct {
 	CaCertificate string `protobuf:"bytes,10,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
 	// "no_gateway", "address_unreachable", "mtu_too_small", or empty.
 	UnderlayFault string `protobuf:"bytes,11,opt,name=underlay_fault,json=underlayFault,proto3" json:"underlay_fault,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// True while the current frontend is silent, or behind the controllers.
+	FrontendUnresponsive bool `protobuf:"varint,12,opt,name=frontend_unresponsive,json=frontendUnresponsive,proto3" json:"frontend_unresponsive,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -311,6 +313,13 @@ func (x *Status) GetUnderlayFault() string {
 		return x.UnderlayFault
 	}
 	return ""
+}
+
+func (x *Status) GetFrontendUnresponsive() bool {
+	if x != nil {
+		return x.FrontendUnresponsive
+	}
+	return false
 }
 
 type Tenant struct {
@@ -823,7 +832,7 @@ const file_fathom_agent_v1_agent_proto_rawDesc = "" +
 	"\fno_configure\x18\x05 \x01(\bR\vnoConfigure\",\n" +
 	"\x11DetachPortRequest\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\"\x12\n" +
-	"\x10GetStatusRequest\"\xe6\x03\n" +
+	"\x10GetStatusRequest\"\x9b\x04\n" +
 	"\x06Status\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12)\n" +
 	"\x10underlay_address\x18\x02 \x01(\tR\x0funderlayAddress\x12\x1a\n" +
@@ -836,7 +845,8 @@ const file_fathom_agent_v1_agent_proto_rawDesc = "" +
 	"\bcounters\x18\t \x03(\v2\x18.fathom.agent.v1.CounterR\bcounters\x12%\n" +
 	"\x0eca_certificate\x18\n" +
 	" \x01(\tR\rcaCertificate\x12%\n" +
-	"\x0eunderlay_fault\x18\v \x01(\tR\runderlayFault\"s\n" +
+	"\x0eunderlay_fault\x18\v \x01(\tR\runderlayFault\x123\n" +
+	"\x15frontend_unresponsive\x18\f \x01(\bR\x14frontendUnresponsive\"s\n" +
 	"\x06Tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12#\n" +
 	"\rslice_version\x18\x02 \x01(\x04R\fsliceVersion\x12'\n" +

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/containernetworking/cni/pkg/skel"
+	"github.com/stretchr/testify/require"
+
+	agentv1 "fathom.example/fathom/api/fathom/agent/v1"
+	"fathom.example/fathom/api/fathom/agent/v1/agentv1connect"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/internal/cli/clitest"
+	"fathom.example/fathom/internal/harness/devcluster"
+)
+
+func TestMain(m *testing.M) {
+	clitest.RunSubcommandIfPresent()
+	os.Exit(m.Run())
+}
+
+// fakeAgent reports ports, and detaches nothing.
+type fakeAgent struct {
+	agentv1connect.AgentServiceClient
+	ports []*agentv1.Port
+}
+
+func (a *fakeAgent) GetStatus(context.Context, *agentv1.GetStatusRequest) (*agentv1.Status, error) {
+	return &agentv1.Status{Ports: a.ports}, nil
+}
+
+func (a *fakeAgent) DetachPort(context.Context, *agentv1.DetachPortRequest) (*agentv1.Port, error) {
+	return &agentv1.Port{}, nil
+}
+
+// delayedReader calls afterRead between GetPort and its return.
+type delayedReader struct {
+	fathomv1connect.NetworkServiceClient
+	afterRead func()
+}
+
+func (r delayedReader) GetPort(ctx context.Context, request *fathomv1.GetRequest) (*fathomv1.Port, error) {
+	defer r.afterRead()
+	return r.NetworkServiceClient.GetPort(ctx, request)
+}
+
+// startInvocation creates tenant, and returns a plugin that has read the status of its agent.
+func startInvocation(t *testing.T, cluster *devcluster.Cluster, tenant string) (*plugin, *fakeAgent) {
+	agent := &fakeAgent{}
+	config := &networkConfig{
+		Tenant: tenant, Host: "host-1", ClientConfig: cluster.GetClientConfigPath(),
+		Socket: filepath.Join(t.TempDir(), "agent.sock"),
+	}
+	p := &plugin{arguments: &skel.CmdArgs{}, config: config, portName: config.getPortName("pod", "eth0"), agent: agent}
+	p.readAgentStatus(t.Context())
+	require.NoError(t, p.openCluster())
+	t.Cleanup(p.cluster.Close)
+	_, err := p.writeOperations(t.Context(), &fathomv1.Operation{
+		Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/24"}}},
+	})
+	require.NoError(t, err)
+	return p, agent
+}
+
+// recreatePort creates or replaces the port of p, and returns its ID.
+func recreatePort(t *testing.T, p plugin) uint64 {
+	require.NoError(t, p.openCluster())
+	defer p.cluster.Close()
+	write, err := p.createPort(t.Context(), addressRequest{})
+	require.NoError(t, err)
+	return write.Results[len(write.Results)-1].GetPort().Id
+}
+
+func TestDeletion(t *testing.T) {
+	cluster, err := devcluster.Create(t.TempDir(), devcluster.Size{Controllers: 1, Frontends: 1, Gateways: 1, Hosts: 1})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Down()) })
+	require.NoError(t, cluster.Up(t.Context()))
+	requirePortCount := func(t *testing.T, p *plugin, expected int) {
+		tenant, err := p.cluster.GetTenant(t.Context(), &fathomv1.GetTenantRequest{Name: p.config.Tenant})
+		require.NoError(t, err)
+		require.EqualValues(t, expected, tenant.PortCount)
+	}
+
+	t.Run("DelayedWriteKeepsTheNextPort", func(t *testing.T) {
+		p, _ := startInvocation(t, cluster, "delayed-write")
+		recreatePort(t, *p)
+		p.cluster.NetworkServiceClient = delayedReader{p.cluster.NetworkServiceClient, func() { recreatePort(t, *p) }}
+		require.NoError(t, p.deleteContainer(t.Context()))
+		requirePortCount(t, p, 1)
+	})
+	for name, run := range map[string]func(*plugin, context.Context) error{
+		"DEL": (*plugin).deleteContainer, "GC": (*plugin).collectGarbage,
+	} {
+		t.Run(name+"KeepsAPortAttachedSinceItsStart", func(t *testing.T) {
+			p, agent := startInvocation(t, cluster, name)
+			agent.ports = []*agentv1.Port{{PortId: recreatePort(t, *p), Device: "fth0"}}
+			require.NoError(t, run(p, t.Context()))
+			requirePortCount(t, p, 1)
+		})
+	}
+	t.Run("DeniedDELFails", func(t *testing.T) {
+		startInvocation(t, cluster, "permitted")
+		p, agent := startInvocation(t, cluster, "denied")
+		agent.ports = []*agentv1.Port{{PortId: recreatePort(t, *p), State: "detached"}}
+		token, err := p.cluster.CreateToken(t.Context(),
+			&fathomv1.CreateTokenRequest{Name: "cni", Host: "host-1", Tenants: []string{"permitted"}})
+		require.NoError(t, err)
+		operator := p.cluster
+		t.Setenv("FATHOM_TOKEN", token.Secret)
+		require.NoError(t, p.openCluster())
+		defer p.cluster.Close()
+		p.readAgentStatus(t.Context())
+		require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(p.deleteContainer(t.Context())))
+
+		t.Log("the port of a deleted tenant needs no deletion")
+		p.config.Tenant = "permitted"
+		_, err = operator.Write(t.Context(), &fathomv1.WriteRequest{Tenant: "permitted", Operations: []*fathomv1.Operation{
+			{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}},
+		}})
+		require.NoError(t, err)
+		require.NoError(t, p.deleteContainer(t.Context()))
+	})
+}
