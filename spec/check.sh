@@ -18,9 +18,9 @@ check_model() {
   spin -o2 -a "${@/#/-D}" "$spec_directory/$model"
   cc "$optimization" -w -DSAFETY -DNOREDUCE -DMEMLIM=16000 -o pan pan.c
   ./pan -E -n -m100000 -w24 >output.txt || true
-  if grep -Eq 'assertion violated.*(committedLog|termsWithLeader|commitIndex|requiredVersion)' output.txt; then
+  if grep -Eq 'assertion violated.*(committedLog|termsWithLeader|commitIndex|requiredVersion|hasLost|knownSerial)' output.txt; then
     actual=violation
-  elif grep -Eq 'assertion violated.*(grantTerm|wereAllSilent|recordedVersion|witnessSet)' output.txt; then
+  elif grep -Eq 'assertion violated.*(grantTerm|wereAllSilent|recordedVersion|witnessSet|isStopped)' output.txt; then
     actual=reachable
   elif grep -q 'errors: 0' output.txt && ! grep -Eq 'not completed|depth too small' output.txt; then
     actual=safe
@@ -59,6 +59,13 @@ check_model safe MAX_VERSION=3 MAX_ERASURES=1
 check_model reachable MAX_VERSION=3 MAX_ERASURES=0 WITNESS_REPLACED
 for mutation in CHANGE_UNCONFIRMED REPLACE_AT_ONCE EMPTY_ANSWER_COUNTS NO_INCARNATION OWN_WITNESSES_ONLY; do
   check_model violation MAX_VERSION=3 MAX_ERASURES=1 "MUTATION_$mutation"
+done
+
+model=progress.pml
+check_model safe MAX_LENGTH=3 MAX_RESTARTS=2
+check_model reachable MAX_LENGTH=3 MAX_RESTARTS=1 WITNESS_STOP
+for mutation in NO_WITNESSES ONE_ANSWER INDEX_ONLY REUSE_TERM; do
+  check_model violation MAX_LENGTH=3 MAX_RESTARTS=1 "MUTATION_$mutation"
 done
 
 model=rejoin.pml

@@ -145,6 +145,7 @@ func Run(ctx context.Context, config Config) error {
 	nodeContext, stopNode := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error { return node.Run(nodeContext) })
 	group.Go(func() error { return auditStore.Run(ctx) })
+	group.Go(func() error { return shards.RepairBindings(ctx) })
 	group.Go(func() error { return hub.Run(ctx, feedListener) })
 	group.Go(func() error {
 		defer stopNode()

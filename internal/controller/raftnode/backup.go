@@ -25,28 +25,51 @@ import (
 // BackupFormatVersion is the version of the format that shardv1.BackupHeader describes.
 const BackupFormatVersion = 1
 
-// Backup writes every shard's state, each after a ReadBarrier. Shard 0 is
-// captured last, so it is at least as recent as the others.
+// Backup writes every shard's state, each after a ReadBarrier. The system shard has everything that the others refer to.
+// The states are staged in files, because their sizes and checksums come first. A slow output thus retains no memory.
 func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 	system, err := n.getGroup(systemShard)
 	if err != nil {
 		return err
 	}
 	e := system.engine
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	captures, err := e.captureShards(ctx)
+	if err != nil {
+		return err
+	}
+	var snapshots []*shardv1.Snapshot
+	for shardIndex, stage := range slices.Backward(captures) {
+		snapshot, err := stage()
+		if err != nil {
+			return fmt.Errorf("%w: back up shard %d: %w", ErrUnavailable, shardIndex, err)
+		}
+		defer e.store.RemoveSnapshot(snapshot.File)
+		snapshots = append(snapshots, snapshot)
+	}
+	cancel()
+	return e.writeBackup(snapshots, output)
+}
+
+func (e *engine) writeBackup(snapshots []*shardv1.Snapshot, output io.Writer) error {
 	digest := sha256.New()
 	output = io.MultiWriter(output, digest)
 	header := &shardv1.BackupHeader{
-		FormatVersion: BackupFormatVersion, ClusterId: n.config.Bootstrap.ClusterID, ShardCount: uint32(len(e.groups)),
+		FormatVersion: BackupFormatVersion, ClusterId: e.node.config.Bootstrap.ClusterID, ShardCount: uint32(len(snapshots)),
 	}
 	if _, err := protodelim.MarshalTo(output, header); err != nil {
 		return err
 	}
-	for shardIndex := len(e.groups) - 1; shardIndex >= 0; shardIndex-- {
-		if err := e.writeShardBackup(ctx, shardIndex, output); err != nil {
-			return fmt.Errorf("back up shard %d: %w", shardIndex, err)
+	for _, snapshot := range snapshots {
+		if _, err := protodelim.MarshalTo(output, snapshot); err != nil {
+			return err
+		}
+		if err := e.store.CopySnapshot(snapshot.File, output); err != nil {
+			return err
 		}
 	}
-	_, err = output.Write(digest.Sum(nil))
+	_, err := output.Write(digest.Sum(nil))
 	return err
 }
 

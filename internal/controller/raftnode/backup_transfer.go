@@ -3,40 +3,63 @@ package raftnode
 import (
 	"context"
 	"fmt"
-	"io"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protodelim"
+	"golang.org/x/sync/errgroup"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 	"fathom.example/fathom/internal/network/wire"
 )
 
-// stagingTimeout bounds the time that another member takes to encode one shard for a backup.
-const stagingTimeout = time.Minute
+const (
+	// stagingTimeout bounds the time that another member takes to encode one shard for a backup.
+	stagingTimeout     = time.Minute
+	maxCaptureAttempts = 10
+)
 
-// writeShardBackup stages the snapshot in a file, because its size and checksum come first. A slow output then retains
-// no captured state in memory, and a transfer that fails can be repeated from another replica.
-func (e *engine) writeShardBackup(ctx context.Context, shardIndex int, output io.Writer) error {
-	snapshot, err := e.stageLocalSnapshot(ctx, shardIndex)
+// stageFunc writes a captured state to a file, which the caller removes.
+type stageFunc func() (*shardv1.Snapshot, error)
+
+// captureShards captures all shards at once, and then the system shard. It repeats that if the system shard has deleted
+// something meanwhile that the others may refer to. The captures are valid until ctx ends.
+func (e *engine) captureShards(ctx context.Context) ([]stageFunc, error) {
+	captures := make([]stageFunc, len(e.groups))
+	for range maxCaptureAttempts {
+		deletionCount := e.node.config.CountDeletions()
+		var tasks errgroup.Group
+		for shardIndex := systemShard + 1; shardIndex < len(captures); shardIndex++ {
+			tasks.Go(func() (err error) {
+				captures[shardIndex], err = e.captureShard(ctx, shardIndex)
+				return err
+			})
+		}
+		err := tasks.Wait()
+		if err == nil {
+			captures[systemShard], err = e.captureLocalShard(ctx, systemShard)
+		}
+		if err != nil || e.node.config.CountDeletions() == deletionCount {
+			return captures, err
+		}
+	}
+	return nil, newUnavailableError("each of %d attempts to capture the shards overlapped a deletion", maxCaptureAttempts)
+}
+
+func (e *engine) captureShard(ctx context.Context, shardIndex int) (stageFunc, error) {
+	stage, err := e.captureLocalShard(ctx, shardIndex)
 	if err != nil {
 		err = e.node.tryRemoteReplicas(shardIndex, func(_ *engine, member Member) error {
-			snapshot, err = e.stageRemoteSnapshot(ctx, shardIndex, member)
+			stage, err = e.captureRemoteShard(ctx, shardIndex, member)
 			return err
 		})
 	}
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("back up shard %d: %w", shardIndex, err)
 	}
-	defer e.store.RemoveSnapshot(snapshot.File)
-	if _, err := protodelim.MarshalTo(output, snapshot); err != nil {
-		return err
-	}
-	return e.store.CopySnapshot(snapshot.File, output)
+	return stage, nil
 }
 
-// stageLocalSnapshot writes the state after a ReadBarrier to a file, which the caller removes.
-func (e *engine) stageLocalSnapshot(ctx context.Context, shardIndex int) (*shardv1.Snapshot, error) {
+// captureLocalShard captures the state after a ReadBarrier.
+func (e *engine) captureLocalShard(ctx context.Context, shardIndex int) (stageFunc, error) {
 	g, err := e.node.getGroup(shardIndex)
 	if err != nil {
 		return nil, err
@@ -59,30 +82,57 @@ func (e *engine) stageLocalSnapshot(ctx context.Context, shardIndex int) (*shard
 	if captured.encode == nil {
 		return nil, newUnavailableError("the replica is stopping or catching up")
 	}
-	captured.snapshot.File, err = e.store.CreateSnapshot(captured.encode)
-	return captured.snapshot, err
+	return func() (_ *shardv1.Snapshot, err error) {
+		captured.snapshot.File, err = e.store.CreateSnapshot(captured.encode)
+		return captured.snapshot, err
+	}, nil
 }
 
-// stageRemoteSnapshot is stageLocalSnapshot on another member, followed by a transfer of the file.
-func (e *engine) stageRemoteSnapshot(ctx context.Context, shardIndex int, member Member) (*shardv1.Snapshot, error) {
+// captureRemoteShard is captureLocalShard on another member. Its result also transfers the file.
+func (e *engine) captureRemoteShard(ctx context.Context, shardIndex int, member Member) (stageFunc, error) {
 	hello := e.newHello(member.ID)
 	hello.BackupShardIndex = new(uint32(shardIndex))
+	hello.RequestsCaptureNotice = true
 	conn, closeConn, err := e.dialMember(ctx, member, hello)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: connect to %s: %w", ErrUnavailable, member.Name, err)
 	}
-	defer closeConn()
 	snapshot := new(shardv1.Snapshot)
 	if err := conn.ReadMessageWithTimeout(snapshot, stagingTimeout); err != nil {
+		closeConn()
 		return nil, fmt.Errorf("%w: receive a snapshot from %s: %w", ErrUnavailable, member.Name, err)
 	}
-	snapshot.File, err = e.store.ImportSnapshot(snapshot.File, &chunkReader{conn: conn})
-	return snapshot, err
+	return func() (*shardv1.Snapshot, error) {
+		defer closeConn()
+		// An earlier release sends the snapshot without a notice.
+		if snapshot.File == nil {
+			if err := conn.WriteMessageWithTimeout(new(shardv1.PeerStatus), snapshotStallTimeout); err != nil {
+				return nil, err
+			}
+			if err := conn.ReadMessageWithTimeout(snapshot, stagingTimeout); err != nil {
+				return nil, err
+			}
+		}
+		snapshot.File, err = e.store.ImportSnapshot(snapshot.File, &chunkReader{conn: conn})
+		return snapshot, err
+	}, nil
 }
 
-// serveBackup answers stageRemoteSnapshot.
-func (e *engine) serveBackup(conn *wire.Conn, shardIndex int) error {
-	snapshot, err := e.stageLocalSnapshot(e.ctx, shardIndex)
+// serveBackup answers captureRemoteShard.
+func (e *engine) serveBackup(conn *wire.Conn, hello *shardv1.Hello) error {
+	stage, err := e.captureLocalShard(e.ctx, int(hello.GetBackupShardIndex()))
+	if err != nil {
+		return err
+	}
+	if hello.RequestsCaptureNotice {
+		if err := conn.WriteMessageWithTimeout(new(shardv1.Snapshot), snapshotStallTimeout); err != nil {
+			return err
+		}
+		if err := conn.ReadMessageWithTimeout(new(shardv1.PeerStatus), time.Duration(len(e.groups))*stagingTimeout); err != nil {
+			return err
+		}
+	}
+	snapshot, err := stage()
 	if err != nil {
 		return err
 	}

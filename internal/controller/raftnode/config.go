@@ -126,6 +126,8 @@ type Config struct {
 	HasServed bool
 	// IsCopying, if set, reports whether a replica still fetches data that its snapshots lack. A move waits for that.
 	IsCopying func(shardIndex int) bool
+	// CountDeletions, if set, increases when the system shard applies the deletion of something that other shards refer to.
+	CountDeletions func() uint64
 	// BeforeRemoval, if set, must succeed before a member without replicas leaves the membership. It may be repeated.
 	BeforeRemoval func(context.Context, Member) error
 	// Witnesses, if set, protects the system shard against the return of former voters. See witnesses.go.
@@ -154,6 +156,9 @@ func (c *Config) validate() error {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.FS = cmp.Or(c.FS, vfs.Default)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
+	if c.CountDeletions == nil {
+		c.CountDeletions = func() uint64 { return 0 }
+	}
 	logSizePerShard := maxTotalLogSize / uint64(max(1, c.Bootstrap.ShardCount))
 	c.SnapshotThreshold = cmp.Or(c.SnapshotThreshold, min(DefaultSnapshotThreshold, logSizePerShard))
 	if err := c.Bootstrap.Validate(); err != nil {

@@ -40,6 +40,7 @@ func (e *engine) observeCluster(other *shardv1.Cluster) error {
 	case !other.InitialMembership.EqualVT(own.InitialMembership):
 		return errors.New("the peer has another bootstrap member list")
 	}
+	e.recordRollbacks(other.Rollbacks...)
 	e.mergeEpochPayloads(other.EpochPayloads)
 	e.observeMembership(other.Membership)
 	return context.Cause(e.ctx)

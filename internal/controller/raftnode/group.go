@@ -221,7 +221,7 @@ func (g *group) stepPeerMessage(message *raftpb.Message) {
 	switch {
 	case message.GetTo() != g.replicaID || !g.permitsMessage(message) || g.holdProbe(message):
 	case g.contradictsCommittedEntries(message):
-		g.engine.stop(&divergenceError{g.index, g.dispatched})
+		g.handleDivergence()
 	default:
 		// Followers notice a silence at different times. The library would ignore the first candidate, which asks once.
 		if message.GetType() == raftpb.MsgPreVote {

@@ -127,6 +127,11 @@ func TestLearnerAheadOfRolledBackVotersAdoptsTheirLog(t *testing.T) {
 			c.start(voters...)
 			c.write(voters[0], scenario.newCount)
 			c.network.heal()
+			for _, n := range c.nodes {
+				c.waitForReason(n, rollbackReason)
+			}
+			c.ledger.minEpoch.Store(1)
+			c.waitForEpoch(c.recover(voters[0], c.nodes...), voters[0])
 			c.verify(c.nodes...)
 		})
 	}
@@ -144,6 +149,9 @@ func TestMembershipThatOnlyALearnerKeptCanBeChanged(t *testing.T) {
 	loadOldDisks()
 	c.ledger.truncate(systemShard, 0)
 	c.start(voters...)
+	c.waitForReason(voters[0], "cannot prove safety")
+	c.ledger.minEpoch.Store(1)
+	c.waitForEpoch(c.recover(learner, c.nodes[:4]...), learner)
 	c.verify(learner)
 
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)

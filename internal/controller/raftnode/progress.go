@@ -48,10 +48,18 @@ func (e *engine) newRollback(shardIndex int) *shardv1.Rollback {
 	return &shardv1.Rollback{Epoch: e.epoch, ShardIndex: uint32(shardIndex)}
 }
 
+func (g *group) getOwnProgress() *witnessv1.ShardProgress {
+	return &witnessv1.ShardProgress{Term: g.dispatched.term, Index: g.dispatched.index}
+}
+
 // getKnownProgress returns what this node has stored, and what the witnesses had at the last poll.
 func (g *group) getKnownProgress() *witnessv1.ShardProgress {
 	e := g.engine
 	known := witness.GetShardProgress(e.node.progress.GetProgress(), e.epoch, g.index)
+	if g.state.Epoch == e.epoch {
+		// The floor does not include a learner's log.
+		known = witness.MergeShardProgress(known, g.getOwnProgress())
+	}
 	for _, progress := range e.node.witnessView.Load().progress {
 		known = witness.MergeShardProgress(known, witness.GetShardProgress(progress, e.epoch, g.index))
 	}
@@ -138,7 +146,7 @@ func (e *engine) checkProgress(known []*witnessv1.Progress, currentShard int) (c
 			case hasForked || isBehind && g.index == currentShard:
 				e.recordRollbacks(e.newRollback(g.index))
 			case !isBehind:
-				check.served.Shards[g.index] = &witnessv1.ShardProgress{Term: g.dispatched.term, Index: g.dispatched.index}
+				check.served.Shards[g.index] = g.getOwnProgress()
 			case g.isLeader():
 				check.outdatedShards = append(check.outdatedShards, g.index)
 			}

@@ -3,6 +3,7 @@ package raftnode
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -89,4 +90,15 @@ func TestLateWitnessStopsAShardThatStartedFromOldDisks(t *testing.T) {
 			c.verify(c.nodes...)
 		})
 	}
+}
+
+func TestStartsWithASlowClockUseDifferentTerms(t *testing.T) {
+	knownTerm := uint64(time.Now().Add(time.Hour).Unix())
+	terms := map[uint64]bool{}
+	for range 3 {
+		term := getUnusedTerm(knownTerm)
+		require.Greater(t, term, knownTerm+1000)
+		terms[term] = true
+	}
+	require.Greater(t, len(terms), 1)
 }

@@ -252,7 +252,7 @@ func (g *group) evaluateReports() {
 	switch {
 	case g.describeMissingProof(summary) != "":
 	case g.raft == nil && summary.isQuorumRestart:
-		g.endSilence(max(summary.term, getUnusedTerm()), summary.floor)
+		g.endSilence(getUnusedTerm(summary.term), summary.floor)
 	case g.raft == nil:
 		g.endSilence(summary.term, summary.floor)
 	case summary.floor.isBefore(g.rejoin.floor):

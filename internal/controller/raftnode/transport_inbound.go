@@ -48,7 +48,7 @@ func (e *engine) handleInbound(conn *wire.Conn) error {
 		return e.receiveSnapshot(conn, hello.SnapshotOffer)
 	}
 	if hello.BackupShardIndex != nil {
-		return e.serveBackup(conn, int(hello.GetBackupShardIndex()))
+		return e.serveBackup(conn, hello)
 	}
 	stream := &inboundStream{conn: conn, done: make(chan struct{})}
 	defer close(stream.done)

@@ -2,11 +2,13 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"strings"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/raftnode"
@@ -15,6 +17,15 @@ import (
 
 // confirmationTimeout bounds the wait of ConfirmControllers for shard 0 to start, so that the caller learns why it did not.
 const confirmationTimeout = 2 * time.Second
+
+// logMembershipChange logs request unless err, the result of its proposal, shows that it has no effect.
+func logMembershipChange(ctx context.Context, request proto.Message, target string, err error) {
+	if err == nil {
+		logAuditEvent(ctx, request, "target", target)
+	} else if !errors.Is(err, raftnode.ErrNotSaved) {
+		logAuditEvent(ctx, request, "target", target, "outcome", "unknown")
+	}
+}
 
 // AddController implements ClusterService.
 func (s *clusterService) AddController(
@@ -29,10 +40,11 @@ func (s *clusterService) AddController(
 		return nil, newError(connect.CodeInvalidArgument, "peer_address %.100q: expected IP:PORT",
 			request.GetPeerAddress())
 	}
-	if err := s.shards.node.AddMember(ctx, raftnode.Member{Name: name, PeerAddress: address.String()}); err != nil {
+	err = s.shards.node.AddMember(ctx, raftnode.Member{Name: name, PeerAddress: address.String()})
+	logMembershipChange(ctx, request, name, err)
+	if err != nil {
 		return nil, convertWriteError(newProposalError(err))
 	}
-	logAuditEvent(ctx, request, "target", name)
 	return &fathomv1.AddControllerResponse{}, nil
 }
 
@@ -44,10 +56,10 @@ func (s *clusterService) RemoveController(
 	if err != nil {
 		return nil, err
 	}
-	if err := s.shards.node.RemoveMember(ctx, name); err != nil {
+	err = s.shards.node.RemoveMember(ctx, name, func(err error) { logMembershipChange(ctx, request, name, err) })
+	if err != nil {
 		return nil, convertWriteError(newProposalError(err))
 	}
-	logAuditEvent(ctx, request, "target", name)
 	return &fathomv1.RemoveControllerResponse{}, nil
 }
 
@@ -65,9 +77,10 @@ func (s *clusterService) ConfirmControllers(
 	}
 	confirmContext, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
-	if err := s.shards.node.ConfirmMembership(confirmContext, names); err != nil {
+	err := s.shards.node.ConfirmMembership(confirmContext, names)
+	logMembershipChange(ctx, request, strings.Join(names, ","), err)
+	if err != nil {
 		return nil, convertWriteError(newProposalError(err))
 	}
-	logAuditEvent(ctx, request, "target", strings.Join(names, ","))
 	return &fathomv1.ConfirmControllersResponse{}, nil
 }

@@ -56,7 +56,12 @@ func (s *Shards) GetClusterStaleness() (staleness time.Duration) {
 
 // checkServing returns an error while a shard's local state must not be exposed, even as stale.
 func (s *Shards) checkServing(shardIndex int) error {
-	if status := s.node.ShardStatus(shardIndex); !status.IsServing {
+	status := s.node.ShardStatus(shardIndex)
+	if tenants := s.tenantShards[shardIndex]; status.IsServing && tenants != nil &&
+		tenants.repairedEpoch.Load() != status.Applied.Epoch {
+		status = raftnode.ReplicaStatus{WaitReason: "checking that the host of each port exists"}
+	}
+	if !status.IsServing {
 		return newError(
 			connect.CodeUnavailable, "%s is not serving shard %d: %s", s.controllerName, shardIndex, status.WaitReason,
 		)

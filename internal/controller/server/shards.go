@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -38,6 +39,8 @@ type Shards struct {
 type tenantShard struct {
 	*machine.Tenants
 	index int
+	// repairedEpoch is the latest epoch in which this replica had no port on a deleted host. See RepairBindings.
+	repairedEpoch atomic.Uint64
 }
 
 // Open creates the state machines, which publish to publisher, and the Raft node that drives them.
@@ -48,7 +51,9 @@ func (s *Shards) Open(config raftnode.Config, publisher machine.Publisher) (node
 	s.trust = config.Credentials.Trust()
 	s.system = machine.NewSystem(shardCount, policyPublisher{publisher, s.trust})
 	s.tenantShards = make([]*tenantShard, shardCount)
-	config.StateMachines = []raftnode.StateMachine{s.system}
+	deletions := &hostDeletionCounter{System: s.system, countHosts: s.countHosts}
+	config.CountDeletions = deletions.count.Load
+	config.StateMachines = []raftnode.StateMachine{deletions}
 	for index := 1; index < shardCount; index++ {
 		tenants := machine.NewTenants(index, shardCount, publisher)
 		config.StateMachines = append(config.StateMachines, tenants)

@@ -36,6 +36,7 @@ type Hello struct {
 	// Set by the dialer of a backup connection. The acceptor answers with a Snapshot and its SnapshotChunk messages.
 	BackupShardIndex *uint32 `protobuf:"varint,5,opt,name=backup_shard_index,json=backupShardIndex,proto3,oneof" json:"backup_shard_index,omitempty"`
 	// Asks the acceptor of a backup connection for an empty Snapshot as soon as it has captured the state.
+	// It continues after a PeerStatus.
 	RequestsCaptureNotice bool `protobuf:"varint,6,opt,name=requests_capture_notice,json=requestsCaptureNotice,proto3" json:"requests_capture_notice,omitempty"`
 	// Set if SnapshotChunk messages follow, which hold this many bytes of the encoded epoch_payloads of cluster.
 	EpochPayloadsSize uint64 `protobuf:"varint,7,opt,name=epoch_payloads_size,json=epochPayloadsSize,proto3" json:"epoch_payloads_size,omitempty"`
@@ -926,7 +927,7 @@ type RejoinReport struct {
 	IsConfirmedByOperator bool `protobuf:"varint,8,opt,name=is_confirmed_by_operator,json=isConfirmedByOperator,proto3" json:"is_confirmed_by_operator,omitempty"`
 	// Set if the replica has not served since its start.
 	IsStarting bool `protobuf:"varint,9,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
-	// What the sender knows of the shard from outside its data directory.
+	// How far the sender knows the shard to have committed, also from outside its data directory.
 	Progress      *v1.ShardProgress `protobuf:"bytes,10,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,0 +1,13 @@
+# A backup had a port on a host that it lacked
+
+**Found by** a model trying public bug reports. A host was emptied and deleted during a slow download. After the restore, its former port had no host and was `in_force`.
+
+**Cause.** Each shard was captured when the client had read the one before, and shard 0 last. That order covers new hosts, but not deleted ones.
+
+**Fix.** All tenant shards are captured at once in memory, also on other controllers, and then shard 0. If a host was deleted in those milliseconds, the capture is repeated.
+A port's host is the only reference between shards that must resolve. Stopping all shards for an exact instant would have paused writes.
+A restore of an older backup [unbinds such ports](recover-leaves-ports-on-deleted-host.md).
+
+**Test.** `TestBackupCapturesShardsAgainAfterADeletion`.
+
+**Cost.** The controller needs disk space for the whole backup instead of one shard, and the download starts after all shards are encoded.
