@@ -38,10 +38,12 @@ groups:
         annotations:
           summary: "A log sync on {{ $labels.instance }} takes {{ $value | humanizeDuration }} at p99."
       - alert: FathomFrequentElections
-        expr: max by (shard) (delta(fathom_raft_term[15m])) > 20
+        expr: >-
+          sum by (shard) (changes(fathom_raft_leader[15m])) / 2 > 20
+          or sum(increase(fathom_raft_elections_won_total[15m])) / count(count by (shard) (fathom_raft_leader)) > 20
         labels: {severity: warning}
         annotations:
-          summary: "Shard {{ $labels.shard }} had more than 20 elections in 15 minutes."
+          summary: "{{ with $labels.shard }}Shard {{ . }}{{ else }}The average shard{{ end }} had more than 20 elections in 15 minutes."
       - alert: FathomWritesFailing
         expr: sum by (outcome, code) (rate(fathom_controller_failed_writes_total{outcome!="refused", code!="resource_exhausted"}[2m])) > 1
         for: 5m
