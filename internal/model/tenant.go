@@ -114,6 +114,15 @@ func (t *Tenant) MatchRoute(address netip.Addr) (Route, bool) {
 	return Route{}, false
 }
 
+// FindRouteWithin returns the first routing table entry that equals prefix or lies inside it.
+func (t *Tenant) FindRouteWithin(prefix netip.Prefix) (Route, bool) {
+	if index, _ := t.routes.find(prefix); index < len(t.routes) {
+		route := t.routes[index].toRoute()
+		return route, prefix.Overlaps(route.Prefix)
+	}
+	return Route{}, false
+}
+
 // ComputeUniformRouteLength returns the length of the widest prefix around address that is entirely inside or
 // entirely outside each routing table entry. The two neighbors of address in the table decide that.
 func (t *Tenant) ComputeUniformRouteLength(address netip.Addr) (length int) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -26,7 +27,7 @@ func (s Subnet) normalize() (Subnet, error) {
 	name, nameErr := input.NormalizeName("name", s.Name)
 	prefix, prefixErr := input.ParsePrefix("prefix", s.Prefix)
 	servers, serversErr := input.ParseDNSServers(prefix, s.DNSServers)
-	domain, domainErr := input.NormalizeSearchDomain(string(s.SearchDomain))
+	domain, domainErr := input.NormalizeSearchDomain(string(s.SearchDomain), feature.Latest)
 	normalized := Subnet{
 		Name: name, Prefix: prefix.String(), DNSServers: convertEach(servers, netip.Addr.String),
 		SearchDomain: nonEmptyString(domain),

@@ -31,9 +31,18 @@ func IsAssignable(subnet netip.Prefix, address netip.Addr) bool {
 		(address.Is6() || subnet.Contains(address.Next()))
 }
 
-// countAddressUse marks an address as used (delta 1) or free (delta -1).
-func (u *tenantUsage) countAddressUse(subnet model.Route, address netip.Addr, delta int32) {
+// countAddressUse marks an address as used (delta 1) or free (delta -1). If isReserved, it is never allocated.
+func (u *tenantUsage) countAddressUse(subnet model.Route, address netip.Addr, isReserved bool, delta int32) {
 	u.addressCounts.add(subnet.ID, delta)
+	if !isReserved {
+		u.countAllocation(subnet, address, delta)
+	}
+}
+
+// countAllocation makes an address unavailable (delta 1) or available (delta -1) for allocation.
+func (u *tenantUsage) countAllocation(subnet model.Route, address netip.Addr, delta int32) {
+	u.allocatedCounts.add(subnet.ID, delta)
+	u.subnets[u.findSubnet(subnet.Prefix)].unusedCount -= delta
 	// Allocation never reaches a requested address beyond the allocator's capacity.
 	index := getLowBits(address) - getLowBits(subnet.Prefix.Addr()) - reservedAddressCount
 	if index < allocatorCapacity && computeAddress(subnet.Prefix, index) == address {
@@ -43,8 +52,9 @@ func (u *tenantUsage) countAddressUse(subnet model.Route, address netip.Addr, de
 
 func (w *write) changeAddressUse(address netip.Addr, delta int32) {
 	subnet, _ := w.tenant.MatchRoute(address)
-	w.usage.countAddressUse(subnet, address, delta)
-	w.onRollback(func() { w.usage.countAddressUse(subnet, address, -delta) })
+	isReserved := isFormerBroadcast(w.settings[w.tenant.ID()], address)
+	w.usage.countAddressUse(subnet, address, isReserved, delta)
+	w.onRollback(func() { w.usage.countAddressUse(subnet, address, isReserved, -delta) })
 }
 
 func (w *write) releaseAddresses(port model.Port) {
@@ -111,7 +121,7 @@ func (w *write) allocateInSubnets(names []string) ([]netip.Addr, error) {
 		if err != nil {
 			return netip.Addr{}, err
 		}
-		subnet, _ := w.tenant.Route(entry.id)
+		subnet := w.getRoute(entry)
 		address, ok := w.allocateAddress(subnet)
 		if !ok {
 			return address, input.NewError(
@@ -125,29 +135,26 @@ func (w *write) allocateInSubnets(names []string) ([]netip.Addr, error) {
 // allocatePerFamily allocates one address of each family that has a subnet, from
 // the lowest subnet with a free address.
 func (w *write) allocatePerFamily() ([]netip.Addr, error) {
-	var addresses []netip.Addr
-	var fullSubnet netip.Prefix
-	if w.usage.subnetCount == 0 {
+	if len(w.usage.subnets) == 0 {
 		return nil, input.NewError(input.FailedPrecondition, "addresses", "",
 			"the tenant has no subnet to allocate from")
 	}
-	for route := range w.tenant.Subnets() {
-		isIPv4 := route.Prefix.Addr().Is4()
-		if fullSubnet.IsValid() && fullSubnet.Addr().Is4() != isIPv4 {
-			break
+	var addresses []netip.Addr
+	ipv4Count := w.usage.findSubnet(netip.PrefixFrom(netip.IPv6Unspecified(), 0))
+	for _, subnets := range [][]indexedSubnet{w.usage.subnets[:ipv4Count], w.usage.subnets[ipv4Count:]} {
+		if len(subnets) == 0 {
+			continue
 		}
-		if len(addresses) == 0 || addresses[len(addresses)-1].Is4() != isIPv4 {
-			fullSubnet = route.Prefix
-			if address, ok := w.allocateAddress(route); ok {
-				addresses = append(addresses, address)
-				fullSubnet = netip.Prefix{}
-			}
+		for len(subnets) > 1 && subnets[0].unusedCount == 0 {
+			subnets = subnets[1:]
 		}
-	}
-	if fullSubnet.IsValid() {
-		return nil, input.NewError(
-			input.QuotaExceeded, "subnets", fullSubnet, "no subnet of this address family has a free address",
-		)
+		address, ok := w.allocateAddress(model.Route{ID: subnets[0].id, Prefix: subnets[0].prefix})
+		if !ok {
+			return nil, input.NewError(
+				input.QuotaExceeded, "subnets", subnets[0].prefix, "no subnet of this address family has a free address",
+			)
+		}
+		addresses = append(addresses, address)
 	}
 	return addresses, nil
 }

@@ -8,12 +8,12 @@ import (
 )
 
 // parseDNSSettings returns nil if there is neither a server nor a search domain.
-func parseDNSSettings(subnet netip.Prefix, servers []string, searchDomain string) (*statev1.DnsSettings, error) {
+func (w *write) parseDNSSettings(subnet netip.Prefix, servers []string, searchDomain string) (*statev1.DnsSettings, error) {
 	addresses, err := input.ParseDNSServers(subnet, servers)
 	if err != nil {
 		return nil, err
 	}
-	domain, err := input.NormalizeSearchDomain(searchDomain)
+	domain, err := input.NormalizeSearchDomain(searchDomain, w.featureVersion)
 	if err != nil || len(addresses) == 0 && domain == "" {
 		return nil, err
 	}

@@ -56,7 +56,7 @@ func (w *write) setQuota(quota *fathomv1.Quota) error {
 	if quota == nil {
 		return nil
 	}
-	settings := w.cloneSettings(w.tenant.ID())
+	settings := w.editSettings()
 	for _, limit := range []struct {
 		field          string
 		value, maximum uint32
@@ -73,16 +73,25 @@ func (w *write) setQuota(quota *fathomv1.Quota) error {
 		}
 		*limit.stored = cmp.Or(limit.value, *limit.stored)
 	}
+	return nil
+}
+
+// editSettings returns the write's own copy of the tenant's settings, which replaces the stored ones.
+func (w *write) editSettings() *statev1.TenantSettings {
+	if w.editedSettings != nil {
+		return w.editedSettings
+	}
 	tenantID := w.tenant.ID()
 	previous, existed := w.settings[tenantID]
-	w.settings[tenantID] = settings
+	w.editedSettings = w.cloneSettings(tenantID)
+	w.settings[tenantID] = w.editedSettings
 	w.onRollback(func() {
 		delete(w.settings, tenantID)
 		if existed {
 			w.settings[tenantID] = previous
 		}
 	})
-	return nil
+	return w.editedSettings
 }
 
 // checkQuota refuses the new resource name if count resources of its kind reach quota.

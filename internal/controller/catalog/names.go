@@ -7,6 +7,7 @@ import (
 	"math/bits"
 
 	"fathom.example/fathom/internal/controller/catalog/packedmap"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -181,6 +182,12 @@ type Page struct {
 	After string
 	// Limit is at most input.MaxPageSize; 0 means input.DefaultPageSize.
 	Limit int
+	// FeatureVersion selects the form of the cursor. Zero selects feature.Latest.
+	FeatureVersion feature.Version
+}
+
+func newPageTokenError(token string) error {
+	return input.NewInvalidError("page_token", token, "not the next_page_token of this list")
 }
 
 func checkPageLimit(limit int) (int, error) {
@@ -197,7 +204,7 @@ func listPage[T any](names *nameTable, namespace scope, page Page, describe func
 		return nil, "", err
 	}
 	if _, err := input.NormalizeName("page_token", page.After); err != nil && page.After != "" {
-		return nil, "", input.NewInvalidError("page_token", page.After, "not the next_page_token of this list")
+		return nil, "", newPageTokenError(page.After)
 	}
 	var items []T
 	var lastName string

@@ -123,12 +123,13 @@ func (w *write) replacePortTags(port *statev1.Port, values []string) error {
 	if err != nil {
 		return err
 	}
+	previousIDs := w.releaseReplacedTags(port.TagIds, tags)
 	// Acquiring before releasing keeps the IDs of unchanged tags.
 	ids, err := w.acquireTags("tags", tags)
 	if err != nil {
 		return err
 	}
-	w.releaseTags(port.TagIds)
+	w.releaseTags(previousIDs)
 	port.TagIds = ids
 	return nil
 }

@@ -45,7 +45,7 @@ func (s *Shard) describeTenant(entry nameEntry) *fathomv1.Tenant {
 		Name:        entry.name,
 		Version:     tenant.Version(),
 		Quota:       s.Quota(entry.id),
-		SubnetCount: uint32(s.usages[entry.id].subnetCount),
+		SubnetCount: uint32(len(s.usages[entry.id].subnets)),
 		PortCount:   uint32(tenant.PortCount()),
 		RuleCount:   uint32(tenant.RuleCount()),
 		RouteCount:  uint32(s.countRoutes(tenant)),
@@ -91,11 +91,6 @@ func listResources[T any](
 // GetSubnet returns a tenant's subnet.
 func (s *Shard) GetSubnet(tenant, name string) (*fathomv1.Subnet, error) {
 	return getResource(s, kindSubnet, tenant, name, s.describeSubnet)
-}
-
-// ListSubnets returns a page of a tenant's subnets and the next page's cursor, or "".
-func (s *Shard) ListSubnets(tenant string, page Page) ([]*fathomv1.Subnet, string, error) {
-	return listResources(s, kindSubnet, tenant, page, s.describeSubnet)
 }
 
 func (s *Shard) makePortDescriber(tenant string) func(nameEntry) *fathomv1.Port {

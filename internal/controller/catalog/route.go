@@ -44,7 +44,7 @@ func (w *write) findNextHopID(value string) (uint64, error) {
 }
 
 func (s *Shard) countRoutes(tenant *model.Tenant) int {
-	return tenant.RouteCount() - int(s.usages[tenant.ID()].subnetCount)
+	return tenant.RouteCount() - len(s.usages[tenant.ID()].subnets)
 }
 
 func (w *write) createRoute(operation *fathomv1.Route) (*fathomv1.Route, error) {
@@ -63,7 +63,7 @@ func (w *write) createRoute(operation *fathomv1.Route) (*fathomv1.Route, error) 
 	if err != nil {
 		return nil, err
 	}
-	w.transaction.PutRoute(route)
+	w.insertRoute(route)
 	return w.formatRoute(entry.name, route), nil
 }
 
@@ -72,11 +72,13 @@ func (w *write) updateRoute(operation *fathomv1.UpdateRoute) (*fathomv1.Route, e
 	if err != nil {
 		return nil, err
 	}
-	route, _ := w.tenant.Route(entry.id)
+	route := w.getRoute(entry)
 	err = replaceFields(nil, []updatableField{
 		{"prefix", operation.Prefix != "", func() (err error) {
-			w.transaction.DeleteRoute(route.Prefix)
-			route.Prefix, err = w.parseRoutePrefix(operation.Prefix)
+			w.removeRoute(route)
+			if route.Prefix, err = w.parseRoutePrefix(operation.Prefix); err == nil {
+				w.indexRoute(route)
+			}
 			return err
 		}},
 		{"next_hop", operation.NextHop != "", func() (err error) {
@@ -96,14 +98,14 @@ func (w *write) deleteRoute(name string) (*fathomv1.Route, error) {
 	if err != nil {
 		return nil, err
 	}
-	route, _ := w.tenant.Route(entry.id)
+	route := w.getRoute(entry)
 	w.removeName(entry)
-	w.transaction.DeleteRoute(route.Prefix)
+	w.removeRoute(route)
 	return w.formatRoute(entry.name, route), nil
 }
 
 func (s *Shard) describeRoute(entry nameEntry) *fathomv1.Route {
-	route, _ := s.replica.Tenant(entry.scope.tenantID()).Route(entry.id)
+	route := s.getRoute(entry)
 	return s.formatRoute(entry.name, route)
 }
 

@@ -37,6 +37,10 @@ func (w *write) putRule(entry nameEntry, rule *input.Rule) (_ *fathomv1.Firewall
 	for _, prefix := range rule.RemotePrefixes {
 		message.RemotePrefixes = append(message.RemotePrefixes, model.EncodePrefix(prefix))
 	}
+	var previousTagIDs []uint32
+	if previous, found := w.tenant.Rule(entry.id); found {
+		previousTagIDs = w.releaseReplacedTags(listRuleTags(previous), rule.RemoteTags, rule.TargetTags)
+	}
 	message.RemoteTagIds, err = w.acquireTags("remote_tags", rule.RemoteTags)
 	if err != nil {
 		return nil, err
@@ -45,9 +49,7 @@ func (w *write) putRule(entry nameEntry, rule *input.Rule) (_ *fathomv1.Firewall
 	if err != nil {
 		return nil, err
 	}
-	if previous, found := w.tenant.Rule(entry.id); found {
-		w.releaseTags(listRuleTags(previous))
-	}
+	w.releaseTags(previousTagIDs)
 	w.transaction.PutRule(message)
 	return rule.Format(entry.id, entry.name), nil
 }
@@ -67,7 +69,8 @@ func (w *write) updateRule(operation *fathomv1.UpdateRule) (*fathomv1.FirewallRu
 		newField("direction", update.Direction != ""),
 		newField("action", update.Action != ""),
 		newField("priority", update.Priority != nil),
-		newField("protocol", update.Protocol != ""),
+		newField("protocol", update.Protocol != "" &&
+			(w.featureVersion < feature.Version4 || input.Trim(update.Protocol) != "")),
 		newField("ports", len(update.Ports) > 0),
 		newField("remote_prefixes", len(update.RemotePrefixes) > 0),
 		newField("remote_tags", len(update.RemoteTags) > 0),

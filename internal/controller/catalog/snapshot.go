@@ -122,7 +122,7 @@ func (l *Loader) Finish() (shard *Shard, err error) {
 		return nil, err
 	}
 	for tenant := range l.shard.replica.Tenants() {
-		l.shard.usages[tenant.ID()] = computeUsage(tenant)
+		l.shard.usages[tenant.ID()] = computeUsage(tenant, l.shard.settings[tenant.ID()])
 	}
 	return l.shard, nil
 }

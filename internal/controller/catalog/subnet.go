@@ -37,28 +37,25 @@ func (w *write) parseSubnetPrefix(field, value string) (netip.Prefix, error) {
 			return prefix, input.NewInvalidError(field, value, "overlaps the reserved range %s", reserved)
 		}
 	}
-	for other := range w.tenant.Routes() {
-		switch {
-		case !other.Prefix.Overlaps(prefix):
-		case other.Subnet:
-			return prefix, input.NewError(
-				input.AlreadyExists, field, value, "overlaps subnet %s (%s)", w.RouteName(w.tenant.ID(), other),
-				other.Prefix,
-			)
-		case other.Prefix.Bits() >= prefix.Bits():
-			return prefix, input.NewError(
-				input.FailedPrecondition, field, value,
-				"contains route %s (%s), which would have no effect inside a subnet", w.RouteName(w.tenant.ID(), other),
-				other.Prefix,
-			)
-		}
+	other, overlaps := w.tenant.FindRouteWithin(prefix)
+	if !overlaps {
+		other, _ = w.tenant.MatchRoute(prefix.Addr())
+		overlaps = other.Subnet
 	}
-	return prefix, nil
-}
-
-func (w *write) countSubnets(delta int32) {
-	w.usage.subnetCount += delta
-	w.onRollback(func() { w.usage.subnetCount -= delta })
+	switch {
+	case !overlaps:
+		return prefix, nil
+	case other.Subnet:
+		return prefix, input.NewError(
+			input.AlreadyExists, field, value, "overlaps subnet %s (%s)", w.RouteName(w.tenant.ID(), other), other.Prefix,
+		)
+	default:
+		return prefix, input.NewError(
+			input.FailedPrecondition, field, value,
+			"contains route %s (%s), which would have no effect inside a subnet", w.RouteName(w.tenant.ID(), other),
+			other.Prefix,
+		)
+	}
 }
 
 // createSubnet reports an invalid prefix under the name field.
@@ -70,7 +67,7 @@ func (w *write) createSubnet(subnet *fathomv1.Subnet, field string) (*fathomv1.S
 		)
 	}
 	entry, err := w.registerResource(
-		kindSubnet, subnet.GetName(), int(w.usage.subnetCount), w.Quota(w.tenant.ID()).MaxSubnets,
+		kindSubnet, subnet.GetName(), len(w.usage.subnets), w.Quota(w.tenant.ID()).MaxSubnets,
 	)
 	if err != nil {
 		return nil, err
@@ -79,12 +76,11 @@ func (w *write) createSubnet(subnet *fathomv1.Subnet, field string) (*fathomv1.S
 	if err != nil {
 		return nil, err
 	}
-	dns, err := parseDNSSettings(prefix, subnet.DnsServers, subnet.SearchDomain)
+	dns, err := w.parseDNSSettings(prefix, subnet.DnsServers, subnet.SearchDomain)
 	if err != nil {
 		return nil, err
 	}
-	w.transaction.PutRoute(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: dns})
-	w.countSubnets(1)
+	w.insertRoute(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: dns})
 	return w.describeSubnet(entry), nil
 }
 
@@ -93,7 +89,7 @@ func (w *write) updateSubnet(operation *fathomv1.UpdateSubnet) (*fathomv1.Subnet
 	if err != nil {
 		return nil, err
 	}
-	subnet, _ := w.tenant.Route(entry.id)
+	subnet := w.getRoute(entry)
 	servers := formatDNSServers(subnet.DNS)
 	searchDomain := subnet.DNS.GetSearchDomain()
 	err = replaceFields(operation.UpdateFields, []updatableField{
@@ -120,8 +116,8 @@ func (w *write) updateSubnet(operation *fathomv1.UpdateSubnet) (*fathomv1.Subnet
 
 // replaceDNSSettings also validates unchanged settings, because the subnet's address family may have changed.
 func (w *write) replaceDNSSettings(entry nameEntry, servers []string, searchDomain string) error {
-	subnet, _ := w.tenant.Route(entry.id)
-	dns, err := parseDNSSettings(subnet.Prefix, servers, searchDomain)
+	subnet := w.getRoute(entry)
+	dns, err := w.parseDNSSettings(subnet.Prefix, servers, searchDomain)
 	if err == nil && !dns.EqualVT(subnet.DNS) {
 		subnet.DNS = dns
 		w.transaction.PutRoute(subnet)
@@ -130,8 +126,9 @@ func (w *write) replaceDNSSettings(entry nameEntry, servers []string, searchDoma
 }
 
 func (w *write) replaceSubnetPrefix(entry nameEntry, value string) error {
-	previous, _ := w.tenant.Route(entry.id)
-	w.transaction.DeleteRoute(previous.Prefix)
+	previous := w.getRoute(entry)
+	w.removeFormerBroadcasts(previous)
+	w.removeRoute(previous)
 	prefix, err := w.parseSubnetPrefix("prefix", value)
 	if err != nil {
 		return err
@@ -143,7 +140,10 @@ func (w *write) replaceSubnetPrefix(entry nameEntry, value string) error {
 			"subnet %s (%s) has ports, so it can only grow and must keep its network address", entry.name,
 			previous.Prefix)
 	}
-	w.transaction.PutRoute(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: previous.DNS})
+	w.insertRoute(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: previous.DNS})
+	if prefix != previous.Prefix {
+		w.recordFormerBroadcast(previous)
+	}
 	return nil
 }
 
@@ -158,15 +158,15 @@ func (w *write) deleteSubnet(name string) (*fathomv1.Subnet, error) {
 		)
 	}
 	description := w.describeSubnet(entry)
-	subnet, _ := w.tenant.Route(entry.id)
-	w.transaction.DeleteRoute(subnet.Prefix)
+	subnet := w.getRoute(entry)
+	w.removeFormerBroadcasts(subnet)
+	w.removeRoute(subnet)
 	w.removeName(entry)
-	w.countSubnets(-1)
 	return description, nil
 }
 
 func (s *Shard) describeSubnet(entry nameEntry) *fathomv1.Subnet {
-	subnet, _ := s.replica.Tenant(entry.scope.tenantID()).Route(entry.id)
+	subnet := s.getRoute(entry)
 	return &fathomv1.Subnet{
 		Id:               entry.id,
 		Name:             entry.name,

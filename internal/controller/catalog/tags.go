@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -50,6 +51,21 @@ func (w *write) releaseTags(ids []uint32) {
 			w.removeName(nameEntry{namespace, uint64(id), w.names.getName(namespace, uint64(id))})
 		}
 	}
+}
+
+// releaseReplacedTags releases those of ids that tags do not name, if the tenant is so near its limit that tags may
+// need their IDs. It returns the others.
+func (w *write) releaseReplacedTags(ids []uint32, tags ...[]string) []uint32 {
+	if w.featureVersion < feature.Version4 || len(w.usage.tagUseCounts)+2*input.MaxTagsPerRule <= MaxTagsPerTenant {
+		return ids
+	}
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool {
+		isReplaced := !slices.Contains(slices.Concat(tags...), w.names.getName(w.getScope(kindTag), uint64(id)))
+		if isReplaced {
+			w.releaseTags([]uint32{id})
+		}
+		return isReplaced
+	})
 }
 
 func listRuleTags(rule model.Rule) []uint32 {

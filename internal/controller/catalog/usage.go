@@ -3,6 +3,7 @@ package catalog
 import (
 	"net/netip"
 
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
 )
 
@@ -15,7 +16,9 @@ type tenantUsage struct {
 	allocator allocator
 	// tagUseCounts is keyed by tag ID, addressCounts by subnet ID.
 	tagUseCounts, addressCounts counters
-	subnetCount                 int32
+	// allocatedCounts is addressCounts with each subnet's former broadcast addresses, whether ports have them or not.
+	allocatedCounts counters
+	routeIndex
 	// portCountByHost is nil until the tenant has more than maxScannedPortCount ports. Host 0 has the unbound ones.
 	portCountByHost counters
 }
@@ -37,15 +40,19 @@ func (c *counters) add(key uint64, delta int32) int32 {
 	return count
 }
 
-func computeUsage(tenant *model.Tenant) *tenantUsage {
+func computeUsage(tenant *model.Tenant, settings *statev1.TenantSettings) *tenantUsage {
 	usage := &tenantUsage{allocator: allocator{}}
 	countTags := func(ids []uint32) {
 		for _, id := range ids {
 			usage.countTagUse(tenant.ID(), uint64(id), 1)
 		}
 	}
-	for range tenant.Subnets() {
-		usage.subnetCount++
+	for route := range tenant.Routes() {
+		usage.addRoute(route)
+	}
+	for _, bits := range settings.GetFormerBroadcastAddresses() {
+		subnet, _ := tenant.MatchRoute(convertIPv4Bits(bits))
+		usage.countAllocation(subnet, convertIPv4Bits(bits), 1)
 	}
 	for rule := range tenant.Rules() {
 		countTags(listRuleTags(rule))
@@ -55,7 +62,7 @@ func computeUsage(tenant *model.Tenant) *tenantUsage {
 		countTags(listPortTags(port))
 		for _, address := range port.AppendAddresses(addresses[:0]) {
 			subnet, _ := tenant.MatchRoute(address)
-			usage.countAddressUse(subnet, address, 1)
+			usage.countAddressUse(subnet, address, isFormerBroadcast(settings, address), 1)
 		}
 	}
 	usage.indexHostsIfLarge(tenant)

@@ -62,6 +62,8 @@ type write struct {
 	// featureVersion must guard every change to the validation, defaults or effects of a request
 	// that an earlier release could log, so that its logs replay to the same state.
 	featureVersion feature.Version
+	// editedSettings is the result of editSettings.
+	editedSettings *statev1.TenantSettings
 	// clearedPortIDs lists ports whose addresses an operation removed.
 	clearedPortIDs []uint64
 	// rollbackSteps undo the changes to the Shard's own fields.
@@ -183,7 +185,7 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 		w.tenant = w.transaction.Tenant()
 		w.tenantEntry.id = w.tenant.ID()
 		w.addName(w.tenantEntry)
-		s.usages[w.tenant.ID()] = computeUsage(w.tenant)
+		s.usages[w.tenant.ID()] = computeUsage(w.tenant, nil)
 		w.onRollback(func() { delete(s.usages, w.tenantEntry.id) })
 	}
 	w.usage = s.usages[w.tenant.ID()]

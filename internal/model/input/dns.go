@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"fathom.example/fathom/internal/model/feature"
 )
 
 const (
@@ -40,16 +42,20 @@ func ParseDNSServers(subnet netip.Prefix, values []string) ([]netip.Addr, error)
 }
 
 // NormalizeSearchDomain returns a domain name in lowercase and without a final dot. An empty value means none.
-func NormalizeSearchDomain(value string) (string, error) {
-	if strings.TrimSpace(value) == "" {
+func NormalizeSearchDomain(value string, version feature.Version) (string, error) {
+	if trimForVersion(value, version) == "" {
 		return "", nil
 	}
-	return ParseDomain("search_domain", value)
+	return parseDomainOfVersion("search_domain", value, version)
 }
 
 // ParseDomain returns a domain name in lower case and without a trailing dot.
 func ParseDomain(field, value string) (string, error) {
-	trimmed := strings.TrimSpace(value)
+	return parseDomainOfVersion(field, value, feature.Latest)
+}
+
+func parseDomainOfVersion(field, value string, version feature.Version) (string, error) {
+	trimmed := trimForVersion(value, version)
 	domain := strings.ToLower(strings.TrimSuffix(trimmed, "."))
 	if len(domain) > maxDomainLength || !domainPattern.MatchString(trimmed) {
 		return "", NewInvalidError(field, value, "must be one domain name of at most %d characters, "+

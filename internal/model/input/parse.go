@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+
+	"fathom.example/fathom/internal/model/feature"
 )
 
 // Trim removes surrounding white space and byte order marks.
@@ -16,6 +18,14 @@ func Trim(value string) string {
 		return value
 	}
 	return strings.TrimFunc(value, func(r rune) bool { return unicode.IsSpace(r) || r == '\uFEFF' })
+}
+
+// trimForVersion is Trim for a value in which a byte order mark is refused before feature version 4.
+func trimForVersion(value string, version feature.Version) string {
+	if version < feature.Version4 {
+		return strings.TrimSpace(value)
+	}
+	return Trim(value)
 }
 
 // NormalizeKeyword returns value trimmed and in lowercase.

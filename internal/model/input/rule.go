@@ -76,6 +76,7 @@ func (r *Rule) ParseField(field string, message *fathomv1.FirewallRule, version 
 		r.PortRanges = slices.Compact(r.PortRanges)
 	case "remote_prefixes":
 		values := splitList(message.GetRemotePrefixes(), version)
+		isInternalKeyword := func(text string) bool { return strings.EqualFold(trimForVersion(text, version), InternalKeyword) }
 		r.IsRemoteInternal = version >= feature.Version2 && slices.ContainsFunc(values, isInternalKeyword)
 		// The keyword counts as a prefix, so a list that is too long keeps it and is refused for its length.
 		if r.IsRemoteInternal && len(values) <= MaxPrefixesPerRule {
@@ -90,10 +91,6 @@ func (r *Rule) ParseField(field string, message *fathomv1.FirewallRule, version 
 		r.TargetTags, err = NormalizeTags(field, splitList(message.GetTargetTags(), version), MaxTagsPerRule)
 	}
 	return err
-}
-
-func isInternalKeyword(text string) bool {
-	return strings.EqualFold(strings.TrimSpace(text), InternalKeyword)
 }
 
 // splitList expands elements such as "80,443". It stops soon after the longest valid list.

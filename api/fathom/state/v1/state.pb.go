@@ -1375,8 +1375,10 @@ type TenantSettings struct {
 	MaxRoutes          uint32                 `protobuf:"varint,5,opt,name=max_routes,json=maxRoutes,proto3" json:"max_routes,omitempty"`
 	MaxWritesPerSecond uint32                 `protobuf:"varint,6,opt,name=max_writes_per_second,json=maxWritesPerSecond,proto3" json:"max_writes_per_second,omitempty"`
 	VersionGaps        []*VersionGap          `protobuf:"bytes,7,rep,name=version_gaps,json=versionGaps,proto3" json:"version_gaps,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The IPv4 broadcast addresses of subnets before they grew, in ascending order. Since feature version 4.
+	FormerBroadcastAddresses []uint32 `protobuf:"fixed32,8,rep,packed,name=former_broadcast_addresses,json=formerBroadcastAddresses,proto3" json:"former_broadcast_addresses,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *TenantSettings) Reset() {
@@ -1454,6 +1456,13 @@ func (x *TenantSettings) GetMaxWritesPerSecond() uint32 {
 func (x *TenantSettings) GetVersionGaps() []*VersionGap {
 	if x != nil {
 		return x.VersionGaps
+	}
+	return nil
+}
+
+func (x *TenantSettings) GetFormerBroadcastAddresses() []uint32 {
+	if x != nil {
+		return x.FormerBroadcastAddresses
 	}
 	return nil
 }
@@ -1626,7 +1635,7 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\x04Name\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\x04R\x05scope\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\x9a\x02\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\xd8\x02\n" +
 	"\x0eTenantSettings\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1f\n" +
 	"\vmax_subnets\x18\x02 \x01(\rR\n" +
@@ -1636,7 +1645,8 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"max_routes\x18\x05 \x01(\rR\tmaxRoutes\x121\n" +
 	"\x15max_writes_per_second\x18\x06 \x01(\rR\x12maxWritesPerSecond\x12>\n" +
-	"\fversion_gaps\x18\a \x03(\v2\x1b.fathom.state.v1.VersionGapR\vversionGaps\":\n" +
+	"\fversion_gaps\x18\a \x03(\v2\x1b.fathom.state.v1.VersionGapR\vversionGaps\x12<\n" +
+	"\x1aformer_broadcast_addresses\x18\b \x03(\aR\x18formerBroadcastAddresses\":\n" +
 	"\n" +
 	"VersionGap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +

@@ -562,6 +562,11 @@ func (m *TenantSettings) CloneVT() *TenantSettings {
 		}
 		r.VersionGaps = tmpContainer
 	}
+	if rhs := m.FormerBroadcastAddresses; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FormerBroadcastAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1436,6 +1441,15 @@ func (this *TenantSettings) EqualVT(that *TenantSettings) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.FormerBroadcastAddresses) != len(that.FormerBroadcastAddresses) {
+		return false
+	}
+	for i, vx := range this.FormerBroadcastAddresses {
+		vy := that.FormerBroadcastAddresses[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2778,6 +2792,15 @@ func (m *TenantSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FormerBroadcastAddresses) > 0 {
+		for iNdEx := len(m.FormerBroadcastAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.FormerBroadcastAddresses[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerBroadcastAddresses)*4))
+		i--
+		dAtA[i] = 0x42
+	}
 	if len(m.VersionGaps) > 0 {
 		for iNdEx := len(m.VersionGaps) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.VersionGaps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3430,6 +3453,9 @@ func (m *TenantSettings) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.FormerBroadcastAddresses) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.FormerBroadcastAddresses)*4)) + len(m.FormerBroadcastAddresses)*4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6921,6 +6947,58 @@ func (m *TenantSettings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.FormerBroadcastAddresses = append(m.FormerBroadcastAddresses, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.FormerBroadcastAddresses) == 0 {
+					m.FormerBroadcastAddresses = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.FormerBroadcastAddresses = append(m.FormerBroadcastAddresses, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerBroadcastAddresses", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/base64"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/feature"
+)
+
+// idCursorPrefix starts a cursor that has the IDs listed so far. No name starts with it.
+const idCursorPrefix = "~"
+
+// ListSubnets returns a page of a tenant's subnets and the next page's cursor, or "". A subnet can be renamed between
+// pages, so the cursor has the listed IDs instead of the last name. Controllers before feature version 4 accept only a name.
+func (s *Shard) ListSubnets(tenantName string, page Page) (subnets []*fathomv1.Subnet, cursor string, _ error) {
+	if cmp.Or(page.FeatureVersion, feature.Latest) < feature.Version4 && page.After == "" ||
+		page.After != "" && !strings.HasPrefix(page.After, idCursorPrefix) {
+		return listResources(s, kindSubnet, tenantName, page, s.describeSubnet)
+	}
+	tenant, tenantErr := s.FindTenant(tenantName)
+	limit, limitErr := checkPageLimit(page.Limit)
+	listedIDs, cursorErr := decodeIDCursor(page.After)
+	if err := cmp.Or(tenantErr, limitErr, cursorErr); err != nil {
+		return nil, "", err
+	}
+	previousIDs := listedIDs
+	for entry := range s.names.iterate(makeScope(tenant.ID(), kindSubnet), "") {
+		if _, isListed := slices.BinarySearch(previousIDs, entry.id); isListed {
+			continue
+		}
+		if len(subnets) == limit {
+			// Without the IDs of deleted subnets, the cursor stays within the quota.
+			isDeleted := func(id uint64) bool { return !s.usages[tenant.ID()].prefixes[id].IsValid() }
+			return subnets, encodeIDCursor(slices.DeleteFunc(listedIDs, isDeleted)), nil
+		}
+		subnets, listedIDs = append(subnets, s.describeSubnet(entry)), append(listedIDs, entry.id)
+	}
+	return subnets, "", nil
+}
+
+// encodeIDCursor sorts ids, and encodes their differences.
+func encodeIDCursor(ids []uint64) string {
+	slices.Sort(ids)
+	var encoded []byte
+	var previousID uint64
+	for _, id := range ids {
+		encoded, previousID = binary.AppendUvarint(encoded, id-previousID), id
+	}
+	return idCursorPrefix + base64.RawURLEncoding.EncodeToString(encoded)
+}
+
+func decodeIDCursor(cursor string) (ids []uint64, _ error) {
+	encoded, err := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(cursor, idCursorPrefix))
+	for id := uint64(0); len(ids) < MaxSubnetQuota; {
+		difference, length := binary.Uvarint(encoded)
+		if length <= 0 {
+			break
+		}
+		id += difference
+		ids, encoded = append(ids, id), encoded[length:]
+	}
+	if err != nil || len(encoded) > 0 {
+		return nil, newPageTokenError(cursor)
+	}
+	return ids, nil
+}
