@@ -24,11 +24,8 @@ import (
 	"fathom.example/fathom/internal/model/feature"
 )
 
-const (
-	previousRelease = "c72763b"
-	// maxChangePause bounds the time from a write's call until it is in force, while a process is replaced.
-	maxChangePause = 2 * time.Second
-)
+// maxChangePause bounds the time from a write's call until it is in force, while a process is replaced.
+const maxChangePause = 2 * time.Second
 
 var upgradeOrder = []inventory.Role{inventory.Controller, inventory.Gateway, inventory.Frontend, inventory.Simhost}
 
@@ -42,23 +39,29 @@ type upgrade struct {
 	steadyTimes []int64
 }
 
+func TestRollingUpgradeAndRollback(t *testing.T) { checkUpgrade(t, "c72763b", feature.Version2) }
+
+func TestRollingUpgradeAndRollbackOfThirdRelease(t *testing.T) {
+	checkUpgrade(t, "a2b6ac0", feature.Version3)
+}
+
 // The rollback also starts with the controllers, so that each role meets each other one in both releases.
-func TestRollingUpgradeAndRollback(t *testing.T) {
-	u := startPreviousRelease(t)
+func checkUpgrade(t *testing.T, previousRelease string, previousVersion feature.Version) {
+	u := startPreviousRelease(t, previousRelease)
 	stopWrites := u.startWrites()
 	for _, command := range [][]string{u.currentCommand, u.previousCommand} {
 		for _, role := range upgradeOrder {
 			u.replaceProcesses(role, command)
 		}
-		require.EqualValues(t, feature.Version2, u.getStatus(t, u.api).FeatureVersion)
+		require.EqualValues(t, previousVersion, u.getStatus(t, u.api).FeatureVersion)
 	}
 
 	u.replaceProcesses(inventory.Controller, u.currentCommand)
-	u.requireOutdated("2 gateways run the earlier release c72763b: gateway-1, gateway-2")
+	u.requireOutdated("2 gateways run the earlier release " + previousRelease + ": gateway-1, gateway-2")
 	u.replaceProcesses(inventory.Gateway, u.currentCommand)
-	u.requireOutdated("2 frontends run the earlier release c72763b: frontend-1, frontend-2")
+	u.requireOutdated("2 frontends run the earlier release " + previousRelease + ": frontend-1, frontend-2")
 	u.replaceProcesses(inventory.Frontend, u.currentCommand)
-	u.requireOutdated("24 hosts run the earlier release c72763b: host-")
+	u.requireOutdated("24 hosts run the earlier release " + previousRelease + ": host-")
 	require.Equal(t, previousRelease, u.getHost(t, 1).Host.Release)
 	u.replaceProcesses(inventory.Simhost, u.currentCommand)
 	require.Equal(t, feature.GetRelease(), u.getHost(t, 1).Host.Release)
@@ -67,7 +70,7 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 			u.getStatus(t, u.api).Problems)
 	})
 
-	require.Empty(t, u.getStatus(t, u.api).Witnesses)
+	require.Equal(t, previousVersion < feature.Version3, len(u.getStatus(t, u.api).Witnesses) == 0)
 	restart := u.terminate("controller-3")
 	u.waitUntil(func(t *assert.CollectT) {
 		require.Contains(t, u.getStatus(t, u.newPinnedClient("controller-1", waitTimeout)).Problems,
@@ -99,7 +102,7 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 }
 
 // buildPreviousRelease returns a directory with the programs fathom and create_cluster.
-func buildPreviousRelease(t *testing.T) (binaryDirectory string) {
+func buildPreviousRelease(t *testing.T, previousRelease string) (binaryDirectory string) {
 	sourceDirectory := t.TempDir()
 	binaryDirectory = t.TempDir()
 	runProgram := func(directory, explanation string, arguments ...string) {
@@ -116,13 +119,15 @@ func buildPreviousRelease(t *testing.T) (binaryDirectory string) {
 	require.NoError(t, os.CopyFS(filepath.Join(sourceDirectory, "cmd/create_cluster"), os.DirFS("testdata")))
 	// With -trimpath, the build cache does not depend on sourceDirectory.
 	runProgram(sourceDirectory, "build the previous release",
-		"go", "build", "-trimpath", "-buildvcs=false", "-o", binaryDirectory, "./cmd/fathom", "./cmd/create_cluster")
+		"go", "build", "-trimpath", "-buildvcs=false",
+		"-ldflags", "-X fathom.example/fathom/internal/model/feature.packageVersion="+previousRelease,
+		"-o", binaryDirectory, "./cmd/fathom", "./cmd/create_cluster")
 	return binaryDirectory
 }
 
-func startPreviousRelease(t *testing.T) *upgrade {
+func startPreviousRelease(t *testing.T, previousRelease string) *upgrade {
 	// The build precedes the parallel tests, which it would starve.
-	binaryDirectory := buildPreviousRelease(t)
+	binaryDirectory := buildPreviousRelease(t, previousRelease)
 	t.Parallel()
 	directory := filepath.Join(t.ArtifactDir(), "cluster")
 	size, err := json.Marshal(addSizeDefaults(devcluster.Size{}))

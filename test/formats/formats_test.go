@@ -23,40 +23,51 @@ import (
 	"fathom.example/fathom/internal/harness/bench/workload"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/model/feature"
 )
 
-const fixtureDirectory = "testdata/release-1"
+// getFixturePath returns a file of the release that introduced the feature version release.
+func getFixturePath(release feature.Version, name string) string {
+	return fmt.Sprintf("testdata/release-%d/%s", release, name)
+}
 
 func TestMain(m *testing.M) {
 	clitest.RunSubcommandIfPresent()
 	os.Exit(m.Run())
 }
 
-func extractArchive(t *testing.T, name string) string {
+func extractArchive(t *testing.T, release feature.Version, name string) string {
 	directory := t.TempDir()
-	output, err := exec.Command("tar", "-xzf", filepath.Join(fixtureDirectory, name), "-C", directory).CombinedOutput()
+	output, err := exec.Command("tar", "-xzf", getFixturePath(release, name), "-C", directory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return directory
 }
 
 type storedCluster struct {
 	*devcluster.Cluster
-	t *testing.T
+	t       *testing.T
+	release feature.Version
 }
 
-func openStoredCluster(t *testing.T) storedCluster {
+func runForEachRelease(t *testing.T, test func(t *testing.T, c storedCluster)) {
+	for release := feature.Version1; release < feature.Latest; release++ {
+		t.Run(fmt.Sprint("release-", release), func(t *testing.T) { test(t, openStoredCluster(t, release)) })
+	}
+}
+
+func openStoredCluster(t *testing.T, release feature.Version) storedCluster {
 	// The stored addresses are fixed, so concurrent test processes take turns.
 	lock, err := os.OpenFile(filepath.Join(os.TempDir(), "fathom-formats.lock"), os.O_CREATE|os.O_RDONLY, 0o644)
 	require.NoError(t, err)
 	t.Cleanup(func() { lock.Close() })
 	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
 
-	directory := extractArchive(t, "cluster.tar.gz")
+	directory := extractArchive(t, release, "cluster.tar.gz")
 	extendCertificates(t, directory)
 	cluster, err := devcluster.Open(directory)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Kill(cluster.ListNames(inventory.Roles...)...)) })
-	return storedCluster{Cluster: cluster, t: t}
+	return storedCluster{Cluster: cluster, t: t, release: release}
 }
 
 func (c storedCluster) start() {
@@ -83,7 +94,7 @@ func (c storedCluster) requireOutput(commandLine, expected string) {
 
 // requireRecordedOutputs repeats the recorded commands whose file names match pattern.
 func (c storedCluster) requireRecordedOutputs(pattern string, ignoredFields ...string) {
-	paths, err := filepath.Glob(filepath.Join(fixtureDirectory, "expected", pattern))
+	paths, err := filepath.Glob(getFixturePath(c.release, "expected/"+pattern))
 	require.NoError(c.t, err)
 	require.NotEmpty(c.t, paths)
 	for _, path := range paths {
@@ -136,20 +147,22 @@ func requireIncluded(t *testing.T, expected, actual any, path string) {
 	}
 }
 
-func TestClusterDirectoryReplaysToTheSameState(t *testing.T) {
-	c := openStoredCluster(t)
+func TestClusterDirectoryReplaysToTheSameState(t *testing.T) { runForEachRelease(t, checkReplay) }
+
+func checkReplay(t *testing.T, c storedCluster) {
 	c.start()
 	c.requireRecordedOutputs("*")
 	c.requireOutput("apply -f acme.yaml", `{"changes": []}`)
 	c.requireEnforcement()
-	require.Equal(t, json.Number("1"), c.runCommand("status")["feature_version"])
-	require.Equal(t, json.Number("3"), c.runCommand("cluster finalize")["feature_version"])
+	require.Equal(t, json.Number(fmt.Sprint(c.release)), c.runCommand("status")["feature_version"])
+	require.Equal(t, json.Number(fmt.Sprint(feature.Latest)), c.runCommand("cluster finalize")["feature_version"])
 	c.requireOutput("port delete added -t acme --wait --timeout 30s", `{"in_force": true}`)
-	c.requireOutput("status", `{"feature_version": 3}`)
+	c.requireOutput("status", fmt.Sprintf(`{"feature_version": %d}`, feature.Latest))
 }
 
-func TestBackupRestoresTheSameResources(t *testing.T) {
-	c := openStoredCluster(t)
+func TestBackupRestoresTheSameResources(t *testing.T) { runForEachRelease(t, checkRestore) }
+
+func checkRestore(t *testing.T, c storedCluster) {
 	require.NoError(t, os.RemoveAll(filepath.Join(c.Directory, "data/controller-1")))
 	c.runCommand("cluster restore backup --credentials controller-1 --data-dir data/controller-1 " +
 		"--revocations-from data/controller-2")
@@ -162,13 +175,13 @@ func TestBackupRestoresTheSameResources(t *testing.T) {
 
 func TestAgentAddressesLoad(t *testing.T) {
 	var addresses agent.Addresses
-	require.NoError(t, addresses.LoadDefaults(filepath.Join(extractArchive(t, "cluster.tar.gz"), "fenced")))
+	require.NoError(t, addresses.LoadDefaults(filepath.Join(extractArchive(t, feature.Version1, "cluster.tar.gz"), "fenced")))
 	require.Equal(t, "127.0.0.2:6081", addresses.UnderlayAddress.String())
 	require.Len(t, addresses.Frontends, 1)
 }
 
 func TestRecordedRunGivesTheSameMeasurements(t *testing.T) {
-	directory := extractArchive(t, "run.tar.gz")
+	directory := extractArchive(t, feature.Version1, "run.tar.gz")
 	loaded, err := workload.Load(filepath.Join(directory, "original-workload.yaml"), workload.Overrides{})
 	require.NoError(t, err)
 	require.EqualValues(t, 50, loaded.Fleet.Ports)
