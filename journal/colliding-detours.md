@@ -9,3 +9,5 @@
 **Test.** `TestEveryUnreachableHostGetsADetour`.
 
 **Cost.** About 200 bytes per host, and a mutex and a map lookup per packet in place of an atomic load.
+
+**One unexplained run.** The case passed in 13 of 14 runs after the fix. In the other, both detours worked at first, and both hosts later lost about 800 packets each. A benchmark was starving its four cores; the logs were not kept.

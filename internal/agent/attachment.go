@@ -33,7 +33,8 @@ type attachment struct {
 	configurer configurer
 
 	// outbound serves the guest's frames.
-	outbound *worker.Queue[frameBatch]
+	outbound  *worker.Queue[frameBatch]
+	closeOnce sync.Once
 }
 
 // openAttachment makes the guest's frames queue until forwardFrames runs.
@@ -133,7 +134,9 @@ func (a *attachment) dropQueuedFrames() {
 }
 
 // close stops forwarding and leaves the device as it is.
-func (a *attachment) close() {
+func (a *attachment) close() { a.closeOnce.Do(a.stopForwarding) }
+
+func (a *attachment) stopForwarding() {
 	a.configurer.setPort(nil)
 	a.outbound.Close()
 	a.dropQueuedFrames()

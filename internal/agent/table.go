@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,14 +37,14 @@ type portTable struct {
 	// owner marks this agent's devices.
 	owner uint64
 
-	// changeMutex serializes changes of attachments. They take milliseconds, for which the session must not wait.
-	// It is not held while a guest's interface is configured, because the guest controls how long that takes.
+	// changeMutex serializes the creation of devices with the release of adopted ones, which another port can take.
+	// Everything else holds only the lock of its port, because a guest controls how long it takes or how often.
 	changeMutex sync.Mutex
+	// mutex guards ports and attachments.
 	mutex       sync.Mutex
 	ports       map[uint64]*core.Port
-	// attachments is written with both mutexes held, and read with either.
 	attachments map[uint64]*attachment
-	// lockedPorts has the ID of each port for which a request of the local API is in progress.
+	// lockedPorts has the ID of each port whose attachment is being changed.
 	lockedPorts sync.Map
 	// portChanges is broadcast after each change of ports or lockedPorts.
 	portChanges notify.Signal
@@ -111,7 +113,7 @@ func (t *portTable) addAttachment(attached *attachment) error {
 	return nil
 }
 
-// removeAttachment requires changeMutex.
+// removeAttachment requires lockPort.
 func (t *portTable) removeAttachment(attached *attachment, cause string) {
 	t.mutex.Lock()
 	delete(t.attachments, attached.device.PortID)
@@ -120,16 +122,30 @@ func (t *portTable) removeAttachment(attached *attachment, cause string) {
 	slog.Info("port detached", "port_id", attached.device.PortID, "device", attached.device.Name(), "cause", cause)
 }
 
-// findAttachment returns the attachment of portID, or nil. It removes one whose device was deleted, and requires
-// changeMutex.
-func (t *portTable) findAttachment(portID uint64) *attachment {
-	if attached := t.attachments[portID]; attached != nil && attached.pollDevice() {
-		t.removeAttachment(attached, "device deleted")
-	}
+func (t *portTable) getAttachment(portID uint64) *attachment {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	return t.attachments[portID]
 }
 
-// lockPort serializes the requests for portID.
+func (t *portTable) listAttachments() []*attachment {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Values(t.attachments))
+}
+
+// findAttachment returns the attachment of portID, or nil. It removes one whose device was deleted, and requires
+// lockPort.
+func (t *portTable) findAttachment(portID uint64) *attachment {
+	attached := t.getAttachment(portID)
+	if attached != nil && attached.pollDevice() {
+		t.removeAttachment(attached, "device deleted")
+		return nil
+	}
+	return attached
+}
+
+// lockPort serializes the changes of the attachment of portID.
 func (t *portTable) lockPort(ctx context.Context, portID uint64) (unlock func(), err error) {
 	err = t.portChanges.WaitUntil(ctx, func() bool {
 		_, isBusy := t.lockedPorts.LoadOrStore(portID, true)
@@ -174,8 +190,6 @@ func (t *portTable) attachPort(ctx context.Context, portID uint64, target device
 // findReusableAttachment returns the attachment of portID, or nil. It ends an attachment to an earlier namespace at
 // the path of target, such as that of a container before its restart.
 func (t *portTable) findReusableAttachment(portID uint64, target device.Target) (*attachment, error) {
-	t.changeMutex.Lock()
-	defer t.changeMutex.Unlock()
 	existing := t.findAttachment(portID)
 	if existing == nil || !existing.device.HasTarget(target) || !existing.device.IsNamespaceReplaced() {
 		return existing, nil
@@ -213,8 +227,6 @@ func (t *portTable) startAttachment(guestDevice *device.Device, target device.Ta
 		attached.close()
 		return err
 	}
-	t.changeMutex.Lock()
-	defer t.changeMutex.Unlock()
 	if err := t.addAttachment(attached); err != nil {
 		return err
 	}
@@ -223,13 +235,18 @@ func (t *portTable) startAttachment(guestDevice *device.Device, target device.Ta
 }
 
 // pollDevices counts the kernel's drops, ends the attachments whose devices were deleted, and calls action for the others.
-func (t *portTable) pollDevices(action func(*attachment)) {
-	t.changeMutex.Lock()
-	defer t.changeMutex.Unlock()
-	for portID := range t.attachments {
-		if attached := t.findAttachment(portID); attached != nil {
+func (t *portTable) pollDevices(ctx context.Context, action func(*attachment)) {
+	for _, attached := range t.listAttachments() {
+		if !attached.pollDevice() {
 			action(attached)
+			continue
 		}
+		go func() {
+			if unlock, err := t.lockPort(ctx, attached.device.PortID); err == nil {
+				defer unlock()
+				t.findAttachment(attached.device.PortID)
+			}
+		}()
 	}
 }
 
@@ -239,9 +256,7 @@ func (t *portTable) detachPort(ctx context.Context, portID uint64) error {
 		return err
 	}
 	defer unlock()
-	t.changeMutex.Lock()
-	defer t.changeMutex.Unlock()
-	if attached := t.attachments[portID]; attached != nil {
+	if attached := t.getAttachment(portID); attached != nil {
 		return t.removeDevice(attached, "request")
 	}
 	orphan, err := device.FindOrphan(t.owner, portID)
@@ -251,8 +266,12 @@ func (t *portTable) detachPort(ctx context.Context, portID uint64) error {
 	return cmp.Or(err, fmt.Errorf("port_id %d is %w", portID, errNotAttached))
 }
 
-// removeDevice ends an attachment with its device. It requires changeMutex.
+// removeDevice ends an attachment with its device. It requires lockPort.
 func (t *portTable) removeDevice(attached *attachment, cause string) error {
+	if attached.device.IsAdopted {
+		t.changeMutex.Lock()
+		defer t.changeMutex.Unlock()
+	}
 	attached.pollDevice() // The device's counters end with it.
 	if err := attached.device.Remove(); err != nil {
 		return err
@@ -268,9 +287,9 @@ func (t *portTable) maintainAttachments(ctx context.Context) {
 	for {
 		select {
 		case <-polls:
-			t.pollDevices((*attachment).refreshNeighbors)
+			t.pollDevices(ctx, (*attachment).refreshNeighbors)
 		case <-announcements:
-			t.pollDevices((*attachment).sendAnnouncements)
+			t.pollDevices(ctx, (*attachment).sendAnnouncements)
 		case <-ctx.Done():
 			return
 		}
@@ -279,11 +298,9 @@ func (t *portTable) maintainAttachments(ctx context.Context) {
 
 // closeAttachments leaves the devices for the agent's next run.
 func (t *portTable) closeAttachments() {
-	t.changeMutex.Lock()
-	defer t.changeMutex.Unlock()
 	// Closing a packet socket waits for an RCU grace period. Concurrent closes share one.
 	var closes sync.WaitGroup
-	for _, attached := range t.attachments {
+	for _, attached := range t.listAttachments() {
 		closes.Go(attached.close)
 	}
 	closes.Wait()

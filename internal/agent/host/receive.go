@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"time"
 
 	"fathom.example/fathom/internal/agent/worker"
 	"fathom.example/fathom/internal/network/packet"
@@ -11,18 +12,26 @@ import (
 const (
 	// readBatchSize is the number of messages per recvmmsg call. Each can hold 64 KiB of coalesced datagrams.
 	readBatchSize = 32
-	// maxDrainBatches bounds how long a flood of packets can delay an update.
-	maxDrainBatches = 256
+	// maxDrainTime bounds how long a flood of packets can delay an update. A guest controls the time of each delivery.
+	maxDrainTime = 20 * time.Millisecond
+	// minDrainCount datagrams are processed in any case, so that a pause of the process does not end a drain.
+	minDrainCount = 1024
 )
 
 // receiveBatch processes one batch of the main socket's datagrams, and returns true if its queue is then empty.
 func (i *instance) receiveBatch(reader *underlay.Reader) bool {
+	_, isDrained := i.receiveCountedBatch(reader)
+	return isDrained
+}
+
+func (i *instance) receiveCountedBatch(reader *underlay.Reader) (datagramCount int, isDrained bool) {
 	i.receiveMutex.Lock()
 	defer i.receiveMutex.Unlock()
 	if i.isStopped {
-		return true
+		return 0, true
 	}
 	datagrams, isDrained := i.readDatagrams(reader, i.socket)
+	datagramCount = len(datagrams)
 	for len(datagrams) > 0 {
 		index := slices.IndexFunc(datagrams, func(datagram packet.Datagram) bool { return isSessionDatagram(datagram.Data) })
 		if index < 0 {
@@ -36,7 +45,7 @@ func (i *instance) receiveBatch(reader *underlay.Reader) bool {
 		step.end()
 		datagrams = datagrams[index+1:]
 	}
-	return isDrained
+	return datagramCount, isDrained
 }
 
 func (i *instance) readDatagrams(reader *underlay.Reader, socket *underlay.Socket) (_ []packet.Datagram, isDrained bool) {
@@ -92,8 +101,11 @@ func (i *instance) drainSocket() {
 	if drainer.reader == nil {
 		drainer.reader = underlay.NewReader(readBatchSize)
 	}
-	for range maxDrainBatches {
-		if i.receiveBatch(drainer.reader) {
+	deadline := time.Now().Add(maxDrainTime)
+	for totalCount := 0; ; {
+		count, isDrained := i.receiveCountedBatch(drainer.reader)
+		totalCount += max(count, 1) // A failed read must not be repeated without end.
+		if isDrained || totalCount >= minDrainCount && time.Now().After(deadline) {
 			return
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/safchain/ethtool"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
@@ -53,8 +54,12 @@ func (d *Device) open(interfaceName string) error {
 	if d.link.EncapType != "ether" {
 		return fmt.Errorf("link type is %s, expected ether", d.link.EncapType)
 	}
+	transmitQueueCount, err := countTransmitQueues(d.link)
+	if err != nil {
+		return fmt.Errorf("count transmit queues: %w", err)
+	}
 	for queue := range d.link.NumRxQueues {
-		socket := &Socket{device: d}
+		socket := &Socket{device: d, hasTransmitQueue: queue < transmitQueueCount}
 		if err := socket.open(queue); err != nil {
 			// NumRxQueues includes the queues that are not configured.
 			if closeError := socket.Close(); queue == 0 || !errors.Is(err, unix.EINVAL) {
@@ -69,6 +74,19 @@ func (d *Device) open(interfaceName string) error {
 		return err
 	}
 	return d.attachProgram()
+}
+
+func countTransmitQueues(link *netlink.LinkAttrs) (int, error) {
+	tool, err := ethtool.NewEthtool()
+	if err != nil {
+		return 0, err
+	}
+	defer tool.Close()
+	channels, err := tool.GetChannels(link.Name)
+	if errors.Is(err, unix.EOPNOTSUPP) { // The driver's queues cannot be configured.
+		return link.NumTxQueues, nil
+	}
+	return int(channels.TxCount + channels.CombinedCount), err
 }
 
 // Close ends the redirection. No Socket may be in use.

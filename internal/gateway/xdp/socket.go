@@ -41,6 +41,10 @@ const (
 
 // Socket is the AF_XDP socket of one queue. It is not safe for concurrent use, except for ReadStatistics.
 type Socket struct {
+	// hasTransmitQueue is false if the interface has only a receive queue with the socket's index. The kernel then
+	// never sends the socket's frames.
+	hasTransmitQueue bool
+
 	device   *Device
 	fd       int
 	mappings [][]byte
@@ -94,6 +98,9 @@ func (s *Socket) ReadFillRatio() (float64, error) {
 // Send queues a copy of datagram, without a UDP checksum. It returns false if the caller must send it
 // through the kernel instead: the next hop is unknown, the datagram exceeds the MTU, or no frame is free.
 func (s *Socket) Send(destination netip.AddrPort, datagram []byte) bool {
+	if !s.hasTransmitQueue {
+		return false
+	}
 	device := s.device
 	udpLength := packet.UDPHeaderLength + len(datagram)
 	mac, isKnown := device.nextHops.Load().findMAC(destination.Addr())

@@ -255,3 +255,12 @@ func TestOpenNamesTheInterfaceInErrors(t *testing.T) {
 	_, err = Open("gateway", gatewayAddress)
 	require.ErrorIs(t, err, unix.EBUSY)
 }
+
+func TestSocketWithoutTransmitQueueLeavesDatagramsToTheKernel(t *testing.T) {
+	f := newFixtureWithMTU(t, geneve.DefaultUnderlayMTU, func(t *testing.T) {
+		(&fixture{t: t}).runScript("ethtool --set-channels gateway tx 1")
+	})
+	f.resolveRouter()
+	require.True(t, f.device.Sockets[0].Send(f.host.Address(), []byte{1}))
+	require.False(t, f.device.Sockets[1].Send(f.host.Address(), []byte{1}))
+}

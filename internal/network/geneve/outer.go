@@ -17,8 +17,7 @@ const (
 // GetOuterFields returns what the outer headers of datagram take from its content. The ECN field is that of the inner
 // packet, as in the normal mode of RFC 6040. The result is zero for a datagram of another protocol.
 func GetOuterFields(datagram []byte) (fields packet.OuterFields) {
-	if len(datagram) < HeaderLength || datagram[0] != versionAndOptionLength ||
-		binary.BigEndian.Uint32(datagram[offsetOption:]) != optionHeader {
+	if !hasHeader(datagram) {
 		return fields
 	}
 	fields.SourcePortIndex = datagram[offsetSubpathIndex] % SubpathCount
@@ -26,6 +25,19 @@ func GetOuterFields(datagram []byte) (fields packet.OuterFields) {
 		fields.ECN = packet.GetECN(datagram[HeaderLength:])
 	}
 	return fields
+}
+
+// GetDestinationPortID returns the port whose receive queue takes datagram, or 0 if it is not a data packet.
+func GetDestinationPortID(datagram []byte) uint64 {
+	if !hasHeader(datagram) || ControlType(datagram[OffsetControl]) != ControlNone {
+		return 0
+	}
+	return binary.BigEndian.Uint64(datagram[OffsetDestinationPortID:])
+}
+
+func hasHeader(datagram []byte) bool {
+	return len(datagram) >= HeaderLength && datagram[0] == versionAndOptionLength &&
+		binary.BigEndian.Uint32(datagram[offsetOption:]) == optionHeader
 }
 
 // GetReplyAddress returns the address on which the sender of a datagram from source receives.

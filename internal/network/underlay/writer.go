@@ -58,6 +58,7 @@ type writeEntry struct {
 type writeGroup struct {
 	destination   netip.AddrPort
 	outer         packet.OuterFields
+	portID        uint64
 	segmentLength int
 	totalLength   int
 	count         int
@@ -115,10 +116,13 @@ func (writer *Writer) enqueue(destination netip.AddrPort, data []byte) {
 func (writer *Writer) addToGroup(entryIndex uint16) *writeGroup {
 	entry := &writer.entries[entryIndex]
 	outer := geneve.GetOuterFields(entry.data)
+	// The receiving host selects a port's queue by the first datagram of a message.
+	portID := geneve.GetDestinationPortID(entry.data)
 	tableIndex := hashDestination(entry.destination) ^ uint16(outer.SourcePortIndex)
 	if groupIndex := int(writer.groupTable[tableIndex]); groupIndex < len(writer.groups) {
 		group := &writer.groups[groupIndex]
-		if group.destination == entry.destination && group.outer == outer && group.canAppend(len(entry.data)) {
+		if group.destination == entry.destination && group.outer == outer && group.portID == portID &&
+			group.canAppend(len(entry.data)) {
 			writer.entries[group.last].next = entryIndex
 			group.last = entryIndex
 			group.count++
@@ -130,6 +134,7 @@ func (writer *Writer) addToGroup(entryIndex uint16) *writeGroup {
 	writer.groups = append(writer.groups, writeGroup{
 		destination:   entry.destination,
 		outer:         outer,
+		portID:        portID,
 		segmentLength: len(entry.data),
 		totalLength:   len(entry.data),
 		count:         1,
