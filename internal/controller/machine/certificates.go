@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"crypto/ecdsa"
+	"crypto/x509"
 	"fmt"
 	"slices"
 
@@ -28,4 +30,23 @@ func (s *System) setCertificatePolicy(
 	}
 	response := &fathomv1.UpdateCertificatePolicyResponse{Version: command.GetPolicy().GetVersion()}
 	return &commandv1.Result{CertificatePolicy: response}, s.registry.SetCertificatePolicy(command.GetPolicy()), nil
+}
+
+// findAuthorityKey returns the private key of the newest authority in policy, or nil if no history has it.
+func findAuthorityKey(histories []*History, policy *certificatev1.Policy) []byte {
+	authorities := policy.GetAuthorities()
+	if len(authorities) == 0 {
+		return nil
+	}
+	authority, err := x509.ParseCertificate(authorities[len(authorities)-1])
+	if err != nil {
+		return nil
+	}
+	for _, history := range histories {
+		parsed, _ := x509.ParsePKCS8PrivateKey(history.authorityKey)
+		if key, isECDSA := parsed.(*ecdsa.PrivateKey); isECDSA && key.PublicKey.Equal(authority.PublicKey) {
+			return history.authorityKey
+		}
+	}
+	return nil
 }

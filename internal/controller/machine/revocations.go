@@ -109,6 +109,7 @@ func (h *History) addPacketKeys(revocations *commandv1.Revocations, histories []
 	if !chosen.EqualVT(h.getKeySet()) {
 		chosen.Version = version
 		revocations.PacketKeys = chosen
+		revocations.AuthorityKey = findAuthorityKey(histories, chosen.CertificatePolicy)
 	}
 }
 
@@ -191,6 +192,9 @@ func (s *System) ApplyEpochPayload(payload []byte) {
 	if keys := revocations.PacketKeys; keys.GetVersion() > s.registry.Replica().PacketKeys().GetVersion() &&
 		!hasRetiredKey(keys, s.payloadLedger.GetKeyFingerprints()) {
 		s.registry.ReplacePacketKeys(keys)
+		if len(revocations.AuthorityKey) > 0 {
+			s.authorityKey = revocations.AuthorityKey
+		}
 	}
 }
 

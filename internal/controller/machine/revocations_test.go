@@ -5,10 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	"fathom.example/fathom/internal/controller/requestlog"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 const rotationStepCount = 3
@@ -119,4 +121,29 @@ func TestOlderPayloadUndoesNothing(t *testing.T) {
 	survivor.LoadPendingEpoch(1, payloads)
 	require.Len(t, survivor.listValidTokens(), 1)
 	require.EqualValues(t, 3, survivor.getKeySet().SendingKeyId)
+}
+
+func TestImportedAuthorityHasItsKey(t *testing.T) {
+	s := newTestSystem(t, feature.Latest)
+	survivor := s.clone()
+	certificate, key, err := auth.GenerateAuthority("cluster")
+	require.NoError(t, err)
+	s.applyCommand(&commandv1.SystemCommand{Kind: &commandv1.SystemCommand_SetCertificatePolicy{
+		SetCertificatePolicy: &commandv1.SetCertificatePolicy{
+			Policy: &certificatev1.Policy{Version: 2, Authorities: [][]byte{certificate}}, AuthorityKey: key,
+		},
+	}})
+	survivor.prepareRecovery(s.History)
+	require.Equal(t, key, survivor.authorityKey)
+}
+
+func TestRecoveryFencesAHostThatOnlyAnotherSurvivorHas(t *testing.T) {
+	lost := newTestSystem(t, feature.Latest)
+	prepared := lost.clone()
+	hostID := lost.enrollHost(1)
+	ahead := lost.clone()
+	lost.deleteHost(hostID)
+	ahead.ApplyEpochPayload(prepared.buildPayload(lost.History))
+	host, _ := ahead.registry.Replica().Host(hostID)
+	require.True(t, host.Fenced)
 }

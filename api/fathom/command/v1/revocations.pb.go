@@ -35,8 +35,10 @@ type Revocations struct {
 	PacketKeys *v11.PacketKeySet `protobuf:"bytes,4,opt,name=packet_keys,json=packetKeys,proto3" json:"packet_keys,omitempty"`
 	// See RevocationLedger.
 	KeyFingerprints []uint64 `protobuf:"fixed64,5,rep,packed,name=key_fingerprints,json=keyFingerprints,proto3" json:"key_fingerprints,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With packet_keys: the private key of the newest authority in its certificate policy, if that is not the first.
+	AuthorityKey  []byte `protobuf:"bytes,6,opt,name=authority_key,json=authorityKey,proto3" json:"authority_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Revocations) Reset() {
@@ -100,6 +102,13 @@ func (x *Revocations) GetPacketKeys() *v11.PacketKeySet {
 func (x *Revocations) GetKeyFingerprints() []uint64 {
 	if x != nil {
 		return x.KeyFingerprints
+	}
+	return nil
+}
+
+func (x *Revocations) GetAuthorityKey() []byte {
+	if x != nil {
+		return x.AuthorityKey
 	}
 	return nil
 }
@@ -173,14 +182,15 @@ var File_fathom_command_v1_revocations_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_revocations_proto_rawDesc = "" +
 	"\n" +
-	"#fathom/command/v1/revocations.proto\x12\x11fathom.command.v1\x1a\x1bfathom/state/v1/state.proto\x1a\x1ffathom/v1/cluster_service.proto\"\xeb\x01\n" +
+	"#fathom/command/v1/revocations.proto\x12\x11fathom.command.v1\x1a\x1bfathom/state/v1/state.proto\x1a\x1ffathom/v1/cluster_service.proto\"\x90\x02\n" +
 	"\vRevocations\x12\x19\n" +
 	"\bhost_ids\x18\x01 \x03(\x04R\ahostIds\x12\x1b\n" +
 	"\ttoken_ids\x18\x02 \x03(\x04R\btokenIds\x129\n" +
 	"\x0foperator_tokens\x18\x03 \x03(\v2\x10.fathom.v1.TokenR\x0eoperatorTokens\x12>\n" +
 	"\vpacket_keys\x18\x04 \x01(\v2\x1d.fathom.state.v1.PacketKeySetR\n" +
 	"packetKeys\x12)\n" +
-	"\x10key_fingerprints\x18\x05 \x03(\x06R\x0fkeyFingerprints\"u\n" +
+	"\x10key_fingerprints\x18\x05 \x03(\x06R\x0fkeyFingerprints\x12#\n" +
+	"\rauthority_key\x18\x06 \x01(\fR\fauthorityKey\"u\n" +
 	"\x10RevocationLedger\x12\x19\n" +
 	"\bhost_ids\x18\x01 \x03(\x04R\ahostIds\x12\x1b\n" +
 	"\ttoken_ids\x18\x02 \x03(\x04R\btokenIds\x12)\n" +

@@ -60,6 +60,11 @@ func (m *Revocations) CloneVT() *Revocations {
 		copy(tmpContainer, rhs)
 		r.KeyFingerprints = tmpContainer
 	}
+	if rhs := m.AuthorityKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AuthorityKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -163,6 +168,9 @@ func (this *Revocations) EqualVT(that *Revocations) bool {
 			return false
 		}
 	}
+	if string(this.AuthorityKey) != string(that.AuthorityKey) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -245,6 +253,13 @@ func (m *Revocations) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AuthorityKey) > 0 {
+		i -= len(m.AuthorityKey)
+		copy(dAtA[i:], m.AuthorityKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AuthorityKey)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if len(m.KeyFingerprints) > 0 {
 		for iNdEx := len(m.KeyFingerprints) - 1; iNdEx >= 0; iNdEx-- {
@@ -470,6 +485,10 @@ func (m *Revocations) SizeVT() (n int) {
 	}
 	if len(m.KeyFingerprints) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.KeyFingerprints)*8)) + len(m.KeyFingerprints)*8
+	}
+	l = len(m.AuthorityKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -829,6 +848,40 @@ func (m *Revocations) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeyFingerprints", wireType)
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuthorityKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AuthorityKey = append(m.AuthorityKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.AuthorityKey == nil {
+				m.AuthorityKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
