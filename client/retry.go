@@ -104,11 +104,9 @@ func sleep(ctx context.Context, delay time.Duration) bool {
 // interceptUnary sends a unary call to its tenant's leader, and then to the controllers in turn until one answers it.
 func (c *Client) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		timeout := c.timeout
-		if wait, ok := request.Any().(*fathomv1.WaitForVersionRequest); ok {
-			timeout += time.Duration(wait.GetTimeoutMs()) * time.Millisecond
-		}
-		deadline := time.Now().Add(timeout)
+		wait, isWait := request.Any().(*fathomv1.WaitForVersionRequest)
+		waitDeadline := time.Now().Add(time.Duration(wait.GetTimeoutMs()) * time.Millisecond)
+		deadline := waitDeadline.Add(c.timeout)
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 
@@ -133,6 +131,11 @@ func (c *Client) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			}
 			if !connect.IsWireError(err) && ctx.Err() == nil {
 				target.markFailed()
+			}
+			if isWait {
+				wait = wait.CloneVT()
+				wait.TimeoutMs = uint32(max(time.Until(waitDeadline), 0).Milliseconds())
+				request = replaceMessage(request, wait)
 			}
 			target = nil
 			if connect.CodeOf(err) == connect.CodeResourceExhausted {
@@ -161,6 +164,11 @@ func addRequestID(request connect.AnyRequest) connect.AnyRequest {
 	}
 	message = proto.Clone(message)
 	message.ProtoReflect().Set(field, protoreflect.ValueOfString(NewRequestID()))
+	return replaceMessage(request, message)
+}
+
+// replaceMessage returns a copy of request with another message of the same type.
+func replaceMessage(request connect.AnyRequest, message proto.Message) connect.AnyRequest {
 	// request is a *connect.Request of a type that an interceptor cannot name.
 	copied := reflect.New(reflect.TypeOf(request).Elem())
 	copied.Elem().Set(reflect.ValueOf(request).Elem())

@@ -59,7 +59,7 @@ func (t *transport) dialEndpoint(ctx context.Context, dialer *tls.Dialer) (net.C
 		return nil, failure
 	}
 	startTime := time.Now()
-	connection, err := dialer.DialContext(ctx, "tcp", target.address)
+	connection, err := dialMonitored(ctx, dialer, target.address)
 	switch {
 	case !slices.Contains(t.endpoints, target): // It may never be dialed again, so its duration would not be updated.
 	case os.IsTimeout(err):
@@ -75,8 +75,8 @@ func (t *transport) dialEndpoint(ctx context.Context, dialer *tls.Dialer) (net.C
 	return connection, nil
 }
 
-// transport is the connect.HTTPClient of a cluster. HTTP/2 pings detect a
-// paused or unreachable controller, which fails the calls on its connection.
+// transport is the connect.HTTPClient of a cluster. HTTP/2 pings make an idle controller answer, so
+// silence shows a paused or unreachable one, and fails the calls on its connection.
 type transport struct {
 	// pools is indexed by the number of doublings of the failover timeout.
 	pools         [maxDoublingCount + 1]*http.Transport
@@ -105,8 +105,8 @@ func (t *transport) newConnectionPool(tlsConfig *tls.Config, failoverTimeout tim
 		IdleConnTimeout: 10 * time.Second,
 		HTTP2: &http.HTTP2Config{
 			SendPingTimeout:  failoverTimeout / 4,
-			PingTimeout:      failoverTimeout * 3 / 4,
-			WriteByteTimeout: failoverTimeout,
+			PingTimeout:      max(failoverTimeout, MaxTimeout),
+			WriteByteTimeout: max(failoverTimeout, MaxTimeout),
 			MaxReadFrameSize: 64 << 10,
 		},
 	}
@@ -146,6 +146,9 @@ func (t *transport) Do(request *http.Request) (*http.Response, error) {
 	request = request.Clone(
 		context.WithValue(request.Context(), dialRequestKey{}, dialRequest{target, target.lastDialError.Load()}),
 	)
+	if request.Body != nil && request.Body != http.NoBody {
+		request.Body = framedBody{request.Body}
+	}
 	request.URL.Host = target.address
 	request.Host = target.address
 	request.Header.Set("Authorization", t.authorization)

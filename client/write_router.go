@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -134,7 +133,7 @@ func (r *writeRouter) getLeaderAddress(tenant string) string {
 	if len(r.leaderAddresses) < 2 {
 		return ""
 	}
-	return r.leaderAddresses[input.ShardOfName(strings.TrimSpace(tenant), len(r.leaderAddresses)-1)]
+	return r.leaderAddresses[input.ShardOfName(input.Trim(tenant), len(r.leaderAddresses)-1)]
 }
 
 func (r *writeRouter) findStream(leaderAddress string, excluded *writeStream) *writeStream {
@@ -230,7 +229,7 @@ func (r *writeRouter) mergeLeaderAddresses(previous, addresses []string) {
 		// The former leader may be slow or silent. Its writes are retried without waiting for its connection to fail.
 		if former := r.streams[r.leaderAddresses[shardIndex]]; former != nil {
 			isMoved := func(tenant string) bool {
-				return input.ShardOfName(strings.TrimSpace(tenant), len(addresses)-1) == shardIndex
+				return input.ShardOfName(input.Trim(tenant), len(addresses)-1) == shardIndex
 			}
 			changeTime := time.Now()
 			time.AfterFunc(formerLeaderTimeout, func() { former.abandonWrites(isMoved, changeTime) })
