@@ -67,6 +67,8 @@ type Queue[Buffer any] struct {
 
 	helpers     sync.WaitGroup
 	helperCount atomic.Int32
+	// drainMutex is held by the goroutine of Drain, which can outlast the call.
+	drainMutex sync.Mutex
 
 	// Only the queue's own goroutine uses the remaining fields.
 	watcher          *watcher
@@ -97,6 +99,8 @@ func (q *Queue[Buffer]) Run() { q.watcher.run(q.serveUntilIdle) }
 func (q *Queue[Buffer]) Close() error {
 	q.isClosed.Store(true)
 	err := q.watcher.close()
+	q.drainMutex.Lock()
+	defer q.drainMutex.Unlock()
 	q.helpers.Wait()
 	return err
 }
@@ -215,9 +219,25 @@ func (q *Queue[Buffer]) takeTurn() Turn {
 	return Turn{&q.order, q.readCount - 1}
 }
 
-// Drain serves the queue on the calling goroutine until it is empty or until deadline, and waits for the batches that
-// are in progress.
+// Drain returns when the queue has been empty and the batches that were then in progress have ended, or at deadline.
+// A guest controls the duration of a batch, so the caller runs none.
 func (q *Queue[Buffer]) Drain(deadline time.Time) {
+	if !time.Now().Before(deadline) || !q.drainMutex.TryLock() {
+		return
+	}
+	drained := make(chan struct{})
+	go func() {
+		defer close(drained)
+		defer q.drainMutex.Unlock()
+		q.serveUntilDrained(deadline)
+	}()
+	select {
+	case <-drained:
+	case <-time.After(time.Until(deadline)):
+	}
+}
+
+func (q *Queue[Buffer]) serveUntilDrained(deadline time.Time) {
 	for isDrained := false; !isDrained && time.Now().Before(deadline); {
 		isDrained = q.serveBatch().isDrained
 	}

@@ -86,3 +86,20 @@ func TestQueueKeepsOrderAndMissesNoWakeUp(t *testing.T) {
 	}
 	require.NoError(t, queue.Close())
 }
+
+func TestDrainEndsAtItsDeadlineDuringASlowBatch(t *testing.T) {
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM, 0)
+	require.NoError(t, err)
+	defer unix.Close(descriptors[0])
+	defer unix.Close(descriptors[1])
+	blocked := numberSource{descriptors[0], make(chan uint64)}
+	queue, err := NewQueue(NewScheduler(1), descriptors[0], blocked, &sync.Pool{New: func() any { return new([8]byte) }})
+	require.NoError(t, err)
+	_, err = unix.Write(descriptors[1], make([]byte, 8))
+	require.NoError(t, err)
+	release := time.AfterFunc(10*time.Second, func() { <-blocked.numbers })
+	queue.Drain(time.Now().Add(50 * time.Millisecond))
+	queue.Drain(time.Now().Add(50 * time.Millisecond))
+	require.True(t, release.Reset(0), "Drain waited for the batch")
+	require.NoError(t, queue.Close())
+}

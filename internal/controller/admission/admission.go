@@ -47,6 +47,8 @@ const (
 	maxConcurrentLists = 2
 	// burstSeconds is the size of a tenant's token bucket of writes, in seconds of its quota.
 	burstSeconds = 2
+	// maxDebtBursts is what the other replicas of a shard can admit at once. More was admitted under a higher quota.
+	maxDebtBursts = 4
 	// evictionSampleSize is the number of accounts that are checked for idleness when one is added.
 	evictionSampleSize = 2
 )
@@ -209,7 +211,9 @@ func (c *Controller) Charge(request Request, now time.Time) {
 		return
 	}
 	account := c.getAccount(request, now)
-	account.writes.ReserveN(now, 1)
+	if account.writes.TokensAt(now) > -maxDebtBursts*float64(account.writes.Burst()) {
+		account.writes.ReserveN(now, 1)
+	}
 	account.addUsage(request.Cost)
 }
 

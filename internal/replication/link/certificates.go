@@ -11,9 +11,22 @@ import (
 
 // RenewCertificate is a renewal.RenewFunc that asks a controller.
 func (c *Client) RenewCertificate(ctx context.Context, certificate *x509.Certificate) ([]byte, error) {
-	c.mutex.Lock()
-	addresses := slices.Collect(maps.Keys(c.routes))
-	c.mutex.Unlock()
 	client := renewal.Client{Credentials: c.config.Credentials, LocalAddress: c.config.LocalAddress}
-	return client.RenewCertificate(ctx, addresses, certificate)
+	return client.RenewCertificate(ctx, c.listRenewalAddresses(), certificate)
+}
+
+// listRenewalAddresses returns the controllers to which the member has a direct link, or all if there is none. The
+// configured addresses can include removed controllers.
+func (c *Client) listRenewalAddresses() (linked []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for address, r := range c.routes {
+		if !r.needsLink(false) {
+			linked = append(linked, address)
+		}
+	}
+	if len(linked) == 0 {
+		return slices.Collect(maps.Keys(c.routes))
+	}
+	return linked
 }
