@@ -1,4 +1,4 @@
-.PHONY: build test test-race lint demo package provider generate
+.PHONY: build test test-race test-known-issues lint demo package provider generate
 
 GO_TEST ?= go test
 
@@ -16,6 +16,10 @@ test:
 
 test-race:
 	$(GO_TEST) -race -count 1 -p 4 -timeout 30m $$(go list ./... | grep -v /test/e2e)
+
+test-known-issues: build
+	test/setup.sh python3
+	test/knownissues/run
 
 lint:
 	go vet ./...
