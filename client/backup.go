@@ -14,6 +14,17 @@ import (
 // DownloadBackup writes a backup of the cluster to output and returns its size.
 // It tries other controllers until the first byte arrives. After an error the output is incomplete.
 func (c *Client) DownloadBackup(ctx context.Context, output io.Writer) (byteCount int64, err error) {
+	for range c.transport.endpoints {
+		// An internal error, such as a full disk, may concern only one controller.
+		if byteCount, err = c.downloadFromAvailableController(ctx, output); byteCount > 0 ||
+			connect.CodeOf(err) != connect.CodeInternal {
+			break
+		}
+	}
+	return byteCount, err
+}
+
+func (c *Client) downloadFromAvailableController(ctx context.Context, output io.Writer) (byteCount int64, err error) {
 	deadline := time.Now().Add(c.timeout)
 	retryContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()

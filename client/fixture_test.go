@@ -64,7 +64,8 @@ func startFakeCluster(t *testing.T, answers ...answer) *fakeCluster {
 		Timeout:         MaxTimeout,
 		FailoverTimeout: time.Minute,
 	}
-	_, handler := fathomv1connect.NewNetworkServiceHandler(c)
+	handler := http.NewServeMux()
+	handler.Handle(fathomv1connect.NewNetworkServiceHandler(c))
 	for range 2 {
 		server := httptest.NewUnstartedServer(handler)
 		server.EnableHTTP2 = true
