@@ -71,7 +71,7 @@ func (s *session) newOfflineCommand(use, short string, run runFunc) *cobra.Comma
 		Short: short,
 		Args:  checkArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			s.stdout = command.OutOrStdout()
+			s.stdout, s.stderr = command.OutOrStdout(), command.ErrOrStderr()
 			return run(command.Context(), arguments)
 		},
 	}
