@@ -180,6 +180,8 @@ func (t *Tenant) putRoute(message *statev1.Route, delta *Delta) error {
 		return err
 	}
 	t.unshareTables()
+	previous, _ := t.RouteByPrefix(prefix)
+	t.dnsByteCount += estimateDNSBytes(message.Dns) - estimateDNSBytes(previous.DNS)
 	t.routes.put(prefix, message)
 	t.shard.recordID(message.Id)
 	delta.recordRouteChange(prefix, message.Subnet)
@@ -197,6 +199,7 @@ func (t *Tenant) removeRoute(encodedPrefix []byte, delta *Delta) error {
 	}
 	delta.recordRouteChange(prefix, t.routes[index].toRoute().Subnet)
 	t.unshareTables()
+	t.dnsByteCount -= estimateDNSBytes(t.routes[index].dns)
 	t.routes = slices.Delete(t.routes, index, index+1)
 	return nil
 }

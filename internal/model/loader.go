@@ -173,6 +173,7 @@ func (l *Loader) loadTenant(encoded []byte) error {
 		tenant.rules.UpdateIndex(math.MaxInt)
 	}
 	tenant.routes = slices.Clone(buffer.routes)
+	tenant.dnsByteCount = buffer.dnsByteCount
 	return nil
 }
 

@@ -20,6 +20,8 @@ type portTable struct {
 	hostLists  slotLists
 	hostHeads  hashIndex
 	indexHosts bool
+	// overflowByteCount is the sum of estimateOverflowBytes.
+	overflowByteCount int
 }
 
 func viewPort(record *portRecord, overflows slabPages[portOverflow]) Port {
@@ -84,6 +86,7 @@ func (t *portTable) insert(tenant *Tenant, message *statev1.Port) (uint32, error
 	t.tenantLists.prepend(tenant.firstPortSlot, slot)
 	tenant.firstPortSlot = slot
 	tenant.portCount++
+	t.overflowByteCount += estimateOverflowBytes(port)
 	if t.indexHosts && record.hostID != 0 {
 		head := t.findHostHead(record.hostID)
 		t.hostLists.prepend(head, slot)
@@ -100,6 +103,7 @@ func (t *portTable) remove(tenant *Tenant, slot uint32) {
 	}
 	tenant.firstPortSlot = t.tenantLists.remove(tenant.firstPortSlot, slot)
 	tenant.portCount--
+	t.overflowByteCount -= estimateOverflowBytes(port)
 	if hostID := port.HostID(); t.indexHosts && hostID != 0 {
 		head := t.findHostHead(hostID)
 		t.replaceHostHead(hostID, head, t.hostLists.remove(head, slot))

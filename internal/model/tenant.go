@@ -21,6 +21,8 @@ type Tenant struct {
 	portCount     uint32
 	// isIndexQueued is set while the tenant is in Shard.unindexedTenants.
 	isIndexQueued bool
+	// dnsByteCount is the sum of estimateDNSBytes over the subnets.
+	dnsByteCount uint32
 }
 
 // ID returns the tenant's ID.
@@ -75,27 +77,6 @@ func (t *Tenant) Routes() iter.Seq[Route] {
 			}
 		}
 	}
-}
-
-// Subnets iterates over the subnets, ordered by prefix, IPv4 first.
-func (t *Tenant) Subnets() iter.Seq[Route] {
-	return func(yield func(Route) bool) {
-		for i := range t.routes {
-			if t.routes[i].nextHopPortID == subnetMarker && !yield(t.routes[i].toRoute()) {
-				return
-			}
-		}
-	}
-}
-
-// Route returns the routing table entry with this ID.
-func (t *Tenant) Route(id uint64) (Route, bool) {
-	for i := range t.routes {
-		if t.routes[i].id == id {
-			return t.routes[i].toRoute(), true
-		}
-	}
-	return Route{}, false
 }
 
 // RouteByPrefix returns the routing table entry with exactly this prefix.
