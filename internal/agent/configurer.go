@@ -23,6 +23,8 @@ type configurer struct {
 	formerPort atomic.Pointer[core.Port]
 	// isScheduled is true while a goroutine waits to apply port.
 	isScheduled atomic.Bool
+	// hasFailed is true if the last configuration failed, for example because the guest had set its interface down.
+	hasFailed atomic.Bool
 
 	// mutex guards appliedPort and the changes of device.
 	mutex sync.Mutex
@@ -34,14 +36,28 @@ type configurer struct {
 func (c *configurer) setPort(port *core.Port) {
 	c.port.Store(port)
 	c.formerPort.CompareAndSwap(nil, port)
-	if port == nil || c.isScheduled.Swap(true) {
+	if port != nil {
+		c.scheduleConfiguration()
+	}
+}
+
+// repeatAfterFailure applies the port again in the background if the last attempt failed.
+func (c *configurer) repeatAfterFailure() {
+	if c.hasFailed.Load() {
+		c.scheduleConfiguration()
+	}
+}
+
+func (c *configurer) scheduleConfiguration() {
+	if c.isScheduled.Swap(true) {
 		return
 	}
 	go func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.isScheduled.Store(false)
-		if err := c.applyPort(c.port.Load()); err != nil {
+		isRepetition := c.hasFailed.Load()
+		if err := c.applyPort(c.port.Load()); err != nil && !isRepetition {
 			slog.Warn("device was not configured for its changed port", "port_id", c.device.PortID, "error", err)
 		}
 	}()
@@ -71,6 +87,7 @@ func (c *configurer) applyPort(port *core.Port) error {
 	if c.device.TAP == "" && (previous == nil || previous.MAC != port.MAC) {
 		c.link.SetGuestMAC(port.MAC)
 	}
+	c.hasFailed.Store(err != nil)
 	c.appliedPort = nil
 	if err == nil {
 		c.appliedPort = port

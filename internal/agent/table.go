@@ -238,6 +238,7 @@ func (t *portTable) startAttachment(guestDevice *device.Device, target device.Ta
 func (t *portTable) pollDevices(ctx context.Context, action func(*attachment)) {
 	for _, attached := range t.listAttachments() {
 		if !attached.pollDevice() {
+			attached.configurer.repeatAfterFailure()
 			action(attached)
 			continue
 		}

@@ -77,3 +77,18 @@ func TestRoutingRulesOfAGuestDoNotDelayItsConfiguration(t *testing.T) {
 	vm.attachNamespace()
 	require.Regexp(t, "(?s)10.0.0.10/24.*fd00::10/64", vm.run("ip address"))
 }
+
+func TestNamespaceIsConfiguredAfterItsPathNameAndStateChange(t *testing.T) {
+	c := startCluster(t, "")
+	vm := c.hosts[0].createGuest("acme", 0, 10)
+	underlay := namespace{t: t}
+	path := "/run/" + generateName("temporary")
+	underlay.run("touch %[1]s && mount --bind /run/netns/%[2]s %[1]s", path, vm.name)
+	vm.host.runFathom("port attach %s --netns %s", vm.portID, path)
+	underlay.run("umount --lazy %s", path)
+	vm.run("ip link set eth0 down && ip link set eth0 name renamed")
+	c.runFathom("port update %s --tenant acme --address 10.0.1.11 --wait", vm.name)
+	vm.waitForSuccess("! ip address | grep 10.0.0.10/")
+	vm.run("ip link set renamed up")
+	vm.waitForSuccess("ip route | grep 'default via 10.0.1.1'")
+}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"runtime"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -16,8 +15,6 @@ import (
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/geneve"
 )
-
-var errNoPeer = fmt.Errorf("the namespace is %w: it does not hold the peer of the port's device", ErrUnusable)
 
 // listDisabledOffloads returns the offloads that are on by default in a veth device, and that the virtio_net_hdr of
 // a packet socket describes incompletely or not at all in kernelRelease. The guest's kernel then performs them.
@@ -111,59 +108,4 @@ func openNamespace(path string) (netns.NsHandle, error) {
 			path, ErrInvalid)
 	}
 	return namespace, nil
-}
-
-// IsNamespaceReplaced reports whether the path of the device's namespace now names one that lacks the guest's interface.
-func (d *Device) IsNamespaceReplaced() bool {
-	return d.TAP == "" && errors.Is(d.runOnGuestInterface(func(netlink.Link) error { return nil }), errNoPeer)
-}
-
-// runOnGuestInterface calls action on a thread in the guest's namespace. It finds the interface by its index,
-// because the guest may rename it, and because the path may name another namespace than it did.
-func (d *Device) runOnGuestInterface(action func(netlink.Link) error) error {
-	namespace, err := openNamespace(d.Namespace)
-	if err != nil {
-		return err
-	}
-	defer namespace.Close()
-	hostLink, err := netlink.LinkByIndex(d.link.Attrs().Index)
-	var namespaceID int
-	if err == nil {
-		namespaceID, err = netlink.GetNetNsIdByFd(int(namespace))
-	}
-	if errors.As(err, new(netlink.LinkNotFoundError)) ||
-		err == nil && (namespaceID < 0 || namespaceID != hostLink.Attrs().NetNsID) {
-		err = errNoPeer
-	}
-	if err == nil {
-		err = runInNamespace(namespace, func() error {
-			link, err := netlink.LinkByIndex(hostLink.Attrs().ParentIndex)
-			if err != nil {
-				return err
-			}
-			return action(link)
-		})
-	}
-	if err != nil {
-		return fmt.Errorf("configure interface %q in netns %q: %w", d.Interface, d.Namespace, err)
-	}
-	return nil
-}
-
-// runInNamespace calls action on a thread that enters namespace and then ends.
-func runInNamespace(namespace netns.NsHandle, action func() error) error {
-	result := make(chan error)
-	go func() {
-		runtime.LockOSThread() // The thread stays locked, so that it ends with the goroutine.
-		if unix.Gettid() == unix.Getpid() {
-			// The main thread never ends. While this goroutine holds it, the next one gets another.
-			defer runtime.UnlockOSThread()
-			result <- runInNamespace(namespace, action)
-		} else if err := netns.Set(namespace); err != nil {
-			result <- err
-		} else {
-			result <- action()
-		}
-	}()
-	return <-result
 }
