@@ -62,7 +62,8 @@ type worker struct {
 	usesThrottle bool
 	// emptyAt holds, for each queue, the worker's busy time when the queue was last empty. The busy time
 	// since then bounds the queueing delay of its datagrams.
-	emptyAt []time.Duration
+	emptyAt    []time.Duration
+	lastPassAt time.Time
 
 	// passCount is incremented before and after each pass, so it is odd while a decided packet may be unsent.
 	passCount atomic.Uint64
@@ -170,6 +171,7 @@ func (w *worker) runPass(current *pass) error {
 	w.passCount.Add(1)
 	defer w.passCount.Add(1)
 	w.output.now = current.startedAt
+	w.dropExpiredDatagrams(current.startedAt)
 	for index := range w.queues {
 		if err := w.receive(current, index); err != nil {
 			return err

@@ -9,6 +9,8 @@ func (s *synchronizer) GetFrontendList() *sessionv1.FrontendList { return s.fron
 
 // HandleFrontendSilence is called once when the frontend falls silent, which then cannot name the gateways that fail.
 func (s *synchronizer) HandleFrontendSilence(now Time) {
+	s.selector.gateways.currentUntil = now
+	s.selector.gateways.isFrontendSilent = true
 	s.selector.gateways.suspectGateways(now, s.gatewayPool.GetFrontendZoneIndexes())
 	s.selector.gateways.advanceCheck(now)
 }

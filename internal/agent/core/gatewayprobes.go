@@ -2,7 +2,6 @@ package core
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"fathom.example/fathom/internal/network/geneve"
@@ -23,6 +22,7 @@ func (ps *pathSelector) sendToGateway(now Time, header *geneve.Header, run [][]b
 		return false
 	}
 	selected := s.selectGateway(flowHash)
+	s.keepUnconfirmed(now, selected, header, run, flowHash)
 	l := &selected.liveness
 	// A relayed message means that a direct path is silent, which is evidence of failed subpaths.
 	l.comparesAllSubpaths = header.Control == geneve.ControlRelay
@@ -68,6 +68,9 @@ func (ps *pathSelector) handleGatewayDeadlines(now Time, output Output) {
 		if remaining := &s.pool[s.active[0]]; remaining.state != gatewayFailed && s.budget.takeProbe() {
 			ps.probeGateway(now, remaining, remaining.liveness.takeProbe(now), output)
 		}
+	}
+	if takeIfDue(&s.resendAt, now) {
+		ps.resendUnconfirmed(now, output)
 	}
 	isCheckDue := takeIfDue(&s.checkAt, now)
 	if isCheckDue && s.checkInterval != 0 {
@@ -125,8 +128,7 @@ func (s *gatewaySelector) findCandidate(now Time, isUrgent bool) (next *gateway)
 	for index := range candidates {
 		candidate := &candidates[index]
 		askedAt := candidate.liveness.requestedAt
-		isInUse := candidate.state != gatewayFailed && slices.Contains(s.active, index)
-		if isInUse || askedAt != 0 && now-askedAt < interval {
+		if s.isInUse(index) || askedAt != 0 && now-askedAt < interval {
 			continue
 		}
 		if resetAt := candidate.liveness.resetAt; resetAt > askedAt {
@@ -166,6 +168,7 @@ func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, hea
 	if !replying.liveness.recordAnswer(now, requestedAt, header.SubpathIndex) {
 		return
 	}
+	replying.unconfirmed = nil
 	if now-requestedAt <= minAnswerTimeout {
 		s.budget.refill()
 	}

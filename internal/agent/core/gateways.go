@@ -32,6 +32,7 @@ type gateway struct {
 	// suspectedAt is the last time at which indirect evidence failed the gateway, or 0.
 	suspectedAt Time
 	liveness    liveness
+	unconfirmed []unconfirmedPacket
 }
 
 // gatewaySelector selects the gateways that a host uses.
@@ -42,6 +43,8 @@ type gatewaySelector struct {
 	replacedAt     Time
 	// currentUntil is the time until which a frontend is expected to announce the loss of a gateway.
 	currentUntil Time
+	// isFrontendSilent is true from a silence until a current frontend is heard again.
+	isFrontendSilent bool
 	// active holds indexes into pool. It is empty only if pool is.
 	active []int
 	// isDegraded is true while a gateway that the host would use first has failed.
@@ -54,6 +57,8 @@ type gatewaySelector struct {
 	advancedAt Time
 	// reportAt is no later than the next report of a failure, or 0.
 	reportAt Time
+	// resendAt is 0 unless a gateway has just gone out of use with unconfirmed packets.
+	resendAt Time
 }
 
 // replacePool installs a new preference order. addresses are those of message. Gateways that stay keep their state, so
@@ -165,6 +170,15 @@ func (s *gatewaySelector) selectActive(now Time) {
 	if len(s.active) == 0 && len(s.pool) > 0 {
 		s.active = append(s.active, s.selectFallbackGateway())
 	}
+	for index := range s.pool {
+		if len(s.pool[index].unconfirmed) > 0 && !s.isInUse(index) {
+			s.resendAt = now
+		}
+	}
+}
+
+func (s *gatewaySelector) isInUse(index int) bool {
+	return s.pool[index].state != gatewayFailed && slices.Contains(s.active, index)
 }
 
 // selectGateway returns the active gateway of a flow by the high bits of flowHash. The low bits select the subpath.
@@ -195,7 +209,7 @@ func (g *gateway) isSuspected() bool { return g.suspectedAt > g.liveness.confirm
 
 // getDeadline returns the time of the next probe, timeout, check or report, or 0.
 func (s *gatewaySelector) getDeadline() Time {
-	deadline := getEarlier(s.checkAt, s.reportAt)
+	deadline := getEarlier(getEarlier(s.checkAt, s.reportAt), s.resendAt)
 	for _, index := range s.active {
 		deadline = getEarlier(deadline, s.pool[index].liveness.deadline)
 	}

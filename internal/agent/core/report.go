@@ -20,6 +20,8 @@ const (
 	maxPendingFlows = 4 * sessioncodec.MaxFlowsPerReport
 	// maxListedCount bounds the ports, the versions and the attachments of one message, which then fits in a frame.
 	maxListedCount = 200_000
+	// maxUnreportedUpdateCount is below the frontend's windows of unacknowledged updates.
+	maxUnreportedUpdateCount = 12
 	// peerRequestWindow is the time in which a peer's flow is requested at most once.
 	peerRequestWindow = 100 * time.Millisecond
 	// dropReportInterval is the period of reports of the drop counters while they change.
@@ -48,6 +50,9 @@ type flowMeasurement struct {
 type pendingReport struct {
 	// hasDurableProgress is true if a save has finished since the last report.
 	hasDurableProgress bool
+	// appliedSequence is the session's last Report.applied_sequence.
+	appliedSequence uint64
+	isDiskSlow      bool
 	// failedGateways holds encoded addresses.
 	failedGateways [][]byte
 	// underlayFault is nil unless it has changed.
@@ -102,12 +107,20 @@ func (r *pendingReport) addDrops(now Time, tenantID uint64, reason packet.DropRe
 	}
 }
 
+// SetDiskSlow makes the host report each update that it has applied, without waiting for the save.
+func (s *synchronizer) SetDiskSlow(isSlow bool) { s.report.isDiskSlow = isSlow }
+
+func (s *synchronizer) isAppliedSequenceDue() bool {
+	unreportedCount := s.sequence.applied - max(s.sequence.durable, s.report.appliedSequence)
+	return unreportedCount >= maxUnreportedUpdateCount || unreportedCount > 0 && s.report.isDiskSlow
+}
+
 // HasReport returns true if FillOutbox may have something to send. Attachments wait for an acknowledgement that is
 // about to be sent, so that a boot causes one report.
 func (s *synchronizer) HasReport() bool {
 	r := &s.report
 	return r.hasDurableProgress || r.areDropsDue || r.flows.Len() > 0 || len(r.failedGateways) > 0 || s.hasDueReceipt() ||
-		r.underlayFault != nil || r.attachments.Len() > 0 && s.sequence.durable == s.sequence.applied
+		s.isAppliedSequenceDue() || r.underlayFault != nil || r.attachments.Len() > 0 && s.sequence.durable == s.sequence.applied
 }
 
 // Outbox is what a host tells its frontend at one time.
@@ -136,6 +149,10 @@ func (s *synchronizer) FillOutbox(outbox *Outbox) bool {
 func (s *synchronizer) TakeReport(report *sessionv1.Report) bool {
 	*report = sessionv1.Report{Versions: report.Versions[:0]}
 	r := &s.report
+	if s.isAppliedSequenceDue() {
+		report.AppliedSequence = s.sequence.applied
+		r.appliedSequence = s.sequence.applied
+	}
 	if s.sequence.durable > s.sequence.reported {
 		report.AcknowledgedSequence = s.sequence.durable
 		s.sequence.reported = s.sequence.durable
@@ -184,7 +201,7 @@ func (s *synchronizer) TakeReport(report *sessionv1.Report) bool {
 // countEvents returns the number of the elements of report that no later report repeats.
 func countEvents(report *sessionv1.Report) int {
 	count := len(report.Flows) + len(report.Attachments) + len(report.DropCounters) + len(report.FailedGateways)
-	if report.UnderlayFault != nil {
+	if report.UnderlayFault != nil || report.AppliedSequence != 0 {
 		count++
 	}
 	return count
@@ -217,6 +234,7 @@ func (s *synchronizer) StartSession(tickKey []byte) *sessionv1.Hello {
 	r.flows = densemap.Map[pendingFlowKey, flowMeasurement]{}
 	r.attachments = densemap.Map[uint64, bool]{}
 	r.areDropsDue = true
+	r.appliedSequence = 0
 	r.failedGateways = nil
 	if s.checker.fault != "" {
 		r.underlayFault = new(s.checker.fault)

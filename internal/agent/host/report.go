@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/core"
@@ -131,4 +132,14 @@ func (s *session) reportDiskError(conn *connection) {
 			conn.Close()
 		}
 	})
+}
+
+// reportUnsavedUpdates keeps updates coming while the disk is slow or has failed. host.mutex must be held.
+func (s *session) reportUnsavedUpdates() {
+	const slowCommitDuration = 250 * time.Millisecond
+	store := s.instance.host.runtime.store
+	s.instance.machine.SetDiskSlow(store.Err() != nil || store.GetCommitAge() > slowCommitDuration)
+	if s.instance.machine.HasReport() {
+		s.scheduleReport()
+	}
 }

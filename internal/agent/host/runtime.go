@@ -145,7 +145,13 @@ func (r *Runtime) CheckPollers() error {
 
 // CheckStore returns the error of a failed write of saved state, or nil. After such a failure the hosts keep
 // forwarding and applying updates, but report no version.
-func (r *Runtime) CheckStore() error { return r.store.Err() }
+func (r *Runtime) CheckStore() error {
+	const commitTimeout = 5 * time.Second
+	if r.store.GetCommitAge() > commitTimeout {
+		return fmt.Errorf("write saved state: the disk has not answered for %v", commitTimeout)
+	}
+	return r.store.Err()
+}
 
 // Close stops every host gracefully and closes the store.
 func (r *Runtime) Close() error {

@@ -20,6 +20,8 @@ var (
 	overloadDelays = backoff.Exponential{Min: 250 * time.Millisecond, Max: 4 * time.Second}
 	// When the frontend is stale the others usually are too, so attempts to find a fresher one are much rarer.
 	staleDelays = backoff.Exponential{Min: time.Second, Max: 30 * time.Second}
+	// standbyRetryDelays separates the probes of a stale standby frontend while the current one lags or is silent.
+	standbyRetryDelays = backoff.Exponential{Min: probeTimeout, Max: 4 * time.Second}
 	// handshakeTimeouts starts above the time that a connection waits in the listen backlog of a busy frontend.
 	handshakeTimeouts = backoff.Exponential{Min: 3 * time.Second, Max: 8 * time.Second}
 )
@@ -144,6 +146,9 @@ type attempt struct {
 	isDialing bool
 	// standby, if set by beginDial, is used instead of a new connection.
 	standby *connection
+	// If that or address has not answered after hedgeDelay, hedgeAddresses are dialed too. beginDial sets both.
+	hedgeAddresses []string
+	hedgeDelay     time.Duration
 }
 
 // runSearch tries frontends until one is acceptable or the current connection has recovered.
@@ -198,11 +203,24 @@ func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Tim
 		plan.delay -= time.Since(lastDialAt)
 	}
 	if plan.reason == reasonSilent {
+		s.adaptPlanToSilence(plan, candidates[:len(candidates)-1], staleCount)
+	}
+}
+
+// adaptPlanToSilence takes the frontends other than the silent one. host.mutex must be held.
+func (s *session) adaptPlanToSilence(plan *attempt, otherAddresses []string, staleCount int) {
+	isEarly := s.mayDialEarly() && s.getLastResortDelay() > 0
+	switch {
+	case s.standby.conn != nil && isEarly:
+		// The standby frontend was stale, as all are for a moment if the leader failed with the silent one.
+		plan.delay = probeTimeout
+	case s.standby.conn != nil:
+		plan.delay = min(max(plan.delay, s.getLastResortDelay()), standbyRetryDelays.GetDelay(staleCount))
+	case isEarly && len(otherAddresses) > 0:
+		plan.address = otherAddresses[s.search.failureCount%len(otherAddresses)]
+		plan.delay = max(plan.delay, s.drawEarlyDialDelay())
+	default:
 		plan.delay = max(plan.delay, s.getLastResortDelay())
-		if s.standby.conn != nil {
-			// The standby frontend was stale, as all are for a moment if the leader failed with the silent one.
-			plan.delay = min(plan.delay, probeTimeout<<staleCount)
-		}
 	}
 }
 
@@ -237,14 +255,29 @@ func (s *session) beginDial(plan *attempt) (isNeeded bool) {
 		if isNeeded && plan.reason != reasonRedirected {
 			plan.standby = s.takeStandby()
 		}
+		s.planHedges(plan)
 	})
 	return isNeeded
+}
+
+// planHedges requires host.mutex. Without a standby connection, a host whose session has ended makes one handshake at a
+// time, because all hosts may be connecting.
+func (s *session) planHedges(plan *attempt) {
+	plan.hedgeDelay = dialHedgeDelay
+	if plan.standby != nil {
+		plan.address = plan.standby.address
+		plan.hedgeDelay = probeTimeout/2 + s.drawEarlyDialDelay()
+	}
+	if s.mayDialEarly() && (plan.reason == reasonSilent || plan.reason == reasonDisconnected && plan.standby != nil) {
+		candidates := s.orderFrontends()
+		others := slices.DeleteFunc(candidates[:len(candidates)-1], func(address string) bool { return address == plan.address })
+		plan.hedgeAddresses = others[:min(len(others), maxHedgeCount)]
+	}
 }
 
 // runAttempt hands a new connection to the session if it is better than the current one, and returns true if so.
 func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted bool) {
 	conn, err := s.reachFrontend(ctx, plan)
-	s.stopForwardingIfFenced(err)
 	s.withLock(func() {
 		isAccepted = err == nil && s.ctx.Err() == nil && s.isImprovement(conn)
 		s.search.attempt = nil
@@ -260,9 +293,15 @@ func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted boo
 			if s.current != nil {
 				s.current.Close()
 			}
+			if s.standby.conn != nil && s.standby.conn.address == conn.address {
+				s.takeStandby().Close()
+			}
 			s.replacements <- conn
-		case err == nil && plan.standby != nil && s.standby.conn == nil:
+		case err == nil && (plan.standby != nil || plan.reason == reasonSilent && s.mayDialEarly()) && s.standby.conn == nil:
 			s.standby.conn = conn
+			if conn != plan.standby {
+				s.scheduleStandby() // Its frontend keeps it only after a probe.
+			}
 		case err == nil:
 			conn.Close()
 		case plan.standby != nil:
@@ -280,11 +319,7 @@ func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted boo
 
 // reachFrontend returns a connection whose Greeting has just arrived.
 func (s *session) reachFrontend(ctx context.Context, plan *attempt) (conn *connection, err error) {
-	if conn = plan.standby; conn != nil {
-		err = probeStandby(ctx, conn, standbyTimeout)
-	} else {
-		conn, err = s.connect(ctx, plan.address, plan.handshakeTimeout)
-	}
+	conn, err = s.reachFirstFrontend(ctx, plan)
 	if err == nil && plan.reason == reasonStale {
 		// After an election both frontends are fresh again, and only the current one has not said so yet.
 		var delay time.Duration

@@ -14,7 +14,7 @@ const (
 	// probeTimeout is how long a host waits for the answer to its probe before it turns to another frontend. A later
 	// answer still keeps it, if it arrives before the other frontend's.
 	probeTimeout = 150 * time.Millisecond
-	// Only a fresh standby connection is worth leaving for at once. A handshake, or a frontend that lags, would add to an
+	// Only a fresh frontend is worth leaving for at once. One that lags, or a handshake unless mayDialEarly, would add to an
 	// overload that may be the cause of the silence, so they wait for the heartbeat's timeout and lastResortDelay.
 	lastResortDelay = 500 * time.Millisecond
 	// minTickSilence keeps a short tick interval from making every scheduling delay cause probes.
@@ -22,7 +22,7 @@ const (
 )
 
 // connectionHealth is the one failure detector of the current connection. A host that misses two ticks sends a probe,
-// because a relay may be at fault, if it has a standby connection to turn to. Otherwise it waits for the heartbeat's
+// because a relay may be at fault, if it has a standby connection or may dial. Otherwise it waits for the heartbeat's
 // timeout. The frontend is silent if the probe is not answered.
 type connectionHealth struct {
 	lastFrameAt core.Time
@@ -118,6 +118,7 @@ func (s *session) checkSilence() {
 			return
 		}
 		s.reportDiskError(current)
+		s.reportUnsavedUpdates()
 		now := s.instance.host.runtime.getTime()
 		remaining := s.health.lastFrameAt + s.getSilenceTimeout() - now
 		if remaining <= 0 && s.health.lastFrameAt >= s.health.lastSilenceAt {
@@ -128,7 +129,7 @@ func (s *session) checkSilence() {
 		switch {
 		case remaining > 0:
 		case s.health.probedAt == 0 && now-s.health.lastFrameAt < s.getHeartbeatTimeout() &&
-			(s.standby.conn == nil || now < s.health.nextEarlyProbeAt):
+			(s.standby.conn == nil && !s.mayDialEarly() || now < s.health.nextEarlyProbeAt):
 			remaining = min(s.getSilenceTimeout(), s.health.lastFrameAt+s.getHeartbeatTimeout()-now)
 		case s.health.probedAt == 0:
 			s.health.probedAt = now

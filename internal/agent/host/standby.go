@@ -102,6 +102,9 @@ func (s *session) maintainStandby(conn *connection, address string) {
 			}
 			return
 		case err == nil:
+			if state.conn != nil {
+				state.conn.Close() // A search has left it meanwhile.
+			}
 			state.conn = conn
 		case isRefused:
 			state.failureCount++

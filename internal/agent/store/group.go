@@ -135,7 +135,17 @@ func (c *committer) commitQueued() {
 	}
 }
 
+// GetCommitAge returns how long the current group commit has taken so far, or 0.
+func (s *Store) GetCommitAge() time.Duration {
+	if startedAt := s.commitStartedAt.Load(); startedAt != nil {
+		return time.Since(*startedAt)
+	}
+	return 0
+}
+
 func (c *committer) commitGroup() error {
+	c.store.commitStartedAt.Store(new(time.Now()))
+	defer c.store.commitStartedAt.Store(nil)
 	c.store.commitMutex.Lock()
 	defer c.store.commitMutex.Unlock()
 	for _, host := range c.group {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,6 +48,8 @@ type Store struct {
 	database atomic.Pointer[database]
 
 	queue groupQueue
+	// commitStartedAt is nil unless a group commit is in progress.
+	commitStartedAt atomic.Pointer[time.Time]
 }
 
 // database is one opening of the Pebble database. It refuses all writes after the first failure of the disk.

@@ -39,6 +39,8 @@ type versionWait struct {
 	versionTarget
 	// portHostIDs holds the hosts of the named ports. It is nil for a whole tenant.
 	portHostIDs hostSet
+	// isTenantOlderThanEpoch is true if the tenant's ID was issued in a previous epoch.
+	isTenantOlderThanEpoch bool
 }
 
 func (w *versionWait) isWholeTenant() bool { return w.portHostIDs == nil }
@@ -143,13 +145,14 @@ func newTenantIDError(tenantID uint64) error {
 // resolveTarget sets the position of the version, and the hosts of the named ports.
 func (w *versionWait) resolveTarget(state machine.TenantState, portNames []string) error {
 	w.epoch = state.Position.Epoch
+	w.isTenantOlderThanEpoch = model.CounterOfID(w.tenantID) < state.EpochCounter
 	w.index = state.RecentVersions.FindIndex(w.tenantID, w.version, state.Position.Index)
 	tenant := state.Catalog.Replica().Tenant(w.tenantID)
 	switch {
 	case w.version == 0:
 		return newError(connect.CodeInvalidArgument, "version 0: versions start at 1")
-	case tenant == nil && max(model.CounterOfID(w.tenantID), w.version) < w.epoch:
-		// An epoch raises the ID counter and the versions to its own number. Whether the tenant of an earlier version
+	case tenant == nil && w.isTenantOlderThanEpoch && w.version < w.epoch:
+		// An epoch raises the versions to its own number. Whether the tenant of an earlier version
 		// was deleted or discarded is unknown.
 		return newTenantIDError(w.tenantID)
 	case tenant == nil && state.Catalog.Replica().IsDeleted(w.tenantID) && len(portNames) == 0:

@@ -56,7 +56,7 @@ func (v *versionWaiter) waitForEpoch(
 			return nil, newError(connect.CodeUnavailable, "the cluster is starting a new epoch")
 		}
 		// No previous epoch knows a tenant that was created in this one.
-		mayBeOnAnyHost := wait.isWholeTenant() && model.CounterOfID(wait.tenantID) < epoch
+		mayBeOnAnyHost := wait.isWholeTenant() && wait.isTenantOlderThanEpoch
 		hostIDs = slices.DeleteFunc(hostIDs, func(hostID uint64) bool {
 			return !wait.portHostIDs.contains(hostID) && !mayBeOnAnyHost
 		})

@@ -64,10 +64,13 @@ func (l *Loop) HandleReport(now time.Duration, session *Session, report *session
 	}
 	// The acknowledgement comes last, because a round trip relies on the flows that were reported with it.
 	if report.AcknowledgedSequence > session.acknowledgedSequence {
-		session.recordAcknowledgement(l.scheduler.now, report.AcknowledgedSequence)
+		session.recordAcknowledgement(report.AcknowledgedSequence)
 		l.tenants.deleteRemovedEntries(session)
-		l.unblockTasks(session)
 		session.settleByAcknowledgement()
+	}
+	if applied := max(report.AcknowledgedSequence, report.AppliedSequence); applied > session.appliedSequence {
+		session.recordApplication(l.scheduler.now, applied)
+		l.unblockTasks(session)
 	}
 	l.waits.handleProgress(session)
 }
@@ -77,6 +80,8 @@ func validateReport(session *Session, report *sessionv1.Report) error {
 	case report.AcknowledgedSequence > session.sentSequence:
 		return fmt.Errorf("acknowledged_sequence %d: expected at most %d",
 			report.AcknowledgedSequence, session.sentSequence)
+	case report.AppliedSequence > session.sentSequence:
+		return fmt.Errorf("applied_sequence %d: expected at most %d", report.AppliedSequence, session.sentSequence)
 	case len(report.Versions)%2 != 0:
 		return fmt.Errorf("versions has %d elements: expected pairs", len(report.Versions))
 	case len(report.Flows) > sessioncodec.MaxFlowsPerReport:

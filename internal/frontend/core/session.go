@@ -62,6 +62,8 @@ type Session struct {
 
 	sentSequence         uint64
 	acknowledgedSequence uint64
+	// appliedSequence is ahead of acknowledgedSequence while the host's disk is slow. The windows count from it.
+	appliedSequence uint64
 	// unacknowledgedPorts has an element for each unacknowledged update with ports or departures.
 	unacknowledgedPorts []sentPorts
 	// replaceSequence is that of the last update with the whole slice.
@@ -149,12 +151,17 @@ func (s *Session) isIdle() bool {
 	return s.phase == phaseActive && s.acknowledgedSequence == s.sentSequence
 }
 
+// hasAppliedAllUpdates is isIdle without regard to the host's disk.
+func (s *Session) hasAppliedAllUpdates() bool {
+	return s.phase == phaseActive && s.appliedSequence == s.sentSequence
+}
+
 // canServe reports whether the session's phase and unacknowledged updates allow an update of this class.
 func (s *Session) canServe(priority class) bool {
 	if s.phase != phaseActive && s.phase != phaseAwaitingBarrier {
 		return false
 	}
-	unacknowledgedCount := s.sentSequence - s.acknowledgedSequence
+	unacknowledgedCount := s.sentSequence - s.appliedSequence
 	if s.countUnacknowledgedPorts() >= portWindow {
 		unacknowledgedCount = sliceWindow
 	}
@@ -185,7 +192,7 @@ func (s *Session) recordSentUpdate(now time.Duration, update *sessionv1.Update) 
 	if count := len(update.Ports) + len(update.Departures); count > 0 {
 		s.unacknowledgedPorts = append(s.unacknowledgedPorts, sentPorts{sequence, count})
 	}
-	if s.acknowledgedSequence == s.sentSequence {
+	if s.appliedSequence == s.sentSequence {
 		s.times.lastProgressAt = now
 	}
 	s.sentSequence = sequence
@@ -194,10 +201,14 @@ func (s *Session) recordSentUpdate(now time.Duration, update *sessionv1.Update) 
 	}
 }
 
-func (s *Session) recordAcknowledgement(now time.Duration, sequence uint64) {
-	s.acknowledgedSequence = sequence
+func (s *Session) recordApplication(now time.Duration, sequence uint64) {
+	s.appliedSequence = sequence
 	s.unacknowledgedPorts = slices.DeleteFunc(s.unacknowledgedPorts, func(sent sentPorts) bool { return sent.sequence <= sequence })
 	s.times.lastProgressAt = now
+}
+
+func (s *Session) recordAcknowledgement(sequence uint64) {
+	s.acknowledgedSequence = sequence
 	if sequence >= s.keySetSequence {
 		s.acknowledgedKeySetVersion = s.sentKeySetVersion
 	}

@@ -294,9 +294,9 @@ func (t *sessionTable) refuseSession(session *Session, refusal *sessionv1.Refusa
 
 func (t *sessionTable) checkAcknowledgementTimeout(session *Session) {
 	hasTimedOut := t.loop.scheduler.now-session.times.lastProgressAt >= acknowledgementTimeout
-	if hasTimedOut && session.acknowledgedSequence < session.sentSequence {
+	if hasTimedOut && session.appliedSequence < session.sentSequence {
 		t.refuseSession(session, newRefusal(sessionv1.Refusal_REASON_PROTOCOL,
-			"update %d was not acknowledged within %v", session.acknowledgedSequence+1, acknowledgementTimeout))
+			"update %d was not acknowledged within %v", session.appliedSequence+1, acknowledgementTimeout))
 	}
 }
 

@@ -88,7 +88,7 @@ func (b *updateBuilder) needsUpkeep(session *Session, lacksVersion bool) bool {
 	now := b.loop.scheduler.now
 	isUpdateDue := now >= session.times.connectionCheckAt || session.dirtyParts&urgentParts != 0 ||
 		lacksVersion && now >= session.times.versionAt
-	return isUpdateDue && session.isIdle() || b.isHeartbeatDue(session)
+	return isUpdateDue && session.hasAppliedAllUpdates() || b.isHeartbeatDue(session)
 }
 
 // appendSliceChange starts a sequenced update and returns true if ports, direct rules or a round trip call for one.
@@ -145,7 +145,7 @@ func (b *updateBuilder) startReplace(session *Session) {
 // appendCoalescedWork starts a sequenced update and returns true if versions, packet keys or a check are due.
 func (b *updateBuilder) appendCoalescedWork(next task) bool {
 	session := next.session
-	if !session.isIdle() || next.entry != nil && !next.entry.needsImmediateVersion() {
+	if !session.hasAppliedAllUpdates() || next.entry != nil && !next.entry.needsImmediateVersion() {
 		return false
 	}
 	now := b.loop.scheduler.now

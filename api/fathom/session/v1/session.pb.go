@@ -1123,8 +1123,10 @@ type Report struct {
 	DiskError *string `protobuf:"bytes,20,opt,name=disk_error,json=diskError,proto3,oneof" json:"disk_error,omitempty"`
 	// Present when it changes, and in Hello unless it is empty: an Underlay constant of package sessioncodec.
 	UnderlayFault *string `protobuf:"bytes,21,opt,name=underlay_fault,json=underlayFault,proto3,oneof" json:"underlay_fault,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The highest Update.sequence that is applied, sent while the disk is behind. It only lets the frontend send more.
+	AppliedSequence uint64 `protobuf:"varint,22,opt,name=applied_sequence,json=appliedSequence,proto3" json:"applied_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1211,6 +1213,13 @@ func (x *Report) GetUnderlayFault() string {
 		return *x.UnderlayFault
 	}
 	return ""
+}
+
+func (x *Report) GetAppliedSequence() uint64 {
+	if x != nil {
+		return x.AppliedSequence
+	}
+	return 0
 }
 
 // FlowReport is a measurement from which the frontend decides on offload.
@@ -1512,7 +1521,7 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x17flow_report_interval_ms\x18\x05 \x01(\rR\x14flowReportIntervalMs\x12)\n" +
 	"\x10underlay_address\x18\x14 \x01(\fR\x0funderlayAddress\x12!\n" +
 	"\funderlay_mtu\x18\x15 \x01(\rR\vunderlayMtu\x12(\n" +
-	"\x10standby_delay_ms\x18\x06 \x01(\rR\x0estandbyDelayMs\"\xaf\x03\n" +
+	"\x10standby_delay_ms\x18\x06 \x01(\rR\x0estandbyDelayMs\"\xda\x03\n" +
 	"\x06Report\x123\n" +
 	"\x15acknowledged_sequence\x18\x01 \x01(\x04R\x14acknowledgedSequence\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x123\n" +
@@ -1522,7 +1531,8 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x0ffailed_gateways\x18\f \x03(\fR\x0efailedGateways\x12\"\n" +
 	"\n" +
 	"disk_error\x18\x14 \x01(\tH\x00R\tdiskError\x88\x01\x01\x12*\n" +
-	"\x0eunderlay_fault\x18\x15 \x01(\tH\x01R\runderlayFault\x88\x01\x01B\r\n" +
+	"\x0eunderlay_fault\x18\x15 \x01(\tH\x01R\runderlayFault\x88\x01\x01\x12)\n" +
+	"\x10applied_sequence\x18\x16 \x01(\x04R\x0fappliedSequenceB\r\n" +
 	"\v_disk_errorB\x11\n" +
 	"\x0f_underlay_fault\"\xee\x02\n" +
 	"\n" +

@@ -309,6 +309,7 @@ func (m *Report) CloneVT() *Report {
 	}
 	r := new(Report)
 	r.AcknowledgedSequence = m.AcknowledgedSequence
+	r.AppliedSequence = m.AppliedSequence
 	if rhs := m.Versions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -971,6 +972,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if p, q := this.UnderlayFault, that.UnderlayFault; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.AppliedSequence != that.AppliedSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1997,6 +2001,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AppliedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedSequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.UnderlayFault != nil {
 		i -= len(*m.UnderlayFault)
 		copy(dAtA[i:], *m.UnderlayFault)
@@ -2639,6 +2650,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.UnderlayFault != nil {
 		l = len(*m.UnderlayFault)
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AppliedSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5493,6 +5507,25 @@ func (m *Report) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.UnderlayFault = &s
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedSequence", wireType)
+			}
+			m.AppliedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

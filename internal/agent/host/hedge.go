@@ -1,0 +1,75 @@
+package host
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// dialHedgeDelay is how long a handshake may take before one with the next frontend starts beside it.
+	dialHedgeDelay = 500 * time.Millisecond
+	// maxHedgeCount bounds the handshakes that start beside one attempt.
+	maxHedgeCount = 2
+	// earlyDialSpeedup is the factor by which the handshakes after a silence are denser than those of standby connections.
+	earlyDialSpeedup = 16
+)
+
+// mayDialEarly reports whether a handshake would add to no overload: the frontends have room for standby connections, and
+// the current one did not lag when it was last heard. It requires host.mutex, as does drawEarlyDialDelay.
+func (s *session) mayDialEarly() bool {
+	return s.getStandbyDelay() != 0 && !s.instance.host.config.SkipsStandby && s.health.staleness < s.getMaxStaleness()
+}
+
+func (s *session) drawEarlyDialDelay() time.Duration {
+	return rand.N(s.getStandbyDelay()/earlyDialSpeedup + 1)
+}
+
+// reachFirstFrontend returns the first connection that is greeted. While the planned one hangs, it also dials
+// plan.hedgeAddresses, because frontends can fail together. It fails once all that it has started have failed.
+func (s *session) reachFirstFrontend(ctx context.Context, plan *attempt) (first *connection, err error) {
+	type result struct {
+		conn *connection
+		err  error
+	}
+	results := make(chan result, 1+maxHedgeCount)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	dialFrontend := func(address string) {
+		conn, err := s.connect(ctx, address, plan.handshakeTimeout)
+		results <- result{conn, err}
+	}
+	if plan.standby != nil {
+		go func() { results <- result{plan.standby, probeStandby(ctx, plan.standby, standbyTimeout)} }()
+	} else {
+		go dialFrontend(plan.address)
+	}
+	timer := time.NewTimer(plan.hedgeDelay)
+	defer timer.Stop()
+	for runningCount, addresses := 1, plan.hedgeAddresses; runningCount > 0; {
+		select {
+		case <-timer.C:
+			isNeeded := false
+			s.withLock(func() { isNeeded = s.getSearchReason() != reasonNone })
+			if isNeeded && len(addresses) > 0 && ctx.Err() == nil {
+				go dialFrontend(addresses[0])
+				addresses = addresses[1:]
+				runningCount++
+				timer.Reset(dialHedgeDelay)
+			}
+		case finished := <-results:
+			runningCount--
+			s.stopForwardingIfFenced(finished.err)
+			switch {
+			case first == nil && finished.err == nil:
+				first, err = finished.conn, nil
+				cancel()
+			case first == nil:
+				err = finished.err
+			case finished.err == nil:
+				finished.conn.Close()
+			}
+		}
+	}
+	return first, err
+}

@@ -1,0 +1,59 @@
+package host_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/agent/host"
+	"fathom.example/fathom/internal/session/sessiontick"
+)
+
+// startHostWithStandbyDelay returns a host that would leave a silent frontend as a last resort only after an hour.
+func startHostWithStandbyDelay(cluster *testCluster, delay time.Duration) (*host.Host, *testSession) {
+	agent := cluster.newHost(host.Observer{})
+	session := cluster.startHost(agent, client)
+	settings := cluster.buildSlice(10).Settings
+	settings.StandbyDelayMs = uint32(delay.Milliseconds())
+	settings.MaxStalenessMs = 400
+	session.applyUpdate(&sessionv1.Update{Settings: settings})
+	return agent, session
+}
+
+func TestHostLeavesSilentFrontendWhoseStandbyIsSilentToo(t *testing.T) {
+	cluster := newCluster(t, 3)
+	agent, session := startHostWithStandbyDelay(cluster, 10*time.Millisecond)
+	var standby *testFrontend
+	require.Eventually(t, func() bool {
+		for _, standby = range cluster.frontends {
+			if standby.probeCount.Load() > 0 {
+				return true
+			}
+		}
+		return false
+	}, eventTimeout, time.Millisecond)
+	cluster.sendTick(agent, sessiontick.Header{Number: 1, Interval: time.Millisecond}, 1, 11)
+	session.readProbe()
+	standby.probeMutex.Lock()
+	defer standby.probeMutex.Unlock()
+	require.NotSame(t, session.frontend, receiveEvent(t, cluster.sessions).frontend)
+}
+
+func TestHostLeavesSilentFrontendBeforeItHasAStandby(t *testing.T) {
+	cluster := newCluster(t, 2)
+	agent, session := startHostWithStandbyDelay(cluster, eventTimeout+time.Second)
+	cluster.sendTick(agent, sessiontick.Header{Number: 1, Interval: time.Millisecond}, 1, 11)
+	require.NotSame(t, session.frontend, receiveEvent(t, cluster.sessions).frontend)
+}
+
+func TestSilenceCausesNoEarlyHandshakeOnLaggingOrFullFrontends(t *testing.T) {
+	for stalenessMs, standbyDelay := range map[uint32]time.Duration{400: 8 * time.Second, 0: 0} {
+		cluster := newCluster(t, 2)
+		agent, _ := startHostWithStandbyDelay(cluster, standbyDelay)
+		cluster.sendTick(agent, sessiontick.Header{Number: 1, Interval: time.Millisecond, StalenessMs: stalenessMs}, 1, 11)
+		hasDialed := func() bool { return cluster.frontends[0].greetings.Load()+cluster.frontends[1].greetings.Load() > 1 }
+		require.Never(t, hasDialed, 1200*time.Millisecond, 10*time.Millisecond)
+	}
+}
