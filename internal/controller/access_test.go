@@ -296,8 +296,9 @@ func testLimitedTokens(t *testing.T, c *testCluster) {
 	})
 }
 
-func TestHostTokenReachesOnlyItsPorts(t *testing.T) {
-	c := startCluster(t, 3, 0)
+func TestHostTokenReachesOnlyItsPorts(t *testing.T) { testHostToken(t, startCluster(t, 3, 0)) }
+
+func testHostToken(t *testing.T, c *testCluster) {
 	ctx := t.Context()
 	c.enrollHost(t, "own", "127.0.2.1:1000")
 	c.enrollHost(t, "other", "127.0.2.2:1000")

@@ -22,14 +22,16 @@ import (
 	"fathom.example/fathom/internal/network/auth"
 )
 
-// TestAPI runs the tests that need no fault on one cluster. Each uses its own tenants and hosts.
-func TestAPI(t *testing.T) {
-	c := startCluster(t, 3, 2)
+func TestAPI(t *testing.T) { runAPITests(t, startCluster(t, 3, 2)) }
+
+// runAPITests runs the tests that need no fault on one cluster. Each uses its own tenants and hosts.
+func runAPITests(t *testing.T, c *testCluster) {
 	for name, test := range map[string]func(*testing.T, *testCluster){
 		"RequestID":             testRequestID,
 		"RequestIDScope":        testRequestIDScope,
 		"RequestIDSpellings":    testRequestIDSpellings,
 		"UndecodableCalls":      testUndecodableCalls,
+		"RuleInJSON":            testRuleInJSON,
 		"RequestBudget":         testRequestBudget,
 		"RefusalIsFinal":        testRefusalIsFinal,
 		"InvalidWrites":         testInvalidWrites,

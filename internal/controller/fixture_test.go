@@ -34,6 +34,8 @@ func TestMain(m *testing.M) {
 type testCluster struct {
 	*devcluster.Cluster
 	client *client.Client
+	// redirect, if set, modifies the configuration of each client that is not pinned to a controller.
+	redirect func(*client.Config)
 }
 
 // startCluster runs one frontend, one gateway, and each host in its own process.
@@ -77,6 +79,9 @@ func (c *testCluster) newClient(t testing.TB, modify func(*client.Config)) *clie
 	require.NoError(t, err)
 	config.Timeout = testTimeout
 	modify(&config)
+	if c.redirect != nil && len(config.Endpoints) > 1 {
+		c.redirect(&config)
+	}
 	created, err := client.New(config)
 	require.NoError(t, err)
 	t.Cleanup(created.Close)

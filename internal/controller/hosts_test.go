@@ -3,6 +3,7 @@ package controller_test
 import (
 	"crypto/x509"
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"sync"
 	"testing"
@@ -34,7 +35,7 @@ func testHostEnrollment(t *testing.T, c *testCluster) {
 	require.NoError(t, err)
 	retried, err := c.client.EnrollHosts(t.Context(), request)
 	require.NoError(t, err)
-	trust, err := auth.ParseTrust([]byte(c.client.Config().CACertificate))
+	trust, err := auth.LoadTrust(filepath.Join(c.Directory, "controller-1"))
 	require.NoError(t, err)
 	for index, host := range retried.Hosts {
 		certificate, err := x509.ParseCertificate(host.Certificate)

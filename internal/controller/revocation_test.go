@@ -177,3 +177,18 @@ func TestReissuedGatewayBlocksTheReplacementOfTheAuthority(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, status.Blocking, "gateway/gateway-1")
 }
+
+func TestEmergencyTokenListsUsageAndLatenciesWithoutAQuorum(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	other := c.createOperatorClient(t, "other", "controller-1")
+	require.NoError(t, c.Kill("controller-2", "controller-3"))
+	waitUntil(t, func(collect *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorContains(collect, getError(other.GetStatus(ctx, &fathomv1.GetStatusRequest{})), "only the token")
+	})
+	usage, err := c.client.ListTenantUsage(t.Context(), &fathomv1.ListTenantUsageRequest{})
+	require.NoError(t, err)
+	require.Positive(t, usage.StalenessMs)
+	require.NoError(t, getError(c.client.ListHopLatencies(t.Context(), &fathomv1.ListHopLatenciesRequest{})))
+}

@@ -211,11 +211,12 @@ type CreateTokenRequest struct {
 	Tenant   string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Operator bool   `protobuf:"varint,4,opt,name=operator,proto3" json:"operator,omitempty"`
 	// "full" (default); "read-only"; or, with operator, "scheduler", which may change
-	// ports, wait for versions, and read tenants, subnets, ports and hosts.
+	// ports, wait for versions, get a tenant, and read subnets, ports and hosts.
 	Access string `protobuf:"bytes,5,opt,name=access,proto3" json:"access,omitempty"`
 	// The token expires this long after its creation; 0 means never.
 	LifetimeSeconds uint32 `protobuf:"varint,6,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
 	// Makes a host token. It may create, read and delete ports that are bound to this host, in 1 to 64 tenants.
+	// It may also get those tenants, and wait for their versions.
 	Host          string   `protobuf:"bytes,7,opt,name=host,proto3" json:"host,omitempty"`
 	Tenants       []string `protobuf:"bytes,8,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1844,7 +1845,9 @@ type ListTenantUsageResponse struct {
 	// By role, the most expensive first.
 	Tenants []*TenantUsage `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	// Processes that did not answer; their share is missing.
-	Unresponsive  []string `protobuf:"bytes,2,rep,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	Unresponsive []string `protobuf:"bytes,2,rep,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	// The age of the controller's state, which names the processes and tenants.
+	StalenessMs   uint64 `protobuf:"varint,3,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1891,6 +1894,13 @@ func (x *ListTenantUsageResponse) GetUnresponsive() []string {
 		return x.Unresponsive
 	}
 	return nil
+}
+
+func (x *ListTenantUsageResponse) GetStalenessMs() uint64 {
+	if x != nil {
+		return x.StalenessMs
+	}
+	return 0
 }
 
 // What one tenant cost all processes of one role, on average over the last 10 to 20 s.
@@ -2040,7 +2050,9 @@ type ListHopLatenciesResponse struct {
 	// The hops that have samples, in the order in which they happen.
 	Hops []*HopLatency `protobuf:"bytes,1,rep,name=hops,proto3" json:"hops,omitempty"`
 	// Processes that did not answer; their samples are missing.
-	Unresponsive  []string `protobuf:"bytes,2,rep,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	Unresponsive []string `protobuf:"bytes,2,rep,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	// The age of the controller's state, which names the processes and tenants.
+	StalenessMs   uint64 `protobuf:"varint,3,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2087,6 +2099,13 @@ func (x *ListHopLatenciesResponse) GetUnresponsive() []string {
 		return x.Unresponsive
 	}
 	return nil
+}
+
+func (x *ListHopLatenciesResponse) GetStalenessMs() uint64 {
+	if x != nil {
+		return x.StalenessMs
+	}
+	return 0
 }
 
 // The recent samples of one hop. One between two processes includes the difference of their clocks.
@@ -2327,10 +2346,11 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x0eBackupResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\".\n" +
 	"\x16ListTenantUsageRequest\x12\x14\n" +
-	"\x05limit\x18\x01 \x01(\rR\x05limit\"o\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\"\x92\x01\n" +
 	"\x17ListTenantUsageResponse\x120\n" +
 	"\atenants\x18\x01 \x03(\v2\x16.fathom.v1.TenantUsageR\atenants\x12\"\n" +
-	"\funresponsive\x18\x02 \x03(\tR\funresponsive\"\xc6\x01\n" +
+	"\funresponsive\x18\x02 \x03(\tR\funresponsive\x12!\n" +
+	"\fstaleness_ms\x18\x03 \x01(\x04R\vstalenessMs\"\xc6\x01\n" +
 	"\vTenantUsage\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1b\n" +
@@ -2340,10 +2360,11 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x0fbusiest_process\x18\x06 \x01(\tR\x0ebusiestProcess\"P\n" +
 	"\x17ListHopLatenciesRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"i\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8c\x01\n" +
 	"\x18ListHopLatenciesResponse\x12)\n" +
 	"\x04hops\x18\x01 \x03(\v2\x15.fathom.v1.HopLatencyR\x04hops\x12\"\n" +
-	"\funresponsive\x18\x02 \x03(\tR\funresponsive\"\x95\x02\n" +
+	"\funresponsive\x18\x02 \x03(\tR\funresponsive\x12!\n" +
+	"\fstaleness_ms\x18\x03 \x01(\x04R\vstalenessMs\"\x95\x02\n" +
 	"\n" +
 	"HopLatency\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\tR\toperation\x12\x10\n" +

@@ -703,6 +703,7 @@ func (m *ListTenantUsageResponse) CloneVT() *ListTenantUsageResponse {
 		return (*ListTenantUsageResponse)(nil)
 	}
 	r := new(ListTenantUsageResponse)
+	r.StalenessMs = m.StalenessMs
 	if rhs := m.Tenants; rhs != nil {
 		tmpContainer := make([]*TenantUsage, len(rhs))
 		for k, v := range rhs {
@@ -771,6 +772,7 @@ func (m *ListHopLatenciesResponse) CloneVT() *ListHopLatenciesResponse {
 		return (*ListHopLatenciesResponse)(nil)
 	}
 	r := new(ListHopLatenciesResponse)
+	r.StalenessMs = m.StalenessMs
 	if rhs := m.Hops; rhs != nil {
 		tmpContainer := make([]*HopLatency, len(rhs))
 		for k, v := range rhs {
@@ -1742,6 +1744,9 @@ func (this *ListTenantUsageResponse) EqualVT(that *ListTenantUsageResponse) bool
 			return false
 		}
 	}
+	if this.StalenessMs != that.StalenessMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1839,6 +1844,9 @@ func (this *ListHopLatenciesResponse) EqualVT(that *ListHopLatenciesResponse) bo
 		if vx != vy {
 			return false
 		}
+	}
+	if this.StalenessMs != that.StalenessMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3555,6 +3563,11 @@ func (m *ListTenantUsageResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StalenessMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalenessMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Unresponsive) > 0 {
 		for iNdEx := len(m.Unresponsive) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Unresponsive[iNdEx])
@@ -3721,6 +3734,11 @@ func (m *ListHopLatenciesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StalenessMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalenessMs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Unresponsive) > 0 {
 		for iNdEx := len(m.Unresponsive) - 1; iNdEx >= 0; iNdEx-- {
@@ -4503,6 +4521,9 @@ func (m *ListTenantUsageResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.StalenessMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StalenessMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4571,6 +4592,9 @@ func (m *ListHopLatenciesResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.StalenessMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StalenessMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8809,6 +8833,25 @@ func (m *ListTenantUsageResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error
 			}
 			m.Unresponsive = append(m.Unresponsive, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalenessMs", wireType)
+			}
+			m.StalenessMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalenessMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9235,6 +9278,25 @@ func (m *ListHopLatenciesResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) erro
 			}
 			m.Unresponsive = append(m.Unresponsive, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalenessMs", wireType)
+			}
+			m.StalenessMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalenessMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -256,7 +256,7 @@ type UpdateHostRequest struct {
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Once a cordon has succeeded, no port is bound to the host.
 	Cordoned *bool `protobuf:"varint,3,opt,name=cordoned,proto3,oneof" json:"cordoned,omitempty"`
-	// Permanently refuses the host's certificate and excludes it from packet key rotation.
+	// Permanently refuses the host's certificate and tokens, and excludes it from packet key rotation.
 	Fence bool `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Empty keeps the current address.
 	UnderlayAddress string `protobuf:"bytes,5,opt,name=underlay_address,json=underlayAddress,proto3" json:"underlay_address,omitempty"`

@@ -86,7 +86,8 @@ type WriteRequest struct {
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// Required; 1 to 128 bytes, unique within the tenant. A retry with the same
 	// content returns the first result for at least 60 s. A different write with
-	// the same ID is refused.
+	// the same ID is refused. A new tenant may use the IDs of a deleted one of its name,
+	// but an operator's identical request counts as a retry.
 	RequestId  string       `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Operations []*Operation `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
 	// If set, the write is refused unless the tenant has this version.
@@ -619,10 +620,10 @@ type WaitForVersionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if every host and every responsive gateway has the version.
 	InForce bool `protobuf:"varint,1,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
-	// The first 1,000 by name. Visible to operators only.
+	// The first 1,000 by name. Empty for a tenant or host token.
 	PendingHosts     []string `protobuf:"bytes,2,rep,name=pending_hosts,json=pendingHosts,proto3" json:"pending_hosts,omitempty"`
 	PendingHostCount uint32   `protobuf:"varint,3,opt,name=pending_host_count,json=pendingHostCount,proto3" json:"pending_host_count,omitempty"`
-	// Gateways that lack the version, unresponsive ones included. Visible to operators only.
+	// Gateways that lack the version, unresponsive ones included. Empty for a tenant or host token.
 	PendingGateways     []string `protobuf:"bytes,4,rep,name=pending_gateways,json=pendingGateways,proto3" json:"pending_gateways,omitempty"`
 	PendingGatewayCount uint32   `protobuf:"varint,5,opt,name=pending_gateway_count,json=pendingGatewayCount,proto3" json:"pending_gateway_count,omitempty"`
 	unknownFields       protoimpl.UnknownFields

@@ -33,3 +33,10 @@ func (c *Counter) Release(tenantID uint64, amount int) {
 		c.counts[tenantID] -= amount
 	}
 }
+
+// GetCount returns the amount that the tenant holds.
+func (c *Counter) GetCount(tenantID uint64) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.counts[tenantID]
+}

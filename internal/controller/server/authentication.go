@@ -38,8 +38,8 @@ type authenticator struct {
 	trust     *auth.Trust
 	metrics   *metrics
 	admission *admission.Controller
-	// callCounts and requestBytes hold what each tenant has in progress.
-	callCounts, requestBytes admission.Counter
+	// callCounts, requestBytes and responseBytes hold what each account has in progress.
+	callCounts, requestBytes, responseBytes admission.Counter
 }
 
 // requireToken authenticates and authorizes each call before its body is read. See revocation.go for the later checks.
@@ -62,7 +62,7 @@ func (a *authenticator) requireToken(next http.Handler, errorWriter *connect.Err
 		ctx := context.WithValue(request.Context(), callerKey{}, caller)
 		request = request.WithContext(context.WithValue(ctx, chargedBodyKey{}, body))
 		request.Body = body
-		next.ServeHTTP(writer, request)
+		next.ServeHTTP(chargedWriter{writer, writer.(http.Flusher), &a.responseBytes, caller.getAccountID()}, request)
 	})
 }
 
@@ -74,6 +74,9 @@ func (a *authenticator) admitCall(request *http.Request) (caller, error) {
 		return caller{}, err
 	}
 	if err := authenticated.authorizeCall(procedure); err != nil {
+		return caller{}, err
+	}
+	if err := a.checkResponseBudget(authenticated, procedure); err != nil {
 		return caller{}, err
 	}
 	if err := authenticated.acquireCall(&a.callCounts); err != nil {
@@ -127,6 +130,17 @@ func (a *authenticator) refreshCaller(ctx context.Context, procedure string) err
 	return a.shards.checkLocalToken(ctx)
 }
 
+// checkKnownRevocations is refreshCaller, but never waits if the local table, of any age, accepts the token.
+func (a *authenticator) checkKnownRevocations(ctx context.Context, procedure string) error {
+	if a.shards.checkLocalToken(ctx) == nil {
+		return nil
+	}
+	return a.refreshCaller(ctx, procedure)
+}
+
+// hasTokenLease reports whether the local token table has every revocation that has been acknowledged.
+func (s *Shards) hasTokenLease() bool { return s.getStaleness(model.SystemShard) < tokenLease }
+
 // checkLocalToken is refreshCaller with a token table of any age.
 func (s *Shards) checkLocalToken(ctx context.Context) error {
 	_, _, err := s.findCaller(getCaller(ctx).GetId())
@@ -149,7 +163,7 @@ func (s *Shards) findCaller(tokenID uint64) (found caller, systemIndex uint64, e
 // The exception is a diagnosis or confirmation with the emergency token, on a controller that reaches no quorum.
 func (a *authenticator) prepareTokens(ctx context.Context, procedure string, tokenID uint64) error {
 	s := a.shards
-	if s.getStaleness(model.SystemShard) < tokenLease {
+	if s.hasTokenLease() {
 		return s.checkServing(model.SystemShard)
 	}
 	var err error
@@ -158,7 +172,9 @@ func (a *authenticator) prepareTokens(ctx context.Context, procedure string, tok
 		procedure == fathomv1connect.ClusterServiceConfirmControllersProcedure:
 		err = s.checkTokensLoaded()
 	case hasService(procedure, fathomv1connect.DiagnosticServiceName),
-		procedure == fathomv1connect.HostServiceGetHostProcedure:
+		procedure == fathomv1connect.HostServiceGetHostProcedure,
+		procedure == fathomv1connect.ClusterServiceListTenantUsageProcedure,
+		procedure == fathomv1connect.ClusterServiceListHopLatenciesProcedure:
 		err = s.checkServing(model.SystemShard)
 	default:
 		return s.waitForShard(ctx, model.SystemShard)

@@ -21,10 +21,18 @@ import (
 type caller struct{ *fathomv1.Token }
 
 // isOperator reports whether the token reaches every tenant and the hosts. Its access may still be limited.
-func (c caller) isOperator() bool { return c.getAccountID() == 0 }
+func (c caller) isOperator() bool { return c.GetTenantId() == 0 && c.GetHostId() == 0 }
 
-// getAccountID returns the ID of the tenant or host whose limits the token's calls count against; 0 for an operator.
-func (c caller) getAccountID() uint64 { return cmp.Or(c.GetTenantId(), c.GetHostId()) }
+// getAccountID identifies the tenant, host or limited operator token whose limits the token's calls count against.
+// It is 0 for an operator with full access.
+func (c caller) getAccountID() uint64 {
+	// No tenant or host has an ID with this bit.
+	const tokenAccountBit = 1 << 63
+	if c.isOperator() && c.GetAccess() != token.AccessFull {
+		return tokenAccountBit | c.GetId()
+	}
+	return cmp.Or(c.GetTenantId(), c.GetHostId())
+}
 
 // findTenantID returns the ID of the token's tenant with this name, or 0 if it has none, as an operator token does.
 func (c caller) findTenantID(name string) uint64 {

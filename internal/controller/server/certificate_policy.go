@@ -155,6 +155,9 @@ func (s *clusterService) advanceAuthority(
 		certificate, change.AuthorityKey, err = auth.GenerateAuthority(s.issuer.Authority.ClusterID())
 		policy.Authorities = append(policy.Authorities, certificate)
 	case step == machine.KeyStepActivate:
+		if err := s.issuer.Authority.CheckNewestKey(); err != nil {
+			return newError(connect.CodeFailedPrecondition, "authority_step %q: %w", step, err)
+		}
 		policy.SigningIndex = 1
 		policy.HostRenewalWindowSeconds = uint32(s.shards.countHosts() / hostRenewalsPerSecond)
 	default:

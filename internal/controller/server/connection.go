@@ -22,8 +22,11 @@ const (
 	maxConnectionAge = connectionRenewalAge + idleTimeout + requestTimeout
 )
 
-// sendTimeout bounds the time for which a client that does not read keeps results in memory.
-const sendTimeout = 10 * time.Second
+// A client that does not read responsePartSize bytes within sendTimeout is disconnected, which frees its responses.
+const (
+	sendTimeout      = 10 * time.Second
+	responsePartSize = 32 << 10
+)
 
 // connection describes the client connection of a call.
 type connection struct {
@@ -100,10 +103,17 @@ func (w *renewingWriter) WriteHeader(statusCode int) {
 	w.ResponseWriter.WriteHeader(statusCode)
 }
 
-func (w *renewingWriter) Write(data []byte) (int, error) {
+func (w *renewingWriter) Write(data []byte) (writtenCount int, err error) {
 	w.startResponse()
-	defer w.startSendTimer().Stop()
-	return w.ResponseWriter.Write(data)
+	for {
+		timer := w.startSendTimer()
+		count, err := w.ResponseWriter.Write(data[writtenCount:min(writtenCount+responsePartSize, len(data))])
+		timer.Stop()
+		writtenCount += count
+		if err != nil || writtenCount == len(data) {
+			return writtenCount, err
+		}
+	}
 }
 
 func (w *renewingWriter) Flush() {

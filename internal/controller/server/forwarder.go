@@ -3,10 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
-	"net"
-	"net/http"
 	"slices"
 	"strconv"
 	"time"
@@ -19,7 +16,6 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
-	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
@@ -29,36 +25,17 @@ import (
 	"fathom.example/fathom/internal/network/apicodec"
 )
 
-// forwardedAgeHeader marks a forwarded call, which is not forwarded again. Its value is the age in milliseconds of the
-// client's connection, which adds to the time that the request may have been delayed.
-const forwardedAgeHeader = "Fathom-Forwarded-Age-Ms"
-
 // forwarder passes the calls of a tenant whose shard is not local to a controller that has a replica.
 type forwarder struct {
 	shards     *Shards
 	tokenKey   token.Key
-	httpClient *http.Client
+	httpClient connect.HTTPClient
 	// streamedWriteCounts holds the streamed writes in progress, each of which is a call at the replica.
 	streamedWriteCounts admission.Counter
 }
 
 func newForwarder(config Config) *forwarder {
-	transport := &http.Transport{
-		// The trusted authorities can change while the controller runs.
-		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			dialer := tls.Dialer{
-				Config:    config.Credentials.Trust().NewAPIClientConfig(),
-				NetDialer: &net.Dialer{Timeout: time.Second},
-			}
-			dialer.Config.NextProtos = []string{"h2"}
-			return dialer.DialContext(ctx, network, address)
-		},
-		ForceAttemptHTTP2: true,
-		MaxConnsPerHost:   16,
-		IdleConnTimeout:   idleTimeout / 2,
-		HTTP2:             &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: time.Second},
-	}
-	return &forwarder{shards: config.Shards, tokenKey: config.TokenKey, httpClient: &http.Client{Transport: transport}}
+	return &forwarder{shards: config.Shards, tokenKey: config.TokenKey, httpClient: newForwarderTransport(config.Credentials)}
 }
 
 // findShard returns the shard of the tenant that request concerns, or the system shard if it names no valid one.
@@ -85,6 +62,7 @@ func (f *forwarder) findShard(ctx context.Context, request any) int {
 
 func (f *forwarder) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		startTime := time.Now()
 		shardIndex := f.findShard(ctx, request.Any())
 		ageMs, err := strconv.ParseUint(request.Header().Get(forwardedAgeHeader), 10, 32)
 		isForwarded := err == nil
@@ -93,11 +71,18 @@ func (f *forwarder) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			aged.acceptTime = aged.acceptTime.Add(-time.Duration(ageMs) * time.Millisecond)
 			ctx = context.WithValue(ctx, connectionKey{}, &aged)
 		} else if !f.shards.isLocal(shardIndex) {
-			return f.forwardUnary(ctx, shardIndex, request)
+			return f.forwardUnary(ctx, shardIndex, request, startTime)
 		}
-		response, err := next(ctx, request)
+		isRemoved := func() bool { return f.shards.node.ShardStatus(shardIndex).Placement == raftnode.NotPlaced }
+		localContext := ctx
+		if request.Spec().Procedure == fathomv1connect.NetworkServiceWaitForVersionProcedure {
+			var stopPolling func()
+			localContext, stopPolling = cancelOnCondition(ctx, maxStaleness, isRemoved)
+			defer stopPolling()
+		}
+		response, err := next(localContext, request)
 		isRead := request.Spec().IdempotencyLevel == connect.IdempotencyNoSideEffects
-		if !isRead || f.shards.node.ShardStatus(shardIndex).Placement != raftnode.NotPlaced {
+		if !isRead || !isRemoved() {
 			return response, err
 		}
 		// The replica was removed during the call, so the response may come from its empty state.
@@ -105,19 +90,62 @@ func (f *forwarder) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			return nil, newError(connect.CodeUnavailable, "shard %d has moved from %s", shardIndex,
 				f.shards.controllerName)
 		}
-		return f.forwardUnary(ctx, shardIndex, request)
+		return f.forwardUnary(ctx, shardIndex, request, startTime)
 	}
 }
 
+// forwardUnary forwards a call that was received at startTime.
 func (f *forwarder) forwardUnary(
-	ctx context.Context, shardIndex int, request connect.AnyRequest,
+	ctx context.Context, shardIndex int, request connect.AnyRequest, startTime time.Time,
 ) (connect.AnyResponse, error) {
-	encoded, err := f.forward(ctx, shardIndex, request.Spec(), mustMarshal(request.Any().(generatedMessage)))
-	if err != nil {
-		return nil, err
+	encoded, failure := f.forward(ctx, shardIndex, request.Spec(), func() []byte {
+		return mustMarshal(reduceWaitTimeout(request.Any().(generatedMessage), time.Since(startTime)))
+	})
+	switch {
+	case failure == nil:
+	case request.Spec().IdempotencyLevel == connect.IdempotencyNoSideEffects:
+		return nil, convertReadError(failure)
+	default:
+		return nil, convertWriteError(failure)
 	}
 	response := dynamicpb.NewMessage(request.Spec().Schema.(protoreflect.MethodDescriptor).Output())
 	return connect.NewResponse(response), proto.Unmarshal(encoded, response)
+}
+
+// reduceWaitTimeout returns request, or a copy of a valid wait whose timeout is shorter by elapsed.
+func reduceWaitTimeout(request generatedMessage, elapsed time.Duration) generatedMessage {
+	wait, isWait := request.(*fathomv1.WaitForVersionRequest)
+	if !isWait || int64(wait.GetTimeoutMs()) > input.MaxWaitTimeout.Milliseconds() {
+		return request
+	}
+	wait = wait.CloneVT()
+	wait.TimeoutMs = uint32(max(0, int64(wait.GetTimeoutMs())-elapsed.Milliseconds()))
+	return wait
+}
+
+func convertReadError(failure *fathomv1.WriteError) error {
+	return newError(connect.Code(failure.GetCode()), "%s", failure.GetMessage())
+}
+
+// getTenant is Shards.getTenant for a tenant of any shard.
+func (f *forwarder) getTenant(ctx context.Context, name string) (*fathomv1.Tenant, error) {
+	request := &fathomv1.GetTenantRequest{Name: name}
+	shardIndex := f.findShard(ctx, request)
+	if f.shards.isLocal(shardIndex) {
+		// A replica that was removed meanwhile is empty.
+		if tenant, err := f.shards.getTenant(ctx, name); f.shards.isLocal(shardIndex) {
+			return tenant, err
+		}
+	}
+	spec := connect.Spec{
+		Procedure: fathomv1connect.NetworkServiceGetTenantProcedure, IdempotencyLevel: connect.IdempotencyNoSideEffects,
+	}
+	encoded, failure := f.forward(ctx, shardIndex, spec, func() []byte { return mustMarshal(request) })
+	if failure != nil {
+		return nil, convertReadError(failure)
+	}
+	tenant := new(fathomv1.Tenant)
+	return tenant, tenant.UnmarshalVT(encoded)
 }
 
 // startWrite forwards a streamed write without blocking. The replica admits it, and charges it to the tenant.
@@ -131,16 +159,15 @@ func (f *forwarder) startWrite(
 	}
 	encodedRequest := mustMarshal(request)
 	go func() {
-		encoded, err := f.forward(
-			ctx, shardIndex, connect.Spec{Procedure: fathomv1connect.NetworkServiceWriteProcedure}, encodedRequest,
-		)
+		spec := connect.Spec{Procedure: fathomv1connect.NetworkServiceWriteProcedure}
+		encoded, failure := f.forward(ctx, shardIndex, spec, func() []byte { return encodedRequest })
 		f.streamedWriteCounts.Release(caller.getAccountID(), 1)
 		response := new(fathomv1.WriteResponse)
-		if err == nil {
-			err = response.UnmarshalVT(encoded)
+		if err := response.UnmarshalVT(encoded); err != nil {
+			failure = extractWriteError(err)
 		}
-		if err != nil {
-			done(&commandv1.Result{Error: extractWriteError(err)})
+		if failure != nil {
+			done(&commandv1.Result{Error: failure})
 		} else {
 			done(&commandv1.Result{Write: response})
 		}
@@ -149,14 +176,14 @@ func (f *forwarder) startWrite(
 
 // forward tries the shard's replicas in turn, as long as the call has certainly had no effect.
 func (f *forwarder) forward(
-	ctx context.Context, shardIndex int, spec connect.Spec, request encodedMessage,
-) ([]byte, error) {
+	ctx context.Context, shardIndex int, spec connect.Spec, encodeRequest func() []byte,
+) ([]byte, *fathomv1.WriteError) {
 	failure := newNotSavedError(
 		newError(connect.CodeUnavailable, "%s reaches no replica of shard %d", f.shards.controllerName, shardIndex),
 	)
 	isRead := spec.IdempotencyLevel == connect.IdempotencyNoSideEffects
 	for _, replica := range f.shards.node.ListRemoteReplicas(shardIndex) {
-		response, err := f.callReplica(ctx, shardIndex, replica, spec.Procedure, request)
+		response, err := f.callReplica(ctx, shardIndex, replica, spec.Procedure, encodeRequest())
 		if err == nil {
 			return response, nil
 		}
@@ -166,31 +193,21 @@ func (f *forwarder) forward(
 			break
 		}
 	}
-	if isRead {
-		return nil, newError(connect.Code(failure.GetCode()), "%s", failure.GetMessage())
-	}
-	return nil, convertWriteError(failure)
+	return nil, failure
 }
 
 // callReplica has no timeout, because a wait can be long. It ends the call when the replica stops responding.
 func (f *forwarder) callReplica(
 	ctx context.Context, shardIndex int, replica raftnode.Member, procedure string, encoded encodedMessage,
 ) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		isReplica := func(member raftnode.Member) bool { return member.ID == replica.ID }
-		for notify.Sleep(ctx, quorumCheckInterval) == nil {
-			if !slices.ContainsFunc(f.shards.node.ListRemoteReplicas(shardIndex), isReplica) {
-				cancel()
-			}
-		}
-	}()
+	isReplica := func(member raftnode.Member) bool { return member.ID == replica.ID }
+	ctx, stopPolling := cancelOnCondition(ctx, quorumCheckInterval, func() bool {
+		return !slices.ContainsFunc(f.shards.node.ListRemoteReplicas(shardIndex), isReplica)
+	})
+	defer stopPolling()
 	request := connect.NewRequest(&encoded)
 	request.Header().Set("Authorization", "Bearer "+f.tokenKey.Sign(getCaller(ctx).GetId()))
-	ageMs := time.Since(getConnection(ctx).acceptTime).Milliseconds() + 1
-	request.Header().Set(forwardedAgeHeader, strconv.FormatInt(ageMs, 10))
-	url := "https://" + decodeMetadata(replica).APIAddress + procedure
+	url := getForwardingURL(replica) + procedure
 	client := connect.NewClient[encodedMessage, encodedMessage](f.httpClient, url, connect.WithCodec(apicodec.Binary{}))
 	response, err := client.CallUnary(ctx, request)
 	if err != nil {
@@ -203,10 +220,11 @@ func (f *forwarder) callReplica(
 func extractWriteError(err error) *fathomv1.WriteError {
 	reported, _ := errors.AsType[*connect.Error](err)
 	if !connect.IsWireError(err) {
-		return machine.NewWriteError(
-			fathomv1.Outcome_OUTCOME_UNKNOWN,
-			newError(connect.CodeUnavailable, "forward the call: %s", err.Error()),
-		)
+		cause := newError(connect.CodeUnavailable, "forward the call: %s", err.Error())
+		if errors.Is(err, errNotConnected) {
+			return newNotSavedError(cause)
+		}
+		return machine.NewWriteError(fathomv1.Outcome_OUTCOME_UNKNOWN, cause)
 	}
 	for _, detail := range reported.Details() {
 		value, _ := detail.Value()

@@ -25,7 +25,7 @@ func (p *writePipeline) recordHops(response *fathomv1.WriteResponse, receiptTime
 func (s *clusterService) ListHopLatencies(
 	ctx context.Context, request *fathomv1.ListHopLatenciesRequest,
 ) (*fathomv1.ListHopLatenciesResponse, error) {
-	response := &fathomv1.ListHopLatenciesResponse{}
+	response := &fathomv1.ListHopLatenciesResponse{StalenessMs: s.shards.getStalenessMs()}
 	timeline := hoptrace.Timeline{}
 	timeline.AddProcess(s.shards.controllerName, s.hops.EncodeEvents().Events, request)
 	query := &queryv1.Request{Query: &queryv1.Request_HopEvents{HopEvents: &queryv1.HopEventsRequest{}}}

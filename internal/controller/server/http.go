@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"log/slog"
 	"net"
 	"net/http"
 	"time"
@@ -16,12 +15,8 @@ import (
 	"fathom.example/fathom/internal/network/apicodec"
 )
 
-const (
-	// maxPublicRequestSize bounds a request that needs no token.
-	maxPublicRequestSize = 4096
-	// shutdownTimeout is how long the calls in progress may continue after GOAWAY.
-	shutdownTimeout = 500 * time.Millisecond
-)
+// maxPublicRequestSize bounds a request that needs no token.
+const maxPublicRequestSize = 4096
 
 // serveAPI serves Connect, gRPC, health checks and reflection on one TLS listener until ctx ends.
 func (s *Server) serveAPI(ctx context.Context, listener net.Listener) error {
@@ -54,39 +49,7 @@ func (s *Server) serveAPI(ctx context.Context, listener net.Listener) error {
 	}
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, connect.WithReadMaxBytes(maxPublicRequestSize)))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, connect.WithReadMaxBytes(maxPublicRequestSize)))
-
-	httpServer := &http.Server{
-		Handler:        renewConnections(addOutcomeToJSONErrors(mux)),
-		ConnContext:    newConnectionContextFunc(ctx.Done()),
-		TLSConfig:      s.config.Credentials.NewAPIServerConfig(),
-		ReadTimeout:    requestTimeout,
-		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: 16 << 10,
-		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
-		HTTP2: &http.HTTP2Config{
-			// A large request delays the other calls of its connection by one frame.
-			MaxReadFrameSize:              64 << 10,
-			MaxConcurrentStreams:          1024,
-			MaxReceiveBufferPerConnection: 4<<20 - 1,
-			// Writes in this buffer wait first in, first out, where admission cannot see them.
-			MaxReceiveBufferPerStream: 128 << 10,
-			SendPingTimeout:           30 * time.Second,
-			WriteByteTimeout:          30 * time.Second,
-		},
-	}
-	serveErrors := make(chan error, 1)
-	go func() { serveErrors <- httpServer.ServeTLS(listener, "", "") }()
-	defer httpServer.Close()
-	select {
-	case err := <-serveErrors:
-		return err
-	case <-ctx.Done():
-	}
-	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
-	defer cancel()
-	// Calls that outlast the timeout, such as long waits, are ended by Close.
-	_ = httpServer.Shutdown(shutdownContext)
-	return ctx.Err()
+	return s.serveConnections(ctx, listener, renewConnections(addOutcomeToJSONErrors(mux)))
 }
 
 // interceptUnary refuses unknown fields, gives errors their status code and records metrics.

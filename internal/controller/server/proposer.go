@@ -15,6 +15,7 @@ import (
 	"fathom.example/fathom/internal/base/fairqueue"
 	"fathom.example/fathom/internal/base/inflight"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 )
@@ -248,12 +249,13 @@ func (p *proposer) encodeProposal(next *proposal) (send func()) {
 	}
 }
 
-// answerDryRun charges the estimate, because the result of a refused dry run does not show its work.
+// answerDryRun charges at least the estimate, because the result of a refused dry run does not show its work.
 func (p *proposer) answerDryRun(started *proposal) {
 	write := started.writes[0]
 	result := write.runDry()
 	if p.finishProposal(started, time.Now()) {
-		write.finish(result, write.admitted.Cost)
+		work := admission.WriteWork{OperationCount: write.operationCount, ApplyDuration: write.dryRunDuration}
+		write.finish(result, max(write.admitted.Cost, work.ComputeCost()))
 	}
 }
 
@@ -268,7 +270,7 @@ func (p *proposer) answerWrites(finished *proposal, result raftnode.Result, err 
 			write.fail(newProposalError(err))
 		case applied.Writes[index].GetError() != nil:
 			// The last operation may have failed, after all the work of the others.
-			write.finish(applied.Writes[index], write.admitted.Cost)
+			write.finish(applied.Writes[index], max(write.admitted.Cost, applied.Costs[index]))
 		default:
 			write.finish(applied.Writes[index], applied.Costs[index])
 		}

@@ -173,3 +173,16 @@ func TestUnappliedBacklogFollowsTheRealApplyRate(t *testing.T) {
 		require.Len(t, p.startProposals(futureTime), 1)
 	}
 }
+
+func TestRefusedWriteIsChargedItsMeasuredCost(t *testing.T) {
+	p := newTestProposer(t)
+	p.submitWrite("acme", time.Millisecond, futureTime)
+	started := p.startProposals(time.Now())[0]
+	p.answerWrites(started, raftnode.Result{Value: &machine.TenantCommandResult{
+		Writes: []*commandv1.Result{{Error: newRefusal(errors.New("no such port"))}},
+		Costs:  []time.Duration{2 * time.Second},
+	}}, nil)
+	write := started.writes[0]
+	_, err := write.pipeline.admission.Admit(write.admitted, futureTime)
+	require.ErrorIs(t, err, admission.ErrShareExceeded)
+}

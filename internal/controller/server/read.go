@@ -14,6 +14,7 @@ import (
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -52,6 +53,7 @@ func listResources[T any](
 ) (resourcePage[T], error) {
 	page := resourcePage[T]{nextToken: request.GetPageToken()}
 	limit, err := parseLimit("page_size", request.GetPageSize())
+	version, _ := s.getFeatureVersion() // An unknown version selects the oldest form of cursor.
 	var tenantID uint64
 	isComplete := false
 	readStep := func(state machine.TenantState, tenant *model.Tenant) error {
@@ -63,6 +65,7 @@ func listResources[T any](
 		for startTime := time.Now(); !isComplete &&
 			(len(page.items) == 0 || time.Since(startTime) < maxReadStepDuration); {
 			chunk := catalog.Page{After: page.nextToken, Limit: min(listChunkLength, limit-len(page.items))}
+			chunk.FeatureVersion = max(version, feature.Version1)
 			items, nextToken, err := list(state.Catalog, request.GetTenant(), chunk)
 			if err != nil {
 				return err
@@ -135,6 +138,13 @@ func (s *networkService) ListTenants(
 	if caller := getCaller(ctx); !caller.isOperator() {
 		tenant, err := s.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: caller.GetTenant()})
 		return &fathomv1.ListTenantsResponse{Tenants: []*fathomv1.Tenant{tenant}}, err
+	}
+	// An error of another controller loses its code, so a local shard checks the token. It may be empty.
+	s.shards.tenantShards[1].Read(func(state machine.TenantState) {
+		_, _, err = state.Catalog.ListTenants(catalog.Page{After: request.GetPageToken(), Limit: 1})
+	})
+	if err != nil {
+		return nil, err
 	}
 	answers, err := s.shards.queryAllShards(ctx, &commandv1.ShardQuery{ListTenants: request, RequiresQuorum: true})
 	if err != nil {

@@ -19,11 +19,11 @@ const (
 )
 
 var errRequestBudget = newError(
-	connect.CodeResourceExhausted, "the tenant's limit of %d bytes of requests in progress is reached; retry later",
+	connect.CodeResourceExhausted, "the limit of %d bytes of requests in progress is reached; retry later",
 	maxTenantCharge,
 )
 
-// chargedBody charges a request body to a tenant as it is read, before it is decoded. Beyond the limit it fails
+// chargedBody charges a request body to an account as it is read, before it is decoded. Beyond the limit it fails
 // instead of waiting, because waiting calls would fill the HTTP/2 connection window that the charged calls need.
 type chargedBody struct {
 	io.ReadCloser
@@ -44,7 +44,7 @@ func getChargedBody(ctx context.Context) *chargedBody {
 
 func (b *chargedBody) Read(buffer []byte) (int, error) {
 	byteCount, err := b.ReadCloser.Read(buffer)
-	if byteCount == 0 || b.caller.isOperator() {
+	if byteCount == 0 || b.caller.getAccountID() == 0 {
 		return byteCount, err
 	}
 	switch refusal := b.chargeBytes(byteCount); {
@@ -59,7 +59,7 @@ func (b *chargedBody) Read(buffer []byte) (int, error) {
 
 func (b *chargedBody) chargeBytes(byteCount int) error {
 	if b.ticket == nil {
-		request := admission.Request{Tenant: b.caller.GetTenant(), Class: admission.Decoding}
+		request := admission.Request{Tenant: formatName("", b.caller.getAccountID()), Class: admission.Decoding}
 		ticket, err := b.authenticator.admission.Admit(request, time.Now())
 		if err != nil {
 			return connect.NewError(connect.CodeResourceExhausted, err)

@@ -6,7 +6,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -30,47 +29,30 @@ func (a *authenticator) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		procedure := request.Spec().Procedure
 		isRead := request.Spec().IdempotencyLevel == connect.IdempotencyNoSideEffects
-		err := a.shards.checkLocalToken(ctx)
-		if err == nil && !isRead {
-			err = a.refreshCaller(ctx, procedure)
+		isWrite := procedure == fathomv1connect.NetworkServiceWriteProcedure
+		checkToken := a.refreshCaller
+		if isRead || isWrite {
+			checkToken = a.checkKnownRevocations
 		}
-		if err != nil {
+		if err := checkToken(ctx, procedure); err != nil {
 			return nil, err
 		}
 		// A write must get its result, and a token may revoke itself.
-		if procedure == fathomv1connect.NetworkServiceWriteProcedure ||
-			procedure == fathomv1connect.ClusterServiceRevokeTokenProcedure {
+		if isWrite || procedure == fathomv1connect.ClusterServiceRevokeTokenProcedure {
 			return next(ctx, request)
 		}
-		callContext, stopWatching := a.watchToken(ctx)
-		defer stopWatching()
+		hasTokenEnded := func() bool { return a.shards.checkLocalToken(ctx) != nil }
+		callContext, stopPolling := cancelOnCondition(ctx, tokenCheckInterval, hasTokenEnded)
+		defer stopPolling()
 		response, err := next(callContext, request)
 		if isRead && ctx.Err() == nil {
 			if err := a.authorizeResponse(ctx, procedure); err != nil {
 				return nil, err
 			}
-		} else if err != nil && errors.Is(context.Cause(callContext), errInvalidToken) {
+		} else if err != nil && callContext.Err() != nil && hasTokenEnded() {
 			return nil, newIncompleteError(errInvalidToken)
 		}
 		return response, err
-	}
-}
-
-// watchToken returns a context that is canceled when the local table shows that the token of the call has ended.
-func (a *authenticator) watchToken(ctx context.Context) (watched context.Context, stopWatching func()) {
-	watched, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(tokenCheckInterval, func() {
-		var err error
-		for err == nil {
-			if err = a.shards.checkLocalToken(ctx); err == nil {
-				err = notify.Sleep(watched, tokenCheckInterval)
-			}
-		}
-		cancel(err)
-	})
-	return watched, func() {
-		timer.Stop()
-		cancel(nil)
 	}
 }
 
@@ -92,7 +74,7 @@ func (a *authenticator) WrapStreamingClient(next connect.StreamingClientFunc) co
 	return next
 }
 
-// WrapStreamingHandler implements connect.Interceptor. StreamWrites makes its own checks, so that each write gets a result.
+// WrapStreamingHandler implements connect.Interceptor. The write pipeline checks the token of each streamed write.
 func (a *authenticator) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
 		if conn.Spec().StreamType != connect.StreamTypeServer {

@@ -56,6 +56,7 @@ type hostService struct {
 // clusterService implements fathomv1connect.ClusterServiceHandler.
 type clusterService struct {
 	hops        *hoptrace.Recorder
+	forwarder   *forwarder
 	shards      *Shards
 	members     *memberQuerier
 	writes      *writePipeline
@@ -85,6 +86,8 @@ type Server struct {
 	hosts         *hostService
 	cluster       *clusterService
 	diagnostics   *diagnosticService
+	// forwardedConnections leads from the Raft port to serveAPI.
+	forwardedConnections chan forwardedConnection
 	// tasks run in the background until their context ends.
 	tasks []func(context.Context)
 }
@@ -108,10 +111,13 @@ func New(config Config) *Server {
 	}
 	s.network = &networkService{versionWaiter: waiter, shards: shards, writes: writes, authenticator: s.authenticator}
 	s.network.forwarder = newForwarder(config)
+	s.forwardedConnections = make(chan forwardedConnection)
+	shards.node.AddPeerProtocol(forwardingProtocol, s.handleForwardedConnection)
 	s.hosts = &hostService{shards: shards, members: members, writes: writes, issuer: config.Issuer}
 	shards.usage = config.Usage
 	s.cluster = &clusterService{
 		hops:        &writes.hops,
+		forwarder:   s.network.forwarder,
 		shards:      shards,
 		members:     members,
 		writes:      writes,

@@ -28,14 +28,20 @@ import (
 const clusterTimeout = 40 * time.Second
 
 // startControllers returns the serving shards of a new cluster that has no command in its logs.
-func startControllers(t *testing.T, controllerCount int) (controllers []*Shards) {
+func startControllers(t *testing.T, controllerCount int) []*Shards {
+	return startWrappedControllers(t, controllerCount, func(listener net.Listener) net.Listener { return listener })
+}
+
+func startWrappedControllers(
+	t *testing.T, controllerCount int, wrapListener func(net.Listener) net.Listener,
+) (controllers []*Shards) {
 	authority := authtest.NewAuthority(t)
 	bootstrap := raftnode.Bootstrap{ClusterID: authority.ClusterID(), ShardCount: 2}
 	var listeners []net.Listener
 	for index := range controllerCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		listeners = append(listeners, listener)
+		listeners = append(listeners, wrapListener(listener))
 		member := raftnode.Member{Name: fmt.Sprint("controller-", index), PeerAddress: listener.Addr().String()}
 		bootstrap.Members = append(bootstrap.Members, member)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"strconv"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -34,8 +35,10 @@ func (s *clusterService) CreateToken(
 	}
 	creation := &commandv1.CreateToken{Name: name, Access: access, LifetimeSeconds: request.GetLifetimeSeconds()}
 	refusal := s.resolveTokenScope(ctx, request, creation)
-	if refusal != nil && isTransient(machine.ConvertError(refusal)) {
-		return nil, refusal
+	if refusal != nil {
+		if code := machine.ConvertError(refusal).Code(); code != connect.CodeNotFound && code != connect.CodeInvalidArgument {
+			return nil, refusal
+		}
 	}
 	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_CreateToken{CreateToken: creation}}
 	result, err := s.writes.writeSystem(ctx, request, name, command, refusal)
@@ -70,17 +73,24 @@ func (s *clusterService) resolveTokenScope(
 		return nil
 	}
 	if request.GetHost() == "" {
-		tenant, err := s.shards.getTenant(ctx, request.GetTenant())
+		tenant, err := s.forwarder.getTenant(ctx, request.GetTenant())
 		creation.Tenant = tenant.GetName()
 		creation.TenantId = tenant.GetId()
 		return err
 	}
-	for _, name := range request.GetTenants() {
-		tenant, err := s.shards.getTenant(ctx, name)
-		if err != nil {
-			return err
-		}
-		creation.Tenants = append(creation.Tenants, &fathomv1.TokenTenant{Name: tenant.GetName(), Id: tenant.GetId()})
+	creation.Tenants = make([]*fathomv1.TokenTenant, len(request.GetTenants()))
+	errs := make([]error, len(creation.Tenants))
+	var lookups sync.WaitGroup
+	for index, name := range request.GetTenants() {
+		lookups.Go(func() {
+			tenant, err := s.forwarder.getTenant(ctx, name)
+			creation.Tenants[index] = &fathomv1.TokenTenant{Name: tenant.GetName(), Id: tenant.GetId()}
+			errs[index] = err
+		})
+	}
+	lookups.Wait()
+	if err := cmp.Or(errs...); err != nil {
+		return err
 	}
 	if err := s.shards.waitForShard(ctx, model.SystemShard); err != nil {
 		return err

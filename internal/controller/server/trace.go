@@ -100,6 +100,10 @@ func (p *tracedPacket) resolveAddresses(
 		}
 		destinations = destination.AppendAddresses(nil)
 	}
+	// parseService refuses an invalid protocol.
+	if protocol, _ := input.ParseProtocol("protocol", request.GetProtocol()); protocol == unix.IPPROTO_ICMPV6 {
+		slices.SortStableFunc(destinations, func(a, b netip.Addr) int { return b.BitLen() - a.BitLen() })
+	}
 	for _, destination := range destinations {
 		hasSameFamily := func(address netip.Addr) bool { return address.Is4() == destination.Is4() }
 		if index := slices.IndexFunc(sources, hasSameFamily); index >= 0 {

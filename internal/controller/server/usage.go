@@ -28,7 +28,7 @@ func (s *clusterService) ListTenantUsage(
 		return nil, newError(connect.CodeInvalidArgument, "limit %d: must be at most %d", limit,
 			usage.MaxReportedTenantCount)
 	}
-	response := &fathomv1.ListTenantUsageResponse{}
+	response := &fathomv1.ListTenantUsageResponse{StalenessMs: s.shards.getStalenessMs()}
 	for _, role := range []auth.Role{auth.RoleController, auth.RoleFrontend, auth.RoleGateway} {
 		reports := s.fetchUsageReports(ctx, role)
 		for _, name := range slices.Sorted(maps.Keys(reports)) {

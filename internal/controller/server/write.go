@@ -127,11 +127,11 @@ func (p *writePipeline) startWrite(
 		TokenHostId:   caller.GetHostId(),
 	}
 	write.submitAfterBarrier = func() { p.submitAfterBarrier(ctx, write, tenants, request) }
-	if p.resolveHosts(write.command, request) && !request.GetDryRun() {
+	if p.shards.hasTokenLease() && p.resolveHosts(write.command, request) && !request.GetDryRun() {
 		p.submitWrite(ctx, write, tenants)
 		return
 	}
-	// A refusal for an unknown or cordoned host must not come from a stale registry.
+	// A stale system shard must neither accept a token nor refuse a host. The writes of a stream wait concurrently.
 	go write.submitAfterBarrier()
 }
 
@@ -177,8 +177,9 @@ func (p *writePipeline) runDry(
 ) *commandv1.Result {
 	startTime := time.Now()
 	result := tenants.DryRun(write.command, request, write.featureVersion)
+	write.dryRunDuration = time.Since(startTime)
 	summary, _ := tenants.FindSummary(request.GetTenant())
-	p.usage.Charge(summary.ID, time.Since(startTime), result.SizeVT())
+	p.usage.Charge(summary.ID, write.dryRunDuration, result.SizeVT())
 	return result
 }
 
@@ -196,7 +197,8 @@ type pendingWrite struct {
 	command        *commandv1.Write
 	sizeError      error
 	// runDry is set for a dry run, which takes its turn in the queue but does not enter the log.
-	runDry func() *commandv1.Result
+	runDry         func() *commandv1.Result
+	dryRunDuration time.Duration
 	// submitAfterBarrier blocks. It has been called resubmissionCount times for machine.ErrOutdatedAttempt.
 	submitAfterBarrier func()
 	resubmissionCount  int

@@ -137,16 +137,12 @@ func (s *networkService) receiveWrites(ctx context.Context, stream *writeStream,
 			return err
 		}
 		// The token may have been revoked since the previous message.
-		callerErr := s.authenticator.refreshCaller(ctx, stream.Spec().Procedure)
+		callerErr := s.authenticator.checkKnownRevocations(ctx, stream.Spec().Procedure)
 		for _, write := range message.GetWrites() {
 			sequence := write.GetSequence()
 			weight := int64(min(max(len(write.GetRequest().GetOperations()), 1), input.MaxOperationsPerWrite))
-			if !buffer.capacity.TryAcquire(weight) {
-				if err := buffer.capacity.Acquire(ctx, weight); err != nil {
-					return err
-				}
-				// The client decides how long that takes.
-				callerErr = s.authenticator.refreshCaller(ctx, stream.Spec().Procedure)
+			if err := buffer.capacity.Acquire(ctx, weight); err != nil {
+				return err
 			}
 			done := func(result *commandv1.Result) {
 				streamed := &fathomv1.StreamedResult{Sequence: sequence, Response: result.GetWrite(), Error: result.GetError()}

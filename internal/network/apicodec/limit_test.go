@@ -6,6 +6,8 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/network/apicodec"
@@ -19,8 +21,10 @@ func newStreamRequest(operation *fathomv1.Operation, operationCount int) *fathom
 }
 
 func TestManyEmptyMessagesAreRefusedBeforeDecoding(t *testing.T) {
-	for _, codec := range codecs {
-		data, err := codec.Marshal(newStreamRequest(&fathomv1.Operation{}, 150_000))
+	// The JSON codec would write the default value of every field.
+	for index, marshal := range []func(proto.Message) ([]byte, error){proto.Marshal, protojson.Marshal} {
+		codec := codecs[index]
+		data, err := marshal(newStreamRequest(&fathomv1.Operation{}, 150_000))
 		require.NoError(t, err)
 		require.Less(t, len(data), apicodec.MaxMessageSize)
 		var decoded fathomv1.StreamWritesRequest

@@ -71,8 +71,9 @@ func findEmptyMatchList(parentKey string, value any) string {
 
 // omitEmptyMatchLists makes the rules in data, the JSON form of message, valid in a request.
 func omitEmptyMatchLists(data []byte, message proto.Message) []byte {
-	switch message.(type) {
-	case *fathomv1.FirewallRule, *fathomv1.ListRulesResponse, *fathomv1.WriteResponse, *fathomv1.StreamWritesResponse:
+	// A forwarded response does not have its generated Go type.
+	switch message.ProtoReflect().Descriptor().Name() {
+	case "FirewallRule", "ListRulesResponse", "WriteResponse", "StreamWritesResponse":
 		return emptyMatchListPattern.ReplaceAll(data, nil)
 	}
 	return data

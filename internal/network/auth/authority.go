@@ -141,6 +141,13 @@ func (a *Authority) AddKey(keyDER []byte) error {
 // GetLifetime returns the validity period of the certificates that a issues.
 func (a *Authority) GetLifetime() time.Duration { return cmp.Or(a.Lifetime, CertificateLifetime) }
 
+// CheckNewestKey returns an error unless a can sign for the newest authority of its policy.
+func (a *Authority) CheckNewestKey() error {
+	authorities := a.current.Load().authorities
+	_, err := a.findKey(authorities[len(authorities)-1])
+	return err
+}
+
 // findKey returns the private key of issuer.
 func (a *Authority) findKey(issuer *x509.Certificate) (*ecdsa.PrivateKey, error) {
 	a.mutex.Lock()

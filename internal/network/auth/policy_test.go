@@ -71,3 +71,16 @@ func TestFailedWriteOfAnAuthorityKeyIsRepeated(t *testing.T) {
 	require.NoError(t, authority.AddKey(keyDER))
 	require.FileExists(t, keyPath)
 }
+
+func TestAuthorityNoticesThatItLacksTheNewestKey(t *testing.T) {
+	authority := authtest.NewAuthority(t)
+	certificate, keyDER, err := auth.GenerateAuthority(authority.ClusterID())
+	require.NoError(t, err)
+	_, policy := authtest.PrepareRevocation(t, authority)
+	policy.Authorities = append(policy.Authorities, certificate)
+	require.NoError(t, authority.SignPolicy(policy))
+	require.NoError(t, authority.UpdatePolicy(policy))
+	require.ErrorContains(t, authority.CheckNewestKey(), "lacks the key")
+	require.NoError(t, authority.AddKey(keyDER))
+	require.NoError(t, authority.CheckNewestKey())
+}

@@ -45,6 +45,8 @@ type Protocol struct {
 type Conn struct {
 	// Peer is the verified identity of the other end.
 	Peer auth.Identity
+	// StartTime precedes the handshake, so the peer has sent no frame before it.
+	StartTime time.Time
 
 	socket       net.Conn
 	stream       *tls.Conn

@@ -139,7 +139,7 @@ func (e *Endpoint) completeHandshake(
 ) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	conn := &Conn{socket: socket, stream: stream, maxFrameSize: e.protocol.MaxFrameSize}
+	conn := &Conn{StartTime: time.Now(), socket: socket, stream: stream, maxFrameSize: e.protocol.MaxFrameSize}
 	err := stream.HandshakeContext(ctx)
 	if err == nil {
 		certificate := stream.ConnectionState().PeerCertificates[0]
@@ -182,11 +182,11 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handle func
 		}
 		// The handshake has its own goroutine so that handle does not inherit its large stack.
 		handlers.Go(func() {
-			handshakeContext, finishHandshake := limiter.startHandshake(ctx)
+			handshakeContext, finishHandshake := limiter.startHandshake(ctx, socket.RemoteAddr())
 			limited := &limitedSocket{Conn: wrapSocket(socket), processors: limiter.processors}
 			conn, err := e.completeHandshake(handshakeContext, socket, tls.Server(limited, config), e.handleRevoked != nil)
 			limited.finishHandshake()
-			finishHandshake()
+			finishHandshake(err == nil)
 			if err != nil {
 				slog.Debug("connection refused", "error", err)
 				return

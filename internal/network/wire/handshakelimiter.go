@@ -18,13 +18,15 @@ const (
 
 // handshakeLimiter keeps a fleet that reconnects from overloading a listener's process (journal/reconnect-storm.md).
 // It bounds the pending handshakes, and lets them compute on only half the processors. At the limit it evicts the
-// oldest connection that has sent no ClientHello. It evicts no other, because that would discard finished TLS work.
+// oldest connection that has sent no ClientHello, or whose source is stalled. It evicts no other, because that would
+// discard finished TLS work.
 type handshakeLimiter struct {
 	slots chan struct{}
 	// processors holds a token for each handshake that is not waiting for its peer.
 	processors chan struct{}
 	// evictions is unbuffered. Each evictable handshake waits to receive from it.
 	evictions chan struct{}
+	sources   handshakeSources
 }
 
 func newHandshakeLimiter() *handshakeLimiter {
@@ -56,20 +58,35 @@ func (l *handshakeLimiter) releaseSlot() { <-l.slots }
 type preventEvictionKey struct{}
 
 // startHandshake returns a context for the handshake, which an eviction cancels. finish releases the handshake's slot.
-func (l *handshakeLimiter) startHandshake(ctx context.Context) (handshakeContext context.Context, finish func()) {
+func (l *handshakeLimiter) startHandshake(
+	ctx context.Context, remote net.Addr,
+) (handshakeContext context.Context, finish func(isComplete bool)) {
+	source := l.sources.addHandshake(remote)
 	ctx, cancel := context.WithCancel(ctx)
 	evictable, preventEviction := context.WithCancel(ctx)
 	timer := time.AfterFunc(clientHelloGracePeriod, func() {
-		if evictable.Err() != nil {
-			return
+		if evictable.Err() == nil {
+			select {
+			case <-l.evictions:
+				cancel()
+			case <-evictable.Done():
+			}
 		}
-		select {
-		case <-l.evictions:
-			cancel()
-		case <-evictable.Done():
+		for ctx.Err() == nil {
+			var evictions chan struct{}
+			if l.sources.isStalled(source) {
+				evictions = l.evictions
+			}
+			select {
+			case <-evictions:
+				cancel()
+			case <-ctx.Done():
+			case <-time.After(clientHelloGracePeriod):
+			}
 		}
 	})
-	return context.WithValue(ctx, preventEvictionKey{}, preventEviction), func() {
+	return context.WithValue(ctx, preventEvictionKey{}, preventEviction), func(isComplete bool) {
+		l.sources.removeHandshake(source, isComplete)
 		timer.Stop()
 		cancel()
 		l.releaseSlot()

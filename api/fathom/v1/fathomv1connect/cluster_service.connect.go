@@ -85,8 +85,9 @@ const (
 // ClusterServiceClient is a client for the fathom.v1.ClusterService service.
 type ClusterServiceClient interface {
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.TokenWriteResponse, error)
-	// The last operator token with full access and no expiry cannot be revoked. The oldest of them works without a
-	// quorum, so its revocation takes effect but returns FAILED_PRECONDITION if a controller does not confirm it.
+	// The last operator token with full access and no expiry cannot be revoked. The oldest of them, the emergency token,
+	// works without a quorum, so its revocation takes effect but returns FAILED_PRECONDITION if a controller does not
+	// confirm it. After a success, no call of the token has an effect, not even one that is in progress.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.TokenWriteResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// Issues or renews the certificate of a controller, frontend, gateway or enrolled host.
@@ -112,9 +113,9 @@ type ClusterServiceClient interface {
 	ListAllAuditRecords(context.Context, *v1.ListAllAuditRecordsRequest) (*v1.ListAuditRecordsResponse, error)
 	// Streams a backup that holds every write acknowledged before the call.
 	Backup(context.Context, *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupResponse], error)
-	// Lists the tenants that cost each role the most CPU time. It works without a quorum.
+	// Lists the tenants that cost each role the most CPU time. The emergency token needs no quorum.
 	ListTenantUsage(context.Context, *v1.ListTenantUsageRequest) (*v1.ListTenantUsageResponse, error)
-	// Lists how long each hop of recent boots, revocations and offloads took. It works without a quorum.
+	// Lists how long each hop of recent boots, revocations and offloads took. The emergency token needs no quorum.
 	ListHopLatencies(context.Context, *v1.ListHopLatenciesRequest) (*v1.ListHopLatenciesResponse, error)
 }
 
@@ -406,8 +407,9 @@ func (c *clusterServiceClient) ListHopLatencies(ctx context.Context, req *v1.Lis
 // ClusterServiceHandler is an implementation of the fathom.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.TokenWriteResponse, error)
-	// The last operator token with full access and no expiry cannot be revoked. The oldest of them works without a
-	// quorum, so its revocation takes effect but returns FAILED_PRECONDITION if a controller does not confirm it.
+	// The last operator token with full access and no expiry cannot be revoked. The oldest of them, the emergency token,
+	// works without a quorum, so its revocation takes effect but returns FAILED_PRECONDITION if a controller does not
+	// confirm it. After a success, no call of the token has an effect, not even one that is in progress.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.TokenWriteResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// Issues or renews the certificate of a controller, frontend, gateway or enrolled host.
@@ -433,9 +435,9 @@ type ClusterServiceHandler interface {
 	ListAllAuditRecords(context.Context, *v1.ListAllAuditRecordsRequest) (*v1.ListAuditRecordsResponse, error)
 	// Streams a backup that holds every write acknowledged before the call.
 	Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error
-	// Lists the tenants that cost each role the most CPU time. It works without a quorum.
+	// Lists the tenants that cost each role the most CPU time. The emergency token needs no quorum.
 	ListTenantUsage(context.Context, *v1.ListTenantUsageRequest) (*v1.ListTenantUsageResponse, error)
-	// Lists how long each hop of recent boots, revocations and offloads took. It works without a quorum.
+	// Lists how long each hop of recent boots, revocations and offloads took. The emergency token needs no quorum.
 	ListHopLatencies(context.Context, *v1.ListHopLatenciesRequest) (*v1.ListHopLatenciesResponse, error)
 }
 

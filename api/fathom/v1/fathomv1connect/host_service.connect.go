@@ -57,7 +57,7 @@ type HostServiceClient interface {
 	// Deletes a cordoned host that has no ports.
 	DeleteHost(context.Context, *v1.DeleteHostRequest) (*v1.HostWriteResponse, error)
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
-	// Works without a quorum.
+	// The emergency token needs no quorum.
 	GetHost(context.Context, *v1.GetHostRequest) (*v1.GetHostResponse, error)
 	ListHostPorts(context.Context, *v1.GetHostRequest) (*v1.ListHostPortsResponse, error)
 }
@@ -191,7 +191,7 @@ type HostServiceHandler interface {
 	// Deletes a cordoned host that has no ports.
 	DeleteHost(context.Context, *v1.DeleteHostRequest) (*v1.HostWriteResponse, error)
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
-	// Works without a quorum.
+	// The emergency token needs no quorum.
 	GetHost(context.Context, *v1.GetHostRequest) (*v1.GetHostResponse, error)
 	ListHostPorts(context.Context, *v1.GetHostRequest) (*v1.ListHostPortsResponse, error)
 }

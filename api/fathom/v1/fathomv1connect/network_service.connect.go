@@ -83,6 +83,7 @@ type NetworkServiceClient interface {
 	Write(context.Context, *v1.WriteRequest) (*v1.WriteResponse, error)
 	// Carries many independent writes at a fraction of the cost of one call
 	// each. Writes may commit and be answered in any order. A stream lasts at most 45 s.
+	// A message that cannot be decoded has no effect, and ends the stream after the results of the earlier ones.
 	StreamWrites(context.Context) (*connect.BidiStreamForClientSimple[v1.StreamWritesRequest, v1.StreamWritesResponse], error)
 	// Blocks until a version is in force, or until the timeout.
 	WaitForVersion(context.Context, *v1.WaitForVersionRequest) (*v1.WaitForVersionResponse, error)
@@ -358,6 +359,7 @@ type NetworkServiceHandler interface {
 	Write(context.Context, *v1.WriteRequest) (*v1.WriteResponse, error)
 	// Carries many independent writes at a fraction of the cost of one call
 	// each. Writes may commit and be answered in any order. A stream lasts at most 45 s.
+	// A message that cannot be decoded has no effect, and ends the stream after the results of the earlier ones.
 	StreamWrites(context.Context, *connect.BidiStream[v1.StreamWritesRequest, v1.StreamWritesResponse]) error
 	// Blocks until a version is in force, or until the timeout.
 	WaitForVersion(context.Context, *v1.WaitForVersionRequest) (*v1.WaitForVersionResponse, error)
