@@ -17,6 +17,7 @@ import (
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/auth/authtest"
 )
 
 func TestRevocationEndsCallsInProgress(t *testing.T) {
@@ -191,4 +192,29 @@ func TestEmergencyTokenListsUsageAndLatenciesWithoutAQuorum(t *testing.T) {
 	require.NoError(t, err)
 	require.Positive(t, usage.StalenessMs)
 	require.NoError(t, getError(c.client.ListHopLatencies(t.Context(), &fathomv1.ListHopLatenciesRequest{})))
+}
+
+func TestAddedControllerWithAPartOfTheLogRefusesTheRevokedEmergencyToken(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	revoked := c.newPinnedClient(t, "controller-1")
+	second := c.createOperatorClient(t, "second", "controller-2")
+	directory, dataDirectory := filepath.Join(c.Directory, "controller-1"), c.getDataDirectory(t, "controller-1")
+	authority, err := auth.LoadAuthority(directory)
+	require.NoError(t, err)
+	require.NoError(t, c.Stop("controller-1"))
+	require.NoError(t, os.CopyFS(dataDirectory+".partial", os.DirFS(dataDirectory)))
+	c.startAll(t)
+	request := &fathomv1.RevokeTokenRequest{Name: "operator", RequestId: "revocation"}
+	waitUntil(t, func(collect *assert.CollectT) { require.NoError(collect, getError(second.RevokeToken(t.Context(), request))) })
+	status, err := second.GetCertificateStatus(t.Context(), &fathomv1.GetCertificateStatusRequest{})
+	require.NoError(t, err)
+	require.NoError(t, c.Kill("controller-1", "controller-2", "controller-3"))
+
+	// These are the credentials that 'cluster add' writes from the initial directory.
+	authority.MinPolicyVersion = status.Version
+	require.NoError(t, authtest.IssueCredentials(t, authority, auth.RoleController, "controller-1").Save(directory))
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	require.NoError(t, os.Rename(dataDirectory+".partial", dataDirectory))
+	require.NoError(t, c.Start("controller-1"))
+	requireNoStatus(t, revoked, "is not serving shard 0")
 }

@@ -38,6 +38,8 @@ type authenticator struct {
 	trust     *auth.Trust
 	metrics   *metrics
 	admission *admission.Controller
+	// minPolicyVersion is that of the controller's credentials.
+	minPolicyVersion uint64
 	// callCounts, requestBytes and responseBytes hold what each account has in progress.
 	callCounts, requestBytes, responseBytes admission.Counter
 }
@@ -168,6 +170,9 @@ func (a *authenticator) prepareTokens(ctx context.Context, procedure string, tok
 	}
 	var err error
 	switch {
+	case a.trust.GetPolicy().GetVersion() < a.minPolicyVersion:
+		// No revocation of the emergency token from before this controller was added has waited for it.
+		return s.waitForShard(ctx, model.SystemShard)
 	case procedure == fathomv1connect.DiagnosticServiceGetStatusProcedure,
 		procedure == fathomv1connect.ClusterServiceConfirmControllersProcedure:
 		err = s.checkTokensLoaded()

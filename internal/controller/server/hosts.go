@@ -15,6 +15,7 @@ import (
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -30,6 +31,10 @@ func (s *hostService) EnrollHosts(
 	}
 	logged := &fathomv1.EnrollHostsRequest{}
 	for index, host := range hosts {
+		field := fmt.Sprintf("hosts[%d].underlay_address", index)
+		if err := input.RefuseBroadcastAddress(field, host.GetUnderlayAddress()); err != nil {
+			return nil, convertWriteError(newRefusal(err))
+		}
 		if len(host.GetPublicKey()) > 0 {
 			if err := checkPublicKey(fmt.Sprintf("hosts[%d].public_key", index), host.GetPublicKey()); err != nil {
 				return nil, convertWriteError(newRefusal(err))
@@ -69,6 +74,9 @@ func (s *hostService) EnrollHosts(
 func (s *hostService) UpdateHost(
 	ctx context.Context, request *fathomv1.UpdateHostRequest,
 ) (*fathomv1.HostWriteResponse, error) {
+	if err := input.RefuseBroadcastAddress("underlay_address", request.GetUnderlayAddress()); err != nil {
+		return nil, convertWriteError(newRefusal(err))
+	}
 	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_UpdateHost{UpdateHost: request}}
 	result, err := s.writes.writeSystem(ctx, request, request.GetName(), command, nil)
 	if err != nil {

@@ -58,7 +58,7 @@ func (l *replicaSizeLimit) checkGrowth(operations []*fathomv1.Operation) error {
 	isFull := int(l.sizeMiB.Load()) >= l.maxMiB
 	for index, operation := range operations {
 		isRule := operation.GetCreateRule() != nil || operation.GetUpdateRule() != nil
-		if isRule && operation.SizeVT() > maxNarrowRuleBytes || isFull && isCreation(operation) {
+		if isRule && operation.SizeVT() > maxNarrowRuleBytes || isFull && (isCreation(operation) || addsLists(operation)) {
 			return newError(connect.CodeResourceExhausted, "operations[%d]: %s", index, shortage)
 		}
 	}
@@ -68,4 +68,11 @@ func (l *replicaSizeLimit) checkGrowth(operations []*fathomv1.Operation) error {
 func isCreation(operation *fathomv1.Operation) bool {
 	return operation.GetCreateTenant() != nil || operation.GetCreateSubnet() != nil || operation.GetCreatePort() != nil ||
 		operation.GetCreateRule() != nil || operation.GetCreateRoute() != nil
+}
+
+// addsLists reports whether operation gives a subnet DNS settings, or a port more than two addresses.
+func addsLists(operation *fathomv1.Operation) bool {
+	subnet := operation.GetUpdateSubnet()
+	return len(subnet.GetDnsServers()) > 0 || subnet.GetSearchDomain() != "" ||
+		len(operation.GetUpdatePort().GetAddresses()) > 2
 }

@@ -59,7 +59,7 @@ func (a *authenticator) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 // authorizeResponse returns an error unless the token of the call may get what has been read so far.
 func (a *authenticator) authorizeResponse(ctx context.Context, procedure string) error {
 	tokenID := getCaller(ctx).GetId()
-	if tokenID != a.shards.getEmergencyToken().GetId() {
+	if tokenID != a.shards.getEmergencyToken().GetId() || a.trust.GetPolicy().GetVersion() < a.minPolicyVersion {
 		return a.refreshCaller(ctx, procedure)
 	}
 	// Its revocation succeeds only once it is in this controller's policy, so a diagnosis does not wait for a quorum twice.

@@ -120,7 +120,7 @@ func TestCallsOfADistantControllerNeedNoReadBarrierPerStep(t *testing.T) {
 		server := httptest.NewUnstartedServer(renewConnections(handler))
 		server.EnableHTTP2 = true
 		server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
-			return newCallContext(ctx, token.InitialID)
+			return context.WithValue(newCallContext(ctx, token.InitialID), chargedBodyKey{}, &chargedBody{})
 		}
 		server.StartTLS()
 		t.Cleanup(server.Close)

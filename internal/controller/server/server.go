@@ -107,7 +107,7 @@ func New(config Config) *Server {
 	upgrader := &featureUpgrader{shards: shards, members: members}
 	s.authenticator = &authenticator{
 		shards: shards, tokenKey: config.TokenKey, metrics: s.metrics, admission: &writes.admission,
-		trust: config.Issuer.Authority.Trust,
+		trust: config.Issuer.Authority.Trust, minPolicyVersion: config.Credentials.GetMinPolicyVersion(),
 	}
 	s.network = &networkService{versionWaiter: waiter, shards: shards, writes: writes, authenticator: s.authenticator}
 	s.network.forwarder = newForwarder(config)

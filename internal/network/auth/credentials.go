@@ -26,8 +26,7 @@ type Credentials struct {
 	directory string
 	// savedPolicyVersion is the version of the policy in directory.
 	savedPolicyVersion atomic.Uint64
-	// minPolicyVersion is the version under which the first certificate was issued.
-	minPolicyVersion uint64
+	minPolicyVersion   uint64
 
 	mutex      sync.Mutex
 	current    *tls.Certificate
@@ -88,6 +87,9 @@ func (c *Credentials) Save(directory string) error {
 		writeFile(directory, KeyFile, encodePEMBlocks(keyBlockType, keyDER)),
 		writeFile(directory, CertificateFile, encodePEMBlocks(certificateBlockType, current.Certificate[0])))
 }
+
+// GetMinPolicyVersion returns the version of the policy under which the first certificate of c was issued.
+func (c *Credentials) GetMinPolicyVersion() uint64 { return c.minPolicyVersion }
 
 // UpdatePolicy is Trust.UpdatePolicy, but ignores a policy from before the certificate was issued. New credentials
 // have no policy, and a restored cluster can publish one that lacks their authority.
