@@ -59,6 +59,7 @@ func (f *ConnectionFile) loadExtents(path string) (err error) {
 	if err != nil {
 		return err
 	}
+	_ = unix.Flock(int(f.file.Fd()), unix.LOCK_SH|unix.LOCK_NB) // Only removeUnusedFiles looks for it.
 	status, err := f.file.Stat()
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/google/renameio/v2"
 
 	"fathom.example/fathom/internal/base/durable"
@@ -28,7 +29,13 @@ func MoveConnectionsToMemory(directory, memoryDirectory string) (err error) {
 			return err
 		}
 	}
-	memoryFile, err := os.CreateTemp(memoryDirectory, "fathom-connections-")
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	prefix := fmt.Sprintf("fathom-connections-%016x-", xxhash.Sum64String(absolutePath))
+	removeUnusedFiles(memoryDirectory, prefix)
+	memoryFile, err := os.CreateTemp(memoryDirectory, prefix)
 	if err != nil {
 		return err
 	}
@@ -40,6 +47,22 @@ func MoveConnectionsToMemory(directory, memoryDirectory string) (err error) {
 		return errors.Join(err, os.Remove(memoryFile.Name()))
 	}
 	return nil
+}
+
+// removeUnusedFiles removes the files of killed agents whose link has been erased. A running agent locks its own, and
+// may have the same path in another container.
+func removeUnusedFiles(memoryDirectory, prefix string) {
+	paths, _ := filepath.Glob(filepath.Join(memoryDirectory, prefix+"*"))
+	for _, path := range paths {
+		file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+		if err != nil {
+			continue
+		}
+		if syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil {
+			_ = os.Remove(path) // A failure only costs memory.
+		}
+		file.Close()
+	}
 }
 
 // MoveConnectionsToDisk undoes MoveConnectionsToMemory, so that a stopped agent uses no memory.
