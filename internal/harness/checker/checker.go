@@ -113,6 +113,9 @@ func (c *checker) addEvent(event *simv1.Event, origin *source) error {
 		c.total.WaitCount++
 		owner := c.getOrAddTenant(record.Wait.TenantId)
 		owner.waits = append(owner.waits, record.Wait)
+	case *simv1.Event_PortRemoval:
+		owner := c.getOrAddTenant(record.PortRemoval.TenantId)
+		owner.portRemovals = append(owner.portRemovals, record.PortRemoval)
 	case *simv1.Event_ClockSample:
 		c.sources.addClockSample(record.ClockSample)
 	case *simv1.Event_Topology:

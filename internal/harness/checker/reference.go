@@ -77,6 +77,7 @@ type tenant struct {
 	unknownInvokeTimes []int64
 	reads              []*simv1.Read
 	waits              []*simv1.Wait
+	portRemovals       []*simv1.PortRemoval
 	// versionsInForce holds the times at which WaitForVersion returned with in_force.
 	versionsInForce reportTimeline
 

@@ -12,6 +12,7 @@ import (
 // and records in t.versionsInForce the versions that the API declared to be in force.
 func (c *checker) verifyWaits(t *tenant, residences []residence, findings *tally) {
 	slices.SortFunc(t.waits, func(a, b *simv1.Wait) int { return cmp.Compare(a.ReturnTime, b.ReturnTime) })
+	departures := c.listDepartures(t, residences)
 	for _, wait := range t.waits {
 		if wait.InForce && !t.canVersionExist(wait.Version, wait.ReturnTime) {
 			findings.addViolation(PromiseReports, wait.ReturnTime, func() string {
@@ -28,7 +29,7 @@ func (c *checker) verifyWaits(t *tenant, residences []residence, findings *tally
 			findings.addExemptions(ExemptUnknownState, 1)
 			continue
 		}
-		omitted := c.listOmittedHosts(t, residences, wait)
+		omitted := appendDepartingHosts(c.listOmittedHosts(t, residences, wait), departures, wait)
 		// An answer names at most 1,000 hosts, and counts the others.
 		if len(omitted) > int(wait.PendingHostCount)-len(wait.PendingHosts) {
 			findings.addViolation(PromiseReports, wait.ReturnTime, func() string {
@@ -55,6 +56,47 @@ func (c *checker) listOmittedHosts(t *tenant, residences []residence, wait *simv
 			origin.hasAllRecords(t.commits[wait.Version-1].earliestTime, returnTime) &&
 			!slices.Contains(wait.PendingHosts, interval.host) {
 			hosts = append(hosts, interval.host)
+		}
+	}
+	return hosts
+}
+
+// departure says that a host still ran a port at heldUntil, although version had taken the tenant's last port from it.
+type departure struct {
+	host      uint32
+	version   uint64
+	heldUntil int64
+}
+
+// listDepartures omits a port that started after the write of its departure, as a host's old disk can cause.
+func (c *checker) listDepartures(t *tenant, residences []residence) (departures []departure) {
+	if len(t.waits) == 0 {
+		return nil
+	}
+	byHost := map[uint32][]residence{}
+	for _, interval := range residences {
+		if interval.to <= uint64(len(t.commits)) {
+			byHost[interval.host] = append(byHost[interval.host], interval)
+		}
+	}
+	for _, removal := range t.portRemovals {
+		origin := c.sources.findSource(removal.Host)
+		startTime, endTime := origin.convertTime(removal.StartTime), origin.convertTime(removal.EndTime)
+		for _, interval := range byHost[removal.Host] {
+			if interval.contains(removal.BoundVersion) && startTime+origin.getClockError(startTime) < t.commits[interval.to-1].earliestTime {
+				departures = append(departures, departure{removal.Host, interval.to, endTime - origin.getClockError(endTime)})
+			}
+		}
+	}
+	return departures
+}
+
+// appendDepartingHosts adds the hosts that wait does not name, although they ran a port that its version had taken away.
+func appendDepartingHosts(hosts []uint32, departures []departure, wait *simv1.Wait) []uint32 {
+	for _, left := range departures {
+		if left.version <= wait.Version && left.heldUntil > wait.ReturnTime &&
+			!slices.Contains(wait.PendingHosts, left.host) && !slices.Contains(hosts, left.host) {
+			hosts = append(hosts, left.host)
 		}
 	}
 	return hosts

@@ -68,6 +68,7 @@ func (h *simulatedHost) addPort(port core.Port) {
 		return
 	}
 	guest := &vm{host: h, identity: history.Endpoint{TenantID: port.TenantID, PortID: port.ID, Host: h.number}}
+	guest.startTime = history.Now()
 	guest.addresses.Store(&addresses)
 	guest.attachMutex.Lock()
 	defer guest.attachMutex.Unlock()
@@ -100,6 +101,9 @@ func (h *simulatedHost) removePort(port core.Port) {
 	tenant.vmCount--
 	if tenant.vmCount == 0 {
 		h.tenants.Delete(port.TenantID)
+		h.simulator.recorder.recordPortRemoval(&simv1.PortRemoval{
+			TenantId: port.TenantID, Host: h.number, BoundVersion: port.BoundVersion, StartTime: guest.startTime, EndTime: history.Now(),
+		})
 	}
 }
 

@@ -56,6 +56,12 @@ func (r *recorder) recordReports(reports []history.Report) {
 	}
 }
 
+func (r *recorder) recordPortRemoval(removal *simv1.PortRemoval) {
+	if writer := r.writer.Load(); writer != nil {
+		writer.AddEvent(&simv1.Event{Event: &simv1.Event_PortRemoval{PortRemoval: removal}})
+	}
+}
+
 func (r *recorder) recordFaults(faults []*simv1.Fault) {
 	if writer := r.writer.Load(); writer != nil {
 		for _, fault := range faults {

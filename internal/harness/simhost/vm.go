@@ -15,8 +15,9 @@ import (
 // vm is the simulated guest of one port. It answers ICMP echo and UDP on any
 // port, and records each packet that has a marker.
 type vm struct {
-	host     *simulatedHost
-	identity history.Endpoint
+	host      *simulatedHost
+	identity  history.Endpoint
+	startTime int64
 	// endpoint is nil before the attachment and after the port's removal.
 	endpoint  atomic.Pointer[host.Endpoint]
 	addresses atomic.Pointer[[]netip.Addr]

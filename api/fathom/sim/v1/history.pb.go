@@ -412,6 +412,7 @@ type Event struct {
 	//	*Event_Topology
 	//	*Event_Fault
 	//	*Event_Flow
+	//	*Event_PortRemoval
 	Event         isEvent_Event `protobuf_oneof:"event"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -517,6 +518,15 @@ func (x *Event) GetFlow() *Flow {
 	return nil
 }
 
+func (x *Event) GetPortRemoval() *PortRemoval {
+	if x != nil {
+		if x, ok := x.Event.(*Event_PortRemoval); ok {
+			return x.PortRemoval
+		}
+	}
+	return nil
+}
+
 type isEvent_Event interface {
 	isEvent_Event()
 }
@@ -552,6 +562,11 @@ type Event_Flow struct {
 	Flow *Flow `protobuf:"bytes,5,opt,name=flow,proto3,oneof"`
 }
 
+type Event_PortRemoval struct {
+	// Written by a simulator when a host removes the last port of a tenant.
+	PortRemoval *PortRemoval `protobuf:"bytes,8,opt,name=port_removal,json=portRemoval,proto3,oneof"`
+}
+
 func (*Event_Write) isEvent_Event() {}
 
 func (*Event_Read) isEvent_Event() {}
@@ -565,6 +580,85 @@ func (*Event_Topology) isEvent_Event() {}
 func (*Event_Fault) isEvent_Event() {}
 
 func (*Event_Flow) isEvent_Event() {}
+
+func (*Event_PortRemoval) isEvent_Event() {}
+
+// PortRemoval describes the time for which a host ran a binding.
+type PortRemoval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Host          uint32                 `protobuf:"varint,2,opt,name=host,proto3" json:"host,omitempty"`
+	BoundVersion  uint64                 `protobuf:"varint,3,opt,name=bound_version,json=boundVersion,proto3" json:"bound_version,omitempty"`
+	StartTime     int64                  `protobuf:"varint,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime       int64                  `protobuf:"varint,5,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PortRemoval) Reset() {
+	*x = PortRemoval{}
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PortRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PortRemoval) ProtoMessage() {}
+
+func (x *PortRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PortRemoval.ProtoReflect.Descriptor instead.
+func (*PortRemoval) Descriptor() ([]byte, []int) {
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PortRemoval) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *PortRemoval) GetHost() uint32 {
+	if x != nil {
+		return x.Host
+	}
+	return 0
+}
+
+func (x *PortRemoval) GetBoundVersion() uint64 {
+	if x != nil {
+		return x.BoundVersion
+	}
+	return 0
+}
+
+func (x *PortRemoval) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *PortRemoval) GetEndTime() int64 {
+	if x != nil {
+		return x.EndTime
+	}
+	return 0
+}
 
 // Write is one request ID that creates, changes or deletes a tenant, from its
 // first attempt to the return of its last. A history holds every write of each
@@ -592,7 +686,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[3]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +698,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[3]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +711,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{3}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Write) GetRequestId() string {
@@ -704,7 +798,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[4]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +810,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[4]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +823,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{4}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Read) GetInvokeTime() int64 {
@@ -819,7 +913,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +925,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +938,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{5}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Wait) GetInvokeTime() int64 {
@@ -913,7 +1007,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1019,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1032,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{6}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClockSample) GetSource() string {
@@ -984,7 +1078,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1090,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1103,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{7}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Topology) GetControllerCount() uint32 {
@@ -1068,7 +1162,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1174,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1187,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{8}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Fault) GetKind() FaultKind {
@@ -1182,7 +1276,7 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\x0ffeature_version\x18\x05 \x01(\rR\x0efeatureVersion\":\n" +
 	"\n" +
 	"EventBatch\x12,\n" +
-	"\x06events\x18\x01 \x03(\v2\x14.fathom.sim.v1.EventR\x06events\"\xe5\x02\n" +
+	"\x06events\x18\x01 \x03(\v2\x14.fathom.sim.v1.EventR\x06events\"\xa6\x03\n" +
 	"\x05Event\x12,\n" +
 	"\x05write\x18\x01 \x01(\v2\x14.fathom.sim.v1.WriteH\x00R\x05write\x12)\n" +
 	"\x04read\x18\x02 \x01(\v2\x13.fathom.sim.v1.ReadH\x00R\x04read\x12?\n" +
@@ -1190,8 +1284,16 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\x04wait\x18\x06 \x01(\v2\x13.fathom.sim.v1.WaitH\x00R\x04wait\x125\n" +
 	"\btopology\x18\a \x01(\v2\x17.fathom.sim.v1.TopologyH\x00R\btopology\x12,\n" +
 	"\x05fault\x18\x04 \x01(\v2\x14.fathom.sim.v1.FaultH\x00R\x05fault\x12)\n" +
-	"\x04flow\x18\x05 \x01(\v2\x13.fathom.sim.v1.FlowH\x00R\x04flowB\a\n" +
-	"\x05event\"\xd8\x02\n" +
+	"\x04flow\x18\x05 \x01(\v2\x13.fathom.sim.v1.FlowH\x00R\x04flow\x12?\n" +
+	"\fport_removal\x18\b \x01(\v2\x1a.fathom.sim.v1.PortRemovalH\x00R\vportRemovalB\a\n" +
+	"\x05event\"\x9d\x01\n" +
+	"\vPortRemoval\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\rR\x04host\x12#\n" +
+	"\rbound_version\x18\x03 \x01(\x04R\fboundVersion\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x04 \x01(\x03R\tstartTime\x12\x19\n" +
+	"\bend_time\x18\x05 \x01(\x03R\aendTime\"\xd8\x02\n" +
 	"\x05Write\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +
@@ -1307,7 +1409,7 @@ func file_fathom_sim_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_sim_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_fathom_sim_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_fathom_sim_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fathom_sim_v1_history_proto_goTypes = []any{
 	(Outcome)(0),               // 0: fathom.sim.v1.Outcome
 	(Role)(0),                  // 1: fathom.sim.v1.Role
@@ -1316,45 +1418,47 @@ var file_fathom_sim_v1_history_proto_goTypes = []any{
 	(*Header)(nil),             // 4: fathom.sim.v1.Header
 	(*EventBatch)(nil),         // 5: fathom.sim.v1.EventBatch
 	(*Event)(nil),              // 6: fathom.sim.v1.Event
-	(*Write)(nil),              // 7: fathom.sim.v1.Write
-	(*Read)(nil),               // 8: fathom.sim.v1.Read
-	(*Wait)(nil),               // 9: fathom.sim.v1.Wait
-	(*ClockSample)(nil),        // 10: fathom.sim.v1.ClockSample
-	(*Topology)(nil),           // 11: fathom.sim.v1.Topology
-	(*Fault)(nil),              // 12: fathom.sim.v1.Fault
-	nil,                        // 13: fathom.sim.v1.Topology.ControllerZonesEntry
-	(*Flow)(nil),               // 14: fathom.sim.v1.Flow
-	(*v1.Operation)(nil),       // 15: fathom.v1.Operation
-	(*v1.OperationResult)(nil), // 16: fathom.v1.OperationResult
-	(*v1.Port)(nil),            // 17: fathom.v1.Port
-	(*v1.FirewallRule)(nil),    // 18: fathom.v1.FirewallRule
-	(*v1.Route)(nil),           // 19: fathom.v1.Route
+	(*PortRemoval)(nil),        // 7: fathom.sim.v1.PortRemoval
+	(*Write)(nil),              // 8: fathom.sim.v1.Write
+	(*Read)(nil),               // 9: fathom.sim.v1.Read
+	(*Wait)(nil),               // 10: fathom.sim.v1.Wait
+	(*ClockSample)(nil),        // 11: fathom.sim.v1.ClockSample
+	(*Topology)(nil),           // 12: fathom.sim.v1.Topology
+	(*Fault)(nil),              // 13: fathom.sim.v1.Fault
+	nil,                        // 14: fathom.sim.v1.Topology.ControllerZonesEntry
+	(*Flow)(nil),               // 15: fathom.sim.v1.Flow
+	(*v1.Operation)(nil),       // 16: fathom.v1.Operation
+	(*v1.OperationResult)(nil), // 17: fathom.v1.OperationResult
+	(*v1.Port)(nil),            // 18: fathom.v1.Port
+	(*v1.FirewallRule)(nil),    // 19: fathom.v1.FirewallRule
+	(*v1.Route)(nil),           // 20: fathom.v1.Route
 }
 var file_fathom_sim_v1_history_proto_depIdxs = []int32{
 	6,  // 0: fathom.sim.v1.EventBatch.events:type_name -> fathom.sim.v1.Event
-	7,  // 1: fathom.sim.v1.Event.write:type_name -> fathom.sim.v1.Write
-	8,  // 2: fathom.sim.v1.Event.read:type_name -> fathom.sim.v1.Read
-	10, // 3: fathom.sim.v1.Event.clock_sample:type_name -> fathom.sim.v1.ClockSample
-	9,  // 4: fathom.sim.v1.Event.wait:type_name -> fathom.sim.v1.Wait
-	11, // 5: fathom.sim.v1.Event.topology:type_name -> fathom.sim.v1.Topology
-	12, // 6: fathom.sim.v1.Event.fault:type_name -> fathom.sim.v1.Fault
-	14, // 7: fathom.sim.v1.Event.flow:type_name -> fathom.sim.v1.Flow
-	0,  // 8: fathom.sim.v1.Write.outcome:type_name -> fathom.sim.v1.Outcome
-	15, // 9: fathom.sim.v1.Write.operations:type_name -> fathom.v1.Operation
-	16, // 10: fathom.sim.v1.Write.results:type_name -> fathom.v1.OperationResult
-	17, // 11: fathom.sim.v1.Read.ports:type_name -> fathom.v1.Port
-	18, // 12: fathom.sim.v1.Read.rules:type_name -> fathom.v1.FirewallRule
-	19, // 13: fathom.sim.v1.Read.routes:type_name -> fathom.v1.Route
-	13, // 14: fathom.sim.v1.Topology.controller_zones:type_name -> fathom.sim.v1.Topology.ControllerZonesEntry
-	2,  // 15: fathom.sim.v1.Fault.kind:type_name -> fathom.sim.v1.FaultKind
-	1,  // 16: fathom.sim.v1.Fault.role:type_name -> fathom.sim.v1.Role
-	3,  // 17: fathom.sim.v1.Fault.plane:type_name -> fathom.sim.v1.Plane
-	1,  // 18: fathom.sim.v1.Fault.peer_roles:type_name -> fathom.sim.v1.Role
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	8,  // 1: fathom.sim.v1.Event.write:type_name -> fathom.sim.v1.Write
+	9,  // 2: fathom.sim.v1.Event.read:type_name -> fathom.sim.v1.Read
+	11, // 3: fathom.sim.v1.Event.clock_sample:type_name -> fathom.sim.v1.ClockSample
+	10, // 4: fathom.sim.v1.Event.wait:type_name -> fathom.sim.v1.Wait
+	12, // 5: fathom.sim.v1.Event.topology:type_name -> fathom.sim.v1.Topology
+	13, // 6: fathom.sim.v1.Event.fault:type_name -> fathom.sim.v1.Fault
+	15, // 7: fathom.sim.v1.Event.flow:type_name -> fathom.sim.v1.Flow
+	7,  // 8: fathom.sim.v1.Event.port_removal:type_name -> fathom.sim.v1.PortRemoval
+	0,  // 9: fathom.sim.v1.Write.outcome:type_name -> fathom.sim.v1.Outcome
+	16, // 10: fathom.sim.v1.Write.operations:type_name -> fathom.v1.Operation
+	17, // 11: fathom.sim.v1.Write.results:type_name -> fathom.v1.OperationResult
+	18, // 12: fathom.sim.v1.Read.ports:type_name -> fathom.v1.Port
+	19, // 13: fathom.sim.v1.Read.rules:type_name -> fathom.v1.FirewallRule
+	20, // 14: fathom.sim.v1.Read.routes:type_name -> fathom.v1.Route
+	14, // 15: fathom.sim.v1.Topology.controller_zones:type_name -> fathom.sim.v1.Topology.ControllerZonesEntry
+	2,  // 16: fathom.sim.v1.Fault.kind:type_name -> fathom.sim.v1.FaultKind
+	1,  // 17: fathom.sim.v1.Fault.role:type_name -> fathom.sim.v1.Role
+	3,  // 18: fathom.sim.v1.Fault.plane:type_name -> fathom.sim.v1.Plane
+	1,  // 19: fathom.sim.v1.Fault.peer_roles:type_name -> fathom.sim.v1.Role
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_fathom_sim_v1_history_proto_init() }
@@ -1371,6 +1475,7 @@ func file_fathom_sim_v1_history_proto_init() {
 		(*Event_Topology)(nil),
 		(*Event_Fault)(nil),
 		(*Event_Flow)(nil),
+		(*Event_PortRemoval)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1378,7 +1483,7 @@ func file_fathom_sim_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_sim_v1_history_proto_rawDesc), len(file_fathom_sim_v1_history_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
