@@ -41,7 +41,7 @@ func (h queryHandler) answerQuery(ctx context.Context, request *queryv1.Request,
 		response.Result = &queryv1.Response_Wait{Wait: result}
 		return err
 	case *queryv1.Request_Host:
-		result, err := h.describeHost(ctx, query.Host.GetHostId())
+		result, err := h.describeHost(ctx, query.Host)
 		response.Result = &queryv1.Response_Host{Host: result}
 		return err
 	case *queryv1.Request_SettledHosts:
@@ -105,7 +105,8 @@ func (h queryHandler) waitForVersion(ctx context.Context, request *queryv1.WaitR
 	return response, nil
 }
 
-func (h queryHandler) describeHost(ctx context.Context, hostID uint64) (*queryv1.HostResponse, error) {
+func (h queryHandler) describeHost(ctx context.Context, request *queryv1.HostRequest) (*queryv1.HostResponse, error) {
+	hostID := request.HostId
 	loop := h.server.getLoop(hostID)
 	confirmationContext, cancel := context.WithTimeout(ctx, hostConfirmationTimeout)
 	defer cancel()
@@ -115,10 +116,11 @@ func (h queryHandler) describeHost(ctx context.Context, hostID uint64) (*queryv1
 			cancel()
 		}
 	})
-	return callLoop(ctx, loop, func(now time.Duration, complete func(*queryv1.HostResponse)) {
-		response := loop.core.DescribeHost(now, hostID)
-		response.IsConfirmed = isConfirmed
-		complete(response)
+	return callLoop(ctx, loop, func(_ time.Duration, complete func(*queryv1.HostResponse)) {
+		loop.core.StartHostQuery(ctx, request, func(response *queryv1.HostResponse) {
+			response.IsConfirmed = isConfirmed
+			complete(response)
+		})
 	})
 }
 

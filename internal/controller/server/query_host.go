@@ -12,7 +12,12 @@ import (
 
 // queryHost returns the answer of the frontend with a host's latest session, or an empty answer.
 func (q *memberQuerier) queryHost(ctx context.Context, hostID uint64) queryAnswer {
-	request := &queryv1.Request{Query: &queryv1.Request_Host{Host: &queryv1.HostRequest{HostId: hostID}}}
+	return q.queryHostPart(ctx, &queryv1.HostRequest{HostId: hostID})
+}
+
+// queryHostPart is queryHost for a request that may select one port.
+func (q *memberQuerier) queryHostPart(ctx context.Context, part *queryv1.HostRequest) queryAnswer {
+	request := &queryv1.Request{Query: &queryv1.Request_Host{Host: part}}
 	latest := selectLatestSession(q.queryMembers(ctx, auth.RoleFrontend, request), q.hub.GetFrontendHistory)
 	if session := latest.response.GetHost(); session != nil {
 		// A restarted host that has not reported a tenant again must not appear to be at version 0.

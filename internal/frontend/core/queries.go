@@ -83,17 +83,31 @@ func (l *Loop) ConfirmHost(hostID uint64, complete func()) bool {
 
 // DescribeHost returns what this frontend knows of a host. It also has the host check its underlay, for the next call.
 func (l *Loop) DescribeHost(now time.Duration, hostID uint64) *queryv1.HostResponse {
+	return l.describeHost(now, &queryv1.HostRequest{HostId: hostID})
+}
+
+// StartHostQuery passes the part of DescribeHost that request selects to complete, from a later Poll, unless ctx ends first.
+// The work is done at the cost of the request's tenant.
+func (l *Loop) StartHostQuery(ctx context.Context, request *queryv1.HostRequest, complete func(*queryv1.HostResponse)) {
+	l.scheduler.enqueueJob(max(request.TenantId, operatorQueueID), classPorts, func() {
+		if ctx.Err() == nil {
+			complete(l.describeHost(l.scheduler.now, request))
+		}
+	})
+}
+
+func (l *Loop) describeHost(now time.Duration, request *queryv1.HostRequest) *queryv1.HostResponse {
 	l.advanceTime(now)
 	now = l.scheduler.now
 	historyMs := uint64((now - l.sessions.historyStartedAt).Milliseconds())
-	session := l.sessions.byHost[hostID]
+	session := l.sessions.byHost[request.HostId]
 	if session == nil {
 		return &queryv1.HostResponse{HistoryMs: historyMs}
 	}
 	if session.canTick() {
 		l.underlay.requestBudgetedCheck(session, routineCheckBurst)
 	}
-	flows := FlowList{Request: &queryv1.FlowsRequest{Limit: maxFlowLimit}, Now: now}
+	flows := FlowList{Request: &queryv1.FlowsRequest{Limit: maxFlowLimit, PortId: request.PortId}, Now: now}
 	flows.AddSession(session)
 	response := &queryv1.HostResponse{
 		UnderlayFault:       session.underlayFault,
@@ -103,16 +117,23 @@ func (l *Loop) DescribeHost(now time.Duration, hostID uint64) *queryv1.HostRespo
 		LastContactAgeMs:    uint64((now - session.times.lastContactAt).Milliseconds()),
 		PacketKeySetVersion: session.acknowledgedKeySetVersion,
 		Flows:               flows.Encode().Flows,
-		DropCounters:        DropSums(session.dropCounters).Encode(),
 	}
-	for _, tenantID := range sortIDs(&session.tenants) {
+	tenantIDs, portIDs := []uint64{request.TenantId}, []uint64{request.PortId}
+	if request.PortId == 0 {
+		tenantIDs, portIDs = sortIDs(&session.tenants), sortIDs(&session.ports)
+		response.DropCounters = DropSums(session.dropCounters).Encode()
+	}
+	for _, tenantID := range tenantIDs {
 		entry := session.tenants.Get(tenantID)
+		if entry == nil {
+			continue
+		}
 		response.PortCount += uint32(entry.portCount)
 		response.Tenants = append(response.Tenants, &queryv1.TenantVersions{
 			TenantId: tenantID, SliceVersion: entry.sentSliceVersion, AppliedVersion: entry.reportedVersion,
 		})
 	}
-	for _, portID := range sortIDs(&session.ports) {
+	for _, portID := range portIDs {
 		if session.ports.Get(portID).isAttached {
 			response.AttachedPortIds = append(response.AttachedPortIds, portID)
 		}

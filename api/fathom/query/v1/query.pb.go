@@ -985,8 +985,11 @@ func (x *SettledHostsResponse) GetHostIds() []uint64 {
 
 // HostRequest asks for the state of one host.
 type HostRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	HostId        uint64                 `protobuf:"varint,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	HostId uint64                 `protobuf:"varint,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	// If both are set, the response may omit the other tenants, the other ports and the counts.
+	TenantId      uint64 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	PortId        uint64 `protobuf:"varint,3,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1024,6 +1027,20 @@ func (*HostRequest) Descriptor() ([]byte, []int) {
 func (x *HostRequest) GetHostId() uint64 {
 	if x != nil {
 		return x.HostId
+	}
+	return 0
+}
+
+func (x *HostRequest) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *HostRequest) GetPortId() uint64 {
+	if x != nil {
+		return x.PortId
 	}
 	return 0
 }
@@ -2288,9 +2305,11 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\x14SettledHostsResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x19\n" +
-	"\bhost_ids\x18\x03 \x03(\x04R\ahostIds\"&\n" +
+	"\bhost_ids\x18\x03 \x03(\x04R\ahostIds\"\\\n" +
 	"\vHostRequest\x12\x17\n" +
-	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\"\x85\x04\n" +
+	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12\x1b\n" +
+	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x17\n" +
+	"\aport_id\x18\x03 \x01(\x04R\x06portId\"\x85\x04\n" +
 	"\fHostResponse\x12\x14\n" +
 	"\x05known\x18\x01 \x01(\bR\x05known\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12-\n" +

@@ -420,6 +420,8 @@ func (m *HostRequest) CloneVT() *HostRequest {
 	}
 	r := new(HostRequest)
 	r.HostId = m.HostId
+	r.TenantId = m.TenantId
+	r.PortId = m.PortId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1657,6 +1659,12 @@ func (this *HostRequest) EqualVT(that *HostRequest) bool {
 		return false
 	}
 	if this.HostId != that.HostId {
+		return false
+	}
+	if this.TenantId != that.TenantId {
+		return false
+	}
+	if this.PortId != that.PortId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3374,6 +3382,16 @@ func (m *HostRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PortId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PortId))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.TenantId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantId))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.HostId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostId))
 		i--
@@ -4962,6 +4980,12 @@ func (m *HostRequest) SizeVT() (n int) {
 	_ = l
 	if m.HostId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostId))
+	}
+	if m.TenantId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantId))
+	}
+	if m.PortId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PortId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7691,6 +7715,44 @@ func (m *HostRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HostId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantId", wireType)
+			}
+			m.TenantId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TenantId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PortId", wireType)
+			}
+			m.PortId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PortId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
