@@ -13,6 +13,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/cli/output"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -53,6 +54,11 @@ func newCertificateIssueCommand() *cobra.Command {
 			)
 			if err != nil {
 				return err
+			}
+			if auth.Role(input.NormalizeKeyword(arguments[0])) == auth.RoleHost {
+				if err := s.saveAddressesOfHost(ctx, arguments[1], directory); err != nil {
+					return err
+				}
 			}
 			return s.saveCredentials(directory, trust, response.GetCertificate(), keyDER)
 		},

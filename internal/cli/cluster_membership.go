@@ -14,6 +14,7 @@ import (
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/controller/bootstrap"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -41,6 +42,9 @@ func (a *controllerAddition) addController(ctx context.Context, specification, r
 	}
 	controller := controllers[0]
 	if replacedName != "" {
+		if err := a.checkConflicts(ctx, controller, replacedName); err != nil {
+			return newNotSavedError(err)
+		}
 		// This finds a wrong directory before the removal, which revokes the result if the names are equal.
 		if err := a.writeCredentials(ctx, controller); err != nil {
 			return err
@@ -63,6 +67,19 @@ func (a *controllerAddition) addController(ctx context.Context, specification, r
 	}
 	return a.printObject(describeController(controller, a.credentialsDirectory),
 		output.Table{Columns: controllerColumns})
+}
+
+// checkConflicts refuses a controller that has the name or address of a member other than replacedName.
+func (a *controllerAddition) checkConflicts(ctx context.Context, controller bootstrap.Controller, replacedName string) error {
+	status, err := a.client.GetStatus(ctx, &fathomv1.GetStatusRequest{})
+	for _, member := range status.GetControllers() {
+		if member.Name != input.Trim(replacedName) &&
+			(member.Name == controller.Name || member.PeerAddress == controller.PeerAddress.String()) {
+			return fmt.Errorf("controller %q with peer address %s: conflicts with controller %q at %s",
+				controller.Name, controller.PeerAddress, member.Name, member.PeerAddress)
+		}
+	}
+	return err
 }
 
 // updateAuthority makes authority issue certificates that the cluster accepts, also for a name that it has revoked.
@@ -175,7 +192,7 @@ func (s *session) removeController(ctx context.Context, name string) error {
 	findController := func() (*fathomv1.Controller, error) {
 		status, err := s.client.GetStatus(ctx, &fathomv1.GetStatusRequest{})
 		for _, controller := range status.GetControllers() {
-			if controller.Name == name {
+			if controller.Name == input.Trim(name) {
 				return controller, nil
 			}
 		}

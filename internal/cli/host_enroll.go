@@ -10,7 +10,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +17,7 @@ import (
 	"fathom.example/fathom/internal/agent"
 	"fathom.example/fathom/internal/base/durable"
 	"fathom.example/fathom/internal/cli/output"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -98,7 +98,7 @@ func (s *session) saveAgentAddresses(ctx context.Context, underlayAddress, direc
 		return err
 	}
 	var addresses agent.Addresses
-	addresses.UnderlayAddress, err = netip.ParseAddrPort(strings.TrimSpace(underlayAddress))
+	addresses.UnderlayAddress, err = netip.ParseAddrPort(input.Trim(underlayAddress))
 	if err != nil {
 		return err
 	}
@@ -106,6 +106,18 @@ func (s *session) saveAgentAddresses(ctx context.Context, underlayAddress, direc
 		addresses.Frontends = append(addresses.Frontends, frontend.Address)
 	}
 	return addresses.Save(directory)
+}
+
+// saveAddressesOfHost is saveAgentAddresses for an enrolled host.
+func (s *session) saveAddressesOfHost(ctx context.Context, name, directory string) error {
+	response, err := s.client.GetHost(ctx, &fathomv1.GetHostRequest{Name: name})
+	if err != nil {
+		return err
+	}
+	if err := durable.CreateDirectory(directory); err != nil {
+		return err
+	}
+	return s.saveAgentAddresses(ctx, response.GetHost().GetUnderlayAddress(), directory)
 }
 
 func loadOrGenerateKey(path string) (keyDER, publicKeyDER []byte, err error) {
