@@ -47,3 +47,9 @@ func TestCapabilitiesPrecedeArgumentsAndTheEnvironment(t *testing.T) {
 		require.ErrorContains(t, err, "expected KEY=VALUE")
 	}
 }
+
+func TestConfigTrimsTheTenant(t *testing.T) {
+	config, err := parseConfig([]byte(`{"tenant": "acme "}`))
+	require.NoError(t, err)
+	require.Equal(t, "acme", config.Tenant)
+}

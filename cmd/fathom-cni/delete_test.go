@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/containernetworking/cni/pkg/skel"
@@ -103,6 +104,19 @@ func TestDeletion(t *testing.T) {
 			requirePortCount(t, p, 1)
 		})
 	}
+	t.Run("GCWaitsForAnADDInProgress", func(t *testing.T) {
+		p, _ := startInvocation(t, cluster, "locked")
+		lock, err := p.lockPort(t.Context(), p.portName)
+		require.NoError(t, err)
+		recreatePort(t, *p)
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		require.Error(t, p.collectGarbage(ctx))
+		requirePortCount(t, p, 1)
+		require.NoError(t, lock.Close())
+		require.NoError(t, p.collectGarbage(t.Context()))
+		requirePortCount(t, p, 0)
+	})
 	t.Run("DeniedDELFails", func(t *testing.T) {
 		startInvocation(t, cluster, "permitted")
 		p, agent := startInvocation(t, cluster, "denied")

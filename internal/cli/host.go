@@ -18,7 +18,7 @@ func newHostCommand() *cobra.Command {
 	update := newHostUpdateCommand("update", "Change a host's underlay address", readdress)
 	update.Flags().StringVar(&readdress.UnderlayAddress, "underlay-address", "", underlayAddressUsage)
 	requireFlags(update, "underlay-address")
-	return newGroupCommand("host", "Manage hosts (operators only)",
+	return newGroupCommand("host", "Manage hosts; only operators change them",
 		newHostEnrollCommand(), newHostGetCommand(), update, newHostDeleteCommand(),
 		lister.newListCommand("List hosts", output.Table{List: "hosts", Columns: hostColumns + " state release"},
 			lister.fetchHosts),

@@ -50,9 +50,9 @@ func (s *session) addPortFlags(addresses, tags *[]string, mac *string, ipForward
 
 func (s *session) addRateLimitFlags(bitsPerSecond, packetsPerSecond *uint64) {
 	addDecimalFlag(s.flags, bitsPerSecond, "max-bits-per-second",
-		"limit on the bits that the port sends; 0 is none (operators only)")
+		"limit on the bits that the port sends; 0 is none (not with a tenant token)")
 	addDecimalFlag(s.flags, packetsPerSecond, "max-packets-per-second",
-		"limit on the packets that the port sends; 0 is none (operators only)")
+		"limit on the packets that the port sends; 0 is none (not with a tenant token)")
 }
 
 func newPortCreateCommand() *cobra.Command {
@@ -64,7 +64,7 @@ func newPortCreateCommand() *cobra.Command {
 	})
 	command.Long = "Create a port. Without --address and --subnet it gets one address of each family\n" +
 		"that has a subnet. --wait waits only for the gateways and the port's host."
-	w.addHostFlag(command, &create.Host, "`name` of the host to bind the port to (operators only)")
+	w.addHostFlag(command, &create.Host, "`name` of the host to bind the port to (not with a tenant token)")
 	w.addPortFlags(&create.Addresses, &create.Tags, &create.Mac, &create.IpForwarding)
 	w.addRateLimitFlags(&create.MaxBitsPerSecond, &create.MaxPacketsPerSecond)
 	w.flags.StringSliceVar(&create.Subnets, "subnet", nil, "`names` of subnets to allocate one address from each")
@@ -115,7 +115,7 @@ func newPortMoveCommand() *cobra.Command {
 	command := portKind.newWriteCommand(
 		w,
 		"move",
-		"Bind a port to another host (operators only)",
+		"Bind a port to another host (not with a tenant token)",
 		func(name string) (*fathomv1.Operation, error) {
 			move.Name = name
 			move.ExpectedGeneration = getGeneration()
@@ -152,7 +152,7 @@ func newPortListCommand() *cobra.Command {
 	const summary = "List a tenant's ports, or a host's ports with their attachment state"
 	command := s.newListCommand(summary, portKind.getListTable(), s.fetchPorts)
 	s.addTenantFlag(command)
-	s.addHostFlag(command, &host, "`name` of the host (operators only)")
+	s.addHostFlag(command, &host, "`name` of the host (not with a tenant token)")
 	command.MarkFlagsOneRequired("tenant", "host")
 	command.MarkFlagsMutuallyExclusive("host", "page-size")
 	command.MarkFlagsMutuallyExclusive("host", "page-token")

@@ -1,0 +1,11 @@
+# A delayed CNI `DEL` deleted the next port
+
+Found by a model testing the clients. The write of a timed-out `DEL` arrived after the container's restart.
+
+**Cause.** It named the port only by name.
+
+**Fix.** Every deletion has `expected_id`, and `ADD` attaches and rolls back the ID that it created. A `DEL` whose read was delayed keeps a port that has been attached since its start.
+
+**Test.** `TestDeletion/DelayedWriteKeepsTheNextPort` and `DELKeepsAPortAttachedSinceItsStart`.
+
+**Cost.** None.

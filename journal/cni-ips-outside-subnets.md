@@ -1,0 +1,11 @@
+# CNI ignored `subnets` beside requested addresses
+
+Found by a model reviewing the code. A container could request an address in any subnet of the tenant.
+
+**Cause.** The request replaced the list.
+
+**Fix.** `ADD` checks the addresses before it attaches the port, and otherwise deletes the port and fails. A host token cannot read subnets, so a dry run finds an address of each, which the agent's prefix must contain.
+
+**Test.** `TestCNIPluginMatchesTheInterface/RequestedAddressIsInTheSubnets`.
+
+**Cost.** One dry run for each subnet. A refused request makes two tenant versions.

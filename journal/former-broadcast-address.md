@@ -1,0 +1,13 @@
+# A new VM got its subnet's former broadcast address
+
+Found by a model trying public bug reports. After a /29 grew, guests with the old netmask could not reach the VM at 10.0.0.7.
+
+**Cause.** Allocation knew only the current prefix.
+
+**Fix.** When an IPv4 subnet with ports grows, the tenant's settings record its broadcast address, and allocation skips it. A port may still request it. This needs feature version 4; earlier growth was not recorded.
+
+**Test.** `TestFormerBroadcastAddressIsNotAllocated`, and `TestReplicasAgree` for rollbacks and snapshots.
+
+**Alternatives and mistakes.** Skipping every address that could have been a broadcast address needs no state, but changes every tenant's allocations.
+
+**Cost.** One address for each growth, and a field in snapshots.
