@@ -116,9 +116,6 @@ const maxGenerationWait = time.Minute
 
 // waitForGenerations returns once a new epoch would repeat no port generation of the discarded history.
 func (r *revocationImport) waitForGenerations(ctx context.Context, s *session, cluster raftnode.Bootstrap) error {
-	if s.stderr == nil {
-		s.stderr = os.Stderr
-	}
 	for _, directory := range addNestedDataDirectories(r.directories) {
 		if !storage.HasManifest(directory) {
 			continue // buildPayload refuses it.
