@@ -205,7 +205,9 @@ func TestAddedControllerWithAPartOfTheLogRefusesTheRevokedEmergencyToken(t *test
 	require.NoError(t, os.CopyFS(dataDirectory+".partial", os.DirFS(dataDirectory)))
 	c.startAll(t)
 	request := &fathomv1.RevokeTokenRequest{Name: "operator", RequestId: "revocation"}
-	waitUntil(t, func(collect *assert.CollectT) { require.NoError(collect, getError(second.RevokeToken(t.Context(), request))) })
+	waitUntil(t, func(collect *assert.CollectT) {
+		require.NoError(collect, getError(second.RevokeToken(t.Context(), request)))
+	})
 	status, err := second.GetCertificateStatus(t.Context(), &fathomv1.GetCertificateStatusRequest{})
 	require.NoError(t, err)
 	require.NoError(t, c.Kill("controller-1", "controller-2", "controller-3"))

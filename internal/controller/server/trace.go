@@ -48,8 +48,9 @@ func (s *diagnosticService) Trace(ctx context.Context, request *fathomv1.TraceRe
 	if err := s.shards.readTenant(ctx, s.shards.acceptStale, request.GetTenant(), evaluatePacket); err != nil {
 		return nil, err
 	}
-	source := s.describeTraceHost(ctx, packet.tenantID, packet.sourceHostID, response.GetSource())
-	destination := s.describeTraceHost(ctx, packet.tenantID, packet.destinationHostID, response.GetDestination())
+	source := s.describeTraceHost(ctx, packet.tenantID, packet.sourceHostID, packet.sourcePortID, response.GetSource())
+	destination := s.describeTraceHost(ctx, packet.tenantID, packet.destinationHostID, packet.destinationPortID,
+		response.GetDestination())
 	if response.GetReason() == "" && slices.ContainsFunc(source.response.GetHost().GetFlows(), packet.matchesFlow) {
 		response.Path = "direct"
 	}
@@ -219,13 +220,13 @@ func (p *tracedPacket) matchesFlow(flow *queryv1.Flow) bool {
 
 // describeTraceHost fills the host's fields of endpoint, and returns its frontend's answer.
 func (s *diagnosticService) describeTraceHost(
-	ctx context.Context, tenantID, hostID uint64, endpoint *fathomv1.TraceEndpoint,
+	ctx context.Context, tenantID, hostID, portID uint64, endpoint *fathomv1.TraceEndpoint,
 ) queryAnswer {
 	if hostID == 0 {
 		return queryAnswer{}
 	}
 	endpoint.Host = s.shards.getHostName(getCaller(ctx), hostID)
-	answer := s.members.queryHost(ctx, hostID)
+	answer := s.members.queryHostPart(ctx, &queryv1.HostRequest{HostId: hostID, TenantId: tenantID, PortId: portID})
 	for _, versions := range answer.response.GetHost().GetTenants() {
 		if versions.GetTenantId() == tenantID {
 			endpoint.AppliedVersion = new(versions.GetAppliedVersion())
