@@ -74,7 +74,8 @@ func (a *controllerAddition) checkConflicts(ctx context.Context, controller boot
 	status, err := a.client.GetStatus(ctx, &fathomv1.GetStatusRequest{})
 	for _, member := range status.GetControllers() {
 		if member.Name != input.Trim(replacedName) &&
-			(member.Name == controller.Name || member.PeerAddress == controller.PeerAddress.String()) {
+			(member.Name == controller.Name || member.PeerAddress == controller.PeerAddress.String() ||
+				member.ApiAddress == controller.APIAddress.String()) {
 			return fmt.Errorf("controller %q with peer address %s: conflicts with controller %q at %s",
 				controller.Name, controller.PeerAddress, member.Name, member.PeerAddress)
 		}
