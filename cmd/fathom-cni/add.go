@@ -41,7 +41,7 @@ func (p *plugin) addContainer(ctx context.Context) error {
 		return fmt.Errorf("read port %q: %w", p.portName, err)
 	}
 	err = p.waitForPort(ctx, write)
-	if err == nil && len(requested.IPs) > 0 && len(p.config.Subnets) > 0 {
+	if err == nil && len(p.subnetAddresses) > 0 {
 		err = p.checkSubnets(ctx, port)
 	}
 	if err == nil {
@@ -69,7 +69,12 @@ func (p *plugin) createPort(ctx context.Context, requested addressRequest) (*fat
 		// The request may have a prefix length, but the subnet determines it.
 		address, _, _ := strings.Cut(ip, "/")
 		port.Addresses = append(port.Addresses, address)
-		port.Subnets = nil
+	}
+	if len(port.Addresses) > 0 {
+		if err := p.probeSubnets(ctx); err != nil {
+			return nil, err
+		}
+		port.Subnets = p.listSubnetsOfOtherFamily(port.Addresses)
 	}
 	creation := &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: port}}
 	write, err := p.writeOperations(ctx, creation)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -39,6 +40,8 @@ type plugin struct {
 	// agentStatus is as of the last readAgentStatus. It is nil if agentErr is not.
 	agentStatus *agentv1.Status
 	agentErr    error
+	// subnetAddresses has an address of each configured subnet if the container requests addresses.
+	subnetAddresses []netip.Addr
 }
 
 func newHandler(run func(*plugin, context.Context) error) func(*skel.CmdArgs) error {

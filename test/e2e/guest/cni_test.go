@@ -274,10 +274,10 @@ func TestCNIPluginMatchesTheInterface(t *testing.T) {
 		t.Run(name, func(t *testing.T) { check(&cniRuntime{namespace{t: t}, r.directory}, createNamespace(t)) })
 	}
 	runCase("RequestedAddressIsInTheSubnets", func(r *cniRuntime, container namespace) {
-		const keys = `, "subnets": ["subnet-1"], "runtimeConfig": {"ips": [%q]}`
+		const keys = `, "subnets": ["subnet-1", "subnet-3"], "runtimeConfig": {"ips": [%q]}`
 		r.requireCode(types.ErrInvalidNetworkConfig, "ADD", h, container, fmt.Sprintf(keys, "10.0.1.7"))
 		c.requirePortCount(0)
-		r.requireCode(0, "ADD", h, container, fmt.Sprintf(keys, "10.0.0.7"))
+		require.Contains(r.t, r.requireCode(0, "ADD", h, container, fmt.Sprintf(keys, "10.0.0.7")), "fd00::")
 	})
 	runCase("ResultHasOnlyInstalledRoutes", func(r *cniRuntime, container namespace) {
 		container.run("ip link set lo up && ip route add default dev lo")
