@@ -105,6 +105,7 @@ func Run(ctx context.Context, config Config) error {
 		HasServed:     hasServed,
 		BeforeRemoval: issuer.RevokeMember,
 		Witnesses:     witnesses,
+		Servers:       shards.NewServerConfig(func() []link.LinkedServer { return hub.ListLinkedServers() }),
 		Listener:      peerListener,
 		Registerer:    config.Monitor.Registry,
 		FS:            config.FS,
@@ -138,7 +139,9 @@ func Run(ctx context.Context, config Config) error {
 		Usage:         config.Monitor.Usage,
 		MaxReplicaMiB: config.MaxReplicaMiB,
 	})
-	config.Monitor.SetReadinessCheck(func() error { return cmp.Or(shards.CheckReadiness(), shards.CheckAuditRecords()) })
+	config.Monitor.SetReadinessCheck(func() error {
+		return cmp.Or(shards.CheckReadiness(), shards.CheckAuditRecords(), node.CheckVoterCounts())
+	})
 
 	group, ctx := errgroup.WithContext(ctx)
 	// The node stops after the API, so that the writes in progress get their results.

@@ -58,11 +58,12 @@ func (b balancer) hasDeparted(member *shardv1.Member) bool {
 	})
 }
 
-// cancelStalledMove reverses a move whose target is lost or is being removed.
+// cancelStalledMove reverses a move whose target is lost, saves nothing or is being removed.
 func (b balancer) cancelStalledMove(placement *shardv1.Placement) {
 	for _, id := range placement.ReplicaIds {
 		memberID := getMemberID(id)
-		if isJoining(placement, id) && (b.view.members[memberID].isLost || !isActiveMember(b.membership, memberID)) {
+		target := b.view.members[memberID]
+		if isJoining(placement, id) && (target.isLost || target.isDiskStalled || !isActiveMember(b.membership, memberID)) {
 			placement.ReplicaIds = slices.Clone(placement.Configuration.VoterIds)
 			placement.LeavingIds = []uint64{id}
 			b.finishChange(placement)
@@ -89,7 +90,12 @@ func (b balancer) startRequiredMove(shardIndex int) {
 	})
 	targetIDs := b.listTargets(placement, b.countJoiningReplicas())
 	switch {
+	case len(sourceIDs) == len(placement.ReplicaIds):
+		// No member that stays has the data yet.
 	case len(sourceIDs) > 0 && (excessCount > 0 || !b.hasRunningOutsider(placement)):
+		sourceIDs = slices.DeleteFunc(sourceIDs, func(id uint64) bool {
+			return !b.hasRunningQuorum(removeID(placement.ReplicaIds, id))
+		})
 		targetIDs = []uint64{0}
 	case len(sourceIDs) > 0:
 	case excessCount > 0 && b.areAllAvailable(placement):
@@ -103,10 +109,17 @@ func (b balancer) startRequiredMove(shardIndex int) {
 	}
 }
 
+func (b balancer) hasRunningQuorum(replicaIDs []uint64) bool {
+	runningIDs := slices.DeleteFunc(slices.Clone(replicaIDs), func(id uint64) bool {
+		return !b.view.members[getMemberID(id)].isRunning()
+	})
+	return len(runningIDs) >= getQuorumSize(len(replicaIDs))
+}
+
 // hasRunningOutsider reports whether a member could receive a replica of the shard, now or soon.
 func (b balancer) hasRunningOutsider(placement *shardv1.Placement) bool {
 	return slices.ContainsFunc(b.membership.Members, func(member *shardv1.Member) bool {
-		return !member.IsLeaving && b.view.members[member.Id].isResponsive &&
+		return !member.IsLeaving && b.view.members[member.Id].isRunning() &&
 			findReplicaID(placement.ReplicaIds, member.Id) == 0
 	})
 }
@@ -153,7 +166,8 @@ func (b balancer) countJoiningReplicas() map[uint64]int {
 // listTargets returns the members that can receive a replica of the shard now.
 func (b balancer) listTargets(placement *shardv1.Placement, joiningCounts map[uint64]int) (memberIDs []uint64) {
 	for _, member := range b.membership.Members {
-		hasCapacity := b.view.members[member.Id].isAvailable && joiningCounts[member.Id] < maxJoiningCount
+		target := b.view.members[member.Id]
+		hasCapacity := target.isAvailable && !target.isDiskStalled && joiningCounts[member.Id] < maxJoiningCount
 		if hasCapacity && !member.IsLeaving && findReplicaID(placement.ReplicaIds, member.Id) == 0 {
 			memberIDs = append(memberIDs, member.Id)
 		}

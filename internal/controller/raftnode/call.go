@@ -12,6 +12,9 @@ import (
 const (
 	// callTimeout bounds the wait for one replica, after which CallReplica tries the next.
 	callTimeout = 700 * time.Millisecond
+	// callRoundTripCount round trips are added to it: to the replica, from there to its leader, and on to a quorum.
+	// A read may also wait for the previous one.
+	callRoundTripCount = 5
 	// maxCallAttempts bounds the replicas that one call tries.
 	maxCallAttempts = 3
 )
@@ -78,8 +81,19 @@ func (n *Node) CallMember(ctx context.Context, member Member, request []byte) ([
 	return e.callMember(ctx, member, 0, request)
 }
 
+// getCallTimeout allows for the round trip to the peer with peerID, or to the most distant healthy one.
+func (e *engine) getCallTimeout(peerID uint64) time.Duration {
+	var roundTrip time.Duration
+	for id, member := range e.node.view.Load().members {
+		if member.isResponsive && (id == peerID || !member.isImpaired) {
+			roundTrip = max(roundTrip, member.roundTrip)
+		}
+	}
+	return callTimeout + callRoundTripCount*roundTrip
+}
+
 func (e *engine) callMember(ctx context.Context, member Member, shardIndex int, request []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, e.getCallTimeout(member.ID))
 	defer cancel()
 	call := &shardv1.Call{Id: e.nextSequence.Add(1), Payload: request}
 	results := make(chan *shardv1.Call, 1)
@@ -106,7 +120,7 @@ func (e *engine) callMember(ctx context.Context, member Member, shardIndex int, 
 // handleCall needs no limit of its own: the caller's API limits its concurrent requests.
 func (e *engine) handleCall(senderID uint64, shardIndex int, call *shardv1.Call) {
 	e.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(e.ctx, callTimeout)
+		ctx, cancel := context.WithTimeout(e.ctx, e.getCallTimeout(senderID))
 		defer cancel()
 		response, err := e.node.config.HandleCall(ctx, shardIndex, call.Payload)
 		if len(response) > MaxCommandSize {

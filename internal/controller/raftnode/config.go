@@ -132,6 +132,8 @@ type Config struct {
 	BeforeRemoval func(context.Context, Member) error
 	// Witnesses, if set, protects the system shard against the return of former voters. See witnesses.go.
 	Witnesses *WitnessConfig
+	// Servers is optional.
+	Servers *ServerConfig
 	// Listener is a plain TCP listener on the member's PeerAddress. Run closes it.
 	Listener net.Listener
 	// StateMachines has Bootstrap.ShardCount elements, by shard index.

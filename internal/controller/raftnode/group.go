@@ -179,7 +179,8 @@ func (g *group) tick(now time.Time) {
 
 func (g *group) poll(now time.Time) {
 	g.isDirty = true
-	g.leadership.quorumRoundTrip = g.computeQuorumRoundTrip(now)
+	g.leadership.quorumRoundTrip = g.computeQuorumRoundTrip(now, 0)
+	g.leadership.voteDelay = g.computeVoteDelay(now)
 	g.expireProposals(now)
 	g.pollReads(now)
 	g.pollRejoin()

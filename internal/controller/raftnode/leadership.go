@@ -26,8 +26,8 @@ type leadershipState struct {
 	// leaderContactTick is the tick of the last message from the leader.
 	leaderContactTick uint64
 	nextBalanceTime   time.Time
-	// quorumRoundTrip is updated at each poll.
-	quorumRoundTrip time.Duration
+	// quorumRoundTrip and voteDelay are updated at each poll.
+	quorumRoundTrip, voteDelay time.Duration
 }
 
 func (g *group) setLeader(leaderID uint64) {
@@ -81,7 +81,7 @@ func (g *group) scheduleCampaign(excludedID uint64) {
 	if g.mustYieldLeadership() {
 		rank += len(ranked)
 	}
-	staggerTicks := max(campaignStaggerTicks, g.getRoundTripTicks())
+	staggerTicks := max(campaignStaggerTicks, g.convertToTicks(g.leadership.quorumRoundTrip))
 	g.leadership.campaignTick = g.engine.tickCount + 1 + uint64(rank)*staggerTicks
 }
 
@@ -91,7 +91,7 @@ func (g *group) yieldToCandidate(message *raftpb.Message) {
 	isVote := message.GetType() == raftpb.MsgVoteResp || message.GetType() == raftpb.MsgPreVoteResp
 	if isVote && !message.GetReject() && g.leadership.campaignTick != 0 {
 		g.scheduleCampaign(message.GetTo())
-		g.leadership.campaignTick += electionTicks/2 + g.getRoundTripTicks()
+		g.leadership.campaignTick += electionTicks/2 + g.convertToTicks(g.leadership.voteDelay)
 	}
 }
 

@@ -173,17 +173,18 @@ func (e *engine) prepareRemovals(members []*shardv1.Member, next *shardv1.Member
 	return nil
 }
 
-// correctMembership publishes this node's metadata in membership. The leader of the system shard also balances it,
-// and chooses its witnesses.
+// correctMembership publishes this node's metadata and servers in membership. The leader of the system shard also
+// balances it, and chooses its witnesses.
 func (e *engine) correctMembership(membership *shardv1.Membership) {
 	config := &e.node.config
 	if self := findMemberByID(membership, e.selfID); self != nil {
 		self.Metadata = config.Metadata
 		self.Zone = config.Zone
 	}
+	membership.Servers = e.node.mergeServers(membership.Servers, e.node.ShardStatus(systemShard).IsLeader)
 	if config.Witnesses != nil && config.Witnesses.IsEnabled() && e.node.ShardStatus(systemShard).IsLeader {
 		membership.Witnesses = cmp.Or(membership.Witnesses, &shardv1.Witnesses{})
-		e.node.witnessView.Load().updateWitnesses(membership)
+		e.node.witnessView.Load().excludeLostHolders().updateWitnesses(membership)
 	}
 	view := e.node.view.Load()
 	// A member that sends no reports may run a build that expects every shard on every member.

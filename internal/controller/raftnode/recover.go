@@ -61,6 +61,7 @@ func Recover(config RecoverConfig) (uint64, error) {
 		Epoch:        chooseEpoch(cluster.Membership.Epoch),
 		Version:      1,
 		NextMemberId: cluster.Membership.NextMemberId,
+		Servers:      cluster.Membership.Servers,
 	}
 	for _, member := range cluster.Membership.Members {
 		if slices.Contains(config.MemberNames, member.Name) {

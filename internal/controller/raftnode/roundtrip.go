@@ -11,27 +11,34 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
-// computeQuorumRoundTrip returns the latest round trip to the slowest voter of the fastest quorum. If no quorum is
-// responsive, it returns that to the slowest responsive voter, or 0.
-func (g *group) computeQuorumRoundTrip(now time.Time) time.Duration {
+// computeQuorumRoundTrip returns the latest round trip to the slowest voter of the fastest quorum, with syncCount of its
+// fsyncs. If no quorum is responsive, it returns that to the slowest responsive voter, or 0.
+func (g *group) computeQuorumRoundTrip(now time.Time, syncCount int) time.Duration {
 	voterIDs := g.state.Configuration.VoterIds
 	roundTrips := make([]time.Duration, 1, DefaultReplicaCount) // The first element is for this replica.
 	for _, id := range voterIDs {
 		if p := g.engine.peers[getMemberID(id)]; g.engine.isResponsive(p, now) {
-			roundTrips = append(roundTrips, p.health.latestRoundTrip)
+			syncDelay := max(0, time.Duration(p.health.report.CommitDelayUs)*time.Microsecond-p.health.latestRoundTrip)
+			roundTrips = append(roundTrips, p.health.latestRoundTrip+time.Duration(syncCount)*syncDelay)
 		}
 	}
 	slices.Sort(roundTrips)
 	return roundTrips[min(getQuorumSize(len(voterIDs)), len(roundTrips))-1]
 }
 
-func (g *group) getRoundTripTicks() uint64 {
-	return uint64(g.leadership.quorumRoundTrip * electionTicks / g.engine.node.config.ElectionTimeout)
+// computeVoteDelay returns the time that an election takes. Each vote waits for a running fsync and for its own.
+func (g *group) computeVoteDelay(now time.Time) time.Duration {
+	const syncCount = 2
+	return max(g.computeQuorumRoundTrip(now, syncCount), syncCount*g.engine.syncTimer.getDelay(now))
 }
 
-// isRaftTickDue slows the library's clock while there is no leader, so that a campaign lasts at least two round trips.
+func (g *group) convertToTicks(duration time.Duration) uint64 {
+	return uint64(duration * electionTicks / g.engine.node.config.ElectionTimeout)
+}
+
+// isRaftTickDue slows the library's clock while there is no leader, so that a campaign outlasts two rounds of votes.
 func (g *group) isRaftTickDue() bool {
-	return g.leaderID != raft.None || g.engine.tickCount%(1+2*g.getRoundTripTicks()/electionTicks) == 0
+	return g.leaderID != raft.None || g.engine.tickCount%(1+2*g.convertToTicks(g.leadership.voteDelay)/electionTicks) == 0
 }
 
 // confirmDistantFollower counts a report toward the quorum of the shards that this node leads, if its sender is too

@@ -58,8 +58,11 @@ type MemberStatus struct {
 	IsReachable bool
 	// IsImpaired is set if the member has recently been slow or partly disconnected.
 	IsImpaired bool
-	IsLeaving  bool
-	// IsLoading is set while a replica with which the member votes is not serving, or is still copying data.
+	// IsDiskStalled is set if the member's fsync takes many seconds.
+	IsDiskStalled bool
+	IsLeaving     bool
+	// IsLoading is set while a replica with which the member votes is not serving, or is still copying data,
+	// and while a shard lacks the member's vote.
 	IsLoading bool
 }
 
@@ -111,15 +114,16 @@ func (n *Node) Status() Status {
 	}
 	for _, member := range cluster.Membership.Members {
 		described := MemberStatus{
-			Member:      convertMember(member),
-			IsReachable: member.Name == n.name || view.members[member.Id].isConnected,
-			IsImpaired:  view.members[member.Id].isImpaired,
-			IsLeaving:   member.IsLeaving,
+			Member:        convertMember(member),
+			IsReachable:   member.Name == n.name || view.members[member.Id].isConnected,
+			IsImpaired:    view.members[member.Id].isImpaired,
+			IsDiskStalled: view.members[member.Id].isDiskStalled,
+			IsLeaving:     member.IsLeaving,
 		}
 		described.IsLearner = !isVoter[member.Name] || isTarget[member.Name]
 		described.IsLoading = slices.ContainsFunc(view.members[member.Id].loadingShards, func(shardIndex uint32) bool {
 			return slices.Contains(status.Placements[shardIndex].Voters, member.Name)
-		})
+		}) || n.checkVoterCounts(cluster.Membership, member.Id) != nil
 		status.Members = append(status.Members, described)
 	}
 	return status
@@ -147,6 +151,23 @@ func describePlacement(membership *shardv1.Membership, shardIndex int, view *clu
 		described.MoveStep = "copying"
 	}
 	return described
+}
+
+// CheckVoterCounts returns an error while a shard has too few voters, and this member is not one of them.
+func (n *Node) CheckVoterCounts() error {
+	membership := n.cluster.Load().Membership
+	return n.checkVoterCounts(membership, findMemberByName(membership, n.name).GetId())
+}
+
+func (n *Node) checkVoterCounts(membership *shardv1.Membership, memberID uint64) error {
+	for shardIndex, placement := range membership.Placements {
+		voterIDs := placement.Configuration.GetVoterIds()
+		hasTooFew := len(voterIDs) > 0 && len(voterIDs) < n.config.Bootstrap.getReplicaCount()
+		if hasTooFew && findReplicaID(voterIDs, memberID) == 0 && isActiveMember(membership, memberID) {
+			return newUnavailableError("waiting for a replica of shard %d, which has only %d", shardIndex, len(voterIDs))
+		}
+	}
+	return nil
 }
 
 // Members returns the members that this node knows, ordered by ID.

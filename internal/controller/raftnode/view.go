@@ -28,11 +28,16 @@ type memberView struct {
 	isAvailable bool
 	isImpaired  bool
 	isLost      bool
+	// isDiskStalled is set if the member's fsync takes longer than lossTimeout.
+	isDiskStalled bool
+	roundTrip     time.Duration
 	// ledCount is the number of shards that the member leads, or 0 if it is not responsive.
 	ledCount int
 	// loadingShards is that of the last report.
 	loadingShards []uint32
 }
+
+func (m memberView) isRunning() bool { return m.isResponsive && !m.isDiskStalled }
 
 type shardView struct {
 	// leaderID is a member ID, or 0 if no responsive member leads the shard. report is then the last known one, or nil.
@@ -79,6 +84,7 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 		isResponsive:  true,
 		isAvailable:   e.isReady.Load(),
 		isImpaired:    ownReport.IsImpaired,
+		isDiskStalled: reportsStalledDisk(ownReport),
 		loadingShards: ownReport.LoadingShards,
 	}
 	view.addLedShards(e.selfID, ownReport, now)
@@ -87,6 +93,8 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 		view.members[id] = memberView{
 			isConnected:   p.stream != nil,
 			hasReported:   p.health.report != nil,
+			isDiskStalled: isResponsive && reportsStalledDisk(p.health.report),
+			roundTrip:     p.health.latestRoundTrip,
 			isResponsive:  isResponsive,
 			isAvailable:   isResponsive && p.hasBeenReady(now),
 			isImpaired:    now.Sub(p.health.impairedTime) < impairmentHoldTime,
@@ -109,6 +117,10 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 			})
 		}
 	}
+}
+
+func reportsStalledDisk(report *shardv1.NodeReport) bool {
+	return report.GetCommitDelayUs() > lossTimeout.Microseconds()
 }
 
 func (v *clusterView) addLedShards(memberID uint64, report *shardv1.NodeReport, now time.Time) {

@@ -67,7 +67,7 @@ func chooseWitnesses(holders []witness.Witness) (names []string) {
 
 // checkWitnessesReachable returns an error if a change of the system shard's voters could not complete.
 func (n *Node) checkWitnessesReachable(membership *shardv1.Membership) error {
-	view := n.witnessView.Load()
+	view := n.witnessView.Load().excludeLostHolders()
 	if names := membership.Witnesses.GetNames(); !view.hasMajority(names, nil) {
 		return newUnavailableError("cannot change the controllers: %s", view.describeMissingMajority(names))
 	}
@@ -76,7 +76,7 @@ func (n *Node) checkWitnessesReachable(membership *shardv1.Membership) error {
 
 // describeWitnessProblem returns "" unless a majority of the witnesses has been missing for lossTimeout.
 func (n *Node) describeWitnessProblem(membership *shardv1.Membership) string {
-	view := n.witnessView.Load()
+	view := n.witnessView.Load().excludeLostHolders()
 	names := membership.Witnesses.GetNames()
 	if view.hasMajority(names, nil) || !slices.ContainsFunc(names, view.isLost) {
 		return ""

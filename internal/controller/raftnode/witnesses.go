@@ -14,6 +14,7 @@ package raftnode
 // A controller also stores the latest record that it knows, outside its data directory.
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
@@ -67,7 +68,7 @@ type witnessView struct {
 	holders []witness.Witness
 	// progress is that of each reachable process.
 	progress []*witnessv1.Progress
-	// contactTimes has the time at which each of the membership's witnesses was last among holders.
+	// contactTimes has the time at which each witness or holder last had the latest record, or had stored a new one.
 	contactTimes map[string]time.Time
 }
 
@@ -90,10 +91,32 @@ func (v *witnessView) isLost(name string) bool {
 	return found && time.Since(contactTime) > lossTimeout
 }
 
+func (v *witnessView) updateContactTimes(previous *witnessView, witnessNames []string) {
+	now := time.Now()
+	for _, name := range witnessNames {
+		v.contactTimes[name] = cmp.Or(previous.contactTimes[name], now)
+	}
+	for _, holder := range v.holders {
+		v.contactTimes[holder.Name] = now
+		isUnchanged := len(previous.listMissing([]string{holder.Name}, holder.State.Record)) == 0
+		if isUnchanged && witness.CompareRecords(holder.State.Record, v.latest) < 0 {
+			v.contactTimes[holder.Name] = previous.contactTimes[holder.Name]
+		}
+	}
+}
+
+// excludeLostHolders returns the view without the holders that store no new records, as with a full disk.
+// They still answer for a start, but no change can rely on them.
+func (v *witnessView) excludeLostHolders() *witnessView {
+	reduced := *v
+	reduced.holders = slices.DeleteFunc(slices.Clone(v.holders), func(holder witness.Witness) bool { return v.isLost(holder.Name) })
+	return &reduced
+}
+
 // describeMissingMajority says which witnesses are missing, and what the operator can do.
 func (v *witnessView) describeMissingMajority(names []string) string {
-	return fmt.Sprintf("a majority of the witnesses (%s) is needed, and %s did not answer with a record; "+
-		"start them, or run `fathom cluster confirm` if they will not return",
+	return fmt.Sprintf("a majority of the witnesses (%s) is needed, and %s did not answer with a record, or cannot store one; "+
+		"start or repair them, or run `fathom cluster confirm` if they will not return",
 		strings.Join(names, ", "), strings.Join(v.listMissing(names, nil), ", "))
 }
 
@@ -143,15 +166,7 @@ func (e *engine) publishWitnessView(reachable []witness.Witness) *witnessView {
 			view.latest = slices.MaxFunc([]*witnessv1.Record{view.latest, record}, witness.CompareRecords)
 		}
 	}
-	names := e.getMembership().Witnesses.GetNames()
-	missingNames := view.listMissing(names, nil)
-	for _, name := range names {
-		contactTime, found := previous.contactTimes[name]
-		if !found || !slices.Contains(missingNames, name) {
-			contactTime = time.Now()
-		}
-		view.contactTimes[name] = contactTime
-	}
+	view.updateContactTimes(previous, e.getMembership().Witnesses.GetNames())
 	e.node.witnessView.Store(view)
 	if len(view.holders) > len(previous.holders) {
 		e.post(func() { e.findGroup(systemShard).pollRejoin() })

@@ -65,7 +65,13 @@ func (i *certificateInspector) inspectCluster(ctx context.Context) *inspection {
 	policyVersion := i.issuer.Authority.GetPolicy().GetVersion()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for name, address := range i.listServers() {
+	addresses := i.listServers()
+	for _, server := range i.issuer.Shards.node.ListServers() {
+		if name := getServerIdentity(server).String(); addresses[name] == "" {
+			result.outdated = append(result.outdated, name)
+		}
+	}
+	for name, address := range addresses {
 		calls.Go(func() {
 			answer, err := renewal.Client{Credentials: i.issuer.Credentials}.InspectServer(ctx, address)
 			mutex.Lock()

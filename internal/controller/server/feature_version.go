@@ -95,7 +95,9 @@ func (u *featureUpgrader) checkProcesses(ctx context.Context) error {
 			obstacles = append(obstacles, fmt.Sprintf("controller %s is unreachable", controller.Name))
 		}
 	}
-	for _, member := range u.listMembers() {
+	members := u.listMembers()
+	obstacles = append(obstacles, u.shards.describeAbsentServers(members)...)
+	for _, member := range members {
 		if !member.IsResponsive() {
 			obstacles = append(obstacles,
 				fmt.Sprintf("%s %s is %s", member.Identity.Role, member.Identity.Name, memberStateNames[member.State]))

@@ -59,10 +59,12 @@ func (s *clusterService) GetPacketKeyStatus(
 	// A gateway that is cut off from the controllers may still forward packets, so it blocks too.
 	gatewayContext, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
+	silentNames := s.shards.listSilentGateways(s.members.hub)
 	var err error
 	status.BlockingGateways, err = s.members.hub.WaitForGateways(
 		gatewayContext, model.SystemShard, position.Epoch, position.Index,
 	)
+	status.BlockingGateways = append(status.BlockingGateways, silentNames...)
 	if err != nil && len(status.GetBlockingGateways()) == 0 {
 		// Hosts keep their last pool, which this controller may not know, until a gateway connects.
 		status.BlockingGateways = []string{"(no gateway is connected)"}

@@ -36,6 +36,16 @@ func (s *Shards) listDifferingControllers(shardIndex int) []string {
 	})
 }
 
+// isMajorityOfReplicas reports whether names hold most replicas of a shard. Every member has one of the system shard.
+func isMajorityOfReplicas(names []string, status raftnode.Status, shardIndex int) bool {
+	if shardIndex == model.SystemShard {
+		return 2*len(names) > len(status.Members)
+	}
+	voters := status.Placements[shardIndex].Voters
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(voters, name) })
+	return 2*len(names) > len(voters)
+}
+
 // compareStates publishes the state hash of each replica until ctx ends. It returns an
 // error if a majority of a shard's replicas differ from this one, which must then not serve.
 func (s *Shards) compareStates(ctx context.Context, reportInterval time.Duration) error {
@@ -45,7 +55,7 @@ func (s *Shards) compareStates(ctx context.Context, reportInterval time.Duration
 		}
 		for shardIndex := range s.tenantShards {
 			differing := s.listDifferingControllers(shardIndex)
-			if 2*len(differing) > min(len(s.node.Members()), raftnode.DefaultReplicaCount) {
+			if len(differing) > 0 && isMajorityOfReplicas(differing, s.node.Status(), shardIndex) {
 				return fmt.Errorf("the state of shard %d differs from that of %v; "+
 					"move the data directory aside and restart, so that the state is copied from them", shardIndex,
 					differing)

@@ -94,13 +94,16 @@ func (c *Client) Run(ctx context.Context) {
 	c.tasks.Go(func() { c.config.Subscriber.Run(ctx) })
 	// Heartbeats do not wait for GetInfo, so a member that is merely busy does not appear to have failed.
 	c.tasks.Go(func() { c.sendHeartbeats(ctx) })
-	c.tasks.Go(func() { c.progressStore.Run(ctx) })
 	for range peerLinkCount {
 		c.tasks.Go(func() { c.maintainPeerLink(ctx) })
 	}
-	c.updateRoutes(ctx)
-	for notify.Sleep(ctx, infoInterval) == nil {
-		c.updateRoutes(ctx)
+	// The links to the controllers end after the last refreshInfo, so that they can report a drain.
+	routeContext, stopRoutes := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopRoutes()
+	c.tasks.Go(func() { c.progressStore.Run(routeContext) })
+	for isRunning := true; isRunning; {
+		c.updateRoutes(routeContext)
+		isRunning = notify.Sleep(ctx, infoInterval) == nil
 		c.refreshInfo()
 		acknowledged := c.acknowledged.Load()
 		c.progressStore.AddProgress(witness.NewProgress(acknowledged.Epoch, acknowledged.Indexes))

@@ -65,6 +65,7 @@ type Hub struct {
 
 	mutex              sync.Mutex
 	members            map[auth.Identity]*memberRecord
+	linkedServers      map[auth.Identity]LinkedServer
 	responsiveGateways []*memberRecord
 	tracker            stableTracker
 	isWarm             bool
@@ -81,6 +82,7 @@ type hubStatus struct {
 // NewHub returns a hub that starts with Run.
 func NewHub(config HubConfig) *Hub {
 	h := &Hub{config: config, members: map[auth.Identity]*memberRecord{}, frontendsKnownSince: time.Now()}
+	h.linkedServers = map[auth.Identity]LinkedServer{}
 	h.status.Store(&hubStatus{})
 	h.enforced.Store(&model.Positions{})
 	return h
@@ -192,6 +194,10 @@ func (h *Hub) handleRequest(current *memberLink, request *feedv1.Request) {
 	current.progress = cmp.Or(request.Progress, current.progress)
 	if request.Info != nil {
 		record.Info = request.Info
+		h.linkedServers[identity] = LinkedServer{identity, current.conn.DescribeCertificate(), request.Info.IsDraining}
+	}
+	if request.IsLast {
+		current.conn.Close()
 	}
 	if request.Acknowledged != nil {
 		record.Acknowledged = model.DecodePositions(request.Acknowledged)

@@ -19,6 +19,8 @@ const (
 	// linkTimeout closes a silent link. No failover waits for that.
 	linkTimeout    = 20 * time.Second
 	connectTimeout = 3 * time.Second
+	// stopTimeout bounds a stopping member's wait for a controller to read its last request.
+	stopTimeout = 500 * time.Millisecond
 	// writeTimeout closes the link of a peer that sends but does not read.
 	writeTimeout = 30 * time.Second
 )

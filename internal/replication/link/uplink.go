@@ -10,6 +10,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/wire"
@@ -64,12 +65,29 @@ func (u *uplink) run(ctx context.Context) error {
 	if err := u.conn.WriteMessage(&feedv1.Hello{}); err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	context.AfterFunc(ctx, func() { u.conn.Close() })
+	group, linkContext := errgroup.WithContext(context.WithoutCancel(ctx))
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(linkContext, func() {
+		cancel()
+		u.conn.Close()
+	})
 	u.requests.wake()
-	group.Go(func() error { return u.requests.run(ctx, u.writeRequest) })
+	group.Go(func() error { return u.requests.run(linkContext, u.writeRequest) })
 	group.Go(func() error { return u.readFrames(ctx) })
+	group.Go(func() error {
+		<-ctx.Done()
+		u.announceStop(linkContext)
+		return ctx.Err()
+	})
 	return group.Wait()
+}
+
+// announceStop keeps a controller from taking a drained member for a failed one. linkContext ends with the link.
+func (u *uplink) announceStop(linkContext context.Context) {
+	if u.IsController && u.client.info.Load().GetIsDraining() {
+		u.requests.send(func(request *feedv1.Request) { request.IsLast = true })
+		_ = notify.Sleep(linkContext, stopTimeout) // The link ends either way.
+	}
 }
 
 func (u *uplink) writeRequest(request *feedv1.Request) error {
@@ -150,6 +168,9 @@ func (u *uplink) readFrames(ctx context.Context) error {
 func (u *uplink) handleFrames(ctx context.Context, queue <-chan *feedv1.Frame) {
 	queries := &queryReceiver{conn: u.conn, handle: u.client.config.HandleQuery}
 	for first := range queue {
+		if ctx.Err() != nil {
+			continue
+		}
 		frames := []*feedv1.Frame{first}
 		for range len(queue) {
 			frames = append(frames, <-queue)

@@ -148,6 +148,8 @@ type Request struct {
 	Answer       *Answer      `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
 	WitnessState *v1.State    `protobuf:"bytes,15,opt,name=witness_state,json=witnessState,proto3" json:"witness_state,omitempty"`
 	Progress     *v1.Progress `protobuf:"bytes,16,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The member is stopping. The controller closes the link, which confirms that it has the final info.
+	IsLast bool `protobuf:"varint,17,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	// While true, the controller sends the membership, and a frontend gets stable positions without delay.
 	IsStatusSource *bool `protobuf:"varint,6,opt,name=is_status_source,json=isStatusSource,proto3,oneof" json:"is_status_source,omitempty"`
 	// A frontend's publications since its previous Request.
@@ -235,6 +237,13 @@ func (x *Request) GetProgress() *v1.Progress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *Request) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
 }
 
 func (x *Request) GetIsStatusSource() bool {
@@ -1113,7 +1122,7 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\x19fathom/feed/v1/feed.proto\x12\x0efathom.feed.v1\x1a\x1bfathom/feed/v1/member.proto\x1a\x1bfathom/query/v1/query.proto\x1a\x1ffathom/witness/v1/witness.proto\"O\n" +
 	"\x05Hello\x12#\n" +
 	"\rtunnel_target\x18\x02 \x01(\tR\ftunnelTarget\x12\x1b\n" +
-	"\thop_count\x18\x03 \x01(\rR\bhopCountJ\x04\b\x01\x10\x02\"\xbe\x04\n" +
+	"\thop_count\x18\x03 \x01(\rR\bhopCountJ\x04\b\x01\x10\x02\"\xd7\x04\n" +
 	"\aRequest\x12B\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x1c.fathom.feed.v1.SubscriptionR\rsubscriptions\x123\n" +
 	"\bbarriers\x18\x02 \x03(\v2\x17.fathom.feed.v1.BarrierR\bbarriers\x12=\n" +
@@ -1121,7 +1130,8 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\x04info\x18\x04 \x01(\v2\x1a.fathom.feed.v1.MemberInfoR\x04info\x12.\n" +
 	"\x06answer\x18\x05 \x01(\v2\x16.fathom.feed.v1.AnswerR\x06answer\x12=\n" +
 	"\rwitness_state\x18\x0f \x01(\v2\x18.fathom.witness.v1.StateR\fwitnessState\x127\n" +
-	"\bprogress\x18\x10 \x01(\v2\x1b.fathom.witness.v1.ProgressR\bprogress\x12-\n" +
+	"\bprogress\x18\x10 \x01(\v2\x1b.fathom.witness.v1.ProgressR\bprogress\x12\x17\n" +
+	"\ais_last\x18\x11 \x01(\bR\x06isLast\x12-\n" +
 	"\x10is_status_source\x18\x06 \x01(\bH\x00R\x0eisStatusSource\x88\x01\x01\x12=\n" +
 	"\vsettlements\x18\x1e \x03(\v2\x1b.fathom.query.v1.SettlementR\vsettlements\x12 \n" +
 	"\fsend_time_us\x18\a \x01(\x04R\n" +

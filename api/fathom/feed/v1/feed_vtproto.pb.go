@@ -48,6 +48,7 @@ func (m *Request) CloneVT() *Request {
 	r.Acknowledged = m.Acknowledged.CloneVT()
 	r.Info = m.Info.CloneVT()
 	r.Answer = m.Answer.CloneVT()
+	r.IsLast = m.IsLast
 	r.SendTimeUs = m.SendTimeUs
 	if rhs := m.Subscriptions; rhs != nil {
 		tmpContainer := make([]*Subscription, len(rhs))
@@ -486,6 +487,9 @@ func (this *Request) EqualVT(that *Request) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Progress, that.Progress) {
+		return false
+	}
+	if this.IsLast != that.IsLast {
 		return false
 	}
 	if len(this.Settlements) != len(that.Settlements) {
@@ -1060,6 +1064,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xf2
 		}
+	}
+	if m.IsLast {
+		i--
+		if m.IsLast {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Progress != nil {
 		if vtmsg, ok := interface{}(m.Progress).(interface {
@@ -2024,6 +2040,9 @@ func (m *Request) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsLast {
+		n += 3
+	}
 	if len(m.Settlements) > 0 {
 		for _, e := range m.Settlements {
 			if size, ok := interface{}(e).(interface {
@@ -2804,6 +2823,26 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLast", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLast = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settlements", wireType)

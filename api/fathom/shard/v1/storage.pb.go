@@ -121,7 +121,9 @@ type Membership struct {
 	// By shard index. If it is empty, every member has a replica of every shard.
 	Placements []*Placement `protobuf:"bytes,5,rep,name=placements,proto3" json:"placements,omitempty"`
 	// Absent until the cluster has feature version 3, and at the start of each epoch.
-	Witnesses     *Witnesses `protobuf:"bytes,6,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Witnesses *Witnesses `protobuf:"bytes,6,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// Sorted by name and role.
+	Servers       []*Server `protobuf:"bytes,7,rep,name=servers,proto3" json:"servers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +200,92 @@ func (x *Membership) GetWitnesses() *Witnesses {
 	return nil
 }
 
+func (x *Membership) GetServers() []*Server {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
+}
+
+// Server is a frontend or gateway that has connected, and whose certificate still permits that.
+type Server struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Role  string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The highest of its certificates' policy versions, and the Unix time by which they have all expired.
+	PolicyVersion uint64 `protobuf:"varint,3,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
+	ExpireTime    int64  `protobuf:"varint,4,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	// Set if it has announced its stop.
+	IsStopped     bool `protobuf:"varint,5,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Server) Reset() {
+	*x = Server{}
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Server) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Server) ProtoMessage() {}
+
+func (x *Server) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Server.ProtoReflect.Descriptor instead.
+func (*Server) Descriptor() ([]byte, []int) {
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Server) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Server) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Server) GetPolicyVersion() uint64 {
+	if x != nil {
+		return x.PolicyVersion
+	}
+	return 0
+}
+
+func (x *Server) GetExpireTime() int64 {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return 0
+}
+
+func (x *Server) GetIsStopped() bool {
+	if x != nil {
+		return x.IsStopped
+	}
+	return false
+}
+
 // Witnesses are the frontends and gateways that store the membership's fathom.witness.v1.Record.
 type Witnesses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -212,7 +300,7 @@ type Witnesses struct {
 
 func (x *Witnesses) Reset() {
 	*x = Witnesses{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[2]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +312,7 @@ func (x *Witnesses) String() string {
 func (*Witnesses) ProtoMessage() {}
 
 func (x *Witnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[2]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +325,7 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
 func (*Witnesses) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{2}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Witnesses) GetNames() []string {
@@ -279,7 +367,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[3]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +379,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[3]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +392,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{3}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Placement) GetReplicaIds() []uint64 {
@@ -358,7 +446,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[4]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +458,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[4]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +471,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{4}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Configuration) GetEpoch() uint64 {
@@ -445,7 +533,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[5]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +545,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[5]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +558,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{5}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Cluster) GetClusterId() string {
@@ -546,7 +634,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +646,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +659,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{6}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Rollback) GetEpoch() uint64 {
@@ -598,7 +686,7 @@ type EpochPayloads struct {
 
 func (x *EpochPayloads) Reset() {
 	*x = EpochPayloads{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +698,7 @@ func (x *EpochPayloads) String() string {
 func (*EpochPayloads) ProtoMessage() {}
 
 func (x *EpochPayloads) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +711,7 @@ func (x *EpochPayloads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochPayloads.ProtoReflect.Descriptor instead.
 func (*EpochPayloads) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{7}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EpochPayloads) GetPayloads() [][]byte {
@@ -647,7 +735,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +747,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +760,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Manifest) GetMemberName() string {
@@ -710,7 +798,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +810,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +823,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{9}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardState) GetEpoch() uint64 {
@@ -773,7 +861,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[10]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +873,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[10]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +886,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{10}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -835,7 +923,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[11]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +935,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[11]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +948,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{11}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Snapshot) GetIndex() uint64 {
@@ -905,7 +993,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[12]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1005,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[12]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1018,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{12}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -966,7 +1054,7 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\bmetadata\x18\x04 \x01(\fR\bmetadata\x12\x1d\n" +
 	"\n" +
 	"is_leaving\x18\x05 \x01(\bR\tisLeaving\x12\x12\n" +
-	"\x04zone\x18\x06 \x01(\tR\x04zone\"\x8b\x02\n" +
+	"\x04zone\x18\x06 \x01(\tR\x04zone\"\xbe\x02\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -976,7 +1064,16 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\n" +
 	"placements\x18\x05 \x03(\v2\x1a.fathom.shard.v1.PlacementR\n" +
 	"placements\x128\n" +
-	"\twitnesses\x18\x06 \x01(\v2\x1a.fathom.shard.v1.WitnessesR\twitnesses\"b\n" +
+	"\twitnesses\x18\x06 \x01(\v2\x1a.fathom.shard.v1.WitnessesR\twitnesses\x121\n" +
+	"\aservers\x18\a \x03(\v2\x17.fathom.shard.v1.ServerR\aservers\"\x97\x01\n" +
+	"\x06Server\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
+	"\x0epolicy_version\x18\x03 \x01(\x04R\rpolicyVersion\x12\x1f\n" +
+	"\vexpire_time\x18\x04 \x01(\x03R\n" +
+	"expireTime\x12\x1d\n" +
+	"\n" +
+	"is_stopped\x18\x05 \x01(\bR\tisStopped\"b\n" +
 	"\tWitnesses\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
@@ -1057,41 +1154,43 @@ func file_fathom_shard_v1_storage_proto_rawDescGZIP() []byte {
 	return file_fathom_shard_v1_storage_proto_rawDescData
 }
 
-var file_fathom_shard_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fathom_shard_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fathom_shard_v1_storage_proto_goTypes = []any{
 	(*Member)(nil),        // 0: fathom.shard.v1.Member
 	(*Membership)(nil),    // 1: fathom.shard.v1.Membership
-	(*Witnesses)(nil),     // 2: fathom.shard.v1.Witnesses
-	(*Placement)(nil),     // 3: fathom.shard.v1.Placement
-	(*Configuration)(nil), // 4: fathom.shard.v1.Configuration
-	(*Cluster)(nil),       // 5: fathom.shard.v1.Cluster
-	(*Rollback)(nil),      // 6: fathom.shard.v1.Rollback
-	(*EpochPayloads)(nil), // 7: fathom.shard.v1.EpochPayloads
-	(*Manifest)(nil),      // 8: fathom.shard.v1.Manifest
-	(*ShardState)(nil),    // 9: fathom.shard.v1.ShardState
-	(*SnapshotFile)(nil),  // 10: fathom.shard.v1.SnapshotFile
-	(*Snapshot)(nil),      // 11: fathom.shard.v1.Snapshot
-	(*BackupHeader)(nil),  // 12: fathom.shard.v1.BackupHeader
+	(*Server)(nil),        // 2: fathom.shard.v1.Server
+	(*Witnesses)(nil),     // 3: fathom.shard.v1.Witnesses
+	(*Placement)(nil),     // 4: fathom.shard.v1.Placement
+	(*Configuration)(nil), // 5: fathom.shard.v1.Configuration
+	(*Cluster)(nil),       // 6: fathom.shard.v1.Cluster
+	(*Rollback)(nil),      // 7: fathom.shard.v1.Rollback
+	(*EpochPayloads)(nil), // 8: fathom.shard.v1.EpochPayloads
+	(*Manifest)(nil),      // 9: fathom.shard.v1.Manifest
+	(*ShardState)(nil),    // 10: fathom.shard.v1.ShardState
+	(*SnapshotFile)(nil),  // 11: fathom.shard.v1.SnapshotFile
+	(*Snapshot)(nil),      // 12: fathom.shard.v1.Snapshot
+	(*BackupHeader)(nil),  // 13: fathom.shard.v1.BackupHeader
 }
 var file_fathom_shard_v1_storage_proto_depIdxs = []int32{
 	0,  // 0: fathom.shard.v1.Membership.members:type_name -> fathom.shard.v1.Member
-	3,  // 1: fathom.shard.v1.Membership.placements:type_name -> fathom.shard.v1.Placement
-	2,  // 2: fathom.shard.v1.Membership.witnesses:type_name -> fathom.shard.v1.Witnesses
-	4,  // 3: fathom.shard.v1.Placement.configuration:type_name -> fathom.shard.v1.Configuration
-	1,  // 4: fathom.shard.v1.Cluster.initial_membership:type_name -> fathom.shard.v1.Membership
-	1,  // 5: fathom.shard.v1.Cluster.membership:type_name -> fathom.shard.v1.Membership
-	7,  // 6: fathom.shard.v1.Cluster.epoch_payloads:type_name -> fathom.shard.v1.EpochPayloads
-	6,  // 7: fathom.shard.v1.Cluster.rollbacks:type_name -> fathom.shard.v1.Rollback
-	5,  // 8: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
-	4,  // 9: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
-	1,  // 10: fathom.shard.v1.ShardState.membership:type_name -> fathom.shard.v1.Membership
-	9,  // 11: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
-	10, // 12: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 1: fathom.shard.v1.Membership.placements:type_name -> fathom.shard.v1.Placement
+	3,  // 2: fathom.shard.v1.Membership.witnesses:type_name -> fathom.shard.v1.Witnesses
+	2,  // 3: fathom.shard.v1.Membership.servers:type_name -> fathom.shard.v1.Server
+	5,  // 4: fathom.shard.v1.Placement.configuration:type_name -> fathom.shard.v1.Configuration
+	1,  // 5: fathom.shard.v1.Cluster.initial_membership:type_name -> fathom.shard.v1.Membership
+	1,  // 6: fathom.shard.v1.Cluster.membership:type_name -> fathom.shard.v1.Membership
+	8,  // 7: fathom.shard.v1.Cluster.epoch_payloads:type_name -> fathom.shard.v1.EpochPayloads
+	7,  // 8: fathom.shard.v1.Cluster.rollbacks:type_name -> fathom.shard.v1.Rollback
+	6,  // 9: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
+	5,  // 10: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
+	1,  // 11: fathom.shard.v1.ShardState.membership:type_name -> fathom.shard.v1.Membership
+	10, // 12: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
+	11, // 13: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_fathom_shard_v1_storage_proto_init() }
@@ -1105,7 +1204,7 @@ func file_fathom_shard_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_shard_v1_storage_proto_rawDesc), len(file_fathom_shard_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,46 @@
+package raftnode
+
+import (
+	"cmp"
+	"slices"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+)
+
+// ServerConfig lets the membership record the frontends and gateways, so that they stay known while they are down.
+type ServerConfig struct {
+	// ListObserved returns the servers that have had a link to this node since its start.
+	ListObserved func() []*shardv1.Server
+	// IsRetired reports whether a server can never connect again.
+	IsRetired func(*shardv1.Server) bool
+}
+
+// ListServers returns the frontends and gateways that have connected to the cluster and are not retired, sorted by name.
+func (n *Node) ListServers() []*shardv1.Server {
+	return n.mergeServers(n.cluster.Load().Membership.Servers, true)
+}
+
+// mergeServers returns recorded with what this node has observed. Members can disagree on whether a server has stopped.
+func (n *Node) mergeServers(recorded []*shardv1.Server, updatesIsStopped bool) []*shardv1.Server {
+	config := n.config.Servers
+	if config == nil {
+		return recorded
+	}
+	merged := slices.Clone(recorded)
+	for _, observed := range slices.DeleteFunc(config.ListObserved(), config.IsRetired) {
+		index, found := slices.BinarySearchFunc(merged, observed, func(a, b *shardv1.Server) int {
+			return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role))
+		})
+		if !found {
+			merged = slices.Insert(merged, index, observed)
+			continue
+		}
+		observed.PolicyVersion = max(observed.PolicyVersion, merged[index].PolicyVersion)
+		observed.ExpireTime = max(observed.ExpireTime, merged[index].ExpireTime)
+		if !updatesIsStopped {
+			observed.IsStopped = merged[index].IsStopped
+		}
+		merged[index] = observed
+	}
+	return slices.DeleteFunc(merged, config.IsRetired)
+}

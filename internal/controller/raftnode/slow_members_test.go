@@ -1,0 +1,82 @@
+package raftnode
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/base/notify"
+)
+
+func TestElectionSucceedsWhenAnFsyncOutlastsItsTimeout(t *testing.T) {
+	t.Parallel()
+	const electionTimeout = 200 * time.Millisecond
+	c := startTestCluster(t, clusterOptions{shardCount: 1, electionTimeout: electionTimeout})
+	leader := c.waitForLeader(systemShard, c.nodes...)
+	survivors := c.getOtherNodes(leader)
+	for _, n := range survivors {
+		n.diskFault.Store(new(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSyncData {
+				time.Sleep(3 * electionTimeout)
+			}
+			return nil
+		}))
+		defer n.diskFault.Store(nil)
+	}
+	c.crash(leader)
+	c.write(survivors[0], 1)
+}
+
+func TestCallOfADistantReplicaHasTimeForItsRoundTrips(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 300 * time.Millisecond
+	var oneWayDelay atomic.Int64
+	c := startTestCluster(t, clusterOptions{memberCount: 2, configure: func(_ *testNode, config *Config) {
+		config.Listener = delayingListener{config.Listener, &oneWayDelay}
+		config.HandleCall = func(ctx context.Context, _ int, _ []byte) ([]byte, error) {
+			return nil, notify.Sleep(ctx, 3*roundTrip)
+		}
+	}})
+	oneWayDelay.Store(int64(roundTrip / 2))
+	c.waitUntil(func() error {
+		_, err := c.nodes[0].getProcess().CallReplica(t.Context(), tenantShard, nil)
+		return err
+	})
+}
+
+func TestRemovalAvoidsATargetWhoseDiskStalls(t *testing.T) {
+	b := newTestBalancer(1, 1)
+	b.addMembers(2, 1)
+	b.converge(t)
+	b.membership.Members[0].IsLeaving = true
+	b.updatePlacements()
+	placement := b.membership.Placements[0]
+	stalledID := placement.ReplicaIds[DefaultReplicaCount-1]
+	b.view.members[stalledID] = memberView{isResponsive: true, isAvailable: true, isDiskStalled: true}
+	b.membership.Version++
+	b.updatePlacements()
+	b.converge(t)
+	require.Len(t, placement.ReplicaIds, DefaultReplicaCount)
+	require.NotContains(t, placement.ReplicaIds, stalledID)
+}
+
+func TestLeavingMembersKeepTheirReplicasUntilASuccessorRuns(t *testing.T) {
+	b := newTestBalancer(2, 1)
+	b.converge(t)
+	for _, member := range b.membership.Members {
+		member.IsLeaving = true
+	}
+	b.addMembers(1, 1)
+	const successorID = DefaultReplicaCount + 1
+	running := b.view.members[successorID]
+	b.view.members[successorID] = memberView{isLost: true}
+	b.converge(t)
+	require.Len(t, b.membership.Placements[tenantShard].ReplicaIds, DefaultReplicaCount)
+	b.view.members[successorID] = running
+	b.converge(t)
+	require.Len(t, b.membership.Members, 1)
+}

@@ -1,0 +1,61 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/replication/link"
+)
+
+// NewServerConfig returns the configuration by which the membership records the servers of listLinked.
+func (s *Shards) NewServerConfig(listLinked func() []link.LinkedServer) *raftnode.ServerConfig {
+	return &raftnode.ServerConfig{
+		ListObserved: func() (servers []*shardv1.Server) {
+			for _, linked := range listLinked() {
+				servers = append(servers, &shardv1.Server{
+					Role: string(linked.Identity.Role), Name: linked.Identity.Name, IsStopped: linked.IsStopped,
+					PolicyVersion: linked.Certificate.PolicyVersion, ExpireTime: linked.Certificate.ExpireTime.Unix(),
+				})
+			}
+			return servers
+		},
+		IsRetired: func(server *shardv1.Server) bool {
+			return server.ExpireTime < time.Now().Unix() || s.trust.IsVersionRevoked(getServerIdentity(server), server.PolicyVersion)
+		},
+	}
+}
+
+// getServerIdentity omits the cluster ID.
+func getServerIdentity(server *shardv1.Server) auth.Identity {
+	return auth.Identity{Role: auth.Role(server.Role), Name: server.Name}
+}
+
+// listAbsentServers returns the known frontends and gateways that are not among members. They may return at any time.
+func (s *Shards) listAbsentServers(members []link.Member) []*shardv1.Server {
+	return slices.DeleteFunc(s.node.ListServers(), func(server *shardv1.Server) bool {
+		name := getServerIdentity(server).String()
+		return slices.ContainsFunc(members, func(member link.Member) bool { return member.Identity.String() == name })
+	})
+}
+
+// describeAbsentServers returns a sentence for each result of listAbsentServers.
+func (s *Shards) describeAbsentServers(members []link.Member) (sentences []string) {
+	for _, server := range s.listAbsentServers(members) {
+		name := server.Role + " " + server.Name
+		sentences = append(sentences, name+" is down (start it, or run `fathom certificate revoke "+name+"`)")
+	}
+	return sentences
+}
+
+// listSilentGateways returns the names of the absent gateways that have announced no stop, and so may still forward.
+func (s *Shards) listSilentGateways(hub *link.Hub) (names []string) {
+	for _, server := range s.listAbsentServers(hub.ListMembers(auth.RoleGateway)) {
+		if auth.Role(server.Role) == auth.RoleGateway && !server.IsStopped {
+			names = append(names, server.Name)
+		}
+	}
+	return names
+}
