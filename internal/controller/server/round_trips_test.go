@@ -83,7 +83,7 @@ func TestCallsOfADistantControllerNeedNoReadBarrierPerStep(t *testing.T) {
 	service := &networkService{
 		shards:        shards,
 		writes:        newTestPipeline(shards),
-		authenticator: &authenticator{shards: shards},
+		authenticator: &authenticator{shards: shards, trust: shards.trust},
 		forwarder:     &forwarder{shards: shards},
 	}
 	go service.writes.runProposers(t.Context())
