@@ -27,6 +27,8 @@ type Config struct {
 	ConnectionStorage conntrack.Storage
 	// FitsPathMTU, if not nil, reports whether the kernel would send a UDP payload of length to destination unfragmented.
 	FitsPathMTU func(destination netip.AddrPort, length int) bool
+	// SendMTUProbe, if not nil, sends a UDP payload unfragmented, whatever path MTU the kernel has learned.
+	SendMTUProbe func(destination netip.AddrPort, datagram []byte)
 	// KeyRings, if not nil, lets the hosts of one process share their expanded packet keys.
 	KeyRings *geneve.KeyRingCache
 }

@@ -38,6 +38,8 @@ type underlayChecker struct {
 	attemptCount   int
 	suspectedFault string
 	fault          string
+	// hasProbedPathMTU is set once a check has tested the kernel's small path MTU, which outlasts a repair.
+	hasProbedPathMTU bool
 }
 
 // GetUnderlayFault returns the current fault, or "".
@@ -68,7 +70,14 @@ func (c *underlayChecker) startCheck(now Time, output Output) {
 // hasNewLocalMTUFault reports whether the kernel would fragment, which padded ticks do not show.
 func (c *underlayChecker) hasNewLocalMTUFault() bool {
 	gateways := &c.selector.gateways
-	return c.fault == "" && len(gateways.active) > 0 && !c.fitsPath(gateways.pool[gateways.active[0]].address, c.tenantMTU)
+	if c.fault != "" || len(gateways.active) == 0 {
+		return false
+	}
+	if c.fitsPath(gateways.pool[gateways.active[0]].address, c.tenantMTU) {
+		c.hasProbedPathMTU = false
+		return false
+	}
+	return !c.hasProbedPathMTU
 }
 
 // advanceCheck starts, continues or ends a check.
@@ -92,6 +101,9 @@ func (c *underlayChecker) advanceCheck(now Time, output Output) {
 	}
 	if c.fitsPath(gateway, c.tenantMTU) {
 		c.sendRequest(gateway, c.tenantMTU, 0, output)
+	} else if c.config.SendMTUProbe != nil {
+		c.hasProbedPathMTU = true
+		c.sendRequest(gateway, c.tenantMTU, 0, &mtuProbeOutput{Output: output, sendProbe: c.config.SendMTUProbe})
 	}
 	c.attemptCount++
 	c.nextAttemptAt = now + underlayAttemptInterval
