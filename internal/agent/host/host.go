@@ -49,6 +49,11 @@ func (h *Host) Start() error {
 	}
 	machine := core.NewMachine(h.config.Limits)
 	state, err := h.runtime.store.Load(h.id)
+	hasSavedConnections := len(state.Connections) > 0
+	if h.runtime.store.Err() != nil {
+		// These records have no absolute time. While they cannot be erased, each start would restore them as recent.
+		state.Connections = nil
+	}
 	if err == nil {
 		err = machine.Restore(h.runtime.getTime(), state)
 	}
@@ -57,7 +62,7 @@ func (h *Host) Start() error {
 		machine = core.NewMachine(h.config.Limits)
 		_ = machine.Restore(h.runtime.getTime(), core.SavedState{}) // It loads only the connections, and cannot fail.
 	}
-	return startInstance(h, machine, len(state.Connections) > 0)
+	return startInstance(h, machine, hasSavedConnections)
 }
 
 // Stop saves the state, and closes the socket and the session.
