@@ -12,3 +12,5 @@ once per second since one restore is ahead of the next.
 
 `cluster restore` reads the generations in `--revocations-from`, and waits up to a minute. Beyond that it names the safe time and continues, because the cluster is down.
 It costs one load of the directory's tenant shards, unless that is from the first epoch. A recovery, and a shard of which no directory is named, can still repeat one.
+Without the discarded disks no number is known to be above theirs, unless moves were limited to one per second.
+`TestKnownIssueEpochRepeatsTheGenerationsOfAPortThatOutranTheClock` is expected to fail.

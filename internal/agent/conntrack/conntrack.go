@@ -160,6 +160,9 @@ func (t *Table) MeetsConditions(now time.Duration, info *packet.Info, data []byt
 	if tracked.flags&flagGuess != 0 && header.Flags&geneve.FlagUnlessGuess != 0 {
 		return false
 	}
+	if header.Flags&geneve.ConditionalFlags == geneve.FlagUnlessGuess {
+		return tracked.getOpener() == sideLocal && tracked.peerPortID == header.Source.PortID
+	}
 	if tracked.getOpener() == sideLocal {
 		return header.Flags&geneve.FlagIfDestinationOpened != 0
 	}

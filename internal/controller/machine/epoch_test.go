@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/test/knownissues"
 )
 
 func TestEpochBehindTheIDCounterTreatsEveryHostAndTokenAsOlder(t *testing.T) {
@@ -41,4 +44,24 @@ func TestGenerationJumpsAlthoughTheIDCounterIsAheadOfTheEpoch(t *testing.T) {
 	results := m.applyWrite(m.newBoundWrite("bind", 1, move, newPortCreation("new", "host-1"))).Write.Results
 	require.EqualValues(t, epochTime.Unix(), results[0].GetPort().Generation)
 	require.EqualValues(t, 1, results[1].GetPort().Generation)
+}
+
+// See journal/restore-repeats-port-generations.md.
+func TestKnownIssueEpochRepeatsTheGenerationsOfAPortThatOutranTheClock(t *testing.T) {
+	m := newTestTenants(t)
+	require.Nil(t, m.applyWrite(m.newWrite("web", newPortCreation("web", ""))).Error)
+	backupPosition, backup := m.position, encodeSnapshot(t, m)
+	var generations []uint32
+	for _, epochTime := range []time.Time{time.Now().Add(time.Hour), time.Now().Add(time.Hour + time.Second)} {
+		require.NoError(t, m.Restore(backupPosition, bytes.NewReader(backup)))
+		m.StartEpoch(raftnode.Position{Epoch: uint64(epochTime.UnixMicro()), Index: m.position.Index + 1})
+		for index := range 100 {
+			move := &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: "web", Host: "host-1"}}
+			write := m.newBoundWrite(fmt.Sprint(index), 1, &fathomv1.Operation{Kind: move})
+			write.HostIds["host-1"] = testHostID << (index % 2)
+			result := m.applyWrite(write)
+			generations = append(generations, result.Write.Results[0].GetPort().Generation)
+		}
+	}
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.IsIncreasing(t, generations) })
 }

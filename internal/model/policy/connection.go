@@ -75,6 +75,10 @@ func (p *Path) JudgeConnection(traffic Traffic, quoted *Connection) (Decision, g
 		return decision, geneve.FlagDecided
 	case quoted.RemoteAddress.IsValid():
 		return decision, p.findErrorConditions(traffic, quoted)
+	case traffic.Guessed && !traffic.Reply && p.isSourceInternal && traffic.needsOpeningVerdict() &&
+		flags&geneve.FlagOpeningDenied == 0:
+		// The source's host may have lost the entry of a connection that the destination opened.
+		return decision, geneve.FlagUnlessGuess
 	}
 	return decision, p.findForwardedReplyConditions(traffic)
 }

@@ -92,6 +92,7 @@ const (
 	FlagIfDestinationOpened
 	FlagIfPeerOpened
 	// FlagUnlessGuess adds the condition that the opener is not a guess, because a deny rule matches the connection.
+	// Without either of those flags, the destination must have opened the connection to the source port by a handshake.
 	FlagUnlessGuess
 	// FlagChecksummed says that the source host computed the transport checksum, so nobody needs to verify it.
 	FlagChecksummed
@@ -99,9 +100,9 @@ const (
 	FlagOpenerActive
 
 	// ConditionalFlags are the flags of which a conditional packet has at least one.
-	ConditionalFlags = FlagIfDestinationOpened | FlagIfPeerOpened
+	ConditionalFlags = FlagIfDestinationOpened | FlagIfPeerOpened | FlagUnlessGuess
 	// VerdictFlags are valid only for the decision that set them.
-	VerdictFlags = FlagDecided | FlagOpeningDenied | ConditionalFlags | FlagUnlessGuess
+	VerdictFlags = FlagDecided | FlagOpeningDenied | ConditionalFlags
 )
 
 // ControlType identifies a control message (Geneve O bit), whose payload is opaque to this package.

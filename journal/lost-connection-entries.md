@@ -1,0 +1,25 @@
+# Connections whose entries are lost
+
+A model's [independent check](third-independent-check.md) saw TCP streams from a server to a silent client stall for good after agents had lost their disks. The server's host
+no longer knew that its segments were replies, so the gateway denied them, and only a packet of the client could have corrected that.
+
+The client's host still knows. A gateway now forwards such a segment as conditional if the rules let the destination open that connection. The destination delivers it only
+if its port has opened it with a handshake, to the same source port. Its acknowledgement then restores the other entry.
+
+The first version used the flag `if destination opened`. A forwarding port could then reply for another port, and agents of a2b6ac0 would not have checked the peer's port.
+The flag `unless guess` alone has neither fault, since those agents deliver no such packet.
+
+The tests are `TestSilentOpenerReceivesDataAfterItsPeerLostTheEntry` and `TestNewOwnerOfAnAddressCannotResumeItsConnections`. The cost is that a denied segment without
+a handshake can now reach the destination's host, which drops it. Other protocols still need the opener's next packet.
+
+## If both entries are lost
+
+Gateways keep no flows, and guests are not trusted, so nothing then records who opened the connection. Two histories give the same state and packets, and need opposite verdicts:
+
+| Rules allow an opening by | Packet | Must pass if | Must be dropped if | Fathom | Test that is expected to fail |
+|---|---|---|---|---|---|
+| Only A | B to A, while A is silent | A had opened | Nobody had | Drops | `TestKnownIssueSilentOpenerReceivesNoDataAfterBothEntriesAreLost` |
+| Only B | A to B, after one from B | B had opened | A had, under earlier rules | Delivers | `TestKnownIssueRevokedConnectionContinuesAfterBothEntriesAreLost` |
+
+Delivering in the first row would let any guest pass the firewall by omitting the SYN. Dropping in the second would end every permitted connection whose two ends share a host
+that loses its disk, and would prevent nothing: B may open that connection at any time. A third copy of each entry would only move the limit to three losses.

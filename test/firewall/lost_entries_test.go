@@ -1,0 +1,71 @@
+package firewall
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/test/knownissues"
+)
+
+func TestSilentOpenerReceivesDataAfterItsPeerLostTheEntry(t *testing.T) {
+	for name, loseEntry := range map[string]func(n *network){
+		"empty disk": func(n *network) { n.server.host.restartWithEmptyDisk() },
+		"dead host": func(n *network) {
+			n.server.host.crash()
+			n.bindPort(n.server, n.hosts[3])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInEachFamily(t, func(_ *testing.T, n *network) {
+				client, server := n.connectWithAllowList()
+				loseEntry(n)
+				n.advanceTime(2 * time.Second)
+				unopened, _ := pairSockets(tcp, n.server.bind(8001), n.client.bind(40001))
+				n.requireDrop(unopened.buildData())
+				n.setRules()
+				n.requireDrop(server.buildData())
+				n.setRules(rule{protocol: tcp, port: 8001, target: n.server})
+				n.requireDelivery(server.buildData(), client.buildData(), server.buildData())
+			})
+		})
+	}
+}
+
+func TestNewOwnerOfAnAddressCannotResumeItsConnections(t *testing.T) {
+	runInEachFamily(t, func(_ *testing.T, n *network) {
+		_, server := n.connectWithAllowList()
+		n.setRules(rule{protocol: tcp, port: 8001})
+		description := *n.server
+		n.deletePort(n.server)
+		successor := n.createPort(description)
+		n.requireDrop(server.buildData().via(successor))
+		n.requireDelivery(server.peer.buildData(), server.buildData().via(successor))
+	})
+}
+
+// No host can tell this packet from one that belongs to no connection. See journal/lost-connection-entries.md.
+func TestKnownIssueSilentOpenerReceivesNoDataAfterBothEntriesAreLost(t *testing.T) {
+	runInEachFamily(t, func(t *testing.T, n *network) {
+		_, server := n.connectWithAllowList()
+		n.client.host.restartWithEmptyDisk()
+		n.server.host.restartWithEmptyDisk()
+		receivers := n.sendPackets(n.server, server.buildData().packets...)
+		knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, receivers) })
+	})
+}
+
+// No host can tell this connection from one that the server has opened. See journal/lost-connection-entries.md.
+func TestKnownIssueRevokedConnectionContinuesAfterBothEntriesAreLost(t *testing.T) {
+	runInEachFamily(t, func(t *testing.T, n *network) {
+		client, server := n.connectWithAllowList()
+		n.setRules(rule{protocol: tcp, target: n.client})
+		n.requireDrop(client.buildData())
+		n.client.host.restartWithEmptyDisk()
+		n.server.host.restartWithEmptyDisk()
+		n.requireDelivery(server.buildData())
+		receivers := n.sendPackets(n.client, client.buildData().packets...)
+		knownissues.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, receivers) })
+	})
+}
