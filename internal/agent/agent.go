@@ -7,13 +7,13 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
+	"path/filepath"
 	"runtime"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
 	"fathom.example/fathom/internal/agent/core"
-	"fathom.example/fathom/internal/agent/guest/device"
 	"fathom.example/fathom/internal/agent/host"
 	"fathom.example/fathom/internal/agent/worker"
 	"fathom.example/fathom/internal/base/daemon"
@@ -50,19 +50,18 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer listener.Close()
+	socketPath, err := filepath.Abs(config.SocketPath)
+	if err != nil {
+		return err
+	}
 	identity := config.Credentials.Identity()
 	a := &hostAgent{trust: config.Credentials.Trust(), table: portTable{
 		scheduler:   worker.NewScheduler(runtime.GOMAXPROCS(0)),
 		owner:       xxhash.Sum64String(identity.ClusterID + "/" + identity.Name),
+		socketHash:  uint32(xxhash.Sum64String(socketPath)) | 1,
 		ports:       map[uint64]*core.Port{},
 		attachments: map[uint64]*attachment{},
 	}}
-	// Any local user can take an abstract socket address, which must not keep the agent from starting.
-	if registration, err := device.RegisterOwner(a.table.owner); err != nil {
-		slog.Warn("other agents in this network namespace may take over this agent's devices", "error", err)
-	} else {
-		defer registration.Close()
-	}
 	a.frontend.Store(new(""))
 	a.runtime, err = host.NewRuntime(host.RuntimeConfig{
 		DataDirectory: config.DataDirectory, MemoryDirectory: "/dev/shm", PollerCount: 1,

@@ -34,8 +34,9 @@ var (
 type portTable struct {
 	scheduler *worker.Scheduler
 	host      *host.Host
-	// owner marks this agent's devices.
-	owner uint64
+	// owner and socketHash mark this agent's devices.
+	owner      uint64
+	socketHash uint32
 
 	// changeMutex serializes the creation of devices with the release of adopted ones, which another port can take.
 	// Everything else holds only the lock of its port, because a guest controls how long it takes or how often.
@@ -79,6 +80,9 @@ func (t *portTable) startHost() error {
 	}
 	var restored []*attachment
 	for _, guestDevice := range devices {
+		if err := guestDevice.SetOwner(t.owner, t.socketHash); err != nil {
+			slog.Warn("device alias was not updated", "port_id", guestDevice.PortID, "error", err)
+		}
 		attached, err := openAttachment(t.host, t.scheduler, guestDevice)
 		if err == nil {
 			err = t.addAttachment(attached)
@@ -205,7 +209,7 @@ func (t *portTable) acquireDevice(portID uint64, target device.Target) (guestDev
 	if !errors.Is(err, device.ErrInUse) {
 		return guestDevice, true, err
 	}
-	orphan, searchErr := device.FindOrphan(t.owner, portID)
+	orphan, searchErr := device.FindOrphan(t.owner, t.socketHash, portID)
 	if orphan == nil || !orphan.HasTarget(target) || orphan.IsNamespaceReplaced() {
 		return nil, false, errors.Join(err, searchErr)
 	}
@@ -220,8 +224,8 @@ func (t *portTable) startAttachment(guestDevice *device.Device, target device.Ta
 		return err
 	}
 	err = attached.configurer.applyRequest(target, t.getPort(guestDevice.PortID))
-	if err == nil && guestDevice.Owner != t.owner {
-		err = guestDevice.SetOwner(t.owner)
+	if err == nil {
+		err = guestDevice.SetOwner(t.owner, t.socketHash)
 	}
 	if err != nil {
 		attached.close()
@@ -260,7 +264,7 @@ func (t *portTable) detachPort(ctx context.Context, portID uint64) error {
 	if attached := t.getAttachment(portID); attached != nil {
 		return t.removeDevice(attached, "request")
 	}
-	orphan, err := device.FindOrphan(t.owner, portID)
+	orphan, err := device.FindOrphan(t.owner, t.socketHash, portID)
 	if orphan != nil {
 		return orphan.Remove()
 	}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,7 +61,7 @@ func TestRecreatedNamespaceGetsAnInterface(t *testing.T) {
 	vm.requirePing("10.0.0.1")
 }
 
-// The agents of a test share a network namespace, so the second host stands for a new enrollment of the first.
+// With the socket of the first host, the second one stands for a new enrollment of the first.
 func TestDevicesOfAnEarlierEnrollmentCanBeAttachedAndDetached(t *testing.T) {
 	c := startCluster(t, "")
 	oldHost, newHost := c.hosts[0], c.hosts[1]
@@ -70,10 +71,13 @@ func TestDevicesOfAnEarlierEnrollmentCanBeAttachedAndDetached(t *testing.T) {
 	oldHost.runFathom("port attach %s --tap %s", vm.portID, tap)
 	kept.run("ip route add 172.16.0.0/12 via 10.0.0.1")
 	c.runFathom("port move %s --tenant acme --host %s --wait", kept.name, newHost.Name)
-	_, err := newHost.tryFathom("port attach %s --netns %s", kept.portID, kept.name)
-	require.ErrorContains(t, err, "already_exists", "the device's agent is running")
-
 	require.NoError(t, c.Stop(oldHost.Name))
+	_, err := newHost.tryFathom("port detach %s", kept.portID)
+	require.ErrorContains(t, err, "not_found", "the device belongs to another agent of the machine")
+
+	newHost.Arguments[slices.Index(newHost.Arguments, newHost.socketPath)] = oldHost.socketPath
+	newHost.socketPath = oldHost.socketPath
+	newHost.restartGracefully()
 	kept.host = newHost
 	kept.attachNamespace()
 	c.hosts[2].startGuest(13).requirePing(kept.ipv4)

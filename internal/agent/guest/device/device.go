@@ -45,8 +45,10 @@ type Target struct {
 type Record struct {
 	FormatVersion int `json:"fathom"`
 	// Owner identifies the agent among those that share a namespace.
-	Owner  uint64 `json:"owner"`
-	PortID uint64 `json:"port"`
+	Owner uint64 `json:"owner"`
+	// SocketHash identifies the path of the agent's local API, which a new enrollment keeps. It is 0 if unknown.
+	SocketHash uint32 `json:"api,omitempty"`
+	PortID     uint64 `json:"port"`
 	Target
 	// IsAdopted marks a TAP device that existed before the attachment, and outlives it.
 	IsAdopted bool `json:"adopted,omitempty"`
@@ -104,7 +106,12 @@ func (d *Device) Reuse(target Target) error {
 }
 
 func (d *Device) encodeAlias() string {
-	alias, _ := json.Marshal(d.Record) // A Record always encodes.
+	record := d.Record
+	alias, _ := json.Marshal(record) // A Record always encodes.
+	if len(alias) > maxAliasLength {
+		record.SocketHash = 0
+		alias, _ = json.Marshal(record)
+	}
 	return string(alias)
 }
 
