@@ -80,6 +80,10 @@ func Run(ctx context.Context, config Config) (err error) {
 			FitsPathMTU: func(destination netip.AddrPort, length int) bool {
 				return underlay.FitsPathMTU(config.UnderlayAddress.Addr(), destination, length)
 			},
+			SendMTUProbe: func(destination netip.AddrPort, datagram []byte) {
+				// The check reports a probe that was not sent as lost.
+				_ = underlay.SendMTUProbe(config.UnderlayAddress.Addr(), destination, datagram)
+			},
 		},
 		Scheduler: a.table.scheduler,
 		Observer: host.Observer{
