@@ -1,15 +1,21 @@
 package controller_test
 
 import (
+	"bufio"
 	"bytes"
+	"crypto/tls"
+	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 )
@@ -82,4 +88,30 @@ func TestRemovalThatOutlastsItsCallIsLogged(t *testing.T) {
 		}
 		require.True(collect, bytes.Contains(logs, []byte(`"action":"RemoveControllerRequest","target":"controller-3"`)))
 	})
+}
+
+func TestRemovalFromBeforeAnAdditionIsNotSaved(t *testing.T) {
+	c := startCluster(t, 1, 0)
+	config, err := client.LoadConfig(c.GetClientConfigPath())
+	require.NoError(t, err)
+	conn, err := tls.Dial("tcp", config.Endpoints[0], &tls.Config{InsecureSkipVerify: true})
+	require.NoError(t, err)
+	defer conn.Close()
+	delayed, err := http.NewRequest(http.MethodPost, "https://controller/fathom.v1.ClusterService/RemoveController",
+		strings.NewReader(`{"name": "added"}`))
+	require.NoError(t, err)
+	delayed.Header = http.Header{"Authorization": {"Bearer " + config.Token}, "Content-Type": {"application/json"}}
+
+	address := netip.AddrPortFrom(netip.MustParseAddrPort(config.Endpoints[0]).Addr(), 1).String()
+	_, err = c.client.AddController(t.Context(), &fathomv1.AddControllerRequest{Name: "added", PeerAddress: address})
+	require.NoError(t, err)
+	require.NoError(t, delayed.Write(conn))
+	response, err := http.ReadResponse(bufio.NewReader(conn), delayed)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+	require.True(t, response.Close)
+
+	_, err = c.client.RemoveController(t.Context(), &fathomv1.RemoveControllerRequest{Name: "added"})
+	require.NoError(t, err)
 }

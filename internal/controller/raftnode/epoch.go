@@ -53,12 +53,14 @@ func (e *engine) observeMembership(membership *shardv1.Membership) {
 	if membership.Version <= e.getMembership().Version {
 		return
 	}
-	cluster := e.node.cluster.Load().CloneVT()
+	cluster := copyCluster(e.node.cluster.Load())
 	cluster.Membership = membership
 	if findMemberByName(membership, e.node.name).GetId() != e.selfID {
 		e.stop(&identityChange{cluster})
 		return
 	}
+	e.node.recordChangeTimes(membership, e.getMembership())
+	e.node.recordChangeTimes(e.getMembership(), membership)
 	e.node.cluster.Store(cluster)
 	e.node.leadersChanged.Broadcast()
 	e.post(e.followMembership)

@@ -21,14 +21,19 @@ const (
 	maxInlinePayloadsSize = MaxCommandSize
 )
 
-// replaceEpochPayloads returns a copy of cluster that has payloads, and shares all other fields with it.
-func replaceEpochPayloads(cluster *shardv1.Cluster, payloads *shardv1.EpochPayloads) *shardv1.Cluster {
+// copyCluster returns a shallow copy, because payloads can be large.
+func copyCluster(cluster *shardv1.Cluster) *shardv1.Cluster {
 	copied := new(shardv1.Cluster)
 	cluster.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		copied.ProtoReflect().Set(field, value)
 		return true
 	})
 	copied.ProtoReflect().SetUnknown(cluster.ProtoReflect().GetUnknown())
+	return copied
+}
+
+func replaceEpochPayloads(cluster *shardv1.Cluster, payloads *shardv1.EpochPayloads) *shardv1.Cluster {
+	copied := copyCluster(cluster)
 	copied.EpochPayloads = payloads
 	return copied
 }

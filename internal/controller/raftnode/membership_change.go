@@ -46,6 +46,22 @@ func (n *Node) RemoveMember(ctx context.Context, name string, onProposed func(er
 	return err
 }
 
+// GetChangeTime returns when this node last learned that a member with this name was added or removed, or the zero time.
+func (n *Node) GetChangeTime(name string) time.Time {
+	stored, _ := n.changeTimes.Load(name)
+	changeTime, _ := stored.(time.Time)
+	return changeTime
+}
+
+// recordChangeTimes records the members of membership that other lacks.
+func (n *Node) recordChangeTimes(membership, other *shardv1.Membership) {
+	for _, member := range membership.Members {
+		if findMemberByID(other, member.Id) == nil {
+			n.changeTimes.Store(member.Name, time.Now())
+		}
+	}
+}
+
 // markLeaving returns the ID of the member, whose replicas the balancer then moves.
 func (n *Node) markLeaving(ctx context.Context, name string) (id uint64, err error) {
 	err = n.updateMembership(ctx, func(membership *shardv1.Membership) error {
@@ -75,7 +91,7 @@ func (n *Node) checkQuorumReachable(membership *shardv1.Membership, removedName 
 		var voterCount, reachableCount, spareCount int
 		for _, member := range membership.Members {
 			isVoter := findReplicaID(placement.ReplicaIds, member.Id) != 0
-			isReachable := view.members[member.Id].isConnected
+			isReachable := view.members[member.Id].isConnected && !view.members[member.Id].isDiskStalled
 			switch {
 			case member.IsLeaving:
 			case isVoter && isReachable:

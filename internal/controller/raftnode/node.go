@@ -49,6 +49,8 @@ type Node struct {
 	witnessView    atomic.Pointer[witnessView]
 	leadersChanged notify.Signal
 	unappliedTasks taskCounter
+	// changeTimes has the results of GetChangeTime.
+	changeTimes sync.Map
 	// refusal is nil unless the logs are kept out of a later epoch.
 	refusal atomic.Pointer[epochRefusal]
 	// confirmationCount is the number of running ConfirmMembership calls.

@@ -69,6 +69,9 @@ func (g *group) getKnownProgress() *witnessv1.ShardProgress {
 // describeProgressWait returns "" if no process knows of an entry that the log with the floor of summary lacks.
 // Unless a quorum has restarted, some report is from a replica that has kept every entry.
 func (g *group) describeProgressWait(summary reportSummary) string {
+	if g.engine.node.progress.GetProgress().Epoch > g.engine.epoch {
+		return oldDisksReason
+	}
 	if !summary.isQuorumRestart {
 		return ""
 	}
@@ -107,6 +110,9 @@ func (e *engine) watchProgress() {
 		for _, progress := range append(known, check.served) {
 			e.node.progress.AddProgress(progress)
 		}
+		if check.served != nil && e.node.progress.GetProgress().Epoch > e.epoch {
+			e.stop(errSuperseded)
+		}
 		for _, candidate := range reachable {
 			if check.isLeader && !witness.MergeProgress(candidate.Progress, check.served).EqualVT(candidate.Progress) {
 				candidate.SendProgress(check.served)
@@ -124,6 +130,7 @@ func listProgress(witnesses []witness.Witness) (listed []*witnessv1.Progress) {
 
 type progressCheck struct {
 	// served has the last committed entry of each serving replica that has reached all known progress.
+	// It is nil if none is serving, because the epoch may never start.
 	served *witnessv1.Progress
 	// outdatedShards are those that this node leads, although they have not.
 	outdatedShards []int
@@ -132,7 +139,7 @@ type progressCheck struct {
 
 // checkProgress records each rollback that known proves. The replica of currentShard has passed a barrier since known was read.
 func (e *engine) checkProgress(known []*witnessv1.Progress, currentShard int) (check progressCheck) {
-	check.served = witness.NewProgress(e.epoch, make([]uint64, len(e.groups)))
+	served := witness.NewProgress(e.epoch, make([]uint64, len(e.groups)))
 	done := make(chan struct{})
 	isPosted := e.post(func() {
 		defer close(done)
@@ -140,6 +147,7 @@ func (e *engine) checkProgress(known []*witnessv1.Progress, currentShard int) (c
 			if !g.isServing() {
 				continue
 			}
+			check.served = served
 			check.isLeader = check.isLeader || g.isLeader()
 			isBehind, hasForked := g.compareProgress(known)
 			switch {

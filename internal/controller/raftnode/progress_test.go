@@ -102,3 +102,9 @@ func TestStartsWithASlowClockUseDifferentTerms(t *testing.T) {
 	}
 	require.Greater(t, len(terms), 1)
 }
+
+func TestProgressOfALaterEpochStopsTheCluster(t *testing.T) {
+	c := startWitnessedCluster(t, 1)
+	c.witnesses.listReachable()[0].SendProgress(witness.NewProgress(1, []uint64{1, 1}))
+	c.waitForReason(c.nodes[0], reasonOldDisks)
+}

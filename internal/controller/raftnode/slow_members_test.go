@@ -80,3 +80,14 @@ func TestLeavingMembersKeepTheirReplicasUntilASuccessorRuns(t *testing.T) {
 	b.converge(t)
 	require.Len(t, b.membership.Members, 1)
 }
+
+func TestRemovalIsRefusedIfTheRemainingQuorumNeedsAStalledDisk(t *testing.T) {
+	b := newTestBalancer(1, 1)
+	b.membership.Members[4].IsLeaving = true
+	for id := range b.view.members {
+		b.view.members[id] = memberView{isConnected: true, isDiskStalled: id <= 2}
+	}
+	node := &Node{replicas: make([]*replica, 1)}
+	node.view.Store(b.view)
+	require.ErrorContains(t, node.checkQuorumReachable(b.membership, ""), "4 voters of which 2 are reachable")
+}

@@ -12,6 +12,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -27,6 +28,23 @@ func logMembershipChange(ctx context.Context, request proto.Message, target stri
 	}
 }
 
+// refuseDelayedAttempt fails a request that may have been sent before the controller with this name was last added or
+// removed, and would undo that. A client that still waits repeats it on a new connection.
+func (s *clusterService) refuseDelayedAttempt(ctx context.Context, name string) error {
+	if _, err := s.shards.node.ReadBarrier(ctx, model.SystemShard); err != nil {
+		return convertWriteError(newNotSavedError(err))
+	}
+	if s.shards.node.GetChangeTime(name).Before(getConnection(ctx).acceptTime) {
+		return nil
+	}
+	err := convertWriteError(newNotSavedError(newError(connect.CodeUnavailable,
+		"name %q: the controller was added or removed after this connection was opened; retry on a new one", name)))
+	if failure, found := errors.AsType[*connect.Error](err); found {
+		failure.Meta().Set("Connection", "close")
+	}
+	return err
+}
+
 // AddController implements ClusterService.
 func (s *clusterService) AddController(
 	ctx context.Context, request *fathomv1.AddControllerRequest,
@@ -39,6 +57,9 @@ func (s *clusterService) AddController(
 	if err != nil {
 		return nil, newError(connect.CodeInvalidArgument, "peer_address %.100q: expected IP:PORT",
 			request.GetPeerAddress())
+	}
+	if err := s.refuseDelayedAttempt(ctx, name); err != nil {
+		return nil, err
 	}
 	err = s.shards.node.AddMember(ctx, raftnode.Member{Name: name, PeerAddress: address.String()})
 	logMembershipChange(ctx, request, name, err)
@@ -54,6 +75,9 @@ func (s *clusterService) RemoveController(
 ) (*fathomv1.RemoveControllerResponse, error) {
 	name, err := input.NormalizeName("name", request.GetName())
 	if err != nil {
+		return nil, err
+	}
+	if err := s.refuseDelayedAttempt(ctx, name); err != nil {
 		return nil, err
 	}
 	err = s.shards.node.RemoveMember(ctx, name, func(err error) { logMembershipChange(ctx, request, name, err) })

@@ -42,6 +42,7 @@ type Client struct {
 	controllerEndpoint, peerEndpoint *wire.Endpoint
 	witnessStore                     *witness.Store
 	progressStore                    *witness.ProgressStore
+	hostPositions                    hostPositions
 	// acknowledged and info are immutable, and replaced only when their content changes.
 	acknowledged atomic.Pointer[model.Positions]
 	info         atomic.Pointer[feedv1.MemberInfo]

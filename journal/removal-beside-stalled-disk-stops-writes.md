@@ -1,0 +1,11 @@
+# A removal beside a stalled disk stopped all writes
+
+**Found by** a model testing the core. One of three controllers had a stalled disk, and the removal of another was accepted.
+
+**Cause.** Every connected member counted toward the remaining quorum.
+
+**Fix.** One with a [stalled disk](stalled-controller-disk-blocks-removal.md) does not, neither for the command nor for the balancer.
+
+**Test.** `TestRemovalIsRefusedIfTheRemainingQuorumNeedsAStalledDisk`.
+
+**Cost.** None.
