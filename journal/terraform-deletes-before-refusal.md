@@ -4,10 +4,10 @@ Found by a model testing the clients. A malformed subnet name beside `addresses`
 
 **Cause.** The plan validated in an empty catalog, which stopped at the first address, and ignored every refusal that depends on state.
 
-**Fix.** A replacement is tested on the cluster with a dry run of the deletion and the creation. Subnets, tenants, next hops and freed addresses that its dependencies in the same plan provide are left out of that test. A port's replacement within its tenant may have no unknown attribute. The cluster can still change between a saved plan and its application, and a token that may not write tests nothing.
+**Fix.** A replacement is tested on the cluster with a dry run of the deletion and the creation. Subnets, tenants, next hops and freed addresses that its dependencies in the same plan provide are left out of that test. The deletion repeats that dry run first. A port's replacement may have no unknown attribute but its tenant; in a new tenant, planned subnets must have its addresses. The cluster can still change between the deletion and the creation. A tainted resource, or a plan whose token may not write, gets no dry run.
 
-**Test.** `TestInvalidReplacementDeletesNothing`.
+**Test.** `TestInvalidReplacementDeletesNothing`, `TestReplacementInANewTenantIsValidated`.
 
 **Alternatives and mistakes.** One atomic write would close the remaining interval, but Terraform would show it as an update, and `prevent_destroy` would not apply.
 
-**Cost.** Two dry runs for each replacement. Some plans need two steps with `-target`.
+**Cost.** Three dry runs for each replacement. Some plans need two steps with `-target`.

@@ -60,7 +60,7 @@ func (r *managedResource) ModifyPlan(
 		r.provider.planned.addPlan(r.kind, plan)
 	}
 	if replaced.Name != "" && !response.Diagnostics.HasError() {
-		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.validateReplacement(ctx, replaced, plan))
+		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.planReplacement(ctx, replaced, plan, result))
 	}
 	if hasChanged || plan.prior[inForceAttribute].Equal(types.BoolValue(false)) {
 		plan.planned[inForceAttribute] = types.BoolUnknown()

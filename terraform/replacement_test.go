@@ -46,6 +46,15 @@ func TestInvalidReplacementDeletesNothing(t *testing.T) {
 		require.Equal(t, expectedVersion, w.getTenantVersion(), test.replacement)
 	}
 
+	t.Run("the cluster changes after the plan", func(t *testing.T) {
+		w := &workspace{t, w.directory}
+		w.writeFile("main.tf", strings.Replace(renamedPort, "host-1", "host-3", 1))
+		output, err := w.tryCommand("tofu plan -out saved.tfplan && bin/fathom host cordon host-3 && tofu apply saved.tfplan")
+		require.Error(t, err, output)
+		require.Contains(t, output, "is cordoned")
+		require.Equal(t, expectedVersion, w.getTenantVersion())
+	})
+
 	t.Log("a replacement may use a subnet that the same plan creates")
 	require.Contains(t, w.applyConfiguration(`
 		resource "fathom_subnet" "new" {
@@ -54,6 +63,34 @@ func TestInvalidReplacementDeletesNothing(t *testing.T) {
 			prefix = "10.1.0.0/24"
 		}`+strings.NewReplacer(`"subnet-2"`, "fathom_subnet.new.name", "10.0.0.10", "10.1.0.10").Replace(dualStackPort)),
 		"2 added, 0 changed, 1 destroyed")
+
+	t.Log("the dry run is repeated neither after the creation nor by a later deletion")
+	w.applyConfiguration(dualStackPort)
+	w.applyConfiguration(strings.NewReplacer(`"subnet-2"]`, `"subnet-2"]`+"\nlifecycle { create_before_destroy = true }",
+		"10.0.0.10", "10.0.0.11").
+		Replace(renamedPort))
+	w.applyConfiguration(strings.Replace(renamedPort, "subnet-2", "subnet-1", 1))
+	w.runCommand("bin/fathom host cordon host-1 && tofu destroy -auto-approve")
+}
+
+func TestReplacementInANewTenantIsValidated(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	w.applyConfiguration(dualStackPort)
+	expectedVersion := w.getTenantVersion()
+	const network = `
+		resource "fathom_tenant" "new" { name = "new" }
+		resource "fathom_subnet" "new" {
+			tenant = fathom_tenant.new.%s
+			name   = "subnet-2"
+			prefix = "10.0.0.0/24"
+		}`
+	port := strings.Replace(dualStackPort, `"acme"`, "fathom_subnet.new.tenant", 1)
+	for original, attribute := range map[string]string{"subnet-2": "id", "10.0.0.10": "name", "host-1": "id"} {
+		w.requireFailure(fmt.Sprintf(network, attribute)+strings.Replace(port, original, "10.9.9.9", 1), "10.9.9.9")
+		require.Equal(t, expectedVersion, w.getTenantVersion(), original)
+	}
+	w.applyConfiguration(fmt.Sprintf(network, "id") + port)
+	require.Contains(t, w.runCommand("tofu apply -auto-approve -replace fathom_tenant.new"), "3 added")
 }
 
 func TestEmptyValueIsRefused(t *testing.T) {

@@ -369,6 +369,10 @@ func (r *managedResource) Delete(
 	ctx context.Context, request resource.DeleteRequest, response *resource.DeleteResponse,
 ) {
 	values := getAttributes(ctx, request.State.Get, &response.Diagnostics)
+	planned := outcome{private: request.Private, diagnostics: &response.Diagnostics}
+	if addError(&response.Diagnostics, "The replacement would fail", r.repeatDryRun(ctx, planned)) {
+		return
+	}
 	deletion := r.newWriteRequest(values, r.kind.buildDeletion(values.getString("name")))
 	var write *fathomv1.WriteResponse
 	var err error

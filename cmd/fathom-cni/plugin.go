@@ -59,8 +59,10 @@ func newHandler(run func(*plugin, context.Context) error) func(*skel.CmdArgs) er
 			agent:     agentclient.New(config.Socket),
 		}
 		// A runtime may abandon an ADD without ending it. The agent's status must include its result.
-		if err := p.waitForAddition(ctx, p.portName); err != nil {
-			return types.NewError(types.ErrTryAgainLater, "Fathom is unavailable", err.Error())
+		if arguments.ContainerID != "" {
+			if err := p.waitForAddition(ctx, p.portName); err != nil {
+				return types.NewError(types.ErrTryAgainLater, "Fathom is unavailable", err.Error())
+			}
 		}
 		p.readAgentStatus(ctx)
 		if err := p.openCluster(); err != nil {
