@@ -25,8 +25,9 @@ type recording struct {
 	*history.Writer
 	directory  string
 	lastFlowID atomic.Uint64
-	// hasNewEpoch disables the checker, which does not model discarded versions.
-	hasNewEpoch bool
+	// firstEpochEndTime is 0 without a restore or recovery. The checker does not model discarded versions, so after
+	// that time only its verdict on isolation counts.
+	firstEpochEndTime int64
 
 	// mutex guards the simulators' files in directory, and the fields below.
 	mutex        sync.Mutex
@@ -78,14 +79,21 @@ func (c *cluster) judgeRecording() {
 		require.NoError(c.t, simulator.FetchRecording(ctx, c.recording.directory))
 	}
 	require.NoError(c.t, c.recording.Close())
-	if c.recording.hasNewEpoch {
-		return
-	}
 	result, err := checker.Check(c.recording.directory, checker.Options{})
 	require.NoError(c.t, err)
 	c.t.Logf("checker: %+v, exemptions %v", result.Counts, result.Exemptions)
 	for _, violation := range result.Violations {
-		c.t.Errorf("violation of %s: %s", violation.Promise, violation.Description)
+		endTime := c.recording.firstEpochEndTime
+		if endTime == 0 || violation.Time < endTime-int64(maxTransitTime) || violation.Promise == checker.PromiseIsolation {
+			c.t.Errorf("violation of %s: %s", violation.Promise, violation.Description)
+		}
+	}
+}
+
+// markNewEpoch precedes a restore or recovery.
+func (r *recording) markNewEpoch() {
+	if r.firstEpochEndTime == 0 {
+		r.firstEpochEndTime = history.Now()
 	}
 }
 

@@ -22,7 +22,7 @@ func TestRevocationsOutlastANewEpoch(t *testing.T) {
 		"recovery": func(c *cluster) func() {
 			restartSurvivor := c.kill("controller-1")
 			return func() {
-				c.recording.hasNewEpoch = true
+				c.recording.markNewEpoch()
 				c.kill("controller-2", "controller-3")
 				require.NoError(c.t, os.RemoveAll(c.getDataDirectory("controller-3")))
 				c.runCommand(0, "cluster", "recover", "--data-dir", c.getDataDirectory("controller-1"),

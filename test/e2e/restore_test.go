@@ -22,7 +22,7 @@ func (c *cluster) restoreBackup() { c.restoreBackupOn(c.ListNames(inventory.Cont
 // restoreBackupOn follows the operator's procedure.
 func (c *cluster) restoreBackupOn(controllers ...string) {
 	c.t.Helper()
-	c.recording.hasNewEpoch = true
+	c.recording.markNewEpoch()
 	restart := c.kill(controllers...)
 	directory := c.getDataDirectory("controller-1")
 	arguments := []string{"cluster", "restore", backupFileName, "--credentials", "controller-1", "--data-dir", directory}
@@ -162,7 +162,7 @@ func TestRestoreDefaultsToTheMembersOfTheBackup(t *testing.T) {
 
 func TestRecoveryFromOneSurvivorLosesNoPacket(t *testing.T) {
 	l := startCluster(t, devcluster.Size{}).startTraffic()
-	l.recording.hasNewEpoch = true
+	l.recording.markNewEpoch()
 	restartSurvivor := l.kill("controller-1")
 	l.requireProgress()
 	l.kill("controller-2", "controller-3")
