@@ -86,12 +86,14 @@ func TestFencedHostIsExcludedAfterKeyRotation(t *testing.T) {
 			StartTime: history.Now(),
 		})
 		l.runCommand(0, "host", "fence", formatHostName(fencedHost))
-		l.setHostFault(nil, fencedHost)
 		// The host may have received the key of the rotation that was in progress, so a second one follows.
 		l.rotateKey()
 		l.rotateKey()
 		l.requireProgress()
 		requireNoDelivery(history.Now(), connections...)
+		// A host that reaches a frontend learns of its fence, and stops by itself.
+		l.setHostFault(nil, fencedHost)
+		l.waitUntil(func(t *assert.CollectT) { require.Zero(t, l.getSimulatedHost(t, fencedHost).VmCount) })
 		require.False(t, l.getSimulatedHost(t, fencedHost).Connected)
 
 		for _, n := range tenants {

@@ -53,6 +53,16 @@ func (d *Departures) ListHosts(tenantID uint64) (hostIDs []uint64) {
 	return hostIDs
 }
 
+// FindLast returns the latest departure from a host, or nil.
+func (d *Departures) FindLast(hostID uint64) *commandv1.Departure {
+	for _, listed := range slices.Backward(d.capture()) {
+		if listed.hostID == hostID {
+			return encodeDepartures([]departure{listed})[0]
+		}
+	}
+	return nil
+}
+
 // Prune forgets the departures for which isSettled returns true, and all but the
 // latest of each tenant and host. It does not block the state machine meanwhile.
 func (d *Departures) Prune(isSettled func(hostID, index uint64) bool) {
