@@ -77,6 +77,7 @@ func (s *server) serveHost(ctx context.Context, conn *wire.Conn) {
 	c := &hostConnection{loop: s.getLoop(hostID), conn: conn, hostID: hostID}
 	hello, err := c.exchangeGreeting(ctx)
 	if hello != nil && err == nil {
+		s.follower.AddHostPositions(hostID, hello.Epoch, hello.Indexes)
 		c.loop.enqueueCall(func(now time.Duration) {
 			c.acceptsLargeUpdates = hello.AcceptsLargeUpdates
 			c.session = c.loop.core.OpenSession(now, hostID, hello, c.tickKey, c)
