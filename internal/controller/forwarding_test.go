@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"crypto/tls"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -79,7 +80,45 @@ func startProxy(t *testing.T, target client.Config) (redirect func(*client.Confi
 
 func TestForwardedAPI(t *testing.T) { runAPITests(t, startForwardingCluster(t, 2)) }
 
-func TestForwardedHostToken(t *testing.T) { testHostToken(t, startForwardingCluster(t, 0)) }
+func TestForwardedHostToken(t *testing.T) {
+	c := startForwardingCluster(t, 0)
+	testHostToken(t, c)
+	request := &fathomv1.CreateTokenRequest{Name: "remote", Host: "other", Tenants: []string{"first", "second"}}
+	created, err := c.client.CreateToken(t.Context(), request)
+	require.NoError(t, err)
+	require.Len(t, created.Token.Tenants, 2)
+}
+
+func TestHostWhosePortsAreInARemoteShard(t *testing.T) {
+	c := startForwardingCluster(t, 0)
+	c.enrollHost(t, "crowded", "127.0.2.1:1000")
+	c.mustWrite(t, "acme", newTenantCreation("10.0.0.0/16"))
+	var tags []string
+	for index := range 16 {
+		tags = append(tags, fmt.Sprintf("tag-%059d", index))
+	}
+	// Each port takes over 1 KiB.
+	const portCount, batchSize = raftnode.MaxCommandSize >> 10, 128
+	for first := 0; first < portCount; first += batchSize {
+		write := &fathomv1.WriteRequest{Tenant: "acme", RequestId: fmt.Sprint(first)}
+		for index := range batchSize {
+			write.Operations = append(write.Operations, newPortCreation(formatPortName(first+index), "crowded"))
+			write.Operations[index].GetCreatePort().Tags = tags
+		}
+		waitUntil(t, func(collect *assert.CollectT) { require.NoError(collect, getError(c.client.Write(t.Context(), write))) })
+	}
+	request := &fathomv1.GetHostRequest{Name: "crowded"}
+	listed, err := c.client.ListHostPorts(t.Context(), request)
+	require.NoError(t, err)
+	names := map[string]struct{}{}
+	for _, port := range listed.Ports {
+		names[port.Port.Name] = struct{}{}
+	}
+	require.Equal(t, [2]int{portCount, portCount}, [2]int{len(listed.Ports), len(names)})
+	host, err := c.client.GetHost(t.Context(), request)
+	require.NoError(t, err)
+	require.EqualValues(t, portCount, host.PortCount)
+}
 
 func testRuleInJSON(t *testing.T, c *testCluster) {
 	c.mustWrite(t, "json-rule", newTenantCreation("10.0.0.0/24"))

@@ -209,7 +209,7 @@ func (s *hostService) GetHost(ctx context.Context, request *fathomv1.GetHostRequ
 	}
 	answer := s.members.queryHost(ctx, host.ID)
 	session := answer.response.GetHost()
-	ports, err := s.shards.listPorts(ctx, &commandv1.ShardQuery{HostId: host.ID})
+	shardAnswers, err := s.shards.queryAllShards(ctx, &commandv1.ShardQuery{HostId: host.ID})
 	if err != nil {
 		return nil, err
 	}
@@ -218,11 +218,14 @@ func (s *hostService) GetHost(ctx context.Context, request *fathomv1.GetHostRequ
 		Host:                catalog.DescribeHost(host),
 		Connected:           session.GetConnected(),
 		Frontend:            answer.member.Name,
-		PortCount:           uint32(len(ports)),
 		PacketKeySetVersion: session.GetPacketKeySetVersion(),
 		DirectRules:         s.shards.describeFlows(ctx, session.GetFlows()),
 		DropCounters:        s.shards.describeDropCounters(ctx, drops),
 		StalenessMs:         s.shards.getStalenessMs(answer),
+	}
+	for _, shardAnswer := range shardAnswers {
+		response.PortCount += uint32(len(shardAnswer.GetPorts()))
+		response.StalenessMs = max(response.StalenessMs, shardAnswer.GetStalenessMs())
 	}
 	s.members.addHostStates(ctx, response.Host)
 	if session.GetKnown() {

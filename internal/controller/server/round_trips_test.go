@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"net/http/httptest"
 	"slices"
@@ -18,55 +17,8 @@ import (
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/network/wire/wiretest"
 )
-
-// delayingListener delays what its connections receive by delay nanoseconds.
-type delayingListener struct {
-	net.Listener
-	delay *atomic.Int64
-}
-
-type delayedConn struct {
-	net.Conn
-	reader *io.PipeReader
-}
-
-func (c delayedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
-
-func (c delayedConn) Close() error {
-	c.reader.Close()
-	return c.Conn.Close()
-}
-
-func (l delayingListener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	reader, writer := io.Pipe()
-	deliveries := make(chan func(), 4096)
-	go func() {
-		defer close(deliveries)
-		for buffer := make([]byte, 64<<10); ; {
-			count, err := socket.Read(buffer)
-			if err != nil {
-				return
-			}
-			data, deliveryTime := slices.Clone(buffer[:count]), time.Now().Add(time.Duration(l.delay.Load()))
-			deliveries <- func() {
-				time.Sleep(time.Until(deliveryTime))
-				_, _ = writer.Write(data)
-			}
-		}
-	}()
-	go func() {
-		defer writer.Close()
-		for deliver := range deliveries {
-			deliver()
-		}
-	}()
-	return delayedConn{socket, reader}, nil
-}
 
 // With one read barrier for each of stepCount steps, a call would outlast clusterTimeout.
 func TestCallsOfADistantControllerNeedNoReadBarrierPerStep(t *testing.T) {
@@ -74,7 +26,7 @@ func TestCallsOfADistantControllerNeedNoReadBarrierPerStep(t *testing.T) {
 	const stepCount = int(2 * clusterTimeout / roundTrip)
 	var delay atomic.Int64
 	controllers := startWrappedControllers(t, 3, func(listener net.Listener) net.Listener {
-		return delayingListener{listener, &delay}
+		return wiretest.NewDelayingListener(listener, &delay)
 	})
 	commitFirstEntry(t, controllers[0])
 	shards := controllers[slices.IndexFunc(controllers, func(shards *Shards) bool {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -10,6 +11,9 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 )
+
+// maxPortsPerAnswer keeps a page of the largest ports below raftnode.MaxCommandSize.
+const maxPortsPerAnswer = 2500
 
 // isLocal reports whether a shard's calls use this controller's replica.
 func (s *Shards) isLocal(shardIndex int) bool {
@@ -45,12 +49,22 @@ func (s *Shards) queryShard(
 	if s.isLocal(shardIndex) {
 		return s.answerQuery(ctx, shardIndex, query)
 	}
-	encoded, err := s.node.CallReplica(ctx, shardIndex, mustMarshal(query))
-	if err != nil {
-		return nil, err
+	query = query.CloneVT()
+	query.AfterPortId = new(uint64)
+	var ports []*fathomv1.Port
+	for {
+		encoded, err := s.node.CallReplica(ctx, shardIndex, mustMarshal(query))
+		if err != nil {
+			return nil, err
+		}
+		// Decoding appends to the ports of the earlier pages.
+		answer := &commandv1.ShardAnswer{Ports: ports}
+		if err := answer.UnmarshalVT(encoded); err != nil || !answer.GetHasMorePorts() {
+			return answer, err
+		}
+		ports = answer.GetPorts()
+		*query.AfterPortId = ports[len(ports)-1].GetId()
 	}
-	answer := new(commandv1.ShardAnswer)
-	return answer, answer.UnmarshalVT(encoded)
 }
 
 // handleCall is the raftnode.CallHandler.
@@ -95,6 +109,7 @@ func (s *Shards) answerQuery(
 	if err != nil {
 		return nil, err
 	}
+	answer.StalenessMs = uint64(s.getStaleness(shardIndex).Milliseconds())
 	// A replica that was removed meanwhile is empty.
 	return answer, s.checkServing(shardIndex)
 }
@@ -111,7 +126,15 @@ func readAnswer(state machine.TenantState, query *commandv1.ShardQuery) (*comman
 		answer.HasMoreTenants = nextToken != ""
 	}
 	if query.HostId != 0 {
-		answer.Ports = state.Catalog.ListPortsOnHost(query.HostId)
+		portIDs := state.Catalog.ListPortIDsOnHost(query.HostId)
+		if query.AfterPortId != nil {
+			first, _ := slices.BinarySearch(portIDs, query.GetAfterPortId()+1)
+			answer.HasMorePorts = len(portIDs)-first > maxPortsPerAnswer
+			portIDs = portIDs[first:min(first+maxPortsPerAnswer, len(portIDs))]
+		}
+		for _, portID := range portIDs {
+			answer.Ports = append(answer.Ports, state.Catalog.GetPortByID(portID))
+		}
 	}
 	for _, id := range query.TenantIds {
 		if tenant := replica.Tenant(id); tenant != nil {

@@ -41,7 +41,9 @@ type ShardQuery struct {
 	// Asks for the names of these rules. It maps each rule's ID to its tenant's.
 	RuleTenantIds map[uint64]uint64 `protobuf:"bytes,10,rep,name=rule_tenant_ids,json=ruleTenantIds,proto3" json:"rule_tenant_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Asks for tenant_usage alone, which does not depend on the shard.
-	TenantUsage   bool `protobuf:"varint,11,opt,name=tenant_usage,json=tenantUsage,proto3" json:"tenant_usage,omitempty"`
+	TenantUsage bool `protobuf:"varint,11,opt,name=tenant_usage,json=tenantUsage,proto3" json:"tenant_usage,omitempty"`
+	// If set, the ports of host_id are listed in pages, and this page starts after this ID.
+	AfterPortId   *uint64 `protobuf:"varint,20,opt,name=after_port_id,json=afterPortId,proto3,oneof" json:"after_port_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,6 +141,13 @@ func (x *ShardQuery) GetTenantUsage() bool {
 	return false
 }
 
+func (x *ShardQuery) GetAfterPortId() uint64 {
+	if x != nil && x.AfterPortId != nil {
+		return *x.AfterPortId
+	}
+	return 0
+}
+
 type ShardAnswer struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Tenants        []*v1.Tenant           `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
@@ -150,7 +159,10 @@ type ShardAnswer struct {
 	PortCount     uint64            `protobuf:"varint,6,opt,name=port_count,json=portCount,proto3" json:"port_count,omitempty"`
 	RuleNames     map[uint64]string `protobuf:"bytes,10,rep,name=rule_names,json=ruleNames,proto3" json:"rule_names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// An encoded fathom.query.v1.TenantUsageResponse.
-	TenantUsage   []byte `protobuf:"bytes,11,opt,name=tenant_usage,json=tenantUsage,proto3" json:"tenant_usage,omitempty"`
+	TenantUsage  []byte `protobuf:"bytes,11,opt,name=tenant_usage,json=tenantUsage,proto3" json:"tenant_usage,omitempty"`
+	HasMorePorts bool   `protobuf:"varint,20,opt,name=has_more_ports,json=hasMorePorts,proto3" json:"has_more_ports,omitempty"`
+	// The time since the answering replica was known to be current.
+	StalenessMs   uint64 `protobuf:"varint,21,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,11 +253,25 @@ func (x *ShardAnswer) GetTenantUsage() []byte {
 	return nil
 }
 
+func (x *ShardAnswer) GetHasMorePorts() bool {
+	if x != nil {
+		return x.HasMorePorts
+	}
+	return false
+}
+
+func (x *ShardAnswer) GetStalenessMs() uint64 {
+	if x != nil {
+		return x.StalenessMs
+	}
+	return 0
+}
+
 var File_fathom_command_v1_shard_query_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_shard_query_proto_rawDesc = "" +
 	"\n" +
-	"#fathom/command/v1/shard_query.proto\x12\x11fathom.command.v1\x1a\x1dfathom/command/v1/audit.proto\x1a\x1ffathom/v1/network_service.proto\x1a\x19fathom/v1/resources.proto\"\xe1\x03\n" +
+	"#fathom/command/v1/shard_query.proto\x12\x11fathom.command.v1\x1a\x1dfathom/command/v1/audit.proto\x1a\x1ffathom/v1/network_service.proto\x1a\x19fathom/v1/resources.proto\"\x9c\x04\n" +
 	"\n" +
 	"ShardQuery\x12'\n" +
 	"\x0frequires_quorum\x18\x01 \x01(\bR\x0erequiresQuorum\x12@\n" +
@@ -258,10 +284,12 @@ const file_fathom_command_v1_shard_query_proto_rawDesc = "" +
 	"\x05audit\x18\a \x01(\v2\x1d.fathom.command.v1.AuditQueryR\x05audit\x12X\n" +
 	"\x0frule_tenant_ids\x18\n" +
 	" \x03(\v20.fathom.command.v1.ShardQuery.RuleTenantIdsEntryR\rruleTenantIds\x12!\n" +
-	"\ftenant_usage\x18\v \x01(\bR\vtenantUsage\x1a@\n" +
+	"\ftenant_usage\x18\v \x01(\bR\vtenantUsage\x12'\n" +
+	"\rafter_port_id\x18\x14 \x01(\x04H\x00R\vafterPortId\x88\x01\x01\x1a@\n" +
 	"\x12RuleTenantIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa4\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
+	"\x0e_after_port_id\"\xed\x03\n" +
 	"\vShardAnswer\x12+\n" +
 	"\atenants\x18\x01 \x03(\v2\x11.fathom.v1.TenantR\atenants\x12(\n" +
 	"\x10has_more_tenants\x18\x02 \x01(\bR\x0ehasMoreTenants\x12%\n" +
@@ -273,7 +301,9 @@ const file_fathom_command_v1_shard_query_proto_rawDesc = "" +
 	"\n" +
 	"rule_names\x18\n" +
 	" \x03(\v2-.fathom.command.v1.ShardAnswer.RuleNamesEntryR\truleNames\x12!\n" +
-	"\ftenant_usage\x18\v \x01(\fR\vtenantUsage\x1a<\n" +
+	"\ftenant_usage\x18\v \x01(\fR\vtenantUsage\x12$\n" +
+	"\x0ehas_more_ports\x18\x14 \x01(\bR\fhasMorePorts\x12!\n" +
+	"\fstaleness_ms\x18\x15 \x01(\x04R\vstalenessMs\x1a<\n" +
 	"\x0eRuleNamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\xc5\x01\n" +
@@ -322,6 +352,7 @@ func file_fathom_command_v1_shard_query_proto_init() {
 		return
 	}
 	file_fathom_command_v1_audit_proto_init()
+	file_fathom_command_v1_shard_query_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -58,6 +58,10 @@ func (m *ShardQuery) CloneVT() *ShardQuery {
 		}
 		r.RuleTenantIds = tmpContainer
 	}
+	if rhs := m.AfterPortId; rhs != nil {
+		tmpVal := *rhs
+		r.AfterPortId = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -78,6 +82,8 @@ func (m *ShardAnswer) CloneVT() *ShardAnswer {
 	r.HostPortCount = m.HostPortCount
 	r.TenantCount = m.TenantCount
 	r.PortCount = m.PortCount
+	r.HasMorePorts = m.HasMorePorts
+	r.StalenessMs = m.StalenessMs
 	if rhs := m.Tenants; rhs != nil {
 		tmpContainer := make([]*v1.Tenant, len(rhs))
 		for k, v := range rhs {
@@ -183,6 +189,9 @@ func (this *ShardQuery) EqualVT(that *ShardQuery) bool {
 	if this.TenantUsage != that.TenantUsage {
 		return false
 	}
+	if p, q := this.AfterPortId, that.AfterPortId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -268,6 +277,12 @@ func (this *ShardAnswer) EqualVT(that *ShardAnswer) bool {
 	if string(this.TenantUsage) != string(that.TenantUsage) {
 		return false
 	}
+	if this.HasMorePorts != that.HasMorePorts {
+		return false
+	}
+	if this.StalenessMs != that.StalenessMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -307,6 +322,13 @@ func (m *ShardQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AfterPortId != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AfterPortId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.TenantUsage {
 		i--
@@ -459,6 +481,25 @@ func (m *ShardAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StalenessMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalenessMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.HasMorePorts {
+		i--
+		if m.HasMorePorts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.TenantUsage) > 0 {
 		i -= len(m.TenantUsage)
@@ -615,6 +656,9 @@ func (m *ShardQuery) SizeVT() (n int) {
 	if m.TenantUsage {
 		n += 2
 	}
+	if m.AfterPortId != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AfterPortId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -672,6 +716,12 @@ func (m *ShardAnswer) SizeVT() (n int) {
 	l = len(m.TenantUsage)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasMorePorts {
+		n += 3
+	}
+	if m.StalenessMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalenessMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1138,6 +1188,26 @@ func (m *ShardQuery) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.TenantUsage = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterPortId", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AfterPortId = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1505,6 +1575,45 @@ func (m *ShardAnswer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.TenantUsage = []byte{}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMorePorts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMorePorts = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalenessMs", wireType)
+			}
+			m.StalenessMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalenessMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
