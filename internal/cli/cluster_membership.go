@@ -164,7 +164,7 @@ func newClusterConfirmCommand() *cobra.Command {
 	)
 	command.Long = command.Short + ".\n\n" +
 		"Use it when 'fathom status' asks for it, and only if no controller runs from an old disk image.\n" +
-		"The controllers then start without those witnesses, and choose new ones."
+		"The controllers then start without the processes that it names, and choose new witnesses."
 	s.flags.StringSliceVar(&request.Names, "controllers", nil, "`names` of all current controllers")
 	requireFlags(command, "controllers")
 	return command

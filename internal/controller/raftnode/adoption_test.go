@@ -146,3 +146,20 @@ func TestRecoveryUsesTheLatestOfItsBackups(t *testing.T) {
 	c.start(survivor)
 	c.verify(survivor)
 }
+
+func TestVotersWaitForALearnerThatMayHaveARestore(t *testing.T) {
+	t.Parallel()
+	c := startPlacedCluster(t, clusterOptions{memberCount: 4, shardCount: 1, electionTimeout: fastElectionTimeout})
+	voters, learner := c.nodes[:3], c.nodes[3]
+	require.Eventually(t, func() bool { return len(voters[0].getProcess().Members()[3].Metadata) > 0 },
+		testTimeout, testPollInterval)
+	c.verify(voters...)
+	backup := c.takeBackup(learner)
+	c.stop(c.nodes...)
+	epoch := c.restore(learner, backup)
+	c.start(voters...)
+	c.waitForReason(voters[0], "no restore is prepared: that needs an answer from controller-4")
+	c.requireNotServing(voters...)
+	c.start(learner)
+	c.waitForEpoch(epoch, c.nodes...)
+}

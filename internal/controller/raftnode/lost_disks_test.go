@@ -125,6 +125,7 @@ func TestLearnerAheadOfRolledBackVotersAdoptsTheirLog(t *testing.T) {
 			c.ledger.truncate(systemShard, 0)
 			c.partition(learner)
 			c.start(voters...)
+			c.waitUntil(func() error { return voters[0].getProcess().ConfirmMembership(t.Context(), listNames(c.nodes)) })
 			c.write(voters[0], scenario.newCount)
 			c.network.heal()
 			for _, n := range c.nodes {

@@ -85,8 +85,8 @@ func (n *Node) describeWitnessProblem(membership *shardv1.Membership) string {
 }
 
 // ConfirmMembership is the operator's statement that memberNames are the current members, and that the witnesses
-// that do not answer will not return. It lets the system shard start without them, and has new ones chosen. It
-// overrides no record. Errors are as for Propose.
+// and learners that do not answer will not return. It lets the system shard start without them, and has new witnesses
+// chosen. It overrides no record. Errors are as for Propose.
 func (n *Node) ConfirmMembership(ctx context.Context, memberNames []string) error {
 	var knownNames []string
 	for _, member := range n.Members() {

@@ -270,6 +270,27 @@ func (g *group) describeWitnessWait(floor entryID) string {
 		return "rejoining: waiting for other members and witnesses, if there are any, to connect"
 	case !isConfirmed && !view.hasMajority(record.WitnessNames, nil):
 		return "cannot prove yet that this disk is current: " + view.describeMissingMajority(record.WitnessNames)
+	case !isConfirmed:
+		return g.describeMissingLearners()
 	}
 	return ""
+}
+
+// describeMissingLearners returns "" unless all members may have been stopped, and one has not reported since.
+// It may have been prepared with a new epoch, which would discard what the others acknowledge meanwhile.
+func (g *group) describeMissingLearners() string {
+	var names []string
+	for _, member := range g.membership.Members {
+		switch report := g.rejoin.reports[member.Id]; {
+		case report != nil && !report.IsStarting:
+			return ""
+		case report == nil && !member.IsLeaving && len(member.Metadata) > 0: // A member without metadata has never run.
+			names = append(names, member.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("cannot prove yet that no restore is prepared: that needs an answer from %s; "+
+		"start them, or run `fathom cluster confirm` if they will not return", strings.Join(names, " and "))
 }
