@@ -4,8 +4,10 @@
 
 **Cause.** The old host sent connection records only directly.
 
-**Fix.** Every other repetition goes through the gateway that answered the last query, as a relayed message, and is acknowledged on the same route. Gateways of the previous release relay it unchanged.
+**Fix.** Every other repetition goes through the next gateway in turn, as a relayed message, and is acknowledged on the same route. Gateways of the previous release relay it unchanged.
 
 **Test.** `TestHandoffTakesAGatewayWithoutADirectPath`.
+
+**The first fix** used the gateway that had answered the last query. A model testing it showed that an even pool then relayed through only half of its gateways.
 
 **Cost.** An agent of the previous release ignores the relayed repetitions, and may count them as malformed.

@@ -4,7 +4,7 @@
 
 **Cause.** The agent applied the difference between two remembered ports, and took the first port after a start for the applied one.
 
-**Fix.** The agent reads the interface, and marks its own addresses with `IFA_PROTO`. It deletes marked addresses that the port lacks, and those of the saved port, which earlier releases did not mark.
+**Fix.** The device's alias says which addresses were applied. If the port's differ, the agent reads the interface. It marks its own addresses with `IFA_PROTO`. It deletes marked addresses that the port lacks, and those of the saved port, which earlier releases did not mark.
 
 **Test.** `TestAgentWithoutItsDiskReplacesOnlyItsOwnAddresses`.
 

@@ -8,4 +8,6 @@
 
 **Test.** `TestNamespaceGetsTheMACAndMTUOfItsPort`.
 
-**Cost.** A MAC that the guest itself gave the interface is replaced when the agent restarts.
+**The first fix** applied everything at each start. A model testing it showed that this undid a guest's own MAC and deletions, which cuts off a VM that is bridged to the interface. The device's alias now has hashes of what was applied (`TestRestartKeepsTheGuestsOwnSettings`).
+
+**Cost.** 36 bytes of the alias. Without room for them, or for a device of an earlier release, the first port after a start counts as applied.

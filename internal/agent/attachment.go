@@ -45,9 +45,6 @@ func openAttachment(host *host.Host, scheduler *worker.Scheduler, guestDevice *d
 	}
 	a := &attachment{device: guestDevice, socket: socket, host: host}
 	a.configurer = configurer{device: guestDevice, link: &a.link}
-	if guestDevice.IsConfigured {
-		a.link.OmitDefaultRoute()
-	}
 	a.writer = guestWriter{neighbors: &a.link.Neighbors, socket: socket, countDrops: a.countDrops}
 	a.outbound, err = worker.NewQueue(scheduler, socket.Descriptor(), a, &frameBatchPool)
 	if err != nil {

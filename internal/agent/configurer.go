@@ -26,10 +26,8 @@ type configurer struct {
 	// hasFailed is true if the last configuration failed, for example because the guest had set its interface down.
 	hasFailed atomic.Bool
 
-	// mutex guards appliedPort and the changes of device.
+	// mutex guards the changes of device.
 	mutex sync.Mutex
-	// appliedPort is nil unless the last configuration succeeded.
-	appliedPort *core.Port
 }
 
 // setPort applies port, unless it is nil, in the background.
@@ -63,7 +61,7 @@ func (c *configurer) scheduleConfiguration() {
 	}()
 }
 
-// applyRequest checks the whole device for a request to attach target. It uses initialPort, which may be nil,
+// applyRequest configures the device for a request to attach target. It uses initialPort, which may be nil,
 // until setPort has been called.
 func (c *configurer) applyRequest(target device.Target, initialPort *core.Port) error {
 	c.mutex.Lock()
@@ -71,26 +69,17 @@ func (c *configurer) applyRequest(target device.Target, initialPort *core.Port) 
 	if err := c.device.Reuse(target); err != nil {
 		return err
 	}
-	if c.device.IsConfigured {
-		c.link.OmitDefaultRoute()
-	}
-	c.appliedPort = nil
 	return c.applyPort(cmp.Or(c.port.Load(), initialPort))
 }
 
 func (c *configurer) applyPort(port *core.Port) error {
-	previous := c.appliedPort
-	if port == nil || port == previous {
+	if port == nil {
 		return nil
 	}
-	err := c.device.Configure(port, previous, c.formerPort.Swap(port))
-	if c.device.TAP == "" && (previous == nil || previous.MAC != port.MAC) {
+	hasSetMAC, err := c.device.Configure(port, c.formerPort.Swap(port))
+	if hasSetMAC {
 		c.link.SetGuestMAC(port.MAC)
 	}
 	c.hasFailed.Store(err != nil)
-	c.appliedPort = nil
-	if err == nil {
-		c.appliedPort = port
-	}
 	return err
 }

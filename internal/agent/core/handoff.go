@@ -35,8 +35,8 @@ type handoff struct {
 	// target and targetAddress are zero while the port's binding is unknown.
 	target        geneve.Binding
 	targetAddress netip.AddrPort
-	// answeringGateway answered the last query. relay is that gateway in every other repetition, and otherwise invalid.
-	answeringGateway, relay netip.AddrPort
+	// relay is the gateway of the current repetition, or invalid for the direct path.
+	relay netip.AddrPort
 	// isAcknowledged is indexed by chunk.
 	isAcknowledged []bool
 	nextChunkIndex int
@@ -93,13 +93,10 @@ func (s *handoffs) setTarget(now Time, target geneve.Binding, address netip.Addr
 }
 
 // receivePortAnswer handles a gateway's geneve.ControlPortAnswer.
-func (s *handoffs) receivePortAnswer(now Time, gateway netip.AddrPort, header *geneve.Header, body []byte, link controlLink) {
+func (s *handoffs) receivePortAnswer(now Time, header *geneve.Header, body []byte, link controlLink) {
 	if header.Destination.PortID == 0 {
 		s.discard(header.Source.PortID)
 		return
-	}
-	if h := s.byPortID.Get(header.Source.PortID); h != nil {
-		h.answeringGateway = gateway
 	}
 	s.setTarget(now, header.Destination, geneve.DecodeLocation(body), header.Version, link)
 }
@@ -132,7 +129,7 @@ func (s *handoffs) poll(now Time, gateways []netip.AddrPort, link controlLink) {
 		case now >= h.dueAt:
 			h.dueAt = now + h.getInterval(now)
 			h.queryGateway(gateways, link)
-			h.alternateRoute()
+			h.alternateRoute(gateways)
 			h.nextChunkIndex = 0
 			h.sendChunks(now, handoffWindow, link)
 		}
@@ -149,12 +146,11 @@ func (h *handoff) getInterval(now Time) time.Duration {
 	return min(max((now-h.departedAt)/4, minHandoffInterval), maxHandoffInterval)
 }
 
-// alternateRoute changes between the direct path and a gateway, because either may be the one that has failed.
-func (h *handoff) alternateRoute() {
-	if h.relay.IsValid() {
-		h.relay = netip.AddrPort{}
-	} else {
-		h.relay = h.answeringGateway
+// alternateRoute changes between the direct path and each gateway in turn, because any of them may have failed.
+func (h *handoff) alternateRoute(gateways []netip.AddrPort) {
+	h.relay = netip.AddrPort{}
+	if h.queryCount%2 == 0 && len(gateways) > 0 {
+		h.relay = gateways[(h.queryCount/2-1)%len(gateways)]
 	}
 }
 

@@ -60,6 +60,9 @@ func TestHandoffTakesAGatewayWithoutADirectPath(t *testing.T) {
 				location := geneve.EncodeLocation(destination.address)
 				source.receive(header, location[:])
 			case geneve.ControlRelay:
+				if source == oldHost && datagram.destination != gateways[1] {
+					continue // Only one gateway reaches the new host.
+				}
 				require.LessOrEqual(t, len(datagram.getPayload()), geneve.TenantMTU)
 				receiver, content := geneve.CutRelayAddress(datagram.getPayload())
 				require.Equal(t, destination.address, receiver)

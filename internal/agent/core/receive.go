@@ -132,7 +132,7 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 	case controlDirectPath:
 		r.selector.receivePathMessage(now, &header, payload, output)
 	case geneve.ControlPortAnswer:
-		r.tracker.handoffs.receivePortAnswer(now, source, &header, payload, controlLink{r.hostTables, output})
+		r.tracker.handoffs.receivePortAnswer(now, &header, payload, controlLink{r.hostTables, output})
 	case controlConnectionsReceived:
 		r.tracker.handoffs.receiveAcknowledgement(now, &header, controlLink{r.hostTables, output})
 	default:

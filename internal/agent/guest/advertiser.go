@@ -5,7 +5,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/net/ipv6"
 
@@ -62,8 +61,6 @@ type advertiser struct {
 	current []advertisedItem
 	// withdrawn has the most recently lost item first.
 	withdrawn []advertisedItem
-	// omitsDefaultRoute makes the router's lifetime zero.
-	omitsDefaultRoute atomic.Bool
 }
 
 func (a *advertiser) setPort(port *core.Port) {
@@ -97,10 +94,7 @@ func (a *advertiser) buildAdvertisement() []byte {
 	}
 	parameter := uint32(packet.DefaultTTL << 24)
 	if slices.ContainsFunc(a.port.Addresses, netip.Addr.Is6) {
-		parameter |= routerFlagManaged | routerFlagOther
-		if !a.omitsDefaultRoute.Load() {
-			parameter |= routerLifetimeSeconds
-		}
+		parameter |= routerFlagManaged | routerFlagOther | routerLifetimeSeconds
 	}
 	allNodes := netip.IPv6LinkLocalAllNodes()
 	return buildDiscoveryPacket(LinkLocalRouter, allNodes, ipv6.ICMPTypeRouterAdvertisement, parameter, body)

@@ -36,9 +36,6 @@ func (l *Link) SetPort(port *core.Port) {
 	l.Neighbors.setPort(port)
 }
 
-// OmitDefaultRoute keeps router advertisements from giving the guest a default route, which could outrank its own.
-func (l *Link) OmitDefaultRoute() { l.advertiser.omitsDefaultRoute.Store(true) }
-
 // SetGuestMAC records that the agent has given mac to the guest's interface.
 func (l *Link) SetGuestMAC(mac MAC) { l.Neighbors.invalidateOtherMACs(mac) }
 

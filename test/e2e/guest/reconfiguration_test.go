@@ -62,10 +62,8 @@ func TestAttachmentKeepsDefaultRoutesOfAnyMetric(t *testing.T) {
 	vm.run("ip link add uplink up type veth peer name uplink-peer && ip link set uplink-peer up")
 	vm.run("ip route add default dev uplink metric 100 && ip -6 route add default dev uplink metric 2048")
 	vm.attachNamespace()
-	waitUntil(t, "the guest has a router advertisement", func() bool {
-		return vm.readKernelCounters()["Icmp6InRouterAdvertisements"] > 0
-	})
-	require.NotContains(t, vm.run("ip route show default && ip -6 route show default"), "eth0")
+	vm.waitForSuccess("ip -6 route show default proto ra | grep eth0")
+	require.NotContains(t, vm.run("ip route get 198.51.100.1 && ip route get 2001:db8::1"), "eth0")
 }
 
 func TestRoutingRulesOfAGuestDoNotDelayItsConfiguration(t *testing.T) {
@@ -91,4 +89,23 @@ func TestNamespaceIsConfiguredAfterItsPathNameAndStateChange(t *testing.T) {
 	vm.waitForSuccess("! ip address | grep 10.0.0.10/")
 	vm.run("ip link set renamed up")
 	vm.waitForSuccess("ip route | grep 'default via 10.0.1.1'")
+}
+
+func TestDefaultRouteFollowsThePortBesideAFallbackRoute(t *testing.T) {
+	c := startCluster(t, "")
+	vm := c.hosts[0].startGuest(10)
+	vm.run("ip route add unreachable default metric 5000")
+	c.runFathom("port update %s --tenant acme --address 10.0.1.11", vm.name)
+	vm.waitForSuccess("! ip address | grep 10.0.0.10/")
+	require.Contains(t, vm.run("ip route"), "default via 10.0.1.1")
+}
+
+func TestRestartKeepsTheGuestsOwnSettings(t *testing.T) {
+	c := startCluster(t, "")
+	vm := c.hosts[0].startGuest(10)
+	vm.run("ip link set eth0 address 02:00:00:00:00:77 && ip route delete default && ip address delete fd00::10/64 dev eth0")
+	vm.host.restartGracefully()
+	c.hosts[0].startGuest(11).waitForSuccess("ping -c 1 -W 1 %s", vm.ipv4)
+	require.Contains(t, vm.run("ip link"), "02:00:00:00:00:77")
+	require.NotRegexp(t, "default via|fd00::10", vm.run("ip address && ip route"))
 }

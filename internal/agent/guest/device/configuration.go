@@ -1,11 +1,13 @@
 package device
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
@@ -32,34 +34,59 @@ func listAssignments(port *core.Port) (assignments []assignment) {
 	return assignments
 }
 
-// Configure makes the device and the guest's interface match port: their MTU, the MAC and, if IsConfigured is set,
-// the addresses and missing default routes. applied is the port of the last successful call, or nil to check
-// everything. former, which may be nil, is an earlier port whose addresses the agent may have added without a mark.
+// unappliedHash differs from every result of computeHash.
+const unappliedHash = 2
+
+func computeHash(value any) uint32 { return uint32(xxhash.Sum64String(fmt.Sprint(value))) | 1 }
+
+func hashAddresses(port *core.Port) uint32 { return computeHash([]any{port.Addresses, port.Subnets}) }
+
+// Configure gives the device the MTU of port. The guest's interface gets what has changed since the device's record:
+// the MAC and MTU and, if IsConfigured is set, the addresses with missing default routes. former, which may be nil,
+// is an earlier port that the agent may have applied without a record.
 //
 // The guest controls the size of its tables, and so the duration of the call.
-func (d *Device) Configure(port, applied, former *core.Port) error {
+func (d *Device) Configure(port, former *core.Port) (hasSetMAC bool, err error) {
 	hostLink, err := netlink.LinkByIndex(d.link.Attrs().Index)
 	if err == nil && hostLink.Attrs().MTU < port.MTU {
 		err = netlink.LinkSetMTU(hostLink, port.MTU)
 	}
 	if err != nil {
-		return fmt.Errorf("set the MTU of device %q to %d: %w", d.Name(), port.MTU, err)
+		return false, fmt.Errorf("set the MTU of device %q to %d: %w", d.Name(), port.MTU, err)
 	}
-	assignments := listAssignments(port)
-	setsLink := applied == nil || applied.MAC != port.MAC
-	setsAddresses := d.IsConfigured && !slices.Equal(listAssignments(applied), assignments)
-	if d.TAP != "" || !setsLink && !setsAddresses {
+	if d.TAP != "" {
+		return false, nil
+	}
+	if former != nil {
+		d.MACHash = cmp.Or(d.MACHash, computeHash(former.MAC[:]))
+		d.AddressesHash = cmp.Or(d.AddressesHash, hashAddresses(former))
+	}
+	err = d.applyChange(&d.MACHash, computeHash(port.MAC[:]), func(link netlink.Link) error {
+		hasSetMAC = true
+		return configureLink(link, port)
+	})
+	if d.IsConfigured {
+		err = errors.Join(err, d.applyChange(&d.AddressesHash, hashAddresses(port), func(link netlink.Link) error {
+			return replaceAssignments(link, listAssignments(former), listAssignments(port))
+		}))
+	}
+	if alias := d.encodeAlias(); alias != hostLink.Attrs().Alias {
+		err = errors.Join(err, netlink.LinkSetAlias(hostLink, alias))
+	}
+	return hasSetMAC, err
+}
+
+// applyChange runs change on the guest's interface unless appliedHash is expectedHash, and updates appliedHash.
+func (d *Device) applyChange(appliedHash *uint32, expectedHash uint32, change func(netlink.Link) error) error {
+	if *appliedHash == expectedHash {
 		return nil
 	}
-	return d.runOnGuestInterface(func(link netlink.Link) (err error) {
-		if setsLink {
-			err = configureLink(link, port)
-		}
-		if setsAddresses {
-			err = errors.Join(err, replaceAssignments(link, listAssignments(former), assignments))
-		}
+	*appliedHash = unappliedHash
+	if err := d.runOnGuestInterface(change); err != nil {
 		return err
-	})
+	}
+	*appliedHash = expectedHash
+	return nil
 }
 
 func configureLink(link netlink.Link, port *core.Port) (err error) {
@@ -77,6 +104,7 @@ func configureLink(link netlink.Link, port *core.Port) (err error) {
 // or are in formerAssignments. It adds before it deletes, because the kernel deletes an interface's routes with its
 // last address. An address that fails does not keep the others from being replaced.
 func replaceAssignments(link netlink.Link, formerAssignments, assignments []assignment) error {
+	demoteAdvertisedRoute(link)
 	errs := []error{enableAddressPromotion(link)}
 	for _, added := range assignments {
 		if err := addAddress(link, added.prefix); err != nil {

@@ -50,6 +50,10 @@ type Record struct {
 	SocketHash uint32 `json:"api,omitempty"`
 	PortID     uint64 `json:"port"`
 	Target
+	// MACHash and AddressesHash identify what the agent last gave the guest's interface, which the guest may have changed
+	// since. They are 0 in the record of an earlier release.
+	MACHash       uint32 `json:"mac,omitempty"`
+	AddressesHash uint32 `json:"addr,omitempty"`
 	// IsAdopted marks a TAP device that existed before the attachment, and outlives it.
 	IsAdopted bool `json:"adopted,omitempty"`
 }
@@ -71,6 +75,7 @@ func Create(owner, portID uint64, target Target, port *core.Port) (*Device, erro
 		err = fmt.Errorf("netns %.300q with interface %.20q is %w: %d bytes too long",
 			target.Namespace, target.Interface, ErrInvalid, excess)
 	default:
+		d.MACHash, d.AddressesHash = unappliedHash, unappliedHash
 		err = d.createVeth(port)
 	}
 	if err != nil {
@@ -93,15 +98,17 @@ func (d *Device) HasTarget(target Target) bool {
 	return target.TAP == d.TAP && target.Namespace == d.Namespace && target.Interface == d.Interface
 }
 
-// Reuse checks that a repeated request for an attachment names the same target. It records a new IsConfigured.
+// Reuse checks that a repeated request for an attachment names the same target. It records a new IsConfigured,
+// with which the next Configure sets the addresses again.
 func (d *Device) Reuse(target Target) error {
 	if !d.HasTarget(target) {
 		return fmt.Errorf("port_id %d is %w: it is attached to device %q", d.PortID, ErrInUse, d.Name())
 	}
-	if d.IsConfigured || !target.IsConfigured {
+	if !target.IsConfigured {
 		return nil
 	}
 	d.IsConfigured = true
+	d.AddressesHash = unappliedHash
 	return netlink.LinkSetAlias(d.link, d.encodeAlias())
 }
 
@@ -109,7 +116,7 @@ func (d *Device) encodeAlias() string {
 	record := d.Record
 	alias, _ := json.Marshal(record) // A Record always encodes.
 	if len(alias) > maxAliasLength {
-		record.SocketHash = 0
+		record.SocketHash, record.MACHash, record.AddressesHash = 0, 0, 0
 		alias, _ = json.Marshal(record)
 	}
 	return string(alias)

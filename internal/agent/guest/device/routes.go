@@ -2,7 +2,11 @@ package device
 
 import (
 	"errors"
+	"fmt"
+	"math"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/vishvananda/netlink"
@@ -16,13 +20,23 @@ func listRoutes(family int, filter *netlink.Route, filterMask uint64) ([]netlink
 	})
 }
 
+// fallbackMetric is that of the default route from the agent's router advertisements, in a namespace that it configures.
+const fallbackMetric = math.MaxInt32
+
+// demoteAdvertisedRoute keeps that route from outranking a default route of the guest.
+func demoteAdvertisedRoute(link netlink.Link) {
+	path := filepath.Join("/proc/sys/net/ipv6/conf", link.Attrs().Name, "ra_defrtr_metric")
+	_ = os.WriteFile(path, fmt.Append(nil, fallbackMetric), 0) // The setting is absent without IPv6, and before Linux 5.12.
+}
+
 // replaceDefaultRoute gives the namespace a default route of family through the first of assignments, unless it has
-// one of any metric. It deletes the default routes that the agent added for formerAssignments or advertised.
+// one of any metric. It replaces the default routes that the agent added for formerAssignments or advertised.
 func replaceDefaultRoute(link netlink.Link, family int, formerAssignments, assignments []assignment) error {
 	routes, err := listRoutes(family, &netlink.Route{}, netlink.RT_FILTER_DST)
 	if err != nil {
 		return err
 	}
+	routes = slices.DeleteFunc(routes, func(route netlink.Route) bool { return route.Priority == fallbackMetric })
 	staleRoutes := slices.DeleteFunc(slices.Clone(routes), func(route netlink.Route) bool {
 		hasRouter := func(a assignment) bool { return route.Gw.Equal(a.router.AsSlice()) }
 		isCurrent := slices.ContainsFunc(assignments, hasRouter)
@@ -32,10 +46,16 @@ func replaceDefaultRoute(link netlink.Link, family int, formerAssignments, assig
 		return route.LinkIndex != link.Attrs().Index || !isStale
 	})
 	index := slices.IndexFunc(assignments, func(a assignment) bool { return nl.GetIPFamily(a.router.AsSlice()) == family })
-	if index >= 0 && len(staleRoutes) == len(routes) {
-		err = netlink.RouteReplace(&netlink.Route{
-			LinkIndex: link.Attrs().Index, Gw: assignments[index].router.AsSlice(), Protocol: unix.RTPROT_BOOT,
-		})
+	if index >= 0 {
+		added := &netlink.Route{LinkIndex: link.Attrs().Index, Gw: assignments[index].router.AsSlice(), Protocol: unix.RTPROT_BOOT}
+		if family == netlink.FAMILY_V4 && len(staleRoutes) > 0 {
+			added.Priority = staleRoutes[0].Priority
+			if err = netlink.RouteAppend(added); errors.Is(err, unix.EEXIST) {
+				err = nil
+			}
+		} else if len(staleRoutes) == len(routes) {
+			err = netlink.RouteReplace(added)
+		}
 	}
 	for _, route := range staleRoutes {
 		err = errors.Join(err, deleteRoute(&route))
