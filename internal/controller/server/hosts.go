@@ -116,14 +116,11 @@ func (s *hostService) DeleteHost(
 	}
 	if refusal == nil {
 		barrier := &commandv1.HostBarrier{HostId: host.ID, RegistryIndex: deletion.GetRegistryIndex()}
-		portCount, err := s.proposeHostBarrier(ctx, barrier)
+		answers, err := s.proposeHostBarrier(ctx, barrier)
 		if err != nil {
 			return nil, convertWriteError(newNotSavedError(err))
 		}
-		if portCount > 0 {
-			refusal = newError(connect.CodeFailedPrecondition, "name %q: the host still has %d ports", host.Name,
-				portCount)
-		}
+		refusal = s.checkHostIsEmpty(ctx, host, answers)
 	}
 	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_DeleteHost{DeleteHost: deletion}}
 	result, err := s.writes.writeSystem(ctx, request, request.GetName(), command, refusal)
@@ -136,14 +133,9 @@ func (s *hostService) DeleteHost(
 	return result.GetHost(), nil
 }
 
-// proposeHostBarrier saves barrier in every tenant shard, and returns the number of ports on its host.
-func (s *hostService) proposeHostBarrier(ctx context.Context, barrier *commandv1.HostBarrier) (int64, error) {
-	answers, err := s.shards.queryAllShards(ctx, s.shards.newBarrierQuery(barrier))
-	var portCount int64
-	for _, answer := range answers {
-		portCount += int64(answer.GetHostPortCount())
-	}
-	return portCount, err
+// proposeHostBarrier saves barrier in every tenant shard.
+func (s *hostService) proposeHostBarrier(ctx context.Context, barrier *commandv1.HostBarrier) ([]*commandv1.ShardAnswer, error) {
+	return s.shards.queryAllShards(ctx, s.shards.newBarrierQuery(barrier))
 }
 
 // ListHosts implements HostService.

@@ -51,6 +51,7 @@ type hostService struct {
 	members *memberQuerier
 	writes  *writePipeline
 	issuer  *Issuer
+	claims  *ClaimTable
 }
 
 // clusterService implements fathomv1connect.ClusterServiceHandler.
@@ -113,7 +114,7 @@ func New(config Config) *Server {
 	s.network.forwarder = newForwarder(config)
 	s.forwardedConnections = make(chan forwardedConnection)
 	shards.node.AddPeerProtocol(forwardingProtocol, s.handleForwardedConnection)
-	s.hosts = &hostService{shards: shards, members: members, writes: writes, issuer: config.Issuer}
+	s.hosts = &hostService{shards: shards, members: members, writes: writes, issuer: config.Issuer, claims: config.Claims}
 	shards.usage = config.Usage
 	s.cluster = &clusterService{
 		hops:        &writes.hops,

@@ -95,7 +95,10 @@ func (s *Shards) answerQuery(
 		if err != nil {
 			return nil, err
 		}
-		return &commandv1.ShardAnswer{HostPortCount: uint64(result.Value.(*machine.TenantCommandResult).HostPortCount)}, nil
+		return &commandv1.ShardAnswer{
+			HostPortCount: uint64(result.Value.(*machine.TenantCommandResult).HostPortCount),
+			LastDeparture: s.findLastDeparture(shardIndex, query.HostBarrier),
+		}, nil
 	}
 	if err := s.checkServing(shardIndex); err != nil {
 		return nil, err

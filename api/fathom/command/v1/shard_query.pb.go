@@ -154,7 +154,9 @@ type ShardAnswer struct {
 	HasMoreTenants bool                   `protobuf:"varint,2,opt,name=has_more_tenants,json=hasMoreTenants,proto3" json:"has_more_tenants,omitempty"`
 	Ports          []*v1.Port             `protobuf:"bytes,3,rep,name=ports,proto3" json:"ports,omitempty"`
 	// The number of ports on the host of host_barrier.
-	HostPortCount uint64            `protobuf:"varint,4,opt,name=host_port_count,json=hostPortCount,proto3" json:"host_port_count,omitempty"`
+	HostPortCount uint64 `protobuf:"varint,4,opt,name=host_port_count,json=hostPortCount,proto3" json:"host_port_count,omitempty"`
+	// That host's latest departure, unless it is known to be settled.
+	LastDeparture *Departure        `protobuf:"bytes,22,opt,name=last_departure,json=lastDeparture,proto3" json:"last_departure,omitempty"`
 	TenantCount   uint64            `protobuf:"varint,5,opt,name=tenant_count,json=tenantCount,proto3" json:"tenant_count,omitempty"`
 	PortCount     uint64            `protobuf:"varint,6,opt,name=port_count,json=portCount,proto3" json:"port_count,omitempty"`
 	RuleNames     map[uint64]string `protobuf:"bytes,10,rep,name=rule_names,json=ruleNames,proto3" json:"rule_names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -225,6 +227,13 @@ func (x *ShardAnswer) GetHostPortCount() uint64 {
 	return 0
 }
 
+func (x *ShardAnswer) GetLastDeparture() *Departure {
+	if x != nil {
+		return x.LastDeparture
+	}
+	return nil
+}
+
 func (x *ShardAnswer) GetTenantCount() uint64 {
 	if x != nil {
 		return x.TenantCount
@@ -271,7 +280,7 @@ var File_fathom_command_v1_shard_query_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_shard_query_proto_rawDesc = "" +
 	"\n" +
-	"#fathom/command/v1/shard_query.proto\x12\x11fathom.command.v1\x1a\x1dfathom/command/v1/audit.proto\x1a\x1ffathom/v1/network_service.proto\x1a\x19fathom/v1/resources.proto\"\x9c\x04\n" +
+	"#fathom/command/v1/shard_query.proto\x12\x11fathom.command.v1\x1a\x1dfathom/command/v1/audit.proto\x1a\x1ffathom/command/v1/command.proto\x1a\x1ffathom/v1/network_service.proto\x1a\x19fathom/v1/resources.proto\"\x9c\x04\n" +
 	"\n" +
 	"ShardQuery\x12'\n" +
 	"\x0frequires_quorum\x18\x01 \x01(\bR\x0erequiresQuorum\x12@\n" +
@@ -289,12 +298,13 @@ const file_fathom_command_v1_shard_query_proto_rawDesc = "" +
 	"\x12RuleTenantIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
-	"\x0e_after_port_id\"\xed\x03\n" +
+	"\x0e_after_port_id\"\xb2\x04\n" +
 	"\vShardAnswer\x12+\n" +
 	"\atenants\x18\x01 \x03(\v2\x11.fathom.v1.TenantR\atenants\x12(\n" +
 	"\x10has_more_tenants\x18\x02 \x01(\bR\x0ehasMoreTenants\x12%\n" +
 	"\x05ports\x18\x03 \x03(\v2\x0f.fathom.v1.PortR\x05ports\x12&\n" +
-	"\x0fhost_port_count\x18\x04 \x01(\x04R\rhostPortCount\x12!\n" +
+	"\x0fhost_port_count\x18\x04 \x01(\x04R\rhostPortCount\x12C\n" +
+	"\x0elast_departure\x18\x16 \x01(\v2\x1c.fathom.command.v1.DepartureR\rlastDeparture\x12!\n" +
 	"\ftenant_count\x18\x05 \x01(\x04R\vtenantCount\x12\x1d\n" +
 	"\n" +
 	"port_count\x18\x06 \x01(\x04R\tportCount\x12L\n" +
@@ -331,6 +341,7 @@ var file_fathom_command_v1_shard_query_proto_goTypes = []any{
 	(*AuditQuery)(nil),            // 5: fathom.command.v1.AuditQuery
 	(*v1.Tenant)(nil),             // 6: fathom.v1.Tenant
 	(*v1.Port)(nil),               // 7: fathom.v1.Port
+	(*Departure)(nil),             // 8: fathom.command.v1.Departure
 }
 var file_fathom_command_v1_shard_query_proto_depIdxs = []int32{
 	4, // 0: fathom.command.v1.ShardQuery.list_tenants:type_name -> fathom.v1.ListTenantsRequest
@@ -338,12 +349,13 @@ var file_fathom_command_v1_shard_query_proto_depIdxs = []int32{
 	2, // 2: fathom.command.v1.ShardQuery.rule_tenant_ids:type_name -> fathom.command.v1.ShardQuery.RuleTenantIdsEntry
 	6, // 3: fathom.command.v1.ShardAnswer.tenants:type_name -> fathom.v1.Tenant
 	7, // 4: fathom.command.v1.ShardAnswer.ports:type_name -> fathom.v1.Port
-	3, // 5: fathom.command.v1.ShardAnswer.rule_names:type_name -> fathom.command.v1.ShardAnswer.RuleNamesEntry
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 5: fathom.command.v1.ShardAnswer.last_departure:type_name -> fathom.command.v1.Departure
+	3, // 6: fathom.command.v1.ShardAnswer.rule_names:type_name -> fathom.command.v1.ShardAnswer.RuleNamesEntry
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_shard_query_proto_init() }
@@ -352,6 +364,7 @@ func file_fathom_command_v1_shard_query_proto_init() {
 		return
 	}
 	file_fathom_command_v1_audit_proto_init()
+	file_fathom_command_v1_command_proto_init()
 	file_fathom_command_v1_shard_query_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -80,6 +80,7 @@ func (m *ShardAnswer) CloneVT() *ShardAnswer {
 	r := new(ShardAnswer)
 	r.HasMoreTenants = m.HasMoreTenants
 	r.HostPortCount = m.HostPortCount
+	r.LastDeparture = m.LastDeparture.CloneVT()
 	r.TenantCount = m.TenantCount
 	r.PortCount = m.PortCount
 	r.HasMorePorts = m.HasMorePorts
@@ -283,6 +284,9 @@ func (this *ShardAnswer) EqualVT(that *ShardAnswer) bool {
 	if this.StalenessMs != that.StalenessMs {
 		return false
 	}
+	if !this.LastDeparture.EqualVT(that.LastDeparture) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -481,6 +485,18 @@ func (m *ShardAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastDeparture != nil {
+		size, err := m.LastDeparture.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.StalenessMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalenessMs))
@@ -722,6 +738,10 @@ func (m *ShardAnswer) SizeVT() (n int) {
 	}
 	if m.StalenessMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalenessMs))
+	}
+	if m.LastDeparture != nil {
+		l = m.LastDeparture.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1614,6 +1634,42 @@ func (m *ShardAnswer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastDeparture", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastDeparture == nil {
+				m.LastDeparture = &Departure{}
+			}
+			if err := m.LastDeparture.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
