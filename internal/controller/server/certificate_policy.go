@@ -69,7 +69,7 @@ func (s *clusterService) UpdateCertificatePolicy(
 	}
 	response := result.GetCertificatePolicy()
 	response.UnknownName = isNameUnknown
-	if request.GetRevoke() != nil {
+	if request.GetRevoke() != nil || input.NormalizeKeyword(request.GetAuthorityStep()) == machine.KeyStepRetire {
 		if err := s.waitForServers(ctx, response.GetVersion()); err != nil {
 			return nil, newIncompleteError(err)
 		}
