@@ -38,7 +38,7 @@ func newCertificateIssueCommand() *cobra.Command {
 					directory,
 				)
 			}
-			if auth.Role(arguments[0]) == auth.RoleController {
+			if auth.Role(input.NormalizeKeyword(arguments[0])) == auth.RoleController {
 				return newUsageError("role %q: use 'fathom cluster add'", arguments[0])
 			}
 			trust, err := auth.ParseTrust([]byte(s.client.Config().CACertificate))

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/network/auth"
 )
 
 func TestCommandsThatWriteCredentials(t *testing.T) {
@@ -17,6 +19,18 @@ func TestCommandsThatWriteCredentials(t *testing.T) {
 		addresses, err := os.ReadFile(directory + "/issued/agent.yaml")
 		require.NoError(t, err)
 		require.Contains(t, string(addresses), "127.0.0.1:9")
+		requireSuccess(t, "host fence real", "{}")
+	})
+	t.Run("ControllerRoleIsRefusedInAnySpelling", func(t *testing.T) {
+		requireFailure(t, "certificate issue Controller new --credentials "+directory+"/new", ExitUsage, "cluster add")
+	})
+	t.Run("RetiredCAHasLeftTheControllerDirectory", func(t *testing.T) {
+		for _, step := range []string{"add", "activate", "retire"} {
+			requireSuccess(t, "certificate ca "+step+" --timeout 2m", "{}")
+		}
+		trust, err := auth.LoadTrust(filepath.Join(filepath.Dir(cluster.GetClientConfigPath()), "controller-1"))
+		require.NoError(t, err)
+		require.Len(t, trust.GetPolicy().Authorities, 1)
 	})
 	t.Run("RefusedReplacementRemovesNoController", func(t *testing.T) {
 		paths, err := filepath.Glob(filepath.Dir(cluster.GetClientConfigPath()) + "/*/ca.key")
