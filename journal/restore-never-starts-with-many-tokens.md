@@ -5,7 +5,7 @@
 **Cause.** What `--revocations-from` collects is part of the hello between controllers, and of the entry that starts the epoch. Both were limited to 32 MiB.
 
 **Fix.** Above 8 MiB it follows the hello in chunks, and only until the epoch has started. A batch of entries may have 1 GiB. Host tokens are no longer carried over at all.
-The other messages are bounded: commands and answers to calls by 8 MiB, and snapshots, backups and the feed by their chunks.
+The other messages are bounded: commands by 8 MiB, and snapshots, backups and the feed by their chunks. [Answers to calls](remote-answer-exceeds-its-limit.md) were not.
 
 **Test.** `TestEpochStartsWithPayloadsAboveTheFrameLimit`.
 

@@ -2,9 +2,12 @@ package raftnode
 
 import (
 	"bytes"
+	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -40,5 +43,38 @@ func TestBackupCapturesShardsAgainAfterADeletion(t *testing.T) {
 			c.waitUntil(func() error { return first.getProcess().Backup(t.Context(), new(bytes.Buffer)) })
 			require.GreaterOrEqual(t, captureCount.Load(), int64(2))
 		})
+	}
+}
+
+func TestInterruptedRestoreIsCompleteOrCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{memberCount: 1, electionTimeout: fastElectionTimeout})
+	n := c.nodes[0]
+	c.write(n, 3)
+	backup := c.takeBackup(n).Bytes()
+	c.stop(n)
+
+	n.wipeDisk()
+	var mutex sync.Mutex
+	var interruptedDisks []*vfs.MemFS
+	config := n.newRestoreConfig()
+	config.FS = errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpRename {
+			mutex.Lock()
+			defer mutex.Unlock()
+			interruptedDisks = append(interruptedDisks, n.copyDisk())
+		}
+		return nil
+	}))
+	_, err := Restore(config, bytes.NewReader(backup))
+	require.NoError(t, err)
+	require.NotEmpty(t, interruptedDisks)
+	for _, n.disk = range interruptedDisks {
+		if _, err := Restore(n.newRestoreConfig(), bytes.NewReader(backup)); err != nil {
+			require.ErrorContains(t, err, "is not empty")
+		}
+		c.start(n)
+		c.verify(n)
+		c.stop(n)
 	}
 }

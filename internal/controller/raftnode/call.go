@@ -15,6 +15,8 @@ const (
 	// callRoundTripCount round trips are added to it: to the replica, from there to its leader, and on to a quorum.
 	// A read may also wait for the previous one.
 	callRoundTripCount = 5
+	// maxAnswerSize has room for the ports of a crowded host. It is in bytes.
+	maxAnswerSize = 256 << 20
 	// maxCallAttempts bounds the replicas that one call tries.
 	maxCallAttempts = 3
 )
@@ -123,8 +125,8 @@ func (e *engine) handleCall(senderID uint64, shardIndex int, call *shardv1.Call)
 		ctx, cancel := context.WithTimeout(e.ctx, e.getCallTimeout(senderID))
 		defer cancel()
 		response, err := e.node.config.HandleCall(ctx, shardIndex, call.Payload)
-		if len(response) > MaxCommandSize {
-			err = newInvalidArgumentError("the response has %d bytes, the limit is %d", len(response), MaxCommandSize)
+		if len(response) > maxAnswerSize {
+			err = newInvalidArgumentError("the response has %d bytes, the limit is %d", len(response), maxAnswerSize)
 		}
 		result := &shardv1.Call{Id: call.Id, Payload: response}
 		if err != nil {

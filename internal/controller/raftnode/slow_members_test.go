@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/network/wire/wiretest"
 )
 
 func TestElectionSucceedsWhenAnFsyncOutlastsItsTimeout(t *testing.T) {
@@ -36,7 +37,7 @@ func TestCallOfADistantReplicaHasTimeForItsRoundTrips(t *testing.T) {
 	const roundTrip = 300 * time.Millisecond
 	var oneWayDelay atomic.Int64
 	c := startTestCluster(t, clusterOptions{memberCount: 2, configure: func(_ *testNode, config *Config) {
-		config.Listener = delayingListener{config.Listener, &oneWayDelay}
+		config.Listener = wiretest.NewDelayingListener(config.Listener, &oneWayDelay)
 		config.HandleCall = func(ctx context.Context, _ int, _ []byte) ([]byte, error) {
 			return nil, notify.Sleep(ctx, 3*roundTrip)
 		}
