@@ -36,17 +36,22 @@ func TestRunningWaitEndsWhenDeadHostIsFencedAndEmptied(t *testing.T) {
 	require.True(t, (<-responses).GetInForce())
 }
 
+func (c *testCluster) restoreOnlyController(t *testing.T, backupPath string) {
+	require.NoError(t, c.Kill("controller-1"))
+	dataDirectory := c.getDataDirectory(t, "controller-1")
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	c.mustRunCommand(t, "cluster", "restore", backupPath, "--accept-lost-revocations",
+		"--credentials", filepath.Join(c.Directory, "controller-1"), "--data-dir", dataDirectory)
+	require.NoError(t, c.Start("controller-1"))
+}
+
 func TestWaitRefusesVersionOfDiscardedTenant(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1)
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	c.mustRunCommand(t, "cluster", "backup", backupPath)
 	discarded := c.mustWrite(t, "acme", newTenantCreation("10.0.0.0/24"))
-	require.NoError(t, c.Kill("controller-1"))
-	dataDirectory := c.getDataDirectory(t, "controller-1")
-	require.NoError(t, os.RemoveAll(dataDirectory))
-	c.mustRunCommand(t, "cluster", "restore", backupPath, "--accept-lost-revocations",
-		"--credentials", filepath.Join(c.Directory, "controller-1"), "--data-dir", dataDirectory)
+	c.restoreOnlyController(t, backupPath)
 	c.startAll(t)
 
 	c.mustWrite(t, "acme", newTenantCreation("10.0.0.0/24"))

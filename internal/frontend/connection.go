@@ -12,6 +12,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/frontend/core"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/session/sessionfailure"
 	"fathom.example/fathom/internal/session/sessiontick"
@@ -36,7 +37,10 @@ type hostConnection struct {
 	session             *core.Session
 	isRefused           bool
 	acceptsLargeUpdates bool
-	traced              tracedUpdate
+	// ignoresFence is true for an agent before feature version 4, which keeps its ports after REASON_FENCED.
+	ignoresFence bool
+	sentSequence uint64
+	traced       tracedUpdate
 }
 
 // queueFrame adds message to the next write. A message that the host would not accept becomes a Refusal.
@@ -55,6 +59,11 @@ func (c *hostConnection) queueFrame(message *sessionv1.FrontendMessage) {
 	}
 	if c.isRefused {
 		return
+	}
+	c.sentSequence = max(c.sentSequence, message.Update.GetSequence())
+	if refusal := message.Refusal; c.ignoresFence && refusal.GetReason() == sessionv1.Refusal_REASON_FENCED {
+		emptySlice := &sessionv1.Update{Sequence: c.sentSequence + 1, Replace: true, Epoch: refusal.Epoch, Indexes: refusal.Indexes}
+		c.loop.output.addFrame(c.conn, &sessionv1.FrontendMessage{Update: emptySlice}, false)
 	}
 	c.isRefused = message.Refusal != nil
 	c.loop.output.addFrame(c.conn, message, c.isRefused)
@@ -80,6 +89,7 @@ func (s *server) serveHost(ctx context.Context, conn *wire.Conn) {
 		s.follower.AddHostPositions(hostID, hello.Epoch, hello.Indexes)
 		c.loop.enqueueCall(func(now time.Duration) {
 			c.acceptsLargeUpdates = hello.AcceptsLargeUpdates
+			c.ignoresFence = feature.Version(hello.FeatureVersion) < feature.Version4
 			c.session = c.loop.core.OpenSession(now, hostID, hello, c.tickKey, c)
 			if hello.Restarted {
 				notify.Wake(s.barrierRequests)
