@@ -10,4 +10,6 @@ Found by a model testing the clients. An edit of a rule moved a port, which a sc
 
 **Alternatives and mistakes.** Storing only the highest port ID misses a port that is recreated between two pages. With IDs, a copied tenant has an equal export (`TestExportRoundTrips`) only if its ports are created in the same order, so creations are sorted by MAC.
 
+**Correction.** A model testing this fix found that a port which the previous release's `apply` had bound counted as recreated. The version is now compared only for unchanged entries of the export (`TestFingerprintWithoutAnID`).
+
 **Cost.** The previous release's `apply` takes every port of a new export for changed: it keeps them, and refuses edits of them.

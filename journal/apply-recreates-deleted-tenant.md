@@ -8,4 +8,6 @@ Found by a model reviewing the code. It also changed a later tenant of the same 
 
 **Test.** `TestApplyBesideOtherWriters/ExportOfDeletedTenant`.
 
+**Correction.** A model testing this fix found that a tenant's token could no longer apply another tenant's export, because a denial counted as a deletion. Such a token now relies on the fingerprints alone (`CopyWithTenantToken`).
+
 **Cost.** Restoring a deleted tenant from its export needs `--force`. So may an export of another cluster, whose tenant ID can look deleted.

@@ -4,7 +4,7 @@ Found by a model testing the clients. After exit code 4 and another writer's cha
 
 **Cause.** The retry plans again. It met a conflict, or sent other content under the same request ID.
 
-**Fix.** If a command with `--request-id` fails, it looks for that ID in the tenant's audit records. It returns the saved version if later records explain every remaining difference from the file. Otherwise the ID belongs to another file, which is refused. If the records are incomplete, or an unconditional attempt may still arrive, the outcome stays unknown.
+**Fix.** If a command with `--request-id` fails, it looks for that ID in the tenant's audit records. It returns the saved version if that write [had the file's content](apply-confirms-reused-request-id.md). If the records are incomplete, or an unconditional attempt may still arrive, the outcome stays unknown.
 
 **Test.** `TestApplyBesideOtherWriters/RetryReportsTheSavedWrite`.
 

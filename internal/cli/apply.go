@@ -24,6 +24,8 @@ import (
 type applier struct {
 	tenantReader
 	isForced bool
+	// fingerprint is that of the file. It ends each generated request ID, so that a retry can recognize its write.
+	fingerprint string
 }
 
 func newApplyCommand() *cobra.Command {
@@ -37,7 +39,7 @@ func newApplyCommand() *cobra.Command {
 			if err != nil {
 				return newNotSavedError(fmt.Errorf("%s: %w", path, err))
 			}
-			r.tenant = desired.Tenant
+			r.tenant, r.fingerprint = desired.Tenant, desired.Fingerprint()
 			return r.applyManifest(ctx, desired, openApplyRecord(r.client.Config(), path, desired))
 		},
 	)
@@ -107,15 +109,15 @@ func (r *applier) planChange(ctx context.Context, desired *manifest.Manifest) (*
 var errTenantDeleted = newNotSavedError(errors.New(
 	"exported.tenant_id: the exported tenant has been deleted; use --force to apply the file regardless"))
 
-// refuseDeletedTenant accepts the ID of a tenant that exists under another name, or that this cluster never had, so
-// that an export can be copied.
+// refuseDeletedTenant accepts the ID of a tenant that exists under another name, that this cluster never had or that
+// the token may not see, so that an export can be copied.
 func (r *applier) refuseDeletedTenant(ctx context.Context, tenantID uint64) error {
 	// Only a wait selects a tenant by ID. It accepts any version of a deleted one.
 	_, err := r.client.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{TenantId: tenantID, Version: math.MaxUint64})
 	switch code := connect.CodeOf(err); {
-	case err == nil, code == connect.CodeFailedPrecondition, code == connect.CodePermissionDenied:
+	case err == nil, code == connect.CodeFailedPrecondition:
 		return errTenantDeleted
-	case code == connect.CodeOutOfRange, code == connect.CodeNotFound:
+	case code == connect.CodeOutOfRange, code == connect.CodeNotFound, code == connect.CodePermissionDenied:
 		return nil
 	default:
 		return r.convertReadError(err)
@@ -159,7 +161,7 @@ func (r *applier) savePlan(
 		if !errors.Is(err, client.ErrNotSaved) || connect.CodeOf(err) != connect.CodeAborted || r.requestID != "" {
 			return response, err
 		}
-		request.RequestId = client.NewRequestID()
+		request.RequestId = client.NewRequestID() + r.fingerprint
 	}
 	return nil, errPlanOutdated
 }
@@ -178,6 +180,7 @@ func (r *applier) saveManifest(
 			return plan, &fathomv1.WriteResponse{TenantId: tenant.Id, Version: r.latestVersion}, r.requestID, nil
 		}
 		request := r.makeRequest(plan.Operations)
+		request.RequestId = cmp.Or(r.requestID, request.RequestId+r.fingerprint)
 		response, err := r.savePlan(ctx, tenant, plan, request)
 		if err == nil {
 			return plan, response, request.RequestId, nil
@@ -195,7 +198,8 @@ func (r *applier) applyManifest(ctx context.Context, desired *manifest.Manifest,
 	desired.Exported = record.loadBaseline()
 	plan, response, requestID, err := r.saveManifest(ctx, desired)
 	if err != nil && r.requestID != "" && !r.isDryRun {
-		return r.resolveRetry(ctx, desired, err)
+		requestID = r.requestID
+		plan, response, err = r.resolveRetry(ctx, desired, err)
 	}
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -19,6 +20,9 @@ func TestApplyBesideOtherWriters(t *testing.T) {
 	startCluster(t)
 	t.Run("RecreatedPortIsKept", checkRecreatedPortIsKept)
 	t.Run("RetryReportsTheSavedWrite", checkRetryReportsTheSavedWrite)
+	t.Run("ReusedRequestIDConfirmsNoOtherFile", checkReusedRequestID)
+	t.Run("EditAfterARetry", checkEditAfterARetry)
+	t.Run("CopyWithTenantToken", checkCopyWithTenantToken)
 	t.Run("ExpectedVersionWithoutDifference", checkExpectedVersionWithoutDifference)
 	t.Run("ExportOfDeletedTenant", checkExportOfDeletedTenant)
 	t.Run("OperatorExportWithTenantToken", checkOperatorExportWithTenantToken)
@@ -57,6 +61,43 @@ func checkRetryReportsTheSavedWrite(t *testing.T) {
 		require.Equal(t, ExitNotSaved, runCommand(t, "apply -f - --request-id second", content).exitCode)
 		requireSuccess(t, "tenant get "+tenant, `{"version": 4}`)
 	}
+}
+
+func checkReusedRequestID(t *testing.T) {
+	apply := func(requestID, firstAction, secondAction string) commandResult {
+		return runCommand(t, "apply -f - -o json "+requestID, fmt.Sprintf(`{tenant: reused, rules: [
+			{name: first, direction: ingress, action: %s}, {name: second, direction: ingress, action: %s}]}`,
+			firstAction, secondAction))
+	}
+	generatedID := apply("", "allow", "allow").requireFields(t, 0, "{}")["request_id"]
+	apply("--request-id own", "deny", "allow").requireFields(t, 0, `{"version": 2}`)
+	requireSuccess(t, "rule update first -t reused --priority 1", "{}")
+	apply("--request-id own", "deny", "allow").requireFields(t, 0, `{"version": 2}`)
+	require.Equal(t, ExitNotSaved, apply("--request-id own", "allow", "allow").exitCode)
+	requireSuccess(t, "rule update second -t reused --priority 1", "{}")
+	require.Equal(t, ExitOutcomeUnknown, apply("--request-id own", "deny", "deny").exitCode)
+	apply(fmt.Sprint("--request-id ", generatedID), "allow", "allow").requireFields(t, 0, `{"version": 1}`)
+}
+
+func checkEditAfterARetry(t *testing.T) {
+	requireSuccess(t, "tenant create edited --subnet 10.0.0.0/24", "{}")
+	requireSuccess(t, "port create db -t edited --tag web", "{}")
+	file := exportFile(t, "edited")
+	file.content = strings.Replace(file.content, "[web]", "[admin]", 1)
+	require.NoError(t, os.WriteFile(file.path, []byte(file.content), 0o644))
+	// Standard input leaves no record, like an attempt whose response is lost.
+	for _, path := range []string{"-", file.path} {
+		runCommand(t, "apply -o json --expected-version 2 --request-id first -f "+path, file.content).requireFields(t, 0, "{}")
+	}
+	file.applyEdit("[admin]", "[web]").requireFields(t, 0, `{"version": 4}`)
+}
+
+func checkCopyWithTenantToken(t *testing.T) {
+	requireSuccess(t, "tenant create staging", "{}")
+	requireSuccess(t, "tenant create production", "{}")
+	content := strings.NewReplacer("staging", "production", "rules:\n", addedRule).Replace(exportFile(t, "staging").content)
+	t.Setenv("FATHOM_TOKEN", requireSuccess(t, "token create production -t production", "{}")["secret"].(string))
+	runCommand(t, "apply -f - -o json", content).requireFields(t, 0, `{"version": 2}`)
 }
 
 func checkExpectedVersionWithoutDifference(t *testing.T) {

@@ -43,9 +43,10 @@ func (r applyRecord) loadBaseline() *manifest.Baseline {
 	var stored storedBaseline
 	content, err := os.ReadFile(r.path)
 	if err != nil || r.exported == nil || json.Unmarshal(content, &stored) != nil ||
-		!reflect.DeepEqual(stored.Exported, r.exported) {
+		stored.Applied == nil || !reflect.DeepEqual(stored.Exported, r.exported) {
 		return r.exported
 	}
+	stored.Applied.Original = r.exported
 	return stored.Applied
 }
 

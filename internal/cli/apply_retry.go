@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli/manifest"
-	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -26,65 +26,85 @@ func newOutcomeUnknownError(err error) error {
 
 // resolveRetry returns the outcome of a command with --request-id whose own attempt ended with failure. An earlier
 // command may have saved the file. The controllers cannot recognize the retry, because it has another plan.
-func (r *applier) resolveRetry(ctx context.Context, desired *manifest.Manifest, failure error) error {
+func (r *applier) resolveRetry(
+	ctx context.Context, desired *manifest.Manifest, failure error,
+) (*manifest.Plan, *fathomv1.WriteResponse, error) {
 	if exit, _ := errors.AsType[exitError](failure); exit.code == ExitOutcomeUnknown ||
 		errors.Is(failure, client.ErrOutcomeUnknown) && connect.CodeOf(failure) != connect.CodeInvalidArgument {
-		return failure
+		return nil, nil, failure
 	}
-	_, current, err := r.readTenant(ctx, r.selectPortReader(desired))
+	tenant, current, err := r.readTenant(ctx, r.selectPortReader(desired))
 	hasExisted := errors.Is(failure, errTenantDeleted) || r.expectedVersion != 0 ||
 		strings.Contains(failure.Error(), "request_id: already used")
 	if connect.CodeOf(err) == connect.CodeNotFound && !hasExisted {
-		return failure
+		return nil, nil, failure
 	}
 	if err != nil {
-		return newOutcomeUnknownError(err)
+		return nil, nil, newOutcomeUnknownError(err)
 	}
-	saved, laterOperations, err := r.findSavedWrite(ctx)
+	records, err := r.listRecordsSinceRequest(ctx)
 	_, wasSent := errors.AsType[*client.WriteError](failure)
 	switch {
 	case err != nil:
-		return newOutcomeUnknownError(fmt.Errorf("%w; this attempt: %v", err, failure.Error()))
-	case saved == nil && r.ignoresConcurrentWrites && !wasSent:
-		return newOutcomeUnknownError(fmt.Errorf("an earlier attempt may still arrive; this one: %v", failure.Error()))
-	case saved == nil:
-		return failure
-	case !manifest.IsAppliedExceptFor(current, desired, laterOperations):
-		return newNotSavedError(fmt.Errorf("--request-id %q: already used by version %d, which has other content",
-			r.requestID, saved.Version))
+		return nil, nil, newOutcomeUnknownError(fmt.Errorf("%w; this attempt: %s", err, failure.Error()))
+	case records == nil && r.ignoresConcurrentWrites && !wasSent:
+		return nil, nil, newOutcomeUnknownError(errors.New("an earlier attempt may still arrive; this one: " + failure.Error()))
+	case records == nil:
+		return nil, nil, failure
+	case records[0].Version > tenant.Version:
+		return r.resolveRetry(ctx, desired, failure) // The write arrived during the read.
 	}
-	if len(laterOperations) > 0 {
-		r.printWarning("an earlier attempt saved the file as version %d; the tenant has changed since", saved.Version)
+	plan, err := r.recoverPlan(current, desired, records)
+	if err == nil && len(records) > 1 {
+		r.printWarning("an earlier attempt saved the file as version %d; the tenant has changed since", records[0].Version)
 	}
-	object := output.Object{"tenant": desired.Tenant, "changes": []any{}, "request_id": r.requestID}
-	wait := &fathomv1.WaitForVersionRequest{TenantId: saved.TenantId, Version: saved.Version}
-	return r.finishWrite(ctx, wait, object, changesTable)
+	return plan, &fathomv1.WriteResponse{TenantId: records[0].TenantId, Version: records[0].Version}, err
 }
 
-// findSavedWrite returns the audit record of --request-id, or nil, and the operations of the later writes.
-func (r *applier) findSavedWrite(
-	ctx context.Context,
-) (_ *fathomv1.AuditRecord, laterOperations []*fathomv1.Operation, _ error) {
+// recoverPlan returns an error unless the first of records is an apply of desired.
+func (r *applier) recoverPlan(current, desired *manifest.Manifest, records []*fathomv1.AuditRecord) (*manifest.Plan, error) {
+	var operations []*fathomv1.Operation
+	for _, record := range records {
+		for _, change := range record.Changes {
+			operation := &fathomv1.Operation{}
+			if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal([]byte(change), operation); err != nil {
+				return nil, newOutcomeUnknownError(err)
+			}
+			operations = append(operations, operation)
+		}
+	}
+	saved := records[0]
+	plan, err := manifest.RecoverPlan(current, desired, manifest.SavedWrite{
+		Operations:      operations[:len(saved.Changes)],
+		LaterOperations: operations[len(saved.Changes):],
+		HasFingerprint:  strings.HasSuffix(saved.RequestId, r.fingerprint),
+	})
+	if err == nil {
+		return plan, nil
+	}
+	err = fmt.Errorf("--request-id %q: is that of version %d, but %w", r.requestID, saved.Version, err)
+	if errors.Is(err, manifest.ErrOtherContent) {
+		return nil, newNotSavedError(err)
+	}
+	return nil, newOutcomeUnknownError(err)
+}
+
+// listRecordsSinceRequest returns the audit record of --request-id and the later ones, oldest first, or nil.
+func (r *applier) listRecordsSinceRequest(ctx context.Context) (records []*fathomv1.AuditRecord, _ error) {
 	var newestTime, oldestTime time.Time
 	var gapErr error
 	for request := r.makeListRequest(input.DefaultPageSize, ""); ; request.PageSize = input.MaxPageSize {
 		page, err := r.client.ListAuditRecords(ctx, request)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		for _, record := range page.Records {
-			if record.RequestId == input.Trim(r.requestID) {
-				return record, laterOperations, gapErr
-			}
-			for _, change := range record.Changes {
-				operation := &fathomv1.Operation{}
-				if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal([]byte(change), operation); err != nil {
-					return nil, nil, err
-				}
-				laterOperations = append(laterOperations, operation)
+			if records = append(records, record); record.RequestId == input.Trim(r.requestID) {
+				slices.Reverse(records)
+				return records, gapErr
 			}
 			if oldestTime, err = time.Parse(time.RFC3339, record.Time); err != nil {
-				return nil, nil, err
+				return nil, err
 			} else if newestTime.IsZero() {
 				newestTime = oldestTime
 			}
@@ -93,7 +113,7 @@ func (r *applier) findSavedWrite(
 			gapErr = errors.New("the tenant's audit records are incomplete")
 		}
 		if request.PageToken = page.NextPageToken; request.PageToken == "" || newestTime.Sub(oldestTime) > maxRetryInterval {
-			return nil, nil, gapErr
+			return nil, gapErr
 		}
 	}
 }

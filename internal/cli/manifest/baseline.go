@@ -28,6 +28,8 @@ type Baseline struct {
 	Ports   string `yaml:"ports,omitempty"`
 	// EachPort is set if TenantID is.
 	EachPort portFingerprints `yaml:"each_port,omitempty" json:",omitempty"`
+	// Original is the baseline in the file, if this is that of a later apply.
+	Original *Baseline `yaml:"-" json:"-"`
 }
 
 // portFingerprints is indexed by port name. Its text form is NAME:FILE:STATE for each port, separated by spaces.
@@ -88,8 +90,10 @@ func fingerprintPortState(port *fathomv1.Port) string {
 // hasPortState reports whether the port with this name, which is nil if it does not exist, is as in the baseline.
 func (b *Baseline) hasPortState(name string, port *fathomv1.Port) bool {
 	state := b.EachPort[name].state
-	// Without the ID, only the version of its binding shows that a port was created again.
-	return state == fingerprintPortState(port) || port != nil && port.BoundVersion <= b.Version &&
+	// Without the ID, only the version of its binding shows that a port was created again. Version does not cover
+	// a port that an apply has changed since the export.
+	wasApplied := b.Original != nil && b.Original.EachPort[name].state != state
+	return state == fingerprintPortState(port) || port != nil && (wasApplied || port.BoundVersion <= b.Version) &&
 		state == fmt.Sprintf("%.4x", computeDigest(describePortState(port)))
 }
 
@@ -127,6 +131,9 @@ func (p *Plan) Advance(file *Manifest, tenantID uint64, results []*fathomv1.Oper
 	baseline.TenantID, baseline.Ports, baseline.EachPort = fmt.Sprint(tenantID), "", portFingerprints{}
 	for _, port := range *file.Ports {
 		state := fingerprintPortState(cmp.Or(written[port.Name], p.current.portMessages[port.Name]))
+		if p.isPortOutdated[port.Name] {
+			state = "outdated" // This matches no port.
+		}
 		baseline.EachPort[port.Name] = portFingerprint{fingerprintPortEntry(port), state}
 		if p.isPortKept[port.Name] {
 			baseline.EachPort[port.Name] = file.Exported.EachPort[port.Name]

@@ -2,7 +2,6 @@ package manifest
 
 import (
 	"cmp"
-	"slices"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model/input"
@@ -50,24 +49,4 @@ func (p *Plan) addExpectedIDs() {
 		}
 		isNamed[existing], isNamed[introduced] = true, true
 	}
-}
-
-// IsAppliedExceptFor reports whether current differs from file only in resources that operations have changed, and in
-// ports that an apply keeps.
-func IsAppliedExceptFor(current, file *Manifest, operations []*fathomv1.Operation) bool {
-	isChanged := map[resourceKey]bool{}
-	for _, operation := range operations {
-		existing, introduced := findTarget(operation)
-		isChanged[existing], isChanged[introduced] = true, true
-	}
-	for _, route := range *cmp.Or(file.Routes, new([]Route)) {
-		// The deletion of a port changes the routes to it.
-		if isChanged[resourceKey{"port", route.NextHop}] {
-			isChanged[resourceKey{"route", route.Name}] = true
-		}
-	}
-	desired, _ := keepPortsOfOthers(current, file)
-	plan := &Plan{current: current}
-	plan.compareManifests(desired)
-	return !slices.ContainsFunc(plan.Differences, func(d Difference) bool { return !isChanged[resourceKey{d.Kind, d.Name}] })
 }

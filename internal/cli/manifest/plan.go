@@ -28,6 +28,8 @@ type Plan struct {
 	// current is the state that Operations start from.
 	current    *Manifest
 	isPortKept map[string]bool
+	// isPortOutdated has the ports that others have changed between the write of a recovered plan and current.
+	isPortOutdated map[string]bool
 }
 
 // sectionDiff holds the resources of one section that differ.

@@ -1,0 +1,21 @@
+package manifest
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+)
+
+func TestFingerprintWithoutAnID(t *testing.T) {
+	port := &fathomv1.Port{Id: 7, Name: "db", Generation: 1, BoundVersion: 3}
+	state := fmt.Sprintf("%.4x", computeDigest(describePortState(port)))
+	baseline := &Baseline{Version: 3, EachPort: portFingerprints{"db": {state: state}}}
+	require.True(t, baseline.hasPortState("db", port))
+	baseline.Version = 2
+	require.False(t, baseline.hasPortState("db", port), "the port was created again after the export")
+	baseline.Original = &Baseline{Version: 2}
+	require.True(t, baseline.hasPortState("db", port), "an apply created the port")
+}

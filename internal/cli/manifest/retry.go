@@ -1,0 +1,109 @@
+package manifest
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/input"
+)
+
+// The errors of RecoverPlan.
+var (
+	ErrOtherContent   = errors.New("it has other content than the file")
+	ErrContentUnknown = errors.New("later writes hide whether it had the file's content; compare with --dry-run")
+)
+
+// Fingerprint identifies the tenant and the sections of a file.
+func (m *Manifest) Fingerprint() string {
+	return fmt.Sprintf("%.8X", computeDigest([]any{m.Tenant, m.Subnets, m.Ports, m.Rules, m.Routes}))
+}
+
+// SavedWrite is a write in a tenant's audit log.
+type SavedWrite struct {
+	Operations []*fathomv1.Operation
+	// LaterOperations has those of all later writes, oldest first.
+	LaterOperations []*fathomv1.Operation
+	// HasFingerprint is set if its request ID has the Fingerprint of the file in question.
+	HasFingerprint bool
+}
+
+// RecoverPlan returns a plan without operations, for Advance, if write made the tenant match file.
+func RecoverPlan(current, file *Manifest, write SavedWrite) (*Plan, error) {
+	saved := map[resourceKey]*fathomv1.Operation{}
+	for _, operation := range write.Operations {
+		existing, introduced := findTarget(operation)
+		saved[existing], saved[introduced] = operation, operation
+	}
+	// existedAfterWrite has the resources that later writes have changed.
+	existedAfterWrite := map[resourceKey]bool{}
+	for _, operation := range slices.Backward(write.LaterOperations) {
+		existing, introduced := findTarget(operation)
+		existedAfterWrite[introduced], existedAfterWrite[existing] = false, true
+	}
+	for _, route := range *cmp.Or(file.Routes, new([]Route)) {
+		// The deletion of a port changes the routes to it.
+		key := resourceKey{"route", route.Name}
+		if _, hasChanged := existedAfterWrite[key]; !hasChanged && existedAfterWrite[resourceKey{"port", route.NextHop}] {
+			existedAfterWrite[key] = true
+		}
+	}
+	plan := &Plan{current: current, isPortKept: map[string]bool{}, isPortOutdated: map[string]bool{}}
+	for key := range existedAfterWrite {
+		if key.kind == "port" {
+			plan.isPortOutdated[key.name] = true
+		}
+	}
+	_, kept := keepPortsOfOthers(current, file)
+	for _, difference := range kept {
+		if saved[resourceKey{"port", difference.Name}] == nil {
+			plan.isPortKept[difference.Name] = true
+		}
+	}
+	if write.HasFingerprint {
+		return plan, nil
+	}
+	comparison := &Plan{current: current}
+	comparison.compareManifests(file)
+	creations := file.indexCreations()
+	var err error
+	for _, difference := range comparison.Differences {
+		key := resourceKey{difference.Kind, difference.Name}
+		existed, hasChanged := existedAfterWrite[key]
+		switch creation := convertToCreation(saved[key]); {
+		case key.kind == "port" && plan.isPortKept[key.name]:
+		case !hasChanged, existed != (creations[key] != nil), existed && creation != nil && !creation.EqualVT(creations[key]):
+			return nil, ErrOtherContent
+		case existed && creation == nil:
+			err = ErrContentUnknown
+		}
+	}
+	return plan, err
+}
+
+// convertToCreation returns the creation of the resource that operation defines, or nil if it sets only some fields.
+func convertToCreation(operation *fathomv1.Operation) *fathomv1.Operation {
+	if update := operation.GetUpdateRule(); slices.Equal(update.GetUpdateFields(), input.RuleFields) {
+		return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: update.Rule}}
+	}
+	if existing, introduced := findTarget(operation); existing.name != "" || introduced.name == "" {
+		return nil
+	}
+	return operation
+}
+
+func (m *Manifest) indexCreations() map[resourceKey]*fathomv1.Operation {
+	plan := &Plan{}
+	plan.changeSubnets(sectionDiff[Subnet]{created: *cmp.Or(m.Subnets, new([]Subnet))})
+	plan.claimPorts(sectionDiff[Port]{created: slices.Clone(*cmp.Or(m.Ports, new([]Port)))})
+	plan.claimRoutes(sectionDiff[Route]{created: *cmp.Or(m.Routes, new([]Route))})
+	plan.changeRules(sectionDiff[Rule]{created: *cmp.Or(m.Rules, new([]Rule))})
+	creations := map[resourceKey]*fathomv1.Operation{}
+	for _, operation := range plan.Operations {
+		_, introduced := findTarget(operation)
+		creations[introduced] = operation
+	}
+	return creations
+}
