@@ -8,4 +8,6 @@ Found by a model reviewing the code. With a token that did not cover the tenant,
 
 **Test.** `TestDeletion/DeniedDELFails`.
 
-**Cost.** None.
+**Correction.** A model testing this fix found that any detached port made a denied `DEL` fail for good. `ADD` now records its port's ID in a file beside the agent's socket, and only that port or the container's attachment counts.
+
+**Cost.** One small file for each container.

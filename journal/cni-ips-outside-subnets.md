@@ -8,4 +8,6 @@ Found by a model reviewing the code. A container could request an address in any
 
 **Test.** `TestCNIPluginMatchesTheInterface/RequestedAddressIsInTheSubnets`.
 
+**Correction.** A model testing this fix found that any full subnet failed the dry run. The refusal's prefix now serves instead (`TestDeletion/RequestedAddressReplacesAPortInAFullSubnet`).
+
 **Cost.** One dry run for each subnet. A refused request makes two tenant versions.

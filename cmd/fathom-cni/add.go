@@ -40,6 +40,7 @@ func (p *plugin) addContainer(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read port %q: %w", p.portName, err)
 	}
+	p.saveRecord(port.Id)
 	err = p.waitForPort(ctx, write)
 	if err == nil && len(p.subnetAddresses) > 0 {
 		err = p.checkSubnets(ctx, port)

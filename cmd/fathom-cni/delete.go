@@ -35,16 +35,19 @@ func (p *plugin) deleteContainer(ctx context.Context) error {
 
 // ignoreAbsentPort returns err, the error of a read of the port, unless the port is known not to exist.
 func (p *plugin) ignoreAbsentPort(err error) error {
-	if connect.CodeOf(err) != connect.CodePermissionDenied {
-		return ignoreNotFound(err)
-	}
-	mayExist := p.agentErr != nil || slices.ContainsFunc(p.agentStatus.Ports, func(port *agentv1.Port) bool {
-		return port.State == "detached" || port.State == "attached" && port.Interface == p.arguments.IfName &&
-			(port.Netns == p.arguments.Netns || p.arguments.Netns == "")
-	})
-	if mayExist && !strings.Contains(err.Error(), input.DeletedTenantReason) {
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		portID := p.loadRecord()
+		mayExist := p.agentErr != nil || slices.ContainsFunc(p.agentStatus.Ports, func(port *agentv1.Port) bool {
+			return port.State != "inactive" &&
+				(port.PortId == portID || port.Device != "" && port.Interface == p.arguments.IfName && port.Netns == p.arguments.Netns)
+		})
+		if mayExist && !strings.Contains(err.Error(), input.DeletedTenantReason) {
+			return err
+		}
+	} else if connect.CodeOf(err) != connect.CodeNotFound {
 		return err
 	}
+	p.removeRecord(p.portName)
 	return nil
 }
 
@@ -59,6 +62,9 @@ func (p *plugin) deletePort(ctx context.Context, port *fathomv1.Port) error {
 	_, err := p.writeOperations(ctx, buildDeletion(port))
 	if err := errors.Join(ignoreNotFound(detachErr), ignoreNotFound(err)); err != nil {
 		return fmt.Errorf("delete port %q: %w", port.Name, err)
+	}
+	if err == nil {
+		p.removeRecord(port.Name)
 	}
 	return nil
 }

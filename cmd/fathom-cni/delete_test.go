@@ -121,6 +121,7 @@ func TestDeletion(t *testing.T) {
 		startInvocation(t, cluster, "permitted")
 		p, agent := startInvocation(t, cluster, "denied")
 		agent.ports = []*agentv1.Port{{PortId: recreatePort(t, *p), State: "detached"}}
+		p.saveRecord(agent.ports[0].PortId)
 		token, err := p.cluster.CreateToken(t.Context(),
 			&fathomv1.CreateTokenRequest{Name: "cni", Host: "host-1", Tenants: []string{"permitted"}})
 		require.NoError(t, err)
@@ -138,5 +139,20 @@ func TestDeletion(t *testing.T) {
 		}})
 		require.NoError(t, err)
 		require.NoError(t, p.deleteContainer(t.Context()))
+
+		t.Log("the detached port of another container is no reason to fail")
+		p.config.Tenant, p.portName = "denied", "other"
+		require.NoError(t, p.deleteContainer(t.Context()))
+	})
+	t.Run("RequestedAddressReplacesAPortInAFullSubnet", func(t *testing.T) {
+		p, _ := startInvocation(t, cluster, "full")
+		_, err := p.writeOperations(t.Context(), &fathomv1.Operation{
+			Kind: &fathomv1.Operation_CreateSubnet{CreateSubnet: &fathomv1.Subnet{Name: "full", Prefix: "10.1.0.0/30"}},
+		})
+		require.NoError(t, err)
+		p.config.Subnets = []string{"full", "subnet-1"}
+		recreatePort(t, *p)
+		_, err = p.createPort(t.Context(), addressRequest{IPs: []string{"10.0.0.50"}})
+		require.NoError(t, err)
 	})
 }

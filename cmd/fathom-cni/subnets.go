@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -12,6 +13,9 @@ import (
 	agentv1 "fathom.example/fathom/api/fathom/agent/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 )
+
+// fullSubnetPattern matches the network address in the refusal of an allocation.
+var fullSubnetPattern = regexp.MustCompile(`: subnet (\S+)/\d+ has no free address$`)
 
 // probeSubnets sets subnetAddresses. A host token cannot read a subnet, so a dry run finds an address of each.
 func (p *plugin) probeSubnets(ctx context.Context) error {
@@ -22,10 +26,15 @@ func (p *plugin) probeSubnets(ctx context.Context) error {
 			DryRun:     true,
 			Operations: []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreatePort{CreatePort: probe}}},
 		})
-		if err != nil {
+		var address string
+		if err == nil {
+			address = response.Results[0].GetPort().Addresses[0]
+		} else if match := fullSubnetPattern.FindStringSubmatch(err.Error()); match != nil {
+			address = match[1]
+		} else {
 			return err
 		}
-		p.subnetAddresses = append(p.subnetAddresses, netip.MustParseAddr(response.Results[0].GetPort().Addresses[0]))
+		p.subnetAddresses = append(p.subnetAddresses, netip.MustParseAddr(address))
 	}
 	return nil
 }

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"os"
+	"strconv"
+
+	"fathom.example/fathom/internal/agent/agentclient"
+)
+
+// A port's record is a file beside the agent's socket with the port's ID. With it, the agent's status shows whether the
+// port exists while the token may not read it. DEL works without a record, so errors are ignored.
+
+func (p *plugin) getRecordPath(portName string) string {
+	socketPath, _ := agentclient.ResolveSocketPath(p.config.Socket) // lockPort has reported a failure.
+	return socketPath + "." + portName
+}
+
+func (p *plugin) saveRecord(portID uint64) {
+	_ = os.WriteFile(p.getRecordPath(p.portName), strconv.AppendUint(nil, portID, 10), 0o600)
+}
+
+// loadRecord returns 0 without a record.
+func (p *plugin) loadRecord() uint64 {
+	content, _ := os.ReadFile(p.getRecordPath(p.portName))
+	portID, _ := strconv.ParseUint(string(content), 10, 64)
+	return portID
+}
+
+func (p *plugin) removeRecord(portName string) { _ = os.Remove(p.getRecordPath(portName)) }
