@@ -4,10 +4,12 @@ Found by a model testing the clients. A malformed subnet name beside `addresses`
 
 **Cause.** The plan validated in an empty catalog, which stopped at the first address, and ignored every refusal that depends on state.
 
-**Fix.** A replacement is tested on the cluster with a dry run of the deletion and the creation. Subnets, tenants, next hops and freed addresses that its dependencies in the same plan provide are left out of that test. The deletion repeats that dry run first. A port's replacement may have no unknown attribute but its tenant; in a new tenant, planned subnets must have its addresses. The cluster can still change between the deletion and the creation. A tainted resource, or a plan whose token may not write, gets no dry run.
+**Fix.** A replacement is tested on the cluster with a dry run of the deletion and the creation. Subnets, tenants, next hops and freed addresses that its dependencies in the same plan provide are left out of that test. The deletion repeats that dry run first. A port's replacement may have no unknown attribute but its tenant; in a new tenant, planned subnets must have its addresses. The cluster can still change between the deletion and the creation. A plan whose token may not write gets no dry run.
 
 **Test.** `TestInvalidReplacementDeletesNothing`, `TestReplacementInANewTenantIsValidated`.
 
 **Alternatives and mistakes.** One atomic write would close the remaining interval, but Terraform would show it as an update, and `prevent_destroy` would not apply.
 
-**Cost.** Three dry runs for each replacement. Some plans need two steps with `-target`.
+**Correction.** A model testing this fix found two more triggers. A tainted port is planned only as a creation, so an existing port of the same name now marks a replacement (`TestTaintedPortIsValidated`). A planned subnet that the replacement needs gets its own dry run, in which conflicts with resources that the plan deletes are ignored (`TestReplacementIsValidatedWithItsSubnet`).
+
+**Cost.** Three dry runs for each replacement, and a read for each new port. Some plans need two steps with `-target`.

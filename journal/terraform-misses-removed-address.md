@@ -8,4 +8,6 @@ Found by a model testing the clients. After another writer removed an allocated 
 
 **Test.** `TestPortKeepsItsIDAndTheAddressesOfItsSubnets`.
 
+**Correction.** A model testing this fix found that concurrent updates selected the same address. They now take turns (`TestConcurrentUpdatesAllocateDifferentAddresses`).
+
 **Cost.** One read for each subnet of each port with `subnets`, in every plan.

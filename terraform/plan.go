@@ -35,6 +35,7 @@ func (r *managedResource) ModifyPlan(
 	ctx context.Context, request resource.ModifyPlanRequest, response *resource.ModifyPlanResponse,
 ) {
 	if request.Plan.Raw.IsNull() {
+		r.provider.planned.addRelease(r.kind, getAttributes(ctx, request.State.Get, &response.Diagnostics))
 		return
 	}
 	result := outcome{private: response.Private, diagnostics: &response.Diagnostics}
@@ -48,8 +49,8 @@ func (r *managedResource) ModifyPlan(
 	if len(plan.prior) > 0 {
 		r.planIdentity(plan)
 		result.savePrivate(ctx, replacedKey, replacedResource{r.getTenant(plan.prior).name, plan.prior.getString("name")})
-	} else {
-		result.loadPrivate(ctx, replacedKey, &replaced)
+	} else if result.loadPrivate(ctx, replacedKey, &replaced); replaced.Name == "" {
+		replaced = r.findReplacedPort(ctx, plan.planned)
 	}
 	if r.kind.completePlan != nil {
 		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.kind.completePlan(ctx, r.provider.client, plan))

@@ -3,6 +3,7 @@ package main
 import (
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -20,17 +21,25 @@ type plannedResources struct {
 	// prefixes has those of changed subnets, and addresses those that changed ports release.
 	prefixes  []netip.Prefix
 	addresses []netip.Addr
+	// subnetChanges has the operations that give subnets their prefixes, by tenant.
+	subnetChanges map[string][]*fathomv1.Operation
+	// released has the keys "KIND/TENANT/NAME" of changed and deleted resources.
+	released sync.Map
 }
 
 func (p *plannedResources) addPlan(kind *resourceKind, plan *resourcePlan) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.names == nil {
-		p.names = map[string]bool{}
+		p.names, p.subnetChanges = map[string]bool{}, map[string][]*fathomv1.Operation{}
 	}
 	p.names[kind.name+"/"+input.Trim(plan.planned.getString("name"))] = len(plan.prior) == 0
 	if prefix, err := input.ParsePrefix("prefix", plan.planned.getString("prefix")); err == nil && kind == subnetKind {
 		p.prefixes = append(p.prefixes, prefix)
+		p.addSubnetChange(plan)
+	}
+	if len(plan.prior) > 0 && (len(plan.replacingPaths) > 0 || len(plan.planned.selectChanged(plan.prior, "prefix")) > 0) {
+		p.addRelease(kind, plan.prior)
 	}
 	if kind == portKind && len(plan.prior) > 0 {
 		released := attributes{"addresses": excludeAddresses(listAllAddresses(plan.prior), listAllAddresses(plan.planned))}
@@ -43,6 +52,11 @@ func (p *plannedResources) hasName(kind *resourceKind, name string) bool {
 	defer p.mutex.Unlock()
 	_, found := p.names[kind.name+"/"+input.Trim(name)]
 	return found
+}
+
+// mayRaiseQuota reports whether err is the refusal for a quota of a tenant that the plan changes.
+func (p *plannedResources) mayRaiseQuota(tenant string, err error) bool {
+	return p.hasName(tenantKind, tenant) && strings.Contains(err.Error(), "its quota")
 }
 
 func (p *plannedResources) createsTenant(name string) bool {

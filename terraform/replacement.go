@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"github.com/hashicorp/terraform-plugin-framework/types"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
@@ -64,11 +65,13 @@ func (r *managedResource) validateReplacement(
 		}
 	}
 	request.Operations = append(request.Operations, creation...)
-	for {
+	for hasOmittedValues := false; ; hasOmittedValues = true {
 		switch _, err := r.provider.client.Write(ctx, request); {
+		case err == nil && hasOmittedValues && r.kind == portKind:
+			return request, planned.validateSubnets(ctx, r.provider.client, request)
 		case err == nil:
 			return request, nil
-		case planned.hasName(tenantKind, request.Tenant) && strings.Contains(err.Error(), "its quota"):
+		case planned.mayRaiseQuota(request.Tenant, err):
 			return nil, nil
 		case !planned.omitProvidedValues(connect.CodeOf(err), creation[0]):
 			return nil, fmt.Errorf("the replacement of %q would fail after its deletion: %w; if another change of this "+
@@ -77,9 +80,22 @@ func (r *managedResource) validateReplacement(
 	}
 }
 
+// findReplacedPort returns the existing port that has the name of a planned one. Terraform plans a tainted resource
+// only as a creation.
+func (r *managedResource) findReplacedPort(ctx context.Context, planned attributes) replacedResource {
+	if r.kind == portKind && planned.isKnown("tenant") && planned.isKnown("name") {
+		if _, err := r.readResource(ctx, planned); err == nil {
+			return replacedResource{r.getTenant(planned).name, planned.getString("name")}
+		}
+	}
+	return replacedResource{}
+}
+
 func (r *managedResource) planReplacement(
 	ctx context.Context, replaced replacedResource, plan *resourcePlan, result outcome,
 ) error {
+	r.provider.planned.addRelease(r.kind,
+		attributes{"tenant": types.StringValue(replaced.Tenant), "name": types.StringValue(replaced.Name)})
 	request, err := r.validateReplacement(ctx, replaced, plan)
 	if err != nil {
 		return err

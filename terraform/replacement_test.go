@@ -165,3 +165,35 @@ func TestInForceCoversEveryHost(t *testing.T) {
 	requirePending("fathom_port.db")
 	requirePending("fathom_rule.deny")
 }
+
+func TestReplacementIsValidatedWithItsSubnet(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	configure := func(name, prefix string) string {
+		return fmt.Sprintf("resource \"fathom_subnet\" %[1]q {\ntenant = \"acme\"\nname = %[1]q\nprefix = %q\n}", name, prefix) +
+			strings.Replace(dualStackPort, `"subnet-2"`, "fathom_subnet."+name+".name", 1)
+	}
+	w.applyConfiguration(configure("first", "10.1.0.0/24"))
+	t.Log("the new subnet may overlap one that the plan deletes")
+	w.applyConfiguration(configure("second", "10.1.0.0/16"))
+	expectedVersion := w.getTenantVersion()
+	w.requireFailure(configure("third", "10.0.0.0/25"), "overlaps subnet subnet-1")
+	require.Equal(t, expectedVersion, w.getTenantVersion())
+}
+
+func TestTaintedPortIsValidated(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	w.applyConfiguration(dualStackPort)
+	w.runCommand("tofu taint fathom_port.db && bin/fathom host cordon host-1")
+	w.requireFailure(dualStackPort, "cordoned")
+	w.runCommand("bin/fathom port get db -t acme && bin/fathom host uncordon host-1")
+	require.Contains(t, w.applyConfiguration(dualStackPort), "1 destroyed")
+}
+
+func TestConcurrentUpdatesAllocateDifferentAddresses(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	configuration := strings.NewReplacer(`= "db"`, `= "db-${count.index}"`+"\ncount = 8", "10.0.0.10", "10.0.0.1${count.index}").
+		Replace(dualStackPort)
+	w.applyConfiguration(configuration)
+	w.runCommand("for index in $(seq 0 7); do bin/fathom port update db-$index -t acme --address 10.0.0.1$index; done")
+	require.Contains(t, w.applyConfiguration(configuration), "8 changed")
+}

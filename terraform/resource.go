@@ -164,6 +164,8 @@ func (r *managedResource) Update(
 	prior := getAttributes(ctx, request.State.Get, &response.Diagnostics)
 	result := outcome{&response.State, response.Private, &response.Diagnostics}
 	if r.kind == portKind && planned[allocatedAttribute].IsUnknown() {
+		r.provider.allocationMutex.Lock()
+		defer r.provider.allocationMutex.Unlock()
 		plan := &resourcePlan{prior: prior, planned: planned, removedAddresses: result.loadRemovedAddresses(ctx)}
 		if addError(&response.Diagnostics, "The allocation failed", selectFreeAddresses(ctx, r.provider.client, plan)) {
 			return
