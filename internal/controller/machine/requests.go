@@ -130,13 +130,13 @@ func (b *base) isExpired(a attempt) bool {
 	return a.header.EarliestSendClockMs != nil && b.requests.IsAttemptExpired(a.header.GetEarliestSendClockMs())
 }
 
-// isRequestIDUsed reports whether another request has the attempt's ID, unless that was for a deleted namesake.
+// isRequestIDUsed reports whether another request has the attempt's ID, unless that is older than its token's tenant.
 func (b *base) isRequestIDUsed(a attempt) bool {
 	if b.requests.FindAny(a.getTenantKey()) != nil {
 		return true
 	}
 	other := b.requests.FindAny(requestlog.Key(a.header.GetKey()))
-	return other != nil && !a.isForeign(other) && cmp.Or(getTenantID(other), a.tenantID) == a.tenantID
+	return other != nil && !a.isForeign(other)
 }
 
 func (b *base) executeAndRetain(

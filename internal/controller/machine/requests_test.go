@@ -76,7 +76,6 @@ func TestTenantCanUseTheRequestIDsOfItsDeletedNamesake(t *testing.T) {
 	boot := m.newWrite("boot", newPortCreation("web", ""))
 	otherContent := m.newWrite("boot", newPortCreation("db", ""))
 	first := m.applyWrite(boot)
-	require.Nil(t, m.applyWrite(m.newWrite("step-2", newPortCreation("cache", ""))).Error)
 	for step := range 3 {
 		tenantID := m.recreateTenant(fmt.Sprint("step-", step))
 		boot.TokenTenantId = 0
@@ -89,6 +88,14 @@ func TestTenantCanUseTheRequestIDsOfItsDeletedNamesake(t *testing.T) {
 		require.True(t, saved.EqualVT(m.applyWrite(boot)))
 		require.Contains(t, m.applyWrite(otherContent).Error.GetMessage(), "different content")
 	}
+}
+
+// A tool that plans again sends other content when it retries.
+func TestOperatorCannotRepeatARequestIDInARecreatedTenant(t *testing.T) {
+	m := newTestTenants(t)
+	require.Nil(t, m.applyWrite(m.newWrite("apply", newPortCreation("web", ""))).Error)
+	m.recreateTenant("delete")
+	require.Contains(t, m.applyWrite(m.newWrite("apply", newPortCreation("db", ""))).Error.GetMessage(), "different content")
 }
 
 func TestHostTokenGetsNoRetainedResultAboutAnotherHost(t *testing.T) {
