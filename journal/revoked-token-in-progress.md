@@ -11,6 +11,8 @@ local table shows that the token has ended, also by expiry. From feature version
 the barrier of a cordon in each shard that the token may change. A write carries the index at which its token was valid. If a barrier has overtaken it, the
 controller checks it again and resubmits it.
 
+A model testing the core also found that a revoked token's waits kept all of its tenant's 256 calls. Waits now end, and write streams stop counting.
+
 **Rejected.** A full check at the headers, the body and the response would cost a distant controller three read barriers, so only one check of each call is
 full. A list of revoked tokens in each shard would need its own expiry.
 

@@ -77,6 +77,24 @@ func TestRevocationEndsCallsInProgress(t *testing.T) {
 		})
 	}
 
+	t.Run("Streams", func(t *testing.T) {
+		caller := c.createHTTPClient(t, &fathomv1.CreateTokenRequest{Name: "streams", Tenant: "acme"})
+		service := fathomv1connect.NewNetworkServiceClient(caller, caller.baseURL)
+		const maxTenantCalls = 256
+		for range maxTenantCalls {
+			stream := openWriteStream(t.Context(), t, service)
+			t.Cleanup(func() { _ = stream.CloseRequest() })
+		}
+		revokeToken("streams")
+		// The streams would end by themselves after 45 s.
+		ctx, cancel := context.WithTimeout(ctx, testTimeout/2)
+		defer cancel()
+		valid := c.newTenantClient(t, "acme")
+		waitUntil(t, func(collect *assert.CollectT) {
+			require.NoError(collect, getError(valid.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: "acme"})))
+		})
+	})
+
 	t.Run("Fence", func(t *testing.T) {
 		caller := c.createHTTPClient(t, &fathomv1.CreateTokenRequest{Name: "host", Host: "absent", Tenants: []string{"acme"}})
 		caller.beforeBody = sync.OnceFunc(func() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -53,7 +54,8 @@ func (a *authenticator) requireToken(next http.Handler, errorWriter *connect.Err
 			_ = errorWriter.Write(writer, request, convertWriteError(newNotSavedError(err)))
 			return
 		}
-		defer a.callCounts.Release(caller.getAccountID(), 1)
+		releaseCall := sync.OnceFunc(func() { a.callCounts.Release(caller.getAccountID(), 1) })
+		defer releaseCall()
 		body := &chargedBody{
 			ReadCloser:    request.Body,
 			authenticator: a,
@@ -62,6 +64,12 @@ func (a *authenticator) requireToken(next http.Handler, errorWriter *connect.Err
 		}
 		defer body.finishMessage()
 		ctx := context.WithValue(request.Context(), callerKey{}, caller)
+		if body.isStream {
+			// The stream of a token that has ended stays open, so that each write gets an outcome. It no longer counts.
+			valid, stopPolling := cancelOnCondition(ctx, tokenCheckInterval, func() bool { return a.shards.checkLocalToken(ctx) != nil })
+			defer stopPolling()
+			context.AfterFunc(valid, releaseCall)
+		}
 		request = request.WithContext(context.WithValue(ctx, chargedBodyKey{}, body))
 		request.Body = body
 		next.ServeHTTP(chargedWriter{writer, writer.(http.Flusher), &a.responseBytes, caller.getAccountID()}, request)
