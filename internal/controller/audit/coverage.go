@@ -140,6 +140,17 @@ func (s *Store) GetCoverage() *commandv1.AuditCoverage {
 	return s.coverage.CloneVT()
 }
 
+// HasReached reports whether the store has followed the shard's log up to index in epoch.
+func (s *Store) HasReached(shardIndex int, epoch, index uint64) bool {
+	if s == nil {
+		return true
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	last := findShard(s.coverage, shardIndex).GetLast()
+	return comparePositions(last, &commandv1.AuditPosition{Epoch: epoch, Index: index}) >= 0
+}
+
 // IsCopying reports whether the store has yet to copy entries of the shard that it has skipped or lost.
 // The merging of stores that the previous release wrote does not count, because all controllers do that at once.
 func (s *Store) IsCopying(shardIndex int) bool {

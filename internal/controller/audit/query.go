@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -172,7 +173,9 @@ func MergePages(query *commandv1.AuditQuery, pages []*commandv1.AuditPage) *comm
 			merged.NextCursor = cursor
 		}
 	}
-	compareEntries := func(a, b *commandv1.AuditEntry) int { return compareKeys(getUniqueKey(a), getUniqueKey(b)) }
+	compareEntries := func(a, b *commandv1.AuditEntry) int {
+		return cmp.Or(compareKeys(getKey(a), getKey(b)), cmp.Compare(a.GetUnixMs(), b.GetUnixMs()))
+	}
 	merged.Entries = slices.DeleteFunc(merged.Entries, func(entry *commandv1.AuditEntry) bool {
 		return merged.NextCursor != nil && compareKeys(getKey(entry), merged.NextCursor) > 0
 	})

@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"fmt"
 	"time"
 
 	"fathom.example/fathom/internal/controller/raftnode"
@@ -10,17 +9,12 @@ import (
 // FindLastGenerationTime returns the time from which an epoch gives every port in a stopped controller's data
 // directory a higher generation than it has there. Generations jump to the epoch in Unix seconds, so that time is in
 // the future if a port has moved more than once per second since the previous epoch.
-func FindLastGenerationTime(directory, clusterID string, shardCount int) (_ time.Time, err error) {
-	defer func() {
-		// An entry that stops every controller may be the reason for the restore.
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%v", cause)
-		}
-	}()
+func FindLastGenerationTime(directory, clusterID string, shardCount int) (time.Time, error) {
 	var generation uint32
 	for shardIndex := 1; shardIndex < shardCount; shardIndex++ {
 		tenants := NewTenants(shardIndex, shardCount, discardingPublisher{})
-		if err := raftnode.LoadShard(directory, clusterID, shardIndex, tenants); err != nil {
+		replay := func() error { return raftnode.LoadShard(directory, clusterID, shardIndex, tenants) }
+		if err := replayWithoutPanic(replay); err != nil {
 			return time.Time{}, err
 		}
 		if tenants.position.Index > 0 && tenants.position.Epoch == 0 {

@@ -45,6 +45,13 @@ func (h *History) CollectRevocations(discarded ...*History) (*commandv1.Revocati
 	if h.tokens.Merge(revocations.OperatorTokens, revocations.TokenIds).GetOldestPermanentOperator() == nil {
 		return nil, ErrNoOperator
 	}
+	// If this epoch never starts, the next one applies the payload to a state that may lack the operators of h.
+	_, tokens := h.tokens.Capture()
+	for _, own := range tokens {
+		if token.IsPermanentOperator(own) && !containsSorted(ledger.TokenIds, own.GetId()) {
+			revocations.OperatorTokens = append(revocations.OperatorTokens, own)
+		}
+	}
 	h.addPacketKeys(revocations, histories)
 	return revocations, nil
 }

@@ -147,3 +147,12 @@ func TestRecoveryFencesAHostThatOnlyAnotherSurvivorHas(t *testing.T) {
 	host, _ := ahead.registry.Replica().Host(hostID)
 	require.True(t, host.Fenced)
 }
+
+func TestPayloadOfAnAbandonedRestoreLeavesAnOperatorInAnOlderBackup(t *testing.T) {
+	s := newTestSystem(t, feature.Version3)
+	older := s.clone()
+	s.runCommand(`create_token {name: "replacement"}`)
+	s.runCommand(`revoke_token_name: %q`, token.InitialName)
+	older.ApplyEpochPayload(s.clone().buildPayload(s.History))
+	require.Equal(t, "replacement", older.tokens.GetOldestPermanentOperator().GetName())
+}
