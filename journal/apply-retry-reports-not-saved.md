@@ -10,4 +10,6 @@ Found by a model testing the clients. After exit code 4 and another writer's cha
 
 **Alternatives and mistakes.** Resending a request stored in the cache directory does not help a retry on another machine, or after the result has expired.
 
+**Later finds.** A model testing this fix still got exit code 3 with a host that the token cannot see, and after a write between the first attempt's read and write. Only a difference that the saved write rules out now means other content (`TestRuleOfAnEarlierWriterIsNoOtherContent`, `OperatorExportWithTenantToken`).
+
 **Cost.** A failed `apply --request-id` reads up to an hour of the tenant's audit records.

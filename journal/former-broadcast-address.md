@@ -10,4 +10,6 @@ Found by a model trying public bug reports. After a /29 grew, guests with the ol
 
 **Alternatives and mistakes.** Skipping every address that could have been a broadcast address needs no state, but changes every tenant's allocations.
 
+**Later finds.** A model testing this fix showed that `apply` clears a port's addresses before a growth, so the subnet looked empty. Such ports now count (`TestGrowthReservesTheBroadcastAddressWhileAddressesAreCleared`).
+
 **Cost.** One address for each growth, and a field in snapshots.

@@ -123,10 +123,16 @@ func checkExportOfDeletedTenant(t *testing.T) {
 func checkOperatorExportWithTenantToken(t *testing.T) {
 	requireSuccess(t, "tenant create shared --subnet 10.0.0.0/24", "{}")
 	requireSuccess(t, "port create web -t shared --host host-1 --tag blue", "{}")
+	requireSuccess(t, "port create db -t shared --host host-3 --tag red", "{}")
 	file := exportFile(t, "shared")
+	unedited := strings.Replace(file.content, "rules:\n", addedRule, 1)
 	t.Setenv("FATHOM_TOKEN", requireSuccess(t, "token create shared -t shared", "{}")["secret"].(string))
-	file.applyEdit("rules:\n", addedRule).requireFields(t, 0, `{"version": 3}`)
-	file.applyEdit("[blue]", "[green]").requireFields(t, 0, `{"version": 4}`)
+	file.applyEdit("rules:\n", addedRule).requireFields(t, 0, `{"version": 4}`)
+	file.applyEdit("[blue]", "[green]").requireFields(t, 0, `{"version": 5}`)
+	for range 2 {
+		runCommand(t, "apply -f - -o json --request-id own", strings.Replace(unedited, "[red]", "[white]", 1)).
+			requireFields(t, 0, `{"version": 6}`)
+	}
 	require.Equal(t, ExitNotSaved, file.applyEdit("host-1", "host-2").exitCode)
 }
 

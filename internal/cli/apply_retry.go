@@ -34,8 +34,8 @@ func (r *applier) resolveRetry(
 		return nil, nil, failure
 	}
 	tenant, current, err := r.readTenant(ctx, r.selectPortReader(desired))
-	hasExisted := errors.Is(failure, errTenantDeleted) || r.expectedVersion != 0 ||
-		strings.Contains(failure.Error(), "request_id: already used")
+	isRequestIDUsed := strings.Contains(failure.Error(), "request_id: already used")
+	hasExisted := errors.Is(failure, errTenantDeleted) || r.expectedVersion != 0 || isRequestIDUsed
 	if connect.CodeOf(err) == connect.CodeNotFound && !hasExisted {
 		return nil, nil, failure
 	}
@@ -49,6 +49,9 @@ func (r *applier) resolveRetry(
 		return nil, nil, newOutcomeUnknownError(fmt.Errorf("%w; this attempt: %s", err, failure.Error()))
 	case records == nil && r.ignoresConcurrentWrites && !wasSent:
 		return nil, nil, newOutcomeUnknownError(errors.New("an earlier attempt may still arrive; this one: " + failure.Error()))
+	case records == nil && (isRequestIDUsed || errors.Is(failure, errTenantDeleted)):
+		return nil, nil, newOutcomeUnknownError(errors.New(
+			"an earlier attempt may have changed a deleted tenant of this name; this one: " + failure.Error()))
 	case records == nil:
 		return nil, nil, failure
 	case records[0].Version > tenant.Version:

@@ -13,7 +13,7 @@ import (
 // The errors of RecoverPlan.
 var (
 	ErrOtherContent   = errors.New("it has other content than the file")
-	ErrContentUnknown = errors.New("later writes hide whether it had the file's content; compare with --dry-run")
+	ErrContentUnknown = errors.New("other writes hide whether it had the file's content; compare with --dry-run")
 )
 
 // Fingerprint identifies the tenant and the sections of a file.
@@ -28,6 +28,8 @@ type SavedWrite struct {
 	LaterOperations []*fathomv1.Operation
 	// HasFingerprint is set if its request ID has the Fingerprint of the file in question.
 	HasFingerprint bool
+	// IsUnconditional is set if the write did not require the sections that it changed to be as its plan had read them.
+	IsUnconditional bool
 }
 
 // RecoverPlan returns a plan without operations, for Advance, if write made the tenant match file.
@@ -65,22 +67,47 @@ func RecoverPlan(current, file *Manifest, write SavedWrite) (*Plan, error) {
 	if write.HasFingerprint {
 		return plan, nil
 	}
-	comparison := &Plan{current: current}
-	comparison.compareManifests(file)
 	creations := file.indexCreations()
+	isSectionChecked := map[string]bool{}
+	for key, operation := range saved {
+		if key.name != "" && convertToCreation(operation) != nil && creations[key] == nil {
+			return nil, ErrOtherContent
+		}
+		isSectionChecked[key.kind] = key.kind != "port" && !write.IsUnconditional
+	}
+	comparison := &Plan{current: current}
+	comparison.compareManifests(file.omitHiddenHosts(current, saved))
 	var err error
 	for _, difference := range comparison.Differences {
 		key := resourceKey{difference.Kind, difference.Name}
 		existed, hasChanged := existedAfterWrite[key]
-		switch creation := convertToCreation(saved[key]); {
+		creation := convertToCreation(saved[key])
+		differed := !hasChanged || existed != (creations[key] != nil) || creation != nil && !creation.EqualVT(creations[key])
+		switch {
 		case key.kind == "port" && plan.isPortKept[key.name]:
-		case !hasChanged, existed != (creations[key] != nil), existed && creation != nil && !creation.EqualVT(creations[key]):
+		case differed && (saved[key] != nil || isSectionChecked[key.kind]):
 			return nil, ErrOtherContent
-		case existed && creation == nil:
+		case differed, existed && creation == nil:
+			// Another writer may have changed the resource between the plan and the write, or later.
 			err = ErrContentUnknown
 		}
 	}
 	return plan, err
+}
+
+// omitHiddenHosts returns m without the hosts that a tenant's token cannot see, of the ports that saved has updated.
+func (m *Manifest) omitHiddenHosts(current *Manifest, saved map[resourceKey]*fathomv1.Operation) *Manifest {
+	visible := *m
+	if m.Ports != nil {
+		visible.Ports = new(convertEach(*m.Ports, func(port Port) Port {
+			if message := current.portMessages[port.Name]; message.GetHost() == "" && message.GetGeneration() > 0 &&
+				saved[resourceKey{"port", port.Name}].GetUpdatePort() != nil {
+				port.Host = ""
+			}
+			return port
+		}))
+	}
+	return &visible
 }
 
 // convertToCreation returns the creation of the resource that operation defines, or nil if it sets only some fields.

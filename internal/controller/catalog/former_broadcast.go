@@ -42,9 +42,9 @@ func (w *write) changeReservation(bits uint32, delta int32) {
 	w.onRollback(func() { w.usage.countAllocation(subnet, address, -delta) })
 }
 
-// recordFormerBroadcast reserves the broadcast address of previous, a subnet before its growth, if it has ports.
+// recordFormerBroadcast reserves the broadcast address of previous, a subnet before its growth.
 func (w *write) recordFormerBroadcast(previous model.Route) {
-	if w.featureVersion < feature.Version4 || previous.Prefix.Addr().Is6() || w.usage.addressCounts[previous.ID] == 0 {
+	if w.featureVersion < feature.Version4 || previous.Prefix.Addr().Is6() {
 		return
 	}
 	bits := computeBroadcastBits(previous.Prefix)

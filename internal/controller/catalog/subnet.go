@@ -127,21 +127,26 @@ func (w *write) replaceDNSSettings(entry nameEntry, servers []string, searchDoma
 
 func (w *write) replaceSubnetPrefix(entry nameEntry, value string) error {
 	previous := w.getRoute(entry)
-	w.removeFormerBroadcasts(previous)
+	prefix, _ := input.ParsePrefix("prefix", value) // parseSubnetPrefix reports the error.
+	isGrowth := prefix.Addr() == previous.Prefix.Addr() && prefix.Bits() <= previous.Prefix.Bits()
+	// A port whose addresses this write has cleared may return to the subnet.
+	keepsGuests := isGrowth && (w.usage.addressCounts[entry.id] > 0 || len(w.clearedPortIDs) > 0)
+	if !keepsGuests {
+		w.removeFormerBroadcasts(previous)
+	}
 	w.removeRoute(previous)
 	prefix, err := w.parseSubnetPrefix("prefix", value)
 	if err != nil {
 		return err
 	}
 	// Guests keep their router address, and allocated offsets keep their meaning.
-	if w.usage.addressCounts[entry.id] > 0 &&
-		(prefix.Addr() != previous.Prefix.Addr() || prefix.Bits() > previous.Prefix.Bits()) {
+	if w.usage.addressCounts[entry.id] > 0 && !isGrowth {
 		return input.NewError(input.FailedPrecondition, "prefix", prefix,
 			"subnet %s (%s) has ports, so it can only grow and must keep its network address", entry.name,
 			previous.Prefix)
 	}
 	w.insertRoute(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: previous.DNS})
-	if prefix != previous.Prefix {
+	if keepsGuests && prefix != previous.Prefix {
 		w.recordFormerBroadcast(previous)
 	}
 	return nil

@@ -52,3 +52,14 @@ func TestRenamedSubnetIsListedOnce(t *testing.T) {
 		requireRefusal(t, err, input.InvalidArgument, "page_token")
 	}
 }
+
+func TestGrowthReservesTheBroadcastAddressWhileAddressesAreCleared(t *testing.T) {
+	shard := newTestShard(t, "10.0.0.0/30")
+	createPort(t, shard, "older")
+	for _, prefix := range []string{"10.0.0.0/29", "10.0.0.0/28"} {
+		mustWrite(t, shard, `{"update_port": {"name": "older", "update_fields": ["addresses"]}}`,
+			`{"update_subnet": {"name": "subnet-1", "prefix": "`+prefix+`"}}`,
+			`{"update_port": {"name": "older", "addresses": ["10.0.0.2"]}}`)
+	}
+	require.Equal(t, []string{"10.0.0.4"}, createPort(t, shard, "newer").Addresses)
+}
