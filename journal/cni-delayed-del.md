@@ -8,4 +8,6 @@ Found by a model testing the clients. The write of a timed-out `DEL` arrived aft
 
 **Test.** `TestDeletion/DelayedWriteKeepsTheNextPort` and `DELKeepsAPortAttachedSinceItsStart`.
 
+**Later finds.** A model testing this fix showed that the second search for the interface, after a delayed read, matched the next `ADD`'s alias. It now matches only an interface without one (`TestPortSelectsOnlyAnUnmarkedInterface`).
+
 **Cost.** None.

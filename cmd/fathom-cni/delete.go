@@ -30,7 +30,7 @@ func (p *plugin) deleteContainer(ctx context.Context) error {
 			return interfaceErr
 		}
 	}
-	return errors.Join(p.deleteInterface(port), p.deletePort(ctx, port))
+	return errors.Join(interfaceErr, p.deleteInterface(port), p.deletePort(ctx, port))
 }
 
 // ignoreAbsentPort returns err, the error of a read of the port, unless the port is known not to exist.

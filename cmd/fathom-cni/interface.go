@@ -55,15 +55,20 @@ func (p *plugin) markInterface(handle *netlink.Handle, link netlink.Link) error 
 	return handle.LinkSetAlias(link, p.portName)
 }
 
+// ownsInterface matches the alias if port is nil. Otherwise it matches the interface that an interrupted ADD of port
+// has left without an alias.
+func (p *plugin) ownsInterface(link *netlink.LinkAttrs, port *fathomv1.Port) bool {
+	if port == nil {
+		return link.Alias == p.portName
+	}
+	return link.Alias == "" && link.HardwareAddr.String() == port.Mac
+}
+
 // deleteInterface spares another network's interface, because a runtime also calls DEL after ADD found the name in use.
-// An interrupted ADD leaves no alias; port, unless nil, then identifies the interface by its MAC.
+// port is as for ownsInterface.
 func (p *plugin) deleteInterface(port *fathomv1.Port) error {
 	err := p.runOnInterface(func(handle *netlink.Handle, link netlink.Link) error {
-		if link == nil {
-			return nil
-		}
-		isUnmarked := port != nil && link.Attrs().Alias == "" && link.Attrs().HardwareAddr.String() == port.Mac
-		if link.Attrs().Alias != p.portName && !isUnmarked {
+		if link == nil || !p.ownsInterface(link.Attrs(), port) {
 			return nil
 		}
 		return handle.LinkDel(link)
