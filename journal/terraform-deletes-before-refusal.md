@@ -12,4 +12,6 @@ Found by a model testing the clients. A malformed subnet name beside `addresses`
 
 **Correction.** A model testing this fix found two more triggers. A tainted port is planned only as a creation, so an existing port of the same name now marks a replacement (`TestTaintedPortIsValidated`). A planned subnet that the replacement needs gets its own dry run, in which conflicts with resources that the plan deletes are ignored (`TestReplacementIsValidatedWithItsSubnet`).
 
+**Later finds.** A renamed subnet was replaced, which failed for a port outside Terraform after the managed ports were deleted. It is now renamed in place (`TestSubnetInUseIsRenamed`). Two ports that request one address are refused in the plan (`TestRequestedAddresses`). A replaced tenant with resources outside Terraform still fails after its managed resources are deleted.
+
 **Cost.** Three dry runs for each replacement, and a read for each new port. Some plans need two steps with `-target`.

@@ -8,4 +8,6 @@ Found by a model testing the clients. A port with `addresses` and `subnets` got 
 
 **Test.** `TestPortKeepsItsIDAndTheAddressesOfItsSubnets`.
 
+**Later finds.** An address that a later edit replaced stayed as an allocated one. It now stays only if the subnet needs it (`TestRequestedAddresses`).
+
 **Cost.** None.

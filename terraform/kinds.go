@@ -18,7 +18,8 @@ var resourceKinds = []*resourceKind{tenantKind, subnetKind, portKind, ruleKind, 
 var tenantAttribute = newRequiredString("The id or name of the tenant. With the id, replacing the tenant replaces this too.")
 
 var subnetKind = &resourceKind{
-	name: "subnet",
+	name:        "subnet",
+	isRenamable: true,
 	definitions: map[string]schema.Attribute{
 		"tenant":         tenantAttribute,
 		"prefix":         newRequiredString("An IPv4 or IPv6 prefix. A subnet with ports can only grow."),
@@ -39,7 +40,10 @@ var subnetKind = &resourceKind{
 	},
 	buildUpdate: func(planned, prior attributes) []*fathomv1.Operation {
 		changed := planned.selectChanged(prior, "prefix", "dns_servers", "search_domain")
-		update := &fathomv1.UpdateSubnet{Name: planned.getString("name"), UpdateFields: changed.listNames()}
+		update := &fathomv1.UpdateSubnet{Name: prior.getString("name"), UpdateFields: changed.listNames()}
+		if !planned.hasSameName(prior) {
+			update.NewName, update.UpdateFields = planned.getString("name"), append(update.UpdateFields, "new_name")
+		}
 		fillMessage(update, changed)
 		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateSubnet{UpdateSubnet: update}}}
 	},

@@ -60,6 +60,9 @@ func (r *managedResource) ModifyPlan(
 		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.validateAttributes(plan.planned))
 		r.provider.planned.addPlan(r.kind, plan)
 	}
+	if hasChanged && r.kind == portKind && !response.Diagnostics.HasError() {
+		addError(&response.Diagnostics, "Invalid port", r.provider.planned.claimAddresses(plan.configured, replaced.Tenant))
+	}
 	if replaced.Name != "" && !response.Diagnostics.HasError() {
 		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.planReplacement(ctx, replaced, plan, result))
 	}

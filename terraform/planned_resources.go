@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"strings"
@@ -25,6 +26,8 @@ type plannedResources struct {
 	subnetChanges map[string][]*fathomv1.Operation
 	// released has the keys "KIND/TENANT/NAME" of changed and deleted resources.
 	released sync.Map
+	// requesters maps "TENANT/ADDRESS" to the name of the changed port that requests the address.
+	requesters sync.Map
 }
 
 func (p *plannedResources) addPlan(kind *resourceKind, plan *resourcePlan) {
@@ -38,7 +41,7 @@ func (p *plannedResources) addPlan(kind *resourceKind, plan *resourcePlan) {
 		p.prefixes = append(p.prefixes, prefix)
 		p.addSubnetChange(plan)
 	}
-	if len(plan.prior) > 0 && (len(plan.replacingPaths) > 0 || len(plan.planned.selectChanged(plan.prior, "prefix")) > 0) {
+	if len(plan.prior) > 0 && (len(plan.replacingPaths) > 0 || len(plan.planned.selectChanged(plan.prior, "name", "prefix")) > 0) {
 		p.addRelease(kind, plan.prior)
 	}
 	if kind == portKind && len(plan.prior) > 0 {
@@ -52,6 +55,22 @@ func (p *plannedResources) hasName(kind *resourceKind, name string) bool {
 	defer p.mutex.Unlock()
 	_, found := p.names[kind.name+"/"+input.Trim(name)]
 	return found
+}
+
+// claimAddresses refuses a configured address that another changed port requests. previousTenant, which is "" unless
+// the port is replaced, stands for an unknown tenant.
+func (p *plannedResources) claimAddresses(configured attributes, previousTenant string) error {
+	tenant, name := parseReference(configured.getString("tenant")).name, configured.getString("name")
+	if name == "" || tenant+previousTenant == "" {
+		return nil
+	}
+	for _, address := range parseAddresses(configured.getStrings("addresses")) {
+		key := cmp.Or(tenant, "successor of "+previousTenant) + "/" + address.String()
+		if other, _ := p.requesters.LoadOrStore(key, name); other != name {
+			return input.NewError(input.AlreadyExists, "addresses", address, "is also requested by port %s", other)
+		}
+	}
+	return nil
 }
 
 // mayRaiseQuota reports whether err is the refusal for a quota of a tenant that the plan changes.

@@ -41,7 +41,7 @@ func (p *plannedResources) addSubnetChange(plan *resourcePlan) {
 	case !plan.planned.isKnown("name"):
 	case len(plan.prior) == 0:
 		p.subnetChanges[tenant] = append(p.subnetChanges[tenant], subnetKind.buildCreation(plan.planned)...)
-	case len(plan.replacingPaths) == 0 && !plan.planned["prefix"].Equal(plan.prior["prefix"]):
+	case len(plan.replacingPaths) == 0 && len(plan.planned.selectChanged(plan.prior, "name", "prefix")) > 0:
 		p.subnetChanges[tenant] = append(p.subnetChanges[tenant], subnetKind.buildUpdate(plan.planned, plan.prior)...)
 	}
 }

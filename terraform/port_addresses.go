@@ -75,14 +75,15 @@ func planAllocatedAddresses(ctx context.Context, fathom *client.Client, plan *re
 			return nil, err
 		}
 		prefix, _ := netip.ParsePrefix(subnet.GetPrefix()) // That of an absent subnet contains no address.
+		needsAllocation := !slices.ContainsFunc(parseAddresses(requested), prefix.Contains) ||
+			slices.ContainsFunc(plan.removedAddresses, prefix.Contains)
 		switch index := slices.IndexFunc(unrequested, prefix.Contains); {
 		case isAbsent && !plan.prior["subnets"].IsNull(): // Another writer has renamed it.
-		case index >= 0:
+		case index >= 0 && (needsAllocation || plan.prior["subnets"].IsNull()):
 			if address := unrequested[index].String(); !slices.Contains(allocated, address) {
 				allocated = append(allocated, address)
 			}
-		case !slices.ContainsFunc(parseAddresses(requested), prefix.Contains),
-			slices.ContainsFunc(plan.removedAddresses, prefix.Contains):
+		case needsAllocation:
 			missingSubnets = append(missingSubnets, name)
 		}
 	}

@@ -197,3 +197,37 @@ func TestConcurrentUpdatesAllocateDifferentAddresses(t *testing.T) {
 	w.runCommand("for index in $(seq 0 7); do bin/fathom port update db-$index -t acme --address 10.0.0.1$index; done")
 	require.Contains(t, w.applyConfiguration(configuration), "8 changed")
 }
+
+func TestSubnetInUseIsRenamed(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	configuration := `resource "fathom_subnet" "main" {
+		tenant = "acme"
+		name   = "first"
+		prefix = "10.1.0.0/24"
+	}` + strings.Replace(dualStackPort, `"subnet-2"`, "fathom_subnet.main.name", 1)
+	w.applyConfiguration(configuration)
+	w.runCommand("bin/fathom port create unmanaged -t acme --subnet first")
+	w.applyConfiguration(strings.Replace(configuration, "first", "second", 1))
+	w.requireFailure(strings.Replace(configuration, "10.1.", "10.2.", 1), "has ports")
+	w.runCommand("bin/fathom port get db -t acme")
+}
+
+func TestRequestedAddresses(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	w.runCommand("bin/fathom port create db -t acme --host host-1 --address 10.0.0.10")
+	port := strings.Replace(dualStackPort, "subnet-2", "subnet-1", 1)
+	otherPort := strings.NewReplacer("db", "web", "10.0.0.10", "10.0.0.20").Replace(dualStackPort)
+	w.applyConfiguration(port + otherPort + "import {\nto = fathom_port.db\nid = \"acme/db\"\n}")
+	t.Run("a replaced address is released", func(t *testing.T) {
+		w := &workspace{t, w.directory}
+		w.applyConfiguration(strings.Replace(port, "10.0.0.10", "10.0.0.11", 1) + otherPort)
+		require.NotContains(t, w.runCommand("bin/fathom port get db -t acme"), "10.0.0.10")
+	})
+	t.Run("two replacements cannot request one address", func(t *testing.T) {
+		w := &workspace{t, w.directory}
+		expectedVersion := w.getTenantVersion()
+		w.requireFailure(strings.NewReplacer(`= "db`, `= "new-db`, `= "web`, `= "new-web`, "0.0.10", "0.0.30", "0.0.20", "0.0.30").
+			Replace(port+otherPort), "10.0.0.30")
+		require.Equal(t, expectedVersion, w.getTenantVersion())
+	})
+}

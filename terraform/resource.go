@@ -47,7 +47,7 @@ type resourceKind struct {
 	buildCreation func(planned attributes) []*fathomv1.Operation
 	buildUpdate   func(planned, prior attributes) []*fathomv1.Operation
 	buildDeletion func(name string) *fathomv1.Operation
-	// isRenamable makes a new name one write that deletes and creates, so that packets never meet neither resource.
+	// isRenamable makes a new name one write, so that packets never meet neither resource. Only a subnet keeps its ID.
 	isRenamable bool
 }
 
@@ -173,10 +173,10 @@ func (r *managedResource) Update(
 	}
 	var operations []*fathomv1.Operation
 	switch {
-	case !planned.hasSameName(prior):
+	case !planned.hasSameName(prior) && r.kind != subnetKind:
 		operations = append(operations, r.kind.buildDeletion(prior.getString("name")))
 		operations = append(operations, r.kind.buildCreation(planned)...)
-	case len(planned.selectSettings().selectChanged(prior)) > 0:
+	case !planned.hasSameName(prior), len(planned.selectSettings().selectChanged(prior)) > 0:
 		operations = r.kind.buildUpdate(planned, prior)
 	}
 	if len(operations) == 0 {
