@@ -6,7 +6,7 @@
 
 **Fix.** The membership records each frontend and gateway until its certificate is revoked or has expired. A stop cannot be told from a reboot, so only the operator can say that a
 server will not return. `key rotate` had the same gap after a controller's restart. It now waits for each recorded gateway, unless that announced its stop and so holds no key.
-The list is not in the state machine, because [finalization](finalize-ignores-stopped-gateway.md) needs it while earlier releases still read the log. A restore starts with an empty list.
+The list is not in the state machine, because [finalization](finalize-ignores-stopped-gateway.md) needs it while earlier releases still read the log.
 
 **Test.** `TestServersThatAreDownBlockStepsUntilTheyAreRevoked`.
 

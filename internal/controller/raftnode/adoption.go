@@ -79,7 +79,8 @@ func findLastEpoch(log storage.Log, maxIndex uint64) uint64 {
 
 // adoptCluster makes next the directory's record, and discards logs that next supersedes. The logs of a non-member stay
 // until it is added. If next neither continues nor supersedes them, the node waits for the operator instead.
-func (n *Node) adoptCluster(directory *storage.Directory, previous, next *shardv1.Cluster) error {
+func (n *Node) adoptCluster(directory *storage.Directory, manifest *shardv1.Manifest, next *shardv1.Cluster) error {
+	previous := n.cluster.Load()
 	history, err := readLogHistory(directory, previous)
 	if err != nil && !errors.Is(err, storage.ErrCorrupt) {
 		return err
@@ -95,6 +96,9 @@ func (n *Node) adoptCluster(directory *storage.Directory, previous, next *shardv
 	n.refusal.Store(nil)
 	n.logger.Info("adopting a new identity", "epoch", next.Membership.Epoch, "member_id", id)
 	if id != 0 && !isContinued {
+		if !history.isEmpty && history.epoch < listEpochs(next)[0] {
+			n.archiveLogs(directory)
+		}
 		if err := n.discardData(directory, "they belong to another epoch or member ID"); err != nil {
 			return err
 		}
@@ -102,7 +106,10 @@ func (n *Node) adoptCluster(directory *storage.Directory, previous, next *shardv
 	if history.systemEpoch < previous.Membership.Epoch {
 		next = addEpochPayloads(next, previous.EpochPayloads)
 	}
-	return directory.WriteManifest(&shardv1.Manifest{MemberName: n.name, Cluster: next})
+	return directory.WriteManifest(&shardv1.Manifest{
+		MemberName: n.name, Cluster: next,
+		InheritedServers: addServers(previous.Membership.Servers, manifest.InheritedServers, false),
+	})
 }
 
 // isContinuedBy reports whether next is a recovery in which the logs take part. They belong to the member with this name,
@@ -116,11 +123,12 @@ func (h logHistory) isContinuedBy(previous, next *shardv1.Cluster, name string) 
 	case h.epoch < listEpochs(next)[0]:
 		// A restore has replaced this history.
 		return false, ""
-	case h.epoch < next.RecoveredEpoch && former.GetId() != survivor.Id && slices.Contains(next.AncestorEpochs, h.epoch):
-		// An earlier recovery has continued without these logs, so their terms do not compare with the others'.
-		return false, ""
 	case !slices.Contains(next.AncestorEpochs, h.epoch):
 		return false, fmt.Sprintf("it has the data of epoch %d, which the prepared controller has missed", h.epoch)
+	case next.Membership.Version > next.InitialMembership.Version,
+		h.epoch < next.RecoveredEpoch && (former.GetId() != survivor.Id || !slices.Contains(listEpochs(previous), next.RecoveredEpoch)):
+		// This recovery or an earlier one has served without these logs, so their terms do not compare with the others'.
+		return false, ""
 	case former != nil && former.PeerAddress != survivor.PeerAddress:
 		return false, fmt.Sprintf("its address is %s, and the prepared controller expects %s",
 			former.PeerAddress, survivor.PeerAddress)

@@ -5,8 +5,11 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 )
 
 // prepareRecovery runs Recover on the stopped node n. payload may be nil.
@@ -50,9 +53,9 @@ type payloadRecorder struct {
 func (r payloadRecorder) ApplyEpochPayload(payload []byte) { r.sizes.Store(len(payload), true) }
 
 // startClusterWithPayloads also returns a function that lists the sizes of the payloads that the first node has applied.
-func startClusterWithPayloads(t *testing.T) (c *testCluster, listSizes func() []int) {
+func startClusterWithPayloads(t *testing.T, electionTimeout time.Duration) (c *testCluster, listSizes func() []int) {
 	var sizes sync.Map
-	c = startTestCluster(t, clusterOptions{configure: func(n *testNode, config *Config) {
+	c = startTestCluster(t, clusterOptions{electionTimeout: electionTimeout, configure: func(n *testNode, config *Config) {
 		recorder := payloadRecorder{config.StateMachines[systemShard], new(sync.Map)}
 		if n == n.cluster.nodes[0] {
 			recorder.sizes = &sizes
@@ -71,7 +74,7 @@ func TestRecoveryOnEachSurvivorKeepsAllLogsAndPayloads(t *testing.T) {
 	for name, currentIndex := range map[string]int{"current survivor first": 0, "current survivor last": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, listPayloadSizes := startClusterWithPayloads(t)
+			c, listPayloadSizes := startClusterWithPayloads(t, DefaultElectionTimeout)
 			survivors := c.nodes[:2]
 			c.crash(survivors[1-currentIndex])
 			c.write(survivors[currentIndex], 5)
@@ -88,7 +91,8 @@ func TestRecoveryOnEachSurvivorKeepsAllLogsAndPayloads(t *testing.T) {
 }
 
 func TestEpochStartsWithPayloadsAboveTheFrameLimit(t *testing.T) {
-	c, listPayloadSizes := startClusterWithPayloads(t)
+	// Each election would copy the payload again, which takes seconds under the race detector.
+	c, listPayloadSizes := startClusterWithPayloads(t, 3*time.Second)
 	c.stop(c.nodes...)
 	size := peerProtocol.MaxFrameSize + 1<<20
 	epoch := c.prepareRecovery(c.nodes[1], make([]byte, size), c.nodes[:2]...)
@@ -162,4 +166,74 @@ func TestVotersWaitForALearnerThatMayHaveARestore(t *testing.T) {
 	c.requireNotServing(voters...)
 	c.start(learner)
 	c.waitForEpoch(epoch, c.nodes...)
+}
+
+func TestImageOfADiscardedHistoryDoesNotReplaceTheRecoveredOne(t *testing.T) {
+	for name, isRecoveredAgain := range map[string]bool{"restart": false, "second recovery": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, clusterOptions{})
+			first, returned := c.nodes[0], c.nodes[2]
+			c.stop(c.nodes...)
+			loadFirstImages := copyDisks(c.nodes)
+			c.start(c.nodes...) // The restart raises the term.
+			c.write(returned, 20)
+			c.stop(c.nodes...)
+			loadSecondImage := copyDisks([]*testNode{returned})
+			loadFirstImages()
+			c.ledger.minEpoch.Store(1)
+			c.ledger.truncate(systemShard, 0)
+			c.ledger.truncate(tenantShard, 0)
+			epoch := c.prepareRecovery(first, nil, c.nodes...)
+			c.start(c.nodes...)
+			c.write(first, 5)
+			c.waitUntilPlacementsRecorded(first)
+			c.verify(c.nodes...)
+
+			c.stop(c.nodes...)
+			loadSecondImage()
+			if isRecoveredAgain {
+				epoch = c.prepareRecovery(first, nil, c.nodes...)
+			}
+			c.start(c.nodes...)
+			c.waitForEpoch(epoch, c.nodes...)
+			c.verify(c.nodes...)
+		})
+	}
+}
+
+func TestServersStayKnownAcrossARestore(t *testing.T) {
+	t.Parallel()
+	observedName := "in the backup"
+	c := startTestCluster(t, clusterOptions{memberCount: 2, configure: func(_ *testNode, config *Config) {
+		name := observedName
+		config.Servers = &ServerConfig{
+			ListObserved: func() []*shardv1.Server { return []*shardv1.Server{{Name: name}} },
+			IsRetired:    func(server *shardv1.Server) bool { return server.Name == "" },
+		}
+	}})
+	waitForServerCount := func(expected int) {
+		require.Eventually(t, func() bool {
+			return !slices.ContainsFunc(c.nodes, func(n *testNode) bool {
+				return len(n.getProcess().cluster.Load().Membership.Servers) != expected
+			})
+		}, testTimeout, testPollInterval)
+	}
+	waitForServerCount(1)
+	backup := c.takeBackup(c.nodes[0])
+	c.stop(c.nodes...)
+	observedName = "later"
+	c.start(c.nodes...)
+	waitForServerCount(2)
+	observedName = ""
+	for _, expectedCount := range []int{2, 1} {
+		c.stop(c.nodes...)
+		if expectedCount == 1 {
+			c.nodes[1].wipeDisk()
+		}
+		epoch := c.restore(c.nodes[0], backup)
+		c.start(c.nodes...)
+		c.waitForEpoch(epoch, c.nodes...)
+		waitForServerCount(expectedCount)
+	}
 }

@@ -182,7 +182,7 @@ func (n *Node) runEngine(ctx context.Context, directory *storage.Directory) erro
 	var change *identityChange
 	switch {
 	case errors.As(err, &change):
-		return n.adoptCluster(directory, manifest.Cluster, change.cluster)
+		return n.adoptCluster(directory, manifest, change.cluster)
 	case errors.Is(err, errSuperseded):
 		n.logger.Error("stopped serving", "reason", err)
 		return nil

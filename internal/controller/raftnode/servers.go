@@ -26,8 +26,18 @@ func (n *Node) mergeServers(recorded []*shardv1.Server, updatesIsStopped bool) [
 	if config == nil {
 		return recorded
 	}
+	if e := n.engine.Load(); e != nil {
+		recorded = addServers(recorded, e.manifest.InheritedServers, false)
+	}
+	observed := slices.DeleteFunc(config.ListObserved(), config.IsRetired)
+	return slices.DeleteFunc(addServers(recorded, observed, updatesIsStopped), config.IsRetired)
+}
+
+// addServers returns a sorted union, and modifies neither recorded, which is sorted, nor added.
+func addServers(recorded, added []*shardv1.Server, updatesIsStopped bool) []*shardv1.Server {
 	merged := slices.Clone(recorded)
-	for _, observed := range slices.DeleteFunc(config.ListObserved(), config.IsRetired) {
+	for _, observed := range added {
+		observed = observed.CloneVT()
 		index, found := slices.BinarySearchFunc(merged, observed, func(a, b *shardv1.Server) int {
 			return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role))
 		})
@@ -42,5 +52,5 @@ func (n *Node) mergeServers(recorded []*shardv1.Server, updatesIsStopped bool) [
 		}
 		merged[index] = observed
 	}
-	return slices.DeleteFunc(merged, config.IsRetired)
+	return merged
 }

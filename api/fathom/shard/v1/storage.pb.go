@@ -729,6 +729,8 @@ type Manifest struct {
 	// Set once the node has discarded corrupt data in this epoch. It shows that
 	// the cluster is not new, although the node's logs may be empty.
 	HasDiscardedData bool `protobuf:"varint,3,opt,name=has_discarded_data,json=hasDiscardedData,proto3" json:"has_discarded_data,omitempty"`
+	// The servers that the node knew in earlier epochs. It adds them to the membership.
+	InheritedServers []*Server `protobuf:"bytes,4,rep,name=inherited_servers,json=inheritedServers,proto3" json:"inherited_servers,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -782,6 +784,13 @@ func (x *Manifest) GetHasDiscardedData() bool {
 		return x.HasDiscardedData
 	}
 	return false
+}
+
+func (x *Manifest) GetInheritedServers() []*Server {
+	if x != nil {
+		return x.InheritedServers
+	}
+	return nil
 }
 
 // ShardState is the replicated state that the Raft layer keeps beside the state machine.
@@ -1112,12 +1121,13 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\vshard_index\x18\x02 \x01(\rR\n" +
 	"shardIndex\"+\n" +
 	"\rEpochPayloads\x12\x1a\n" +
-	"\bpayloads\x18\x01 \x03(\fR\bpayloads\"\x8d\x01\n" +
+	"\bpayloads\x18\x01 \x03(\fR\bpayloads\"\xd3\x01\n" +
 	"\bManifest\x12\x1f\n" +
 	"\vmember_name\x18\x01 \x01(\tR\n" +
 	"memberName\x122\n" +
 	"\acluster\x18\x02 \x01(\v2\x18.fathom.shard.v1.ClusterR\acluster\x12,\n" +
-	"\x12has_discarded_data\x18\x03 \x01(\bR\x10hasDiscardedData\"\xa5\x01\n" +
+	"\x12has_discarded_data\x18\x03 \x01(\bR\x10hasDiscardedData\x12D\n" +
+	"\x11inherited_servers\x18\x04 \x03(\v2\x17.fathom.shard.v1.ServerR\x10inheritedServers\"\xa5\x01\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12D\n" +
@@ -1182,15 +1192,16 @@ var file_fathom_shard_v1_storage_proto_depIdxs = []int32{
 	8,  // 7: fathom.shard.v1.Cluster.epoch_payloads:type_name -> fathom.shard.v1.EpochPayloads
 	7,  // 8: fathom.shard.v1.Cluster.rollbacks:type_name -> fathom.shard.v1.Rollback
 	6,  // 9: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
-	5,  // 10: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
-	1,  // 11: fathom.shard.v1.ShardState.membership:type_name -> fathom.shard.v1.Membership
-	10, // 12: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
-	11, // 13: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	2,  // 10: fathom.shard.v1.Manifest.inherited_servers:type_name -> fathom.shard.v1.Server
+	5,  // 11: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
+	1,  // 12: fathom.shard.v1.ShardState.membership:type_name -> fathom.shard.v1.Membership
+	10, // 13: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
+	11, // 14: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_fathom_shard_v1_storage_proto_init() }

@@ -275,6 +275,13 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.MemberName = m.MemberName
 	r.Cluster = m.Cluster.CloneVT()
 	r.HasDiscardedData = m.HasDiscardedData
+	if rhs := m.InheritedServers; rhs != nil {
+		tmpContainer := make([]*Server, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.InheritedServers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -748,6 +755,23 @@ func (this *Manifest) EqualVT(that *Manifest) bool {
 	}
 	if this.HasDiscardedData != that.HasDiscardedData {
 		return false
+	}
+	if len(this.InheritedServers) != len(that.InheritedServers) {
+		return false
+	}
+	for i, vx := range this.InheritedServers {
+		vy := that.InheritedServers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Server{}
+			}
+			if q == nil {
+				q = &Server{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1569,6 +1593,18 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.InheritedServers) > 0 {
+		for iNdEx := len(m.InheritedServers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.InheritedServers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if m.HasDiscardedData {
 		i--
 		if m.HasDiscardedData {
@@ -2106,6 +2142,12 @@ func (m *Manifest) SizeVT() (n int) {
 	}
 	if m.HasDiscardedData {
 		n += 2
+	}
+	if len(m.InheritedServers) > 0 {
+		for _, e := range m.InheritedServers {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4221,6 +4263,40 @@ func (m *Manifest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasDiscardedData = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedServers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InheritedServers = append(m.InheritedServers, &Server{})
+			if err := m.InheritedServers[len(m.InheritedServers)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
