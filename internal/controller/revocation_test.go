@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/auth/authtest"
@@ -237,4 +239,18 @@ func TestAddedControllerWithAPartOfTheLogRefusesTheRevokedEmergencyToken(t *test
 	require.NoError(t, os.Rename(dataDirectory+".partial", dataDirectory))
 	require.NoError(t, c.Start("controller-1"))
 	requireNoStatus(t, revoked, "is not serving shard 0")
+}
+
+// A restore that loses revocations leaves such a policy in the credentials directories.
+func TestTokenThatOnlyThePolicyRevokesWorksWithAQuorum(t *testing.T) {
+	c := startCluster(t, 1, 0)
+	require.NoError(t, c.Stop("controller-1"))
+	directory := filepath.Join(c.Directory, "controller-1")
+	authority, err := auth.LoadAuthority(directory)
+	require.NoError(t, err)
+	_, policy := authtest.PrepareRevocation(t, authority)
+	policy.Revocations[0].Identity = fmt.Sprint("token/", token.InitialID)
+	require.NoError(t, errors.Join(authority.SignPolicy(policy), authority.UpdatePolicy(policy), authority.Save(directory)))
+	require.NoError(t, c.Start("controller-1"))
+	require.NoError(t, getError(c.client.ListTenants(t.Context(), &fathomv1.ListTenantsRequest{})))
 }

@@ -86,8 +86,8 @@ type WriteRequest struct {
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// Required; 1 to 128 bytes, unique within the tenant. A retry with the same
 	// content returns the first result for at least 60 s. A different write with
-	// the same ID is refused. A new tenant may use the IDs of a deleted one of its name,
-	// but an operator's identical request counts as a retry.
+	// the same ID is refused. A new tenant's own tokens may use the IDs of a deleted
+	// tenant of its name; an operator may not.
 	RequestId  string       `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Operations []*Operation `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
 	// If set, the write is refused unless the tenant has this version.

@@ -59,14 +59,13 @@ func (a *authenticator) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 // authorizeResponse returns an error unless the token of the call may get what has been read so far.
 func (a *authenticator) authorizeResponse(ctx context.Context, procedure string) error {
 	tokenID := getCaller(ctx).GetId()
-	if tokenID != a.shards.getEmergencyToken().GetId() || a.trust.GetPolicy().GetVersion() < a.minPolicyVersion {
-		return a.refreshCaller(ctx, procedure)
+	policy := a.trust.GetPolicy()
+	if tokenID == a.shards.getEmergencyToken().GetId() && policy.GetVersion() >= a.minPolicyVersion &&
+		findRevocation(policy, formatTokenIdentity(tokenID)) < 0 {
+		// Its revocation succeeds only once it is in this policy, so a diagnosis need not wait for a quorum twice.
+		return nil
 	}
-	// Its revocation succeeds only once it is in this controller's policy, so a diagnosis does not wait for a quorum twice.
-	if findRevocation(a.trust.GetPolicy(), formatTokenIdentity(tokenID)) >= 0 {
-		return errInvalidToken
-	}
-	return nil
+	return a.refreshCaller(ctx, procedure)
 }
 
 // WrapStreamingClient implements connect.Interceptor.
