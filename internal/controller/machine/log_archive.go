@@ -24,7 +24,7 @@ func (t *Tenants) ArchiveLog(last raftnode.Position, replay func(raftnode.StateM
 // saveAuditEntries calls replay if a crash has lost the audit entries of the log's end.
 func (b *base) saveAuditEntries(last raftnode.Position, replay func() error) error {
 	if b.Audit.HasReached(b.shardIndex, last.Epoch, last.Index) {
-		return nil
+		return b.Audit.Sync()
 	}
 	return errors.Join(replayWithoutPanic(replay), b.Audit.Sync())
 }
