@@ -50,3 +50,32 @@ func findAuthorityKey(histories []*History, policy *certificatev1.Policy) []byte
 	}
 	return nil
 }
+
+// MergeCertificateRevocations returns the latest revocation of each identity, and whether that differs from current.
+func MergeCertificateRevocations(current, added []*certificatev1.Revocation) (_ []*certificatev1.Revocation, isChanged bool) {
+	merged := slices.Clone(current)
+	indexes := map[string]int{}
+	for index, revocation := range merged {
+		indexes[revocation.Identity] = index
+	}
+	for _, revocation := range added {
+		switch index, found := indexes[revocation.Identity]; {
+		case !found:
+			indexes[revocation.Identity] = len(merged)
+			merged = append(merged, revocation)
+		case revocation.Version > merged[index].Version:
+			merged[index] = revocation
+		default:
+			continue
+		}
+		isChanged = true
+	}
+	return merged, isChanged
+}
+
+// ListImportedRevocations returns the certificate revocations that restores and recoveries have carried over.
+func (s *System) ListImportedRevocations() []*certificatev1.Revocation {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Clone(s.ledger.Certificates)
+}

@@ -67,6 +67,7 @@ func (h *History) CheckIncludes(other *History) error {
 // listRevocations returns every revocation of which h has a record.
 func (h *History) listRevocations() *commandv1.RevocationLedger {
 	ledger := h.ledger.CloneVT()
+	ledger.Certificates = append(ledger.Certificates, h.getKeySet().GetCertificatePolicy().GetRevocations()...)
 	registry := h.registry.Replica()
 	for host := range registry.Hosts() {
 		if host.Fenced {

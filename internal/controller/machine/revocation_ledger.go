@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 )
@@ -30,7 +31,12 @@ func mergeLedgers(ledgers ...*commandv1.RevocationLedger) *commandv1.RevocationL
 		slices.Sort(merged)
 		return slices.Compact(merged)
 	}
+	var certificates []*certificatev1.Revocation
+	for _, ledger := range ledgers {
+		certificates, _ = MergeCertificateRevocations(certificates, ledger.GetCertificates())
+	}
 	return &commandv1.RevocationLedger{
+		Certificates:    certificates,
 		HostIds:         mergeLists((*commandv1.RevocationLedger).GetHostIds),
 		TokenIds:        mergeLists((*commandv1.RevocationLedger).GetTokenIds),
 		KeyFingerprints: mergeLists((*commandv1.RevocationLedger).GetKeyFingerprints),

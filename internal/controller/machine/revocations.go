@@ -40,6 +40,7 @@ func (h *History) CollectRevocations(discarded ...*History) (*commandv1.Revocati
 		HostIds:         ledger.HostIds,
 		TokenIds:        ledger.TokenIds,
 		KeyFingerprints: ledger.KeyFingerprints,
+		Certificates:    ledger.Certificates,
 		OperatorTokens:  h.listReplacementTokens(histories, ledger.TokenIds),
 	}
 	if h.tokens.Merge(revocations.OperatorTokens, revocations.TokenIds).GetOldestPermanentOperator() == nil {
@@ -181,7 +182,10 @@ func (s *System) ApplyEpochPayload(payload []byte) {
 		}
 	}
 	ledger := &commandv1.RevocationLedger{
-		HostIds: revocations.HostIds, TokenIds: revocations.TokenIds, KeyFingerprints: revocations.KeyFingerprints,
+		HostIds:         revocations.HostIds,
+		TokenIds:        revocations.TokenIds,
+		KeyFingerprints: revocations.KeyFingerprints,
+		Certificates:    revocations.Certificates,
 	}
 	s.ledger = mergeLedgers(s.ledger, ledger)
 	if s.GetFeatureVersion() >= feature.Version4 {

@@ -7,6 +7,7 @@
 package commandv1
 
 import (
+	v12 "fathom.example/fathom/api/fathom/certificate/v1"
 	v11 "fathom.example/fathom/api/fathom/state/v1"
 	v1 "fathom.example/fathom/api/fathom/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -36,7 +37,9 @@ type Revocations struct {
 	// See RevocationLedger.
 	KeyFingerprints []uint64 `protobuf:"fixed64,5,rep,packed,name=key_fingerprints,json=keyFingerprints,proto3" json:"key_fingerprints,omitempty"`
 	// With packet_keys: the private key of the newest authority in its certificate policy, if that is not the first.
-	AuthorityKey  []byte `protobuf:"bytes,6,opt,name=authority_key,json=authorityKey,proto3" json:"authority_key,omitempty"`
+	AuthorityKey []byte `protobuf:"bytes,6,opt,name=authority_key,json=authorityKey,proto3" json:"authority_key,omitempty"`
+	// See RevocationLedger.
+	Certificates  []*v12.Revocation `protobuf:"bytes,7,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,8 +116,15 @@ func (x *Revocations) GetAuthorityKey() []byte {
 	return nil
 }
 
-// RevocationLedger has the revocations that the registry and the token table do not show. Only a restore or recovery
-// reads it. No command may depend on it, because a replica that an earlier release has run lacks a part of it.
+func (x *Revocations) GetCertificates() []*v12.Revocation {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+// RevocationLedger has the revocations that the registry and the token table do not show.
+// No command's result may depend on it, because a replica that an earlier release has run lacks a part of it.
 type RevocationLedger struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Hosts that were deleted, or fenced in a discarded history.
@@ -123,8 +133,10 @@ type RevocationLedger struct {
 	TokenIds []uint64 `protobuf:"varint,2,rep,packed,name=token_ids,json=tokenIds,proto3" json:"token_ids,omitempty"`
 	// The first 8 bytes of the SHA-256 digest of each retired packet key's secret.
 	KeyFingerprints []uint64 `protobuf:"fixed64,3,rep,packed,name=key_fingerprints,json=keyFingerprints,proto3" json:"key_fingerprints,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The revocations in the certificate policies of earlier histories. Controllers add them to the current policy.
+	Certificates  []*v12.Revocation `protobuf:"bytes,4,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevocationLedger) Reset() {
@@ -178,11 +190,18 @@ func (x *RevocationLedger) GetKeyFingerprints() []uint64 {
 	return nil
 }
 
+func (x *RevocationLedger) GetCertificates() []*v12.Revocation {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
 var File_fathom_command_v1_revocations_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_revocations_proto_rawDesc = "" +
 	"\n" +
-	"#fathom/command/v1/revocations.proto\x12\x11fathom.command.v1\x1a\x1bfathom/state/v1/state.proto\x1a\x1ffathom/v1/cluster_service.proto\"\x90\x02\n" +
+	"#fathom/command/v1/revocations.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\x1bfathom/state/v1/state.proto\x1a\x1ffathom/v1/cluster_service.proto\"\xd7\x02\n" +
 	"\vRevocations\x12\x19\n" +
 	"\bhost_ids\x18\x01 \x03(\x04R\ahostIds\x12\x1b\n" +
 	"\ttoken_ids\x18\x02 \x03(\x04R\btokenIds\x129\n" +
@@ -190,11 +209,13 @@ const file_fathom_command_v1_revocations_proto_rawDesc = "" +
 	"\vpacket_keys\x18\x04 \x01(\v2\x1d.fathom.state.v1.PacketKeySetR\n" +
 	"packetKeys\x12)\n" +
 	"\x10key_fingerprints\x18\x05 \x03(\x06R\x0fkeyFingerprints\x12#\n" +
-	"\rauthority_key\x18\x06 \x01(\fR\fauthorityKey\"u\n" +
+	"\rauthority_key\x18\x06 \x01(\fR\fauthorityKey\x12E\n" +
+	"\fcertificates\x18\a \x03(\v2!.fathom.certificate.v1.RevocationR\fcertificates\"\xbc\x01\n" +
 	"\x10RevocationLedger\x12\x19\n" +
 	"\bhost_ids\x18\x01 \x03(\x04R\ahostIds\x12\x1b\n" +
 	"\ttoken_ids\x18\x02 \x03(\x04R\btokenIds\x12)\n" +
-	"\x10key_fingerprints\x18\x03 \x03(\x06R\x0fkeyFingerprintsB\xc6\x01\n" +
+	"\x10key_fingerprints\x18\x03 \x03(\x06R\x0fkeyFingerprints\x12E\n" +
+	"\fcertificates\x18\x04 \x03(\v2!.fathom.certificate.v1.RevocationR\fcertificatesB\xc6\x01\n" +
 	"\x15com.fathom.command.v1B\x10RevocationsProtoP\x01Z5fathom.example/fathom/api/fathom/command/v1;commandv1\xa2\x02\x03FCX\xaa\x02\x11Fathom.Command.V1\xca\x02\x11Fathom\\Command\\V1\xe2\x02\x1dFathom\\Command\\V1\\GPBMetadata\xea\x02\x13Fathom::Command::V1b\x06proto3"
 
 var (
@@ -215,15 +236,18 @@ var file_fathom_command_v1_revocations_proto_goTypes = []any{
 	(*RevocationLedger)(nil), // 1: fathom.command.v1.RevocationLedger
 	(*v1.Token)(nil),         // 2: fathom.v1.Token
 	(*v11.PacketKeySet)(nil), // 3: fathom.state.v1.PacketKeySet
+	(*v12.Revocation)(nil),   // 4: fathom.certificate.v1.Revocation
 }
 var file_fathom_command_v1_revocations_proto_depIdxs = []int32{
 	2, // 0: fathom.command.v1.Revocations.operator_tokens:type_name -> fathom.v1.Token
 	3, // 1: fathom.command.v1.Revocations.packet_keys:type_name -> fathom.state.v1.PacketKeySet
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 2: fathom.command.v1.Revocations.certificates:type_name -> fathom.certificate.v1.Revocation
+	4, // 3: fathom.command.v1.RevocationLedger.certificates:type_name -> fathom.certificate.v1.Revocation
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_revocations_proto_init() }
