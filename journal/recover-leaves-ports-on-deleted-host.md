@@ -4,7 +4,7 @@
 
 **Cause.** A recovery chooses each shard's log alone. A survivor whose shard 0 is older than its tenant shards has the same effect.
 
-**Fix.** In a new epoch, a replica answers nothing until it has checked that each port's host exists. The leader unbinds the others with ordinary writes, which have audit records.
+**Fix.** In a new epoch, a replica answers nothing until it has checked that each port's host exists. It unbinds the others with ordinary writes, which have audit records.
 Bringing the host back fenced was the alternative. Its name and address may have been reused, its record may be in no shard at all, and it would need a new kind of log entry.
 
 **Test.** `TestRecoveryUnbindsPortsOfDeletedHosts`.

@@ -82,7 +82,8 @@ func (s *Shards) repairShard(ctx context.Context, tenants *tenantShard, status r
 		tenants.repairedEpoch.Store(status.Applied.Epoch)
 		return nil
 	}
-	if status.IsLeader {
+	// Every replica proposes, because the leader may run an earlier release. The writes' expected versions exclude repeats.
+	if _, err := s.node.ReadBarrier(ctx, tenants.index); err == nil {
 		command := &commandv1.TenantCommand{FeatureVersion: uint32(s.system.GetFeatureVersion())}
 		tenants.Read(func(state machine.TenantState) { command.Writes = newUnbindWrites(state, hostIDs) })
 		slog.Warn("unbinding ports whose host does not exist; the tenants' audit records name them",
