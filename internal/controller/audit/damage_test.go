@@ -52,6 +52,16 @@ func TestStartOnAFullDiskKeepsTheStore(t *testing.T) {
 	}
 }
 
+// invertByte changes the byte at a fraction of the file's length.
+func invertByte(path string, fraction float64) error {
+	content, err := os.ReadFile(path)
+	if err != nil || len(content) == 0 {
+		return err
+	}
+	content[int(fraction*float64(len(content)))] ^= 0xff
+	return os.WriteFile(path, content, 0o644)
+}
+
 func TestStoreWithADamagedFileIsCopiedAgain(t *testing.T) {
 	intactDirectory := t.TempDir()
 	writeStore(t, nil, intactDirectory)
@@ -59,10 +69,12 @@ func TestStoreWithADamagedFileIsCopiedAgain(t *testing.T) {
 	require.NoError(t, err)
 	peer := openStoreWithVersions(t, 1, storedVersionCount)
 	for name, damageFile := range map[string]func(path string) error{
-		"emptied":     func(path string) error { return os.Truncate(path, 0) },
-		"truncated":   func(path string) error { return os.Truncate(path, 100) },
-		"overwritten": func(path string) error { return os.WriteFile(path, fmt.Appendf(nil, "%2000s", "x"), 0o644) },
-		"removed":     os.Remove,
+		"emptied":               func(path string) error { return os.Truncate(path, 0) },
+		"truncated":             func(path string) error { return os.Truncate(path, 100) },
+		"overwritten":           func(path string) error { return os.WriteFile(path, fmt.Appendf(nil, "%2000s", "x"), 0o644) },
+		"removed":               os.Remove,
+		"changed at its start":  func(path string) error { return invertByte(path, 0) },
+		"changed in its middle": func(path string) error { return invertByte(path, 0.5) },
 	} {
 		for _, file := range files {
 			t.Run(name+" "+file.Name(), func(t *testing.T) {

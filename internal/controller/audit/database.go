@@ -34,6 +34,8 @@ func (s *Store) getFirstError(err error) error {
 // loadCoverage reads the database without modifying it, which works on a full disk.
 func (s *Store) loadCoverage() error {
 	options := &pebble.Options{FS: s.fileSystem, ReadOnly: true, Logger: pebblefs.NewLogger(slog.Default())}
+	// The default listener panics. The read returns the error too.
+	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
 	database, err := pebble.Open(s.directory, options)
 	if err != nil {
 		return err
