@@ -134,6 +134,7 @@ func New(config Config) *Server {
 		shards.createInitialPacketKey,
 		shards.repairAuditGaps,
 		config.Issuer.maintainOwnCertificate,
+		config.Issuer.importRevocations,
 		inspector.inspectPeriodically,
 		inspector.restorePolicyPeriodically,
 		writes.runProposers,
