@@ -7,6 +7,9 @@ cluster call with a space around its ID was refused as other content, although i
 
 **Fix.** All use the common normalization, before the content is hashed.
 
-**Tests.** `TestAPI/RequestIDSpellings`.
+The first version did so at once. A model testing it showed that an identical retry then missed the result that a controller of the previous release had saved,
+so request IDs are normalized this way only from feature version 4.
 
-**Cost.** While controllers of both releases run, they disagree about an ID that needs normalization.
+**Tests.** `TestAPI/RequestIDSpellings`, `TestRequestIDIsNormalizedAsInThePreviousReleaseUntilFinalization`.
+
+**Cost.** If such an ID is first sent before `cluster finalize` and retried after it, the retry misses the first result.

@@ -26,17 +26,20 @@ type systemRequest interface {
 func (p *writePipeline) writeSystem(
 	ctx context.Context, request systemRequest, target string, command *commandv1.SystemCommand, refusal error,
 ) (*commandv1.Result, error) {
-	requestID, err := normalizeRequestID(request.GetRequestId())
+	version := p.shards.system.GetFeatureVersion()
+	requestID, err := normalizeRequestID(request.GetRequestId(), version)
 	if err != nil {
 		return nil, convertWriteError(newRefusal(err))
 	}
-	// Another spelling of the request ID is not other content.
 	message := request.ProtoReflect()
-	message.Set(message.Descriptor().Fields().ByName("request_id"), protoreflect.ValueOfString(requestID))
+	if version >= feature.Version4 {
+		// Another spelling of the request ID is not other content.
+		message.Set(message.Descriptor().Fields().ByName("request_id"), protoreflect.ValueOfString(requestID))
+	}
 	action := string(message.Descriptor().Name())
 	caller := getCaller(ctx)
 	command.Header = machine.NewHeader("", requestID, append(mustMarshal(request), action...), caller.GetId())
-	if p.shards.system.GetFeatureVersion() >= feature.Version4 {
+	if version >= feature.Version4 {
 		command.Header.RequestId = []byte(requestID)
 	}
 	if refusal != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -109,7 +110,7 @@ func (p *writePipeline) startWrite(
 	ctx context.Context, caller caller, request *fathomv1.WriteRequest, done func(*commandv1.Result),
 ) {
 	write := &pendingWrite{pipeline: p, receiptTime: time.Now(), done: done}
-	encoded, err := encodeWrite(request)
+	encoded, err := encodeWrite(request, p.shards.system.GetFeatureVersion())
 	if err != nil {
 		write.answer(&commandv1.Result{Error: newRefusal(err)})
 		return
@@ -233,7 +234,7 @@ func (w *pendingWrite) fail(failure *fathomv1.WriteError) {
 }
 
 // encodeWrite performs the checks that need no state, normalizes the tenant name and request ID, and encodes request.
-func encodeWrite(request *fathomv1.WriteRequest) (encoded []byte, err error) {
+func encodeWrite(request *fathomv1.WriteRequest, version feature.Version) (encoded []byte, err error) {
 	if request == nil {
 		return nil, newError(connect.CodeInvalidArgument, "request: required")
 	}
@@ -242,7 +243,7 @@ func encodeWrite(request *fathomv1.WriteRequest) (encoded []byte, err error) {
 		return nil, err
 	}
 	if !request.GetDryRun() {
-		request.RequestId, err = normalizeRequestID(request.GetRequestId())
+		request.RequestId, err = normalizeRequestID(request.GetRequestId(), version)
 		if err != nil {
 			return nil, err
 		}
@@ -253,8 +254,12 @@ func encodeWrite(request *fathomv1.WriteRequest) (encoded []byte, err error) {
 	return encodeRequest(request)
 }
 
-func normalizeRequestID(requestID string) (string, error) {
-	requestID = input.Trim(requestID)
+// normalizeRequestID has the same result on every controller that can run at version, so that each finds a retry.
+func normalizeRequestID(requestID string, version feature.Version) (string, error) {
+	requestID = strings.TrimSpace(requestID)
+	if version >= feature.Version4 {
+		requestID = input.Trim(requestID)
+	}
 	if requestID == "" || len(requestID) > maxRequestIDLength {
 		return "", newError(
 			connect.CodeInvalidArgument, "request_id %.140q: must have 1 to %d bytes", requestID, maxRequestIDLength,
