@@ -4,7 +4,7 @@
 
 **Cause.** Both were set only when the veth pair was created.
 
-**Fix.** They are part of every configuration, also with `--no-configure`. The MTU is raised only from its initial value, so one that the guest chose stays. The agent resolves the guest's MAC again after a change.
+**Fix.** They are part of every configuration, also with `--no-configure`. The MTU is raised only from its initial value, so one that the guest chose stays. The agent writes no packet during a change of the MAC, and does not learn the old one from queued frames. Without that, a model testing the fix lost packets in 17 of 72 migrations (`TestPacketsFollowAReplacedMAC`).
 
 **Test.** `TestNamespaceGetsTheMACAndMTUOfItsPort`.
 

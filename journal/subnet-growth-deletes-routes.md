@@ -4,10 +4,10 @@
 
 **Cause.** The agent deleted the address before adding it with the new prefix length. The kernel deletes an interface's routes with its last address.
 
-**Fix.** The agent adds first, and sets `promote_secondaries` so that a deletion takes no other address along. Linux cannot hold one IPv6 address with two prefix lengths or change the length, so that address stays and an on-link route covers the larger subnet.
+**Fix.** The agent adds first, and sets `promote_secondaries` so that a deletion takes no other address along. Linux cannot hold one IPv6 address with two prefix lengths or change the length, so the loopback interface holds it during its replacement. Where that is down, the address stays and an on-link route covers the larger subnet.
 
 **Test.** `TestGrownSubnetKeepsTheGuestsRoutes`.
 
-**Rejected.** Parking the IPv6 address on the loopback interface during its replacement fails where that is down.
+**The first fix** always kept the IPv6 prefix length. A model testing it showed that the previous release could not delete such an address after a rollback.
 
-**Cost.** `ip address` shows the former IPv6 prefix length.
+**Cost.** That remains so in a namespace whose loopback interface is down, until the agent is upgraded again.

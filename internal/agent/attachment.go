@@ -44,7 +44,7 @@ func openAttachment(host *host.Host, scheduler *worker.Scheduler, guestDevice *d
 		return nil, err
 	}
 	a := &attachment{device: guestDevice, socket: socket, host: host}
-	a.configurer = configurer{device: guestDevice, link: &a.link}
+	a.configurer = configurer{device: guestDevice, replaceMAC: a.writer.replaceMAC}
 	a.writer = guestWriter{neighbors: &a.link.Neighbors, socket: socket, countDrops: a.countDrops}
 	a.outbound, err = worker.NewQueue(scheduler, socket.Descriptor(), a, &frameBatchPool)
 	if err != nil {

@@ -7,15 +7,14 @@ import (
 	"sync/atomic"
 
 	"fathom.example/fathom/internal/agent/core"
-	"fathom.example/fathom/internal/agent/guest"
 	"fathom.example/fathom/internal/agent/guest/device"
 )
 
 // configurer keeps one device configured for its port. Each has its own goroutine, so that a guest whose namespace
 // is slow to configure delays no other. It is safe for concurrent use.
 type configurer struct {
-	device *device.Device
-	link   *guest.Link
+	device     *device.Device
+	replaceMAC device.MACReplacer
 	// port is nil while it is not bound to the host.
 	port atomic.Pointer[core.Port]
 	// formerPort is the last port that was applied or, before that, the first that was set. After a restart that is
@@ -76,10 +75,7 @@ func (c *configurer) applyPort(port *core.Port) error {
 	if port == nil {
 		return nil
 	}
-	hasSetMAC, err := c.device.Configure(port, c.formerPort.Swap(port))
-	if hasSetMAC {
-		c.link.SetGuestMAC(port.MAC)
-	}
+	err := c.device.Configure(port, c.formerPort.Swap(port), c.replaceMAC)
 	c.hasFailed.Store(err != nil)
 	return err
 }

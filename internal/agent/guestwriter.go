@@ -38,6 +38,9 @@ type guestWriter struct {
 	socket     frameWriter
 	countDrops func(reason packet.DropReason, count int)
 
+	// macMutex is held for reading from the lookup of a MAC until the write to it.
+	macMutex sync.RWMutex
+
 	// waitingBytes is the size of waiting. It is written with mutex held.
 	waitingBytes atomic.Int64
 	mutex        sync.Mutex
@@ -107,6 +110,17 @@ func (w *guestWriter) expirePackets() {
 	w.neighbors.ExpireQueries()
 }
 
+// replaceMAC is a device.MACReplacer. No packet is written during change, so none has the wrong destination.
+func (w *guestWriter) replaceMAC(oldMAC, newMAC guest.MAC, change func() error) error {
+	w.macMutex.Lock()
+	defer w.macMutex.Unlock()
+	if err := change(); err != nil {
+		return err
+	}
+	w.neighbors.ReplaceMAC(oldMAC, newMAC)
+	return nil
+}
+
 // macResolver is guest.NeighborTable.ResolveMAC.
 type macResolver func(destination netip.Addr) (mac guest.MAC, isResolved bool)
 
@@ -125,6 +139,8 @@ func (w *guestWriter) writeWaitingPackets(resolveMAC macResolver) {
 
 // writeUntilUnresolved sends packets up to the first whose MAC is unknown, and returns the rest.
 func (w *guestWriter) writeUntilUnresolved(encoder *guest.Encoder, packets [][]byte, resolveMAC macResolver) [][]byte {
+	w.macMutex.RLock()
+	defer w.macMutex.RUnlock()
 	for len(packets) > 0 {
 		mac, count := measureRun(packets, resolveMAC)
 		if count == 0 {

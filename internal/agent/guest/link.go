@@ -36,9 +36,6 @@ func (l *Link) SetPort(port *core.Port) {
 	l.Neighbors.setPort(port)
 }
 
-// SetGuestMAC records that the agent has given mac to the guest's interface.
-func (l *Link) SetGuestMAC(mac MAC) { l.Neighbors.invalidateOtherMACs(mac) }
-
 // BuildAnnouncements returns the unsolicited frames of an active link: its router advertisement.
 func (l *Link) BuildAnnouncements() []Frame {
 	if l.port.Load() == nil {

@@ -37,6 +37,9 @@ type NeighborTable struct {
 	neighbors []neighbor
 	// firstMAC is the source of the guest's first frame, or zero.
 	firstMAC MAC
+	// Queued frames from replacedMAC count as frames from replacementMAC, until the second BuildRefreshQueries.
+	replacedMAC, replacementMAC MAC
+	remainingRefreshCount       int
 }
 
 func (t *NeighborTable) setPort(port *core.Port) {
@@ -63,11 +66,31 @@ func (t *NeighborTable) findNeighbor(address netip.Addr) *neighbor {
 func (t *NeighborTable) learnMAC(address netip.Addr, mac MAC) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.remainingRefreshCount > 0 && mac == t.replacedMAC {
+		mac = t.replacementMAC
+	}
 	t.firstMAC = cmp.Or(t.firstMAC, mac)
 	if sender := t.findNeighbor(address); sender != nil {
 		sender.mac = mac
 		sender.state = neighborLearned
 		sender.wasSource = true
+	}
+}
+
+// ReplaceMAC records that the guest's interface with oldMAC now has newMAC.
+func (t *NeighborTable) ReplaceMAC(oldMAC, newMAC MAC) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.replacedMAC = oldMAC
+	t.replacementMAC = newMAC
+	t.remainingRefreshCount = 2
+	if t.firstMAC == oldMAC {
+		t.firstMAC = newMAC
+	}
+	for index := range t.neighbors {
+		if t.neighbors[index].mac == oldMAC {
+			t.neighbors[index].mac = newMAC
+		}
 	}
 }
 
@@ -149,6 +172,7 @@ func (t *NeighborTable) BuildQueries() (frames []Frame) {
 func (t *NeighborTable) BuildRefreshQueries() (frames []Frame) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.remainingRefreshCount = max(0, t.remainingRefreshCount-1)
 	for index := range t.neighbors {
 		entry := &t.neighbors[index]
 		if entry.wasDestination && !entry.wasSource {

@@ -79,7 +79,7 @@ func (f *Forwarder) relayMessage(now time.Time, header *geneve.Header, datagram 
 		f.sendAnswer(*header, geneve.ControlGatewayReply, datagram.Source, nil)
 	}
 	geneve.AppendRelayAddress(body[:0], datagram.Source)
-	f.gateway.hosts.selectSubpath(now, header, receiver)
+	f.gateway.hosts.selectSubpath(now, header, receiver, len(body))
 	f.sendControl(header, receiver, body)
 }
 

@@ -5,6 +5,7 @@ package core
 // nothing, because the host may be dead, congested or of an older release. See journal/liveness.md.
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -29,8 +30,11 @@ const (
 type detour struct {
 	// answeredAt is the time of the host's last answer without a peer.
 	answeredAt time.Time
-	// isNeeded is true if a subpath has had unansweredTimeoutCount timeouts, the last one after answeredAt.
+	// isNeeded is true if a subpath, or payloads of lostLength, have timed out repeatedly, and once after answeredAt.
 	isNeeded bool
+	// lostLength is that of the shortest check that has timed out since answeredAt, or 0.
+	lostLength          uint16
+	passesShortPayloads bool
 	// peer is the first through which the host answered. It is used, however rare packets are, until a probe through
 	// it stays unanswered or it leaves the pool.
 	peer            netip.AddrPort
@@ -39,11 +43,22 @@ type detour struct {
 	nextPeerIndex   int
 }
 
-func (p *hostPaths) recordTimeout(timeoutCount uint8) {
+func (p *hostPaths) recordTimeout(s *subpath) {
 	if p.detour == nil {
 		p.detour = new(detour)
 	}
-	p.detour.isNeeded = p.detour.isNeeded || timeoutCount == unansweredTimeoutCount
+	d := p.detour
+	d.isNeeded = d.isNeeded || s.timeoutCount == unansweredTimeoutCount || d.passesShortPayloads
+	d.lostLength = min(cmp.Or(d.lostLength, s.checkedLength), s.checkedLength)
+}
+
+// padCheck returns the length of the separate message that is to carry the check with token.
+func (t *hostTable) padCheck(now time.Time, host netip.AddrPort, token uint16) uint16 {
+	paths, mutex := t.lockPaths(now, host)
+	defer mutex.Unlock()
+	s := &paths.subpaths[token%geneve.SubpathCount]
+	s.checkedLength = paths.detour.lostLength
+	return s.checkedLength
 }
 
 // selectPeer returns the peer that is to carry the packets for host, and those to probe now. Any may be invalid.
@@ -95,7 +110,7 @@ func (t *hostTable) recordProbeAnswer(now time.Time, host, peer netip.AddrPort, 
 func (f *Forwarder) selectLastHop(now time.Time, permitted *job) netip.AddrPort {
 	header := &permitted.header
 	host := permitted.verdict.nextHop
-	isSuspected := f.gateway.hosts.selectSubpath(now, header, host)
+	isSuspected := f.gateway.hosts.selectSubpath(now, header, host, len(permitted.datagram)-geneve.HeaderLength)
 	if !isSuspected || header.HopCount > maxDetourHopCount {
 		return host
 	}
@@ -113,7 +128,7 @@ func (f *Forwarder) selectLastHop(now time.Time, permitted *job) netip.AddrPort 
 		f.sendControl(&geneve.Header{
 			Control: geneve.ControlDetour, Flags: geneve.FlagConfirm,
 			GatewayToken: header.GatewayToken, SubpathIndex: header.SubpathIndex,
-		}, host, nil)
+		}, host, make([]byte, f.gateway.hosts.padCheck(now, host, header.GatewayToken)))
 	}
 	f.Counters.Passed.Add(1)
 	header.Flags &^= geneve.FlagConfirm | geneve.VerdictFlags

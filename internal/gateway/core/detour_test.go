@@ -12,6 +12,7 @@ import (
 	"fathom.example/fathom/internal/gateway/gatewaytest"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 var poolAddresses = []netip.AddrPort{
@@ -28,6 +29,8 @@ type gatewayPool struct {
 	gateways map[netip.AddrPort]*fixture
 	// The host receives nothing from cutGateways.
 	cutGateways []netip.AddrPort
+	// Payloads below minCutLength pass the cut. paddingLength is added to those of sendPackets.
+	minCutLength, paddingLength int
 	// isHostSilent makes the host answer nothing, like an agent of the first release.
 	isHostSilent bool
 	// omitsRequests keeps the source host from requesting confirmation, as it may for sparse traffic.
@@ -55,7 +58,7 @@ func (p *gatewayPool) transmitMessage(source netip.AddrPort, sent message) {
 		}
 	}
 	isServerHost := destination == serverHost.UnderlayAddress || furtherHosts.Contains(destination.Addr())
-	if !isServerHost || slices.Contains(p.cutGateways, source) {
+	if !isServerHost || slices.Contains(p.cutGateways, source) && len(sent.payload) >= p.minCutLength {
 		return
 	}
 	if sent.header.Flags&geneve.FlagDecided != 0 {
@@ -81,6 +84,8 @@ func (p *gatewayPool) sendPackets(count int, interval time.Duration) []netip.Add
 		}
 		request := newRequest(tenantID)
 		request.address = poolAddresses[0]
+		request.payload = packet.AppendUDP(nil, netip.AddrPortFrom(clientAddress, clientPort),
+			netip.AddrPortFrom(serverAddress, servicePort), make([]byte, p.paddingLength))
 		if !p.omitsRequests {
 			request.header.Flags = geneve.FlagConfirm
 		}
@@ -154,4 +159,24 @@ func TestEveryUnreachableHostGetsADetour(t *testing.T) {
 		}
 	}
 	require.Equal(t, hostCount, len(p.lastHops))
+}
+
+func TestLongPacketsLeaveALastHopWithASmallMTU(t *testing.T) {
+	for _, lengths := range [][]int{{1300}, {1300, 0}, {0, 0, 1300}} {
+		p := newGatewayPool(t)
+		p.omitsRequests = true
+		p.minCutLength = 1250
+		sendRounds := func(count int) (lastHops []netip.AddrPort) {
+			for _, p.paddingLength = range slices.Repeat(lengths, count) {
+				lastHops = append(lastHops, p.sendPackets(1, 250*time.Millisecond)...)
+			}
+			return lastHops
+		}
+		p.cutGateways = poolAddresses[:1]
+		sendRounds(3)
+		require.Equal(t, 50*len(lengths), len(sendRounds(50)), lengths)
+		p.cutGateways = nil
+		sendRounds(2)
+		require.Equal(t, poolAddresses[:1], slices.Compact(sendRounds(10)), "the detour ends")
+	}
 }

@@ -13,6 +13,8 @@ const (
 	// subpathCheckMilliseconds is the age of the last check at which a packet carries a new one in any case. Each packet
 	// of a sparser flow is therefore checked, and a denser flow leaves a dead path within 1.5 s.
 	subpathCheckMilliseconds = 600
+	// maxShortLength is the longest payload that fits the minimum MTU of IPv6. A longer one has a check of its own.
+	maxShortLength = 1120
 	// unansweredTimeoutCount consecutive timeouts suggest that no subpath reaches the host.
 	unansweredTimeoutCount = 2
 )
@@ -23,6 +25,8 @@ const (
 type subpath struct {
 	// checkedAt is the time of the last check in Unix milliseconds, which wraps around.
 	checkedAt uint32
+	// checkedLength is the length of the payload that carried that check.
+	checkedLength uint16
 	// indexOffset is added to the requested index.
 	indexOffset uint8
 	// timeoutCount counts the consecutive timeouts, up to unansweredTimeoutCount.
@@ -36,8 +40,8 @@ func (s *subpath) getToken(requestedIndex uint8) uint16 {
 }
 
 // selectSubpath replaces the sender's subpath and request for confirmation in header with those for the hop to host.
-// It returns true if host may need a detour.
-func (t *hostTable) selectSubpath(now time.Time, header *geneve.Header, host netip.AddrPort) (isSuspected bool) {
+// length is that of the payload. It returns true if host may need a detour.
+func (t *hostTable) selectSubpath(now time.Time, header *geneve.Header, host netip.AddrPort, length int) (isSuspected bool) {
 	isCheckDue := header.Flags&geneve.FlagConfirm != 0
 	header.Flags &^= geneve.FlagConfirm
 	header.GatewayToken = 0
@@ -57,12 +61,16 @@ func (t *hostTable) selectSubpath(now time.Time, header *geneve.Header, host net
 	if isTimedOut {
 		s.indexOffset++
 		s.timeoutCount = min(s.timeoutCount+1, unansweredTimeoutCount)
-		paths.recordTimeout(s.timeoutCount)
+		paths.recordTimeout(s)
 	}
 	// The receiver of a relayed message can be a gateway, which answers no check.
-	isCheckDue = isCheckDue || age >= subpathCheckMilliseconds && header.Control == geneve.ControlNone
+	if header.Control == geneve.ControlNone {
+		isLonger := length > max(int(s.checkedLength), maxShortLength) && age >= subpathTimeoutMilliseconds
+		isCheckDue = isCheckDue || isLonger || age >= subpathCheckMilliseconds
+	}
 	if isTimedOut || isCheckDue && !s.isUnanswered {
 		s.checkedAt = milliseconds
+		s.checkedLength = uint16(length)
 		s.isUnanswered = true
 		header.Flags |= geneve.FlagConfirm
 		header.GatewayToken = s.getToken(requestedIndex)
@@ -71,7 +79,8 @@ func (t *hostTable) selectSubpath(now time.Time, header *geneve.Header, host net
 	return s.timeoutCount > 0 || paths.detour != nil && paths.detour.isNeeded
 }
 
-// recordAnswer ends the check with token. It ends the detour to host even if it is too late for that.
+// recordAnswer ends the check with token. It ends the detour to host even if it is too late for that, but not if
+// the path may have passed the check only because it was short.
 func (t *hostTable) recordAnswer(now time.Time, host netip.AddrPort, token uint16) {
 	paths, mutex := t.lockPaths(now, host)
 	defer mutex.Unlock()
@@ -79,6 +88,10 @@ func (t *hostTable) recordAnswer(now time.Time, host netip.AddrPort, token uint1
 	if s := &paths.subpaths[requestedIndex]; s.getToken(requestedIndex) == token {
 		s.isUnanswered = false
 		s.timeoutCount = 0
+		if d := paths.detour; d != nil && d.lostLength > max(s.checkedLength, maxShortLength) {
+			d.passesShortPayloads = true
+			return
+		}
 	}
 	if paths.detour != nil {
 		*paths.detour = detour{answeredAt: now}

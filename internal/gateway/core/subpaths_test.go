@@ -22,7 +22,7 @@ func TestPacketsLeaveSubpathsThatTheHostDoesNotConfirm(t *testing.T) {
 		if milliseconds%100 == 0 {
 			header.Flags = geneve.FlagConfirm
 		}
-		table.selectSubpath(time.UnixMilli(1e12+milliseconds), &header, host)
+		table.selectSubpath(time.UnixMilli(1e12+milliseconds), &header, host, 0)
 		require.Equal(t, milliseconds >= 200, header.SubpathIndex == workingIndex, "at %d ms", milliseconds)
 		if header.SubpathIndex == workingIndex && header.Flags&geneve.FlagConfirm != 0 {
 			table.recordAnswer(time.UnixMilli(1e12+milliseconds), host, header.GatewayToken)
@@ -32,7 +32,7 @@ func TestPacketsLeaveSubpathsThatTheHostDoesNotConfirm(t *testing.T) {
 	require.Equal(t, 18, checkCount)
 
 	other := geneve.Header{SubpathIndex: requestedIndex, ReplyPort: 6081}
-	table.selectSubpath(time.UnixMilli(2e12), &other, netip.MustParseAddrPort("192.0.2.2:6081"))
+	table.selectSubpath(time.UnixMilli(2e12), &other, netip.MustParseAddrPort("192.0.2.2:6081"), 0)
 	require.EqualValues(t, requestedIndex, other.SubpathIndex)
 }
 

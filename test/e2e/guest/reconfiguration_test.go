@@ -17,6 +17,7 @@ func TestGrownSubnetKeepsTheGuestsRoutes(t *testing.T) {
 	c.runFathom("subnet update subnet-1 --tenant growing --prefix 10.0.0.0/23")
 	c.runFathom("subnet update subnet-2 --tenant growing --prefix fd00::/60")
 	vm.waitForSuccess("ip -6 route | grep fd00::/60 && ! ip address | grep 10.0.0.10/24")
+	require.Contains(t, vm.run("ip address"), "fd00::10/60")
 	require.Contains(t, vm.run("ip address"), "10.0.0.10/23 brd 10.0.1.255")
 	require.Contains(t, vm.run("ip route"), "172.16.0.0/12 via 10.0.0.1 dev eth0 src 10.0.0.10")
 	require.Contains(t, vm.run("ip -6 route"), "fd77::/64 via fe80::1 dev eth0 src fd00::10")

@@ -75,6 +75,37 @@ func waitForLocalRoute(address netip.Addr) error {
 	return fmt.Errorf("the kernel added no local route within %s", maxLocalRoutePollInterval)
 }
 
+// changePrefixLengths replaces each IPv6 address of link that is a key of newPrefixes. The kernel needs its deletion
+// for that, so the loopback interface holds it meanwhile. If that is down, an on-link route stands for the new length.
+func changePrefixLengths(link netlink.Link, newPrefixes map[netip.Prefix]netip.Prefix) error {
+	var subnets []netip.Prefix
+	for _, prefix := range newPrefixes {
+		subnets = append(subnets, prefix.Masked())
+	}
+	const loopbackIndex = 1
+	loopback, err := netlink.LinkByIndex(loopbackIndex)
+	err = errors.Join(err, replaceOnLinkRoutes(link, subnets))
+	if err != nil || len(subnets) == 0 || loopback.Attrs().Flags&net.FlagUp == 0 {
+		return err
+	}
+	for oldPrefix, newPrefix := range newPrefixes {
+		held := netip.PrefixFrom(oldPrefix.Addr(), oldPrefix.Addr().BitLen())
+		if err := addAddress(loopback, held); err != nil {
+			return err
+		}
+		err = errors.Join(err, deleteAddress(link, oldPrefix), addAddress(link, newPrefix), deleteAddress(loopback, held))
+	}
+	return errors.Join(err, replaceOnLinkRoutes(link, nil))
+}
+
+// deleteAddress succeeds if prefix is already absent.
+func deleteAddress(link netlink.Link, prefix netip.Prefix) error {
+	if err := netlink.AddrDel(link, &netlink.Addr{IPNet: convertPrefix(prefix)}); !errors.Is(err, unix.EADDRNOTAVAIL) {
+		return err
+	}
+	return nil
+}
+
 // listAddresses returns the addresses of link, each with whether it has agentProtocol.
 func listAddresses(link netlink.Link) (map[netip.Prefix]bool, error) {
 	messages, err := repeatInterruptedDump(func() ([][]byte, error) {

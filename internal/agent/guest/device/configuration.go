@@ -9,7 +9,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
 
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/guest"
@@ -41,29 +40,31 @@ func computeHash(value any) uint32 { return uint32(xxhash.Sum64String(fmt.Sprint
 
 func hashAddresses(port *core.Port) uint32 { return computeHash([]any{port.Addresses, port.Subnets}) }
 
+// MACReplacer runs change, which replaces the MAC of a guest's interface.
+type MACReplacer func(oldMAC, newMAC guest.MAC, change func() error) error
+
 // Configure gives the device the MTU of port. The guest's interface gets what has changed since the device's record:
 // the MAC and MTU and, if IsConfigured is set, the addresses with missing default routes. former, which may be nil,
 // is an earlier port that the agent may have applied without a record.
 //
 // The guest controls the size of its tables, and so the duration of the call.
-func (d *Device) Configure(port, former *core.Port) (hasSetMAC bool, err error) {
+func (d *Device) Configure(port, former *core.Port, replaceMAC MACReplacer) error {
 	hostLink, err := netlink.LinkByIndex(d.link.Attrs().Index)
 	if err == nil && hostLink.Attrs().MTU < port.MTU {
 		err = netlink.LinkSetMTU(hostLink, port.MTU)
 	}
 	if err != nil {
-		return false, fmt.Errorf("set the MTU of device %q to %d: %w", d.Name(), port.MTU, err)
+		return fmt.Errorf("set the MTU of device %q to %d: %w", d.Name(), port.MTU, err)
 	}
 	if d.TAP != "" {
-		return false, nil
+		return nil
 	}
 	if former != nil {
 		d.MACHash = cmp.Or(d.MACHash, computeHash(former.MAC[:]))
 		d.AddressesHash = cmp.Or(d.AddressesHash, hashAddresses(former))
 	}
 	err = d.applyChange(&d.MACHash, computeHash(port.MAC[:]), func(link netlink.Link) error {
-		hasSetMAC = true
-		return configureLink(link, port)
+		return configureLink(link, port, replaceMAC)
 	})
 	if d.IsConfigured {
 		err = errors.Join(err, d.applyChange(&d.AddressesHash, hashAddresses(port), func(link netlink.Link) error {
@@ -73,7 +74,7 @@ func (d *Device) Configure(port, former *core.Port) (hasSetMAC bool, err error) 
 	if alias := d.encodeAlias(); alias != hostLink.Attrs().Alias {
 		err = errors.Join(err, netlink.LinkSetAlias(hostLink, alias))
 	}
-	return hasSetMAC, err
+	return err
 }
 
 // applyChange runs change on the guest's interface unless appliedHash is expectedHash, and updates appliedHash.
@@ -89,13 +90,13 @@ func (d *Device) applyChange(appliedHash *uint32, expectedHash uint32, change fu
 	return nil
 }
 
-func configureLink(link netlink.Link, port *core.Port) (err error) {
+func configureLink(link netlink.Link, port *core.Port, replaceMAC MACReplacer) (err error) {
 	// An interface that was created before its port was bound has the lowest tenant MTU. Any other is the guest's choice.
 	if link.Attrs().MTU == geneve.TenantMTU {
 		err = netlink.LinkSetMTU(link, port.MTU)
 	}
-	if !slices.Equal(link.Attrs().HardwareAddr, port.MAC[:]) {
-		err = errors.Join(err, netlink.LinkSetHardwareAddr(link, port.MAC[:]))
+	if oldMAC := guest.MAC(link.Attrs().HardwareAddr); oldMAC != port.MAC {
+		err = errors.Join(err, replaceMAC(oldMAC, port.MAC, func() error { return netlink.LinkSetHardwareAddr(link, port.MAC[:]) }))
 	}
 	return err
 }
@@ -116,27 +117,24 @@ func replaceAssignments(link netlink.Link, formerAssignments, assignments []assi
 		return fmt.Errorf("list addresses: %w", err)
 	}
 	var staleAssignments []assignment
-	var unroutedSubnets []netip.Prefix
+	resizedPrefixes := map[netip.Prefix]netip.Prefix{}
 	for prefix := range isMarked {
 		hasAddress := func(a assignment) bool { return a.prefix.Addr() == prefix.Addr() }
 		switch index := slices.IndexFunc(assignments, hasAddress); {
 		case index >= 0 && assignments[index].prefix == prefix:
 		case index >= 0 && prefix.Addr().Is6():
-			// The prefix length of an IPv6 address changes only by its deletion, so a route stands for the new length.
-			unroutedSubnets = append(unroutedSubnets, assignments[index].prefix.Masked())
+			resizedPrefixes[prefix] = assignments[index].prefix
 		case isMarked[prefix] || slices.ContainsFunc(formerAssignments, func(a assignment) bool {
 			return a.prefix == prefix || hasAddress(a) && prefix.Addr().Is6()
 		}):
 			staleAssignments = append(staleAssignments, deriveAssignment(prefix))
 		}
 	}
-	errs = append(errs, replaceOnLinkRoutes(link, unroutedSubnets),
+	errs = append(errs, changePrefixLengths(link, resizedPrefixes),
 		replaceDefaultRoute(link, netlink.FAMILY_V4, staleAssignments, assignments),
 		replaceDefaultRoute(link, netlink.FAMILY_V6, staleAssignments, assignments))
 	for _, stale := range staleAssignments {
-		if err := netlink.AddrDel(link, &netlink.Addr{IPNet: convertPrefix(stale.prefix)}); !errors.Is(err, unix.EADDRNOTAVAIL) {
-			errs = append(errs, err)
-		}
+		errs = append(errs, deleteAddress(link, stale.prefix))
 	}
 	return errors.Join(errs...)
 }
