@@ -79,7 +79,7 @@ type Tenants struct {
 	recentVersions        RecentVersions
 	catalog               *catalog.Shard
 	requiredRegistryIndex uint64
-	barrierRegistryIndex  uint64
+	barriers              barrierList
 	// epochCounter is that of commandv1.SnapshotHeader.
 	epochCounter uint64
 	// isFreeingMemory is set while freeDeletedTenants runs.
@@ -209,7 +209,7 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 		}
 	}
 	if barrier := command.GetHostBarrier(); barrier != nil {
-		t.barrierRegistryIndex = max(t.barrierRegistryIndex, barrier.GetRegistryIndex())
+		t.barriers.addBarrier(barrier, t.GetFeatureVersion())
 		result.HostPortCount = len(t.catalog.ListPortIDsOnHost(barrier.GetHostId()))
 	}
 	entry.Result = result
@@ -254,8 +254,7 @@ func (t *Tenants) checkAttempt(write *commandv1.Write, request *fathomv1.WriteRe
 	if tenantID := write.GetTokenTenantId(); tenantID != 0 && t.catalog.TenantName(tenantID) != request.GetTenant() {
 		return NewWriteError(fathomv1.Outcome_OUTCOME_NOT_SAVED, NewTenantDeniedError(request.GetTenant()))
 	}
-	isTokenOutdated := write.AuthenticationIndex != nil && write.GetAuthenticationIndex() < t.barrierRegistryIndex
-	if isTokenOutdated || len(write.GetHostIds()) > 0 && write.GetRegistryIndex() < t.barrierRegistryIndex {
+	if t.barriers.isOutdated(write) {
 		return NewWriteError(fathomv1.Outcome_OUTCOME_NOT_SAVED, ErrOutdatedAttempt)
 	}
 	return nil
@@ -339,7 +338,7 @@ func (t *Tenants) StartEpoch(position raftnode.Position) {
 	}
 	// Indexes of the previous epoch say nothing about this one.
 	t.requiredRegistryIndex = 0
-	t.barrierRegistryIndex = 0
+	t.barriers = barrierList{}
 	t.recentVersions = RecentVersions{}
 	t.Departures.replace(t.Departures.capture(), position.Index)
 	t.resetPosition(position)
@@ -358,7 +357,8 @@ func (t *Tenants) Snapshot() raftnode.SnapshotFunc {
 	}
 	header := &commandv1.SnapshotHeader{
 		RequiredRegistryIndex: t.requiredRegistryIndex,
-		BarrierRegistryIndex:  t.barrierRegistryIndex,
+		BarrierRegistryIndex:  t.barriers.minRegistryIndex,
+		RecentBarriers:        slices.Clone(t.barriers.recent),
 		EpochCounter:          t.epochCounter,
 	}
 	return t.newSnapshotFunc(header, t.catalog.Capture().Chunks(), listChunks)
@@ -386,7 +386,7 @@ func (t *Tenants) Restore(position raftnode.Position, snapshot io.Reader) error 
 	t.recentVersions = RecentVersions{}
 	t.Departures.replace(decodeDepartures(loaded.GetDepartures()), position.Index)
 	t.requiredRegistryIndex = loaded.GetHeader().GetRequiredRegistryIndex()
-	t.barrierRegistryIndex = loaded.GetHeader().GetBarrierRegistryIndex()
+	t.barriers = barrierList{loaded.GetHeader().GetBarrierRegistryIndex(), loaded.GetHeader().GetRecentBarriers()}
 	t.epochCounter = loaded.GetHeader().GetEpochCounter()
 	t.summaries.Store(summarizeTenants(restored))
 	t.restoreBase(position, loaded.GetHeader(), requests)

@@ -109,7 +109,7 @@ func (s *Shards) enforceRevocation(ctx context.Context, revoked *fathomv1.Token)
 	// Each lease that began before the commit has ended by then.
 	leaseEndTime := time.Now().Add(tokenLease)
 	if s.system.GetFeatureVersion() >= feature.Version4 && revoked.GetAccess() != token.AccessReadOnly {
-		query := s.newBarrierQuery(&commandv1.HostBarrier{RegistryIndex: s.getSystemIndex()})
+		query := s.newBarrierQuery(&commandv1.HostBarrier{RegistryIndex: s.getSystemIndex(), TokenId: revoked.GetId()})
 		_, err := s.queryShards(ctx, func(shardIndex int) *commandv1.ShardQuery {
 			if revoked.GetTenantId() != 0 && model.ShardOfID(revoked.GetTenantId()) != shardIndex {
 				return nil

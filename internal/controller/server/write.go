@@ -215,7 +215,7 @@ func (w *pendingWrite) answer(result *commandv1.Result) {
 // finish answers an admitted write, and charges cost to its tenant.
 func (w *pendingWrite) finish(result *commandv1.Result, cost time.Duration) {
 	if result.GetError().EqualVT(outdatedAttemptFailure) && w.resubmissionCount < maxResubmissionCount {
-		// The barrier is nearly always that of another host or token.
+		// The barrier may be that of another host or token.
 		w.resubmissionCount++
 		go w.submitAfterBarrier()
 		return

@@ -353,12 +353,13 @@ func (x *Write) GetAuthenticationIndex() uint64 {
 	return 0
 }
 
-// HostBarrier makes the shard reject later writes whose hosts were resolved, or whose token was checked,
-// before registry_index. Its result is the number of ports on host_id.
+// HostBarrier makes the shard reject later writes whose hosts were resolved, or whose token was checked, before
+// registry_index. From feature version 4 it spares other hosts and tokens. Its result is the number of ports on host_id.
 type HostBarrier struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RegistryIndex uint64                 `protobuf:"varint,1,opt,name=registry_index,json=registryIndex,proto3" json:"registry_index,omitempty"`
 	HostId        uint64                 `protobuf:"varint,2,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	TokenId       uint64                 `protobuf:"varint,3,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +404,13 @@ func (x *HostBarrier) GetRegistryIndex() uint64 {
 func (x *HostBarrier) GetHostId() uint64 {
 	if x != nil {
 		return x.HostId
+	}
+	return 0
+}
+
+func (x *HostBarrier) GetTokenId() uint64 {
+	if x != nil {
+		return x.TokenId
 	}
 	return 0
 }
@@ -1204,9 +1212,11 @@ type SnapshotHeader struct {
 	// System shard, from feature version 4: no process has lost its access since the newest packet key was added.
 	IsNewestKeyPrivate bool `protobuf:"varint,7,opt,name=is_newest_key_private,json=isNewestKeyPrivate,proto3" json:"is_newest_key_private,omitempty"`
 	// Tenant shards, from feature version 4: the ID counter at the start of the epoch.
-	EpochCounter  uint64 `protobuf:"varint,8,opt,name=epoch_counter,json=epochCounter,proto3" json:"epoch_counter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EpochCounter uint64 `protobuf:"varint,8,opt,name=epoch_counter,json=epochCounter,proto3" json:"epoch_counter,omitempty"`
+	// Tenant shards, from feature version 4: the latest barriers, which barrier_registry_index does not include.
+	RecentBarriers []*HostBarrier `protobuf:"bytes,60,rep,name=recent_barriers,json=recentBarriers,proto3" json:"recent_barriers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
@@ -1314,6 +1324,13 @@ func (x *SnapshotHeader) GetEpochCounter() uint64 {
 		return x.EpochCounter
 	}
 	return 0
+}
+
+func (x *SnapshotHeader) GetRecentBarriers() []*HostBarrier {
+	if x != nil {
+		return x.RecentBarriers
+	}
+	return nil
 }
 
 type RequestClock struct {
@@ -1599,10 +1616,11 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\fHostIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x17\n" +
-	"\x15_authentication_index\"M\n" +
+	"\x15_authentication_index\"h\n" +
 	"\vHostBarrier\x12%\n" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x12\x17\n" +
-	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\"\xeb\x06\n" +
+	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\x12\x19\n" +
+	"\btoken_id\x18\x03 \x01(\x04R\atokenId\"\xeb\x06\n" +
 	"\rSystemCommand\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x121\n" +
 	"\x06header\x18\x02 \x01(\v2\x19.fathom.command.v1.HeaderR\x06header\x12A\n" +
@@ -1669,7 +1687,7 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"departures\x18\x05 \x03(\v2\x1c.fathom.command.v1.DepartureR\n" +
 	"departures\x12(\n" +
-	"\x06tokens\x18\x06 \x03(\v2\x10.fathom.v1.TokenR\x06tokens\"\xaf\x04\n" +
+	"\x06tokens\x18\x06 \x03(\v2\x10.fathom.v1.TokenR\x06tokens\"\xf8\x04\n" +
 	"\x0eSnapshotHeader\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x12D\n" +
 	"\rrequest_clock\x18\x02 \x01(\v2\x1f.fathom.command.v1.RequestClockR\frequestClock\x126\n" +
@@ -1682,7 +1700,8 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"state_hash\x18\x0f \x01(\x06R\tstateHash\x12O\n" +
 	"\x14previous_epoch_hosts\x18( \x01(\v2\x1d.fathom.command.v1.EpochHostsR\x12previousEpochHosts\x121\n" +
 	"\x15is_newest_key_private\x18\a \x01(\bR\x12isNewestKeyPrivate\x12#\n" +
-	"\repoch_counter\x18\b \x01(\x04R\fepochCounter\"O\n" +
+	"\repoch_counter\x18\b \x01(\x04R\fepochCounter\x12G\n" +
+	"\x0frecent_barriers\x18< \x03(\v2\x1e.fathom.command.v1.HostBarrierR\x0erecentBarriers\"O\n" +
 	"\fRequestClock\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x01 \x01(\x03R\telapsedMs\x12 \n" +
@@ -1786,12 +1805,13 @@ var file_fathom_command_v1_command_proto_depIdxs = []int32{
 	31, // 29: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
 	14, // 30: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
 	6,  // 31: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
-	32, // 32: fathom.command.v1.AuditLog.revocation_ledger:type_name -> fathom.command.v1.RevocationLedger
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	4,  // 32: fathom.command.v1.SnapshotHeader.recent_barriers:type_name -> fathom.command.v1.HostBarrier
+	32, // 33: fathom.command.v1.AuditLog.revocation_ledger:type_name -> fathom.command.v1.RevocationLedger
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_command_proto_init() }

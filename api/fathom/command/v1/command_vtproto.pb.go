@@ -150,6 +150,7 @@ func (m *HostBarrier) CloneVT() *HostBarrier {
 	r := new(HostBarrier)
 	r.RegistryIndex = m.RegistryIndex
 	r.HostId = m.HostId
+	r.TokenId = m.TokenId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -550,6 +551,13 @@ func (m *SnapshotHeader) CloneVT() *SnapshotHeader {
 		copy(tmpBytes, rhs)
 		r.AuthorityKey = tmpBytes
 	}
+	if rhs := m.RecentBarriers; rhs != nil {
+		tmpContainer := make([]*HostBarrier, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RecentBarriers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -813,6 +821,9 @@ func (this *HostBarrier) EqualVT(that *HostBarrier) bool {
 		return false
 	}
 	if this.HostId != that.HostId {
+		return false
+	}
+	if this.TokenId != that.TokenId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1446,6 +1457,23 @@ func (this *SnapshotHeader) EqualVT(that *SnapshotHeader) bool {
 	if string(this.AuthorityKey) != string(that.AuthorityKey) {
 		return false
 	}
+	if len(this.RecentBarriers) != len(that.RecentBarriers) {
+		return false
+	}
+	for i, vx := range this.RecentBarriers {
+		vy := that.RecentBarriers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &HostBarrier{}
+			}
+			if q == nil {
+				q = &HostBarrier{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1892,6 +1920,11 @@ func (m *HostBarrier) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TokenId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenId))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.HostId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostId))
@@ -2866,6 +2899,20 @@ func (m *SnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RecentBarriers) > 0 {
+		for iNdEx := len(m.RecentBarriers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RecentBarriers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.AuthorityKey) > 0 {
 		i -= len(m.AuthorityKey)
 		copy(dAtA[i:], m.AuthorityKey)
@@ -3286,6 +3333,9 @@ func (m *HostBarrier) SizeVT() (n int) {
 	}
 	if m.HostId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostId))
+	}
+	if m.TokenId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3755,6 +3805,12 @@ func (m *SnapshotHeader) SizeVT() (n int) {
 	l = len(m.AuthorityKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.RecentBarriers) > 0 {
+		for _, e := range m.RecentBarriers {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4790,6 +4846,25 @@ func (m *HostBarrier) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HostId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenId", wireType)
+			}
+			m.TokenId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7218,6 +7293,40 @@ func (m *SnapshotHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.AuthorityKey = append(m.AuthorityKey[:0], dAtA[iNdEx:postIndex]...)
 			if m.AuthorityKey == nil {
 				m.AuthorityKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentBarriers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecentBarriers = append(m.RecentBarriers, &HostBarrier{})
+			if err := m.RecentBarriers[len(m.RecentBarriers)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
