@@ -9,6 +9,9 @@ were still delivered.
 and the command rotates until it is false. Before finalization there is no such record, so the command rotates until it has added a key itself; a fence during
 the command then needs another run.
 
+After `--timeout` it starts no further rotation, and exits with 5. The step `retire` also waits up to 3 s for its acknowledgements. A host that is cut off
+during that step accepts the old key until it returns, and is not reported.
+
 **Rejected.** Always rotating twice needs no state, but changes the documented result of continuing a rotation.
 
 **Tests.** `TestKeyRotationExcludesARevokedGateway`. `TestPacketKeyRotationWithHostAway` had asserted the bug, and now expects the next key.

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -59,7 +60,8 @@ func newKeyRotateCommand() *cobra.Command {
 }
 
 func (s *session) rotatePacketKey(ctx context.Context) error {
-	deadline := time.Now().Add(s.timeout)
+	commandStartTime := time.Now()
+	deadline := commandStartTime.Add(s.timeout)
 	printStatus := s.printResponse(keyStatusTable)
 	var hasAddedKey, hasRetiredKey bool
 	for {
@@ -68,6 +70,9 @@ func (s *session) rotatePacketKey(ctx context.Context) error {
 			return printStatus(status, err)
 		}
 		switch {
+		case hasAddedKey && hasRetiredKey && time.Since(commandStartTime) > s.timeout:
+			exposed := errors.New("a process that was fenced, deleted or revoked meanwhile knows the new key; rotate again")
+			return cmp.Or[error](printStatus(status, nil), exitError{exposed, ExitHostsPending})
 		case status.GetBlockingHostCount() == 0 && len(status.GetBlockingGateways()) == 0:
 			startTime := time.Now()
 			err = s.advanceKeyRotation(ctx, status.GetNextStep())

@@ -166,16 +166,24 @@ func TestKeyRotationExcludesARevokedGateway(t *testing.T) {
 }
 
 func TestRetirementOfAKeyWaitsForQueuedPackets(t *testing.T) {
-	c := startCluster(t, 1, 0)
+	c := startCluster(t, 1, 1)
 	var startTime time.Time
+	var response *fathomv1.AdvancePacketKeyRotationResponse
 	for _, step := range []string{"add", "activate", "retire"} {
 		waitUntil(t, func(collect *assert.CollectT) {
 			startTime = time.Now()
 			request := &fathomv1.AdvancePacketKeyRotationRequest{Step: step}
-			require.NoError(collect, getError(c.client.AdvancePacketKeyRotation(t.Context(), request)))
+			var err error
+			response, err = c.client.AdvancePacketKeyRotation(t.Context(), request)
+			require.NoError(collect, err)
 		})
 	}
 	require.GreaterOrEqual(t, time.Since(startTime), 2*time.Second)
+	host, err := c.client.GetHost(t.Context(), &fathomv1.GetHostRequest{Name: "host-1"})
+	require.NoError(t, err)
+	if time.Since(startTime) < 5*time.Second { // Otherwise the wait for the host may have timed out.
+		require.Equal(t, response.Version, host.PacketKeySetVersion)
+	}
 }
 
 func TestReissuedGatewayBlocksTheReplacementOfTheAuthority(t *testing.T) {

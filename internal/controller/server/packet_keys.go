@@ -28,6 +28,9 @@ const initialKeyRetryInterval = 20 * time.Millisecond
 // maxPacketLifetime is the time for which a packet may be queued in the underlay and in its receiver.
 const maxPacketLifetime = 2 * time.Second
 
+// retirementTimeout exceeds the time in which reachable hosts get a change.
+const retirementTimeout = 3 * time.Second
+
 // GetPacketKeyStatus implements ClusterService.
 func (s *clusterService) GetPacketKeyStatus(
 	ctx context.Context, _ *fathomv1.GetPacketKeyStatusRequest,
@@ -135,7 +138,22 @@ func (s *clusterService) AdvancePacketKeyRotation(
 		ctx, request, status.GetNextStep(),
 		&commandv1.SystemCommand{Kind: &commandv1.SystemCommand_PacketKeyStep{PacketKeyStep: step}}, refusal,
 	)
+	if err == nil && step.GetStep() == machine.KeyStepRetire {
+		s.waitForKeySet(ctx)
+	}
 	return result.GetPacketKey(), err
+}
+
+// waitForKeySet returns once the hosts and gateways have the current key set, or after retirementTimeout.
+// No later step waits for the retirement, which is what excludes a fenced host.
+func (s *clusterService) waitForKeySet(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, retirementTimeout)
+	defer cancel()
+	epoch := s.shards.node.ShardStatus(model.SystemShard).Applied.Epoch
+	_, err := s.members.hub.WaitForGateways(ctx, model.SystemShard, epoch, s.shards.getSystemIndex())
+	for err == nil && len(s.findHostsWithoutKeySet(ctx)) > 0 {
+		err = notify.Sleep(ctx, retirementTimeout/30)
+	}
 }
 
 // waitForQueuedPackets is called once every process sends with sendingKeyID, and waits for the packets that have the

@@ -98,7 +98,7 @@ type ClusterServiceClient interface {
 	UpdateCertificatePolicy(context.Context, *v1.UpdateCertificatePolicyRequest) (*v1.UpdateCertificatePolicyResponse, error)
 	GetPacketKeyStatus(context.Context, *v1.GetPacketKeyStatusRequest) (*v1.PacketKeyStatus, error)
 	// Performs the next_step of the packet key status. It is refused while a host or gateway blocks it.
-	// "retire" first waits 2 s for the packets that were sent with the old key.
+	// "retire" first waits 2 s for the packets that were sent with the old key, and then up to 3 s for its acknowledgements.
 	AdvancePacketKeyRotation(context.Context, *v1.AdvancePacketKeyRotationRequest) (*v1.AdvancePacketKeyRotationResponse, error)
 	// Adds a member, which votes once it has caught up.
 	AddController(context.Context, *v1.AddControllerRequest) (*v1.AddControllerResponse, error)
@@ -420,7 +420,7 @@ type ClusterServiceHandler interface {
 	UpdateCertificatePolicy(context.Context, *v1.UpdateCertificatePolicyRequest) (*v1.UpdateCertificatePolicyResponse, error)
 	GetPacketKeyStatus(context.Context, *v1.GetPacketKeyStatusRequest) (*v1.PacketKeyStatus, error)
 	// Performs the next_step of the packet key status. It is refused while a host or gateway blocks it.
-	// "retire" first waits 2 s for the packets that were sent with the old key.
+	// "retire" first waits 2 s for the packets that were sent with the old key, and then up to 3 s for its acknowledgements.
 	AdvancePacketKeyRotation(context.Context, *v1.AdvancePacketKeyRotationRequest) (*v1.AdvancePacketKeyRotationResponse, error)
 	// Adds a member, which votes once it has caught up.
 	AddController(context.Context, *v1.AddControllerRequest) (*v1.AddControllerResponse, error)
