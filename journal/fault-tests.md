@@ -60,13 +60,15 @@ runs of a5cdbfa lost one after the first. Short workloads with only those faults
 
 | Cause | Evidence | State |
 |---|---|---|
-| The frontend loses a fifth of its packets, so TCP delivers its notice late. | Needs no load: 2 losses at c72763b, and 1 at a5cdbfa in a valid run. | Ticks now name the suspected gateways too. **A remainder is open**, see below. |
+| The frontend loses a fifth of its packets, so TCP delivers its notice late. | Needs no load: 2 losses at c72763b, and 1 at a5cdbfa in a valid run. | Ticks now name the suspected gateways too. A remainder follows. |
 | The host knows of the failure. Then its checks of the working gateways time out, and it falls back to the gateway that answered last, which is the dead one. | Only with too little CPU: 2 of 9 traced packets at c72763b, and all 12 of a later build. | Fixed: a suspected gateway comes last. Ten runs with 7 to 58% of packets late varied too much to show the gain; a unit test does. |
 | A starved frontend reaches the host after 1.6 to 1.9 s, although its suspicion began within 0.65 s. | The other 7 of those 9, and none of the 12 | Not seen again |
 
 `workloads/lossy-frontend.yaml` has the first cause with 30% loss. Before it had TCP flows and allow lists, in three alternating pairs of valid runs with seed 1, the ticks reduced its losses beyond the exemption from 4, 1 and 3 to 0, 1 and 1.
 
-### The remainder, which is still open
+### The remainder
+
+[sparse-loss-beside-silent-frontend.md](sparse-loss-beside-silent-frontend.md) has its later fix.
 
 A build that logged every host's ticks, pools, silences and packets showed the following in the hosts that used the dead gateway longest. Its two runs shared five cores and were invalid,
 so they show mechanisms, not their frequency.

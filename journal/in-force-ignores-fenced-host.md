@@ -12,10 +12,21 @@ restored backup gets the same refusal, so it drops the discarded state too.
 
 A permanent mark on the disk was rejected: the previous release would ignore it, and a second restore can bring such a host back.
 
-**Tests.** `TestFencedHostStopsForwardingAcrossRestarts`; `TestOtherRefusalsAndFenceOfEarlierEpochKeepPorts` is its control.
+A model testing the fix found that a connected agent of a2b6ac0 kept its ports. Its frontend now sends it an empty slice before the refusal. One that connects
+only later is refused before it names its release, and keeps them.
 
-**What cannot be fixed.** A host that reaches no server must keep forwarding, and no server can tell it from a dead one. Fencing or deleting it is the
-operator's statement that it is gone, after which waits do not count it. Its direct rules to its own ports, and to other hosts that are cut off, last until it
-reaches a frontend.
+**Tests.** `TestFencedHostStopsForwardingAcrossRestarts` with its control `TestOtherRefusalsAndFenceOfEarlierEpochKeepPorts`,
+`TestOlderAgentGetsAnEmptySliceBeforeItsFence`, `TestHostEnrolledAfterTheBackupDropsItsPortsAfterTheRestore`.
 
 **Cost.** The VMs of a fenced host lose their network at once.
+
+## Open: a host that reaches no frontend
+
+The same model showed that such a host keeps its direct rules, between its own ports and to other hosts that are cut off. That also holds for one that a restore
+has discarded. `TestCutOffHostRunsNoDeletedPortAfterItsFence` is expected to fail.
+
+No fix can cover a host that is cut from everything. It must keep forwarding without a time limit, so it can hold no lease. The servers receive from it exactly
+what they receive from a dead host, which is nothing. So a wait either counts both for ever, or neither once the operator has said that the host is gone.
+
+A host that still reaches the gateways could be told by them. That was not built: their messages are authenticated only by the packet key, which a compromised
+host has, so that host could make every other one drop its ports.

@@ -41,7 +41,7 @@ and version, in ms.
 | The simulation failed 3 of 6,000 seeds from 73100000 at 7d4b454: 73102063, 73103722 and 73104974. | One bug of the agent and two of the oracle were fixed. 8,000 seeds from 48200000 passed at 76f64bc. |
 | It failed 1 of 6,000 seeds from 91500000 at f6a0dd2. In 91505613, a packet took a subpath 0.5 s after its cut. | [Fixed later](liveness.md#one-late-answer) |
 | With all frontends cut one way from the controllers, `partitions` at scale 0.02 had a boot p99 of 5.9 s. | Fixed by ad5bb58 and 9ca883f. Only their author repeated that scale. |
-| Hosts that were cut one way from two of three frontends delayed `in_force` by up to 6.8 s. They dial one frontend at a time, with a timeout of 3 s. | **Open** |
+| Hosts that were cut one way from two of three frontends delayed `in_force` by up to 6.8 s. They dial one frontend at a time, with a timeout of 3 s. | [Fixed](host-without-standby-leaves-late.md) |
 | Runs that are starved of CPU lose packets that no exemption covers. After the fix for idle hosts, an author's run of `faulty-zone` at scale 0.02 (10.5% late) still lost two, both sent at least 0.6 s late. | **Open** |
 | `faults-dense` misses the latency promises while three or more controllers lose 30% of their packets. | **Open** |
 | A tenant with 2,000 wide rules and 200 rule changes/s has its own versions delayed by over 30 s under faults. Other tenants keep the promises. | **Open** |

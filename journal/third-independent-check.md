@@ -32,7 +32,7 @@ No run violated isolation, durability, enforcement or `in_force`.
 | Finding | State |
 |---|---|
 | When the lost zone held the leader, hosts kept their silent frontend for 2 s. Each probed its standby once, found it stale during the election, and did not ask again. | Fixed: a host probes it up to twice more. The cost of those probes in a large overloaded fleet was not measured. |
-| In `sparse-zone-loss`, a sparse flow can lose a packet 1.5 to 1.7 s after the cut, beyond the exemption. c72763b does too. | **Open.** One valid run had one such loss after the fix. |
+| In `sparse-zone-loss`, a sparse flow can lose a packet 1.5 to 1.7 s after the cut, beyond the exemption. c72763b does too. | One valid run had one such loss after the fix. [Fixed later](sparse-loss-beside-silent-frontend.md). |
 | The checker did not notice waits that ignore hosts with a departed port. | **Open.** The recorder finds it. |
 | The report's "hosts connected" was 10 to 15 s after some faults, although versions were current within 1 s. | Not traced; possibly hosts that were sampled while they moved back. |
 

@@ -9,6 +9,15 @@ import (
 	"fathom.example/fathom/test/knownissues"
 )
 
+// receiveDecidedAtStartVersion takes a packet from client to server that a gateway has permitted.
+func (h *testHost) receiveDecidedAtStartVersion() {
+	header := geneve.Header{
+		TenantID: tenantID, Version: startVersion, Flags: geneve.FlagDecided,
+		Source: geneve.Binding{PortID: client.ID, Generation: 1}, Destination: geneve.Binding{PortID: server.ID, Generation: 1},
+	}
+	h.receive(header, client.BuildUDP(40000, server, 53, 0))
+}
+
 func TestHostOnAnOldDiskEnforcesItsLastReport(t *testing.T) {
 	host := newHost(t, serverHostAddress, server)
 	host.save()
@@ -16,19 +25,13 @@ func TestHostOnAnOldDiskEnforcesItsLastReport(t *testing.T) {
 	host.applyVersion(startVersion+1, 0)
 	host.save()
 	require.Equal(t, []uint64{tenantID, startVersion + 1}, host.takeReport().Versions)
-	receiveFromLaggingGateway := func() []portDelivery {
-		header := geneve.Header{
-			TenantID: tenantID, Version: startVersion, Flags: geneve.FlagDecided,
-			Source: geneve.Binding{PortID: client.ID, Generation: 1}, Destination: geneve.Binding{PortID: server.ID, Generation: 1},
-		}
-		host.receive(header, client.BuildUDP(40000, server, 53, 0))
-		return host.takeDeliveries()
-	}
 	host.restart()
-	require.Empty(t, receiveFromLaggingGateway())
+	host.receiveDecidedAtStartVersion()
+	require.Empty(t, host.takeDeliveries())
 
 	host.disk = oldDisk
 	host.restart()
-	deliveries := receiveFromLaggingGateway()
+	host.receiveDecidedAtStartVersion()
+	deliveries := host.takeDeliveries()
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, deliveries) })
 }
