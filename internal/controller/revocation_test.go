@@ -170,6 +170,15 @@ func TestRetirementOfAKeyWaitsForQueuedPackets(t *testing.T) {
 	var startTime time.Time
 	var response *fathomv1.AdvancePacketKeyRotationResponse
 	for _, step := range []string{"add", "activate", "retire"} {
+		if step == "retire" {
+			waitUntil(t, func(collect *assert.CollectT) {
+				status, err := c.client.GetPacketKeyStatus(t.Context(), &fathomv1.GetPacketKeyStatusRequest{})
+				require.NoError(collect, err)
+				require.Zero(collect, status.BlockingHostCount)
+			})
+			require.NoError(t, c.Pause("simhost-1"))
+			defer time.AfterFunc(2500*time.Millisecond, func() { assert.NoError(t, c.Resume("simhost-1")) }).Stop()
+		}
 		waitUntil(t, func(collect *assert.CollectT) {
 			startTime = time.Now()
 			request := &fathomv1.AdvancePacketKeyRotationRequest{Step: step}
