@@ -18,10 +18,10 @@ its version was issued again, hosts kept the lost port, and a wait for the new w
 | More fields in `witness.json` | An earlier release would drop them, fail the MAC, and abstain at a cold start. |
 | Acknowledge a write only after witnesses have saved it | Closes the last gap, but makes every write depend on the gateways' disks. |
 
-**What is left.** A loss is silent only if every process that knew of the write forgets it: all are rolled back, or lose power within about 350 ms of the write, before their next save.
+**What is left.** A loss is silent only if every process that knew of the write forgets it: all are rolled back, or [lose power before their next save](old-disks-after-power-loss-reissue-version.md).
 No surviving state then differs from that of a cluster in which the write was never made. The progress has no MAC, so a compromised gateway can force a recovery.
 
 **Tests.** `TestTenantShardOnOldDisksWaitsForTheCurrentOnes`, `TestLateWitnessStopsAShardThatStartedFromOldDisks`, `TestProgressSurvivesARestart`. `spec/progress.pml` is safe in
 1,273,923 states, and has a counterexample for each of: no witnesses, one answer, indexes without terms, and a reused term.
 
-**Cost.** Each server writes a small file at most four times a second while shards change. A tenant shard whose quorum restarts now needs the witnesses, as shard 0 did.
+**Cost.** Each server writes a small file four times a second while shards change. A tenant shard whose quorum restarts now needs the witnesses, as shard 0 did.

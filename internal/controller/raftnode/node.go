@@ -125,7 +125,7 @@ func (n *Node) Run(ctx context.Context) error {
 			}
 		})
 	})
-	server.Go(func() { n.progress.Run(serverCtx) })
+	server.Go(func() { n.progress.Run(serverCtx, n.progress.GetProgress) })
 	return n.superviseEngines(ctx, directory)
 }
 

@@ -10,6 +10,7 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 )
@@ -36,7 +37,7 @@ func TestFollowerUnbindsPortsOfDeletedHosts(t *testing.T) {
 	tenants := follower.tenantShards[1]
 	require.Eventually(t, func() bool { return len(follower.listDeletedHosts(tenants)) == 1 }, clusterTimeout, time.Millisecond)
 	require.Eventually(t, func() bool {
-		err := follower.repairShard(t.Context(), tenants, follower.node.ShardStatus(1))
+		err := follower.repairShard(t.Context(), tenants, raftnode.ReplicaStatus{IsLeader: false})
 		return err == nil && len(follower.listDeletedHosts(tenants)) == 0
 	}, clusterTimeout, time.Millisecond)
 }

@@ -83,6 +83,7 @@ func (c *Client) Acknowledge(positions model.Positions) {
 		return
 	}
 	c.acknowledged.Store(new(previous.Advance(positions)))
+	c.progressStore.RequestSave()
 	for _, current := range c.uplinks {
 		current.sendUrgentAcknowledgement()
 	}
@@ -101,13 +102,11 @@ func (c *Client) Run(ctx context.Context) {
 	// The links to the controllers end after the last refreshInfo, so that they can report a drain.
 	routeContext, stopRoutes := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopRoutes()
-	c.tasks.Go(func() { c.progressStore.Run(routeContext) })
+	c.tasks.Go(func() { c.progressStore.Run(routeContext, c.getAcknowledgedProgress) })
 	for isRunning := true; isRunning; {
 		c.updateRoutes(routeContext)
 		isRunning = notify.Sleep(ctx, infoInterval) == nil
 		c.refreshInfo()
-		acknowledged := c.acknowledged.Load()
-		c.progressStore.AddProgress(witness.NewProgress(acknowledged.Epoch, acknowledged.Indexes))
 	}
 }
 

@@ -36,3 +36,8 @@ func (h *Hub) ListWitnesses() (witnesses []witness.Witness) {
 	}
 	return witnesses
 }
+
+func (c *Client) getAcknowledgedProgress() *witnessv1.Progress {
+	acknowledged := c.acknowledged.Load()
+	return witness.NewProgress(acknowledged.Epoch, acknowledged.Indexes)
+}

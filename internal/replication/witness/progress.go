@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/network/auth"
@@ -13,8 +15,9 @@ import (
 const (
 	// ProgressFileName is the file of a ProgressStore in a credentials directory.
 	ProgressFileName = "progress.json"
-	// saveInterval separates the writes of that file.
+	// saveInterval separates the writes of that file, except for saveBurst of them after an idle period.
 	saveInterval = 250 * time.Millisecond
+	saveBurst    = 32
 )
 
 // NewProgress returns the progress of shards that have reached indexes.
@@ -58,7 +61,8 @@ func MergeProgress(a, b *witnessv1.Progress) *witnessv1.Progress {
 type ProgressStore struct {
 	file recordFile
 	// progress has an immutable target.
-	progress atomic.Pointer[witnessv1.Progress]
+	progress     atomic.Pointer[witnessv1.Progress]
+	saveRequests chan struct{}
 	// saved belongs to Run.
 	saved *witnessv1.Progress
 }
@@ -66,6 +70,7 @@ type ProgressStore struct {
 // OpenProgressStore is like OpenStore.
 func OpenProgressStore(credentials *auth.Credentials) *ProgressStore {
 	s := &ProgressStore{file: newRecordFile(credentials, ProgressFileName), saved: &witnessv1.Progress{}}
+	s.saveRequests = make(chan struct{}, 1)
 	if !s.file.readRecord(s.saved) {
 		s.saved = &witnessv1.Progress{ClusterId: s.file.clusterID}
 	}
@@ -78,6 +83,13 @@ func (s *ProgressStore) GetProgress() *witnessv1.Progress { return s.progress.Lo
 
 // AddProgress merges added, which may be nil, into the store. It does not block.
 func (s *ProgressStore) AddProgress(added *witnessv1.Progress) {
+	previous := s.GetProgress()
+	if s.mergeProgress(added); s.GetProgress() != previous {
+		s.RequestSave()
+	}
+}
+
+func (s *ProgressStore) mergeProgress(added *witnessv1.Progress) {
 	for added != nil {
 		current := s.progress.Load()
 		if merged := MergeProgress(current, added); merged.EqualVT(current) || s.progress.CompareAndSwap(current, merged) {
@@ -86,10 +98,19 @@ func (s *ProgressStore) AddProgress(added *witnessv1.Progress) {
 	}
 }
 
-// Run saves the progress periodically, and when ctx ends.
-func (s *ProgressStore) Run(ctx context.Context) {
+// RequestSave makes Run save as soon as its rate permits. It does not block.
+func (s *ProgressStore) RequestSave() { notify.Wake(s.saveRequests) }
+
+// Run saves the progress after each change, and when ctx ends. It first adds the result of getLatest, which may be nil.
+func (s *ProgressStore) Run(ctx context.Context, getLatest func() *witnessv1.Progress) {
+	limiter := rate.NewLimiter(rate.Every(saveInterval), saveBurst)
 	for isRunning := true; isRunning; {
-		isRunning = notify.Sleep(ctx, saveInterval) == nil
+		select {
+		case <-s.saveRequests:
+		case <-ctx.Done():
+		}
+		isRunning = notify.Sleep(ctx, limiter.Reserve().Delay()) == nil && ctx.Err() == nil
+		s.mergeProgress(getLatest())
 		if current := s.GetProgress(); current != s.saved && s.file.writeRecord(current) {
 			s.saved = current
 		}
