@@ -8,6 +8,8 @@
 A port's host is the only reference between shards that must resolve. Stopping all shards for an exact instant would have paused writes.
 A restore of an older backup [unbinds such ports](recover-leaves-ports-on-deleted-host.md).
 
-**Test.** `TestBackupCapturesShardsAgainAfterADeletion`.
+My first version no longer tried another replica if one could not write its captured shard, which a model reviewing it noticed. The backup now starts again without that member.
+
+**Tests.** `TestBackupCapturesShardsAgainAfterADeletion`, `TestBackupUsesAnotherReplicaIfOneCannotStageItsShard`.
 
 **Cost.** The controller needs disk space for the whole backup instead of one shard, and the download starts after all shards are encoded.

@@ -6,7 +6,7 @@ Its log won an election, and ten acknowledged writes were lost.
 **Cause.** A named survivor took its logs into the recovery even if that had already served. Their terms were higher than the recovered ones.
 
 **Fix.** Every survivor adopts an epoch before it starts. A disk that adopts it later, or that has missed an earlier recovery, thus did not take part, and its logs are moved aside.
-A term from the clock at the epoch's start was the alternative. It fails with a wrong clock.
+An epoch also starts with a term from the clock, which alone would fail with a wrong one.
 
 **Test.** `TestImageOfADiscardedHistoryDoesNotReplaceTheRecoveredOne`.
 

@@ -3,11 +3,13 @@ package controller_test
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"net/http"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -21,10 +23,10 @@ import (
 )
 
 func TestRecoveryUnbindsPortsOfDeletedHosts(t *testing.T) {
-	c := startSizedCluster(t, devcluster.Size{Controllers: 7, Frontends: 1, Gateways: 1, HostsPerSimhost: 1, TenantShardCount: 4})
+	c := startSizedCluster(t, devcluster.Size{Controllers: 7, Frontends: 1, Gateways: 1, HostsPerSimhost: 1, TenantShardCount: 14})
 	c.enrollHost(t, "retired", "192.0.2.1:6081")
 	var tenants []string
-	for index := range 16 {
+	for index := range 64 {
 		tenants = append(tenants, formatPortName(index))
 		c.mustWrite(t, tenants[index], newTenantCreation("10.0.0.0/24"), newPortCreation("web", "retired"))
 	}
@@ -35,9 +37,14 @@ func TestRecoveryUnbindsPortsOfDeletedHosts(t *testing.T) {
 		c.mustWrite(t, tenant, newPortDeletion("web"))
 	}
 	c.mustRunCommand(t, "host", "delete", "retired")
-	survivor := "controller-1"
+	// The survivor lacks more shards than it can be receiving.
+	status, err := c.client.GetStatus(t.Context(), &fathomv1.GetStatusRequest{})
+	require.NoError(t, err)
+	survivor := slices.MinFunc(status.Controllers, func(a, b *fathomv1.Controller) int {
+		return cmp.Compare(a.ReplicaCount, b.ReplicaCount)
+	}).Name
 	c.client = c.newPinnedClient(t, survivor)
-	_, err := c.client.ListHosts(t.Context(), &fathomv1.ListHostsRequest{})
+	_, err = c.client.ListHosts(t.Context(), &fathomv1.ListHostsRequest{})
 	require.NoError(t, err)
 	require.NoError(t, c.Stop(c.ListNames(inventory.Controller)...))
 

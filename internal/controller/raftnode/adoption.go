@@ -47,6 +47,11 @@ func listEpochs(cluster *shardv1.Cluster) []uint64 {
 	return append(slices.Clone(cluster.AncestorEpochs), cluster.Membership.Epoch)
 }
 
+// hasServed reports whether the epoch of cluster has changed its membership, which each does soon after its start.
+func hasServed(cluster *shardv1.Cluster) bool {
+	return cluster.Membership.Version > cluster.InitialMembership.Version
+}
+
 // readLogHistory requires that no store of directory is open. cluster is the record in its manifest.
 func readLogHistory(directory *storage.Directory, cluster *shardv1.Cluster) (logHistory, error) {
 	history := logHistory{isEmpty: true, epoch: listEpochs(cluster)[0]}
@@ -125,7 +130,7 @@ func (h logHistory) isContinuedBy(previous, next *shardv1.Cluster, name string) 
 		return false, ""
 	case !slices.Contains(next.AncestorEpochs, h.epoch):
 		return false, fmt.Sprintf("it has the data of epoch %d, which the prepared controller has missed", h.epoch)
-	case next.Membership.Version > next.InitialMembership.Version,
+	case hasServed(next),
 		h.epoch < next.RecoveredEpoch && (former.GetId() != survivor.Id || !slices.Contains(listEpochs(previous), next.RecoveredEpoch)):
 		// This recovery or an earlier one has served without these logs, so their terms do not compare with the others'.
 		return false, ""

@@ -180,17 +180,7 @@ func TestImageOfADiscardedHistoryDoesNotReplaceTheRecoveredOne(t *testing.T) {
 			c.write(returned, 20)
 			c.stop(c.nodes...)
 			loadSecondImage := copyDisks([]*testNode{returned})
-			loadFirstImages()
-			c.ledger.minEpoch.Store(1)
-			c.ledger.truncate(systemShard, 0)
-			c.ledger.truncate(tenantShard, 0)
-			epoch := c.prepareRecovery(first, nil, c.nodes...)
-			c.start(c.nodes...)
-			c.write(first, 5)
-			c.waitUntilPlacementsRecorded(first)
-			c.verify(c.nodes...)
-
-			c.stop(c.nodes...)
+			epoch := c.recoverFromImages(loadFirstImages)
 			loadSecondImage()
 			if isRecoveredAgain {
 				epoch = c.prepareRecovery(first, nil, c.nodes...)
@@ -236,4 +226,41 @@ func TestServersStayKnownAcrossARestore(t *testing.T) {
 		c.waitForEpoch(epoch, c.nodes...)
 		waitForServerCount(expectedCount)
 	}
+}
+
+func TestBackupOfADiscardedHistoryDoesNotOutrankASurvivor(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{memberCount: 2})
+	current, emptied := c.nodes[0], c.nodes[1]
+	c.stop(c.nodes...)
+	loadImages := copyDisks(c.nodes)
+	c.start(c.nodes...) // The restart raises the term.
+	c.write(current, 20)
+	backup := c.takeBackup(current)
+	c.stop(c.nodes...)
+	c.recoverFromImages(loadImages)
+	require.NoError(t, emptied.disk.RemoveAll(dataDirectory+"/data"))
+
+	epoch, err := Recover(
+		RecoverConfig{DataDirectory: dataDirectory, FS: emptied.disk, MemberNames: listNames(c.nodes), Backup: backup},
+	)
+	require.NoError(t, err)
+	c.start(c.nodes...)
+	c.waitForEpoch(epoch, c.nodes...)
+	c.verify(c.nodes...)
+}
+
+// recoverFromImages rolls the stopped nodes back, recovers them, saves new writes, and stops them again.
+func (c *testCluster) recoverFromImages(loadImages func()) (epoch uint64) {
+	loadImages()
+	c.ledger.minEpoch.Store(1)
+	c.ledger.truncate(systemShard, 0)
+	c.ledger.truncate(tenantShard, 0)
+	epoch = c.prepareRecovery(c.nodes[0], nil, c.nodes...)
+	c.start(c.nodes...)
+	c.write(c.nodes[0], 5)
+	c.waitUntilPlacementsRecorded(c.nodes[0])
+	c.verify(c.nodes...)
+	c.stop(c.nodes...)
+	return epoch
 }

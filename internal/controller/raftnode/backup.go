@@ -32,10 +32,22 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	e := system.engine
+	var failedIDs []uint64
+	for {
+		err := system.engine.attemptBackup(ctx, output, failedIDs)
+		failure, isRemote := errors.AsType[*remoteStagingError](err)
+		if !isRemote || len(failedIDs) == maxCallAttempts {
+			return err
+		}
+		failedIDs = append(failedIDs, failure.memberID)
+	}
+}
+
+// attemptBackup takes no shard from the members with excludedIDs. It has written nothing after a remoteStagingError.
+func (e *engine) attemptBackup(ctx context.Context, output io.Writer, excludedIDs []uint64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	captures, err := e.captureShards(ctx)
+	captures, err := e.captureShards(ctx, excludedIDs)
 	if err != nil {
 		return err
 	}

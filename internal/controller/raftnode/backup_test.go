@@ -2,8 +2,10 @@ package raftnode
 
 import (
 	"bytes"
+	"io"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,4 +79,30 @@ func TestInterruptedRestoreIsCompleteOrCanBeRepeated(t *testing.T) {
 		c.verify(n)
 		c.stop(n)
 	}
+}
+
+// unwritableStateMachine fails to encode its snapshots while isFailing returns true.
+type unwritableStateMachine struct {
+	StateMachine
+	isFailing func() bool
+}
+
+func (m unwritableStateMachine) Snapshot() SnapshotFunc {
+	if m.isFailing() {
+		return func(io.Writer) error { return syscall.ENOSPC }
+	}
+	return m.StateMachine.Snapshot()
+}
+
+func TestBackupUsesAnotherReplicaIfOneCannotStageItsShard(t *testing.T) {
+	t.Parallel()
+	var isDiskFull atomic.Bool
+	c := startPlacedCluster(t, clusterOptions{memberCount: 6, configure: func(n *testNode, config *Config) {
+		config.StateMachines[tenantShard] = unwritableStateMachine{config.StateMachines[tenantShard], func() bool {
+			return isDiskFull.Load() && n.getProcess().ShardStatus(tenantShard).IsLeader
+		}}
+	}})
+	isDiskFull.Store(true)
+	defer isDiskFull.Store(false)
+	c.takeBackup(c.nodes[0])
 }

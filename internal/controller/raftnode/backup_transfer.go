@@ -3,6 +3,7 @@ package raftnode
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,16 +21,22 @@ const (
 // stageFunc writes a captured state to a file, which the caller removes.
 type stageFunc func() (*shardv1.Snapshot, error)
 
+// remoteStagingError is the failure of a stageFunc of another member.
+type remoteStagingError struct {
+	error
+	memberID uint64
+}
+
 // captureShards captures all shards at once, and then the system shard. It repeats that if the system shard has deleted
 // something meanwhile that the others may refer to. The captures are valid until ctx ends.
-func (e *engine) captureShards(ctx context.Context) ([]stageFunc, error) {
+func (e *engine) captureShards(ctx context.Context, excludedIDs []uint64) ([]stageFunc, error) {
 	captures := make([]stageFunc, len(e.groups))
 	for range maxCaptureAttempts {
 		deletionCount := e.node.config.CountDeletions()
 		var tasks errgroup.Group
 		for shardIndex := systemShard + 1; shardIndex < len(captures); shardIndex++ {
 			tasks.Go(func() (err error) {
-				captures[shardIndex], err = e.captureShard(ctx, shardIndex)
+				captures[shardIndex], err = e.captureShard(ctx, shardIndex, excludedIDs)
 				return err
 			})
 		}
@@ -44,10 +51,13 @@ func (e *engine) captureShards(ctx context.Context) ([]stageFunc, error) {
 	return nil, newUnavailableError("each of %d attempts to capture the shards overlapped a deletion", maxCaptureAttempts)
 }
 
-func (e *engine) captureShard(ctx context.Context, shardIndex int) (stageFunc, error) {
+func (e *engine) captureShard(ctx context.Context, shardIndex int, excludedIDs []uint64) (stageFunc, error) {
 	stage, err := e.captureLocalShard(ctx, shardIndex)
 	if err != nil {
 		err = e.node.tryRemoteReplicas(shardIndex, func(_ *engine, member Member) error {
+			if slices.Contains(excludedIDs, member.ID) {
+				return newUnavailableError("%s has failed to send a snapshot", member.Name)
+			}
 			stage, err = e.captureRemoteShard(ctx, shardIndex, member)
 			return err
 		})
@@ -102,8 +112,13 @@ func (e *engine) captureRemoteShard(ctx context.Context, shardIndex int, member 
 		closeConn()
 		return nil, fmt.Errorf("%w: receive a snapshot from %s: %w", ErrUnavailable, member.Name, err)
 	}
-	return func() (*shardv1.Snapshot, error) {
+	return func() (_ *shardv1.Snapshot, err error) {
 		defer closeConn()
+		defer func() {
+			if err != nil {
+				err = &remoteStagingError{fmt.Errorf("receive a snapshot from %s: %w", member.Name, err), member.ID}
+			}
+		}()
 		// An earlier release sends the snapshot without a notice.
 		if snapshot.File == nil {
 			if err := conn.WriteMessageWithTimeout(new(shardv1.PeerStatus), snapshotStallTimeout); err != nil {

@@ -51,7 +51,11 @@ func Recover(config RecoverConfig) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	cluster.RecoveredEpoch = history.epoch
+	// The logs may be empty, or behind an epoch that has started on other members.
+	cluster.RecoveredEpoch = max(cluster.RecoveredEpoch, history.epoch)
+	if hasServed(cluster) {
+		cluster.RecoveredEpoch = cluster.Membership.Epoch
+	}
 	if err := config.supplyLostShards(directory, manifest); err != nil {
 		return 0, err
 	}

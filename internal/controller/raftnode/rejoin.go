@@ -26,6 +26,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -254,7 +255,8 @@ func (g *group) evaluateReports() {
 	case g.raft == nil && summary.isQuorumRestart:
 		g.endSilence(getUnusedTerm(summary.term), summary.floor)
 	case g.raft == nil:
-		g.endSilence(summary.term, summary.floor)
+		// An epoch is a time. A term from it makes the epoch's logs outrank those of the histories that it discards.
+		g.endSilence(max(summary.term, uint64(time.UnixMicro(int64(g.engine.epoch)).Unix())), summary.floor)
 	case summary.floor.isBefore(g.rejoin.floor):
 		// Each complete set of reports is a proof. The higher floor was an
 		// uncommitted entry that no replica holds any longer.

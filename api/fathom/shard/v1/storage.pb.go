@@ -523,7 +523,7 @@ type Cluster struct {
 	EpochPayloads  *EpochPayloads `protobuf:"bytes,6,opt,name=epoch_payloads,json=epochPayloads,proto3" json:"epoch_payloads,omitempty"`
 	// Set in every epoch above 0, for the previous release: a shard of which no member has data must not start.
 	RefusesEmptyShards bool `protobuf:"varint,7,opt,name=refuses_empty_shards,json=refusesEmptyShards,proto3" json:"refuses_empty_shards,omitempty"`
-	// After a recovery: the latest epoch that had started in the logs of the prepared member.
+	// After a recovery: the latest epoch that the prepared member knew to have started.
 	RecoveredEpoch uint64 `protobuf:"varint,8,opt,name=recovered_epoch,json=recoveredEpoch,proto3" json:"recovered_epoch,omitempty"`
 	// The shards that are known to have lost committed entries. They do not serve again in that epoch.
 	Rollbacks     []*Rollback `protobuf:"bytes,9,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`

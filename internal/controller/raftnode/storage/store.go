@@ -94,6 +94,8 @@ func (d *Directory) OpenStore(logger *slog.Logger, onFailure func(error)) (*Stor
 // ReadLog returns one shard's log without modifying the directory. It calls readSnapshot if the log has a snapshot.
 func (d *Directory) ReadLog(shardIndex int, readSnapshot func(*shardv1.Snapshot, io.Reader) error) (Log, error) {
 	options := &pebble.Options{FS: d.fs, ReadOnly: true, Logger: pebblefs.NewLogger(slog.Default())}
+	// The default listener panics, although the read returns the error.
+	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
 	database, err := pebble.Open(d.joinPath(dataName, "log"), options)
 	if err != nil {
 		return Log{}, err
