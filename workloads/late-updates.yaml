@@ -11,6 +11,8 @@ changes: {rate: 150, zipf_exponent: 0, mix: {boot: 20, delete: 20, firewall: 30,
 traffic:
   - {name: light, pattern: random_pairs, flows: 300, packets_per_second: 5, packet_bytes: 200, replies: true, duration_seconds: 4}
   - {name: heavy, pattern: random_pairs, flows: 60, packets_per_second: 45, packet_bytes: 1300, replies: true, heavy: true}
+  - {name: connections, pattern: random_pairs, protocol: tcp, flows: 10, packets_per_second: 0.2, server_packets_per_second: 0.5,
+     packet_bytes: 200}
 probes: {revocations: 200, minimum_samples: 50, offloaded_share: 0.7}
 faults:
   timed:
