@@ -14,22 +14,59 @@ import (
 // DownloadBackup writes a backup of the cluster to output and returns its size.
 // It tries other controllers until the first byte arrives. After an error the output is incomplete.
 func (c *Client) DownloadBackup(ctx context.Context, output io.Writer) (byteCount int64, err error) {
-	for range c.transport.endpoints {
-		// An internal error, such as a full disk, may concern only one controller.
-		if byteCount, err = c.downloadFromAvailableController(ctx, output); byteCount > 0 ||
-			connect.CodeOf(err) != connect.CodeInternal {
-			break
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := c.selectBackupStream(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer stream.Close()
+	for hasMessage := true; hasMessage; hasMessage = stream.Receive() {
+		count, err := output.Write(stream.Msg().GetData())
+		byteCount += int64(count)
+		if err != nil {
+			return byteCount, fmt.Errorf("write backup: %w", err)
 		}
 	}
-	return byteCount, err
+	return byteCount, stream.Err()
 }
 
-func (c *Client) downloadFromAvailableController(ctx context.Context, output io.Writer) (byteCount int64, err error) {
-	deadline := time.Now().Add(c.timeout)
-	retryContext, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	var stream *connect.ServerStreamForClient[fathomv1.BackupResponse]
-	failure := c.runAttempts(retryContext, deadline, "", "", func() *WriteError {
+type backupStream = connect.ServerStreamForClient[fathomv1.BackupResponse]
+
+// selectBackupStream returns the first stream with a message. It asks a further controller after an internal error or
+// the timeout, because either may come from one controller's disk. Earlier calls continue until ctx ends, because a
+// large backup can take longer than the timeout.
+func (c *Client) selectBackupStream(ctx context.Context) (*backupStream, error) {
+	type openResult struct {
+		stream *backupStream
+		err    error
+	}
+	maxCount := len(c.transport.endpoints)
+	results := make(chan openResult, maxCount)
+	for startedCount, failedCount := 0, 0; ; {
+		if startedCount < maxCount {
+			startedCount++
+			go func() {
+				stream, err := c.openBackupStream(ctx)
+				results <- openResult{stream, err}
+			}()
+		}
+		select {
+		case <-time.After(c.timeout + minAttemptDuration): // The margin lets a call that is only retrying fail first.
+		case result := <-results:
+			if connect.CodeOf(result.err) != connect.CodeInternal {
+				maxCount = startedCount
+			}
+			if failedCount++; result.err == nil || failedCount == maxCount {
+				return result.stream, result.err
+			}
+		}
+	}
+}
+
+// openBackupStream returns a stream that has received its first message.
+func (c *Client) openBackupStream(ctx context.Context) (stream *backupStream, err error) {
+	failure := c.runAttempts(ctx, time.Now().Add(c.timeout), "", "", func() *WriteError {
 		stream, err = c.Backup(ctx, &fathomv1.BackupRequest{})
 		if err != nil {
 			return classifyError(err)
@@ -44,15 +81,7 @@ func (c *Client) downloadFromAvailableController(ctx context.Context, output io.
 		return classifyError(stream.Err())
 	})
 	if failure != nil {
-		return 0, failure.Cause
+		return nil, failure.Cause
 	}
-	defer stream.Close()
-	for hasMessage := true; hasMessage; hasMessage = stream.Receive() {
-		count, err := output.Write(stream.Msg().GetData())
-		byteCount += int64(count)
-		if err != nil {
-			return byteCount, fmt.Errorf("write backup: %w", err)
-		}
-	}
-	return byteCount, stream.Err()
+	return stream, nil
 }

@@ -1,0 +1,13 @@
+# A backup waited forever for one controller
+
+Found by a model testing the core. `cluster backup` hung if it selected a controller whose disk had stalled.
+
+**Cause.** The client waited for the first byte without a deadline.
+
+**Fix.** After its timeout it also asks another controller, and uses the first that sends.
+
+**Test.** `TestBackupAsksAnotherControllerAfterTheTimeout`.
+
+**Alternatives and mistakes.** A plain deadline would fail every large backup.
+
+**Cost.** A backup that takes longer than the timeout to start is staged on several controllers.
