@@ -9,6 +9,9 @@ if its port has opened it with a handshake, to the same source port. Its acknowl
 The first version used the flag `if destination opened`. A forwarding port could then reply for another port, and agents of a2b6ac0 would not have checked the peer's port.
 The flag `unless guess` alone has neither fault, since those agents deliver no such packet.
 
+The second version also forwarded segments that a deny rule matches. Hosts do not know the rules, so `drop list` no longer named that rule, and
+`TestDefaultRuleFollowsSubnetsAndDiagnosticsNameTheCause` failed. Such a segment is dropped as before, so under a final "deny all" rule the connection still needs the opener's next packet.
+
 The tests are `TestSilentOpenerReceivesDataAfterItsPeerLostTheEntry` and `TestNewOwnerOfAnAddressCannotResumeItsConnections`. The cost is that a denied segment without
 a handshake can now reach the destination's host, which drops it. Other protocols still need the opener's next packet.
 

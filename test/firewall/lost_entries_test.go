@@ -69,3 +69,13 @@ func TestKnownIssueRevokedConnectionContinuesAfterBothEntriesAreLost(t *testing.
 		knownissues.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, receivers) })
 	})
 }
+
+func TestKnownIssueSilentOpenerReceivesNoDataThatADenyRuleMatches(t *testing.T) {
+	runInEachFamily(t, func(t *testing.T, n *network) {
+		_, server := n.connectWithAllowList()
+		n.setRules(rule{protocol: tcp, port: 8001}, rule{isDeny: true, priority: 65535})
+		n.server.host.restartWithEmptyDisk()
+		receivers := n.sendPackets(n.server, server.buildData().packets...)
+		knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, receivers) })
+	})
+}

@@ -76,7 +76,7 @@ func (p *Path) JudgeConnection(traffic Traffic, quoted *Connection) (Decision, g
 	case quoted.RemoteAddress.IsValid():
 		return decision, p.findErrorConditions(traffic, quoted)
 	case traffic.Guessed && !traffic.Reply && p.isSourceInternal && traffic.needsOpeningVerdict() &&
-		flags&geneve.FlagOpeningDenied == 0:
+		flags&geneve.FlagOpeningDenied == 0 && !decision.isExplicitDenial():
 		// The source's host may have lost the entry of a connection that the destination opened.
 		return decision, geneve.FlagUnlessGuess
 	}
