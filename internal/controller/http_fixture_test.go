@@ -100,7 +100,8 @@ func openWriteStream(ctx context.Context, t testing.TB, service fathomv1connect.
 
 // sendStreamedWrite returns the first result of write that does not match stalenessPattern.
 func sendStreamedWrite(t testing.TB, stream *writeStream, write *fathomv1.WriteRequest) *fathomv1.StreamedResult {
-	for ; ; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); ; time.Sleep(50 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "the controller was stale for %s", testTimeout)
 		err := stream.Send(&fathomv1.StreamWritesRequest{Writes: []*fathomv1.StreamedWrite{{Request: write}}})
 		var response *fathomv1.StreamWritesResponse
 		for err == nil && len(response.GetResults()) == 0 {
