@@ -10,6 +10,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model/feature"
 )
 
@@ -120,4 +121,33 @@ func TestHostTokenGetsNoRetainedResultAboutAnotherHost(t *testing.T) {
 	require.True(t, deleted.EqualVT(applyAs(testHostID, deletion)))
 	own := m.newWrite("own", newPortDeletion("absent"))
 	require.True(t, applyAs(testHostID, own).EqualVT(applyAs(testHostID, own)), "the retry of its own refusal")
+}
+
+func TestBeforeVersion4ATenantGetsNoResultOfItsDeletedNamesake(t *testing.T) {
+	m := &testTenants{t: t}
+	m.Tenants = NewTenants(1, 2, &m.published)
+	applyWrite := func(write *commandv1.Write) *commandv1.Result {
+		command := &commandv1.TenantCommand{FeatureVersion: uint32(feature.Version3), Writes: []*commandv1.Write{write}}
+		encoded, err := command.MarshalVT()
+		require.NoError(t, err)
+		entries := []raftnode.Entry{{Index: m.position.Index + 1, Time: time.Now(), Command: encoded}}
+		m.Apply(entries)
+		return entries[0].Result.(*TenantCommandResult).Writes[0]
+	}
+	creation := &fathomv1.Operation{
+		Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/8"}}},
+	}
+	deletion := &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{Force: true}}}
+	saved := m.newWrite("saved", newPortCreation("web", ""))
+	refused := m.newWrite("refused", newPortDeletion("db"))
+	for _, write := range []*commandv1.Write{m.newWrite("create", creation), saved, refused, m.newWrite("delete", deletion)} {
+		require.Equal(t, write == refused, applyWrite(write).Error != nil)
+	}
+	tenantID := applyWrite(m.newWrite("recreate", creation)).Write.TenantId
+	m.reload()
+	for _, write := range []*commandv1.Write{saved, refused} {
+		write.TokenTenantId = tenantID
+		require.Contains(t, applyWrite(write).Error.GetMessage(), "deleted tenant of the same name")
+	}
+	m.Read(func(state TenantState) { require.Zero(t, state.Catalog.Replica().Tenant(tenantID).PortCount()) })
 }

@@ -301,7 +301,11 @@ func (s *System) StartEpoch(position raftnode.Position) {
 	s.preview = epochPreview{}
 	s.payloadLedger = nil
 	s.isNewestKeyPrivate = false
-	s.previousEpochHosts = listAllHosts(s.registry.Replica(), position.Epoch)
+	if s.GetFeatureVersion() >= feature.Version4 {
+		s.previousEpochHosts = listAllHosts(s.registry.Replica(), position.Epoch)
+	} else {
+		s.previousEpochHosts = listPreviousEpochHosts(s.registry.Replica(), position.Epoch)
+	}
 	s.resetPosition(position)
 }
 
