@@ -24,6 +24,8 @@ type RuntimeConfig struct {
 	// MemoryDirectory, if set, is a tmpfs that holds the tracked connections while the Runtime is open, so that no
 	// packet waits for the disk. A simulator leaves it empty, because it is often killed and never restarted.
 	MemoryDirectory string
+	// MemoryOwner, if not empty, identifies the host whose abandoned files in MemoryDirectory are removed.
+	MemoryOwner string
 	// PollerCount is the number of goroutines that read underlay sockets. The default is GOMAXPROCS, at most 4.
 	PollerCount int
 	// PollInterval, if positive, is the minimum time between two polls of the sockets, and so the longest delay that

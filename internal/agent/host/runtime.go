@@ -63,7 +63,7 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 		return nil, err
 	}
 	if config.MemoryDirectory != "" {
-		if err := store.MoveConnectionsToMemory(config.DataDirectory, config.MemoryDirectory); err != nil {
+		if err := store.MoveConnectionsToMemory(config.DataDirectory, config.MemoryDirectory, config.MemoryOwner); err != nil {
 			config.Logger.Error("tracked connections stay on the disk, which can delay packets", "error", err)
 		}
 	}

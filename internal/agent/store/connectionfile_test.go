@@ -96,17 +96,17 @@ func TestConnectionsSurviveMovesBetweenDiskAndMemory(t *testing.T) {
 	}
 	requireConnections("first start", 0)
 	for _, event := range []string{"upgrade", "restart after a kill"} {
-		require.NoError(t, store.MoveConnectionsToMemory(directory, memoryDirectory))
+		require.NoError(t, store.MoveConnectionsToMemory(directory, memoryDirectory, "host-1"))
 		requireConnections(event, 1)
 	}
 	requireConnections("rollback after a kill", 1)
 	require.NoError(t, store.MoveConnectionsToDisk(directory))
 	requireConnections("rollback after a stop", 0)
 
-	require.NoError(t, store.MoveConnectionsToMemory(directory, memoryDirectory))
+	require.NoError(t, store.MoveConnectionsToMemory(directory, memoryDirectory, "host-1"))
 	require.NoError(t, os.RemoveAll(memoryDirectory))
 	require.NoError(t, os.Mkdir(memoryDirectory, 0o700))
 	clear(expected)
-	require.NoError(t, store.MoveConnectionsToMemory(directory, memoryDirectory))
+	require.NoError(t, store.MoveConnectionsToMemory(directory, memoryDirectory, "host-1"))
 	requireConnections("reboot", 1)
 }

@@ -18,7 +18,8 @@ import (
 // MoveConnectionsToMemory replaces the connection file in directory with a symbolic link to a copy in memoryDirectory,
 // which is a tmpfs. A store to a mapping of a disk's file can wait for that disk; one to a tmpfs cannot, and it also
 // outlives the process. The previous release follows the link. The file must not be open.
-func MoveConnectionsToMemory(directory, memoryDirectory string) (err error) {
+// owner identifies the host, since containers can have equal paths. If it is empty, no earlier file is removed.
+func MoveConnectionsToMemory(directory, memoryDirectory, owner string) (err error) {
 	path := filepath.Join(directory, connectionFileName)
 	if _, err := os.Readlink(path); err == nil {
 		// After a reboot the target is absent, or another user has created it.
@@ -33,8 +34,10 @@ func MoveConnectionsToMemory(directory, memoryDirectory string) (err error) {
 	if err != nil {
 		return err
 	}
-	prefix := fmt.Sprintf("fathom-connections-%016x-", xxhash.Sum64String(absolutePath))
-	removeUnusedFiles(memoryDirectory, prefix)
+	prefix := fmt.Sprintf("fathom-connections-%016x-", xxhash.Sum64String(owner+absolutePath))
+	if owner != "" {
+		removeUnusedFiles(memoryDirectory, prefix)
+	}
 	memoryFile, err := os.CreateTemp(memoryDirectory, prefix)
 	if err != nil {
 		return err
@@ -49,8 +52,7 @@ func MoveConnectionsToMemory(directory, memoryDirectory string) (err error) {
 	return nil
 }
 
-// removeUnusedFiles removes the files of killed agents whose link has been erased. A running agent locks its own, and
-// may have the same path in another container.
+// removeUnusedFiles removes the files of killed agents whose link has been erased. A running agent locks its own.
 func removeUnusedFiles(memoryDirectory, prefix string) {
 	paths, _ := filepath.Glob(filepath.Join(memoryDirectory, prefix+"*"))
 	for _, path := range paths {

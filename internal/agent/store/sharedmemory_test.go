@@ -14,12 +14,12 @@ func TestStartWithErasedDiskRemovesOnlyUnusedMemoryFiles(t *testing.T) {
 	startWithErasedDisk := func(expectedFileCount int) {
 		require.NoError(t, os.RemoveAll(directory))
 		require.NoError(t, os.Mkdir(directory, 0o700))
-		require.NoError(t, store.MoveConnectionsToMemory(directory, memoryDirectory))
+		require.NoError(t, store.MoveConnectionsToMemory(directory, memoryDirectory, "host-1"))
 		entries, err := os.ReadDir(memoryDirectory)
 		require.NoError(t, err)
 		require.Len(t, entries, expectedFileCount)
 	}
-	require.NoError(t, store.MoveConnectionsToMemory(t.TempDir(), memoryDirectory), "another agent, which is then killed")
+	require.NoError(t, store.MoveConnectionsToMemory(directory, memoryDirectory, "host-2"), "a killed agent in another container")
 	startWithErasedDisk(2)
 	running := store.OpenConnectionFile(directory, discardLogger)
 	startWithErasedDisk(3)
