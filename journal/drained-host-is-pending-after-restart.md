@@ -10,7 +10,10 @@ the frontends.
 hosts that are settled beyond it. A follower proposes what the leader has left for two rounds, because the leader may lack the claim. A file per controller was
 rejected, since a replaced controller would replay the log without it.
 
-**Test.** `TestSettledDepartureLeavesReplicasWithoutTheClaim`.
+A model testing the fix found that departures which were settled before `cluster finalize` returned after it. Each replica now remembers what it removed only from
+memory, for about 65,000 hosts per shard, and logs that once it may.
+
+**Tests.** `TestSettledDepartureLeavesReplicasWithoutTheClaim`, `TestDeparturesSettledBeforeFinalizationAreLoggedAfterIt`.
 
 **Cost.** At most one small entry per shard and second. Until `cluster finalize` the old behavior remains. If the host, its frontend and all of a shard's
 replicas stop within a second of the confirmation, the host is pending until it returns or is fenced.

@@ -14,5 +14,5 @@ Keeping a deleted host pending was rejected, because nothing could end that.
 
 **Cost.** A host that died with ports needs `host fence` before `host delete`.
 
-**Remainder.** A host that never connected must stay deletable, and nothing durable records that a host has connected. So the check applies only if a frontend
-has reported a session of the host since the controller's start. Frontends report closed sessions for an hour.
+**A host that never connected** needs no fence. The first fix took every host without a claim for one, and a model testing it deleted a running host after a
+rolling restart. Now the host's ID must also be later than the controller's start. That relies on the clocks, and on the controller having heard the frontends.

@@ -23,6 +23,10 @@ func TestHostThatMayStillRunAPortIsDeletedOnlyAfterItsFence(t *testing.T) {
 	}
 	waitUntil(t, func(collect *assert.CollectT) { require.NoError(collect, deleteHost("host-1")) })
 	requireError(t, deleteHost("host-2"), connect.CodeFailedPrecondition, "fence it first")
+	require.NoError(t, c.Kill("frontend-1", "controller-1"))
+	require.NoError(t, c.Start("frontend-1", "controller-1"))
+	require.NoError(t, c.WaitUntilReady(t.Context(), "frontend-1", "controller-1"))
+	requireError(t, deleteHost("host-2"), connect.CodeFailedPrecondition, "fence it first")
 
 	c.mustRunCommand(t, "host", "fence", "host-2")
 	require.NoError(t, deleteHost("host-2"))

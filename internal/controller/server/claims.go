@@ -83,6 +83,7 @@ type claimWatcher struct {
 // ClaimTable holds the frontends' settlements, so that a wait is a local comparison. It is safe for concurrent use.
 type ClaimTable struct {
 	published notify.Signal
+	startedAt time.Time
 
 	mutex      sync.Mutex
 	byFrontend map[auth.Identity]*frontendClaims
@@ -93,6 +94,7 @@ type ClaimTable struct {
 // NewClaimTable returns a table without claims.
 func NewClaimTable() *ClaimTable {
 	return &ClaimTable{
+		startedAt:  time.Now(),
 		byFrontend: map[auth.Identity]*frontendClaims{},
 		byHost:     map[uint64][]hostClaim{},
 		watchers:   map[*claimWatcher]struct{}{},
@@ -143,6 +145,11 @@ func (t *ClaimTable) removeHosts(isDeleted func(hostID uint64) bool) {
 	for _, hostID := range hostIDs {
 		delete(t.byHost, hostID)
 	}
+}
+
+// mayHaveConnected is false only for a host without a claim that is newer than the table. IDs follow the clock.
+func (t *ClaimTable) mayHaveConnected(hostID uint64) bool {
+	return model.CounterOfID(hostID) < uint64(t.startedAt.UnixMicro()) || t.hasClaim(hostID, func(hostClaim) bool { return true })
 }
 
 // hasClaim reports whether a claim for the host matches.

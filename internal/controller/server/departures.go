@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,8 @@ const (
 	// These are multiples of departurePruneInterval.
 	followerDelayRoundCount = 2
 	claimPruneRoundCount    = 10
+	// maxUnloggedHostCount bounds departurePruner.unlogged while an old departure stays unsettled.
+	maxUnloggedHostCount = 1 << 16
 )
 
 // settlementCheck reports whether a host has saved the changes of its ports up to a position.
@@ -47,7 +50,9 @@ func (v *versionWaiter) pruneDepartures(ctx context.Context) {
 	for _, tenants := range v.shards.tenantShards[1:] {
 		pruners = append(pruners, &departurePruner{waiter: v, tenants: tenants})
 	}
-	hasDepartures := func(pruner *departurePruner) bool { return pruner.tenants.Departures.Len() > 0 }
+	hasDepartures := func(pruner *departurePruner) bool {
+		return pruner.tenants.Departures.Len() > 0 || pruner.unlogged != nil
+	}
 	for round := 1; notify.Sleep(ctx, departurePruneInterval) == nil; round++ {
 		if round%claimPruneRoundCount == 0 {
 			v.claims.removeHosts(v.shards.isHostDeleted)
@@ -76,6 +81,8 @@ type departurePruner struct {
 	// firstIndex has been that of the first settled departure for unchangedRoundCount rounds.
 	firstIndex          uint64
 	unchangedRoundCount int
+	// unlogged is what was removed only from memory, before feature version 4, or nil.
+	unlogged *commandv1.SettledDepartures
 }
 
 // pruneShard goes through the log, because a replay restores the departures, and the claims do not outlive the frontends.
@@ -86,22 +93,45 @@ func (p *departurePruner) pruneShard(ctx context.Context, hasSaved settlementChe
 	isSettled := func(hostID, index uint64) bool {
 		return hasSaved(hostID, p.tenants.index, status.Applied.Epoch, index) || p.waiter.hasHostStopped(hostID)
 	}
-	version := shards.system.GetFeatureVersion()
-	if version < feature.Version4 {
-		departures.Prune(isSettled)
-		return
+	canLog := shards.system.GetFeatureVersion() >= feature.Version4
+	if canLog && p.unlogged != nil && p.proposeSettled(ctx, p.unlogged) == nil {
+		p.unlogged = nil
 	}
 	settled, firstIndex := departures.ListSettled(status.Applied.Epoch, isSettled)
 	if p.unchangedRoundCount++; firstIndex != p.firstIndex {
 		p.firstIndex, p.unchangedRoundCount = firstIndex, 0
 	}
-	if settled == nil {
+	switch {
+	case settled == nil:
 		departures.Prune(func(_, _ uint64) bool { return false }) // It removes the repeated ones.
-	} else if status.IsLeader || p.unchangedRoundCount >= followerDelayRoundCount {
-		ctx, cancel := context.WithTimeout(ctx, departurePruneInterval)
-		defer cancel()
-		command := &commandv1.TenantCommand{FeatureVersion: uint32(version), SettledDepartures: settled}
-		// The next round repeats a proposal that fails.
-		_, _ = shards.propose(ctx, p.tenants.index, mustMarshal(command))
+	case !canLog:
+		departures.RemoveSettled(settled.Epoch, settled)
+		p.addUnlogged(settled)
+	case status.IsLeader || p.unchangedRoundCount >= followerDelayRoundCount:
+		_ = p.proposeSettled(ctx, settled) // The next round repeats a proposal that fails.
 	}
+}
+
+func (p *departurePruner) addUnlogged(settled *commandv1.SettledDepartures) {
+	unlogged := p.unlogged
+	if unlogged == nil || unlogged.Epoch != settled.Epoch {
+		p.unlogged = settled
+		return
+	}
+	if settled.EndIndex > unlogged.EndIndex {
+		unlogged.EndIndex = settled.EndIndex
+		maps.DeleteFunc(unlogged.HostIndexes, func(_, index uint64) bool { return index < settled.EndIndex })
+	}
+	if len(unlogged.HostIndexes) < maxUnloggedHostCount {
+		maps.Copy(unlogged.HostIndexes, settled.HostIndexes)
+	}
+}
+
+func (p *departurePruner) proposeSettled(ctx context.Context, settled *commandv1.SettledDepartures) error {
+	ctx, cancel := context.WithTimeout(ctx, departurePruneInterval)
+	defer cancel()
+	shards := p.waiter.shards
+	command := &commandv1.TenantCommand{FeatureVersion: uint32(shards.system.GetFeatureVersion()), SettledDepartures: settled}
+	_, err := shards.propose(ctx, p.tenants.index, mustMarshal(command))
+	return err
 }

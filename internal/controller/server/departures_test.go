@@ -16,7 +16,7 @@ import (
 
 // commitDeparture creates a tenant and a port on hostID, deletes the port, and returns the tenant's ID.
 func commitDeparture(t *testing.T, shards *Shards, tenant string, hostID uint64) uint64 {
-	command := &commandv1.TenantCommand{FeatureVersion: uint32(feature.Latest)}
+	command := &commandv1.TenantCommand{FeatureVersion: uint32(max(feature.Version3, shards.system.GetFeatureVersion()))}
 	for index, operation := range []*fathomv1.Operation{
 		{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/24"}}}},
 		{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{Name: "db", Host: "host"}}},
@@ -56,6 +56,33 @@ func TestSettledDepartureLeavesReplicasWithoutTheClaim(t *testing.T) {
 			require.Equal(t, []uint64{pendingHostID}, departures.ListHosts(pendingTenantID))
 		}
 	}
+}
+
+func TestDeparturesSettledBeforeFinalizationAreLoggedAfterIt(t *testing.T) {
+	controllers := startControllers(t, 3)
+	pruning, other := controllers[0], controllers[1]
+	setFeatureVersion := func(version feature.Version) {
+		require.Eventually(t, func() bool {
+			_, err := pruning.propose(t.Context(), 0, mustMarshal(&commandv1.SystemCommand{FeatureVersion: uint32(version)}))
+			return err == nil && pruning.waitForShard(t.Context(), 1) == nil
+		}, clusterTimeout, time.Millisecond)
+	}
+	pruner := departurePruner{waiter: &versionWaiter{shards: pruning, claims: NewClaimTable()}, tenants: pruning.tenantShards[1]}
+	pruneAll := func() { pruner.pruneShard(t.Context(), func(uint64, int, uint64, uint64) bool { return true }) }
+	setFeatureVersion(feature.Version3)
+	for _, tenant := range []string{"a", "b"} {
+		commitDeparture(t, pruning, tenant, 1<<8)
+		pruneAll()
+	}
+	require.Zero(t, pruner.tenants.Departures.Len())
+	otherDepartures := &other.tenantShards[1].Departures
+	require.Eventually(t, func() bool { return otherDepartures.Len() == 2 }, clusterTimeout, time.Millisecond)
+
+	setFeatureVersion(feature.Version4)
+	require.Eventually(t, func() bool {
+		pruneAll()
+		return otherDepartures.Len() == 0
+	}, clusterTimeout, time.Millisecond)
 }
 
 func TestClaimsOfDeletedHostsAreForgotten(t *testing.T) {

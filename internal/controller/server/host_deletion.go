@@ -20,7 +20,7 @@ func (s *Shards) findLastDeparture(shardIndex int, encodedBarrier []byte) *comma
 }
 
 // checkHostIsEmpty returns the refusal of a host's deletion, given the shards' answers to its barrier. Waits do not count
-// a deleted host, so one that is known to have run must have confirmed that its ports left, or be fenced.
+// a deleted host, so one that may have run must have confirmed that its ports left, or be fenced.
 func (s *hostService) checkHostIsEmpty(ctx context.Context, host model.Host, answers []*commandv1.ShardAnswer) error {
 	var portCount uint64
 	for _, answer := range answers {
@@ -29,7 +29,7 @@ func (s *hostService) checkHostIsEmpty(ctx context.Context, host model.Host, ans
 	if portCount > 0 {
 		return newError(connect.CodeFailedPrecondition, "name %q: the host still has %d ports", host.Name, portCount)
 	}
-	if host.Fenced || !s.claims.hasClaim(host.ID, func(hostClaim) bool { return true }) {
+	if host.Fenced || !s.claims.mayHaveConnected(host.ID) {
 		return nil
 	}
 	epoch, previousEpochHostIDs := s.shards.system.ListPreviousEpochHosts()
