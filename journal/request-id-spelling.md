@@ -8,8 +8,10 @@ cluster call with a space around its ID was refused as other content, although i
 **Fix.** All use the common normalization, before the content is hashed.
 
 The first version did so at once. A model testing it showed that an identical retry then missed the result that a controller of the previous release had saved,
-so request IDs are normalized this way only from feature version 4.
+so request IDs are normalized this way only from feature version 4. A second test showed the same for a retry across `cluster finalize`, so such a request also
+carries its former key and hash, which the shard looks up first.
 
-**Tests.** `TestAPI/RequestIDSpellings`, `TestRequestIDIsNormalizedAsInThePreviousReleaseUntilFinalization`.
+**Tests.** `TestAPI/RequestIDSpellings`, `TestRequestIDIsNormalizedAsInThePreviousReleaseUntilFinalization`,
+`TestRetryAfterFinalizationGetsTheFirstResult`.
 
-**Cost.** If such an ID is first sent before `cluster finalize` and retried after it, the retry misses the first result.
+**Cost.** About 30 bytes in the log for a request whose ID needs normalization.

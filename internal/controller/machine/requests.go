@@ -82,6 +82,11 @@ func (b *base) executeOnce(a attempt, execute func() (*commandv1.Result, error))
 	if b.GetFeatureVersion() < feature.Version4 {
 		return b.executeWithOneKey(a, execute)
 	}
+	if key, hash := a.header.GetFormerKey(), a.header.GetFormerContentHash(); len(key) > 0 {
+		if retained, _ := b.requests.Find(requestlog.Key(key), hash); retained != nil && !a.isForeign(retained) {
+			a.header = &commandv1.Header{Key: key, ContentHash: hash}
+		}
+	}
 	keys := a.listKeys()
 	freeIndex := -1
 	for index, key := range keys {

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"log/slog"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -32,14 +33,18 @@ func (p *writePipeline) writeSystem(
 		return nil, convertWriteError(newRefusal(err))
 	}
 	message := request.ProtoReflect()
-	if version >= feature.Version4 {
-		// Another spelling of the request ID is not other content.
-		message.Set(message.Descriptor().Fields().ByName("request_id"), protoreflect.ValueOfString(requestID))
+	newHeader := func() *commandv1.Header {
+		content := append(mustMarshal(request), message.Descriptor().Name()...)
+		return machine.NewHeader("", strings.TrimSpace(request.GetRequestId()), content, getCaller(ctx).GetId())
 	}
-	action := string(message.Descriptor().Name())
-	caller := getCaller(ctx)
-	command.Header = machine.NewHeader("", requestID, append(mustMarshal(request), action...), caller.GetId())
+	command.Header = newHeader()
 	if version >= feature.Version4 {
+		if former := command.Header; requestID != request.GetRequestId() {
+			// Another spelling of the request ID is not other content.
+			message.Set(message.Descriptor().Fields().ByName("request_id"), protoreflect.ValueOfString(requestID))
+			command.Header = newHeader()
+			setFormerKey(command.Header, former)
+		}
 		command.Header.RequestId = []byte(requestID)
 	}
 	if refusal != nil {

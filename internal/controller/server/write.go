@@ -110,6 +110,7 @@ func (p *writePipeline) startWrite(
 	ctx context.Context, caller caller, request *fathomv1.WriteRequest, done func(*commandv1.Result),
 ) {
 	write := &pendingWrite{pipeline: p, receiptTime: time.Now(), done: done}
+	formerRequestID := strings.TrimSpace(request.GetRequestId())
 	encoded, err := encodeWrite(request, p.shards.system.GetFeatureVersion())
 	if err != nil {
 		write.answer(&commandv1.Result{Error: newRefusal(err)})
@@ -126,6 +127,11 @@ func (p *writePipeline) startWrite(
 		Request:       encoded,
 		TokenTenantId: caller.findTenantID(request.GetTenant()),
 		TokenHostId:   caller.GetHostId(),
+	}
+	if formerRequestID != request.GetRequestId() && !request.GetDryRun() {
+		former := request.CloneVT()
+		former.RequestId = formerRequestID
+		setFormerKey(write.command.Header, machine.NewHeader(former.GetTenant(), formerRequestID, mustMarshal(former), 0))
 	}
 	write.submitAfterBarrier = func() { p.submitAfterBarrier(ctx, write, tenants, request) }
 	if p.shards.hasTokenLease() && p.resolveHosts(write.command, request) && !request.GetDryRun() {
@@ -252,6 +258,11 @@ func encodeWrite(request *fathomv1.WriteRequest, version feature.Version) (encod
 		return nil, err
 	}
 	return encodeRequest(request)
+}
+
+func setFormerKey(header, former *commandv1.Header) {
+	header.FormerKey = former.GetKey()
+	header.FormerContentHash = former.GetContentHash()
 }
 
 // normalizeRequestID has the same result on every controller that can run at version, so that each finds a retry.

@@ -39,9 +39,12 @@ type Header struct {
 	// The client sent this attempt after the shard's RequestClock.elapsed_ms had this value.
 	EarliestSendClockMs *int64 `protobuf:"varint,5,opt,name=earliest_send_clock_ms,json=earliestSendClockMs,proto3,oneof" json:"earliest_send_clock_ms,omitempty"`
 	// For the audit record of a SystemCommand.
-	RequestId     []byte `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId []byte `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The key and content hash that the request had before feature version 4, if they differ.
+	FormerKey         []byte `protobuf:"bytes,7,opt,name=former_key,json=formerKey,proto3" json:"former_key,omitempty"`
+	FormerContentHash uint64 `protobuf:"fixed64,8,opt,name=former_content_hash,json=formerContentHash,proto3" json:"former_content_hash,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -114,6 +117,20 @@ func (x *Header) GetRequestId() []byte {
 		return x.RequestId
 	}
 	return nil
+}
+
+func (x *Header) GetFormerKey() []byte {
+	if x != nil {
+		return x.FormerKey
+	}
+	return nil
+}
+
+func (x *Header) GetFormerContentHash() uint64 {
+	if x != nil {
+		return x.FormerContentHash
+	}
+	return 0
 }
 
 // TenantCommand is one log entry of a tenant shard.
@@ -1583,7 +1600,7 @@ var File_fathom_command_v1_command_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffathom/command/v1/command.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\"fathom/command/v1/departures.proto\x1a#fathom/command/v1/revocations.proto\x1a\x1ffathom/v1/cluster_service.proto\x1a\x1cfathom/v1/host_service.proto\x1a\x1ffathom/v1/network_service.proto\"\xfd\x01\n" +
+	"\x1ffathom/command/v1/command.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\"fathom/command/v1/departures.proto\x1a#fathom/command/v1/revocations.proto\x1a\x1ffathom/v1/cluster_service.proto\x1a\x1cfathom/v1/host_service.proto\x1a\x1ffathom/v1/network_service.proto\"\xcc\x02\n" +
 	"\x06Header\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fcontent_hash\x18\x02 \x01(\x06R\vcontentHash\x12\x19\n" +
@@ -1591,7 +1608,10 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\arefusal\x18\x04 \x01(\v2\x15.fathom.v1.WriteErrorR\arefusal\x128\n" +
 	"\x16earliest_send_clock_ms\x18\x05 \x01(\x03H\x00R\x13earliestSendClockMs\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x06 \x01(\fR\trequestIdB\x19\n" +
+	"request_id\x18\x06 \x01(\fR\trequestId\x12\x1d\n" +
+	"\n" +
+	"former_key\x18\a \x01(\fR\tformerKey\x12.\n" +
+	"\x13former_content_hash\x18\b \x01(\x06R\x11formerContentHashB\x19\n" +
 	"\x17_earliest_send_clock_ms\"\xc5\x02\n" +
 	"\rTenantCommand\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x120\n" +

@@ -29,6 +29,7 @@ func (m *Header) CloneVT() *Header {
 	r := new(Header)
 	r.ContentHash = m.ContentHash
 	r.TokenId = m.TokenId
+	r.FormerContentHash = m.FormerContentHash
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -49,6 +50,11 @@ func (m *Header) CloneVT() *Header {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.RequestId = tmpBytes
+	}
+	if rhs := m.FormerKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.FormerKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -683,6 +689,12 @@ func (this *Header) EqualVT(that *Header) bool {
 		return false
 	}
 	if string(this.RequestId) != string(that.RequestId) {
+		return false
+	}
+	if string(this.FormerKey) != string(that.FormerKey) {
+		return false
+	}
+	if this.FormerContentHash != that.FormerContentHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1613,6 +1625,19 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FormerContentHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FormerContentHash))
+		i--
+		dAtA[i] = 0x41
+	}
+	if len(m.FormerKey) > 0 {
+		i -= len(m.FormerKey)
+		copy(dAtA[i:], m.FormerKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerKey)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
@@ -3229,6 +3254,13 @@ func (m *Header) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.FormerKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FormerContentHash != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4094,6 +4126,50 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.RequestId = []byte{}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerKey = append(m.FormerKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.FormerKey == nil {
+				m.FormerKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerContentHash", wireType)
+			}
+			m.FormerContentHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerContentHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
