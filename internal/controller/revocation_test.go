@@ -20,6 +20,7 @@ import (
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/auth/authtest"
+	"fathom.example/fathom/test/knownissues"
 )
 
 func TestRevocationEndsCallsInProgress(t *testing.T) {
@@ -165,28 +166,45 @@ func TestKeyRotationExcludesARevokedGateway(t *testing.T) {
 	require.Equal(t, []any{3.0}, c.mustRunCommand(t, "key", "rotate", "--timeout", testTimeout.String())["key_ids"])
 }
 
-func TestRetirementOfAKeyWaitsForQueuedPackets(t *testing.T) {
+// advanceKeyRotation also returns the start of the attempt that succeeded.
+func (c *testCluster) advanceKeyRotation(
+	t *testing.T, step string,
+) (response *fathomv1.AdvancePacketKeyRotationResponse, startTime time.Time) {
+	waitUntil(t, func(collect *assert.CollectT) {
+		startTime = time.Now()
+		var err error
+		response, err = c.client.AdvancePacketKeyRotation(t.Context(), &fathomv1.AdvancePacketKeyRotationRequest{Step: step})
+		require.NoError(collect, err)
+	})
+	return response, startTime
+}
+
+// pauseHostBeforeRetirement returns a cluster whose host has acknowledged the activation of a key, and is paused.
+func pauseHostBeforeRetirement(t *testing.T) *testCluster {
 	c := startCluster(t, 1, 1)
-	var startTime time.Time
-	var response *fathomv1.AdvancePacketKeyRotationResponse
-	for _, step := range []string{"add", "activate", "retire"} {
-		if step == "retire" {
-			waitUntil(t, func(collect *assert.CollectT) {
-				status, err := c.client.GetPacketKeyStatus(t.Context(), &fathomv1.GetPacketKeyStatusRequest{})
-				require.NoError(collect, err)
-				require.Zero(collect, status.BlockingHostCount)
-			})
-			require.NoError(t, c.Pause("simhost-1"))
-			defer time.AfterFunc(2500*time.Millisecond, func() { assert.NoError(t, c.Resume("simhost-1")) }).Stop()
-		}
-		waitUntil(t, func(collect *assert.CollectT) {
-			startTime = time.Now()
-			request := &fathomv1.AdvancePacketKeyRotationRequest{Step: step}
-			var err error
-			response, err = c.client.AdvancePacketKeyRotation(t.Context(), request)
-			require.NoError(collect, err)
-		})
-	}
+	c.advanceKeyRotation(t, "add")
+	c.advanceKeyRotation(t, "activate")
+	waitUntil(t, func(collect *assert.CollectT) {
+		status, err := c.client.GetPacketKeyStatus(t.Context(), &fathomv1.GetPacketKeyStatusRequest{})
+		require.NoError(collect, err)
+		require.Zero(collect, status.BlockingHostCount)
+	})
+	require.NoError(t, c.Pause("simhost-1"))
+	return c
+}
+
+func TestKnownIssueHostThatMissesTheRetirementOfAKeyIsNotReported(t *testing.T) {
+	c := pauseHostBeforeRetirement(t)
+	c.advanceKeyRotation(t, "retire")
+	status, err := c.client.GetPacketKeyStatus(t.Context(), &fathomv1.GetPacketKeyStatusRequest{})
+	require.NoError(t, err)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, status.String(), "host-1") })
+}
+
+func TestRetirementOfAKeyWaitsForQueuedPackets(t *testing.T) {
+	c := pauseHostBeforeRetirement(t)
+	defer time.AfterFunc(2500*time.Millisecond, func() { assert.NoError(t, c.Resume("simhost-1")) }).Stop()
+	response, startTime := c.advanceKeyRotation(t, "retire")
 	require.GreaterOrEqual(t, time.Since(startTime), 2*time.Second)
 	host, err := c.client.GetHost(t.Context(), &fathomv1.GetHostRequest{Name: "host-1"})
 	require.NoError(t, err)

@@ -14,6 +14,9 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/usage"
 	"fathom.example/fathom/internal/controller/token"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/test/knownissues"
 )
 
 func newTestPipeline(shards *Shards) *writePipeline {
@@ -38,9 +41,62 @@ func retryCall(t *testing.T, call func() error) {
 	require.EventuallyWithT(t, check, clusterTimeout, 10*time.Millisecond)
 }
 
-func TestWriteThatARevocationOvertakesIsNotSaved(t *testing.T) {
+func startControllerAtVersion(t *testing.T, version feature.Version) *Shards {
 	shards := startControllers(t, 1)[0]
-	commitFirstEntry(t, shards)
+	retryCall(t, func() error {
+		_, err := shards.propose(t.Context(), model.SystemShard, mustMarshal(&commandv1.SystemCommand{
+			FeatureVersion: uint32(version),
+			Kind:           &commandv1.SystemCommand_InitialPacketKey{InitialPacketKey: newPacketKeySecret()},
+		}))
+		return err
+	})
+	return shards
+}
+
+func TestWriteThatARevocationOvertakesIsNotSaved(t *testing.T) {
+	require.EqualValues(t, connect.CodeUnauthenticated, runOvertakenWrite(t, feature.Latest).GetError().GetCode())
+}
+
+func TestKnownIssueWriteThatARevocationOvertakesIsSavedBeforeFinalization(t *testing.T) {
+	result := runOvertakenWrite(t, feature.Version3)
+	knownissues.ExpectFailure(t, func(t require.TestingT) {
+		require.EqualValues(t, connect.CodeUnauthenticated, result.GetError().GetCode(), result)
+	})
+}
+
+// A running 'key rotate' learns of a fence only from NewestKeyExposed.
+func TestKnownIssueFenceDuringARotationIsNotNoticedBeforeFinalization(t *testing.T) {
+	shards := startControllerAtVersion(t, feature.Version3)
+	pipeline := newTestPipeline(shards)
+	ctx := newCallContext(t.Context(), token.InitialID)
+	enrollment := &fathomv1.EnrollHostsRequest{
+		RequestId: "1", Hosts: []*fathomv1.HostEnrollment{{Name: "host", UnderlayAddress: "127.0.2.1:1000"}},
+	}
+	var status *fathomv1.PacketKeyStatus
+	retryCall(t, func() error {
+		command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_EnrollHosts{EnrollHosts: enrollment}}
+		_, err := pipeline.writeSystem(ctx, enrollment, "host", command, nil)
+		if err == nil {
+			fence := &fathomv1.UpdateHostRequest{RequestId: "2", Name: "host", Fence: true}
+			_, err = (&hostService{shards: shards, writes: pipeline}).UpdateHost(ctx, fence)
+		}
+		if err == nil {
+			status, err = (&clusterService{shards: shards}).GetPacketKeyStatus(ctx, nil)
+		}
+		return err
+	})
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, status.GetNewestKeyExposed()) })
+}
+
+func TestKnownIssueByteOrderMarkMakesAnotherRequestIDBeforeFinalization(t *testing.T) {
+	normalized, err := normalizeRequestID("\uFEFFboot", feature.Version3)
+	require.NoError(t, err)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "boot", normalized) })
+}
+
+// runOvertakenWrite returns the result of a write that reaches the log after the revocation of its token has returned.
+func runOvertakenWrite(t *testing.T, version feature.Version) *commandv1.Result {
+	shards := startControllerAtVersion(t, version)
 	pipeline := newTestPipeline(shards)
 	service := &clusterService{shards: shards, writes: pipeline}
 	ctx := newCallContext(t.Context(), token.InitialID)
@@ -67,5 +123,5 @@ func TestWriteThatARevocationOvertakesIsNotSaved(t *testing.T) {
 		return err
 	})
 	sends[0]()
-	require.EqualValues(t, connect.CodeUnauthenticated, (<-results).GetError().GetCode())
+	return <-results
 }
