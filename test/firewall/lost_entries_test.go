@@ -79,3 +79,14 @@ func TestKnownIssueSilentOpenerReceivesNoDataThatADenyRuleMatches(t *testing.T) 
 		knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, receivers) })
 	})
 }
+
+func TestKnownIssueSilentOpenerReceivesNoUDPAfterItsPeerLostTheEntry(t *testing.T) {
+	runInEachFamily(t, func(t *testing.T, n *network) {
+		n.setRules(rule{protocol: udp, port: 8001, target: n.server})
+		client, server := pairSockets(udp, n.client.bind(40000), n.server.bind(8001))
+		n.requireDelivery(client.buildData(), server.buildData())
+		n.server.host.restartWithEmptyDisk()
+		receivers := n.sendPackets(n.server, server.buildData().packets...)
+		knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, receivers) })
+	})
+}
