@@ -17,6 +17,7 @@ import (
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli/manifest"
 	"fathom.example/fathom/internal/cli/output"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -91,7 +92,7 @@ func (r *applier) planChange(ctx context.Context, desired *manifest.Manifest) (*
 			"the tenant is at version %d", tenant.Version))
 	}
 	if exportedID := desired.GetExportedTenantID(); exportedID != 0 && exportedID != tenant.Id && !r.isForced {
-		if err := r.refuseDeletedTenant(ctx, exportedID); err != nil {
+		if err := r.refuseDeletedTenant(ctx, exportedID, tenant.Id); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -109,14 +110,17 @@ func (r *applier) planChange(ctx context.Context, desired *manifest.Manifest) (*
 var errTenantDeleted = newNotSavedError(errors.New(
 	"exported.tenant_id: the exported tenant has been deleted; use --force to apply the file regardless"))
 
-// refuseDeletedTenant accepts the ID of a tenant that exists under another name, that this cluster never had or that
-// the token may not see, so that an export can be copied.
-func (r *applier) refuseDeletedTenant(ctx context.Context, tenantID uint64) error {
+// refuseDeletedTenant accepts the ID of a tenant that exists under another name, or that this cluster never had, so
+// that an export can be copied.
+func (r *applier) refuseDeletedTenant(ctx context.Context, tenantID, currentID uint64) error {
 	// Only a wait selects a tenant by ID. It accepts any version of a deleted one.
 	_, err := r.client.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{TenantId: tenantID, Version: math.MaxUint64})
 	switch code := connect.CodeOf(err); {
 	case err == nil, code == connect.CodeFailedPrecondition:
 		return errTenantDeleted
+	case code == connect.CodePermissionDenied && tenantID < currentID && model.ShardOfID(tenantID) == model.ShardOfID(currentID):
+		// Tenants of one name are in one shard.
+		return fmt.Errorf("%w (or it is another tenant, which the token cannot see)", errTenantDeleted)
 	case code == connect.CodeOutOfRange, code == connect.CodeNotFound, code == connect.CodePermissionDenied:
 		return nil
 	default:

@@ -117,6 +117,8 @@ func checkExportOfDeletedTenant(t *testing.T) {
 		require.Equal(t, ExitNotSaved, refused.exitCode, line)
 		require.Contains(t, refused.stderr, "has been deleted")
 	}
+	t.Setenv("FATHOM_TOKEN", requireSuccess(t, "token create original -t original", "{}")["secret"].(string))
+	require.Equal(t, ExitNotSaved, runCommand(t, "apply -f -", content).exitCode)
 	runCommand(t, "apply -f - -o json --force", content).requireFields(t, 0, `{"version": 2}`)
 }
 
