@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/hashicorp/terraform-plugin-framework/attr"
 	"github.com/hashicorp/terraform-plugin-framework/path"
 	"github.com/hashicorp/terraform-plugin-framework/resource"
@@ -34,11 +35,13 @@ type resourcePlan struct {
 func (r *managedResource) ModifyPlan(
 	ctx context.Context, request resource.ModifyPlanRequest, response *resource.ModifyPlanResponse,
 ) {
+	result := outcome{private: response.Private, diagnostics: &response.Diagnostics}
+	// A failed deletion leaves the dry run of its plan in the state.
+	response.Diagnostics.Append(response.Private.SetKey(ctx, dryRunKey, nil)...)
 	if request.Plan.Raw.IsNull() {
 		r.provider.planned.addRelease(r.kind, getAttributes(ctx, request.State.Get, &response.Diagnostics))
 		return
 	}
-	result := outcome{private: response.Private, diagnostics: &response.Diagnostics}
 	plan := &resourcePlan{
 		prior:            getAttributes(ctx, request.State.Get, &response.Diagnostics),
 		planned:          getAttributes(ctx, request.Plan.Get, &response.Diagnostics),
@@ -47,7 +50,7 @@ func (r *managedResource) ModifyPlan(
 	}
 	var replaced replacedResource
 	if len(plan.prior) > 0 {
-		r.planIdentity(plan)
+		r.planIdentity(ctx, plan)
 		result.savePrivate(ctx, replacedKey, replacedResource{r.getTenant(plan.prior).name, plan.prior.getString("name")})
 	} else if result.loadPrivate(ctx, replacedKey, &replaced); replaced.Name == "" {
 		replaced = r.findReplacedPort(ctx, plan.planned)
@@ -75,17 +78,23 @@ func (r *managedResource) ModifyPlan(
 	}
 }
 
-func (r *managedResource) planIdentity(plan *resourcePlan) {
+func (r *managedResource) planIdentity(ctx context.Context, plan *resourcePlan) {
 	if r.kind != tenantKind && r.getTenant(plan.planned).conflictsWith(r.getTenant(plan.prior)) {
 		plan.replacingPaths.Append(path.Root("tenant"))
 	}
 	switch {
 	case plan.planned.hasSameName(plan.prior):
-	case r.kind.isRenamable:
+	case r.kind.isRenamable && (r.kind != subnetKind || r.permitsSubnetRename(ctx, plan)):
 		plan.planned[idAttribute] = types.StringUnknown()
 	default:
 		plan.replacingPaths.Append(path.Root("name"))
 	}
+}
+
+// permitsSubnetRename reports whether the subnet's new name is free.
+func (r *managedResource) permitsSubnetRename(ctx context.Context, plan *resourcePlan) bool {
+	_, err := r.readResource(ctx, plan.planned)
+	return connect.CodeOf(err) == connect.CodeNotFound
 }
 
 // validPlaceholders stand for strings that are unknown until apply, so that the other attributes are still validated.

@@ -231,3 +231,33 @@ func TestRequestedAddresses(t *testing.T) {
 		require.Equal(t, expectedVersion, w.getTenantVersion())
 	})
 }
+
+func TestRefusedReplacementDoesNotBlockADeletion(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	w.applyConfiguration(dualStackPort)
+	w.runCommand("tofu plan -replace fathom_port.db -out saved.tfplan && bin/fathom host cordon host-1")
+	w.runCommand("! tofu apply saved.tfplan && tofu destroy -auto-approve")
+}
+
+// twoSubnets takes the subnets' names, and the second octet of their prefixes.
+const twoSubnets = `
+	resource "fathom_subnet" "net" {
+		count  = 2
+		tenant = "acme"
+		name   = [%q, %q][count.index]
+		prefix = "10.%d.${count.index}.0/24"
+	}
+	resource "fathom_port" "vm" {
+		count   = 2
+		tenant  = "acme"
+		name    = "vm-${count.index}"
+		subnets = [fathom_subnet.net[0].name]
+	}`
+
+func TestExchangeOfSubnetNamesDeletesNothing(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	w.applyConfiguration(fmt.Sprintf(twoSubnets, "a", "b", 1))
+	expectedVersion := w.getTenantVersion()
+	w.requireFailure(fmt.Sprintf(twoSubnets, "b", "a", 1), "already exists")
+	require.Equal(t, expectedVersion, w.getTenantVersion())
+}
