@@ -5,7 +5,8 @@
 **Cause.** Every connected member counted toward the remaining quorum.
 
 **Fix.** One with a [stalled disk](stalled-controller-disk-blocks-removal.md) does not, neither for the command nor for the balancer.
+A model testing that fix removed a controller within the 5 s that a stall takes to count. The command now refuses from 1 s.
 
-**Test.** `TestRemovalIsRefusedIfTheRemainingQuorumNeedsAStalledDisk`.
+**Test.** `TestStalledDiskFailsRemovalsAndBackupsThatNeedIt`.
 
-**Cost.** None.
+**Cost.** No controller can be removed while most others take over 1 s for a commit.

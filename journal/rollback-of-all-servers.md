@@ -5,7 +5,7 @@
 **Cause.** Only a witness's record of shard 0 could refute a start.
 
 **Fix.** [Progress](majority-on-old-disks-loses-writes.md) refutes it too, from any server, named as a witness or not. Hosts send their positions when they connect, and a frontend adds
-what two hosts have reached. One is not enough: a single faulty host could otherwise stop the controllers, which are needed to fence it.
+what two hosts have reached, if it knows that neither is fenced. One is not enough: a single faulty host could otherwise stop the controllers, which are needed to fence it.
 
 **What is left.** If all servers return to one instant, their state equals that after a power loss at that instant, which must end without an operator. So they serve until evidence
 arrives, and accept the emergency token of that time. Hosts know indexes but no terms. Their evidence is thus lost if the new log passes those indexes before two of them reach one frontend.

@@ -113,7 +113,7 @@ func (n *Node) adoptCluster(directory *storage.Directory, manifest *shardv1.Mani
 	}
 	return directory.WriteManifest(&shardv1.Manifest{
 		MemberName: n.name, Cluster: next,
-		InheritedServers: addServers(previous.Membership.Servers, manifest.InheritedServers, false),
+		InheritedServers: addServers(previous.Membership.Servers, manifest.InheritedServers),
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/test/knownissues"
 )
 
 // prepareRecovery runs Recover on the stopped node n. payload may be nil.
@@ -263,4 +264,25 @@ func (c *testCluster) recoverFromImages(loadImages func()) (epoch uint64) {
 	c.verify(c.nodes...)
 	c.stop(c.nodes...)
 	return epoch
+}
+
+func TestKnownIssueMembersDoNotWaitForARestoreUnderANewName(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{memberCount: 1})
+	member := c.nodes[0]
+	backup := c.takeBackup(member)
+	c.stop(member)
+	prepared := c.addNode()
+	config := prepared.newRestoreConfig()
+	config.Bootstrap.Members = []Member{member.member, prepared.member}
+	epoch, err := Restore(config, backup)
+	require.NoError(t, err)
+	c.start(member)
+	c.write(member, 1)
+	acknowledged := member.getProcess().stateMachines[tenantShard].getValues()
+	c.start(prepared)
+	c.waitForEpoch(epoch, c.nodes...)
+	knownissues.ExpectFailure(t, func(t require.TestingT) {
+		require.Equal(t, acknowledged, member.getProcess().stateMachines[tenantShard].getValues())
+	})
 }

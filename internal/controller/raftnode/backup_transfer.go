@@ -77,6 +77,9 @@ func (e *engine) captureLocalShard(ctx context.Context, shardIndex int) (stageFu
 	if g.engine != e || !g.replica.getStatus().IsServing {
 		return nil, g.replica.newUnavailableError()
 	}
+	if delay := e.syncTimer.getDelay(time.Now()); delay > maxReliableDelay && e.node.view.Load().members[e.selfID].isImpaired {
+		return nil, newUnavailableError("the disk of %s takes %s for an fsync", e.node.name, delay.Round(time.Millisecond))
+	}
 	if _, err := e.node.ReadBarrier(ctx, shardIndex); err != nil {
 		return nil, err
 	}

@@ -91,7 +91,7 @@ func (n *Node) checkQuorumReachable(membership *shardv1.Membership, removedName 
 		var voterCount, reachableCount, spareCount int
 		for _, member := range membership.Members {
 			isVoter := findReplicaID(placement.ReplicaIds, member.Id) != 0
-			isReachable := view.members[member.Id].isConnected && !view.members[member.Id].isDiskStalled
+			isReachable := view.members[member.Id].isConnected && view.members[member.Id].commitDelay <= maxReliableDelay
 			switch {
 			case member.IsLeaving:
 			case isVoter && isReachable:
@@ -197,7 +197,7 @@ func (e *engine) correctMembership(membership *shardv1.Membership) {
 		self.Metadata = config.Metadata
 		self.Zone = config.Zone
 	}
-	membership.Servers = e.node.mergeServers(membership.Servers, e.node.ShardStatus(systemShard).IsLeader)
+	membership.Servers = e.node.mergeServers(membership.Servers)
 	if config.Witnesses != nil && config.Witnesses.IsEnabled() && e.node.ShardStatus(systemShard).IsLeader {
 		membership.Witnesses = cmp.Or(membership.Witnesses, &shardv1.Witnesses{})
 		e.node.witnessView.Load().excludeLostHolders().updateWitnesses(membership)

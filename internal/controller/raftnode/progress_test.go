@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/replication/witness"
+	"fathom.example/fathom/test/knownissues"
 )
 
 const tenantShard = 1
@@ -107,4 +108,23 @@ func TestProgressOfALaterEpochStopsTheCluster(t *testing.T) {
 	c := startWitnessedCluster(t, 1)
 	c.witnesses.listReachable()[0].SendProgress(witness.NewProgress(1, []uint64{1, 1}))
 	c.waitForReason(c.nodes[0], reasonOldDisks)
+}
+
+// This is also the state after a power loss of all servers before they have saved their progress.
+func TestKnownIssueRollbackThatNoProcessRemembersIsSilent(t *testing.T) {
+	c := startWitnessedCluster(t, 1)
+	n := c.nodes[0]
+	c.witnesses.setRunning(false, c.witnesses.processes...)
+	image := n.takeImage()
+	c.write(n, 1)
+	acknowledged := n.getProcess().stateMachines[tenantShard].getValues()
+	c.crash(n)
+	n.loadImage(image)
+	c.ledger = newLedger(t)
+	c.witnesses.setRunning(true, c.witnesses.processes...)
+	c.start(n)
+	c.waitUntilServing(n)
+	knownissues.ExpectFailure(t, func(t require.TestingT) {
+		require.Equal(t, acknowledged, n.getProcess().stateMachines[tenantShard].getValues())
+	})
 }

@@ -17,24 +17,24 @@ type ServerConfig struct {
 
 // ListServers returns the frontends and gateways that have connected to the cluster and are not retired, sorted by name.
 func (n *Node) ListServers() []*shardv1.Server {
-	return n.mergeServers(n.cluster.Load().Membership.Servers, true)
+	return n.mergeServers(n.cluster.Load().Membership.Servers)
 }
 
-// mergeServers returns recorded with what this node has observed. Members can disagree on whether a server has stopped.
-func (n *Node) mergeServers(recorded []*shardv1.Server, updatesIsStopped bool) []*shardv1.Server {
+// mergeServers returns recorded with what this node has observed.
+func (n *Node) mergeServers(recorded []*shardv1.Server) []*shardv1.Server {
 	config := n.config.Servers
 	if config == nil {
 		return recorded
 	}
 	if e := n.engine.Load(); e != nil {
-		recorded = addServers(recorded, e.manifest.InheritedServers, false)
+		recorded = addServers(recorded, e.manifest.InheritedServers)
 	}
 	observed := slices.DeleteFunc(config.ListObserved(), config.IsRetired)
-	return slices.DeleteFunc(addServers(recorded, observed, updatesIsStopped), config.IsRetired)
+	return slices.DeleteFunc(addServers(recorded, observed), config.IsRetired)
 }
 
 // addServers returns a sorted union, and modifies neither recorded, which is sorted, nor added.
-func addServers(recorded, added []*shardv1.Server, updatesIsStopped bool) []*shardv1.Server {
+func addServers(recorded, added []*shardv1.Server) []*shardv1.Server {
 	merged := slices.Clone(recorded)
 	for _, observed := range added {
 		observed = observed.CloneVT()
@@ -47,8 +47,14 @@ func addServers(recorded, added []*shardv1.Server, updatesIsStopped bool) []*sha
 		}
 		observed.PolicyVersion = max(observed.PolicyVersion, merged[index].PolicyVersion)
 		observed.ExpireTime = max(observed.ExpireTime, merged[index].ExpireTime)
-		if !updatesIsStopped {
-			observed.IsStopped = merged[index].IsStopped
+		if known := merged[index]; known.StartTimeUs > observed.StartTimeUs ||
+			known.StartTimeUs == observed.StartTimeUs && known.IsStopped {
+			// A process without a start time may be later than the one that has stopped.
+			observed.IsStopped = known.IsStopped && observed.StartTimeUs != 0
+			observed.StartTimeUs = known.StartTimeUs
+			if known.IsStopped && !observed.IsStopped {
+				observed.StartTimeUs++
+			}
 		}
 		merged[index] = observed
 	}

@@ -2,11 +2,13 @@ package raftnode
 
 import (
 	"context"
+	"io"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/base/notify"
@@ -82,13 +84,27 @@ func TestLeavingMembersKeepTheirReplicasUntilASuccessorRuns(t *testing.T) {
 	require.Len(t, b.membership.Members, 1)
 }
 
-func TestRemovalIsRefusedIfTheRemainingQuorumNeedsAStalledDisk(t *testing.T) {
-	b := newTestBalancer(1, 1)
-	b.membership.Members[4].IsLeaving = true
-	for id := range b.view.members {
-		b.view.members[id] = memberView{isConnected: true, isDiskStalled: id <= 2}
-	}
-	node := &Node{replicas: make([]*replica, 1)}
-	node.view.Store(b.view)
-	require.ErrorContains(t, node.checkQuorumReachable(b.membership, ""), "4 voters of which 2 are reachable")
+// stallDisk blocks the log's fsyncs on n until the test ends, and returns once one has taken minDuration.
+func (c *testCluster) stallDisk(n *testNode, minDuration time.Duration) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	c.t.Cleanup(cancel)
+	n.diskFault.Store(new(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData {
+			<-ctx.Done()
+		}
+		return nil
+	}))
+	c.write(c.getOtherNodes(n)[0], 1)
+	timer := &n.getProcess().engine.Load().syncTimer
+	require.Eventually(c.t, func() bool { return timer.getDelay(time.Now()) > minDuration }, testTimeout, testPollInterval)
+}
+
+func TestStalledDiskFailsRemovalsAndBackupsThatNeedIt(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{})
+	stalled := c.nodes[2]
+	c.stallDisk(stalled, 3*time.Second)
+	_, err := c.nodes[0].getProcess().markLeaving(t.Context(), "controller-2")
+	assert.ErrorContains(t, err, "2 voters of which 1 are reachable")
+	assert.ErrorContains(t, stalled.getProcess().Backup(t.Context(), io.Discard), "disk")
 }

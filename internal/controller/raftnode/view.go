@@ -11,6 +11,8 @@ const (
 	minReadyDuration = time.Second
 	// lossTimeout is the silence after which moves to a member are canceled.
 	lossTimeout = 5 * time.Second
+	// maxReliableDelay is the longest fsync of a member that a removal or a backup relies on.
+	maxReliableDelay = time.Second
 )
 
 // clusterView is what the reports of one poll say about the whole cluster. It is immutable.
@@ -31,6 +33,7 @@ type memberView struct {
 	// isDiskStalled is set if the member's fsync takes longer than lossTimeout.
 	isDiskStalled bool
 	roundTrip     time.Duration
+	commitDelay   time.Duration
 	// ledCount is the number of shards that the member leads, or 0 if it is not responsive.
 	ledCount int
 	// loadingShards is that of the last report.
@@ -85,6 +88,7 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 		isAvailable:   e.isReady.Load(),
 		isImpaired:    ownReport.IsImpaired,
 		isDiskStalled: reportsStalledDisk(ownReport),
+		commitDelay:   e.health.commitDelay,
 		loadingShards: ownReport.LoadingShards,
 	}
 	view.addLedShards(e.selfID, ownReport, now)
@@ -95,6 +99,7 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 			hasReported:   p.health.report != nil,
 			isDiskStalled: isResponsive && reportsStalledDisk(p.health.report),
 			roundTrip:     p.health.latestRoundTrip,
+			commitDelay:   time.Duration(p.health.report.GetCommitDelayUs()) * time.Microsecond,
 			isResponsive:  isResponsive,
 			isAvailable:   isResponsive && p.hasBeenReady(now),
 			isImpaired:    now.Sub(p.health.impairedTime) < impairmentHoldTime,

@@ -5,6 +5,8 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -35,4 +37,13 @@ func TestOperatorReplacesWitnessesThatCannotWrite(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return slices.Equal(first.getProcess().Status().WitnessNames, []string{c.witnesses.processes[2].name})
 	}, testTimeout, testPollInterval)
+}
+
+func TestOutdatedViewLosesNoWitness(t *testing.T) {
+	view := &witnessView{contactTimes: map[string]time.Time{}}
+	synctest.Test(t, func(t *testing.T) {
+		view.updateContactTimes(new(witnessView), []string{"gateway"})
+		time.Sleep(2 * lossTimeout)
+		require.False(t, view.isLost("gateway"))
+	})
 }

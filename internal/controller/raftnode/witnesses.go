@@ -62,6 +62,7 @@ func (c *WitnessConfig) isAuthentic(record *witnessv1.Record) bool {
 
 // witnessView is what one poll of the witnesses found. It is immutable.
 type witnessView struct {
+	pollTime time.Time
 	// latest is the latest record that this node has seen, or nil.
 	latest *witnessv1.Record
 	// holders are the reachable processes that have a record, the preferred ones first.
@@ -88,11 +89,12 @@ func (v *witnessView) hasMajority(names []string, minimum *witnessv1.Record) boo
 
 func (v *witnessView) isLost(name string) bool {
 	contactTime, found := v.contactTimes[name]
-	return found && time.Since(contactTime) > lossTimeout
+	return found && v.pollTime.Sub(contactTime) > lossTimeout
 }
 
 func (v *witnessView) updateContactTimes(previous *witnessView, witnessNames []string) {
 	now := time.Now()
+	v.pollTime = now
 	for _, name := range witnessNames {
 		v.contactTimes[name] = cmp.Or(previous.contactTimes[name], now)
 	}
@@ -149,7 +151,10 @@ func (e *engine) watchWitnesses() {
 			interval = e.node.config.ElectionTimeout / electionTicks
 		}
 		latest := e.node.witnessView.Load().latest
-		config.Store.ApplyUpdate(&witnessv1.State{Incarnation: config.Store.GetState().Incarnation, Record: latest})
+		if stored := config.Store.GetState(); witness.CompareRecords(latest, stored.Record) > 0 {
+			// A stalled disk must not stop the polls.
+			e.tasks.Go(func() { config.Store.ApplyUpdate(&witnessv1.State{Incarnation: stored.Incarnation, Record: latest}) })
+		}
 		if notify.Sleep(e.ctx, interval) != nil {
 			return
 		}

@@ -17,6 +17,7 @@ func (s *Shards) NewServerConfig(listLinked func() []link.LinkedServer) *raftnod
 			for _, linked := range listLinked() {
 				servers = append(servers, &shardv1.Server{
 					Role: string(linked.Identity.Role), Name: linked.Identity.Name, IsStopped: linked.IsStopped,
+					StartTimeUs:   linked.StartTimeUs,
 					PolicyVersion: linked.Certificate.PolicyVersion, ExpireTime: linked.Certificate.ExpireTime.Unix(),
 				})
 			}

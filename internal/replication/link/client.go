@@ -43,6 +43,7 @@ type Client struct {
 	witnessStore                     *witness.Store
 	progressStore                    *witness.ProgressStore
 	hostPositions                    hostPositions
+	startTime                        time.Time
 	// acknowledged and info are immutable, and replaced only when their content changes.
 	acknowledged atomic.Pointer[model.Positions]
 	info         atomic.Pointer[feedv1.MemberInfo]
@@ -66,6 +67,7 @@ func NewClient(config ClientConfig) *Client {
 		peerEndpoint:       wire.NewEndpoint(config.Credentials, Protocol, auth.RoleFrontend, auth.RoleGateway),
 		witnessStore:       witness.OpenStore(config.Credentials),
 		progressStore:      witness.OpenProgressStore(config.Credentials),
+		startTime:          time.Now(),
 		routes:             map[string]*route{},
 	}
 	c.peerEndpoint.LocalAddress = config.LocalAddress
@@ -113,6 +115,7 @@ func (c *Client) Run(ctx context.Context) {
 func (c *Client) refreshInfo() {
 	info := c.config.GetInfo()
 	info.FeatureVersion = uint32(feature.Latest)
+	info.StartTimeUs = c.startTime.UnixMicro()
 	info.Release = feature.GetRelease()
 	if !info.EqualVT(c.info.Load()) {
 		c.info.Store(info)

@@ -17,12 +17,12 @@ type hostPositions struct {
 }
 
 // AddHostPositions adds to the known progress what two hosts have applied, which survives a rollback of all servers.
-// Progress can stop the controllers, so one host is not enough.
-func (c *Client) AddHostPositions(hostID, epoch uint64, indexes []uint64) {
+// Progress can stop the controllers, so one host is not enough, and isTrusted must hold for both.
+func (c *Client) AddHostPositions(hostID, epoch uint64, indexes []uint64, isTrusted func(hostID uint64) bool) {
 	known := &c.hostPositions
 	known.mutex.Lock()
 	defer known.mutex.Unlock()
-	if epoch < known.epoch || len(indexes) == 0 || len(indexes) > maxShardCount {
+	if !isTrusted(hostID) || epoch < known.epoch || len(indexes) == 0 || len(indexes) > maxShardCount {
 		return
 	}
 	if epoch > known.epoch {
@@ -33,6 +33,9 @@ func (c *Client) AddHostPositions(hostID, epoch uint64, indexes []uint64) {
 	isConfirmed := false
 	for shardIndex, index := range indexes {
 		highest := &known.highest[shardIndex]
+		if !isTrusted(highest.hostID) {
+			highest.index = 0
+		}
 		if highest.hostID != hostID {
 			confirmed[shardIndex] = min(index, highest.index)
 			isConfirmed = isConfirmed || confirmed[shardIndex] > 0

@@ -194,7 +194,10 @@ func (h *Hub) handleRequest(current *memberLink, request *feedv1.Request) {
 	current.progress = cmp.Or(request.Progress, current.progress)
 	if request.Info != nil {
 		record.Info = request.Info
-		h.linkedServers[identity] = LinkedServer{identity, current.conn.DescribeCertificate(), request.Info.IsDraining}
+		h.linkedServers[identity] = LinkedServer{
+			Identity: identity, Certificate: current.conn.DescribeCertificate(), StartTimeUs: request.Info.StartTimeUs,
+			IsStopped: request.Info.IsDraining && request.Info.StartTimeUs != 0,
+		}
 	}
 	if request.IsLast {
 		current.conn.Close()

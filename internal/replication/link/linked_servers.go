@@ -11,7 +11,8 @@ import (
 type LinkedServer struct {
 	Identity    auth.Identity
 	Certificate auth.PeerCertificate
-	// IsStopped is set if the server has announced its stop.
+	StartTimeUs int64
+	// IsStopped is set if the process has announced its stop, and StartTimeUs tells it from its successor.
 	IsStopped bool
 }
 

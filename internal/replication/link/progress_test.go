@@ -35,9 +35,14 @@ func TestProgressSurvivesARestart(t *testing.T) {
 func TestProgressHasWhatTwoHostsHaveApplied(t *testing.T) {
 	controller := startEmptyController(t)
 	client := link.NewClient(controller.NewGatewayConfig(t, "gateway-1", linktest.NopSink{}))
-	client.AddHostPositions(1, 0, []uint64{0, 100})
-	client.AddHostPositions(1, 0, []uint64{0, 100})
-	client.AddHostPositions(2, 0, []uint64{0, 7})
+	addIndex := func(hostID, index, fencedID uint64) {
+		client.AddHostPositions(hostID, 0, []uint64{0, index}, func(id uint64) bool { return id != fencedID })
+	}
+	addIndex(3, 200, 0)
+	addIndex(1, 100, 3)
+	addIndex(1, 100, 3)
+	addIndex(3, 200, 3)
+	addIndex(2, 7, 3)
 	linktest.StartTask(t, client.Run)
 	waitForProgress(t, controller.Hub, 7)
 }

@@ -164,7 +164,9 @@ type MemberInfo struct {
 	// The highest cluster feature version that the build supports; 0 stands for 1.
 	FeatureVersion uint32 `protobuf:"varint,15,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// As `fathom --version` prints it; empty for c72763b.
-	Release       string `protobuf:"bytes,20,opt,name=release,proto3" json:"release,omitempty"`
+	Release string `protobuf:"bytes,20,opt,name=release,proto3" json:"release,omitempty"`
+	// When the process started, in Unix microseconds of its own clock; 0 for earlier releases.
+	StartTimeUs   int64 `protobuf:"varint,21,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *MemberInfo) GetRelease() string {
 		return x.Release
 	}
 	return ""
+}
+
+func (x *MemberInfo) GetStartTimeUs() int64 {
+	if x != nil {
+		return x.StartTimeUs
+	}
+	return 0
 }
 
 type Member struct {
@@ -526,7 +535,7 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"\x1bfathom/feed/v1/member.proto\x12\x0efathom.feed.v1\";\n" +
 	"\tPositions\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\xe2\x02\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\x86\x03\n" +
 	"\n" +
 	"MemberInfo\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
@@ -541,7 +550,8 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"replicaMib\x12*\n" +
 	"\x11late_update_share\x18\x0e \x01(\x02R\x0flateUpdateShare\x12'\n" +
 	"\x0ffeature_version\x18\x0f \x01(\rR\x0efeatureVersion\x12\x18\n" +
-	"\arelease\x18\x14 \x01(\tR\arelease\"\x7f\n" +
+	"\arelease\x18\x14 \x01(\tR\arelease\x12\"\n" +
+	"\rstart_time_us\x18\x15 \x01(\x03R\vstartTimeUs\"\x7f\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x04info\x18\x02 \x01(\v2\x1a.fathom.feed.v1.MemberInfoR\x04info\x121\n" +

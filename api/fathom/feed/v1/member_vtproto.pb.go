@@ -59,6 +59,7 @@ func (m *MemberInfo) CloneVT() *MemberInfo {
 	r.LateUpdateShare = m.LateUpdateShare
 	r.FeatureVersion = m.FeatureVersion
 	r.Release = m.Release
+	r.StartTimeUs = m.StartTimeUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -235,6 +236,9 @@ func (this *MemberInfo) EqualVT(that *MemberInfo) bool {
 		return false
 	}
 	if this.Release != that.Release {
+		return false
+	}
+	if this.StartTimeUs != that.StartTimeUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -468,6 +472,13 @@ func (m *MemberInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTimeUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.Release) > 0 {
 		i -= len(m.Release)
@@ -839,6 +850,9 @@ func (m *MemberInfo) SizeVT() (n int) {
 	l = len(m.Release)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StartTimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartTimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1372,6 +1386,25 @@ func (m *MemberInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Release = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTimeUs", wireType)
+			}
+			m.StartTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartTimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

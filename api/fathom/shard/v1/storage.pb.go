@@ -215,8 +215,9 @@ type Server struct {
 	// The highest of its certificates' policy versions, and the Unix time by which they have all expired.
 	PolicyVersion uint64 `protobuf:"varint,3,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	ExpireTime    int64  `protobuf:"varint,4,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
-	// Set if it has announced its stop.
-	IsStopped     bool `protobuf:"varint,5,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
+	// Set if its latest known process, which started at start_time_us, has announced its stop.
+	IsStopped     bool  `protobuf:"varint,5,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
+	StartTimeUs   int64 `protobuf:"varint,6,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +285,13 @@ func (x *Server) GetIsStopped() bool {
 		return x.IsStopped
 	}
 	return false
+}
+
+func (x *Server) GetStartTimeUs() int64 {
+	if x != nil {
+		return x.StartTimeUs
+	}
+	return 0
 }
 
 // Witnesses are the frontends and gateways that store the membership's fathom.witness.v1.Record.
@@ -1074,7 +1082,7 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"placements\x18\x05 \x03(\v2\x1a.fathom.shard.v1.PlacementR\n" +
 	"placements\x128\n" +
 	"\twitnesses\x18\x06 \x01(\v2\x1a.fathom.shard.v1.WitnessesR\twitnesses\x121\n" +
-	"\aservers\x18\a \x03(\v2\x17.fathom.shard.v1.ServerR\aservers\"\x97\x01\n" +
+	"\aservers\x18\a \x03(\v2\x17.fathom.shard.v1.ServerR\aservers\"\xbb\x01\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
@@ -1082,7 +1090,8 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\vexpire_time\x18\x04 \x01(\x03R\n" +
 	"expireTime\x12\x1d\n" +
 	"\n" +
-	"is_stopped\x18\x05 \x01(\bR\tisStopped\"b\n" +
+	"is_stopped\x18\x05 \x01(\bR\tisStopped\x12\"\n" +
+	"\rstart_time_us\x18\x06 \x01(\x03R\vstartTimeUs\"b\n" +
 	"\tWitnesses\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +

@@ -97,6 +97,7 @@ func (m *Server) CloneVT() *Server {
 	r.PolicyVersion = m.PolicyVersion
 	r.ExpireTime = m.ExpireTime
 	r.IsStopped = m.IsStopped
+	r.StartTimeUs = m.StartTimeUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -502,6 +503,9 @@ func (this *Server) EqualVT(that *Server) bool {
 		return false
 	}
 	if this.IsStopped != that.IsStopped {
+		return false
+	}
+	if this.StartTimeUs != that.StartTimeUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1085,6 +1089,11 @@ func (m *Server) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTimeUs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsStopped {
 		i--
@@ -1952,6 +1961,9 @@ func (m *Server) SizeVT() (n int) {
 	}
 	if m.IsStopped {
 		n += 2
+	}
+	if m.StartTimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartTimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2879,6 +2891,25 @@ func (m *Server) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsStopped = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTimeUs", wireType)
+			}
+			m.StartTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartTimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
