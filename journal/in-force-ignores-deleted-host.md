@@ -16,3 +16,4 @@ Keeping a deleted host pending was rejected, because nothing could end that.
 
 **A host that never connected** needs no fence. The first fix took every host without a claim for one, and a model testing it deleted a running host after a
 rolling restart. Now the host's ID must also be later than the controller's start. That relies on the clocks, and on the controller having heard the frontends.
+`TestRestartedControllerWithSlowClockAssumesThatAHostHasConnected` is expected to fail.

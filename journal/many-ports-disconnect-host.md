@@ -22,3 +22,6 @@ no shard can check alone. An agent of a2b6ac0 gets the old encoding, and is stil
 `TestCrowdedSliceIsSavedWithEachSubnetsDNSSettingsOnce`.
 
 **Cost.** A new port waits for the acknowledgement of a preceding update of 4,096 ports or more.
+
+**Open.** With 100,000 ports of 8 addresses on one host, the same change delayed another tenant's write there by 4.5 s, in one run on four busy cores.
+`TestLargeUpdateDelaysNoOtherTenantOfItsHost` is expected to fail.

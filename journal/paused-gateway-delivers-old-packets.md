@@ -16,3 +16,4 @@ first.
 **Cost.** Those packets are lost instead of late, within the existing exemption: about 630 in a run instead of 63. The kernel reads its clock for each packet,
 which was not measured. AF_XDP queues have no arrival times, and still deliver late.
 One of ten runs still had a round trip of 20 s. It was not traced; a batch that the worker is reading when it is paused escapes the check.
+`TestWorkerThatIsPausedWithinAPassForwardsNoExpiredDatagram` shows that, and is expected to fail.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/test/knownissues"
 )
 
 func TestWorkerDropsOnlyTheDatagramsThatExpiredDuringItsPause(t *testing.T) {
@@ -34,4 +35,16 @@ func TestWorkerDropsOnlyTheDatagramsThatExpiredDuringItsPause(t *testing.T) {
 	dropCounts, err := datapath.ReadDropCounts()
 	require.NoError(t, err)
 	require.Equal(t, map[packet.DropKey]uint64{{Reason: packet.DropOverload}: 3}, dropCounts)
+}
+
+func TestWorkerThatIsPausedWithinAPassForwardsNoExpiredDatagram(t *testing.T) {
+	f := newFixture(t)
+	datapath := f.newDatapath()
+	paused := datapath.workers[0]
+	current := &pass{startedAt: time.Now(), now: time.Now()}
+	paused.dropExpiredDatagrams(current.startedAt)
+	f.send(datapath.Address(), newHeader(tenantID, 1))
+	time.Sleep(maxDatagramAge + 50*time.Millisecond)
+	require.NoError(t, paused.runPass(current))
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, datapath.GetStatistics().Forwarded) })
 }

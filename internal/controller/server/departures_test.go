@@ -11,7 +11,9 @@ import (
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/test/knownissues"
 )
 
 // commitDeparture creates a tenant and a port on hostID, deletes the port, and returns the tenant's ID.
@@ -77,6 +79,7 @@ func TestDeparturesSettledBeforeFinalizationAreLoggedAfterIt(t *testing.T) {
 	require.Zero(t, pruner.tenants.Departures.Len())
 	otherDepartures := &other.tenantShards[1].Departures
 	require.Eventually(t, func() bool { return otherDepartures.Len() == 2 }, clusterTimeout, time.Millisecond)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, otherDepartures.Len(), "a replay restores them") })
 
 	setFeatureVersion(feature.Version4)
 	require.Eventually(t, func() bool {
@@ -91,4 +94,10 @@ func TestClaimsOfDeletedHostsAreForgotten(t *testing.T) {
 	table.removeHosts(func(hostID uint64) bool { return hostID == 1 })
 	require.Len(t, table.byHost, 1)
 	require.Equal(t, []uint64{1}, listPendingIDs(table, 1, 2))
+}
+
+func TestRestartedControllerWithSlowClockAssumesThatAHostHasConnected(t *testing.T) {
+	enrolledAt := time.Now().Add(time.Minute) // The clock of the leader that issued the ID.
+	hostID := model.MakeID(uint64(enrolledAt.UnixMicro()), model.SystemShard)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, NewClaimTable().mayHaveConnected(hostID)) })
 }
