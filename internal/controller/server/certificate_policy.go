@@ -158,6 +158,8 @@ func (s *clusterService) advanceAuthority(
 		if err := s.issuer.Authority.CheckNewestKey(); err != nil {
 			return newError(connect.CodeFailedPrecondition, "authority_step %q: %w", step, err)
 		}
+		// A controller of the previous release lacks a key that a recovery has imported.
+		s.shards.system.Read(func(state machine.SystemState) { change.AuthorityKey = state.AuthorityKey })
 		policy.SigningIndex = 1
 		policy.HostRenewalWindowSeconds = uint32(s.shards.countHosts() / hostRenewalsPerSecond)
 	default:
