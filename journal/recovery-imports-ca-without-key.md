@@ -5,3 +5,6 @@ could be issued. The certificate policy is part of the packet key set and was im
 
 The epoch's payload now has the key that matches the policy's newest CA. No result depends on it, so this needs no feature version.
 The test is `TestImportedAuthorityHasItsKey`. The cost is that the manifest, which already held packet keys, holds that key too.
+
+A model testing that fix found that a survivor on a2b6ac0 ignores the imported key. `ca activate` therefore proposes it again, in a field that a2b6ac0 applies.
+That was checked on processes of both releases, and has no Go test.
