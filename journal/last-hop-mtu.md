@@ -8,4 +8,6 @@
 
 **Test.** `TestLongPacketsLeaveALastHopWithASmallMTU`.
 
-**Cost.** One padded datagram per subpath and 100 ms during a detour. The probe through a peer is still short, so a peer with the same fault can be chosen.
+**Cost.** One padded datagram per subpath and 100 ms during a detour.
+
+**Incomplete.** A second tester found that a peer with the same fault was chosen; its probe is now padded too. Two cases are open: a long packet that always follows a short one within 100 ms is never checked, and a host does not check the length of a sparse flow's first hop.

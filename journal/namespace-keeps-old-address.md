@@ -11,3 +11,5 @@
 **Rejected.** Deleting every address that the port lacks would take a virtual address from a guest that is about to claim it. The device's alias has no room for eight addresses.
 
 **Cost.** Before Linux 5.18 the new address arrives, but an old one can stay beside it.
+
+**A later find.** A device of the previous release that was inactive at the upgrade still took its next port for the applied one (`TestInactiveDeviceOfAnEarlierReleaseIsConfigured`). It now gets the new address; the unmarked old one stays.

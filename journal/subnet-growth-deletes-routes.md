@@ -10,4 +10,6 @@
 
 **The first fix** always kept the IPv6 prefix length. A model testing it showed that the previous release could not delete such an address after a rollback.
 
-**Cost.** That remains so in a namespace whose loopback interface is down, until the agent is upgraded again.
+The second fix replaced every such address, and another tester saw guests with several select another source. Those keep their length now (`TestGrownSubnetKeepsTheGuestsSourceAddress`).
+
+**Cost.** The fault after a rollback remains for them, and where the loopback interface is down, until the agent is upgraded again.

@@ -65,6 +65,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	a.frontend.Store(new(""))
 	a.runtime, err = host.NewRuntime(host.RuntimeConfig{
 		DataDirectory: config.DataDirectory, MemoryDirectory: "/dev/shm", PollerCount: 1,
+		MemoryOwner: identity.ClusterID + "/" + identity.Name,
 	})
 	if err != nil {
 		return err

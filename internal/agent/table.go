@@ -97,6 +97,8 @@ func (t *portTable) startHost() error {
 		return err
 	}
 	for _, attached := range restored {
+		// Without a saved port, the first one that arrives is not the one for which the device was configured.
+		attached.configurer.formerPort.CompareAndSwap(nil, &core.Port{})
 		go attached.forwardFrames()
 	}
 	return nil

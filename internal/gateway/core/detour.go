@@ -52,6 +52,12 @@ func (p *hostPaths) recordTimeout(s *subpath) {
 	d.lostLength = min(cmp.Or(d.lostLength, s.checkedLength), s.checkedLength)
 }
 
+func (t *hostTable) getLostLength(now time.Time, host netip.AddrPort) uint16 {
+	paths, mutex := t.lockPaths(now, host)
+	defer mutex.Unlock()
+	return paths.detour.lostLength
+}
+
 // padCheck returns the length of the separate message that is to carry the check with token.
 func (t *hostTable) padCheck(now time.Time, host netip.AddrPort, token uint16) uint16 {
 	paths, mutex := t.lockPaths(now, host)
@@ -118,7 +124,9 @@ func (f *Forwarder) selectLastHop(now time.Time, permitted *job) netip.AddrPort 
 	for _, peer := range probed {
 		if peer.IsValid() {
 			probe := geneve.Header{Control: geneve.ControlDetour, Version: uint64(now.UnixMicro())}
-			f.sendControl(&probe, peer, geneve.AppendRelayAddress(nil, host))
+			body := make([]byte, max(geneve.RelayAddressLength, f.gateway.hosts.getLostLength(now, host)))
+			geneve.AppendRelayAddress(body[:0], host)
+			f.sendControl(&probe, peer, body)
 		}
 	}
 	if !confirmed.IsValid() {

@@ -172,7 +172,7 @@ func TestLongPacketsLeaveALastHopWithASmallMTU(t *testing.T) {
 			}
 			return lastHops
 		}
-		p.cutGateways = poolAddresses[:1]
+		p.cutGateways = []netip.AddrPort{poolAddresses[0], poolAddresses[1+len(lengths)%2]}
 		sendRounds(3)
 		require.Equal(t, 50*len(lengths), len(sendRounds(50)), lengths)
 		p.cutGateways = nil

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/test/knownissues"
 )
 
 func TestGrownSubnetKeepsTheGuestsRoutes(t *testing.T) {
@@ -109,4 +111,31 @@ func TestRestartKeepsTheGuestsOwnSettings(t *testing.T) {
 	c.hosts[0].startGuest(11).waitForSuccess("ping -c 1 -W 1 %s", vm.ipv4)
 	require.Contains(t, vm.run("ip link"), "02:00:00:00:00:77")
 	require.NotRegexp(t, "default via|fd00::10", vm.run("ip address && ip route"))
+}
+
+func TestGrownSubnetKeepsTheGuestsSourceAddress(t *testing.T) {
+	c := startCluster(t, "")
+	c.runFathom("tenant create growing --subnet 10.0.0.0/24,fd00::/64")
+	vm := c.hosts[0].createGuest("growing", 0, 10)
+	vm.attachNamespace()
+	vm.run("ip address add fd00::11/64 dev eth0 nodad")
+	expected := vm.run("ip route get 2001:db8::1")
+	c.runFathom("subnet update subnet-2 --tenant growing --prefix fd00::/60 --wait")
+	vm.attachNamespace() // It returns after the configuration.
+	require.Equal(t, expected, vm.run("ip route get 2001:db8::1"))
+}
+
+func TestInactiveDeviceOfAnEarlierReleaseIsConfigured(t *testing.T) {
+	c := startCluster(t, "")
+	vm := c.hosts[0].startGuest(10)
+	name := vm.host.getStatus().Ports[0].Device
+	c.runFathom("port move %s --tenant acme --unbind --wait", vm.name)
+	require.NoError(t, c.Stop(vm.host.Name))
+	namespace{t: t}.run(`ip link set %[1]s alias "$(ip link show %[1]s | sed -En 's/,"(mac|addr)":[0-9]+//g; s/ *alias //p')"`, name)
+	c.startProcesses(vm.host.Name)
+	c.runFathom("port update %s --tenant acme --address 10.0.0.11", vm.name)
+	c.runFathom("port move %s --tenant acme --host %s", vm.name, vm.host.Name)
+	vm.waitForSuccess("ip address | grep 10.0.0.11/")
+	addresses := vm.run("ip address")
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, addresses, "10.0.0.10/") })
 }

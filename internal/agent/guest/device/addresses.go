@@ -76,7 +76,8 @@ func waitForLocalRoute(address netip.Addr) error {
 }
 
 // changePrefixLengths replaces each IPv6 address of link that is a key of newPrefixes. The kernel needs its deletion
-// for that, so the loopback interface holds it meanwhile. If that is down, an on-link route stands for the new length.
+// for that, so the loopback interface holds it meanwhile. Where the guest would notice that, an on-link route
+// stands for the new length.
 func changePrefixLengths(link netlink.Link, newPrefixes map[netip.Prefix]netip.Prefix) error {
 	var subnets []netip.Prefix
 	for _, prefix := range newPrefixes {
@@ -85,7 +86,7 @@ func changePrefixLengths(link netlink.Link, newPrefixes map[netip.Prefix]netip.P
 	const loopbackIndex = 1
 	loopback, err := netlink.LinkByIndex(loopbackIndex)
 	err = errors.Join(err, replaceOnLinkRoutes(link, subnets))
-	if err != nil || len(subnets) == 0 || loopback.Attrs().Flags&net.FlagUp == 0 {
+	if err != nil || len(subnets) == 0 || loopback.Attrs().Flags&net.FlagUp == 0 || hasSeveralIPv6Addresses() {
 		return err
 	}
 	for oldPrefix, newPrefix := range newPrefixes {
@@ -96,6 +97,13 @@ func changePrefixLengths(link netlink.Link, newPrefixes map[netip.Prefix]netip.P
 		err = errors.Join(err, deleteAddress(link, oldPrefix), addAddress(link, newPrefix), deleteAddress(loopback, held))
 	}
 	return errors.Join(err, replaceOnLinkRoutes(link, nil))
+}
+
+// hasSeveralIPv6Addresses reports whether the namespace may select its source address by interface and order.
+func hasSeveralIPv6Addresses() bool {
+	addresses, err := netlink.AddrList(nil, netlink.FAMILY_V6)
+	addresses = slices.DeleteFunc(addresses, func(address netlink.Addr) bool { return !address.IP.IsGlobalUnicast() })
+	return err != nil || len(addresses) > 1
 }
 
 // deleteAddress succeeds if prefix is already absent.
