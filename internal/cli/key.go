@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -76,6 +77,11 @@ func (s *session) rotatePacketKey(ctx context.Context) error {
 		case status.GetBlockingHostCount() == 0 && len(status.GetBlockingGateways()) == 0:
 			startTime := time.Now()
 			err = s.advanceKeyRotation(ctx, status.GetNextStep())
+			if connect.CodeOf(err) == connect.CodeFailedPrecondition && time.Now().Before(deadline) {
+				// The controller that refused has not seen the acknowledgements that were in status.
+				err = notify.Sleep(ctx, keyPollInterval)
+				break
+			}
 			// The timeout limits only the waits for acknowledgements.
 			deadline = deadline.Add(time.Since(startTime))
 			hasAddedKey = hasAddedKey || status.GetNextStep() == firstKeyStep
