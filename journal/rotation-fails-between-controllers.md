@@ -9,3 +9,5 @@
 **Test.** `TestRotationRepeatsAStepThatAnotherControllerFindsBlocked`.
 
 **Cost.** None.
+
+**The first fix never ran,** because the command's error type hides the code. Its own test showed that, and so did a model testing concurrent rotations.

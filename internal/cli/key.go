@@ -77,7 +77,8 @@ func (s *session) rotatePacketKey(ctx context.Context) error {
 		case status.GetBlockingHostCount() == 0 && len(status.GetBlockingGateways()) == 0:
 			startTime := time.Now()
 			err = s.advanceKeyRotation(ctx, status.GetNextStep())
-			if connect.CodeOf(err) == connect.CodeFailedPrecondition && time.Now().Before(deadline) {
+			failure, _ := errors.AsType[exitError](err)
+			if connect.CodeOf(failure.error) == connect.CodeFailedPrecondition && time.Now().Before(deadline) {
 				// The controller that refused has not seen the acknowledgements that were in status.
 				err = notify.Sleep(ctx, keyPollInterval)
 				break

@@ -37,5 +37,6 @@ func (c *disagreeingControllers) AdvancePacketKeyRotation(
 func TestRotationRepeatsAStepThatAnotherControllerFindsBlocked(t *testing.T) {
 	controllers := &disagreeingControllers{codes: []connect.Code{connect.CodeFailedPrecondition, connect.CodePermissionDenied}}
 	s := &session{client: &client.Client{ClusterServiceClient: controllers}, timeout: time.Minute}
-	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(s.rotatePacketKey(t.Context())))
+	failure, _ := errors.AsType[exitError](s.rotatePacketKey(t.Context()))
+	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(failure.error))
 }
