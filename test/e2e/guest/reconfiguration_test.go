@@ -129,6 +129,7 @@ func TestInactiveDeviceOfAnEarlierReleaseIsConfigured(t *testing.T) {
 	c := startCluster(t, "")
 	vm := c.hosts[0].startGuest(10)
 	name := vm.host.getStatus().Ports[0].Device
+	vm.run("ip -4 address flush dev eth0 && ip address add 10.0.0.10/24 dev eth0") // That release marks no address.
 	c.runFathom("port move %s --tenant acme --unbind --wait", vm.name)
 	require.NoError(t, c.Stop(vm.host.Name))
 	namespace{t: t}.run(`ip link set %[1]s alias "$(ip link show %[1]s | sed -En 's/,"(mac|addr)":[0-9]+//g; s/ *alias //p')"`, name)
