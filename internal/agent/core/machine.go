@@ -19,6 +19,8 @@ const (
 
 // Config configures a Machine. The zero value selects the defaults.
 type Config struct {
+	// HostID is the ID about whose fence the host asks the gateways. With 0 it does not ask.
+	HostID uint64
 	// ConnectionLimit is the number of tracked connections per port. The default is conntrack.DefaultLimit.
 	ConnectionLimit int
 	// ReplyPort is the UDP port on which the host receives. If it is set, flows are spread over outer source ports.
@@ -123,6 +125,7 @@ func (m *Machine) HandleTimers(now Time, output Output) {
 	}
 	if takeIfDue(&m.offloader.ruleReportAt, now) {
 		m.offloader.reportRules(now)
+		m.selector.queryFence(now, output)
 	}
 	if takeIfDue(&m.report.dropsDueAt, now) {
 		m.report.areDropsDue = true

@@ -19,6 +19,8 @@ type hostTables struct {
 	tombstones densemap.Map[geneve.Binding, tombstone]
 	keyRing    *geneve.KeyRing
 	settings   *sessionv1.Settings
+	// isReportedFenced is true from a gateway's ControlFenceAnswer until a current frontend is heard.
+	isReportedFenced bool
 
 	counters Counters
 	report   pendingReport

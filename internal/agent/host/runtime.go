@@ -116,6 +116,7 @@ func (r *Runtime) NewHost(config Config) (*Host, error) {
 	if config.Dial == nil {
 		config.Dial = newDefaultDial(config.UnderlayAddress.Addr())
 	}
+	config.Limits.HostID = hostID
 	config.Limits.KeyRings = &r.keyRings
 	config.Limits.ConnectionStorage = r.connections.GetHost(hostID)
 	host := &Host{

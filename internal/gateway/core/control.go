@@ -23,6 +23,8 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 		f.gateway.hold.recordAnswer(now, datagram.Source, header.TenantID, header.Version)
 	case geneve.ControlPortQuery:
 		f.answerPortQuery(header, datagram)
+	case geneve.ControlFenceQuery:
+		f.answerFenceQuery(header, datagram)
 	case geneve.ControlHostReply:
 		f.gateway.hosts.recordAnswer(now, datagram.Source, header.GatewayToken)
 	case geneve.ControlDetour:
@@ -47,6 +49,19 @@ func (f *Forwarder) answerPortQuery(header *geneve.Header, datagram *packet.Data
 	if isKnown {
 		body := geneve.EncodeLocation(address)
 		f.sendAnswer(*header, geneve.ControlPortAnswer, datagram.Source, body[:])
+	}
+}
+
+// answerFenceQuery answers only a host that is fenced or deleted.
+func (f *Forwarder) answerFenceQuery(header *geneve.Header, datagram *packet.Datagram) {
+	hostID := header.Version
+	f.gateway.config.StateReadLock.Lock()
+	registry := f.gateway.config.State.Registry
+	host, _ := registry.Host(hostID)
+	isFenced := host.Fenced || registry.IsDeleted(hostID)
+	f.gateway.config.StateReadLock.Unlock()
+	if isFenced {
+		f.sendAnswer(*header, geneve.ControlFenceAnswer, datagram.Source, nil)
 	}
 }
 

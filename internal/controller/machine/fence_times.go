@@ -1,0 +1,37 @@
+package machine
+
+import (
+	"maps"
+	"sync"
+	"time"
+)
+
+// fenceNoticeDelay is the time after a fence by which a running host has learned of it, from a frontend or a gateway. It
+// covers the host's silence timeout of 1.75 s, and the 1 s between its queries to the gateways.
+const fenceNoticeDelay = 3 * time.Second
+
+// FenceTimes holds when this replica applied the recent fences. It never affects the result of a command, and is safe
+// for concurrent use.
+type FenceTimes struct {
+	mutex    sync.Mutex
+	byHostID map[uint64]time.Time
+}
+
+// RecordFence is called when the fence of hostID is applied.
+func (f *FenceTimes) RecordFence(hostID uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.byHostID == nil {
+		f.byHostID = map[uint64]time.Time{}
+	}
+	now := time.Now()
+	maps.DeleteFunc(f.byHostID, func(_ uint64, fencedAt time.Time) bool { return now.Sub(fencedAt) >= fenceNoticeDelay })
+	f.byHostID[hostID] = now
+}
+
+// GetNoticeDelay returns the time for which hostID may still be unaware of its fence, or 0.
+func (f *FenceTimes) GetNoticeDelay(hostID uint64) time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return max(0, time.Until(f.byHostID[hostID].Add(fenceNoticeDelay)))
+}
