@@ -118,6 +118,8 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 		return
 	}
 	switch header.Control {
+	case geneve.ControlFenceAnswer:
+		r.selector.receiveFenceAnswer(now, &header)
 	case geneve.ControlGatewayReply:
 		r.checker.recordGatewayReply()
 		r.selector.receiveGatewayReply(now, source, &header, output)
