@@ -56,6 +56,9 @@ type SystemState struct {
 // The raftnode.Entry.Result of a command with a header is a *commandv1.Result.
 type System struct {
 	base
+	// FenceTimes is maintained by Apply.
+	FenceTimes FenceTimes
+
 	registry           *catalog.Registry
 	tokens             *token.Table
 	authorityKey       []byte
@@ -241,6 +244,7 @@ func (s *System) updateHost(
 	host, err := s.registry.GetHost(request.GetName())
 	mustSucceed(err)
 	if request.GetFence() {
+		s.FenceTimes.RecordFence(host.GetId())
 		s.isNewestKeyPrivate = false
 	}
 	return &commandv1.Result{Host: &fathomv1.HostWriteResponse{Version: change.GetVersion(), Host: host}}, change, nil
