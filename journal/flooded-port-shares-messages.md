@@ -8,6 +8,6 @@
 
 **Test.** `TestMessageHoldsTheDatagramsOfOnePort`.
 
-**Not settled.** Receive offload could join consecutive datagrams of two ports that share a gateway and an outer source port. That was not tried.
+Receive offload [joins them too](receive-offload-mixes-ports.md).
 
 **Cost.** More messages when the packets of several ports alternate on one source port.

@@ -38,37 +38,36 @@ var receivedBatchPool = sync.Pool{New: func() any { return &receivedBatch{reader
 // portQueue is a socket that receives the data packets of one port.
 type portQueue struct {
 	instance *instance
+	siblings *portQueues
 	socket   *underlay.Socket
 	workers  *worker.Queue[receivedBatch]
 
 	// portID is 0 while the queue is unused.
-	portID        atomic.Uint64
-	overflowCount uint32
+	portID    atomic.Uint64
+	isFlooded atomic.Bool
+
+	// Only ReadBatch uses the remaining fields.
+	overflowCount       uint32
+	discardedBatchCount int
 }
 
 // ReadBatch implements worker.Source.
 func (q *portQueue) ReadBatch(batch *receivedBatch) (byteCount int, isDrained bool) {
 	batch.datagrams, isDrained = q.instance.readDatagrams(batch.reader, q.socket)
+	fillPercent := 0
 	if !isDrained {
-		q.countOverflow()
+		fillPercent = q.measureBacklog()
 	}
 	for index := range batch.datagrams {
 		byteCount += len(batch.datagrams[index].Data)
 	}
+	batch.datagrams = q.discardExcess(batch.datagrams, fillPercent)
 	return byteCount, isDrained
 }
 
 // ProcessBatch implements worker.Source.
 func (q *portQueue) ProcessBatch(batch *receivedBatch, turn worker.Turn) {
 	q.instance.processDatagrams(batch.datagrams, turn)
-}
-
-func (q *portQueue) countOverflow() {
-	statistics, err := q.socket.ReadStatistics()
-	if count := statistics.OverflowCount - q.overflowCount; err == nil && count != 0 {
-		q.overflowCount = statistics.OverflowCount
-		q.instance.host.CountDrops(q.portID.Load(), packet.DropSocketOverflow, uint64(count))
-	}
 }
 
 // portQueues gives each port of a real host its own receive queue in the kernel and its own goroutines. A port that
@@ -140,7 +139,7 @@ func (s *portQueues) addQueue() (*portQueue, error) {
 	if err != nil {
 		return nil, err
 	}
-	queue := &portQueue{instance: s.instance, socket: socket}
+	queue := &portQueue{instance: s.instance, siblings: s, socket: socket}
 	queue.workers, err = worker.NewQueue(s.scheduler, socket.Descriptor(), queue, &receivedBatchPool)
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())

@@ -1,0 +1,75 @@
+package host_test
+
+import (
+	"bytes"
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"fathom.example/fathom/internal/agent/agenttest"
+	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/agent/host"
+	"fathom.example/fathom/internal/agent/worker"
+	"fathom.example/fathom/internal/network/auth"
+)
+
+// The loopback device delivers a segmentation offload message whole, as receive offload would have combined it.
+func TestCombinedMessagesOfAFloodedPortLoseNoPacketOfAnotherTenant(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the agent's receive buffers need root")
+	}
+	const messageCount, floodedPerMessage = 2000, 40
+	cluster := newCluster(t, 1)
+	shared, err := cluster.runtime.NewHost(host.Config{
+		Credentials: cluster.issueCredentials(auth.RoleHost, "256"), UnderlayAddress: anyLoopbackPort,
+		Frontends: []string{cluster.frontends[0].address}, Scheduler: worker.NewScheduler(2),
+	})
+	require.NoError(t, err)
+	neighborClient, neighbor := client, server
+	neighborClient.TenantID, neighbor.TenantID, neighbor.ID = tenantID+0x100, tenantID+0x100, server.ID+1
+	floodedPacket, neighborPacket := client.BuildUDP(1, server, 53, 1200), client.BuildUDP(2, neighbor, 53, 1200)
+	floodedDatagram := agenttest.Seal(1, client.BuildDecidedHeader(server, 10), floodedPacket)
+	neighborDatagram := agenttest.Seal(1, neighborClient.BuildDecidedHeader(neighbor, 10), neighborPacket)
+	flood := slices.Repeat(floodedDatagram, floodedPerMessage)
+	messages := [][]byte{slices.Concat(flood, neighborDatagram), slices.Concat(neighborDatagram, flood)}
+	gateway, err := cluster.gateway.SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, gateway.Control(func(descriptor uintptr) {
+		assert.NoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_SEGMENT, len(floodedDatagram)))
+	}))
+
+	var sentCount, floodedCount, neighborCount atomic.Int32
+	sendMessage := func() {
+		if index := sentCount.Add(1); index <= messageCount {
+			_, err := cluster.gateway.WriteToUDPAddrPort(messages[index%10/9], shared.UnderlayAddress())
+			assert.NoError(t, err)
+		}
+	}
+	attachCounter := func(portID uint64, expected []byte, count *atomic.Int32, replyCount int) {
+		_, err := shared.Attach(portID, attachmentFunc(func(deliveries []core.Delivery) {
+			for _, delivery := range deliveries {
+				assert.True(t, bytes.Equal(expected, delivery.Packet))
+			}
+			for range replyCount {
+				sendMessage()
+			}
+			count.Add(int32(len(deliveries)))
+		}))
+		require.NoError(t, err)
+	}
+	// Each delivery to the flooded port causes several messages, so its queue fills at any speed of the machine.
+	attachCounter(server.ID, floodedPacket, &floodedCount, 4)
+	attachCounter(neighbor.ID, neighborPacket, &neighborCount, 0)
+	cluster.startHost(shared, server, neighbor)
+	sendMessage()
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		require.EqualValues(t, messageCount, neighborCount.Load())
+	}, eventTimeout, time.Millisecond)
+	require.Less(t, floodedCount.Load(), int32(messageCount*floodedPerMessage*9/10), "the queue was not flooded")
+}

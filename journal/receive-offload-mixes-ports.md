@@ -1,0 +1,13 @@
+# Receive offload put a port's packets into another port's queue
+
+**Found by** a model testing the packet path, as a suspicion that combined datagrams could cross tenants.
+
+They do not: agents and gateways split a message, and authenticate and judge each datagram. But the kernel selects a port's queue by the first one. With receive offload on a veth underlay, a light tenant lost 2 of 2,005 packets beside a flooded port, and no counter showed it.
+
+**Fix.** Above three quarters of its queue, a port's worker discards the port's own datagrams from batches with combined messages, and delivers the others. Other ports' workers discard that port's datagrams from 60%, so that the flood does not fill their queues either.
+
+**Test.** `TestCombinedMessagesOfAFloodedPortLoseNoPacketOfAnotherTenant` lost 968 of 2,000 packets before. It also checks that each port gets only its own.
+
+**Rejected.** Without `UDP_GRO` every bulk transfer would be read datagram by datagram. The option cannot be turned off only during a flood, because queued messages then lose their segment length. A selector that reads all 64 headers does not fit beside 256 ports.
+
+**Cost.** A burst of combined messages has 24 MiB of queue instead of 32, and reading the excess takes some of the flooded tenant's share of the cores. A packet that was combined with a flood still waits in its queue, and is lost if the flood exceeds what the agent can read.
