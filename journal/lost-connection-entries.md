@@ -10,10 +10,20 @@ The first version used the flag `if destination opened`. A forwarding port could
 The flag `unless guess` alone has neither fault, since those agents deliver no such packet.
 
 The second version also forwarded segments that a deny rule matches. Hosts do not know the rules, so `drop list` no longer named that rule, and
-`TestDefaultRuleFollowsSubnetsAndDiagnosticsNameTheCause` failed. Such a segment is dropped as before, so under a final "deny all" rule the connection still needs the opener's next packet.
+`TestDefaultRuleFollowsSubnetsAndDiagnosticsNameTheCause` failed. The third left those segments, and all of UDP, waiting for the opener.
 
-The tests are `TestSilentOpenerReceivesDataAfterItsPeerLostTheEntry` and `TestNewOwnerOfAnAddressCannotResumeItsConnections`. The cost is that a denied segment without
-a handshake can now reach the destination's host, which drops it. Other protocols still need the opener's next packet.
+The fourth covers them. Forwarding every such packet would have let a denied UDP flood fill its destination's queue, so:
+
+- The source host marks the candidates: TCP without a handshake, and unanswered flows of other protocols for one idle timeout after a start, a move or an eviction.
+  It marks 5,000 packets per second of a port, and reserves half of the burst for each connection's first packet in 200 ms, so that a busy flow starves no other.
+- A destination without the connection sends the packet back unmarked. The gateway then drops it and counts its rule.
+- A silent UDP opener sends no acknowledgement, so its host sends the other entry, as a handoff's record.
+
+The verdict is that of any reply: the destination's entry names its own port as the opener and the source port as the peer, and the rules allow that opening.
+
+The tests are `TestSilentOpenerReceivesDataAfterItsPeerLostTheEntry`, `TestNewOwnerOfAnAddressCannotResumeItsConnections` and those of test/firewall/recovery_test.go.
+The cost is two more hops for a marked packet that is denied. A destination of a2b6ac0 may count it as `misdirected`. A UDP flow that was never answered before the loss
+still needs the opener's next packet, because its host cannot tell the peer from a new owner of the address.
 
 ## If both entries are lost
 

@@ -9,14 +9,17 @@ import (
 	"fathom.example/fathom/test/knownissues"
 )
 
+// entryLosses are the faults after which the server's host has no connection entry.
+var entryLosses = map[string]func(n *network){
+	"empty disk": func(n *network) { n.server.host.restartWithEmptyDisk() },
+	"dead host": func(n *network) {
+		n.server.host.crash()
+		n.bindPort(n.server, n.hosts[3])
+	},
+}
+
 func TestSilentOpenerReceivesDataAfterItsPeerLostTheEntry(t *testing.T) {
-	for name, loseEntry := range map[string]func(n *network){
-		"empty disk": func(n *network) { n.server.host.restartWithEmptyDisk() },
-		"dead host": func(n *network) {
-			n.server.host.crash()
-			n.bindPort(n.server, n.hosts[3])
-		},
-	} {
+	for name, loseEntry := range entryLosses {
 		t.Run(name, func(t *testing.T) {
 			runInEachFamily(t, func(_ *testing.T, n *network) {
 				client, server := n.connectWithAllowList()
@@ -67,26 +70,5 @@ func TestKnownIssueRevokedConnectionContinuesAfterBothEntriesAreLost(t *testing.
 		n.requireDelivery(server.buildData())
 		receivers := n.sendPackets(n.client, client.buildData().packets...)
 		knownissues.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, receivers) })
-	})
-}
-
-func TestKnownIssueSilentOpenerReceivesNoDataThatADenyRuleMatches(t *testing.T) {
-	runInEachFamily(t, func(t *testing.T, n *network) {
-		_, server := n.connectWithAllowList()
-		n.setRules(rule{protocol: tcp, port: 8001}, rule{isDeny: true, priority: 65535})
-		n.server.host.restartWithEmptyDisk()
-		receivers := n.sendPackets(n.server, server.buildData().packets...)
-		knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, receivers) })
-	})
-}
-
-func TestKnownIssueSilentOpenerReceivesNoUDPAfterItsPeerLostTheEntry(t *testing.T) {
-	runInEachFamily(t, func(t *testing.T, n *network) {
-		n.setRules(rule{protocol: udp, port: 8001, target: n.server})
-		client, server := pairSockets(udp, n.client.bind(40000), n.server.bind(8001))
-		n.requireDelivery(client.buildData(), server.buildData())
-		n.server.host.restartWithEmptyDisk()
-		receivers := n.sendPackets(n.server, server.buildData().packets...)
-		knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, receivers) })
 	})
 }

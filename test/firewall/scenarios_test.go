@@ -89,7 +89,9 @@ func TestOpenerRestoresEntryOfHostWithEmptyDisk(t *testing.T) {
 		client, server := n.connectWithAllowList()
 		n.setRules(rule{protocol: tcp, port: 8001}, rule{isDeny: true, priority: 65535})
 		n.server.host.restartWithEmptyDisk()
+		n.isLost = func(queuedDatagram) bool { return true }
 		n.requireDrop(server.buildData())
+		n.isLost = nil
 		n.requireDelivery(client.buildData(), server.buildData())
 		n.advanceTime(day)
 		n.requireDelivery(server.buildData())

@@ -31,6 +31,8 @@ type Marks struct {
 	Flags         geneve.Flags
 	OpenerService geneve.Service
 	OpenerPortID  uint64
+	// QueryPriority is not a header field. See AdmitQueries.
+	QueryPriority QueryPriority
 }
 
 // MarkForwarded marks a packet whose source address is not the port's own. It may be a reply to a request that went
@@ -49,9 +51,12 @@ type Table struct {
 	storage Storage
 	entries densemap.Map[key, entry]
 	// evictor is nil until the table has been full.
-	evictor       *evictor
-	evictionCount uint64
-	sweepIndex    int
+	evictor         *evictor
+	evictionCount   uint64
+	evictedAt       time.Duration
+	sweepIndex      int
+	queriedAt       time.Duration
+	queryDebtEndsAt time.Duration
 }
 
 // NewTable returns an empty table for at most limit connections, which it mirrors in storage.
@@ -80,15 +85,20 @@ func (t *Table) TrackOutbound(now time.Duration, info *packet.Info, data []byte)
 	}
 	tracked := t.findLive(now, connection)
 	if tracked == nil {
+		if info.TCPFlags&packet.TCPRst != 0 {
+			return Marks{Flags: geneve.FlagGuess, OpenerService: getReversedService(info), QueryPriority: repeatedQuery}
+		}
 		if !canOpenConnection(info) {
 			return Marks{Flags: getGuessMark(info)}
 		}
 		tracked = t.insert(now, connection, newEntry(connection))
 	}
-	previous := tracked.state
+	previous, previouslySentAt := tracked.state, tracked.localSentAt
 	tracked.recordPacket(now, info, sideLocal)
 	t.commitChange(now, connection, tracked, previous)
-	return tracked.getMarks(info)
+	marks := tracked.getMarks(info)
+	marks.QueryPriority = tracked.getQueryPriority(now, previouslySentAt, info)
+	return marks
 }
 
 // markError marks an ICMP error as a reply if the local end sends it about a connection that the peer opened. The

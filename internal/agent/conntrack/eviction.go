@@ -98,6 +98,7 @@ func (t *Table) evictEntry(now time.Duration) {
 	// The loss of the port's own unanswered attempt costs nothing, because the marks of the answer restore its entry.
 	if !entries[victimIndex].Value.isUnanswered() {
 		t.evictionCount++
+		t.evictedAt = now
 	}
 	t.removeAt(victimIndex)
 }

@@ -61,6 +61,10 @@ func getGuessMark(info *packet.Info) geneve.Flags {
 	return 0
 }
 
+func getReversedService(info *packet.Info) geneve.Service {
+	return geneve.Service{Protocol: info.Protocol, Port: info.SourcePort}
+}
+
 // hasNewPeer reports whether the remote address has a new owner, which inherits no connection.
 func (e *entry) hasNewPeer(header *geneve.Header) bool {
 	return e.peerPortID != 0 && e.peerPortID != header.Source.PortID && header.Flags&geneve.FlagForwarded == 0
@@ -117,7 +121,7 @@ func (e *entry) getMarks(info *packet.Info) Marks {
 	if e.flags&flagGuess != 0 || e.isUnanswered() {
 		marks.Flags = getGuessMark(info)
 	}
-	reversed := geneve.Service{Protocol: info.Protocol, Port: info.SourcePort}
+	reversed := getReversedService(info)
 	canOpenerChange := marks.Flags != 0 || info.Protocol != packet.ProtocolTCP && !info.IsICMP()
 	switch {
 	case e.getOpener() == sidePeer:

@@ -29,7 +29,8 @@ func (l controlLink) send(destination netip.AddrPort, header geneve.Header, body
 // connectionTracker keeps the connection tables of the host's ports, and of the ports that have left it.
 type connectionTracker struct {
 	*hostTables
-	handoffs handoffs
+	handoffs         handoffs
+	recoveredEntries densemap.Map[geneve.Binding, recoveredEntries]
 }
 
 func (c *connectionTracker) newConnectionTable(owner conntrack.Owner) *conntrack.Table {

@@ -28,7 +28,7 @@ func TestSourceHostStampsIdentityAndVersion(t *testing.T) {
 	require.Equal(t, geneve.Header{
 		TenantID: tenantID, Version: 15, Source: client.Binding(), Flags: geneve.FlagConfirm,
 		Service: geneve.Service{Protocol: packet.ProtocolUDP, Port: 53}, Token: datagram.header.Token,
-		OpenerService: geneve.Service{Protocol: packet.ProtocolUDP, Port: 40000},
+		OpenerService: geneve.Service{Protocol: packet.ProtocolUDP, Port: 40000}, OpenerPortID: geneve.UnknownOpener,
 	}, datagram.header)
 
 	host.send(otherClient, request)

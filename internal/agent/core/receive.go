@@ -134,6 +134,7 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 	case controlDirectPath:
 		r.selector.receivePathMessage(now, &header, payload, output)
 	case geneve.ControlPortAnswer:
+		r.tracker.sendRecoveredEntries(now, &header, payload, output)
 		r.tracker.handoffs.receivePortAnswer(now, &header, payload, controlLink{r.hostTables, output})
 	case controlConnectionsReceived:
 		r.tracker.handoffs.receiveAcknowledgement(now, &header, controlLink{r.hostTables, output})
@@ -184,6 +185,9 @@ func (r *receiver) receiveFromGateway(now Time, header *geneve.Header, payload [
 	var info packet.Info
 	if info.Parse(payload) != nil {
 		r.dropOnPort(now, p, packet.DropMalformed)
+		return true
+	}
+	if header.Flags&geneve.ConditionalFlags == geneve.FlagUnlessGuess && !r.judgeUnknownOpener(now, p, header, &info, payload, output) {
 		return true
 	}
 	if rule := p.rules.findByAddress(info.Destination, info.Source); rule != nil {

@@ -130,6 +130,7 @@ func (s *sender) transmit(
 			return packet.DropNone
 		}
 	}
+	s.tracker.markUnknownOpener(now, p, traffic.Marks, len(run), &header)
 	if !s.selector.sendToGateway(now, &header, run, hashFlow(info), output) {
 		return packet.DropNoGateway
 	}

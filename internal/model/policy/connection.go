@@ -7,14 +7,18 @@ import (
 	"fathom.example/fathom/internal/network/packet"
 )
 
+// maxUnknownOpenerHopCount ends the loop with a host of an earlier release, which sends such a packet back unchanged.
+const maxUnknownOpenerHopCount = 3
+
 // ReadTraffic returns the classification that a packet's source host wrote into header.
 func ReadTraffic(header *geneve.Header) Traffic {
 	return Traffic{
-		Service:      Service(header.Service),
-		Reply:        header.Flags&geneve.FlagReply != 0,
-		Guessed:      header.Flags&geneve.FlagGuess != 0,
-		OpenerPortID: header.OpenerPortID,
-		Opening:      Service(header.OpenerService),
+		Service:         Service(header.Service),
+		Reply:           header.Flags&geneve.FlagReply != 0,
+		Guessed:         header.Flags&geneve.FlagGuess != 0,
+		IsOpenerUnknown: header.OpenerPortID == geneve.UnknownOpener && header.HopCount <= maxUnknownOpenerHopCount,
+		OpenerPortID:    header.OpenerPortID,
+		Opening:         Service(header.OpenerService),
 	}
 }
 
@@ -75,12 +79,14 @@ func (p *Path) JudgeConnection(traffic Traffic, quoted *Connection) (Decision, g
 		return decision, geneve.FlagDecided
 	case quoted.RemoteAddress.IsValid():
 		return decision, p.findErrorConditions(traffic, quoted)
-	case traffic.Guessed && !traffic.Reply && p.isSourceInternal && traffic.needsOpeningVerdict() &&
-		flags&geneve.FlagOpeningDenied == 0 && !decision.isExplicitDenial():
-		// The source's host may have lost the entry of a connection that the destination opened.
-		return decision, geneve.FlagUnlessGuess
 	}
-	return decision, p.findForwardedReplyConditions(traffic)
+	conditions := p.findForwardedReplyConditions(traffic)
+	if conditions == 0 && traffic.IsOpenerUnknown && p.isSourceInternal && traffic.needsOpeningVerdict() &&
+		flags&geneve.FlagOpeningDenied == 0 {
+		// The destination may open this connection, and its host knows whether it has.
+		conditions = geneve.FlagUnlessGuess
+	}
+	return decision, conditions
 }
 
 // deniesOpeningByRoute reports whether the rules deny a connection from the destination to a forwarded source address.

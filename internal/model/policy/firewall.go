@@ -15,9 +15,11 @@ type Traffic struct {
 	// OpenerPortID opened to the service Opening.
 	Reply bool
 	// Guessed marks a reply whose host did not see the connection's SYN, and so may be wrong about the opener.
-	Guessed      bool
-	OpenerPortID uint64
-	Opening      Service
+	Guessed bool
+	// IsOpenerUnknown marks a packet that may be a reply whose host has lost the connection's entry.
+	IsOpenerUnknown bool
+	OpenerPortID    uint64
+	Opening         Service
 }
 
 func (t Traffic) isReplyTo(portID uint64) bool { return t.Reply && t.OpenerPortID == portID }

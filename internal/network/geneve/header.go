@@ -14,6 +14,8 @@ const (
 	HeaderLength = 112
 	// MaxHopCount is how many times a packet may be sent again after its source host sent it.
 	MaxHopCount = 16
+	// UnknownOpener is the OpenerPortID of a packet without FlagReply whose source host may have lost the connection's entry.
+	UnknownOpener = 1<<64 - 1
 )
 
 // Byte offsets in the datagram. The exported ones are for kernel packet filters.
@@ -92,7 +94,7 @@ const (
 	FlagIfDestinationOpened
 	FlagIfPeerOpened
 	// FlagUnlessGuess adds the condition that the opener is not a guess, because a deny rule matches the connection.
-	// Without either of those flags, the destination must have opened the connection to the source port by a handshake.
+	// Without either of those flags, the destination must have opened the connection to the source port, and had an answer.
 	FlagUnlessGuess
 	// FlagChecksummed says that the source host computed the transport checksum, so nobody needs to verify it.
 	FlagChecksummed
@@ -159,7 +161,7 @@ type Header struct {
 	Source  Binding
 	// Destination is zero from a source host to a gateway.
 	Destination Binding
-	// OpenerPortID is the port that opened the connection. It is valid with FlagReply.
+	// OpenerPortID is the port that opened the connection. It is valid with FlagReply, and otherwise 0 or UnknownOpener.
 	OpenerPortID uint64
 	// Service is the packet's own; for a non-first fragment, that of its datagram.
 	Service Service

@@ -1,0 +1,98 @@
+package core
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"fathom.example/fathom/internal/agent/conntrack"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
+)
+
+// Limits of the records that wait for the address of their host. The next query of a flow replaces a discarded one.
+const (
+	maxRecoveringPeerCount = 1024
+	maxRecoveredBytes      = 8 * recordsPerChunk * conntrack.RecordLength
+	recoveryTimeout        = time.Second
+)
+
+// recoveredEntries are connection records for a peer port whose host has lost them.
+type recoveredEntries struct {
+	records   []byte
+	expiresAt Time
+}
+
+// markUnknownOpener asks that the destination's host judge packetCount packets of p, if their entry may have been lost.
+func (c *connectionTracker) markUnknownOpener(now Time, p *port, marks conntrack.Marks, packetCount int, header *geneve.Header) {
+	if marks.QueryPriority != conntrack.NoQuery && c.mayHaveLostEntries(now, p, header.Service.Protocol) &&
+		c.getConnections(now, p).AdmitQueries(now, marks.QueryPriority, packetCount) {
+		header.OpenerPortID = geneve.UnknownOpener
+	}
+}
+
+// mayHaveLostEntries reports whether peers may have live entries of protocol that p lacks. For TCP the missing SYN
+// shows that. Otherwise the port must have had an earlier host or agent, or a full table.
+func (c *connectionTracker) mayHaveLostEntries(now Time, p *port, protocol uint8) bool {
+	if protocol == packet.ProtocolTCP {
+		return true
+	}
+	since := now - conntrack.GetFlowTimeout(protocol)
+	hadEarlierTable := p.Generation > 1 || p.BoundVersion <= c.tenants.Find(p.TenantID).minReportedVersion
+	return hadEarlierTable && p.learnedAt > since || c.getConnections(now, p).HasEvictedSince(since)
+}
+
+// judgeUnknownOpener handles a packet for p that a gateway forwarded only because of geneve.UnknownOpener. It returns
+// false if p has no such connection. A gateway then gets the packet without the mark, and counts the rule that drops it.
+func (r *receiver) judgeUnknownOpener(
+	now Time, p *port, header *geneve.Header, info *packet.Info, payload []byte, output Output,
+) bool {
+	if !r.tracker.getConnections(now, p).MeetsConditions(now, info, payload, header) {
+		header.Flags &^= geneve.VerdictFlags | geneve.FlagConfirm | geneve.FlagReturned
+		header.Destination = geneve.Binding{}
+		header.OpenerPortID = 0
+		r.resendUndecided(now, netip.AddrPort{}, header, payload, output)
+		return false
+	}
+	// The port's acknowledgement restores the entry of a TCP connection.
+	if info.Protocol != packet.ProtocolTCP && info.HasTransportHeader() {
+		r.recoverPeerEntry(now, header, conntrack.BuildResponderRecord(info, p.ID), hashFlow(info), output)
+	}
+	return true
+}
+
+// recoverPeerEntry keeps record for the source port of header, and asks a gateway for that port's host.
+func (r *receiver) recoverPeerEntry(now Time, header *geneve.Header, record conntrack.Record, flowHash uint32, output Output) {
+	byPeer := &r.tracker.recoveredEntries
+	pending := byPeer.Find(header.Source)
+	if pending == nil || now >= pending.expiresAt {
+		if byPeer.Len() >= maxRecoveringPeerCount {
+			byPeer.DeleteAt(int(flowHash % maxRecoveringPeerCount))
+		}
+		pending = byPeer.Set(header.Source, recoveredEntries{expiresAt: now + recoveryTimeout})
+	}
+	if len(pending.records) >= maxRecoveredBytes {
+		return
+	}
+	pending.records = append(pending.records, record[:]...)
+	query := geneve.Header{Control: geneve.ControlPortQuery, TenantID: header.TenantID, Version: header.Version, Source: header.Source}
+	if gateways := &r.selector.gateways; len(gateways.active) > 0 {
+		r.sendDatagram(gateways.selectGateway(flowHash).address, &query, make([]byte, geneve.LocationLength), output)
+	}
+}
+
+// sendRecoveredEntries handles a gateway's geneve.ControlPortAnswer.
+func (c *connectionTracker) sendRecoveredEntries(now Time, answer *geneve.Header, body []byte, output Output) {
+	pending := c.recoveredEntries.Get(answer.Source)
+	c.recoveredEntries.Delete(answer.Source)
+	host := geneve.DecodeLocation(body)
+	if now >= pending.expiresAt || answer.Destination != answer.Source || !host.IsValid() {
+		return
+	}
+	// No handoff has a chunk of this index, so the acknowledgement is ignored.
+	header := geneve.Header{Control: controlConnections, TenantID: answer.TenantID, Destination: answer.Source, Version: math.MaxUint64}
+	for chunk := range slices.Chunk(pending.records, recordsPerChunk*conntrack.RecordLength) {
+		c.sendDatagram(host, &header, chunk, output)
+	}
+}
