@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/pflag"
 
 	"fathom.example/fathom/internal/base/notify"
@@ -15,6 +17,7 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/raftnode/storage"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/witness"
 )
@@ -27,7 +30,11 @@ type revocationImport struct {
 	// credentials are those of the controller that is restored, and nil in a recovery.
 	credentials *auth.Credentials
 
+	// generations is the result of machine.CollectGenerations, and nil until loadGenerations has run.
+	generations map[uint64]uint32
+
 	// buildPayload sets the remaining fields.
+	warnings                           []error
 	fencedHostCount, revokedTokenCount int
 	replacesKeys                       bool
 }
@@ -44,8 +51,12 @@ func (r *revocationImport) addFlag(flags *pflag.FlagSet) {
 func (r *revocationImport) buildPayload(
 	clusterID string, loadInitial func(raftnode.StateMachine) error,
 ) ([]byte, error) {
+	var recoveryTime time.Time
+	if r.credentials == nil {
+		recoveryTime = time.Now()
+	}
 	if len(r.directories) == 0 {
-		return nil, nil
+		return machine.EncodeEpochPayload(nil, recoveryTime)
 	}
 	initial := machine.NewOfflineSystem()
 	if err := loadInitial(initial); err != nil {
@@ -55,6 +66,11 @@ func (r *revocationImport) buildPayload(
 	if err != nil {
 		return nil, err
 	}
+	if lastTime := r.loadGenerations(clusterID); time.Now().Before(lastTime) && initial.GetFeatureVersion() < feature.Version4 {
+		r.warnings = append(r.warnings, fmt.Errorf("in an epoch from before %s, a move can repeat a port generation "+
+			"until 'fathom cluster finalize'", lastTime.UTC().Format(time.RFC3339)))
+	}
+	initial.AddDiscardedGenerations(r.generations)
 	revocations, err := initial.CollectRevocations(discarded...)
 	if err != nil {
 		return nil, fmt.Errorf("--revocations-from %q: %w; start the cluster from that state, "+
@@ -62,7 +78,7 @@ func (r *revocationImport) buildPayload(
 	}
 	r.fencedHostCount, r.revokedTokenCount = initial.CountRevoked(revocations)
 	r.replacesKeys = revocations.PacketKeys != nil
-	return revocations.MarshalVT()
+	return machine.EncodeEpochPayload(revocations, recoveryTime)
 }
 
 func (r *revocationImport) loadDirectories(clusterID string, initial *machine.History) ([]*machine.History, error) {
@@ -72,6 +88,9 @@ func (r *revocationImport) loadDirectories(clusterID string, initial *machine.Hi
 		history := machine.NewOfflineSystem()
 		if err := raftnode.LoadSystemShard(directory, clusterID, history); err != nil {
 			return nil, fmt.Errorf("--revocations-from %q: %w", directory, err)
+		}
+		if err := history.LoadAuditedDeletions(directory); err != nil {
+			r.warnings = append(r.warnings, fmt.Errorf("cannot read the audit records in %q: %w", directory, err))
 		}
 		if err := r.checkCurrent(history, initial); err != nil {
 			outdated = append(outdated, fmt.Errorf("--revocations-from %q: %w", directory, err))
@@ -114,29 +133,51 @@ func addNestedDataDirectories(directories []string) (all []string) {
 // maxGenerationWait bounds the delay of a restore for ports that have moved more than once per second.
 const maxGenerationWait = time.Minute
 
-// waitForGenerations returns once a new epoch would repeat no port generation of the discarded history.
-func (r *revocationImport) waitForGenerations(ctx context.Context, s *session, cluster raftnode.Bootstrap) error {
-	for _, directory := range addNestedDataDirectories(r.directories) {
-		if !storage.HasManifest(directory) {
-			continue // buildPayload refuses it.
-		}
-		lastTime, err := machine.FindLastGenerationTime(directory, cluster.ClusterID, cluster.ShardCount)
-		switch delay := time.Until(lastTime); {
-		case err != nil:
-			s.printWarning("cannot read the port generations in %q: %v", directory, err)
-		case delay > maxGenerationWait:
-			s.printWarning("a restore before %s can repeat a port generation", lastTime.UTC().Format(time.RFC3339))
-		case delay > 0:
-			s.printWarning("waiting %s, so that no port generation repeats", delay.Round(time.Millisecond))
-			if err := notify.Sleep(ctx, delay); err != nil {
-				return err
+// loadGenerations reads the directories once, and returns the time from which an epoch is above their port generations.
+func (r *revocationImport) loadGenerations(clusterID string) time.Time {
+	if r.generations == nil {
+		r.generations = map[uint64]uint32{}
+		for _, directory := range addNestedDataDirectories(r.directories) {
+			if !storage.HasManifest(directory) {
+				continue // buildPayload refuses it.
+			}
+			shardCount, err := readShardCount(directory)
+			if err := cmp.Or(err, machine.CollectGenerations(directory, clusterID, shardCount, r.generations)); err != nil {
+				r.warnings = append(r.warnings, fmt.Errorf("cannot read the port generations in %q: %w", directory, err))
 			}
 		}
 	}
-	return nil
+	var highest uint32
+	for _, generation := range r.generations {
+		highest = max(highest, generation)
+	}
+	return time.Unix(int64(highest)+1, 0)
+}
+
+func readShardCount(dataDirectory string) (int, error) {
+	directory, err := storage.OpenDirectory(vfs.Default, dataDirectory)
+	if err != nil {
+		return 0, err
+	}
+	manifest, err := directory.ReadManifest()
+	return int(manifest.GetCluster().GetShardCount()), errors.Join(err, directory.Close())
+}
+
+// waitForGenerations returns once a new epoch is above the port generations of the discarded history, unless that takes
+// over maxGenerationWait. Before feature version 4, nothing else keeps them from repeating.
+func (r *revocationImport) waitForGenerations(ctx context.Context, s *session, cluster raftnode.Bootstrap) error {
+	delay := time.Until(r.loadGenerations(cluster.ClusterID))
+	if delay <= 0 || delay > maxGenerationWait {
+		return nil
+	}
+	s.printWarning("waiting %s, so that no port generation repeats", delay.Round(time.Millisecond))
+	return notify.Sleep(ctx, delay)
 }
 
 func (r *revocationImport) printEpoch(s *session, epoch uint64) error {
+	for _, warning := range r.warnings {
+		s.printWarning("%v", warning)
+	}
 	object := output.Object{
 		"epoch":               epoch,
 		"fenced_host_count":   r.fencedHostCount,

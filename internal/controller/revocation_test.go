@@ -16,11 +16,11 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/auth/authtest"
-	"fathom.example/fathom/test/knownissues"
 )
 
 func TestRevocationEndsCallsInProgress(t *testing.T) {
@@ -193,12 +193,27 @@ func pauseHostBeforeRetirement(t *testing.T) *testCluster {
 	return c
 }
 
-func TestKnownIssueHostThatMissesTheRetirementOfAKeyIsNotReported(t *testing.T) {
+func TestHostThatMissesTheRetirementOfAKeyIsReported(t *testing.T) {
 	c := pauseHostBeforeRetirement(t)
 	c.advanceKeyRotation(t, "retire")
 	status, err := c.client.GetPacketKeyStatus(t.Context(), &fathomv1.GetPacketKeyStatusRequest{})
 	require.NoError(t, err)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, status.String(), "host-1") })
+	require.Equal(t, []string{"host-1"}, status.PendingHosts)
+	require.Empty(t, status.BlockingHosts)
+}
+
+func TestCallsWithAShortTimeoutRetireAKey(t *testing.T) {
+	c := pauseHostBeforeRetirement(t)
+	request := &fathomv1.AdvancePacketKeyRotationRequest{RequestId: "retirement", Step: "retire"}
+	waitUntil(t, func(collect *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := getError(c.client.AdvancePacketKeyRotation(ctx, request))
+		if failure, isFailure := errors.AsType[*client.WriteError](err); isFailure && failure.Outcome == fathomv1.Outcome_OUTCOME_REFUSED {
+			request.RequestId = client.NewRequestID()
+		}
+		require.NoError(collect, err)
+	})
 }
 
 func TestRetirementOfAKeyWaitsForQueuedPackets(t *testing.T) {

@@ -1126,8 +1126,13 @@ type PacketKeyStatus struct {
 	BlockingHostCount uint32   `protobuf:"varint,6,opt,name=blocking_host_count,json=blockingHostCount,proto3" json:"blocking_host_count,omitempty"`
 	BlockingGateways  []string `protobuf:"bytes,7,rep,name=blocking_gateways,json=blockingGateways,proto3" json:"blocking_gateways,omitempty"`
 	// Whether a process that has been fenced, deleted or revoked may know the newest key, so that only a rotation that
-	// starts later excludes it. Absent below feature version 4.
+	// starts later excludes it. Absent if the controller runs an earlier release.
 	NewestKeyExposed *bool `protobuf:"varint,8,opt,name=newest_key_exposed,json=newestKeyExposed,proto3,oneof" json:"newest_key_exposed,omitempty"`
+	// These replace the blocking_ fields while next_step is "add", which waits for nobody. A process that is listed has
+	// not acknowledged this key set, and may still accept a retired key.
+	PendingHosts     []string `protobuf:"bytes,9,rep,name=pending_hosts,json=pendingHosts,proto3" json:"pending_hosts,omitempty"`
+	PendingHostCount uint32   `protobuf:"varint,10,opt,name=pending_host_count,json=pendingHostCount,proto3" json:"pending_host_count,omitempty"`
+	PendingGateways  []string `protobuf:"bytes,11,rep,name=pending_gateways,json=pendingGateways,proto3" json:"pending_gateways,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1216,6 +1221,27 @@ func (x *PacketKeyStatus) GetNewestKeyExposed() bool {
 		return *x.NewestKeyExposed
 	}
 	return false
+}
+
+func (x *PacketKeyStatus) GetPendingHosts() []string {
+	if x != nil {
+		return x.PendingHosts
+	}
+	return nil
+}
+
+func (x *PacketKeyStatus) GetPendingHostCount() uint32 {
+	if x != nil {
+		return x.PendingHostCount
+	}
+	return 0
+}
+
+func (x *PacketKeyStatus) GetPendingGateways() []string {
+	if x != nil {
+		return x.PendingGateways
+	}
+	return nil
 }
 
 type AdvancePacketKeyRotationRequest struct {
@@ -2304,7 +2330,7 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x1fUpdateCertificatePolicyResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\funknown_name\x18\x02 \x01(\bR\vunknownName\"\x1b\n" +
-	"\x19GetPacketKeyStatusRequest\"\xd5\x02\n" +
+	"\x19GetPacketKeyStatusRequest\"\xd3\x03\n" +
 	"\x0fPacketKeyStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\akey_ids\x18\x02 \x03(\rR\x06keyIds\x12$\n" +
@@ -2313,7 +2339,11 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x0eblocking_hosts\x18\x05 \x03(\tR\rblockingHosts\x12.\n" +
 	"\x13blocking_host_count\x18\x06 \x01(\rR\x11blockingHostCount\x12+\n" +
 	"\x11blocking_gateways\x18\a \x03(\tR\x10blockingGateways\x121\n" +
-	"\x12newest_key_exposed\x18\b \x01(\bH\x00R\x10newestKeyExposed\x88\x01\x01B\x15\n" +
+	"\x12newest_key_exposed\x18\b \x01(\bH\x00R\x10newestKeyExposed\x88\x01\x01\x12#\n" +
+	"\rpending_hosts\x18\t \x03(\tR\fpendingHosts\x12,\n" +
+	"\x12pending_host_count\x18\n" +
+	" \x01(\rR\x10pendingHostCount\x12)\n" +
+	"\x10pending_gateways\x18\v \x03(\tR\x0fpendingGatewaysB\x15\n" +
 	"\x13_newest_key_exposed\"T\n" +
 	"\x1fAdvancePacketKeyRotationRequest\x12\x1d\n" +
 	"\n" +

@@ -422,6 +422,7 @@ func (m *PacketKeyStatus) CloneVT() *PacketKeyStatus {
 	r.SendingKeyId = m.SendingKeyId
 	r.NextStep = m.NextStep
 	r.BlockingHostCount = m.BlockingHostCount
+	r.PendingHostCount = m.PendingHostCount
 	if rhs := m.KeyIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -440,6 +441,16 @@ func (m *PacketKeyStatus) CloneVT() *PacketKeyStatus {
 	if rhs := m.NewestKeyExposed; rhs != nil {
 		tmpVal := *rhs
 		r.NewestKeyExposed = &tmpVal
+	}
+	if rhs := m.PendingHosts; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PendingHosts = tmpContainer
+	}
+	if rhs := m.PendingGateways; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PendingGateways = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1429,6 +1440,27 @@ func (this *PacketKeyStatus) EqualVT(that *PacketKeyStatus) bool {
 	}
 	if p, q := this.NewestKeyExposed, that.NewestKeyExposed; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
+	}
+	if len(this.PendingHosts) != len(that.PendingHosts) {
+		return false
+	}
+	for i, vx := range this.PendingHosts {
+		vy := that.PendingHosts[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.PendingHostCount != that.PendingHostCount {
+		return false
+	}
+	if len(this.PendingGateways) != len(that.PendingGateways) {
+		return false
+	}
+	for i, vx := range this.PendingGateways {
+		vy := that.PendingGateways[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2906,6 +2938,29 @@ func (m *PacketKeyStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PendingGateways) > 0 {
+		for iNdEx := len(m.PendingGateways) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PendingGateways[iNdEx])
+			copy(dAtA[i:], m.PendingGateways[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PendingGateways[iNdEx])))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
+	if m.PendingHostCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingHostCount))
+		i--
+		dAtA[i] = 0x50
+	}
+	if len(m.PendingHosts) > 0 {
+		for iNdEx := len(m.PendingHosts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PendingHosts[iNdEx])
+			copy(dAtA[i:], m.PendingHosts[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PendingHosts[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
 	if m.NewestKeyExposed != nil {
 		i--
 		if *m.NewestKeyExposed {
@@ -4304,6 +4359,21 @@ func (m *PacketKeyStatus) SizeVT() (n int) {
 	}
 	if m.NewestKeyExposed != nil {
 		n += 2
+	}
+	if len(m.PendingHosts) > 0 {
+		for _, s := range m.PendingHosts {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.PendingHostCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingHostCount))
+	}
+	if len(m.PendingGateways) > 0 {
+		for _, s := range m.PendingGateways {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7484,6 +7554,89 @@ func (m *PacketKeyStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			b := bool(v != 0)
 			m.NewestKeyExposed = &b
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingHosts", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PendingHosts = append(m.PendingHosts, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingHostCount", wireType)
+			}
+			m.PendingHostCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingHostCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingGateways", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PendingGateways = append(m.PendingGateways, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

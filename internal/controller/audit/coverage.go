@@ -64,6 +64,19 @@ func (s *Store) RecordApplied(progress Progress) { s.recordProgress(progress, fa
 // RecordSkipped says that a snapshot has replaced the log entries up to progress.
 func (s *Store) RecordSkipped(progress Progress) { s.recordProgress(progress, true) }
 
+// RecordLoss says that each of shardCount shards may have had entries before unixMs that no store holds. 0 has no effect.
+func (s *Store) RecordLoss(shardCount int, unixMs int64) {
+	if s == nil || unixMs == 0 {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for shardIndex := range shardCount {
+		shard := s.editShard(shardIndex)
+		shard.LostBeforeMs = max(shard.LostBeforeMs, unixMs)
+	}
+}
+
 func (s *Store) recordProgress(progress Progress, isSkipped bool) {
 	if s == nil {
 		return

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	"fathom.example/fathom/internal/base/durable/pebblefs"
@@ -31,12 +32,16 @@ func (s *Store) getFirstError(err error) error {
 	return cmp.Or(s.failStop.GetError(), classifyReadError(err))
 }
 
-// loadCoverage reads the database without modifying it, which works on a full disk.
-func (s *Store) loadCoverage() error {
-	options := &pebble.Options{FS: s.fileSystem, ReadOnly: true, Logger: pebblefs.NewLogger(slog.Default())}
+func openReadOnly(fileSystem vfs.FS, directory string) (*pebble.DB, error) {
+	options := &pebble.Options{FS: fileSystem, ReadOnly: true, Logger: pebblefs.NewLogger(slog.Default())}
 	// The default listener panics. The read returns the error too.
 	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
-	database, err := pebble.Open(s.directory, options)
+	return pebble.Open(directory, options)
+}
+
+// loadCoverage reads the database without modifying it, which works on a full disk.
+func (s *Store) loadCoverage() error {
+	database, err := openReadOnly(s.fileSystem, s.directory)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,6 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	"fathom.example/fathom/internal/model/feature"
-	"fathom.example/fathom/test/knownissues"
 )
 
 func TestRepeatedLogIndexOverwritesNoEntry(t *testing.T) {
@@ -91,12 +90,4 @@ func TestLossIncludesTheEntriesThatARestoreDiscards(t *testing.T) {
 	restoreBackup(10, uint64(time.Hour.Microseconds()), restored)
 	require.NoError(t, repairFrom(t, restored))
 	require.Equal(t, time.Hour+time.Millisecond, getMissingBefore(t, restored))
-}
-
-// The survivor of a recovery does not know whether the lost controllers had later entries.
-func TestKnownIssueRecoveryReportsNoLossOfTheEntriesThatItDiscards(t *testing.T) {
-	survivor := openStoreWithVersions(t, 1, 10)
-	restoreBackup(10, uint64(time.Hour.Microseconds()), survivor)
-	missingBefore := getMissingBefore(t, survivor)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, missingBefore) })
 }

@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"time"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -149,10 +148,9 @@ func (w *write) bindPort(port *statev1.Port, hostID uint64) {
 	port.HostId = hostID
 	port.BoundVersion = w.tenant.Version()
 	port.Generation++
-	// A discarded history may have moved a port that predates the epoch. The epoch
-	// in seconds is above the generations that it issued.
+	// A discarded history may have moved a port that predates the epoch.
 	if model.CounterOfID(port.Id) < max(w.epoch, w.epochCounter) {
-		port.Generation = max(port.Generation, uint32(time.UnixMicro(int64(w.epoch)).Unix()))
+		port.Generation = max(port.Generation, w.minGeneration)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -31,6 +32,8 @@ type Request struct {
 	// EpochCounter, unless 0, is the ID counter at the start of the epoch, which exceeds the epoch if it was ahead of
 	// the clock.
 	EpochCounter uint64
+	// DiscardedGeneration, unless 0, is a generation above the epoch that a discarded history has issued in the tenant.
+	DiscardedGeneration uint32
 }
 
 // Result describes a successful write.
@@ -55,6 +58,8 @@ type write struct {
 	hostIDs      map[string]uint64
 	tokenHostID  uint64
 	epochCounter uint64
+	// minGeneration is the lowest generation that a port which predates the epoch gets when it moves.
+	minGeneration uint32
 	// uncheckedID is the expected_id of the current operation, until findResource has checked it.
 	uncheckedID uint64
 	// uncheckedNextHopID is its expected_next_hop_id, until findNextHopID has checked it.
@@ -151,6 +156,7 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 	}
 	w := &write{Shard: s, hostIDs: request.HostIDs, rollbackSteps: make([]func(), 0, 3*len(request.Operations))}
 	w.tokenHostID, w.epochCounter = request.TokenHostID, request.EpochCounter
+	w.minGeneration = max(uint32(time.UnixMicro(int64(s.epoch)).Unix()), request.DiscardedGeneration+1)
 	w.featureVersion = cmp.Or(request.FeatureVersion, feature.Latest)
 	var version uint64
 	isNew := request.Operations[0].GetCreateTenant() != nil

@@ -52,6 +52,10 @@ func (l *barrierList) isOutdated(write *commandv1.Write) bool {
 			return true
 		}
 	}
-	return write.AuthenticationIndex != nil &&
-		hasBarrier(write.GetAuthenticationIndex(), write.GetTokenHostId(), write.GetHeader().GetTokenId())
+	authenticationIndex := write.AuthenticationIndex
+	if authenticationIndex == nil && len(write.GetHostIds()) > 0 {
+		// The write was prepared before feature.Version4.
+		authenticationIndex = &write.RegistryIndex
+	}
+	return authenticationIndex != nil && hasBarrier(*authenticationIndex, write.GetTokenHostId(), write.GetHeader().GetTokenId())
 }

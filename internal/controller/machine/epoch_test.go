@@ -47,7 +47,7 @@ func TestGenerationJumpsAlthoughTheIDCounterIsAheadOfTheEpoch(t *testing.T) {
 }
 
 // See journal/restore-repeats-port-generations.md.
-func TestKnownIssueEpochRepeatsTheGenerationsOfAPortThatOutranTheClock(t *testing.T) {
+func TestKnownIssueEpochRepeatsGenerationsThatOnlyLostDisksHeld(t *testing.T) {
 	m := newTestTenants(t)
 	require.Nil(t, m.applyWrite(m.newWrite("web", newPortCreation("web", ""))).Error)
 	backupPosition, backup := m.position, encodeSnapshot(t, m)

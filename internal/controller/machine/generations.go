@@ -1,21 +1,24 @@
 package machine
 
+// After a restore or recovery, generations jump to the epoch in Unix seconds. That is not above those of the discarded
+// history for a port that has moved more than once per second since the previous epoch.
+
 import (
 	"time"
 
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	"fathom.example/fathom/internal/controller/raftnode"
 )
 
-// FindLastGenerationTime returns the time from which an epoch gives every port in a stopped controller's data
-// directory a higher generation than it has there. Generations jump to the epoch in Unix seconds, so that time is in
-// the future if a port has moved more than once per second since the previous epoch.
-func FindLastGenerationTime(directory, clusterID string, shardCount int) (time.Time, error) {
-	var generation uint32
+// CollectGenerations raises each tenant's element of generations to the highest generation of its ports in a stopped
+// controller's data directory. It omits the generations that are behind the clock.
+func CollectGenerations(directory, clusterID string, shardCount int, generations map[uint64]uint32) error {
+	clock := uint32(time.Now().Unix())
 	for shardIndex := 1; shardIndex < shardCount; shardIndex++ {
 		tenants := NewTenants(shardIndex, shardCount, discardingPublisher{})
 		replay := func() error { return raftnode.LoadShard(directory, clusterID, shardIndex, tenants) }
 		if err := replayWithoutPanic(replay); err != nil {
-			return time.Time{}, err
+			return err
 		}
 		if tenants.position.Index > 0 && tenants.position.Epoch == 0 {
 			break // No generation has jumped yet.
@@ -23,10 +26,24 @@ func FindLastGenerationTime(directory, clusterID string, shardCount int) (time.T
 		tenants.Read(func(state TenantState) {
 			for tenant := range state.Catalog.Replica().Tenants() {
 				for port := range tenant.Ports() {
-					generation = max(generation, port.Generation())
+					if port.Generation() >= max(clock, generations[tenant.ID()]) {
+						generations[tenant.ID()] = port.Generation()
+					}
 				}
 			}
 		})
 	}
-	return time.Unix(int64(generation)+1, 0), nil
+	return nil
+}
+
+// AddDiscardedGenerations makes CollectRevocations pass on a result of CollectGenerations.
+func (h *History) AddDiscardedGenerations(generations map[uint64]uint32) {
+	h.ledger = mergeLedgers(h.ledger, &commandv1.RevocationLedger{PortGenerations: generations})
+}
+
+// GetDiscardedGeneration returns commandv1.Write.DiscardedGeneration for a write to the tenant.
+func (s *System) GetDiscardedGeneration(tenantID uint64) uint32 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.ledger.PortGenerations[tenantID]
 }

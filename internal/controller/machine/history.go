@@ -3,9 +3,11 @@ package machine
 import (
 	"errors"
 	"io"
+	"path/filepath"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/replication/feed"
 )
@@ -90,7 +92,7 @@ func (h *History) listRevocations() *commandv1.RevocationLedger {
 }
 
 // inferRevocations returns what other has and h has removed, perhaps in a release without the ledger.
-// Absence proves a removal only if h continues other; a restore in between may have discarded the creation instead.
+// Absence proves a removal only if h has had the creation, which a restore in between may have discarded.
 func (h *History) inferRevocations(other *History) *commandv1.RevocationLedger {
 	ledger := new(commandv1.RevocationLedger)
 	continuesOther := h.snapshotPosition.Epoch == other.GetEpoch() &&
@@ -105,13 +107,14 @@ func (h *History) inferRevocations(other *History) *commandv1.RevocationLedger {
 			}
 		}
 	}
-	if !continuesOther {
-		return ledger
-	}
+	lastSharedID := h.findLastSharedHost(other)
 	for host := range other.registry.Replica().Hosts() {
-		if _, exists := h.registry.Replica().Host(host.ID); !exists {
+		if _, exists := h.registry.Replica().Host(host.ID); !exists && (continuesOther || host.ID < lastSharedID) {
 			ledger.HostIds = append(ledger.HostIds, host.ID)
 		}
+	}
+	if !continuesOther {
+		return ledger
 	}
 	_, tokens := other.tokens.Capture()
 	for _, token := range tokens {
@@ -121,4 +124,28 @@ func (h *History) inferRevocations(other *History) *commandv1.RevocationLedger {
 		}
 	}
 	return ledger
+}
+
+// findLastSharedHost returns the highest ID of a host that h and other both have, or 0. IDs increase and no two
+// histories issue the same one, so both have had every enrollment up to that.
+func (h *History) findLastSharedHost(other *History) (lastID uint64) {
+	for host := range other.registry.Replica().Hosts() {
+		if own, _ := h.registry.Replica().Host(host.ID); own.Name == host.Name {
+			lastID = max(lastID, host.ID)
+		}
+	}
+	return lastID
+}
+
+// LoadAuditedDeletions adds the deletions of hosts in the audit store of h's data directory, which an earlier release
+// has recorded nowhere else.
+func (h *History) LoadAuditedDeletions(dataDirectory string) error {
+	hostIDs, err := audit.ListDeletedHosts(filepath.Join(dataDirectory, "audit"))
+	for _, id := range hostIDs {
+		// A host exists again if the operator has accepted the loss of its deletion in an earlier restore.
+		if _, exists := h.registry.Replica().Host(id); !exists {
+			h.ledger.HostIds = append(h.ledger.HostIds, id)
+		}
+	}
+	return err
 }

@@ -185,7 +185,9 @@ func (a attempt) convertRetainedResult(retained *commandv1.Result) *commandv1.Re
 		if slices.ContainsFunc(retained.GetWrite().GetResults(), isOnOtherHost) {
 			return newNotSavedResult(errForeignHostResult)
 		}
-		if retained.GetError() != nil && retained.GetRefusedHostId() != a.tokenHostID {
+		// A failure with an unknown outcome only names another spelling of the request ID.
+		isRefusal := retained.GetError() != nil && retained.Error.Outcome != fathomv1.Outcome_OUTCOME_UNKNOWN
+		if isRefusal && retained.GetRefusedHostId() != a.tokenHostID {
 			retained.Error.Message = requestlog.SummarizedRefusal
 		}
 	}

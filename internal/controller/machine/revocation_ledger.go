@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 )
@@ -31,16 +30,20 @@ func mergeLedgers(ledgers ...*commandv1.RevocationLedger) *commandv1.RevocationL
 		slices.Sort(merged)
 		return slices.Compact(merged)
 	}
-	var certificates []*certificatev1.Revocation
-	for _, ledger := range ledgers {
-		certificates, _ = MergeCertificateRevocations(certificates, ledger.GetCertificates())
-	}
-	return &commandv1.RevocationLedger{
-		Certificates:    certificates,
+	merged := &commandv1.RevocationLedger{
 		HostIds:         mergeLists((*commandv1.RevocationLedger).GetHostIds),
 		TokenIds:        mergeLists((*commandv1.RevocationLedger).GetTokenIds),
 		KeyFingerprints: mergeLists((*commandv1.RevocationLedger).GetKeyFingerprints),
+		PortGenerations: map[uint64]uint32{},
 	}
+	for _, ledger := range ledgers {
+		merged.Certificates, _ = MergeCertificateRevocations(merged.Certificates, ledger.GetCertificates())
+		merged.RecoveryUnixMs = max(merged.RecoveryUnixMs, ledger.GetRecoveryUnixMs())
+		for tenantID, generation := range ledger.GetPortGenerations() {
+			merged.PortGenerations[tenantID] = max(merged.PortGenerations[tenantID], generation)
+		}
+	}
+	return merged
 }
 
 func containsSorted(sorted []uint64, value uint64) bool {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"time"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
@@ -41,6 +42,8 @@ func (h *History) CollectRevocations(discarded ...*History) (*commandv1.Revocati
 		TokenIds:        ledger.TokenIds,
 		KeyFingerprints: ledger.KeyFingerprints,
 		Certificates:    ledger.Certificates,
+		PortGenerations: ledger.PortGenerations,
+		RecoveryUnixMs:  ledger.RecoveryUnixMs,
 		OperatorTokens:  h.listReplacementTokens(histories, ledger.TokenIds),
 	}
 	if h.tokens.Merge(revocations.OperatorTokens, revocations.TokenIds).GetOldestPermanentOperator() == nil {
@@ -55,6 +58,13 @@ func (h *History) CollectRevocations(discarded ...*History) (*commandv1.Revocati
 	}
 	h.addPacketKeys(revocations, histories)
 	return revocations, nil
+}
+
+// EncodeEpochPayload encodes a result of CollectRevocations, or nil. recoveryTime is zero for a restore.
+func EncodeEpochPayload(revocations *commandv1.Revocations, recoveryTime time.Time) ([]byte, error) {
+	revocations = cmp.Or(revocations, &commandv1.Revocations{})
+	revocations.RecoveryUnixMs = max(revocations.RecoveryUnixMs, recoveryTime.UnixMilli())
+	return revocations.MarshalVT()
 }
 
 // listReplacementTokens returns the operator tokens that h lacks, if revokedIDs has one of h's.
@@ -186,6 +196,8 @@ func (s *System) ApplyEpochPayload(payload []byte) {
 		TokenIds:        revocations.TokenIds,
 		KeyFingerprints: revocations.KeyFingerprints,
 		Certificates:    revocations.Certificates,
+		PortGenerations: revocations.PortGenerations,
+		RecoveryUnixMs:  revocations.RecoveryUnixMs,
 	}
 	s.ledger = mergeLedgers(s.ledger, ledger)
 	if s.GetFeatureVersion() >= feature.Version4 {

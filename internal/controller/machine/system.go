@@ -48,7 +48,7 @@ type SystemState struct {
 	// AuthorityKey is the private key of the newest certificate authority, or nil if that is the first one.
 	AuthorityKey []byte
 	// IsNewestKeyPrivate reports that no process was fenced, deleted or revoked since the newest packet key was added.
-	// It is false before feature.Version4.
+	// Before feature.Version4 no snapshot has it, so it is true only if this process has applied that key's entry.
 	IsNewestKeyPrivate bool
 }
 
@@ -119,6 +119,10 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.GetFeatureVersion() < feature.Version4 && feature.Version(command.GetFeatureVersion()) >= feature.Version4 {
+		// The value becomes part of the replicated state, and has so far differed between replicas.
+		s.isNewestKeyPrivate = false
+	}
 	if entry.Command != nil {
 		s.beginCommand(entry, &command, func(advance func(uint64) uint64) {
 			s.registry.AdvanceCounter(advance)
@@ -148,7 +152,7 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 		var err error
 		change, err = s.registry.AddInitialPacketKey(secret, command.GetUnderlayMtu())
 		mustSucceed(err)
-		s.isNewestKeyPrivate = s.GetFeatureVersion() >= feature.Version4
+		s.isNewestKeyPrivate = true
 	}
 	var records []*feed.Record
 	if change != nil {
@@ -283,7 +287,7 @@ func (s *System) advancePacketKeys(command *commandv1.PacketKeyStep) (*statev1.R
 	case KeyStepAdd:
 		change, err := s.registry.AddPacketKey(command.GetSecret())
 		if err == nil {
-			s.isNewestKeyPrivate = s.GetFeatureVersion() >= feature.Version4
+			s.isNewestKeyPrivate = true
 		}
 		return change, err
 	case KeyStepActivate:
@@ -304,6 +308,7 @@ func (s *System) StartEpoch(position raftnode.Position) {
 	s.lastUncordonIndex = 0
 	s.preview = epochPreview{}
 	s.payloadLedger = nil
+	s.Audit.RecordLoss(s.shardCount, s.ledger.GetRecoveryUnixMs())
 	s.isNewestKeyPrivate = false
 	if s.GetFeatureVersion() >= feature.Version4 {
 		s.previousEpochHosts = listAllHosts(s.registry.Replica(), position.Epoch)
@@ -328,7 +333,7 @@ func (s *System) Snapshot() raftnode.SnapshotFunc {
 	header := &commandv1.SnapshotHeader{LastUncordonIndex: s.lastUncordonIndex, TokenVersion: tokenVersion}
 	header.PreviousEpochHosts = s.previousEpochHosts.encode(s.position.Epoch)
 	header.AuthorityKey = s.authorityKey
-	header.IsNewestKeyPrivate = s.isNewestKeyPrivate
+	header.IsNewestKeyPrivate = s.isNewestKeyPrivate && s.GetFeatureVersion() >= feature.Version4
 	return s.newSnapshotFunc(header, s.registry.Capture().Chunks(), listChunks)
 }
 
@@ -348,6 +353,7 @@ func (s *System) Restore(position raftnode.Position, snapshot io.Reader) error {
 	s.registry = registry
 	s.tokens = token.LoadTable(loaded.GetHeader().GetTokenVersion(), loaded.GetTokens())
 	s.ledger = decodeLedger(loaded)
+	s.Audit.RecordLoss(s.shardCount, s.ledger.GetRecoveryUnixMs())
 	s.authorityKey = loaded.GetHeader().GetAuthorityKey()
 	s.isNewestKeyPrivate = loaded.GetHeader().GetIsNewestKeyPrivate()
 	s.lastUncordonIndex = loaded.GetHeader().GetLastUncordonIndex()

@@ -209,7 +209,7 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 		}
 	}
 	if barrier := command.GetHostBarrier(); barrier != nil {
-		t.barriers.addBarrier(barrier, t.GetFeatureVersion())
+		t.barriers.addBarrier(barrier, feature.Version(command.GetFeatureVersion()))
 		result.HostPortCount = len(t.catalog.ListPortIDsOnHost(barrier.GetHostId()))
 	}
 	entry.Result = result
@@ -316,6 +316,8 @@ func (t *Tenants) newCatalogRequest(
 		DryRun:           request.GetDryRun(),
 		FeatureVersion:   version,
 		EpochCounter:     t.epochCounter,
+
+		DiscardedGeneration: write.GetDiscardedGeneration(),
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/machine"
@@ -19,26 +21,47 @@ const revocationImportInterval = 50 * time.Millisecond
 // The command that prepares an epoch cannot merge two policies, because it cannot sign the result.
 func (i *Issuer) importRevocations(ctx context.Context) {
 	for notify.Sleep(ctx, revocationImportInterval) == nil {
-		imported := i.listImportedRevocations()
-		if len(imported) == 0 || i.Shards.system.GetFeatureVersion() < feature.Version2 ||
-			i.Shards.checkQuorumContact(model.SystemShard) != nil {
-			continue
-		}
-		if _, isChanged := machine.MergeCertificateRevocations(i.adoptPolicy().GetRevocations(), imported); !isChanged {
-			continue
-		}
 		// The next iteration retries after a failure.
-		change, err := i.newPolicyChange(ctx)
-		if err != nil {
-			continue
-		}
-		var isChanged bool
-		change.Policy.Revocations, isChanged = machine.MergeCertificateRevocations(change.Policy.Revocations, imported)
-		if isChanged && i.Authority.SignPolicy(change.Policy) == nil {
-			_ = i.proposePolicy(ctx, change)
-			i.adoptPolicy()
-		}
+		_ = i.mergeImportedRevocations(ctx)
 	}
+}
+
+func (i *Issuer) mergeImportedRevocations(ctx context.Context) error {
+	epoch := i.Shards.node.ShardStatus(model.SystemShard).Applied.Epoch
+	imported := i.listImportedRevocations()
+	isChanged := len(imported) > 0 && i.Shards.system.GetFeatureVersion() >= feature.Version2
+	if isChanged {
+		_, isChanged = machine.MergeCertificateRevocations(i.adoptPolicy().GetRevocations(), imported)
+		// The policy in the credentials directory can be a newer one of another history.
+		_, isLocalChanged := machine.MergeCertificateRevocations(i.Authority.GetPolicy().GetRevocations(), imported)
+		isChanged = isChanged || isLocalChanged
+	}
+	if !isChanged {
+		i.Shards.mergedPolicyEpoch.Store(epoch)
+		return nil
+	}
+	change, err := i.newPolicyChange(ctx)
+	if err != nil {
+		return err
+	}
+	change.Policy.Revocations, isChanged = machine.MergeCertificateRevocations(change.Policy.Revocations, imported)
+	if !isChanged {
+		return nil
+	}
+	if err := i.Authority.SignPolicy(change.Policy); err != nil {
+		return err
+	}
+	return i.proposePolicy(ctx, change)
+}
+
+// checkPolicyMerged returns an error while the certificate policy may lack a revocation that the epoch has imported.
+// No subscriber gets the packet keys until then, because it could pass them on to a revoked process.
+func (s *Shards) checkPolicyMerged(shardIndex int) error {
+	if shardIndex != model.SystemShard || s.mergedPolicyEpoch.Load() == s.node.ShardStatus(shardIndex).Applied.Epoch {
+		return nil
+	}
+	return newError(connect.CodeUnavailable,
+		"%s is adding the revocations of a discarded history to the certificate policy", s.controllerName)
 }
 
 // listImportedRevocations omits those that have expired, and those of the controllers that the operator has kept.

@@ -25,21 +25,23 @@ const maxNamesInError = 10
 
 const initialKeyRetryInterval = 20 * time.Millisecond
 
-// maxPacketLifetime is the time for which a packet may be queued in the underlay and in its receiver.
-const maxPacketLifetime = 2 * time.Second
-
-// retirementTimeout exceeds the time in which reachable hosts get a change.
-const retirementTimeout = 3 * time.Second
-
 // GetPacketKeyStatus implements ClusterService.
 func (s *clusterService) GetPacketKeyStatus(
 	ctx context.Context, _ *fathomv1.GetPacketKeyStatusRequest,
 ) (*fathomv1.PacketKeyStatus, error) {
+	status, err := s.readRotationStatus(ctx)
+	if status.GetNextStep() == machine.KeyStepAdd {
+		status.PendingHosts, status.PendingHostCount, status.PendingGateways = s.listProcessesWithoutKeySet(ctx, queryTimeout/4)
+	}
+	return status, err
+}
+
+// readRotationStatus returns the status without its pending_ fields.
+func (s *clusterService) readRotationStatus(ctx context.Context) (*fathomv1.PacketKeyStatus, error) {
 	if err := s.shards.waitForShard(ctx, model.SystemShard); err != nil {
 		return nil, err
 	}
 	status := &fathomv1.PacketKeyStatus{}
-	var position raftnode.Position
 	s.shards.system.Read(func(state machine.SystemState) {
 		keys := state.Registry.Replica().PacketKeys()
 		status.Version = keys.GetVersion()
@@ -48,31 +50,32 @@ func (s *clusterService) GetPacketKeyStatus(
 		for _, key := range keys.GetKeys() {
 			status.KeyIds = append(status.KeyIds, key.GetId())
 		}
-		if s.shards.system.GetFeatureVersion() >= feature.Version4 {
-			status.NewestKeyExposed = new(!state.IsNewestKeyPrivate)
-		}
-		position = state.Position
+		status.NewestKeyExposed = new(!state.IsNewestKeyPrivate)
 	})
-	if status.GetNextStep() == machine.KeyStepAdd {
-		return status, nil
-	}
-	blockingHosts := s.findHostsWithoutKeySet(ctx)
-	status.BlockingHosts = s.shards.listHostNames(getCaller(ctx), blockingHosts)
-	status.BlockingHostCount = uint32(len(blockingHosts))
-	// A gateway that is cut off from the controllers may still forward packets, so it blocks too.
-	gatewayContext, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	silentNames := s.shards.listSilentGateways(s.members.hub)
-	var err error
-	status.BlockingGateways, err = s.members.hub.WaitForGateways(
-		gatewayContext, model.SystemShard, position.Epoch, position.Index,
-	)
-	status.BlockingGateways = append(status.BlockingGateways, silentNames...)
-	if err != nil && len(status.GetBlockingGateways()) == 0 {
-		// Hosts keep their last pool, which this controller may not know, until a gateway connects.
-		status.BlockingGateways = []string{"(no gateway is connected)"}
+	if status.GetNextStep() != machine.KeyStepAdd {
+		status.BlockingHosts, status.BlockingHostCount, status.BlockingGateways = s.listProcessesWithoutKeySet(ctx, queryTimeout)
 	}
 	return status, nil
+}
+
+// listProcessesWithoutKeySet returns the hosts and gateways that have not acknowledged the current key set.
+func (s *clusterService) listProcessesWithoutKeySet(
+	ctx context.Context, gatewayTimeout time.Duration,
+) (hostNames []string, hostCount uint32, gatewayNames []string) {
+	var position raftnode.Position
+	s.shards.system.Read(func(state machine.SystemState) { position = state.Position })
+	hosts := s.findHostsWithoutKeySet(ctx)
+	// A gateway that is cut off from the controllers may still forward packets, so it counts too.
+	gatewayContext, cancel := context.WithTimeout(ctx, gatewayTimeout)
+	defer cancel()
+	silentNames := s.shards.listSilentGateways(s.members.hub)
+	gatewayNames, err := s.members.hub.WaitForGateways(gatewayContext, model.SystemShard, position.Epoch, position.Index)
+	gatewayNames = append(gatewayNames, silentNames...)
+	if err != nil && len(gatewayNames) == 0 {
+		// Hosts keep their last pool, which this controller may not know, until a gateway connects.
+		gatewayNames = []string{"(no gateway is connected)"}
+	}
+	return s.shards.listHostNames(getCaller(ctx), hosts), uint32(len(hosts)), gatewayNames
 }
 
 // findHostsWithoutKeySet returns the hosts, other than fenced ones, that have not acknowledged the current key set.
@@ -105,7 +108,7 @@ func (s *Shards) listUnfencedHosts() hostSet {
 func (s *clusterService) AdvancePacketKeyRotation(
 	ctx context.Context, request *fathomv1.AdvancePacketKeyRotationRequest,
 ) (*fathomv1.AdvancePacketKeyRotationResponse, error) {
-	status, err := s.GetPacketKeyStatus(ctx, nil)
+	status, err := s.readRotationStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -122,6 +125,7 @@ func (s *clusterService) AdvancePacketKeyRotation(
 			connect.CodeFailedPrecondition, "step %.100q: the next step is %q", request.GetStep(), status.GetNextStep(),
 		)
 	case len(hosts)+len(gateways) > 0:
+		s.keyActivation.Store(nil)
 		refusal = newError(
 			connect.CodeFailedPrecondition, "step %q: %d hosts %v and %d gateways %v have not acknowledged the key set",
 			step.GetStep(), status.GetBlockingHostCount(), hosts[:min(len(hosts), maxNamesInError)], len(gateways),
@@ -142,30 +146,6 @@ func (s *clusterService) AdvancePacketKeyRotation(
 		s.waitForKeySet(ctx)
 	}
 	return result.GetPacketKey(), err
-}
-
-// waitForKeySet returns once the hosts and gateways have the current key set, or after retirementTimeout.
-// No later step waits for the retirement, which is what excludes a fenced host.
-func (s *clusterService) waitForKeySet(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, retirementTimeout)
-	defer cancel()
-	epoch := s.shards.node.ShardStatus(model.SystemShard).Applied.Epoch
-	_, err := s.members.hub.WaitForGateways(ctx, model.SystemShard, epoch, s.shards.getSystemIndex())
-	for err == nil && len(s.findHostsWithoutKeySet(ctx)) > 0 {
-		err = notify.Sleep(ctx, retirementTimeout/30)
-	}
-}
-
-// waitForQueuedPackets is called once every process sends with sendingKeyID, and waits for the packets that have the
-// previous key. It updates the key set version of step, which a change of the certificate policy may have raised.
-func (s *clusterService) waitForQueuedPackets(ctx context.Context, sendingKeyID uint32, step *commandv1.PacketKeyStep) error {
-	err := notify.Sleep(ctx, maxPacketLifetime)
-	s.shards.system.Read(func(state machine.SystemState) {
-		if keys := state.Registry.Replica().PacketKeys(); keys.GetKeys()[len(keys.GetKeys())-1].GetId() == sendingKeyID {
-			step.KeySetVersion = keys.GetVersion()
-		}
-	})
-	return err
 }
 
 // createInitialPacketKey gives a new cluster its key, its underlay MTU and its feature version.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -146,5 +147,5 @@ func (s *Shards) checkFeedServing(shardIndex int) error {
 	if status := s.node.ShardStatus(shardIndex); status.Placement == raftnode.Leaving && !status.IsLeader {
 		return newError(connect.CodeUnavailable, "shard %d is moving from %s", shardIndex, s.controllerName)
 	}
-	return s.checkServing(shardIndex)
+	return cmp.Or(s.checkServing(shardIndex), s.checkPolicyMerged(shardIndex))
 }

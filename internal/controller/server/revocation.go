@@ -7,7 +7,6 @@ package server
 import (
 	"context"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -106,21 +105,19 @@ func (s *authorizedStream) Send(message any) error {
 
 // enforceRevocation returns nil once no call of revoked can have an effect. The revocation must be committed.
 func (s *Shards) enforceRevocation(ctx context.Context, revoked *fathomv1.Token) error {
-	// Each lease that began before the commit has ended by then.
-	leaseEndTime := time.Now().Add(tokenLease)
-	if s.system.GetFeatureVersion() >= feature.Version4 && revoked.GetAccess() != token.AccessReadOnly {
-		query := s.newBarrierQuery(&commandv1.HostBarrier{RegistryIndex: s.getSystemIndex(), TokenId: revoked.GetId()})
-		_, err := s.queryShards(ctx, func(shardIndex int) *commandv1.ShardQuery {
-			if revoked.GetTenantId() != 0 && model.ShardOfID(revoked.GetTenantId()) != shardIndex {
-				return nil
-			}
-			return query
-		})
-		if err != nil {
-			return err
-		}
+	barrier := &commandv1.HostBarrier{RegistryIndex: s.getSystemIndex(), TokenId: revoked.GetId()}
+	// Each lease that began before the commit ends meanwhile. Other tokens' writes then have a later index than barrier.
+	if err := notify.Sleep(ctx, tokenLease); err != nil || revoked.GetAccess() == token.AccessReadOnly {
+		return err
 	}
-	return notify.Sleep(ctx, time.Until(leaseEndTime))
+	query := s.newBarrierQuery(barrier)
+	_, err := s.queryShards(ctx, func(shardIndex int) *commandv1.ShardQuery {
+		if revoked.GetTenantId() != 0 && model.ShardOfID(revoked.GetTenantId()) != shardIndex {
+			return nil
+		}
+		return query
+	})
+	return err
 }
 
 // waitForHostTokens returns nil once every controller refuses the tokens of a host that has been fenced or deleted.
@@ -134,7 +131,11 @@ func (s *Shards) waitForHostTokens(ctx context.Context, hostID uint64) error {
 }
 
 func (s *Shards) newBarrierQuery(barrier *commandv1.HostBarrier) *commandv1.ShardQuery {
-	command := &commandv1.TenantCommand{FeatureVersion: uint32(s.system.GetFeatureVersion()), HostBarrier: barrier}
+	version := s.system.GetFeatureVersion()
+	if version < feature.Version4 {
+		barrier = &commandv1.HostBarrier{RegistryIndex: barrier.GetRegistryIndex(), HostId: barrier.GetHostId()}
+	}
+	command := &commandv1.TenantCommand{FeatureVersion: uint32(version), HostBarrier: barrier}
 	return &commandv1.ShardQuery{HostBarrier: mustMarshal(command)}
 }
 

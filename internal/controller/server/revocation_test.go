@@ -16,7 +16,6 @@ import (
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
-	"fathom.example/fathom/test/knownissues"
 )
 
 func newTestPipeline(shards *Shards) *writePipeline {
@@ -43,6 +42,11 @@ func retryCall(t *testing.T, call func() error) {
 
 func startControllerAtVersion(t *testing.T, version feature.Version) *Shards {
 	shards := startControllers(t, 1)[0]
+	raiseFeatureVersion(t, shards, version)
+	return shards
+}
+
+func raiseFeatureVersion(t *testing.T, shards *Shards, version feature.Version) {
 	retryCall(t, func() error {
 		_, err := shards.propose(t.Context(), model.SystemShard, mustMarshal(&commandv1.SystemCommand{
 			FeatureVersion: uint32(version),
@@ -50,22 +54,18 @@ func startControllerAtVersion(t *testing.T, version feature.Version) *Shards {
 		}))
 		return err
 	})
-	return shards
 }
 
 func TestWriteThatARevocationOvertakesIsNotSaved(t *testing.T) {
-	require.EqualValues(t, connect.CodeUnauthenticated, runOvertakenWrite(t, feature.Latest).GetError().GetCode())
-}
-
-func TestKnownIssueWriteThatARevocationOvertakesIsSavedBeforeFinalization(t *testing.T) {
-	result := runOvertakenWrite(t, feature.Version3)
-	knownissues.ExpectFailure(t, func(t require.TestingT) {
-		require.EqualValues(t, connect.CodeUnauthenticated, result.GetError().GetCode(), result)
-	})
+	const previous, latest = feature.Version3, feature.Latest
+	for _, versions := range [][2]feature.Version{{latest, latest}, {previous, previous}, {previous, latest}} {
+		result := runOvertakenWrite(t, versions[0], versions[1])
+		assert.EqualValues(t, connect.CodeUnauthenticated, result.GetError().GetCode(), versions)
+	}
 }
 
 // A running 'key rotate' learns of a fence only from NewestKeyExposed.
-func TestKnownIssueFenceDuringARotationIsNotNoticedBeforeFinalization(t *testing.T) {
+func TestFenceDuringARotationIsNoticedBeforeFinalization(t *testing.T) {
 	shards := startControllerAtVersion(t, feature.Version3)
 	pipeline := newTestPipeline(shards)
 	ctx := newCallContext(t.Context(), token.InitialID)
@@ -73,6 +73,12 @@ func TestKnownIssueFenceDuringARotationIsNotNoticedBeforeFinalization(t *testing
 		RequestId: "1", Hosts: []*fathomv1.HostEnrollment{{Name: "host", UnderlayAddress: "127.0.2.1:1000"}},
 	}
 	var status *fathomv1.PacketKeyStatus
+	readStatus := func() (err error) {
+		status, err = (&clusterService{shards: shards}).readRotationStatus(ctx)
+		return err
+	}
+	retryCall(t, readStatus)
+	require.Equal(t, new(false), status.NewestKeyExposed)
 	retryCall(t, func() error {
 		command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_EnrollHosts{EnrollHosts: enrollment}}
 		_, err := pipeline.writeSystem(ctx, enrollment, "host", command, nil)
@@ -80,23 +86,15 @@ func TestKnownIssueFenceDuringARotationIsNotNoticedBeforeFinalization(t *testing
 			fence := &fathomv1.UpdateHostRequest{RequestId: "2", Name: "host", Fence: true}
 			_, err = (&hostService{shards: shards, writes: pipeline}).UpdateHost(ctx, fence)
 		}
-		if err == nil {
-			status, err = (&clusterService{shards: shards}).GetPacketKeyStatus(ctx, nil)
-		}
 		return err
 	})
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, status.GetNewestKeyExposed()) })
-}
-
-func TestKnownIssueByteOrderMarkMakesAnotherRequestIDBeforeFinalization(t *testing.T) {
-	normalized, err := normalizeRequestID("\uFEFFboot", feature.Version3)
-	require.NoError(t, err)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "boot", normalized) })
+	retryCall(t, readStatus)
+	require.True(t, status.GetNewestKeyExposed())
 }
 
 // runOvertakenWrite returns the result of a write that reaches the log after the revocation of its token has returned.
-func runOvertakenWrite(t *testing.T, version feature.Version) *commandv1.Result {
-	shards := startControllerAtVersion(t, version)
+func runOvertakenWrite(t *testing.T, writeVersion, revocationVersion feature.Version) *commandv1.Result {
+	shards := startControllerAtVersion(t, writeVersion)
 	pipeline := newTestPipeline(shards)
 	service := &clusterService{shards: shards, writes: pipeline}
 	ctx := newCallContext(t.Context(), token.InitialID)
@@ -118,6 +116,7 @@ func runOvertakenWrite(t *testing.T, version feature.Version) *commandv1.Result 
 		return len(sends) == 1
 	}, clusterTimeout, time.Millisecond)
 
+	raiseFeatureVersion(t, shards, revocationVersion)
 	retryCall(t, func() error {
 		_, err := service.RevokeToken(ctx, &fathomv1.RevokeTokenRequest{RequestId: "2", Name: "leaked"})
 		return err

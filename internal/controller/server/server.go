@@ -7,6 +7,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -66,6 +67,8 @@ type clusterService struct {
 	tokenKey    token.Key
 	upgrader    *featureUpgrader
 	backupSlots *semaphore.Weighted
+	// keyActivation is nil until a step "retire" finds no blocking process.
+	keyActivation atomic.Pointer[keyActivation]
 }
 
 // diagnosticService implements fathomv1connect.DiagnosticServiceHandler.

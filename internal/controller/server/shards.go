@@ -33,6 +33,8 @@ type Shards struct {
 	tenantShards []*tenantShard
 	// usage answers other controllers. New sets it.
 	usage *usage.Meter
+	// mergedPolicyEpoch is the latest epoch in which the certificate policy had every imported revocation.
+	mergedPolicyEpoch atomic.Uint64
 }
 
 // tenantShard is the state machine of the tenant shard at index.
@@ -89,7 +91,7 @@ func (s *Shards) CheckReadiness() error {
 	if !s.hasPacketKey() {
 		return errors.New("the cluster has no packet key yet")
 	}
-	return nil
+	return s.checkPolicyMerged(model.SystemShard)
 }
 
 func (s *Shards) hasPacketKey() (hasKey bool) {

@@ -27,34 +27,42 @@ type systemRequest interface {
 func (p *writePipeline) writeSystem(
 	ctx context.Context, request systemRequest, target string, command *commandv1.SystemCommand, refusal error,
 ) (*commandv1.Result, error) {
-	version := p.shards.system.GetFeatureVersion()
-	requestID, err := normalizeRequestID(request.GetRequestId(), version)
+	spelling := request.GetRequestId()
+	requestID, err := normalizeRequestID(spelling)
 	if err != nil {
 		return nil, convertWriteError(newRefusal(err))
 	}
 	message := request.ProtoReflect()
-	newHeader := func() *commandv1.Header {
+	setSpelling := func(spelling string) {
+		message.Set(message.Descriptor().Fields().ByName("request_id"), protoreflect.ValueOfString(spelling))
 		content := append(mustMarshal(request), message.Descriptor().Name()...)
-		return machine.NewHeader("", strings.TrimSpace(request.GetRequestId()), content, getCaller(ctx).GetId())
-	}
-	command.Header = newHeader()
-	if version >= feature.Version4 {
-		if former := command.Header; requestID != request.GetRequestId() {
-			// Another spelling of the request ID is not other content.
-			message.Set(message.Descriptor().Fields().ByName("request_id"), protoreflect.ValueOfString(requestID))
-			command.Header = newHeader()
-			setFormerKey(command.Header, former)
+		command.Header = machine.NewHeader("", strings.TrimSpace(spelling), content, getCaller(ctx).GetId())
+		if p.shards.system.GetFeatureVersion() >= feature.Version4 {
+			command.Header.RequestId = []byte(requestID)
 		}
-		command.Header.RequestId = []byte(requestID)
+		if refusal != nil {
+			command.Header.Refusal = newRefusal(refusal)
+		}
 	}
-	if refusal != nil {
-		command.Header.Refusal = newRefusal(refusal)
+	setSpelling(spelling)
+	if former := command.Header; spelling != requestID && p.shards.system.GetFeatureVersion() >= feature.Version4 {
+		// Another spelling of the request ID is not other content.
+		setSpelling(requestID)
+		setFormerKey(command.Header, former)
+	} else if strings.TrimSpace(spelling) != requestID {
+		setSpelling(requestID)
+		command.Header.Refusal = newRedirection(spelling)
 	}
 	applied, err := p.proposeToSystem(ctx, command)
+	result, _ := applied.Value.(*commandv1.Result)
+	if stored := parseRedirection(result.GetError(), ""); stored != "" {
+		setSpelling(stored)
+		applied, err = p.proposeToSystem(ctx, command)
+		result, _ = applied.Value.(*commandv1.Result)
+	}
 	if err != nil {
 		return nil, err
 	}
-	result := applied.Value.(*commandv1.Result)
 	if result.GetError() != nil {
 		return nil, convertWriteError(result.GetError())
 	}

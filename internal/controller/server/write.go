@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +24,6 @@ import (
 )
 
 const (
-	maxRequestIDLength = 128
 	// An operation's result and change have about this size beyond that of the operation,
 	// unless it concerns an existing rule, whose lists it need not repeat.
 	resultOverheadBytes = 150
@@ -110,8 +108,8 @@ func (p *writePipeline) startWrite(
 	ctx context.Context, caller caller, request *fathomv1.WriteRequest, done func(*commandv1.Result),
 ) {
 	write := &pendingWrite{pipeline: p, receiptTime: time.Now(), done: done}
-	formerRequestID := strings.TrimSpace(request.GetRequestId())
-	encoded, err := encodeWrite(request, p.shards.system.GetFeatureVersion())
+	spelling := getFormerRequestID(request.GetRequestId())
+	encoded, err := encodeWrite(request)
 	if err != nil {
 		write.answer(&commandv1.Result{Error: newRefusal(err)})
 		return
@@ -128,10 +126,9 @@ func (p *writePipeline) startWrite(
 		TokenTenantId: caller.findTenantID(request.GetTenant()),
 		TokenHostId:   caller.GetHostId(),
 	}
-	if formerRequestID != request.GetRequestId() && !request.GetDryRun() {
-		former := request.CloneVT()
-		former.RequestId = formerRequestID
-		setFormerKey(write.command.Header, machine.NewHeader(former.GetTenant(), formerRequestID, mustMarshal(former), 0))
+	write.request = request
+	if spelling != request.GetRequestId() && !request.GetDryRun() {
+		write.prepareSpelling(spelling)
 	}
 	write.submitAfterBarrier = func() { p.submitAfterBarrier(ctx, write, tenants, request) }
 	if p.shards.hasTokenLease() && p.resolveHosts(write.command, request) && !request.GetDryRun() {
@@ -166,12 +163,18 @@ func (p *writePipeline) submitWrite(ctx context.Context, write *pendingWrite, te
 		write.fail(newNotSavedError(err))
 		return
 	}
-	if write.featureVersion >= feature.Version4 {
-		write.command.AuthenticationIndex = &systemIndex
+	setAuthenticationIndex(write.command, systemIndex, write.featureVersion)
+	movesPort := func(operation *fathomv1.Operation) bool { return operation.GetMovePort() != nil }
+	if write.featureVersion >= feature.Version4 && slices.ContainsFunc(write.request.GetOperations(), movesPort) {
+		summary, _ := tenants.FindSummary(write.request.GetTenant())
+		write.command.DiscardedGeneration = p.shards.system.GetDiscardedGeneration(summary.ID)
 	}
 	if write.sizeError != nil {
 		// The shard applies this refusal unless the write is a retry.
 		write.command.Header.Refusal = newRefusal(write.sizeError)
+	}
+	if write.redirectedSpelling != "" {
+		write.command.Header.Refusal = newRedirection(write.redirectedSpelling)
 	}
 	getConnection(ctx).setEarliestSendTime(write.command.Header, tenants.GetClockMs(), write.featureVersion)
 	if err := p.proposers[tenants.index].submit(write); err != nil {
@@ -203,6 +206,9 @@ type pendingWrite struct {
 	featureVersion feature.Version
 	command        *commandv1.Write
 	sizeError      error
+	// request has the normalized request ID. If redirectedSpelling is set, command only stores a redirection to it.
+	request            *fathomv1.WriteRequest
+	redirectedSpelling string
 	// runDry is set for a dry run, which takes its turn in the queue but does not enter the log.
 	runDry         func() *commandv1.Result
 	dryRunDuration time.Duration
@@ -226,6 +232,10 @@ func (w *pendingWrite) finish(result *commandv1.Result, cost time.Duration) {
 		go w.submitAfterBarrier()
 		return
 	}
+	if w.followRedirection(result.GetError()) {
+		go w.submitAfterBarrier()
+		return
+	}
 	w.ticket.Finish(cost, time.Now())
 	if result.GetWrite() != nil && w.runDry == nil {
 		w.pipeline.recordHops(result.GetWrite(), w.receiptTime)
@@ -240,7 +250,7 @@ func (w *pendingWrite) fail(failure *fathomv1.WriteError) {
 }
 
 // encodeWrite performs the checks that need no state, normalizes the tenant name and request ID, and encodes request.
-func encodeWrite(request *fathomv1.WriteRequest, version feature.Version) (encoded []byte, err error) {
+func encodeWrite(request *fathomv1.WriteRequest) (encoded []byte, err error) {
 	if request == nil {
 		return nil, newError(connect.CodeInvalidArgument, "request: required")
 	}
@@ -249,7 +259,7 @@ func encodeWrite(request *fathomv1.WriteRequest, version feature.Version) (encod
 		return nil, err
 	}
 	if !request.GetDryRun() {
-		request.RequestId, err = normalizeRequestID(request.GetRequestId(), version)
+		request.RequestId, err = normalizeRequestID(request.GetRequestId())
 		if err != nil {
 			return nil, err
 		}
@@ -258,25 +268,6 @@ func encodeWrite(request *fathomv1.WriteRequest, version feature.Version) (encod
 		return nil, err
 	}
 	return encodeRequest(request)
-}
-
-func setFormerKey(header, former *commandv1.Header) {
-	header.FormerKey = former.GetKey()
-	header.FormerContentHash = former.GetContentHash()
-}
-
-// normalizeRequestID has the same result on every controller that can run at version, so that each finds a retry.
-func normalizeRequestID(requestID string, version feature.Version) (string, error) {
-	requestID = strings.TrimSpace(requestID)
-	if version >= feature.Version4 {
-		requestID = input.Trim(requestID)
-	}
-	if requestID == "" || len(requestID) > maxRequestIDLength {
-		return "", newError(
-			connect.CodeInvalidArgument, "request_id %.140q: must have 1 to %d bytes", requestID, maxRequestIDLength,
-		)
-	}
-	return requestID, nil
 }
 
 // admitWrite decides whether this attempt may proceed, and if so completes write. encoded is the encoding of request.

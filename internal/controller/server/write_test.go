@@ -4,22 +4,12 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 )
-
-func TestRequestIDIsNormalizedAsInThePreviousReleaseUntilFinalization(t *testing.T) {
-	for version, expected := range map[feature.Version]string{feature.Version3: "\uFEFFboot", feature.Version4: "boot"} {
-		normalized, err := normalizeRequestID("\uFEFFboot\n", version)
-		require.NoError(t, err)
-		require.Equal(t, expected, normalized)
-	}
-}
 
 func TestRetryAfterFinalizationGetsTheFirstResult(t *testing.T) {
 	shards := startControllers(t, 1)[0]

@@ -280,13 +280,16 @@ type Write struct {
 	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// The only tenant that the token may change; 0 for an operator.
 	TokenTenantId uint64 `protobuf:"varint,3,opt,name=token_tenant_id,json=tokenTenantId,proto3" json:"token_tenant_id,omitempty"`
-	// The hosts that the request names, as of registry_index in the system shard.
+	// The hosts that the request names, as of registry_index in the system shard. Before feature version 4, a write
+	// that names none has an empty name instead, so that a HostBarrier applies to it.
 	HostIds       map[string]uint64 `protobuf:"bytes,4,rep,name=host_ids,json=hostIds,proto3" json:"host_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	RegistryIndex uint64            `protobuf:"varint,5,opt,name=registry_index,json=registryIndex,proto3" json:"registry_index,omitempty"`
 	// For a host token: the only host whose ports it may change.
 	TokenHostId uint64 `protobuf:"varint,6,opt,name=token_host_id,json=tokenHostId,proto3" json:"token_host_id,omitempty"`
 	// The index of the system shard at which the token was valid.
 	AuthenticationIndex *uint64 `protobuf:"varint,20,opt,name=authentication_index,json=authenticationIndex,proto3,oneof" json:"authentication_index,omitempty"`
+	// A port that predates the epoch gets a higher generation than this one when it moves.
+	DiscardedGeneration uint32 `protobuf:"varint,21,opt,name=discarded_generation,json=discardedGeneration,proto3" json:"discarded_generation,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -366,6 +369,13 @@ func (x *Write) GetTokenHostId() uint64 {
 func (x *Write) GetAuthenticationIndex() uint64 {
 	if x != nil && x.AuthenticationIndex != nil {
 		return *x.AuthenticationIndex
+	}
+	return 0
+}
+
+func (x *Write) GetDiscardedGeneration() uint32 {
+	if x != nil {
+		return x.DiscardedGeneration
 	}
 	return 0
 }
@@ -1624,7 +1634,7 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"controller\x18\x01 \x01(\tR\n" +
 	"controller\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\x06R\x04hash\"\x96\x03\n" +
+	"\x04hash\x18\x03 \x01(\x06R\x04hash\"\xc9\x03\n" +
 	"\x05Write\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.fathom.command.v1.HeaderR\x06header\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12&\n" +
@@ -1632,7 +1642,8 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\bhost_ids\x18\x04 \x03(\v2%.fathom.command.v1.Write.HostIdsEntryR\ahostIds\x12%\n" +
 	"\x0eregistry_index\x18\x05 \x01(\x04R\rregistryIndex\x12\"\n" +
 	"\rtoken_host_id\x18\x06 \x01(\x04R\vtokenHostId\x126\n" +
-	"\x14authentication_index\x18\x14 \x01(\x04H\x00R\x13authenticationIndex\x88\x01\x01\x1a:\n" +
+	"\x14authentication_index\x18\x14 \x01(\x04H\x00R\x13authenticationIndex\x88\x01\x01\x121\n" +
+	"\x14discarded_generation\x18\x15 \x01(\rR\x13discardedGeneration\x1a:\n" +
 	"\fHostIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x17\n" +

@@ -122,6 +122,7 @@ func (m *Write) CloneVT() *Write {
 	r.TokenTenantId = m.TokenTenantId
 	r.RegistryIndex = m.RegistryIndex
 	r.TokenHostId = m.TokenHostId
+	r.DiscardedGeneration = m.DiscardedGeneration
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -811,6 +812,9 @@ func (this *Write) EqualVT(that *Write) bool {
 		return false
 	}
 	if p, q := this.AuthenticationIndex, that.AuthenticationIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.DiscardedGeneration != that.DiscardedGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1856,6 +1860,13 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiscardedGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiscardedGeneration))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.AuthenticationIndex != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AuthenticationIndex))
@@ -3350,6 +3361,9 @@ func (m *Write) SizeVT() (n int) {
 	if m.AuthenticationIndex != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AuthenticationIndex))
 	}
+	if m.DiscardedGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiscardedGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4829,6 +4843,25 @@ func (m *Write) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.AuthenticationIndex = &v
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedGeneration", wireType)
+			}
+			m.DiscardedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiscardedGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,9 +39,11 @@ type Revocations struct {
 	// With packet_keys: the private key of the newest authority in its certificate policy, if that is not the first.
 	AuthorityKey []byte `protobuf:"bytes,6,opt,name=authority_key,json=authorityKey,proto3" json:"authority_key,omitempty"`
 	// See RevocationLedger.
-	Certificates  []*v12.Revocation `protobuf:"bytes,7,rep,name=certificates,proto3" json:"certificates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Certificates    []*v12.Revocation `protobuf:"bytes,7,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	PortGenerations map[uint64]uint32 `protobuf:"bytes,8,rep,name=port_generations,json=portGenerations,proto3" json:"port_generations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	RecoveryUnixMs  int64             `protobuf:"varint,9,opt,name=recovery_unix_ms,json=recoveryUnixMs,proto3" json:"recovery_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Revocations) Reset() {
@@ -123,6 +125,20 @@ func (x *Revocations) GetCertificates() []*v12.Revocation {
 	return nil
 }
 
+func (x *Revocations) GetPortGenerations() map[uint64]uint32 {
+	if x != nil {
+		return x.PortGenerations
+	}
+	return nil
+}
+
+func (x *Revocations) GetRecoveryUnixMs() int64 {
+	if x != nil {
+		return x.RecoveryUnixMs
+	}
+	return 0
+}
+
 // RevocationLedger has the revocations that the registry and the token table do not show.
 // No command's result may depend on it, because a replica that an earlier release has run lacks a part of it.
 type RevocationLedger struct {
@@ -134,9 +150,13 @@ type RevocationLedger struct {
 	// The first 8 bytes of the SHA-256 digest of each retired packet key's secret.
 	KeyFingerprints []uint64 `protobuf:"fixed64,3,rep,packed,name=key_fingerprints,json=keyFingerprints,proto3" json:"key_fingerprints,omitempty"`
 	// The revocations in the certificate policies of earlier histories. Controllers add them to the current policy.
-	Certificates  []*v12.Revocation `protobuf:"bytes,4,rep,name=certificates,proto3" json:"certificates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Certificates []*v12.Revocation `protobuf:"bytes,4,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	// By tenant ID: the highest generation of a port in a discarded history, if that was ahead of the clock.
+	PortGenerations map[uint64]uint32 `protobuf:"bytes,5,rep,name=port_generations,json=portGenerations,proto3" json:"port_generations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The time of the latest recovery. Writes before it may have been lost together with their audit records.
+	RecoveryUnixMs int64 `protobuf:"varint,6,opt,name=recovery_unix_ms,json=recoveryUnixMs,proto3" json:"recovery_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RevocationLedger) Reset() {
@@ -197,11 +217,25 @@ func (x *RevocationLedger) GetCertificates() []*v12.Revocation {
 	return nil
 }
 
+func (x *RevocationLedger) GetPortGenerations() map[uint64]uint32 {
+	if x != nil {
+		return x.PortGenerations
+	}
+	return nil
+}
+
+func (x *RevocationLedger) GetRecoveryUnixMs() int64 {
+	if x != nil {
+		return x.RecoveryUnixMs
+	}
+	return 0
+}
+
 var File_fathom_command_v1_revocations_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_revocations_proto_rawDesc = "" +
 	"\n" +
-	"#fathom/command/v1/revocations.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\x1bfathom/state/v1/state.proto\x1a\x1ffathom/v1/cluster_service.proto\"\xd7\x02\n" +
+	"#fathom/command/v1/revocations.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\x1bfathom/state/v1/state.proto\x1a\x1ffathom/v1/cluster_service.proto\"\xa5\x04\n" +
 	"\vRevocations\x12\x19\n" +
 	"\bhost_ids\x18\x01 \x03(\x04R\ahostIds\x12\x1b\n" +
 	"\ttoken_ids\x18\x02 \x03(\x04R\btokenIds\x129\n" +
@@ -210,12 +244,22 @@ const file_fathom_command_v1_revocations_proto_rawDesc = "" +
 	"packetKeys\x12)\n" +
 	"\x10key_fingerprints\x18\x05 \x03(\x06R\x0fkeyFingerprints\x12#\n" +
 	"\rauthority_key\x18\x06 \x01(\fR\fauthorityKey\x12E\n" +
-	"\fcertificates\x18\a \x03(\v2!.fathom.certificate.v1.RevocationR\fcertificates\"\xbc\x01\n" +
+	"\fcertificates\x18\a \x03(\v2!.fathom.certificate.v1.RevocationR\fcertificates\x12^\n" +
+	"\x10port_generations\x18\b \x03(\v23.fathom.command.v1.Revocations.PortGenerationsEntryR\x0fportGenerations\x12(\n" +
+	"\x10recovery_unix_ms\x18\t \x01(\x03R\x0erecoveryUnixMs\x1aB\n" +
+	"\x14PortGenerationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x8f\x03\n" +
 	"\x10RevocationLedger\x12\x19\n" +
 	"\bhost_ids\x18\x01 \x03(\x04R\ahostIds\x12\x1b\n" +
 	"\ttoken_ids\x18\x02 \x03(\x04R\btokenIds\x12)\n" +
 	"\x10key_fingerprints\x18\x03 \x03(\x06R\x0fkeyFingerprints\x12E\n" +
-	"\fcertificates\x18\x04 \x03(\v2!.fathom.certificate.v1.RevocationR\fcertificatesB\xc6\x01\n" +
+	"\fcertificates\x18\x04 \x03(\v2!.fathom.certificate.v1.RevocationR\fcertificates\x12c\n" +
+	"\x10port_generations\x18\x05 \x03(\v28.fathom.command.v1.RevocationLedger.PortGenerationsEntryR\x0fportGenerations\x12(\n" +
+	"\x10recovery_unix_ms\x18\x06 \x01(\x03R\x0erecoveryUnixMs\x1aB\n" +
+	"\x14PortGenerationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\xc6\x01\n" +
 	"\x15com.fathom.command.v1B\x10RevocationsProtoP\x01Z5fathom.example/fathom/api/fathom/command/v1;commandv1\xa2\x02\x03FCX\xaa\x02\x11Fathom.Command.V1\xca\x02\x11Fathom\\Command\\V1\xe2\x02\x1dFathom\\Command\\V1\\GPBMetadata\xea\x02\x13Fathom::Command::V1b\x06proto3"
 
 var (
@@ -230,24 +274,28 @@ func file_fathom_command_v1_revocations_proto_rawDescGZIP() []byte {
 	return file_fathom_command_v1_revocations_proto_rawDescData
 }
 
-var file_fathom_command_v1_revocations_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_fathom_command_v1_revocations_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_fathom_command_v1_revocations_proto_goTypes = []any{
 	(*Revocations)(nil),      // 0: fathom.command.v1.Revocations
 	(*RevocationLedger)(nil), // 1: fathom.command.v1.RevocationLedger
-	(*v1.Token)(nil),         // 2: fathom.v1.Token
-	(*v11.PacketKeySet)(nil), // 3: fathom.state.v1.PacketKeySet
-	(*v12.Revocation)(nil),   // 4: fathom.certificate.v1.Revocation
+	nil,                      // 2: fathom.command.v1.Revocations.PortGenerationsEntry
+	nil,                      // 3: fathom.command.v1.RevocationLedger.PortGenerationsEntry
+	(*v1.Token)(nil),         // 4: fathom.v1.Token
+	(*v11.PacketKeySet)(nil), // 5: fathom.state.v1.PacketKeySet
+	(*v12.Revocation)(nil),   // 6: fathom.certificate.v1.Revocation
 }
 var file_fathom_command_v1_revocations_proto_depIdxs = []int32{
-	2, // 0: fathom.command.v1.Revocations.operator_tokens:type_name -> fathom.v1.Token
-	3, // 1: fathom.command.v1.Revocations.packet_keys:type_name -> fathom.state.v1.PacketKeySet
-	4, // 2: fathom.command.v1.Revocations.certificates:type_name -> fathom.certificate.v1.Revocation
-	4, // 3: fathom.command.v1.RevocationLedger.certificates:type_name -> fathom.certificate.v1.Revocation
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 0: fathom.command.v1.Revocations.operator_tokens:type_name -> fathom.v1.Token
+	5, // 1: fathom.command.v1.Revocations.packet_keys:type_name -> fathom.state.v1.PacketKeySet
+	6, // 2: fathom.command.v1.Revocations.certificates:type_name -> fathom.certificate.v1.Revocation
+	2, // 3: fathom.command.v1.Revocations.port_generations:type_name -> fathom.command.v1.Revocations.PortGenerationsEntry
+	6, // 4: fathom.command.v1.RevocationLedger.certificates:type_name -> fathom.certificate.v1.Revocation
+	3, // 5: fathom.command.v1.RevocationLedger.port_generations:type_name -> fathom.command.v1.RevocationLedger.PortGenerationsEntry
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_revocations_proto_init() }
@@ -261,7 +309,7 @@ func file_fathom_command_v1_revocations_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_command_v1_revocations_proto_rawDesc), len(file_fathom_command_v1_revocations_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

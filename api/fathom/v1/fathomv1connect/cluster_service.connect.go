@@ -99,6 +99,7 @@ type ClusterServiceClient interface {
 	GetPacketKeyStatus(context.Context, *v1.GetPacketKeyStatusRequest) (*v1.PacketKeyStatus, error)
 	// Performs the next_step of the packet key status. It is refused while a host or gateway blocks it.
 	// "retire" first waits 2 s for the packets that were sent with the old key, and then up to 3 s for its acknowledgements.
+	// If the call's timeout is too short for the first wait, it fails with failed_precondition; repeat it after 2 s.
 	AdvancePacketKeyRotation(context.Context, *v1.AdvancePacketKeyRotationRequest) (*v1.AdvancePacketKeyRotationResponse, error)
 	// Adds a member, which votes once it has caught up.
 	AddController(context.Context, *v1.AddControllerRequest) (*v1.AddControllerResponse, error)
@@ -421,6 +422,7 @@ type ClusterServiceHandler interface {
 	GetPacketKeyStatus(context.Context, *v1.GetPacketKeyStatusRequest) (*v1.PacketKeyStatus, error)
 	// Performs the next_step of the packet key status. It is refused while a host or gateway blocks it.
 	// "retire" first waits 2 s for the packets that were sent with the old key, and then up to 3 s for its acknowledgements.
+	// If the call's timeout is too short for the first wait, it fails with failed_precondition; repeat it after 2 s.
 	AdvancePacketKeyRotation(context.Context, *v1.AdvancePacketKeyRotationRequest) (*v1.AdvancePacketKeyRotationResponse, error)
 	// Adds a member, which votes once it has caught up.
 	AddController(context.Context, *v1.AddControllerRequest) (*v1.AddControllerResponse, error)

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/harness/devcluster"
+)
+
+const soleSurvivorCommand = "cluster recover --data-dir " + restoredDirectory + " --survivors " + restoredController
+
+func restartController(t *testing.T, cluster *devcluster.Cluster, whileStopped func()) {
+	require.NoError(t, cluster.Stop(restoredController))
+	whileStopped()
+	require.NoError(t, cluster.Start(restoredController))
+	require.NoError(t, cluster.WaitUntilReady(t.Context(), restoredController))
+}
+
+// recoverWithoutWrites runs a recovery on a copy of the data directory from before write. The original is then "lost".
+func recoverWithoutWrites(t *testing.T, cluster *devcluster.Cluster, flags string, write func()) {
+	restartController(t, cluster, func() { require.NoError(t, os.CopyFS("outdated", os.DirFS(restoredDirectory))) })
+	write()
+	restartController(t, cluster, func() {
+		require.NoError(t, os.Rename(restoredDirectory, "lost"))
+		require.NoError(t, os.Rename("outdated", restoredDirectory))
+		requireSuccess(t, soleSurvivorCommand+flags, `{}`)
+	})
+}
+
+func TestRecoveryReportsTheLossOfAuditRecords(t *testing.T) {
+	cluster := startCluster(t)
+	t.Chdir(cluster.Directory)
+	recoverWithoutWrites(t, cluster, "", func() { requireSuccess(t, "tenant create acme", `{}`) })
+	startTime := time.Now().UTC().Format(time.RFC3339Nano)
+	require.Equal(t, ExitFailure, runCommand(t, "audit export", "").exitCode)
+	require.Zero(t, runCommand(t, "audit export --since "+startTime, "").exitCode)
+}
+
+func TestRecoveryRepeatsNoPortGenerationOfALostDisk(t *testing.T) {
+	cluster := startCluster(t)
+	t.Chdir(cluster.Directory)
+	requireSuccess(t, "tenant create acme --subnet 10.0.0.0/24", `{}`)
+	requireSuccess(t, "port create web -t acme --host host-3", `{}`)
+	restartController(t, cluster, func() { requireSuccess(t, soleSurvivorCommand, `{}`) })
+	var generations []int64
+	movePort := func() int64 {
+		moved := requireSuccess(t, fmt.Sprint("port move web -t acme --host host-", 1+len(generations)%2), `{}`)
+		generations = append(generations, int64(moved["generation"].(float64)))
+		return generations[len(generations)-1]
+	}
+	recoverWithoutWrites(t, cluster, " --revocations-from lost", func() {
+		for isAheadOfClock := false; !isAheadOfClock; {
+			isAheadOfClock = movePort() > time.Now().Unix()+20
+		}
+	})
+	movePort()
+	require.IsIncreasing(t, generations)
+}

@@ -1,0 +1,67 @@
+package server
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/auth/authtest"
+	"fathom.example/fathom/internal/replication/feed"
+)
+
+func TestPacketKeysAreNotServedBeforeCertificatePoliciesAreMerged(t *testing.T) {
+	const name = "controller"
+	authority := authtest.NewAuthority(t)
+	config := raftnode.Config{
+		Credentials:   authtest.IssueCredentials(t, authority, auth.RoleController, name),
+		DataDirectory: "/data",
+		FS:            vfs.NewMem(),
+		Bootstrap: raftnode.Bootstrap{
+			ClusterID: authority.ClusterID(), ShardCount: 2, Members: []raftnode.Member{{Name: name, PeerAddress: "127.0.0.1:1"}},
+		},
+	}
+	runController := func(use func(*Shards)) {
+		var err error
+		config.Listener, err = net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		shards := &Shards{}
+		node, err := shards.Open(config, feed.NewSource(feed.SourceConfig{}))
+		require.NoError(t, err)
+		var running errgroup.Group
+		defer func() { assert.NoError(t, running.Wait()) }()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		running.Go(func() error { return node.Run(ctx) })
+		commitFirstEntry(t, shards)
+		use(shards)
+	}
+	runController(func(*Shards) {})
+	revocation := &certificatev1.Revocation{Identity: "gateway/revoked", Version: 2, Time: time.Now().Unix()}
+	_, err := raftnode.Recover(raftnode.RecoverConfig{
+		DataDirectory: config.DataDirectory, FS: config.FS, MemberNames: []string{name},
+		BuildEpochPayload: func(string, func(raftnode.StateMachine) error) ([]byte, error) {
+			return (&commandv1.Revocations{Certificates: []*certificatev1.Revocation{revocation}}).MarshalVT()
+		},
+	})
+	require.NoError(t, err)
+	runController(func(shards *Shards) {
+		checkServing := shards.NewSourceConfig().CheckServing
+		require.ErrorContains(t, checkServing(model.SystemShard), "certificate policy")
+		issuer := &Issuer{Shards: shards, Authority: authority}
+		go issuer.importRevocations(t.Context())
+		retryCall(t, func() error { return checkServing(model.SystemShard) })
+		require.Len(t, shards.getCertificatePolicy().GetRevocations(), 1)
+		require.Len(t, authority.GetPolicy().GetRevocations(), 1)
+	})
+}
