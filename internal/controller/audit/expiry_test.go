@@ -29,3 +29,25 @@ func TestTenantThatFillsTheStoreLosesOnlyItsOwnEntries(t *testing.T) {
 		require.Len(t, listVersions(t, heavyID, store), expectedCount)
 	}
 }
+
+func TestSeveralHeavyTenantsExpireNoEntriesOfOthers(t *testing.T) {
+	const lightID, heavyTenantCount = 1, 8
+	store := openStore(t, vfs.NewMem())
+	appendVersions(store, lightID, 1, 200)
+	content := make([]byte, 64<<10)
+	for version := range uint64(400) {
+		rand.Read(content)
+		store.Append(&commandv1.AuditEntry{
+			TenantId: 2 + version%heavyTenantCount, Version: version + 1, UnixMs: time.Hour.Milliseconds(), Content: content,
+		})
+	}
+	require.NoError(t, store.Sync())
+	require.NoError(t, store.database.Flush())
+	for range heavyTenantCount {
+		if len(listVersions(t, 0, store)) > 200 {
+			require.NoError(t, store.expireOldestHour(0))
+		}
+		require.Len(t, listVersions(t, lightID, store), 200)
+	}
+	require.Len(t, listVersions(t, 0, store), 200)
+}

@@ -120,7 +120,7 @@ func (s *Store) repairGap(ctx context.Context, shardIndex int, sources []copySou
 	isLost := !isInherited
 	if isInherited {
 		var err error
-		if isLost, err = s.lacksVersions(shardIndex); err != nil {
+		if isLost, err = s.lacksEntries(shardIndex, r.gap); err != nil {
 			return err
 		}
 	}

@@ -34,6 +34,8 @@ const (
 type Store struct {
 	// ListTenantVersions, if set before RepairGaps, returns the current version of each of a shard's tenants by ID.
 	ListTenantVersions func(shardIndex int) map[uint64]uint64
+	// ListSystemChanges, if set before RepairGaps, returns the changes whose effects the system shard shows.
+	ListSystemChanges func() []SystemChange
 
 	fileSystem vfs.FS
 	directory  string

@@ -27,6 +27,7 @@ const auditReadTimeout = 3 * time.Second
 func (s *Shards) SetAuditStore(store *audit.Store) {
 	s.system.Audit = store
 	store.ListTenantVersions = s.listTenantVersions
+	store.ListSystemChanges = s.system.ListVisibleChanges
 	for _, tenants := range s.tenantShards[1:] {
 		tenants.Audit = store
 	}
@@ -63,15 +64,23 @@ func (s *networkService) ListAuditRecords(
 	}
 	page, err := s.shards.system.Audit.ReadPageWithTimeout(query, auditReadTimeout)
 	if err == nil && audit.IsWithoutGaps(query, page, version) {
-		return s.shards.describeAuditPage(ctx, page, time.Time{})
+		return s.shards.describeAuditPage(ctx, omitLaterDeletion(page, version), time.Time{})
 	}
 	pages := s.shards.fetchAuditPages(ctx, query)
 	page = audit.MergePages(query, pages)
-	response, err := s.shards.describeAuditPage(ctx, page, time.Time{})
+	response, err := s.shards.describeAuditPage(ctx, omitLaterDeletion(page, version), time.Time{})
 	if err == nil && !audit.IsWithoutGaps(query, page, version) {
 		markIncomplete(response, pages, []int{model.ShardOfID(query.TenantId)}, time.Time{})
 	}
 	return response, err
+}
+
+// omitLaterDeletion returns a tenant's page without a deletion after version, at which the tenant's name was resolved.
+func omitLaterDeletion(page *commandv1.AuditPage, version uint64) *commandv1.AuditPage {
+	entries := slices.DeleteFunc(slices.Clone(page.GetEntries()), func(entry *commandv1.AuditEntry) bool {
+		return entry.GetVersion() > version && audit.IsTenantDeletion(entry)
+	})
+	return &commandv1.AuditPage{Entries: entries, NextCursor: page.GetNextCursor()}
 }
 
 // ListAllAuditRecords implements ClusterService.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
@@ -58,7 +60,10 @@ func startWrappedControllers(
 			Logger:        slog.New(slog.DiscardHandler),
 		}, feed.NewSource(feed.SourceConfig{}))
 		require.NoError(t, err)
-		nodes.Go(func() { assert.NoError(t, node.Run(t.Context())) })
+		store, err := audit.Open(vfs.NewMem(), "/audit")
+		require.NoError(t, err)
+		shards.SetAuditStore(store)
+		nodes.Go(func() { assert.NoError(t, errors.Join(node.Run(t.Context()), store.Close())) })
 		controllers = append(controllers, shards)
 	}
 	for _, shards := range controllers {

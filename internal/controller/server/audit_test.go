@@ -1,0 +1,33 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/token"
+	"fathom.example/fathom/internal/model/feature"
+)
+
+func TestAuditListOmitsADeletionThatFollowsTheLookupOfItsTenant(t *testing.T) {
+	shards := startControllerAtVersion(t, feature.Latest)
+	newCreationFunc(t, shards)("acme", "creation")
+	summary, _ := shards.tenantShards[1].FindSummary("acme")
+	// The store has the entry and the catalog still has the tenant, as if the deletion were applied between their reads.
+	deletion := &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}
+	shards.system.Audit.Append(&commandv1.AuditEntry{
+		TenantId: summary.ID, Version: 2, UnixMs: time.Now().UnixMilli(),
+		Content: mustMarshal(&fathomv1.WriteRequest{Operations: []*fathomv1.Operation{deletion}}),
+	})
+	var response *fathomv1.ListAuditRecordsResponse
+	retryCall(t, func() (err error) {
+		ctx := newCallContext(t.Context(), token.InitialID)
+		response, err = (&networkService{shards: shards}).ListAuditRecords(ctx, &fathomv1.ListRequest{Tenant: "acme"})
+		return err
+	})
+	require.Len(t, response.Records, 1)
+	require.Equal(t, "create_tenant", response.Records[0].Operation)
+}
