@@ -119,3 +119,27 @@ func TestHeldFragmentsOfRemovedPortAreCounted(t *testing.T) {
 	host.startSession(agenttest.BuildSlice(startVersion+1, gateways))
 	require.EqualValues(t, 1, host.getCounter("dropped_port_inactive"))
 }
+
+func TestFragmentBeyondTheLongestDatagramIsDropped(t *testing.T) {
+	const capacity = (geneve.TenantMTU - packet.IPv4HeaderLength) &^ 7
+	for offset, expectedCount := range map[int]int{1<<16 - capacity: 0, 1<<16 - 2*capacity: 2} {
+		host := newHost(t, clientHostAddress, client)
+		last := buildFragmentable(1, 53, geneve.TenantMTU+100)
+		host.send(client, splitDatagram(t, last, 100)[0])
+		require.Len(t, host.takeDatagrams(), 1)
+
+		binary.BigEndian.PutUint16(last[6:], uint16(offset>>3))
+		host.send(client, last)
+		require.Equal(t, expectedCount, len(host.takeDatagrams()), "offset %d", offset)
+	}
+}
+
+func TestFragmentsThatTheHostMakesCountTowardsThePacketRate(t *testing.T) {
+	host := newHost(t, clientHostAddress, client)
+	host.setRateLimit(11, 0, 100)
+	for id := range uint16(1000) {
+		host.send(client, buildFragmentable(id, 53, 8900))
+		host.advance(10 * time.Millisecond)
+	}
+	require.InDelta(t, 1025, host.getCounter("sent_gateway_packets"), 10, "10 s and the burst")
+}

@@ -49,10 +49,14 @@ func (r *rateLimiter) admit(now Time, port *sessionv1.Port, packets [][]byte, co
 		if r.bits.level >= maxBitCount || r.packets.level >= maxPacketCount {
 			return packets[:index]
 		}
-		r.bits.level += float64(8 * len(data))
-		r.packets.level++
+		r.chargePackets(1, len(data))
 	}
 	return packets
+}
+
+func (r *rateLimiter) chargePackets(packetCount, byteCount int) {
+	r.bits.level += float64(8 * byteCount)
+	r.packets.level += float64(packetCount)
 }
 
 // drain lowers the level by elapsed at ratePerSecond, and returns the bucket's capacity. The rate 0 is no limit.

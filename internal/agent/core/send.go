@@ -99,6 +99,9 @@ func (s *sender) fragmentAndTransmit(
 		fragment, offset = packet.AppendIPv4Fragment(make([]byte, 0, p.MTU), run[0], info, offset, p.MTU)
 		fragments = append(fragments, fragment)
 	}
+	if hasRateLimit(p.Message) {
+		p.limiter.chargePackets(len(fragments)-1, countBytes(fragments)-info.Length)
+	}
 	return s.transmit(now, p, fragments, info, traffic, output)
 }
 

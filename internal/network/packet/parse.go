@@ -5,6 +5,7 @@ package packet
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"net/netip"
 )
 
@@ -109,6 +110,10 @@ func (info *Info) Parse(data []byte) error {
 		return ErrTruncated
 	}
 	if !info.HasTransportHeader() {
+		// If a fragment beyond the longest datagram were split, the offset of a part could wrap around to 0.
+		if int(info.FragmentOffset)+info.Length-info.TransportOffset > math.MaxUint16 {
+			return ErrMalformed
+		}
 		// An offset inside the fixed TCP header could overwrite the flags of the first fragment.
 		if info.Protocol == ProtocolTCP && info.FragmentOffset < 16 {
 			return ErrMalformed
