@@ -42,9 +42,10 @@ func (d *Device) attachProgram() error {
 		return err
 	}
 	d.resources = append(d.resources, program)
-	attachment, err := link.AttachXDP(link.XDPOptions{Program: program, Interface: d.link.Index})
+	// In generic mode the program runs after receive offload, and cannot tell a frame of several datagrams from one of one.
+	attachment, err := link.AttachXDP(link.XDPOptions{Program: program, Interface: d.link.Index, Flags: link.XDPDriverMode})
 	if err != nil {
-		return fmt.Errorf("attach XDP program at MTU %d: %w", d.link.MTU, err)
+		return fmt.Errorf("attach XDP program to %s, whose driver must support XDP at MTU %d: %w", d.link.Name, d.link.MTU, err)
 	}
 	d.resources = append(d.resources, attachment)
 	return nil

@@ -264,3 +264,9 @@ func TestSocketWithoutTransmitQueueLeavesDatagramsToTheKernel(t *testing.T) {
 	require.True(t, f.device.Sockets[0].Send(f.host.Address(), []byte{1}))
 	require.False(t, f.device.Sockets[1].Send(f.host.Address(), []byte{1}))
 }
+
+func TestInterfaceWhoseDriverLacksXDPIsRefused(t *testing.T) {
+	newFixture(t).runScript("ip link add bridge0 up type bridge; ip address add 198.18.0.2/24 dev bridge0")
+	_, err := Open("bridge0", netip.MustParseAddrPort("198.18.0.2:6081"))
+	require.ErrorIs(t, err, unix.EOPNOTSUPP)
+}
