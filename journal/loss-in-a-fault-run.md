@@ -1,6 +1,6 @@
-# One seed of `faults.yaml` loses packets without an exemption
+# Hosts that suspected their working gateways lost packets to a dead one
 
-**Found by** a model running fresh seeds on 32 uncontended cores. **Open.**
+**Found by** a model running fresh seeds on 32 uncontended cores.
 
 ```sh
 fathom-bench run workloads/faults.yaml --scale 0.02 --duration 120s --seed 5520917
@@ -8,6 +8,14 @@ fathom-bench run workloads/faults.yaml --scale 0.02 --duration 120s --seed 55209
 
 0e6caa5 lost 33 and 25 packets in two valid runs, and a2b6ac0 lost 37 in one. Nearly all that were listed were sent within half a second from 108.7 s on, between many different hosts.
 
-**Cause.** Not traced. The log has the kill of a gateway at 113.7 s on its own clock, which includes the setup, while a frontend and a controller return from faults.
+**Cause.** A gateway failed, and a frontend fell silent within 0.5 s. I first guessed that hosts noticed that silence too late. A build that logged each packet's gateway showed two other causes:
 
-No fix was tried, and no test shows it.
+- A silent frontend makes a host suspect the gateway of its zone, and an idle host keeps a suspicion until its next packet or check. After two such silences, both working gateways were
+  suspected. The host sent its next packet to the dead one as a fallback, although the probes that this packet caused were answered at once.
+- In a shorter workload, a flow of 200 packets/s started before its host had checked the dead gateway. The host kept four packets to send them again, and lost the next 23.
+
+**Fix.** A host also keeps the packets that it sends to a fallback. If that has not answered after 50 ms and another gateway has, they are sent again. It keeps up to 256, at the price of one probe for all.
+
+**Tests.** `TestPacketToAFallbackGatewayIsForwardedOnce`, `TestBusyFlowThatStartsBesideASilentFrontendLosesNothing`.
+
+**Cost.** A packet can arrive twice if its gateway was only slow.

@@ -22,7 +22,7 @@ func (ps *pathSelector) sendToGateway(now Time, header *geneve.Header, run [][]b
 		return false
 	}
 	selected := s.selectGateway(flowHash)
-	s.keepUnconfirmed(now, selected, header, run, flowHash)
+	isFirstKept := s.keepUnconfirmed(now, selected, header, run, flowHash)
 	l := &selected.liveness
 	// A relayed message means that a direct path is silent, which is evidence of failed subpaths.
 	l.comparesAllSubpaths = header.Control == geneve.ControlRelay
@@ -39,6 +39,10 @@ func (ps *pathSelector) sendToGateway(now Time, header *geneve.Header, run [][]b
 	ps.sendDatagrams(selected.address, header, run, output)
 	s.budget.addPackets(len(run))
 	ps.probeCandidates(now, output)
+	// Packets to a failed gateway carry no request. Its answer to a probe keeps them from being sent twice.
+	if isFirstKept && selected.state == gatewayFailed && l.requestedAt != now && s.budget.takeProbe() {
+		ps.probeGateway(now, selected, l.takeProbe(now), output)
+	}
 	return true
 }
 

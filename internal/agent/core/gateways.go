@@ -171,8 +171,8 @@ func (s *gatewaySelector) selectActive(now Time) {
 		s.active = append(s.active, s.selectFallbackGateway())
 	}
 	for index := range s.pool {
-		if len(s.pool[index].unconfirmed) > 0 && !s.isInUse(index) {
-			s.resendAt = now
+		if resendAt := s.pool[index].getResendTime(); resendAt != 0 && !s.isInUse(index) {
+			s.resendAt = getEarlier(s.resendAt, max(now, resendAt))
 		}
 	}
 }

@@ -2,12 +2,13 @@ package core
 
 import (
 	"bytes"
+	"slices"
 
 	"fathom.example/fathom/internal/network/geneve"
 )
 
-// maxUnconfirmedPacketCount bounds the packets that are kept for one gateway.
-const maxUnconfirmedPacketCount = 4
+// maxUnconfirmedPacketCount bounds the packets that are kept for one gateway. It covers 2,000 packets/s until the timeout.
+const maxUnconfirmedPacketCount = 256
 
 // unconfirmedPacket is a copy of a packet that was sent to a gateway which has not answered since.
 type unconfirmedPacket struct {
@@ -18,20 +19,36 @@ type unconfirmedPacket struct {
 }
 
 // keepUnconfirmed copies the first packets after a pause in the traffic, while a silent frontend cannot announce that g has
-// failed. The host then finds that out by these packets, however long ago it happened, and need not lose them for it.
-func (s *gatewaySelector) keepUnconfirmed(now Time, g *gateway, header *geneve.Header, run [][]byte, flowHash uint32) {
-	if !s.isFrontendSilent || header.Control != geneve.ControlNone || g.state == gatewayFailed {
-		return
+// failed, or g is only a fallback. The host then finds a working gateway by these packets, and need not lose them for it.
+// It returns true if run is the first that is kept.
+func (s *gatewaySelector) keepUnconfirmed(now Time, g *gateway, header *geneve.Header, run [][]byte, flowHash uint32) (isFirst bool) {
+	isFallback := g.state != gatewayUp && s.lacksPreferredGateway() && len(s.pool) > 1
+	if !s.isFrontendSilent && !isFallback || header.Control != geneve.ControlNone {
+		return false
 	}
-	if len(g.unconfirmed) > 0 || now-g.liveness.sentAt > maxBusyPacketGap {
-		for _, payload := range run[:min(len(run), maxUnconfirmedPacketCount-len(g.unconfirmed))] {
-			g.unconfirmed = append(g.unconfirmed, unconfirmedPacket{*header, bytes.Clone(payload), flowHash, now})
-		}
+	if len(g.unconfirmed) > 0 && now-g.unconfirmed[0].sentAt >= sparseAnswerTimeout {
+		g.unconfirmed = nil
 	}
+	isFirst = len(g.unconfirmed) == 0
+	if isFirst && now-g.liveness.sentAt <= maxBusyPacketGap {
+		return false
+	}
+	for _, payload := range run[:min(len(run), maxUnconfirmedPacketCount-len(g.unconfirmed))] {
+		g.unconfirmed = append(g.unconfirmed, unconfirmedPacket{*header, bytes.Clone(payload), flowHash, now})
+	}
+	return isFirst
 }
 
-// resendUnconfirmed sends the kept packets of the gateways that are out of use through one that works. Each costs a probe,
-// because the gateways may only be congested.
+// getResendTime returns the time at which the answer to the kept packets is overdue, or 0 if there are none.
+func (g *gateway) getResendTime() Time {
+	if len(g.unconfirmed) == 0 {
+		return 0
+	}
+	return g.unconfirmed[0].sentAt + minAnswerTimeout
+}
+
+// resendUnconfirmed sends the kept packets of the gateways that are out of use through one that works. That costs a probe for
+// each gateway, because it may only be congested.
 func (ps *pathSelector) resendUnconfirmed(now Time, output Output) {
 	s := &ps.gateways
 	for index := range s.pool {
@@ -39,9 +56,15 @@ func (ps *pathSelector) resendUnconfirmed(now Time, output Output) {
 		if s.isInUse(index) {
 			continue
 		}
-		for _, kept := range failed.unconfirmed {
-			isUseful := now-kept.sentAt < sparseAnswerTimeout && s.selectGateway(kept.flowHash).state != gatewayFailed
-			if isUseful && s.budget.takeProbe() {
+		if resendAt := failed.getResendTime(); resendAt > now {
+			s.resendAt = getEarlier(s.resendAt, resendAt)
+			continue
+		}
+		useful := slices.DeleteFunc(failed.unconfirmed, func(kept unconfirmedPacket) bool {
+			return now-kept.sentAt >= sparseAnswerTimeout || s.selectGateway(kept.flowHash).state == gatewayFailed
+		})
+		if len(useful) > 0 && s.budget.takeProbe() {
+			for _, kept := range useful {
 				ps.sendToGateway(now, &kept.header, [][]byte{kept.payload}, kept.flowHash, output)
 			}
 		}

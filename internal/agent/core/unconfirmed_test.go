@@ -1,9 +1,11 @@
 package core_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
@@ -41,4 +43,32 @@ func TestSparseFlowsLoseNothingWhenAGatewayFailsWithTheFrontend(t *testing.T) {
 		require.Equal(t, 1, forwardedCount, "source port %d", sourcePort)
 	}
 	require.Equal(t, 1, lostCount)
+}
+
+// countForwardedPackets returns how many packets have reached a gateway.
+func (u *testUnderlay) countForwardedPackets() int { return len(u.data) - len(u.lostData) }
+
+func TestBusyFlowThatStartsBesideASilentFrontendLosesNothing(t *testing.T) {
+	u := newTestUnderlay(t)
+	u.isLost = func(datagram transit) bool { return datagram.destination == gateways[0] }
+	u.clientHost.HandleFrontendSilence(u.clientHost.now)
+	u.runFlows(time.Second, 5*time.Millisecond, 4)
+	require.NotEmpty(t, u.lostData)
+	require.Equal(t, 800, u.countForwardedPackets())
+}
+
+func TestPacketToAFallbackGatewayIsForwardedOnce(t *testing.T) {
+	for _, suspectedIndexes := range [][]uint32{{0, 1}, {0, 1, 2}} {
+		for _, dead := range append(gateways[:3:3], netip.AddrPort{}) {
+			u := newTestUnderlay(t)
+			u.isLost = func(datagram transit) bool { return datagram.destination == dead }
+			pool := agenttest.BuildGatewayPool(gateways[:3]...)
+			pool.PreferredCount = 2
+			pool.CheckIntervalMs = uint32(time.Hour.Milliseconds()) * 24
+			pool.SuspectedIndexes = suspectedIndexes
+			u.clientHost.apply(&sessionv1.Update{Gateways: pool})
+			u.runFlows(3*time.Second, time.Second, 1)
+			assert.Equal(t, 3, u.countForwardedPackets(), "suspected %v, dead %v", suspectedIndexes, dead)
+		}
+	}
 }
