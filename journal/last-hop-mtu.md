@@ -10,4 +10,4 @@
 
 **Cost.** One padded datagram per subpath and 100 ms during a detour.
 
-**Incomplete.** A second tester found that a peer with the same fault was chosen; its probe is now padded too. Two cases are open: a long packet that always follows a short one within 100 ms is never checked, and a host does not check the length of a sparse flow's first hop.
+**Incomplete.** A second tester found that a peer with the same fault was chosen; its probe is now padded too. [Three more cases](short-checks-hide-small-mtu.md) followed.

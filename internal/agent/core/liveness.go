@@ -51,6 +51,9 @@ type subpath struct {
 	sentLength int
 	// uncheckedCount counts the packets since the last request; runLength only those since a silence of tailProbeDelay.
 	uncheckedCount, runLength int
+	// skippedAt and skippedLength describe a long packet that carried no request because a shorter one was unanswered.
+	skippedAt     Time
+	skippedLength int
 }
 
 // getDeadline returns the time of the subpath's next probe or timeout, or 0.
@@ -58,6 +61,8 @@ func (s *subpath) getDeadline() Time {
 	switch {
 	case s.unansweredSince != 0 && s.step < timeoutStep:
 		return s.stepAt
+	case s.unansweredSince == 0 && s.skippedLength != 0:
+		return s.skippedAt + tailProbeDelay
 	case s.unansweredSince == 0 && s.runLength >= tailProbePacketCount:
 		return s.sentAt + tailProbeDelay
 	}
@@ -145,14 +150,17 @@ func (l *liveness) findConfirmedSubpath(index uint8) (confirmedIndex uint8, isFo
 // recordPackets records a run of data packets, and returns true if the first is to carry a request. Sparse traffic
 // carries one at least every sparseInterval.
 func (l *liveness) recordPackets(now Time, index uint8, run [][]byte, sparseInterval time.Duration) (isRequest bool) {
-	length := len(run[0])
+	length := min(len(run[0]), len(probePadding))
 	s := l.getSubpath(index)
 	isSparseRequest := s.unansweredSince == 0 && len(run) == 1 && now-l.sentAt > maxBusyPacketGap && sparseInterval != 0
 	switch {
 	case s.unansweredSince != 0:
 		l.endSparseTimeout(s)
 		isRequest = s.step > 0 && length >= s.requestedLength && now-s.requestedAt >= l.roundTrip.getAnswerTimeout()/4
-	case s.confirmedAt == 0:
+		if length > max(s.requestedLength, s.skippedLength, maxShortProbeLength) {
+			s.skippedAt, s.skippedLength = now, length
+		}
+	case s.confirmedAt == 0, length > max(s.confirmedLength, maxShortProbeLength):
 		isRequest = true
 	case now-s.confirmedAt >= confirmInterval:
 		isRequest = now-s.sentAt <= maxBusyPacketGap ||
@@ -164,7 +172,7 @@ func (l *liveness) recordPackets(now Time, index uint8, run [][]byte, sparseInte
 	}
 	s.runLength += len(run)
 	s.uncheckedCount += len(run)
-	s.sentLength = min(length, len(probePadding))
+	s.sentLength = length
 	s.sentAt = now
 	l.sentAt = now
 	if isRequest {
@@ -199,6 +207,9 @@ func (l *liveness) recordRequest(now Time, s *subpath, length int) {
 		s.unansweredSince = now.Truncate(time.Microsecond) // That is the resolution of tokens.
 		s.requestedLength = length
 		s.stepAt = now + l.roundTrip.getAnswerTimeout()
+		if length >= s.skippedLength {
+			s.skippedLength = 0
+		}
 	}
 	s.uncheckedCount = 0
 	s.runLength = 0
@@ -232,7 +243,7 @@ func (l *liveness) handleDeadline(now Time, sendProbe func(probe)) {
 		switch {
 		case deadline == 0 || deadline > now:
 		case s.unansweredSince == 0:
-			l.recordRequest(now, s, s.sentLength)
+			l.recordRequest(now, s, max(s.sentLength, s.skippedLength))
 			sendProbe(probe{index, s.requestedLength})
 		default:
 			l.advanceStep(now, index, sendProbe)

@@ -116,7 +116,10 @@ func (t *hostTable) recordProbeAnswer(now time.Time, host, peer netip.AddrPort, 
 func (f *Forwarder) selectLastHop(now time.Time, permitted *job) netip.AddrPort {
 	header := &permitted.header
 	host := permitted.verdict.nextHop
-	isSuspected := f.gateway.hosts.selectSubpath(now, header, host, len(permitted.datagram)-geneve.HeaderLength)
+	isSuspected, paddedLength := f.gateway.hosts.selectSubpath(now, header, host, len(permitted.datagram)-geneve.HeaderLength)
+	if paddedLength != 0 {
+		f.sendCheckSeparately(header, host, paddedLength)
+	}
 	if !isSuspected || header.HopCount > maxDetourHopCount {
 		return host
 	}
@@ -133,14 +136,21 @@ func (f *Forwarder) selectLastHop(now time.Time, permitted *job) netip.AddrPort 
 		return host
 	}
 	if header.Flags&geneve.FlagConfirm != 0 {
-		f.sendControl(&geneve.Header{
-			Control: geneve.ControlDetour, Flags: geneve.FlagConfirm,
-			GatewayToken: header.GatewayToken, SubpathIndex: header.SubpathIndex,
-		}, host, make([]byte, f.gateway.hosts.padCheck(now, host, header.GatewayToken)))
+		f.sendCheckSeparately(header, host, f.gateway.hosts.padCheck(now, host, header.GatewayToken))
 	}
 	f.Counters.Passed.Add(1)
-	header.Flags &^= geneve.FlagConfirm | geneve.VerdictFlags
+	header.Flags &^= geneve.VerdictFlags
 	header.Version = permitted.request.version
 	header.SubpathIndex = 0 // The probe has taken this subpath.
 	return confirmed
+}
+
+// sendCheckSeparately moves the check of header to a message with a body of length bytes.
+func (f *Forwarder) sendCheckSeparately(header *geneve.Header, host netip.AddrPort, length uint16) {
+	f.sendControl(&geneve.Header{
+		Control: geneve.ControlDetour, Flags: geneve.FlagConfirm,
+		GatewayToken: header.GatewayToken, SubpathIndex: header.SubpathIndex,
+	}, host, make([]byte, length))
+	header.Flags &^= geneve.FlagConfirm
+	header.GatewayToken = 0
 }

@@ -35,6 +35,8 @@ type gatewayPool struct {
 	isHostSilent bool
 	// omitsRequests keeps the source host from requesting confirmation, as it may for sparse traffic.
 	omitsRequests bool
+	// The host's answers wait in delayedAnswers unless that is nil.
+	delayedAnswers []message
 	// lastHops has the gateway of each delivered packet.
 	lastHops []netip.AddrPort
 }
@@ -68,6 +70,10 @@ func (p *gatewayPool) transmitMessage(source netip.AddrPort, sent message) {
 	case p.isHostSilent:
 	case sent.header.Flags&geneve.FlagConfirm != 0:
 		sent.header = geneve.Header{Control: geneve.ControlHostReply, GatewayToken: sent.header.GatewayToken}
+		if p.delayedAnswers != nil {
+			p.delayedAnswers = append(p.delayedAnswers, sent)
+			return
+		}
 		p.transmitMessage(destination, sent)
 	case sent.header.Control == geneve.ControlDetour:
 		sent.header.HopCount = 0
@@ -178,5 +184,32 @@ func TestLongPacketsLeaveALastHopWithASmallMTU(t *testing.T) {
 		p.cutGateways = nil
 		sendRounds(2)
 		require.Equal(t, poolAddresses[:1], slices.Compact(sendRounds(10)), "the detour ends")
+	}
+}
+
+func TestLongPacketThatCloselyFollowsShortOnesGetsADetour(t *testing.T) {
+	for _, isAnswerDelayed := range []bool{false, true} {
+		p := newGatewayPool(t)
+		p.omitsRequests = true
+		p.minCutLength = 1250
+		sendBursts := func(count int) (deliveredCount int) {
+			for range count {
+				if isAnswerDelayed {
+					p.delayedAnswers = []message{}
+				}
+				p.paddingLength = 0
+				p.sendPackets(1, time.Second)
+				p.paddingLength = 1300
+				deliveredCount += len(p.sendPackets(1, time.Millisecond))
+				for _, answer := range p.delayedAnswers {
+					p.transmitMessage(serverHost.UnderlayAddress, answer)
+				}
+			}
+			return deliveredCount
+		}
+		require.Equal(t, 3, sendBursts(3))
+		p.cutGateways = poolAddresses[:1]
+		sendBursts(5)
+		require.Equal(t, 50, sendBursts(50), "isAnswerDelayed %v", isAnswerDelayed)
 	}
 }

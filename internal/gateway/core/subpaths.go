@@ -27,6 +27,8 @@ type subpath struct {
 	checkedAt uint32
 	// checkedLength is the length of the payload that carried that check.
 	checkedLength uint16
+	// skippedLength is that of a long payload that carried no check because a shorter one was unanswered, or 0.
+	skippedLength uint16
 	// indexOffset is added to the requested index.
 	indexOffset uint8
 	// timeoutCount counts the consecutive timeouts, up to unansweredTimeoutCount.
@@ -40,8 +42,11 @@ func (s *subpath) getToken(requestedIndex uint8) uint16 {
 }
 
 // selectSubpath replaces the sender's subpath and request for confirmation in header with those for the hop to host.
-// length is that of the payload. It returns true if host may need a detour.
-func (t *hostTable) selectSubpath(now time.Time, header *geneve.Header, host netip.AddrPort, length int) (isSuspected bool) {
+// length is that of the payload. isSuspected means that host may need a detour. paddedLength is 0 unless the payload
+// is too short for the check.
+func (t *hostTable) selectSubpath(
+	now time.Time, header *geneve.Header, host netip.AddrPort, length int,
+) (isSuspected bool, paddedLength uint16) {
 	isCheckDue := header.Flags&geneve.FlagConfirm != 0
 	header.Flags &^= geneve.FlagConfirm
 	header.GatewayToken = 0
@@ -49,7 +54,7 @@ func (t *hostTable) selectSubpath(now time.Time, header *geneve.Header, host net
 		header.Token = 0
 	}
 	if header.ReplyPort == 0 { // The sender does not spread its flows.
-		return false
+		return false, 0
 	}
 	paths, mutex := t.lockPaths(now, host)
 	defer mutex.Unlock()
@@ -65,18 +70,25 @@ func (t *hostTable) selectSubpath(now time.Time, header *geneve.Header, host net
 	}
 	// The receiver of a relayed message can be a gateway, which answers no check.
 	if header.Control == geneve.ControlNone {
-		isLonger := length > max(int(s.checkedLength), maxShortLength) && age >= subpathTimeoutMilliseconds
+		isLonger := length > max(int(s.checkedLength), maxShortLength)
 		isCheckDue = isCheckDue || isLonger || age >= subpathCheckMilliseconds
+		if isLonger {
+			s.skippedLength = max(s.skippedLength, uint16(length))
+		}
 	}
 	if isTimedOut || isCheckDue && !s.isUnanswered {
 		s.checkedAt = milliseconds
 		s.checkedLength = uint16(length)
+		if s.skippedLength > s.checkedLength && header.Control == geneve.ControlNone {
+			s.checkedLength, paddedLength = s.skippedLength, s.skippedLength
+		}
+		s.skippedLength = 0
 		s.isUnanswered = true
 		header.Flags |= geneve.FlagConfirm
 		header.GatewayToken = s.getToken(requestedIndex)
 	}
 	header.SubpathIndex = (requestedIndex + s.indexOffset) % geneve.SubpathCount
-	return s.timeoutCount > 0 || paths.detour != nil && paths.detour.isNeeded
+	return s.timeoutCount > 0 || paths.detour != nil && paths.detour.isNeeded, paddedLength
 }
 
 // recordAnswer ends the check with token. It ends the detour to host even if it is too late for that, but not if
