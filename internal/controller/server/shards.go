@@ -26,6 +26,7 @@ type Shards struct {
 	InitialUnderlayMTU int
 
 	controllerName string
+	dataDirectory  string
 	trust          *auth.Trust
 	node           *raftnode.Node
 	system         *machine.System
@@ -50,6 +51,7 @@ type tenantShard struct {
 func (s *Shards) Open(config raftnode.Config, publisher machine.Publisher) (node *raftnode.Node, err error) {
 	shardCount := config.Bootstrap.ShardCount
 	s.controllerName = config.Credentials.Identity().Name
+	s.dataDirectory = config.DataDirectory
 	s.trust = config.Credentials.Trust()
 	s.system = machine.NewSystem(shardCount, policyPublisher{publisher, s.trust})
 	s.tenantShards = make([]*tenantShard, shardCount)
