@@ -97,7 +97,7 @@ func (l *Link) Decode(frame []byte, batch *Batch) packet.DropReason {
 	case answer == nil:
 		return batch.addPacket(header.offloadHeader, data, &info)
 	}
-	reply, reason := answer(&request{link: l, port: port, sourceMAC: header.source, info: info, body: body})
+	reply, reason := answer(&request{link: l, port: port, sourceMAC: header.source, info: info, data: data, body: body})
 	if reply != nil {
 		batch.Replies = append(batch.Replies, buildFrame(header.source, header.etherType, reply))
 	}

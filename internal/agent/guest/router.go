@@ -33,8 +33,8 @@ type request struct {
 	port      *core.Port
 	sourceMAC MAC
 	info      packet.Info
-	// body follows the UDP or ICMP header.
-	body []byte
+	// data is the IP packet. body follows its UDP or ICMP header.
+	data, body []byte
 }
 
 // service returns the IP packet that answers a request, or nil, and the reason if the request is invalid.
@@ -42,7 +42,14 @@ type service func(*request) ([]byte, packet.DropReason)
 
 // findService returns the virtual router's service for a packet, or nil if the packet is to be forwarded.
 func findService(port *core.Port, sourceMAC MAC, info *packet.Info, body []byte) service {
-	if info.Protocol == packet.ProtocolTCP || info.IsFragment() || info.Length > max(maxRequestLength, port.MTU) {
+	if info.Protocol == packet.ProtocolTCP || info.Length > max(maxRequestLength, port.MTU) {
+		return nil
+	}
+	if info.IsFragment() {
+		mayBeEcho := info.IsEchoRequest() || info.IsICMP() && !info.HasTransportHeader()
+		if mayBeEcho && port != unboundPort && isRouterAddress(port, info.Destination) {
+			return answerEchoFragment
+		}
 		return nil
 	}
 	isUDP := info.Protocol == packet.ProtocolUDP
@@ -79,4 +86,8 @@ func refuseRequest(*request) ([]byte, packet.DropReason) { return nil, packet.Dr
 func answerEcho(r *request) ([]byte, packet.DropReason) {
 	info := &r.info
 	return packet.AppendEchoReply(nil, info.Destination, info.Source, info.EchoID, info.EchoSequence, r.body), packet.DropNone
+}
+
+func answerEchoFragment(r *request) ([]byte, packet.DropReason) {
+	return packet.BuildEchoReplyFragment(r.data, &r.info), packet.DropNone
 }
