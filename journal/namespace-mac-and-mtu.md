@@ -10,4 +10,7 @@
 
 **The first fix** applied everything at each start. A model testing it showed that this undid a guest's own MAC and deletions, which cuts off a VM that is bridged to the interface. The device's alias now has hashes of what was applied (`TestRestartKeepsTheGuestsOwnSettings`).
 
+A model reviewing that found two more faults. A device of a2b6ac0 kept MTU 1,340 (`TestUpgradeRaisesTheMTUOfAMigratedNamespace`). Its MAC stays, because it may be the guest's own and the agent
+learns any. And deliveries blocked on a mutex during the netlink call; they now wait in the queue for unknown MACs (`TestDeliveryDoesNotBlockDuringAChangeOfTheMAC`).
+
 **Cost.** 36 bytes of the alias. Without room for them, or for a device of an earlier release, the first port after a start counts as applied.

@@ -10,4 +10,4 @@
 
 **Rejected.** An open descriptor of the namespace would keep a deleted one alive.
 
-**Cost.** One search per second for a namespace that only a descriptor or another mount holds. The agent cannot configure that one.
+**Cost.** One search per minute, after a backoff (`TestSearchesForAnAbsentNamespaceBackOff`), for a namespace that only a descriptor or another mount holds. The agent cannot configure that one.

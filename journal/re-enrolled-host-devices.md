@@ -10,4 +10,7 @@
 
 **The first fix was wrong.** It accepted the devices of any agent that held no abstract socket address. A model testing the change showed that a retried detach then released the device of a restarting neighbor, or of a running one of the previous release. That agent kept writing to the device, so its next tenant got those packets.
 
-**Cost.** A refused attach or detach lists all devices once. A device is recognized only if an agent of this release has run with the old identity, and its namespace path leaves 17 bytes of the alias free.
+**Devices without the hash** (those of a2b6ac0, or with a very long namespace path) were refused at first. The agent now accepts one to which no packet socket was bound at its own start,
+and none is now, unless it has had a device of that port itself (`TestUnmarkedDevicesAreTakenOnlyFromAnAgentThatHasGone`). A short alias drops this hash last.
+
+**Cost.** A refused attach or detach lists all devices once. A command sent to the wrong agent of a machine can take the device of an a2b6ac0 agent that has been down since before the other's start.

@@ -4,7 +4,7 @@
 
 **Cause.** The agent deleted the address before adding it with the new prefix length. The kernel deletes an interface's routes with its last address.
 
-**Fix.** The agent adds first, and sets `promote_secondaries` so that a deletion takes no other address along. Linux cannot hold one IPv6 address with two prefix lengths or change the length, so the loopback interface holds it during its replacement. Where that is down, the address stays and an on-link route covers the larger subnet.
+**Fix.** The agent adds first, and sets `promote_secondaries` so that a deletion takes no other address along. Linux cannot hold one IPv6 address with two prefix lengths or change the length, so the loopback interface holds it during its replacement. That works while it is down, contrary to a first guess. Where it has IPv6 disabled, the address stays and an on-link route covers the larger subnet.
 
 **Test.** `TestGrownSubnetKeepsTheGuestsRoutes`.
 
@@ -12,4 +12,8 @@
 
 The second fix replaced every such address, and another tester saw guests with several select another source. Those keep their length now (`TestGrownSubnetKeepsTheGuestsSourceAddress`).
 
-**Cost.** The fault after a rollback remains for them, and where the loopback interface is down, until the agent is upgraded again.
+A model reviewing the code found that a loopback interface without IPv6 made every configuration fail, and that an agent killed during the replacement left the address there.
+The next configuration deletes it (`TestIPv6SubnetGrowsWhateverTheLoopbackInterfaceHas`, `TestInterruptedChangeOfAPrefixLengthIsCompleted`).
+
+**Open.** The fault after a rollback remains for addresses that keep their length, until the agent is upgraded again (`TestKnownIssueOneOfSeveralIPv6AddressesKeepsItsPrefixLength`).
+While such an address is replaced, Linux prefers any other of the interface as the source, so each growth would lose packets.

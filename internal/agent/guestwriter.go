@@ -39,7 +39,8 @@ type guestWriter struct {
 	countDrops func(reason packet.DropReason, count int)
 
 	// macMutex is held for reading from the lookup of a MAC until the write to it.
-	macMutex sync.RWMutex
+	macMutex       sync.RWMutex
+	isReplacingMAC bool
 
 	// waitingBytes is the size of waiting. It is written with mutex held.
 	waitingBytes atomic.Int64
@@ -65,7 +66,7 @@ func (w *guestWriter) writeDeliveries(deliveries []core.Delivery) {
 // writePackets neither blocks nor retains packets, and keeps their order.
 func (w *guestWriter) writePackets(encoder *guest.Encoder, packets [][]byte) {
 	if w.waitingBytes.Load() == 0 {
-		packets = w.writeUntilUnresolved(encoder, packets, w.neighbors.ResolveMAC)
+		packets = w.writeUntilUnresolved(encoder, packets, w.resolveMAC)
 	}
 	if len(packets) == 0 {
 		return
@@ -92,7 +93,7 @@ func (w *guestWriter) releasePackets() {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.writeWaitingPackets(w.neighbors.ResolveMAC)
+	w.writeWaitingPackets(w.resolveMAC)
 	if queries := w.neighbors.BuildQueries(); len(queries) > 0 && time.Since(w.queriedAt) >= minQueryInterval {
 		w.queriedAt = time.Now()
 		w.socket.WriteFrames(queries)
@@ -110,15 +111,28 @@ func (w *guestWriter) expirePackets() {
 	w.neighbors.ExpireQueries()
 }
 
-// replaceMAC is a device.MACReplacer. No packet is written during change, so none has the wrong destination.
+// replaceMAC is a device.MACReplacer. Packets wait during change as for an unknown MAC, and their senders do not block.
 func (w *guestWriter) replaceMAC(oldMAC, newMAC guest.MAC, change func() error) error {
+	w.setReplacingMAC(true)
+	err := change()
+	if err == nil {
+		w.neighbors.ReplaceMAC(oldMAC, newMAC)
+	}
+	w.setReplacingMAC(false)
+	w.releasePackets()
+	return err
+}
+
+func (w *guestWriter) setReplacingMAC(isReplacing bool) {
 	w.macMutex.Lock()
 	defer w.macMutex.Unlock()
-	if err := change(); err != nil {
-		return err
-	}
-	w.neighbors.ReplaceMAC(oldMAC, newMAC)
-	return nil
+	w.isReplacingMAC = isReplacing
+}
+
+// resolveMAC requires macMutex.
+func (w *guestWriter) resolveMAC(destination netip.Addr) (mac guest.MAC, isResolved bool) {
+	mac, isResolved = w.neighbors.ResolveMAC(destination)
+	return mac, isResolved && !w.isReplacingMAC
 }
 
 // macResolver is guest.NeighborTable.ResolveMAC.

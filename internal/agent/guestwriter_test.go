@@ -56,6 +56,11 @@ func newGuestWriter(link *guest.Link) (*guestWriter, *frameRecorder) {
 	return &guestWriter{neighbors: &link.Neighbors, socket: recorder, countDrops: func(packet.DropReason, int) {}}, recorder
 }
 
+func receiveGuestFrame(t *testing.T, link *guest.Link, guestMAC guest.MAC) {
+	frame := slices.Concat(make([]byte, 16), guestMAC[:], []byte{8, 0}, localPort.BuildUDP(2, remotePort, 1, 0))
+	require.Equal(t, packet.DropNone, link.Decode(frame, new(guest.Batch)))
+}
+
 func TestPacketWaitsForItsPortAndForTheGuestsMAC(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var link guest.Link
@@ -68,8 +73,7 @@ func TestPacketWaitsForItsPortAndForTheGuestsMAC(t *testing.T) {
 		require.Equal(t, []guest.MAC{broadcastMAC}, recorder.takeDestinations(), "an ARP request")
 
 		guestMAC := guest.MAC{2, 9}
-		frame := slices.Concat(make([]byte, 16), guestMAC[:], []byte{8, 0}, localPort.BuildUDP(2, remotePort, 1, 0))
-		require.Equal(t, packet.DropNone, link.Decode(frame, new(guest.Batch)))
+		receiveGuestFrame(t, &link, guestMAC)
 		writer.releasePackets()
 		require.Equal(t, []guest.MAC{guestMAC}, recorder.takeDestinations())
 	})

@@ -37,6 +37,7 @@ type portTable struct {
 	// owner and socketHash mark this agent's devices.
 	owner      uint64
 	socketHash uint32
+	orphans    *device.Orphans
 
 	// changeMutex serializes the creation of devices with the release of adopted ones, which another port can take.
 	// Everything else holds only the lock of its port, because a guest controls how long it takes or how often.
@@ -78,6 +79,9 @@ func (t *portTable) startHost() error {
 	if err != nil {
 		return err
 	}
+	if t.orphans, err = device.ListOrphans(t.owner, t.socketHash); err != nil {
+		slog.Warn("cannot list the devices of earlier enrollments", "error", err)
+	}
 	var restored []*attachment
 	for _, guestDevice := range devices {
 		if err := guestDevice.SetOwner(t.owner, t.socketHash); err != nil {
@@ -98,7 +102,7 @@ func (t *portTable) startHost() error {
 	}
 	for _, attached := range restored {
 		// Without a saved port, the first one that arrives is not the one for which the device was configured.
-		attached.configurer.formerPort.CompareAndSwap(nil, &core.Port{})
+		attached.configurer.formerPort.CompareAndSwap(nil, device.UnknownPort)
 		go attached.forwardFrames()
 	}
 	return nil
@@ -115,6 +119,7 @@ func (t *portTable) addAttachment(attached *attachment) error {
 		return err
 	}
 	t.attachments[portID] = attached
+	t.orphans.ExcludePort(portID)
 	slog.Info("port attached", "port_id", portID, "device", attached.device.Name(), "netns", attached.device.Namespace)
 	return nil
 }
@@ -187,7 +192,7 @@ func (t *portTable) attachPort(ctx context.Context, portID uint64, target device
 	if err != nil {
 		return err
 	}
-	if err = t.startAttachment(guestDevice, target); err != nil && isNew {
+	if err = t.startAttachment(guestDevice, target, isNew); err != nil && isNew {
 		return errors.Join(err, guestDevice.Remove())
 	}
 	return err
@@ -211,7 +216,7 @@ func (t *portTable) acquireDevice(portID uint64, target device.Target) (guestDev
 	if !errors.Is(err, device.ErrInUse) {
 		return guestDevice, true, err
 	}
-	orphan, searchErr := device.FindOrphan(t.owner, t.socketHash, portID)
+	orphan, searchErr := t.orphans.FindDevice(portID)
 	if orphan == nil || !orphan.HasTarget(target) || orphan.IsNamespaceReplaced() {
 		return nil, false, errors.Join(err, searchErr)
 	}
@@ -220,10 +225,13 @@ func (t *portTable) acquireDevice(portID uint64, target device.Target) (guestDev
 
 // startAttachment configures the guest after the socket is open and before the host delivers to it. The first
 // packets of neither direction are therefore lost.
-func (t *portTable) startAttachment(guestDevice *device.Device, target device.Target) error {
+func (t *portTable) startAttachment(guestDevice *device.Device, target device.Target, isNew bool) error {
 	attached, err := openAttachment(t.host, t.scheduler, guestDevice)
 	if err != nil {
 		return err
+	}
+	if !isNew {
+		attached.configurer.formerPort.Store(device.UnknownPort)
 	}
 	err = attached.configurer.applyRequest(target, t.getPort(guestDevice.PortID))
 	if err == nil {
@@ -244,6 +252,9 @@ func (t *portTable) startAttachment(guestDevice *device.Device, target device.Ta
 func (t *portTable) pollDevices(ctx context.Context, action func(*attachment)) {
 	for _, attached := range t.listAttachments() {
 		if !attached.pollDevice() {
+			if attached.socket.TakeCarrierChange() {
+				attached.configurer.scheduleConfiguration()
+			}
 			attached.configurer.repeatAfterFailure()
 			action(attached)
 			continue
@@ -266,19 +277,26 @@ func (t *portTable) detachPort(ctx context.Context, portID uint64) error {
 	if attached := t.getAttachment(portID); attached != nil {
 		return t.removeDevice(attached, "request")
 	}
-	orphan, err := device.FindOrphan(t.owner, t.socketHash, portID)
+	orphan, err := t.orphans.FindDevice(portID)
 	if orphan != nil {
+		defer t.lockIfAdopted(orphan)()
 		return orphan.Remove()
 	}
 	return cmp.Or(err, fmt.Errorf("port_id %d is %w", portID, errNotAttached))
 }
 
+// lockIfAdopted keeps other ports from taking guestDevice before its release is complete.
+func (t *portTable) lockIfAdopted(guestDevice *device.Device) (unlock func()) {
+	if !guestDevice.IsAdopted {
+		return func() {}
+	}
+	t.changeMutex.Lock()
+	return t.changeMutex.Unlock
+}
+
 // removeDevice ends an attachment with its device. It requires lockPort.
 func (t *portTable) removeDevice(attached *attachment, cause string) error {
-	if attached.device.IsAdopted {
-		t.changeMutex.Lock()
-		defer t.changeMutex.Unlock()
-	}
+	defer t.lockIfAdopted(attached.device)()
 	attached.pollDevice() // The device's counters end with it.
 	if err := attached.device.Remove(); err != nil {
 		return err

@@ -5,15 +5,19 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"fathom.example/fathom/test/knownissues"
 )
 
-func TestGrownSubnetKeepsTheGuestsRoutes(t *testing.T) {
+// startGrowingTenant returns an attached guest of a tenant whose two subnets can grow.
+func startGrowingTenant(t *testing.T) (*cluster, *guest) {
 	c := startCluster(t, "")
 	c.runFathom("tenant create growing --subnet 10.0.0.0/24,fd00::/64")
 	vm := c.hosts[0].createGuest("growing", 0, 10)
 	vm.attachNamespace()
+	return c, vm
+}
+
+func TestGrownSubnetKeepsTheGuestsRoutes(t *testing.T) {
+	c, vm := startGrowingTenant(t)
 	vm.run("echo 1 >/proc/sys/net/ipv6/conf/all/forwarding") // The guest now ignores router advertisements.
 	vm.run("ip route add 172.16.0.0/12 via 10.0.0.1 src 10.0.0.10 && ip route add fd77::/64 via fe80::1 dev eth0 src fd00::10")
 	c.runFathom("subnet update subnet-1 --tenant growing --prefix 10.0.0.0/23")
@@ -114,10 +118,7 @@ func TestRestartKeepsTheGuestsOwnSettings(t *testing.T) {
 }
 
 func TestGrownSubnetKeepsTheGuestsSourceAddress(t *testing.T) {
-	c := startCluster(t, "")
-	c.runFathom("tenant create growing --subnet 10.0.0.0/24,fd00::/64")
-	vm := c.hosts[0].createGuest("growing", 0, 10)
-	vm.attachNamespace()
+	c, vm := startGrowingTenant(t)
 	vm.run("ip address add fd00::11/64 dev eth0 nodad")
 	expected := vm.run("ip route get 2001:db8::1")
 	c.runFathom("subnet update subnet-2 --tenant growing --prefix fd00::/60 --wait")
@@ -125,18 +126,27 @@ func TestGrownSubnetKeepsTheGuestsSourceAddress(t *testing.T) {
 	require.Equal(t, expected, vm.run("ip route get 2001:db8::1"))
 }
 
+// downgradeAlias removes the fields that a2b6ac0 does not write.
+func downgradeAlias(t *testing.T, deviceName string) {
+	const expression = `s/,"(api|mac|addr|up)":[0-9]+//g; s/ *alias //p`
+	namespace{t: t}.run(`ip link set %[1]s alias "$(ip link show %[1]s | sed -En '%[2]s')"`, deviceName, expression)
+}
+
 func TestInactiveDeviceOfAnEarlierReleaseIsConfigured(t *testing.T) {
 	c := startCluster(t, "")
 	vm := c.hosts[0].startGuest(10)
 	name := vm.host.getStatus().Ports[0].Device
-	vm.run("ip -4 address flush dev eth0 && ip address add 10.0.0.10/24 dev eth0") // That release marks no address.
+	// That release marks no address.
+	vm.run("ip address flush dev eth0 scope global && ip address add 10.0.0.10/24 dev eth0 && ip address add fd00::10/64 dev eth0 nodad")
+	vm.run("ip address add 10.0.0.99/24 dev eth0 && ip address add fd00::99/64 dev eth0")
 	c.runFathom("port move %s --tenant acme --unbind --wait", vm.name)
 	require.NoError(t, c.Stop(vm.host.Name))
-	namespace{t: t}.run(`ip link set %[1]s alias "$(ip link show %[1]s | sed -En 's/,"(mac|addr)":[0-9]+//g; s/ *alias //p')"`, name)
+	downgradeAlias(t, name)
 	c.startProcesses(vm.host.Name)
 	c.runFathom("port update %s --tenant acme --address 10.0.0.11", vm.name)
 	c.runFathom("port move %s --tenant acme --host %s", vm.name, vm.host.Name)
 	vm.waitForSuccess("ip address | grep 10.0.0.11/")
-	addresses := vm.run("ip address")
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, addresses, "10.0.0.10/") })
+	vm.waitForSuccess("! ip address | grep -E '10.0.0.10/|fd00::10/'")
+	require.Regexp(t, "(?s)10.0.0.99/.*fd00::99/", vm.run("ip address"))
+	require.Contains(t, vm.run("ip route get 10.0.0.20"), "src 10.0.0.11")
 }

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -29,19 +30,29 @@ func convertPrefix(prefix netip.Prefix) *net.IPNet {
 	return &net.IPNet{IP: prefix.Addr().AsSlice(), Mask: net.CIDRMask(prefix.Bits(), prefix.Addr().BitLen())}
 }
 
+func makeHostPrefix(prefix netip.Prefix) netip.Prefix {
+	return netip.PrefixFrom(prefix.Addr(), prefix.Addr().BitLen())
+}
+
+func buildMark() *nl.RtAttr { return nl.NewRtAttr(addressProtocolAttribute, []byte{agentProtocol}) }
+
+func newAddressRequest() *nl.NetlinkRequest {
+	return nl.NewNetlinkRequest(unix.RTM_NEWADDR, unix.NLM_F_CREATE|unix.NLM_F_REPLACE|unix.NLM_F_ACK)
+}
+
 // addAddress adds prefix to link with agentProtocol, which package netlink cannot set.
 func addAddress(link netlink.Link, prefix netip.Prefix) error {
 	address := convertPrefix(prefix)
 	message := nl.NewIfAddrmsg(nl.GetIPFamily(address.IP))
 	message.Index = uint32(link.Attrs().Index)
 	message.Prefixlen = uint8(prefix.Bits())
-	request := nl.NewNetlinkRequest(unix.RTM_NEWADDR, unix.NLM_F_CREATE|unix.NLM_F_REPLACE|unix.NLM_F_ACK)
+	request := newAddressRequest()
 	request.AddData(message)
 	request.AddData(nl.NewRtAttr(unix.IFA_LOCAL, address.IP))
-	request.AddData(nl.NewRtAttr(addressProtocolAttribute, []byte{agentProtocol}))
+	request.AddData(buildMark())
 	if prefix.Addr().Is6() {
 		message.Flags = unix.IFA_F_NODAD
-	} else {
+	} else if !prefix.IsSingleIP() {
 		broadcast := slices.Clone(address.IP)
 		for index := range broadcast {
 			broadcast[index] |= ^address.Mask[index]
@@ -55,7 +66,7 @@ func addAddress(link netlink.Link, prefix netip.Prefix) error {
 			"net.ipv6.conf.default.disable_ipv6 to 1; set both to 0, or remove the port's IPv6 addresses", ErrUnusable)
 	case errors.Is(err, unix.EOPNOTSUPP):
 		return fmt.Errorf("IPv6 is %w: the kernel lacks it or was started with ipv6.disable=1", ErrUnusable)
-	case err != nil || prefix.Addr().Is4() || link.Attrs().Flags&net.FlagUp == 0:
+	case err != nil || prefix.Addr().Is4() || link.Attrs().Flags&(net.FlagUp|net.FlagLoopback) == 0:
 		return err
 	}
 	return waitForLocalRoute(prefix.Addr())
@@ -85,18 +96,33 @@ func changePrefixLengths(link netlink.Link, newPrefixes map[netip.Prefix]netip.P
 	}
 	const loopbackIndex = 1
 	loopback, err := netlink.LinkByIndex(loopbackIndex)
-	err = errors.Join(err, replaceOnLinkRoutes(link, subnets))
-	if err != nil || len(subnets) == 0 || loopback.Attrs().Flags&net.FlagUp == 0 || hasSeveralIPv6Addresses() {
+	if err == nil {
+		err = errors.Join(deleteHeldAddresses(loopback), replaceOnLinkRoutes(link, subnets))
+	}
+	if err != nil || len(subnets) == 0 || hasSeveralIPv6Addresses() {
 		return err
 	}
 	for oldPrefix, newPrefix := range newPrefixes {
-		held := netip.PrefixFrom(oldPrefix.Addr(), oldPrefix.Addr().BitLen())
-		if err := addAddress(loopback, held); err != nil {
+		held := makeHostPrefix(oldPrefix)
+		if err := addAddress(loopback, held); errors.Is(err, ErrUnusable) {
+			return nil // The loopback interface has no IPv6, so the on-link route stays.
+		} else if err != nil {
 			return err
 		}
 		err = errors.Join(err, deleteAddress(link, oldPrefix), addAddress(link, newPrefix), deleteAddress(loopback, held))
 	}
 	return errors.Join(err, replaceOnLinkRoutes(link, nil))
+}
+
+// deleteHeldAddresses deletes what an agent that was killed in changePrefixLengths has left on loopback.
+func deleteHeldAddresses(loopback netlink.Link) error {
+	addresses, err := listAddresses(loopback)
+	for _, address := range addresses {
+		if address.isMarked {
+			err = errors.Join(err, deleteAddress(loopback, address.prefix))
+		}
+	}
+	return err
 }
 
 // hasSeveralIPv6Addresses reports whether the namespace may select its source address by interface and order.
@@ -114,17 +140,57 @@ func deleteAddress(link netlink.Link, prefix netip.Prefix) error {
 	return nil
 }
 
-// listAddresses returns the addresses of link, each with whether it has agentProtocol.
-func listAddresses(link netlink.Link) (map[netip.Prefix]bool, error) {
+// interfaceAddress is an address as the kernel lists it.
+type interfaceAddress struct {
+	prefix       netip.Prefix
+	flags        uint32
+	hasBroadcast bool
+	// isMarked is true if it has agentProtocol.
+	isMarked bool
+	message  []byte
+}
+
+// isPrimary reports whether it is the IPv4 source address of its subnet.
+func (a *interfaceAddress) isPrimary() bool {
+	return a.prefix.Addr().Is4() && a.flags&unix.IFA_F_SECONDARY == 0
+}
+
+// matches reports whether the kernel takes prefix for the same address. For IPv6 it ignores the length.
+func (a *interfaceAddress) matches(prefix netip.Prefix) bool {
+	return a.prefix == prefix || a.prefix.Addr() == prefix.Addr() && prefix.Addr().Is6()
+}
+
+// addAgain adds or replaces the address with all its attributes, such as lifetimes that the guest set, and with added.
+func (a *interfaceAddress) addAgain(added ...*nl.RtAttr) error {
+	request := newAddressRequest()
+	request.AddRawData(a.message)
+	for _, attribute := range added {
+		request.AddRawData(attribute.Serialize())
+	}
+	_, err := request.Execute(unix.NETLINK_ROUTE, 0)
+	return err
+}
+
+// findAddress returns the element of addresses that matches prefix, or nil.
+func findAddress(addresses []interfaceAddress, prefix netip.Prefix) *interfaceAddress {
+	for index := range addresses {
+		if addresses[index].matches(prefix) {
+			return &addresses[index]
+		}
+	}
+	return nil
+}
+
+// listAddresses returns the addresses of link in the kernel's order, in which primary IPv4 addresses are first.
+func listAddresses(link netlink.Link) (addresses []interfaceAddress, err error) {
 	messages, err := repeatInterruptedDump(func() ([][]byte, error) {
 		request := nl.NewNetlinkRequest(unix.RTM_GETADDR, unix.NLM_F_DUMP)
 		request.AddData(nl.NewIfAddrmsg(netlink.FAMILY_ALL))
 		return request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWADDR)
 	})
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("list addresses: %w", err)
 	}
-	isMarked := map[netip.Prefix]bool{}
 	for _, encoded := range messages {
 		message := nl.DeserializeIfAddrmsg(encoded)
 		if int(message.Index) != link.Attrs().Index {
@@ -135,10 +201,15 @@ func listAddresses(link netlink.Link) (map[netip.Prefix]bool, error) {
 			return nil, err
 		}
 		address, _ := netip.AddrFromSlice(attributes[unix.IFA_ADDRESS].Value)
-		prefix := netip.PrefixFrom(address, int(message.Prefixlen))
-		isMarked[prefix] = slices.Equal(attributes[addressProtocolAttribute].Value, []byte{agentProtocol})
+		addresses = append(addresses, interfaceAddress{
+			prefix:       netip.PrefixFrom(address, int(message.Prefixlen)),
+			flags:        binary.NativeEndian.Uint32(attributes[unix.IFA_FLAGS].Value),
+			hasBroadcast: attributes[unix.IFA_BROADCAST].Value != nil,
+			isMarked:     slices.Equal(attributes[addressProtocolAttribute].Value, []byte{agentProtocol}),
+			message:      encoded,
+		})
 	}
-	return isMarked, nil
+	return addresses, nil
 }
 
 // enableAddressPromotion keeps the kernel from deleting, with an IPv4 address of link, the later ones of its subnet.

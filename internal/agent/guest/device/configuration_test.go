@@ -1,7 +1,6 @@
 package device
 
 import (
-	"net"
 	"net/netip"
 	"os"
 	"runtime"
@@ -22,12 +21,7 @@ func enterNewNamespace(t *testing.T) {
 }
 
 func TestAddedIPv6AddressReceivesAtOnce(t *testing.T) {
-	enterNewNamespace(t)
-	link := &netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: "guest", Flags: net.FlagUp}, PeerName: "host"}
-	require.NoError(t, netlink.LinkAdd(link))
-	require.NoError(t, netlink.LinkSetUp(link))
-	require.NoError(t, netlink.LinkSetUp(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: link.PeerName}}))
-
+	link := createGuestInterface(t)
 	address := netip.MustParseAddr("fd00::1")
 	for range 500 {
 		address = address.Next()

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -54,6 +55,8 @@ type Record struct {
 	// since. They are 0 in the record of an earlier release.
 	MACHash       uint32 `json:"mac,omitempty"`
 	AddressesHash uint32 `json:"addr,omitempty"`
+	// CarrierUpCount is the kernel's counter when the addresses were last set, or 0 if that is unknown.
+	CarrierUpCount uint32 `json:"up,omitempty"`
 	// IsAdopted marks a TAP device that existed before the attachment, and outlives it.
 	IsAdopted bool `json:"adopted,omitempty"`
 }
@@ -62,6 +65,9 @@ type Record struct {
 type Device struct {
 	Record
 	link netlink.Link
+	// After a search for the guest's namespace has failed, the next is at searchedAt plus searchInterval.
+	searchedAt     time.Time
+	searchInterval time.Duration
 }
 
 // Create sets up the device that attaches target to portID. port is nil if it is not bound to the host.
@@ -112,11 +118,16 @@ func (d *Device) Reuse(target Target) error {
 	return netlink.LinkSetAlias(d.link, d.encodeAlias())
 }
 
+// encodeAlias omits the optional fields for which a long namespace path leaves no room.
 func (d *Device) encodeAlias() string {
 	record := d.Record
 	alias, _ := json.Marshal(record) // A Record always encodes.
 	if len(alias) > maxAliasLength {
-		record.SocketHash, record.MACHash, record.AddressesHash = 0, 0, 0
+		record.MACHash, record.AddressesHash, record.CarrierUpCount = 0, 0, 0
+		alias, _ = json.Marshal(record)
+	}
+	if len(alias) > maxAliasLength {
+		record.SocketHash = 0
 		alias, _ = json.Marshal(record)
 	}
 	return string(alias)
@@ -141,7 +152,7 @@ func List(owner uint64) (devices []*Device, err error) {
 			return nil, fmt.Errorf("alias of device %q has format version %d: expected %d",
 				link.Attrs().Name, record.FormatVersion, formatVersion)
 		default:
-			devices = append(devices, &Device{record, link})
+			devices = append(devices, &Device{Record: record, link: link})
 		}
 	}
 	return devices, nil

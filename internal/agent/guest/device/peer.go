@@ -5,10 +5,17 @@ import (
 	"fmt"
 	"path/filepath"
 	"runtime"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
 	"golang.org/x/sys/unix"
+)
+
+// The interval between failed searches for a namespace doubles within these bounds, because each reads all processes.
+const (
+	minSearchInterval = time.Second
+	maxSearchInterval = time.Minute
 )
 
 var errNoPeer = fmt.Errorf("the namespace is %w: it does not hold the peer of the port's device", ErrUnusable)
@@ -44,17 +51,20 @@ func openNamespaceWithID(path string, expectedID int) (netns.NsHandle, error) {
 // findNamespace opens the namespace with id. It can outlive its recorded path, such as that of a process.
 func (d *Device) findNamespace(id int) (netns.NsHandle, error) {
 	namespace, err := openNamespaceWithID(d.Namespace, id)
-	if err == nil {
-		return namespace, nil
+	if err == nil || time.Since(d.searchedAt) < d.searchInterval {
+		return namespace, err
 	}
 	for _, pattern := range []string{"/run/netns/*", "/proc/[0-9]*/ns/net"} {
 		paths, _ := filepath.Glob(pattern) // The pattern is valid.
 		for _, path := range paths {
 			if found, err := openNamespaceWithID(path, id); err == nil {
+				d.searchInterval = 0
 				return found, nil
 			}
 		}
 	}
+	d.searchedAt = time.Now()
+	d.searchInterval = min(max(2*d.searchInterval, minSearchInterval), maxSearchInterval)
 	return netns.None(), err
 }
 

@@ -78,13 +78,16 @@ type Socket struct {
 	descriptor int
 	connection syscall.RawConn
 	linkIndex  int
+	release    *deferredRelease
 
 	// unsupportedCount counts the frames that the kernel could not pass to the socket since the last Poll.
 	unsupportedCount atomic.Uint64
 	// refusedCount counts the frames for which WriteFrames got an error since the last Poll.
 	refusedCount atomic.Uint64
 	// statistics is the device's at the last Poll.
-	statistics atomic.Pointer[netlink.LinkStatistics]
+	statistics         atomic.Pointer[netlink.LinkStatistics]
+	carrierUpCount     atomic.Uint32
+	hasRegainedCarrier atomic.Bool
 }
 
 // OpenSocket returns a socket on which the guest's frames queue from now on.
@@ -105,6 +108,7 @@ func (d *Device) OpenSocket() (*Socket, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("bind packet socket to device %q: %w", d.Name(), err), socket.Close())
 	}
+	socket.release = deferRelease(descriptor)
 	socket.Poll() // The device's earlier drops are not those of this socket.
 	return socket, nil
 }
@@ -177,4 +181,4 @@ func (s *Socket) DiscardFrames(buffer *ReadBuffer) (frameCount int, err error) {
 }
 
 // Close discards the queued frames.
-func (s *Socket) Close() error { return s.file.Close() }
+func (s *Socket) Close() error { return errors.Join(s.release.cancel(), s.file.Close()) }

@@ -1,9 +1,12 @@
 package device
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
@@ -26,9 +29,12 @@ func (s *Socket) Poll() (drops KernelDrops, isDeleted bool) {
 			drops.OverflowCount = int(queue.Drops)
 		}
 	})
-	link, err := netlink.LinkByIndex(s.linkIndex)
+	link, carrierUpCount, err := readLink(s.linkIndex)
 	if err != nil {
-		return drops, errors.As(err, new(netlink.LinkNotFoundError))
+		return drops, errors.Is(err, unix.ENODEV)
+	}
+	if previousCount := s.carrierUpCount.Swap(carrierUpCount); previousCount != 0 && previousCount != carrierUpCount {
+		s.hasRegainedCarrier.Store(true)
 	}
 	current := link.Attrs().Statistics
 	previous := s.statistics.Swap(current)
@@ -38,4 +44,25 @@ func (s *Socket) Poll() (drops KernelDrops, isDeleted bool) {
 		drops.UnreadCount = max(0, int(current.TxDropped-previous.TxDropped)-int(s.refusedCount.Swap(0)))
 	}
 	return drops, false
+}
+
+// TakeCarrierChange reports whether Poll has found since the last call that the link went down and came up again.
+func (s *Socket) TakeCarrierChange() bool { return s.hasRegainedCarrier.Swap(false) }
+
+// readLink is netlink.LinkByIndex, and also returns how often the link has gained its carrier.
+func readLink(index int) (link netlink.Link, carrierUpCount uint32, err error) {
+	message := nl.NewIfInfomsg(unix.AF_UNSPEC)
+	message.Index = int32(index)
+	request := nl.NewNetlinkRequest(unix.RTM_GETLINK, unix.NLM_F_ACK)
+	request.AddData(message)
+	answers, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWLINK)
+	if err != nil || len(answers) == 0 {
+		return nil, 0, cmp.Or[error](err, unix.ENODEV)
+	}
+	attributes, parseErr := nl.ParseRouteAttrAsMap(answers[0][message.Len():])
+	if value := attributes[unix.IFLA_CARRIER_UP_COUNT].Value; value != nil {
+		carrierUpCount = binary.NativeEndian.Uint32(value)
+	}
+	link, err = netlink.LinkDeserialize(nil, answers[0])
+	return link, carrierUpCount, errors.Join(parseErr, err)
 }
