@@ -2,12 +2,15 @@ package controller_test
 
 import (
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
@@ -52,16 +55,68 @@ func TestHostEnrolledAfterTheBackupDropsItsPortsAfterTheRestore(t *testing.T) {
 	waitUntil(t, func(collect *assert.CollectT) { require.Zero(collect, countVMs(t, simulator)) })
 }
 
-func TestCutOffHostRunsNoDeletedPortAfterItsFence(t *testing.T) {
+func setFirstHostFault(t *testing.T, simulator *simclient.Client, fault *simv1.HostFault) {
+	require.NoError(t, getError(simulator.SetHostFault(t.Context(), &simv1.SetHostFaultRequest{Hosts: []uint32{1}, Fault: fault})))
+}
+
+func TestHostWithoutFrontendForwardsForNoDeletedPortAfterItsFence(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1)
+	created := c.mustWrite(t, "acme", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1"), newPortCreation("db", "host-1"))
+	c.requireInForce(t, created)
+	simulator := c.newFirstSimulatorClient(t)
+	sendPings := func() *simv1.PingResponse {
+		response, err := simulator.Ping(t.Context(), &simv1.PingRequest{ReplyTimeout: int64(200 * time.Millisecond), Flow: newFlow(created, 20)})
+		require.NoError(t, err)
+		return response
+	}
+	heavyFlow := newFlow(created, 0)
+	heavyFlow.Id = 1
+	require.NoError(t, getError(simulator.StartFlows(t.Context(), &simv1.StartFlowsRequest{Flows: []*simv1.Flow{heavyFlow}})))
+	waitUntil(t, func(collect *assert.CollectT) { require.NotZero(collect, sendPings().ViaDirect) })
+
+	setFirstHostFault(t, simulator, &simv1.HostFault{CutControlIn: true, CutControlOut: true})
+	deletion := c.mustWrite(t, "acme", newPortDeletion("web"), newPortDeletion("db"))
+	var fence sync.WaitGroup
+	defer fence.Wait()
+	fence.Go(func() {
+		assert.NoError(t, getError(c.client.UpdateHost(t.Context(), &fathomv1.UpdateHostRequest{Name: "host-1", Fence: true})))
+	})
+	c.requireInForce(t, deletion)
+	require.Zero(t, sendPings().Received)
+}
+
+// newFlow returns a flow above the offload threshold between the two ports that created has made on host-1.
+func newFlow(created *fathomv1.WriteResponse, packetCount uint32) *simv1.Flow {
+	return &simv1.Flow{
+		Host: 1, PortId: created.Results[1].GetPort().GetId(), DestinationAddress: created.Results[2].GetPort().GetAddresses()[0],
+		PacketsPerSecond: 200, Size: 1000, PacketCount: packetCount, Echo: true,
+	}
+}
+
+func TestKnownIssueIsolatedHostRunsADeletedPortAfterItsFence(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1)
 	c.requireInForce(t, c.mustWrite(t, "acme", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1")))
 	simulator := c.newFirstSimulatorClient(t)
-	require.NoError(t, getError(simulator.SetHostFault(t.Context(), &simv1.SetHostFaultRequest{
-		Hosts: []uint32{1}, Fault: &simv1.HostFault{CutControlIn: true, CutControlOut: true},
-	})))
+	setFirstHostFault(t, simulator, &simv1.HostFault{CutControlIn: true, CutControlOut: true, CutDataIn: true, CutDataOut: true})
 	c.mustRunCommand(t, "host", "fence", "host-1")
 	c.requireInForce(t, c.mustWrite(t, "acme", newPortDeletion("web")))
 	vmCount := countVMs(t, simulator)
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, vmCount) })
+}
+
+func TestDrainedHostIsNotPendingAfterAllProcessesStopAtOnce(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1)
+	c.requireInForce(t, c.mustWrite(t, "acme", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1")))
+	deletion := c.mustWrite(t, "acme", newPortDeletion("web"))
+	c.requireInForce(t, deletion)
+	require.NoError(t, c.Kill("simhost-1", "frontend-1"))
+	// This write follows the wait's log entry, however long a slow disk has delayed that.
+	later := c.mustWrite(t, "acme", newPortCreation("unbound", ""))
+	require.NoError(t, c.Kill("controller-1"))
+	require.NoError(t, c.Start("frontend-1", "controller-1"))
+	require.NoError(t, c.WaitUntilReady(t.Context(), "frontend-1", "controller-1"))
+	c.requireInForce(t, later)
 }

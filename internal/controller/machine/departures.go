@@ -53,6 +53,11 @@ func (d *Departures) ListHosts(tenantID uint64) (hostIDs []uint64) {
 	return hostIDs
 }
 
+// HasTenant reports whether a port of the tenant has left a host at maxIndex or earlier.
+func (d *Departures) HasTenant(tenantID, maxIndex uint64) bool {
+	return slices.ContainsFunc(d.capture(), func(listed departure) bool { return listed.tenantID == tenantID && listed.index <= maxIndex })
+}
+
 // FindLast returns the latest departure from a host, or nil.
 func (d *Departures) FindLast(hostID uint64) *commandv1.Departure {
 	for _, listed := range slices.Backward(d.capture()) {
@@ -66,13 +71,17 @@ func (d *Departures) FindLast(hostID uint64) *commandv1.Departure {
 // Prune forgets the departures for which isSettled returns true, and all but the
 // latest of each tenant and host. It does not block the state machine meanwhile.
 func (d *Departures) Prune(isSettled func(hostID, index uint64) bool) {
+	d.removeMatching(func(listed departure) bool { return isSettled(listed.hostID, listed.index) })
+}
+
+func (d *Departures) removeMatching(isSettled func(departure) bool) {
 	d.rewriteMutex.Lock()
 	defer d.rewriteMutex.Unlock()
 	captured := d.capture()
 	var remaining []departure
 	isListed := map[[2]uint64]bool{}
 	for _, listed := range slices.Backward(captured) {
-		if key := [2]uint64{listed.tenantID, listed.hostID}; !isListed[key] && !isSettled(listed.hostID, listed.index) {
+		if key := [2]uint64{listed.tenantID, listed.hostID}; !isListed[key] && !isSettled(listed) {
 			remaining = append(remaining, listed)
 			isListed[key] = true
 		}
@@ -107,14 +116,15 @@ func (d *Departures) ListSettled(
 	return settled, firstIndex
 }
 
-// RemoveSettled applies a result of ListSettled. It has no effect if that is nil or belongs to another epoch.
+// RemoveSettled removes what settled describes. It has no effect if that is nil or belongs to another epoch.
 func (d *Departures) RemoveSettled(epoch uint64, settled *commandv1.SettledDepartures) {
 	if settled == nil || settled.Epoch != epoch {
 		return
 	}
-	d.Prune(func(hostID, index uint64) bool {
-		hostIndex, isListed := settled.HostIndexes[hostID]
-		return index < settled.EndIndex || isListed && index <= hostIndex
+	d.removeMatching(func(listed departure) bool {
+		hostIndex, isListed := settled.HostIndexes[listed.hostID]
+		return listed.index < settled.EndIndex || isListed && listed.index <= hostIndex ||
+			listed.tenantID == settled.TenantId && listed.index <= settled.TenantIndex
 	})
 }
 

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -83,21 +84,27 @@ type claimWatcher struct {
 // ClaimTable holds the frontends' settlements, so that a wait is a local comparison. It is safe for concurrent use.
 type ClaimTable struct {
 	published notify.Signal
-	startedAt time.Time
+	// linkStarted announces a change of linkCount.
+	linkStarted notify.Signal
 
 	mutex      sync.Mutex
 	byFrontend map[auth.Identity]*frontendClaims
 	byHost     map[uint64][]hostClaim
 	watchers   map[*claimWatcher]struct{}
+	// linkCount counts the frontends' links. A session that ended before a link's start may have left no claim.
+	linkCount uint64
+	// The hosts with an ID counter from firstObservedCounter on were enrolled after the start of the last link.
+	firstObservedCounter uint64
 }
 
 // NewClaimTable returns a table without claims.
 func NewClaimTable() *ClaimTable {
 	return &ClaimTable{
-		startedAt:  time.Now(),
 		byFrontend: map[auth.Identity]*frontendClaims{},
 		byHost:     map[uint64][]hostClaim{},
 		watchers:   map[*claimWatcher]struct{}{},
+
+		firstObservedCounter: math.MaxUint64,
 	}
 }
 
@@ -113,6 +120,9 @@ func (t *ClaimTable) ApplySettlement(frontend auth.Identity, settlement *queryv1
 		}
 		source = &frontendClaims{frontend: frontend}
 		t.byFrontend[frontend] = source
+		t.linkCount++
+		t.firstObservedCounter = math.MaxUint64
+		t.linkStarted.Broadcast()
 	}
 	source.shared = settlement.Shared
 	source.receivedAt = time.Now()
@@ -145,11 +155,6 @@ func (t *ClaimTable) removeHosts(isDeleted func(hostID uint64) bool) {
 	for _, hostID := range hostIDs {
 		delete(t.byHost, hostID)
 	}
-}
-
-// mayHaveConnected is false only for a host without a claim that is newer than the table. IDs follow the clock.
-func (t *ClaimTable) mayHaveConnected(hostID uint64) bool {
-	return model.CounterOfID(hostID) < uint64(t.startedAt.UnixMicro()) || t.hasClaim(hostID, func(hostClaim) bool { return true })
 }
 
 // hasClaim reports whether a claim for the host matches.

@@ -11,6 +11,7 @@ import (
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 )
 
@@ -21,6 +22,8 @@ const (
 	claimPruneRoundCount    = 10
 	// maxUnloggedHostCount bounds departurePruner.unlogged while an old departure stays unsettled.
 	maxUnloggedHostCount = 1 << 16
+	// tenantLoggingTimeout bounds the delay that logTenantDepartures adds to a wait.
+	tenantLoggingTimeout = 250 * time.Millisecond
 )
 
 // settlementCheck reports whether a host has saved the changes of its ports up to a position.
@@ -44,11 +47,14 @@ func (v *versionWaiter) newSettlementCheck(ctx context.Context) settlementCheck 
 }
 
 // pruneDepartures forgets the departures that their host has saved or whose host has stopped, and the claims of deleted
-// hosts, until ctx ends.
+// hosts, until ctx ends. It also tracks which hosts have never connected, and so need not confirm a departure.
 func (v *versionWaiter) pruneDepartures(ctx context.Context) {
+	var tracker sync.WaitGroup
+	defer tracker.Wait()
+	tracker.Go(func() { v.claims.trackObservedHosts(ctx, v.shards.readNextHostCounter) })
 	var pruners []*departurePruner
 	for _, tenants := range v.shards.tenantShards[1:] {
-		pruners = append(pruners, &departurePruner{waiter: v, tenants: tenants})
+		pruners = append(pruners, v.openPruner(v.shards.dataDirectory, tenants))
 	}
 	hasDepartures := func(pruner *departurePruner) bool {
 		return pruner.tenants.Departures.Len() > 0 || pruner.unlogged != nil
@@ -81,8 +87,11 @@ type departurePruner struct {
 	// firstIndex has been that of the first settled departure for unchangedRoundCount rounds.
 	firstIndex          uint64
 	unchangedRoundCount int
-	// unlogged is what was removed only from memory, before feature version 4, or nil.
+	// unlogged is what was removed without the log, before feature version 4, or nil.
 	unlogged *commandv1.SettledDepartures
+	// path is the file of unlogged, or empty for none. isFileOutdated is true until that has been written.
+	path           string
+	isFileOutdated bool
 }
 
 // pruneShard goes through the log, because a replay restores the departures, and the claims do not outlive the frontends.
@@ -93,9 +102,11 @@ func (p *departurePruner) pruneShard(ctx context.Context, hasSaved settlementChe
 	isSettled := func(hostID, index uint64) bool {
 		return hasSaved(hostID, p.tenants.index, status.Applied.Epoch, index) || p.waiter.hasHostStopped(hostID)
 	}
+	defer p.saveUnlogged()
+	p.finishReplay(ctx)
 	canLog := shards.system.GetFeatureVersion() >= feature.Version4
 	if canLog && p.unlogged != nil && p.proposeSettled(ctx, p.unlogged) == nil {
-		p.unlogged = nil
+		p.unlogged, p.isFileOutdated = nil, true
 	}
 	settled, firstIndex := departures.ListSettled(status.Applied.Epoch, isSettled)
 	if p.unchangedRoundCount++; firstIndex != p.firstIndex {
@@ -113,6 +124,7 @@ func (p *departurePruner) pruneShard(ctx context.Context, hasSaved settlementChe
 }
 
 func (p *departurePruner) addUnlogged(settled *commandv1.SettledDepartures) {
+	p.isFileOutdated = true
 	unlogged := p.unlogged
 	if unlogged == nil || unlogged.Epoch != settled.Epoch {
 		p.unlogged = settled
@@ -130,8 +142,24 @@ func (p *departurePruner) addUnlogged(settled *commandv1.SettledDepartures) {
 func (p *departurePruner) proposeSettled(ctx context.Context, settled *commandv1.SettledDepartures) error {
 	ctx, cancel := context.WithTimeout(ctx, departurePruneInterval)
 	defer cancel()
-	shards := p.waiter.shards
-	command := &commandv1.TenantCommand{FeatureVersion: uint32(shards.system.GetFeatureVersion()), SettledDepartures: settled}
-	_, err := shards.propose(ctx, p.tenants.index, mustMarshal(command))
+	return p.waiter.shards.proposeSettled(ctx, p.tenants.index, settled)
+}
+
+func (s *Shards) proposeSettled(ctx context.Context, shardIndex int, settled *commandv1.SettledDepartures) error {
+	command := &commandv1.TenantCommand{FeatureVersion: uint32(s.system.GetFeatureVersion()), SettledDepartures: settled}
+	_, err := s.propose(ctx, shardIndex, mustMarshal(command))
 	return err
+}
+
+// logTenantDepartures is called before a wait says that target is in force on all hosts, since its caller may then shut
+// down a drained one. A failure leaves the departures to pruneDepartures.
+func (v *versionWaiter) logTenantDepartures(ctx context.Context, target versionTarget) {
+	tenants := v.shards.tenantShards[model.ShardOfID(target.tenantID)]
+	if v.shards.system.GetFeatureVersion() < feature.Version4 || !tenants.Departures.HasTenant(target.tenantID, target.index) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, tenantLoggingTimeout)
+	defer cancel()
+	settled := &commandv1.SettledDepartures{Epoch: target.epoch, TenantId: target.tenantID, TenantIndex: target.index}
+	_ = v.shards.proposeSettled(ctx, tenants.index, settled)
 }

@@ -1,8 +1,10 @@
 package server
 
 import (
+	"context"
 	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +15,6 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
-	"fathom.example/fathom/test/knownissues"
 )
 
 // commitDeparture creates a tenant and a port on hostID, deletes the port, and returns the tenant's ID.
@@ -60,18 +61,19 @@ func TestSettledDepartureLeavesReplicasWithoutTheClaim(t *testing.T) {
 	}
 }
 
+func setFeatureVersion(t *testing.T, shards *Shards, version feature.Version) {
+	require.Eventually(t, func() bool {
+		_, err := shards.propose(t.Context(), 0, mustMarshal(&commandv1.SystemCommand{FeatureVersion: uint32(version)}))
+		return err == nil && shards.waitForShard(t.Context(), 1) == nil
+	}, clusterTimeout, time.Millisecond)
+}
+
 func TestDeparturesSettledBeforeFinalizationAreLoggedAfterIt(t *testing.T) {
 	controllers := startControllers(t, 3)
 	pruning, other := controllers[0], controllers[1]
-	setFeatureVersion := func(version feature.Version) {
-		require.Eventually(t, func() bool {
-			_, err := pruning.propose(t.Context(), 0, mustMarshal(&commandv1.SystemCommand{FeatureVersion: uint32(version)}))
-			return err == nil && pruning.waitForShard(t.Context(), 1) == nil
-		}, clusterTimeout, time.Millisecond)
-	}
 	pruner := departurePruner{waiter: &versionWaiter{shards: pruning, claims: NewClaimTable()}, tenants: pruning.tenantShards[1]}
 	pruneAll := func() { pruner.pruneShard(t.Context(), func(uint64, int, uint64, uint64) bool { return true }) }
-	setFeatureVersion(feature.Version3)
+	setFeatureVersion(t, pruning, feature.Version3)
 	for _, tenant := range []string{"a", "b"} {
 		commitDeparture(t, pruning, tenant, 1<<8)
 		pruneAll()
@@ -79,9 +81,8 @@ func TestDeparturesSettledBeforeFinalizationAreLoggedAfterIt(t *testing.T) {
 	require.Zero(t, pruner.tenants.Departures.Len())
 	otherDepartures := &other.tenantShards[1].Departures
 	require.Eventually(t, func() bool { return otherDepartures.Len() == 2 }, clusterTimeout, time.Millisecond)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, otherDepartures.Len(), "a replay restores them") })
 
-	setFeatureVersion(feature.Version4)
+	setFeatureVersion(t, pruning, feature.Version4)
 	require.Eventually(t, func() bool {
 		pruneAll()
 		return otherDepartures.Len() == 0
@@ -96,8 +97,60 @@ func TestClaimsOfDeletedHostsAreForgotten(t *testing.T) {
 	require.Equal(t, []uint64{1}, listPendingIDs(table, 1, 2))
 }
 
-func TestRestartedControllerWithSlowClockAssumesThatAHostHasConnected(t *testing.T) {
-	enrolledAt := time.Now().Add(time.Minute) // The clock of the leader that issued the ID.
-	hostID := model.MakeID(uint64(enrolledAt.UnixMicro()), model.SystemShard)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, NewClaimTable().mayHaveConnected(hostID)) })
+// The second controller has the departures as the first would after a replay.
+func TestDeparturesSettledBeforeFinalizationSurviveARestart(t *testing.T) {
+	const settledHostID, pendingHostID = math.MaxUint64 - 255, math.MaxUint64 - 511
+	controllers, directory := startControllers(t, 3), t.TempDir()
+	openPruner := func(shards *Shards) *departurePruner {
+		return (&versionWaiter{shards: shards, claims: NewClaimTable()}).openPruner(directory, shards.tenantShards[1])
+	}
+	setFeatureVersion(t, controllers[0], feature.Version3)
+	pendingTenantID := commitDeparture(t, controllers[0], "a", pendingHostID)
+	settledTenantID := commitDeparture(t, controllers[0], "b", settledHostID)
+	openPruner(controllers[0]).pruneShard(t.Context(), func(hostID uint64, _ int, _, _ uint64) bool { return hostID == settledHostID })
+
+	restarted := openPruner(controllers[1])
+	require.Eventually(t, func() bool { return restarted.tenants.Departures.Len() == 2 }, clusterTimeout, time.Millisecond)
+	listAwaitedHosts := func(tenantID uint64) []uint64 {
+		target := versionTarget{tenantID: tenantID, epoch: controllers[0].node.ShardStatus(1).Applied.Epoch}
+		return restarted.waiter.listAwaitedHosts(&versionWait{versionTarget: target})
+	}
+	require.Empty(t, listAwaitedHosts(settledTenantID))
+	require.Equal(t, []uint64{pendingHostID}, listAwaitedHosts(pendingTenantID))
+
+	setFeatureVersion(t, controllers[1], feature.Version4)
+	require.Eventually(t, func() bool {
+		restarted.pruneShard(t.Context(), func(uint64, int, uint64, uint64) bool { return false })
+		return restarted.unlogged == nil && controllers[2].tenantShards[1].Departures.Len() == 1
+	}, clusterTimeout, time.Millisecond)
+	require.NoFileExists(t, restarted.path)
+}
+
+func TestOnlyAHostEnrolledAfterTheLastLinkStartedCountsAsNeverConnected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := NewClaimTable()
+		counter := uint64(time.Now().Add(time.Hour).UnixMicro()) // The clock of the leader that issues the IDs is ahead.
+		oldHostID, newHostID := model.MakeID(counter, model.SystemShard), model.MakeID(counter+1, model.SystemShard)
+		require.True(t, table.mayHaveConnected(oldHostID))
+
+		nextCounters := make(chan uint64)
+		go table.trackObservedHosts(t.Context(), func(context.Context) (uint64, error) { return <-nextCounters, nil })
+		finishRead := func(nextCounter uint64) {
+			nextCounters <- nextCounter
+			synctest.Wait()
+		}
+		finishRead(counter + 1)
+		require.True(t, table.mayHaveConnected(oldHostID))
+		require.False(t, table.mayHaveConnected(newHostID))
+
+		for range 2 {
+			table.ApplySettlement(firstFrontend, &queryv1.Settlement{IsComplete: true})
+			synctest.Wait()
+			require.True(t, table.mayHaveConnected(newHostID), "a restarted frontend has forgotten its sessions")
+		}
+		finishRead(counter + 1)
+		require.True(t, table.mayHaveConnected(newHostID), "the read started before the second link")
+		finishRead(counter + 2)
+		require.True(t, table.mayHaveConnected(newHostID))
+	})
 }

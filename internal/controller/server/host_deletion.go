@@ -29,10 +29,11 @@ func (s *hostService) checkHostIsEmpty(ctx context.Context, host model.Host, ans
 	if portCount > 0 {
 		return newError(connect.CodeFailedPrecondition, "name %q: the host still has %d ports", host.Name, portCount)
 	}
-	if host.Fenced || !s.claims.mayHaveConnected(host.ID) {
+	epoch, previousEpochHostIDs := s.shards.system.ListPreviousEpochHosts()
+	mayHoldDiscardedState := slices.Contains(previousEpochHostIDs, host.ID)
+	if host.Fenced || !mayHoldDiscardedState && s.areAllFrontendsLinked() && !s.claims.mayHaveConnected(host.ID) {
 		return nil
 	}
-	epoch, previousEpochHostIDs := s.shards.system.ListPreviousEpochHosts()
 	hasSaved := func(shard int, index uint64) bool {
 		return s.claims.hasClaim(host.ID, func(claim hostClaim) bool { return hasReached(claim.getClaim(), shard, epoch, index) })
 	}
@@ -40,7 +41,6 @@ func (s *hostService) checkHostIsEmpty(ctx context.Context, host model.Host, ans
 		last := answer.GetLastDeparture()
 		return last != nil && !hasSaved(model.ShardOfID(last.TenantId), last.Index)
 	}
-	mayHoldDiscardedState := slices.Contains(previousEpochHostIDs, host.ID)
 	deadline := time.Now().Add(reconnectTimeout)
 	for slices.ContainsFunc(answers, isUnconfirmed) || mayHoldDiscardedState && !hasSaved(model.SystemShard, 0) {
 		if time.Now().After(deadline) || notify.Sleep(ctx, pendingListLifetime) != nil {

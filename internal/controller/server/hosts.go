@@ -11,6 +11,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/base/processors"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
@@ -84,15 +85,27 @@ func (s *hostService) UpdateHost(
 	}
 	if request.GetCordoned() || request.GetFence() {
 		barrier := &commandv1.HostBarrier{HostId: result.GetHost().GetHost().GetId(), RegistryIndex: s.shards.getSystemIndex()}
-		_, err := s.proposeHostBarrier(ctx, barrier)
+		answers, err := s.proposeHostBarrier(ctx, barrier)
 		if err == nil && request.GetFence() {
-			err = s.shards.waitForHostTokens(ctx, barrier.GetHostId())
+			err = s.waitForFence(ctx, barrier.GetHostId(), answers)
 		}
 		if err != nil {
 			return nil, newIncompleteError(err)
 		}
 	}
 	return result.GetHost(), nil
+}
+
+// waitForFence returns once a fence has ended the host's tokens and, if the shards' answers to its barrier say that it may
+// run a port, the host has had the time to learn of it.
+func (s *hostService) waitForFence(ctx context.Context, hostID uint64, answers []*commandv1.ShardAnswer) error {
+	mayRunPort := slices.ContainsFunc(answers, func(answer *commandv1.ShardAnswer) bool {
+		return answer.GetHostPortCount() > 0 || answer.GetLastDeparture() != nil
+	})
+	if err := s.shards.waitForHostTokens(ctx, hostID); err != nil || !mayRunPort {
+		return err
+	}
+	return notify.Sleep(ctx, s.shards.system.FenceTimes.GetNoticeDelay(hostID))
 }
 
 // DeleteHost implements HostService. A bind that was resolved before the cordon

@@ -28,6 +28,8 @@ type versionWaiter struct {
 	shards  *Shards
 	members *memberQuerier
 	claims  *ClaimTable
+	// loadedSettlements holds a *commandv1.SettledDepartures by shard index, until that shard has replayed its log.
+	loadedSettlements sync.Map
 
 	mutex sync.Mutex
 	// tenantWatches holds those of whole tenants, by their target without its index.
@@ -41,6 +43,8 @@ type versionWait struct {
 	portHostIDs hostSet
 	// isTenantOlderThanEpoch is true if the tenant's ID was issued in a previous epoch.
 	isTenantOlderThanEpoch bool
+	// isIndexExact is true if the log is known to have no later version of the tenant up to index.
+	isIndexExact bool
 }
 
 func (w *versionWait) isWholeTenant() bool { return w.portHostIDs == nil }
@@ -165,6 +169,8 @@ func (w *versionWait) resolveTarget(state machine.TenantState, portNames []strin
 	case w.version > tenant.Version():
 		return newError(connect.CodeOutOfRange, "version %d: the tenant is at version %d", w.version, tenant.Version())
 	}
+	w.isIndexExact = w.version == tenant.Version() ||
+		state.RecentVersions.FindIndex(w.tenantID, w.version+1, state.Position.Index) > w.index
 	if len(portNames) > 0 {
 		w.portHostIDs = hostSet{}
 	}
@@ -184,7 +190,9 @@ func (v *versionWaiter) listAwaitedHosts(wait *versionWait) []uint64 {
 	if wait.isWholeTenant() {
 		hostIDs = v.shards.listTenantHosts(wait.tenantID)
 		// Departures are read last, so that a port which leaves meanwhile is in one of the two lists.
-		departedIDs := v.shards.tenantShards[model.ShardOfID(wait.tenantID)].Departures.ListHosts(wait.tenantID)
+		tenants := v.shards.tenantShards[model.ShardOfID(wait.tenantID)]
+		v.removeReplayedDepartures(tenants, wait.epoch)
+		departedIDs := tenants.Departures.ListHosts(wait.tenantID)
 		hostIDs = append(hostIDs, v.removeStoppedHosts(wait.tenantID, departedIDs)...)
 	}
 	return slices.DeleteFunc(hostIDs, func(hostID uint64) bool { return hostID == 0 })
@@ -200,9 +208,13 @@ func (s *Shards) listTenantHosts(tenantID uint64) (hostIDs []uint64) {
 	return hostIDs
 }
 
-// hasHostStopped reports whether a host is fenced or deleted, and no frontend has yet to tell it so.
+func (s *Shards) isFenceRecent(hostID uint64) bool {
+	return s.system.FenceTimes.GetNoticeDelay(hostID) > 0
+}
+
+// hasHostStopped reports whether a host is fenced or deleted, and no frontend or gateway has yet to tell it so.
 func (v *versionWaiter) hasHostStopped(hostID uint64) bool {
-	return v.shards.isHostRetired(hostID) && !v.claims.hasClaim(hostID, func(claim hostClaim) bool {
+	return v.shards.isHostRetired(hostID) && !v.shards.isFenceRecent(hostID) && !v.claims.hasClaim(hostID, func(claim hostClaim) bool {
 		return !claim.isFinal() && time.Since(claim.source.receivedAt) < failoverTimeout
 	})
 }
@@ -226,6 +238,11 @@ func (v *versionWaiter) waitForHosts(
 ) (pendingIDs []uint64, isUnreachable bool, err error) {
 	watch, leave := v.joinWatch(wait)
 	defer leave()
+	defer func() {
+		if len(pendingIDs) == 0 && err == nil && wait.isWholeTenant() && wait.isIndexExact {
+			watch.loggingOnce.Do(func() { v.logTenantDepartures(ctx, wait.versionTarget) })
+		}
+	}()
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	for time.Now().Before(deadline) && !isUnreachable && v.members.hub.HasResponsiveMember(auth.RoleFrontend) {

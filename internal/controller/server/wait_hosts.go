@@ -33,6 +33,8 @@ type hostWatch struct {
 	cancel    context.CancelFunc
 	// waitCount is guarded by versionWaiter.mutex.
 	waitCount int
+	// loggingOnce logs the departures that the watch has settled.
+	loggingOnce sync.Once
 
 	mutex sync.Mutex
 	// pendingIDs may include hosts that have confirmed since listedAt. Its elements are immutable.
@@ -173,7 +175,7 @@ func (w *hostWatch) listPending() (hostIDs []uint64, unreachableTime time.Durati
 		w.pendingIDs, _, isConnected = w.waiter.claims.listPending(w.pendingIDs, w.watcher.target)
 		w.pendingIDs = w.waiter.removeStoppedHosts(w.watcher.target.tenantID, w.pendingIDs)
 		w.listedAt = time.Now()
-		if isConnected {
+		if isConnected || slices.ContainsFunc(w.pendingIDs, w.waiter.shards.isFenceRecent) {
 			w.connectedAt = w.listedAt
 		}
 		notify.Wake(w.watcher.wakeUp)

@@ -29,7 +29,10 @@ type SettledDepartures struct {
 	// All departures before this log index are settled.
 	EndIndex uint64 `protobuf:"varint,2,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	// By host ID: the later index up to which that host's departures are settled.
-	HostIndexes   map[uint64]uint64 `protobuf:"bytes,3,rep,name=host_indexes,json=hostIndexes,proto3" json:"host_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	HostIndexes map[uint64]uint64 `protobuf:"bytes,3,rep,name=host_indexes,json=hostIndexes,proto3" json:"host_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The departures of this tenant are settled up to tenant_index, on all hosts.
+	TenantId      uint64 `protobuf:"varint,4,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	TenantIndex   uint64 `protobuf:"varint,5,opt,name=tenant_index,json=tenantIndex,proto3" json:"tenant_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,15 +88,31 @@ func (x *SettledDepartures) GetHostIndexes() map[uint64]uint64 {
 	return nil
 }
 
+func (x *SettledDepartures) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *SettledDepartures) GetTenantIndex() uint64 {
+	if x != nil {
+		return x.TenantIndex
+	}
+	return 0
+}
+
 var File_fathom_command_v1_departures_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_departures_proto_rawDesc = "" +
 	"\n" +
-	"\"fathom/command/v1/departures.proto\x12\x11fathom.command.v1\"\xe0\x01\n" +
+	"\"fathom/command/v1/departures.proto\x12\x11fathom.command.v1\"\xa0\x02\n" +
 	"\x11SettledDepartures\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tend_index\x18\x02 \x01(\x04R\bendIndex\x12X\n" +
-	"\fhost_indexes\x18\x03 \x03(\v25.fathom.command.v1.SettledDepartures.HostIndexesEntryR\vhostIndexes\x1a>\n" +
+	"\fhost_indexes\x18\x03 \x03(\v25.fathom.command.v1.SettledDepartures.HostIndexesEntryR\vhostIndexes\x12\x1b\n" +
+	"\ttenant_id\x18\x04 \x01(\x04R\btenantId\x12!\n" +
+	"\ftenant_index\x18\x05 \x01(\x04R\vtenantIndex\x1a>\n" +
 	"\x10HostIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\xc5\x01\n" +

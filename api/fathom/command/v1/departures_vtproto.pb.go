@@ -26,6 +26,8 @@ func (m *SettledDepartures) CloneVT() *SettledDepartures {
 	r := new(SettledDepartures)
 	r.Epoch = m.Epoch
 	r.EndIndex = m.EndIndex
+	r.TenantId = m.TenantId
+	r.TenantIndex = m.TenantIndex
 	if rhs := m.HostIndexes; rhs != nil {
 		tmpContainer := make(map[uint64]uint64, len(rhs))
 		for k, v := range rhs {
@@ -68,6 +70,12 @@ func (this *SettledDepartures) EqualVT(that *SettledDepartures) bool {
 			return false
 		}
 	}
+	if this.TenantId != that.TenantId {
+		return false
+	}
+	if this.TenantIndex != that.TenantIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -107,6 +115,16 @@ func (m *SettledDepartures) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TenantIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantIndex))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.TenantId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantId))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.HostIndexes) > 0 {
 		for k := range m.HostIndexes {
@@ -155,6 +173,12 @@ func (m *SettledDepartures) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.TenantId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantId))
+	}
+	if m.TenantIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -334,6 +358,44 @@ func (m *SettledDepartures) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.HostIndexes[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantId", wireType)
+			}
+			m.TenantId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TenantId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantIndex", wireType)
+			}
+			m.TenantIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TenantIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
