@@ -42,6 +42,7 @@ func TestAbandonedSessionConfirmsNothingThatASnapshotSkipped(t *testing.T) {
 		require.Equal(t, []uint64{connected.id}, response.ConfirmedHostIds)
 		require.Less(t, moved.session.settlement.settled.cut.Indexes[shard], c.state.Positions.Indexes[shard])
 		require.Equal(t, c.state.Positions.Indexes, connected.session.settlement.settled.cut.Indexes)
+		require.Equal(t, c.state.Positions.Indexes, connected.positions.Indexes, "a lagging frontend could still send it the port")
 	}
 }
 

@@ -65,8 +65,8 @@ func (s *Session) settle(reached *cut, targets []versionTarget) {
 	}
 }
 
-// mayBeAbandoned reports whether the host has not answered since a snapshot. If it has left this session, another frontend
-// may have sent it a port whose creation and deletion the snapshot skipped.
+// mayBeAbandoned reports whether the host has acknowledged no update since a snapshot. Until it has saved the snapshot's
+// positions, another frontend may send it a port whose creation and deletion the snapshot skipped.
 func (s *Session) mayBeAbandoned() bool { return s.settlement.requiredCutNumber != 0 }
 
 func (s *Session) settleByAcknowledgement() {

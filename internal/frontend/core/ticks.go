@@ -98,10 +98,10 @@ func (t *tickSender) tickGroup(due *group) []Datagram {
 func (t *tickSender) tickMember(session *Session, isIncluded bool) (lacksVersion bool) {
 	sent := t.collectVersions(session)
 	lacksVersion = len(t.versions) > 0
-	if !lacksVersion && sent.isSettling && session.isIdle() && !session.mayBeAbandoned() {
+	if !lacksVersion && sent.isSettling && session.isIdle() {
 		session.settle(t.loop.frontend.settlement.current, sent.heldBack)
 	}
-	if session.mayBeAbandoned() && !session.usesTicks() {
+	if session.mayBeAbandoned() && session.settlement.proposedCut == nil {
 		session.times.connectionCheckAt = 0
 	}
 	member := &session.member
@@ -156,10 +156,11 @@ func (t *tickSender) startStep() {
 // collectVersions sets t.versions to those that the host may be told and has not reported.
 func (t *tickSender) collectVersions(session *Session) sentMember {
 	t.versions = t.versions[:0]
-	sent := sentMember{session: session, isSettling: session.phase == phaseActive && !session.hasPortChange}
+	sent := sentMember{session: session}
 	if session.phase != phaseActive {
 		return sent
 	}
+	sent.isSettling = !session.hasPortChange && !session.mayBeAbandoned()
 	for _, element := range session.tenants.Entries() {
 		entry := element.Value
 		if !entry.lacksStableVersion() {

@@ -182,7 +182,7 @@ func (b *updateBuilder) finishSequencedUpdate(session *Session) {
 	jitter := time.Duration(mixHash(session.hostID, b.update.Sequence) % uint64(connectionCheckInterval/2))
 	session.times.connectionCheckAt = now + connectionCheckInterval - jitter
 	session.recordSentUpdate(now, &b.update)
-	if session.phase == phaseActive && !session.member.areVersionsInTick {
+	if session.phase == phaseActive && (!session.member.areVersionsInTick || session.mayBeAbandoned()) {
 		b.frontend.settlement.proposeByUpdate(session)
 	}
 }

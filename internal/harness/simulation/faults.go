@@ -29,7 +29,7 @@ var faultKinds = []faultKind{
 	{"widespread_lag", (*simulation).delayManyProcesses},
 	{"long_outage", func(s *simulation, _ time.Duration) { s.cutOffPartOfCluster(s.now + maxFaultDuration) }},
 	{"direct_path_race", (*simulation).raceDirectPath},
-	{"frontend_stall", func(s *simulation, end time.Duration) { drawElement(s, s.frontends...).stallFeed(end) }},
+	{"frontend_stall", (*simulation).stallFrontend},
 	{"frontend_crash", (*simulation).crashFrontend},
 	{"gateway_stall", (*simulation).stallGateway},
 	{"gateway_crash", (*simulation).crashGateway},
@@ -49,10 +49,10 @@ var faultKinds = []faultKind{
 	{"forgery", func(s *simulation, end time.Duration) { s.network.forgeryUntil = end }},
 }
 
-// scheduleFaults uses a random subset of the kinds, so that some histories have many faults of one
+// scheduleFaults uses a random subset of allKinds, so that some histories have many faults of one
 // kind, and none of the kinds that would excuse their consequences.
-func (s *simulation) scheduleFaults() {
-	kinds := drawSubset(s, drawElement(s, 0.2, 0.5, 1), faultKinds...)
+func (s *simulation) scheduleFaults(allKinds []faultKind) {
+	kinds := drawSubset(s, drawElement(s, 0.2, 0.5, 1), allKinds...)
 	if len(kinds) == 0 {
 		return
 	}
@@ -145,6 +145,8 @@ func (s *simulation) crashGateway(end time.Duration) {
 		s.restartProcess(g.name, end, g.crash, g.start)
 	}
 }
+
+func (s *simulation) stallFrontend(end time.Duration) { drawElement(s, s.frontends...).stallFeed(end) }
 
 func (s *simulation) stallGateway(end time.Duration) { drawElement(s, s.gateways...).stall(end) }
 

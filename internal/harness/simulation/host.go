@@ -162,6 +162,9 @@ func (h *host) receiveMessage(message *sessionv1.FrontendMessage) {
 		if message.Refusal.Reason == sessionv1.Refusal_REASON_PROTOCOL {
 			h.recordViolation("protocol", "%s was refused: %s", h.name, message.Refusal.Detail)
 		}
+		if message.Refusal.Reason == sessionv1.Refusal_REASON_FENCED {
+			h.machine.ApplyFence(h.now, message.Refusal, h)
+		}
 		h.reconnect()
 	default:
 		h.applyUpdate(message.Update)

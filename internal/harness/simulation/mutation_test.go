@@ -3,10 +3,12 @@ package simulation
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -142,13 +144,20 @@ var mutations = []mutation{
 	},
 }
 
+// churnMutations are caught by TestChurnHistories.
+var churnMutations = []mutation{
+	{"claim_covers_abandoned_session", "frontend/core/settlement.go", "s.settlement.requiredCutNumber != 0", makeFalse, "waits"},
+	{"claim_covers_forgotten_session", "frontend/core/settlement.go", "latest == nil", makeFalse, "waits"},
+	{"tick_of_removed_tenant", "frontend/core/ticks.go", "!isHeld", makeFalse, "enforcement"},
+}
+
 const mutationVariable = "SIMULATION_MUTATION"
 
 // buildMutantBinary compiles this package's tests with an overlay that has all mutations, each
 // switched by mutationVariable. The production files themselves have no such switches.
 func buildMutantBinary(t *testing.T) string {
 	sources := map[string]string{}
-	for _, current := range mutations {
+	for _, current := range slices.Concat(mutations, churnMutations) {
 		path, err := filepath.Abs(filepath.Join("../..", current.file))
 		require.NoError(t, err)
 		if sources[path] == "" {
@@ -184,11 +193,17 @@ func buildMutantBinary(t *testing.T) string {
 
 func TestRemovedCheckIsCaught(t *testing.T) {
 	binaryPath := buildMutantBinary(t)
-	for _, current := range mutations {
+	runMutants(t, binaryPath, mutations, "TestRandomHistories", Run)
+	runMutants(t, binaryPath, churnMutations, "TestChurnHistories", RunChurn)
+}
+
+// runMutants requires that testName fails with each of selected, for a seed that passes runSeed without it.
+func runMutants(t *testing.T, binaryPath string, selected []mutation, testName string, runSeed func(uint64, io.Writer) (Statistics, error)) {
+	for _, current := range selected {
 		t.Run(current.name, func(t *testing.T) {
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), binaryPath,
-				"-test.run", "TestRandomHistories", "-seeds", "5000", "-promises", current.promises)
+				"-test.run", testName, "-seeds", "5000", "-promises", current.promises)
 			command.Env = append(os.Environ(), mutationVariable+"="+current.name, "GOMAXPROCS=1")
 			output, err := command.CombinedOutput()
 			require.Error(t, err, "no seed catches the mutation")
@@ -198,7 +213,7 @@ func TestRemovedCheckIsCaught(t *testing.T) {
 
 			seed, err := strconv.ParseUint(match[1], 10, 64)
 			require.NoError(t, err)
-			_, violation := Run(seed, nil)
+			_, violation := runSeed(seed, nil)
 			require.NoError(t, violation, "seed %d also fails without the mutation", seed)
 		})
 	}

@@ -54,6 +54,14 @@ type simulation struct {
 // Run simulates the history of seed and returns its first violation, if any. The message of that
 // starts with the name of the promise. If trace is not nil, it gets a line for each step.
 func Run(seed uint64, trace io.Writer) (statistics Statistics, violation error) {
+	return runHistory(seed, trace, func(s *simulation) {
+		s.workload = newWorkload(s)
+		s.scheduleFaults(faultKinds)
+	})
+}
+
+// runHistory starts a cluster, and lets startWorkload schedule its changes, traffic and faults.
+func runHistory(seed uint64, trace io.Writer, startWorkload func(*simulation)) (statistics Statistics, violation error) {
 	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), now: time.Millisecond, trace: trace, statistics: Statistics{}}
 	defer func() {
 		if recovered := recover(); recovered != nil {
@@ -81,8 +89,7 @@ func Run(seed uint64, trace io.Writer) (statistics Statistics, violation error) 
 		s.hosts = append(s.hosts, newHost(s, index))
 	}
 	s.controller.publishStatusPeriodically()
-	s.workload = newWorkload(s)
-	s.scheduleFaults()
+	startWorkload(s)
 
 	for s.violation == nil && s.events[0].dueAt < activeDuration+recoveryDuration {
 		next := heap.Pop(&s.events).(*event)

@@ -18,12 +18,12 @@ import (
 )
 
 var (
-	firstSeed   = flag.Uint64("seed", 1, "first seed of TestRandomHistories")
-	seedCount   = flag.Uint64("seeds", 200, "number of seeds of TestRandomHistories")
-	maxFailures = flag.Int("max-failures", 1, "number of failed seeds after which TestRandomHistories stops")
+	firstSeed   = flag.Uint64("seed", 1, "first seed of each test of histories")
+	seedCount   = flag.Uint64("seeds", 200, "number of seeds of each test of histories")
+	maxFailures = flag.Int("max-failures", 1, "number of failed seeds after which a test stops")
 	promises    = flag.String("promises", ".*",
-		"regular expression for the promises whose violation fails TestRandomHistories")
-	isTraced = flag.Bool("steps", false, "print every step of TestRandomHistories; use with -seeds 1")
+		"regular expression for the promises whose violation fails a test")
+	isTraced = flag.Bool("steps", false, "print every step of a history; use with -seeds 1")
 )
 
 func TestMain(m *testing.M) {
@@ -32,7 +32,11 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func TestRandomHistories(t *testing.T) {
+func TestRandomHistories(t *testing.T) { runSeeds(t, Run) }
+
+func TestChurnHistories(t *testing.T) { runSeeds(t, RunChurn) }
+
+func runSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Statistics, error)) {
 	var trace io.Writer
 	if *isTraced {
 		trace = os.Stdout
@@ -45,7 +49,7 @@ func TestRandomHistories(t *testing.T) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
 		group.Go(func() error {
-			statistics, violation := Run(seed, trace)
+			statistics, violation := runSeed(seed, trace)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for name, count := range statistics {
@@ -55,9 +59,10 @@ func TestRandomHistories(t *testing.T) {
 				return nil
 			}
 			t.Errorf(
-				"seed %d violates %v\nreplay: go test ./internal/harness/simulation -run RandomHistories -seed %[1]d -seeds 1 -steps",
+				"seed %d violates %v\nreplay: go test ./internal/harness/simulation -run %s -seed %[1]d -seeds 1 -steps",
 				seed,
 				violation,
+				t.Name(),
 			)
 			failureCount++
 			if failureCount < *maxFailures {

@@ -90,13 +90,13 @@ func (w *workload) writeAndUpdateVMs(name string, operations []*fathomv1.Operati
 func (w *workload) startWriteBurst() {
 	name := drawElement(w.simulation, tenantNames...)
 	for index := range 300 {
-		w.scheduleAfter(time.Duration(index)*2*time.Millisecond, func() {
-			quota := &fathomv1.Quota{MaxPorts: uint32(100 + index)}
-			w.controller.write(name, &fathomv1.Operation{
-				Kind: &fathomv1.Operation_UpdateTenant{UpdateTenant: &fathomv1.UpdateTenant{Quota: quota}},
-			})
-		})
+		w.scheduleAfter(time.Duration(index)*2*time.Millisecond, func() { w.controller.write(name, newQuotaChange(uint32(100+index))) })
 	}
+}
+
+func newQuotaChange(maxPorts uint32) *fathomv1.Operation {
+	update := &fathomv1.UpdateTenant{Quota: &fathomv1.Quota{MaxPorts: maxPorts}}
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdateTenant{UpdateTenant: update}}
 }
 
 // updateVM configures the VM of port on h, and attaches it if it is new.
