@@ -88,3 +88,15 @@ func TestCrowdedSliceIsSavedWithEachSubnetsDNSSettingsOnce(t *testing.T) {
 		require.True(t, slice.Ports[index].EqualVT(port.Message))
 	}
 }
+
+func TestLargeUpdateIsReportedAsAppliedBeforeItsSave(t *testing.T) {
+	for portCount, expectedSequence := range map[int]uint64{4095: 0, 4096: 1} {
+		machine := core.NewMachine(core.Config{})
+		applyInNewSession(t, machine, buildCrowdedSlice(portCount, 1))
+		var report sessionv1.Report
+		machine.TakeReport(&report)
+		require.Equal(t, expectedSequence, report.AppliedSequence)
+		require.Zero(t, report.AcknowledgedSequence)
+		require.False(t, machine.HasReport())
+	}
+}

@@ -53,6 +53,8 @@ type pendingReport struct {
 	// appliedSequence is the session's last Report.applied_sequence.
 	appliedSequence uint64
 	isDiskSlow      bool
+	// largeSequence is that of the session's last update with minLargeUpdatePortCount ports.
+	largeSequence uint64
 	// failedGateways holds encoded addresses.
 	failedGateways [][]byte
 	// underlayFault is nil unless it has changed.
@@ -107,12 +109,16 @@ func (r *pendingReport) addDrops(now Time, tenantID uint64, reason packet.DropRe
 	}
 }
 
+// minLargeUpdatePortCount ports close the frontend's window, so their update is reported before its save.
+const minLargeUpdatePortCount = 4096
+
 // SetDiskSlow makes the host report each update that it has applied, without waiting for the save.
 func (s *synchronizer) SetDiskSlow(isSlow bool) { s.report.isDiskSlow = isSlow }
 
 func (s *synchronizer) isAppliedSequenceDue() bool {
 	unreportedCount := s.sequence.applied - max(s.sequence.durable, s.report.appliedSequence)
-	return unreportedCount >= maxUnreportedUpdateCount || unreportedCount > 0 && s.report.isDiskSlow
+	isUrgent := s.report.isDiskSlow || s.report.largeSequence > s.sequence.applied-unreportedCount
+	return unreportedCount >= maxUnreportedUpdateCount || unreportedCount > 0 && isUrgent
 }
 
 // HasReport returns true if FillOutbox may have something to send. Attachments wait for an acknowledgement that is
@@ -234,7 +240,7 @@ func (s *synchronizer) StartSession(tickKey []byte) *sessionv1.Hello {
 	r.flows = densemap.Map[pendingFlowKey, flowMeasurement]{}
 	r.attachments = densemap.Map[uint64, bool]{}
 	r.areDropsDue = true
-	r.appliedSequence = 0
+	r.appliedSequence, r.largeSequence = 0, 0
 	r.failedGateways = nil
 	if s.checker.fault != "" {
 		r.underlayFault = new(s.checker.fault)

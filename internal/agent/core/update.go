@@ -96,6 +96,9 @@ func (s *synchronizer) ApplyDecodedUpdate(
 	havePortsChanged = update.Replace || len(update.Ports)+len(update.Departures)+len(update.RemovedTenantIds) > 0
 	s.applySlice(now, update, &decoded, output)
 	s.sequence.applied = update.Sequence
+	if len(update.Ports) >= minLargeUpdatePortCount {
+		s.report.largeSequence = update.Sequence
+	}
 	s.isSynchronized = s.isSynchronized || update.Replace
 	s.recordChange()
 	s.hasUnsavedSlice = s.hasUnsavedSlice || havePortsChanged

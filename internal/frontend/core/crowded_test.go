@@ -12,14 +12,13 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/session/sessioncodec"
-	"fathom.example/fathom/test/knownissues"
 )
 
 const crowdedPortCount = 5000
 
-func newCrowdedCluster(t *testing.T) *testCluster {
+func newCrowdedCluster(t *testing.T, portCount int) *testCluster {
 	c := newTestCluster(t, 1)
-	for batch := range crowdedPortCount / 1000 {
+	for batch := range portCount / 1000 {
 		var creations []*fathomv1.Operation
 		for index := range 1000 {
 			creations = append(creations, newCreatePort(&fathomv1.CreatePort{Name: fmt.Sprint("vm-", batch, "-", index), Host: "host-0"}))
@@ -36,18 +35,49 @@ func newSearchDomainChange(domain string) *fathomv1.Operation {
 	}}
 }
 
+// applyPendingUpdates has the silent host acknowledge its updates, and delivers the following ones.
+func (h *testHost) applyPendingUpdates() {
+	h.sendReport(h.buildReport())
+	h.cluster.advanceTime(100 * time.Millisecond)
+}
+
+func (h *testHost) countPortsWithDomain(domain string) (portCount int) {
+	for _, port := range h.ports {
+		if port.Addresses[0].SearchDomain == domain {
+			portCount++
+		}
+	}
+	return portCount
+}
+
 func TestLargeUpdateDelaysNoOtherTenantOfItsHost(t *testing.T) {
-	c := newCrowdedCluster(t)
+	const portCount = 25_000
+	c := newCrowdedCluster(t, portCount)
 	host := c.hosts[0]
-	host.isSilent = true // It is still busy with the large update.
-	c.write(testTenant, newSearchDomainChange("example.com"))
+	host.isSilent, host.allowsPortRefresh = true, true
+	first := c.write(testTenant, newSearchDomainChange("first.example"))
 	boot := c.write("other", newCreateTenant(), newCreatePort(&fathomv1.CreatePort{Name: "db", Host: "host-0"}))
-	c.advanceTime(2 * time.Second)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, boot.Version, host.appliedVersions[boot.TenantID]) })
+	host.applyPendingUpdates()
+	require.Equal(t, boot.Version, host.appliedVersions[boot.TenantID])
+	require.LessOrEqual(t, host.countPortsWithDomain("first.example"), 2*maxRefreshedPortCount)
+	require.Less(t, host.appliedVersions[first.TenantID], first.Version)
+
+	// A further change neither restarts the pass, nor is taken for sent at its end.
+	second := c.write(testTenant, newSearchDomainChange("second.example"), newDeletePort("vm-24-999"))
+	for range 2 {
+		host.applyPendingUpdates()
+	}
+	require.Equal(t, first.Version, host.appliedVersions[first.TenantID])
+	require.Equal(t, 1, host.countPortsWithDomain(""), "only the other tenant's port has no search domain")
+	for range 3 {
+		host.applyPendingUpdates()
+	}
+	require.Equal(t, second.Version, host.appliedVersions[first.TenantID])
+	require.Equal(t, portCount-1, host.countPortsWithDomain("second.example"))
 }
 
 func TestCrowdedHostGetsOneCompactUpdateAtATime(t *testing.T) {
-	c := newCrowdedCluster(t)
+	c := newCrowdedCluster(t, crowdedPortCount)
 	session := c.hosts[0].session
 	session.acceptsLargeUpdates = true
 	pollPortUpdates := func() (updates []*sessionv1.Update) {

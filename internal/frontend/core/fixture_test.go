@@ -197,6 +197,8 @@ type testHost struct {
 	// suspectedGateways is that of the last tick.
 	suspectedGateways []uint64
 	underlay          testUnderlay
+	// allowsPortRefresh leaves it to the test to check the ports, which a portRefresh does not keep exact.
+	allowsPortRefresh bool
 
 	positions       model.Positions
 	sequence        uint64
@@ -309,7 +311,7 @@ func (h *testHost) receiveMessage(message *sessionv1.FrontendMessage) {
 	} else {
 		h.applyUpdate(update)
 	}
-	if !h.isRestarted {
+	if !h.isRestarted && !h.allowsPortRefresh {
 		h.checkPorts()
 		h.checkRulesOfCurrentTenants()
 	}

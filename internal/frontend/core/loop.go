@@ -93,7 +93,11 @@ func (l *Loop) handleChange(delta *model.Delta) {
 	}
 	for _, entry := range tenant.takeHostsWithSentPorts() {
 		if entry.session.phase == phaseActive && entry.session.tenants.Get(tenant.id) == entry {
-			entry.markAllPorts()
+			if delta.TenantDeleted {
+				entry.markAllPorts()
+			} else {
+				entry.handleSubnetChange(delta.Version)
+			}
 			l.scheduler.enqueueEntry(entry, classPorts)
 		}
 	}

@@ -56,6 +56,7 @@ func (s *Session) recordUnsentBinding(ended model.Port, departureVersion uint64)
 // markAllPorts is markPort for all the tenant's ports on the host, in constant time.
 func (h *hostTenant) markAllPorts() {
 	h.areAllPortsDirty = true
+	h.refresh = nil
 	h.session.hasPortChange = true
 	h.markSliceChange()
 }

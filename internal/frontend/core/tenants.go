@@ -52,6 +52,8 @@ type hostTenant struct {
 	reportedVersion uint64
 	// rules is nil until the host has a direct rule of the tenant.
 	rules *hostTenantRules
+	// refresh is nil unless one is in progress.
+	refresh *portRefresh
 
 	session   *Session
 	listIndex int

@@ -92,13 +92,16 @@ func (b *updateBuilder) needsUpkeep(session *Session, lacksVersion bool) bool {
 }
 
 // appendSliceChange starts a sequenced update and returns true if ports, direct rules or a round trip call for one.
-// Every sequenced update has all changed ports, because it claims that they are exact at its positions.
+// Every sequenced update has all changed ports, because it claims that their bindings are exact at its positions.
 func (b *updateBuilder) appendSliceChange(next task) bool {
 	session := next.session
 	if !session.canServe(classPorts) {
 		return false
 	}
 	update := &b.update
+	if next.entry != nil && next.entry.refresh != nil && next.class == classPorts {
+		b.loop.continueRefresh(next.entry)
+	}
 	hasPortChange := session.hasPortChange
 	if session.needsReplace {
 		b.startReplace(session)

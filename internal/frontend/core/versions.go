@@ -45,7 +45,11 @@ func (h *hostTenant) getEnforcedVersion() uint64 {
 	if h.isSliceChanged || hasUnsentRemoval {
 		return 0
 	}
-	return min(h.tenant.stableVersion, h.getRuleVersionLimit())
+	version := min(h.tenant.stableVersion, h.getRuleVersionLimit())
+	if h.refresh != nil {
+		version = min(version, h.refresh.exactVersion)
+	}
+	return version
 }
 
 // versionScheduler selects the versions that go straight to a host: those of small tenants, and those that a wait names.
@@ -138,6 +142,7 @@ func (v *versionScheduler) appendVersions(session *Session, update *sessionv1.Up
 		}
 		update.RemovedTenantIds = append(update.RemovedTenantIds, entry.tenant.id)
 		entry.removalSequence = session.sentSequence + 1
+		entry.refresh = nil
 		session.removedTenants = append(session.removedTenants, entry)
 	}
 	clear(session.dirtyTenants)
