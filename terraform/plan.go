@@ -36,10 +36,11 @@ func (r *managedResource) ModifyPlan(
 	ctx context.Context, request resource.ModifyPlanRequest, response *resource.ModifyPlanResponse,
 ) {
 	result := outcome{private: response.Private, diagnostics: &response.Diagnostics}
-	// A failed deletion leaves the dry run of its plan in the state.
+	// A failed deletion leaves the dry run and conditions of its plan in the state.
 	response.Diagnostics.Append(response.Private.SetKey(ctx, dryRunKey, nil)...)
+	response.Diagnostics.Append(response.Private.SetKey(ctx, emptinessKey, nil)...)
 	if request.Plan.Raw.IsNull() {
-		r.provider.planned.addRelease(r.kind, getAttributes(ctx, request.State.Get, &response.Diagnostics))
+		r.provider.planned.addRemoval(r.kind, getAttributes(ctx, request.State.Get, &response.Diagnostics))
 		return
 	}
 	plan := &resourcePlan{
@@ -55,6 +56,7 @@ func (r *managedResource) ModifyPlan(
 	} else if result.loadPrivate(ctx, replacedKey, &replaced); replaced.Name == "" {
 		replaced = r.findReplacedPort(ctx, plan.planned)
 	}
+	r.recordDeletion(replaced, plan)
 	if r.kind.completePlan != nil {
 		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.kind.completePlan(ctx, r.provider.client, plan))
 	}

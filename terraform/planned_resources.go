@@ -26,6 +26,8 @@ type plannedResources struct {
 	subnetChanges map[string][]*fathomv1.Operation
 	// released has the keys "KIND/TENANT/NAME" of changed and deleted resources.
 	released sync.Map
+	// removedSubnets has the keys "TENANT/NAME" of the subnets that have left the configuration.
+	removedSubnets sync.Map
 	// requesters maps "TENANT/ADDRESS" to the name of the changed port that requests the address.
 	requesters sync.Map
 }

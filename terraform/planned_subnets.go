@@ -1,10 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"regexp"
 	"slices"
 	"time"
+
+	"connectrpc.com/connect"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
@@ -20,9 +23,26 @@ const (
 // conflictPattern matches the resource that a refusal of a subnet's prefix names.
 var conflictPattern = regexp.MustCompile(`(?:overlaps|contains) (subnet|route) (\S+)`)
 
+// occupiedPattern matches the refusal to renumber or delete a subnet with ports.
+var occupiedPattern = regexp.MustCompile(`has ports, so it can only grow|ports still use`)
+
 // addRelease records that the plan changes or deletes the resource prior, which may free its name and prefix.
 func (p *plannedResources) addRelease(kind *resourceKind, prior attributes) {
 	p.released.Store(kind.name+"/"+prior.formatImportID(), true)
+}
+
+// addRemoval records that the resource prior has left the configuration.
+func (p *plannedResources) addRemoval(kind *resourceKind, prior attributes) {
+	if kind == subnetKind {
+		p.removedSubnets.Store(prior.formatImportID(), true)
+	}
+	getDeletionRecord().addResource(kind, prior)
+	p.addRelease(kind, prior)
+}
+
+func (p *plannedResources) isRemovedSubnet(tenant, name string) bool {
+	_, found := p.removedSubnets.Load(tenant + "/" + input.Trim(name))
+	return found
 }
 
 func (p *plannedResources) waitForRelease(kindName, tenant, name string) bool {
@@ -46,9 +66,18 @@ func (p *plannedResources) addSubnetChange(plan *resourcePlan) {
 	}
 }
 
+func (p *plannedResources) addSubnetDeletion(subnet replacedResource) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.subnetChanges[subnet.Tenant] = slices.Insert(p.subnetChanges[subnet.Tenant], 0, subnetKind.buildDeletion(subnet.Name))
+}
+
 // validateSubnets returns the refusal of a planned subnet of the tenant of replacement, a dry run that ends with the
-// creation of a port. It ignores a conflict with a resource that the plan changes.
-func (p *plannedResources) validateSubnets(ctx context.Context, fathom *client.Client, replacement *fathomv1.WriteRequest) error {
+// creation of a port. It ignores a conflict with a resource that the plan changes. occupiedSubnets names the subnets
+// whose ports the plan must delete for the planned subnets to be valid.
+func (p *plannedResources) validateSubnets(
+	ctx context.Context, fathom *client.Client, replacement *fathomv1.WriteRequest,
+) (occupiedSubnets []string, _ error) {
 	request := replacement.CloneVT()
 	accepted := request.Operations[:len(request.Operations)-1]
 	p.mutex.Lock()
@@ -61,13 +90,20 @@ func (p *plannedResources) validateSubnets(ctx context.Context, fathom *client.C
 			accepted = request.Operations
 			continue
 		}
+		if occupiedPattern.MatchString(err.Error()) {
+			occupiedSubnets = append(occupiedSubnets, cmp.Or(operation.GetUpdateSubnet().GetName(), operation.GetDeleteSubnet().GetName()))
+			continue
+		}
 		kindName, name := subnetKind.name, operation.GetCreateSubnet().GetName()
 		if match := conflictPattern.FindStringSubmatch(err.Error()); match != nil {
 			kindName, name = match[1], match[2]
 		}
 		if !p.mayRaiseQuota(request.Tenant, err) && !p.waitForRelease(kindName, request.Tenant, name) {
-			return err
+			return nil, err
+		}
+		if kindName == subnetKind.name && connect.CodeOf(err) == connect.CodeAlreadyExists && p.isRemovedSubnet(request.Tenant, name) {
+			occupiedSubnets = append(occupiedSubnets, name)
 		}
 	}
-	return nil
+	return occupiedSubnets, nil
 }

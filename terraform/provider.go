@@ -28,6 +28,8 @@ type fathomProvider struct {
 	// tenantWaits maps a tenant's name to a function that returns the result of its one waitForTenant.
 	tenantWaits sync.Map
 	planned     plannedResources
+	// emptinessResults maps an emptinessCondition to a function that returns the result of its one evaluation.
+	emptinessResults sync.Map
 	// allocationMutex is held from selectFreeAddresses until its addresses are saved.
 	allocationMutex sync.Mutex
 }

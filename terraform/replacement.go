@@ -65,10 +65,8 @@ func (r *managedResource) validateReplacement(
 		}
 	}
 	request.Operations = append(request.Operations, creation...)
-	for hasOmittedValues := false; ; hasOmittedValues = true {
+	for {
 		switch _, err := r.provider.client.Write(ctx, request); {
-		case err == nil && hasOmittedValues && r.kind == portKind:
-			return request, planned.validateSubnets(ctx, r.provider.client, request)
 		case err == nil:
 			return request, nil
 		case planned.mayRaiseQuota(request.Tenant, err):
@@ -91,15 +89,43 @@ func (r *managedResource) findReplacedPort(ctx context.Context, planned attribut
 	return replacedResource{}
 }
 
+// buildIdentity returns the attributes that name replaced.
+func (r *managedResource) buildIdentity(replaced replacedResource) attributes {
+	identity := attributes{"name": types.StringValue(replaced.Name)}
+	if r.kind != tenantKind {
+		identity["tenant"] = types.StringValue(replaced.Tenant)
+	}
+	return identity
+}
+
+// dependsOnPlannedSubnet reports whether plan creates a port in a changed subnet of the tenant of dryRun, which may be nil.
+func (r *managedResource) dependsOnPlannedSubnet(plan *resourcePlan, dryRun *fathomv1.WriteRequest) bool {
+	planned, tenant := &r.provider.planned, r.getTenant(plan.planned).name
+	return r.kind == portKind && dryRun != nil && dryRun.Tenant == tenant && !planned.createsTenant(tenant) &&
+		planned.omitProvidedValues(connect.CodeFailedPrecondition, r.kind.buildCreation(plan.planned)[0])
+}
+
 func (r *managedResource) planReplacement(
 	ctx context.Context, replaced replacedResource, plan *resourcePlan, result outcome,
 ) error {
-	r.provider.planned.addRelease(r.kind,
-		attributes{"tenant": types.StringValue(replaced.Tenant), "name": types.StringValue(replaced.Name)})
+	planned := &r.provider.planned
+	planned.addRelease(r.kind, r.buildIdentity(replaced))
+	if r.kind == subnetKind {
+		planned.addSubnetDeletion(replaced)
+	}
 	request, err := r.validateReplacement(ctx, replaced, plan)
+	var occupiedSubnets []string
+	if err == nil && r.dependsOnPlannedSubnet(plan, request) {
+		occupiedSubnets, err = planned.validateSubnets(ctx, r.provider.client, request)
+	}
 	if err != nil {
 		return err
 	}
+	conditions, err := r.listEmptinessConditions(ctx, replaced, plan, occupiedSubnets)
+	if err != nil {
+		return err
+	}
+	result.savePrivate(ctx, emptinessKey, conditions)
 	encoded, err := request.MarshalVT()
 	result.savePrivate(ctx, dryRunKey, encoded)
 	return err

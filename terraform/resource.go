@@ -372,7 +372,8 @@ func (r *managedResource) Delete(
 ) {
 	values := getAttributes(ctx, request.State.Get, &response.Diagnostics)
 	planned := outcome{private: request.Private, diagnostics: &response.Diagnostics}
-	if addError(&response.Diagnostics, "The replacement would fail", r.repeatDryRun(ctx, planned)) {
+	if addError(&response.Diagnostics, "The replacement would fail", r.repeatDryRun(ctx, planned)) ||
+		addError(&response.Diagnostics, "The replacement would fail", r.checkEmptiness(ctx, planned)) {
 		return
 	}
 	deletion := r.newWriteRequest(values, r.kind.buildDeletion(values.getString("name")))

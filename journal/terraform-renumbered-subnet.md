@@ -1,0 +1,13 @@
+# Terraform refused to renumber a subnet, and emptied a tenant that it could not replace
+
+Found by a model testing the clients. A new name and an unrelated prefix for a subnet with two ports were refused, although a2b6ac0 accepted them. Replacing a tenant that had a port outside Terraform deleted all managed resources, and then failed.
+
+**Cause.** Both changes succeed only if the plan deletes everything in the subnet or tenant. Terraform plans one resource at a time, dependencies first, and signals no end, so no resource's plan can know that. The subnet's check assumed the worst, and the tenant had none.
+
+**Fix.** A plan records each deletion as an empty file in `.terraform/fathom-deletions`. A replacement's private state names that record, and the tenant or subnets that must become empty. Before the first deletion, the apply lists their resources, and refuses if one is not recorded. The same check covers a replaced subnet, and a removed one that a new subnet overlaps.
+
+**Tests.** `TestSubnetIsRenumberedWithAllItsPorts`, `TestRemovedSubnetWithAnUnmanagedPortDeletesNothing`, `TestReplacedTenantWithUnmanagedResourcesDeletesNothing`.
+
+**Alternatives.** Replacing the subnet was tried, and lost the managed ports beside an unmanaged one. Letting a port's plan wait for the others needs a timeout, and would refuse valid plans with `-parallelism=1` or with dependencies between the resources.
+
+**Cost.** The refusal comes at the start of the apply, not in the plan. A saved plan of this kind is refused in a directory without the record. A plan writes one empty file for each creation and deletion, and a later plan removes it after 30 days. The apply lists the tenant's resources once.

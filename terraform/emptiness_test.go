@@ -1,0 +1,81 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// requireRefusal requires that an apply of configuration fails without a write to the tenant acme.
+func (w *workspace) requireRefusal(configuration, expectedMessage string) {
+	w.t.Helper()
+	expectedVersion := w.getTenantVersion()
+	w.requireFailure(configuration, expectedMessage)
+	require.Equal(w.t, expectedVersion, w.getTenantVersion())
+}
+
+func TestSubnetIsRenumberedWithAllItsPorts(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	w.applyConfiguration(fmt.Sprintf(twoSubnets, "a", "b", 1))
+	w.applyConfiguration(fmt.Sprintf(twoSubnets, "c", "d", 2))
+	require.Contains(t, w.runCommand("bin/fathom port get vm-1 -t acme"), "10.2.0.")
+
+	t.Log("one port leaves the configuration, and no two resources are planned concurrently")
+	w.writeFile("main.tf", strings.Replace(fmt.Sprintf(twoSubnets, "e", "f", 3), "count   = 2", "count = 1", 1))
+	w.runCommand("tofu plan -parallelism 1 -out saved.tfplan && tofu apply -parallelism 1 saved.tfplan")
+	w.applyConfiguration(fmt.Sprintf(twoSubnets, "e", "f", 3))
+
+	t.Log("the subnet has a port outside Terraform")
+	w.runCommand("bin/fathom port create unmanaged -t acme --subnet e")
+	w.requireRefusal(fmt.Sprintf(twoSubnets, "g", "h", 4), `such as port "unmanaged"`)
+
+	t.Log("the plan's deletion record is missing")
+	expectedVersion := w.getTenantVersion()
+	require.Contains(t, w.runCommand("tofu plan -out saved.tfplan && rm -r .terraform && ! tofu apply saved.tfplan"), "is unreadable")
+	require.Equal(t, expectedVersion, w.getTenantVersion())
+}
+
+func TestRemovedSubnetWithAnUnmanagedPortDeletesNothing(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	configuration := `resource "fathom_subnet" "first" {
+		tenant = "acme"
+		name   = "first"
+		prefix = "10.1.0.0/24"
+	}` + strings.Replace(dualStackPort, `"subnet-2"`, "fathom_subnet.first.name", 1)
+	w.applyConfiguration(configuration)
+	w.runCommand("bin/fathom port create unmanaged -t acme --subnet first")
+	w.requireRefusal(strings.ReplaceAll(configuration, "first", "second"), `such as port "unmanaged"`)
+}
+
+func TestReplacedTenantWithUnmanagedResourcesDeletesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorkspace(t)
+	configuration := `resource "fathom_tenant" "main" { name = "acme" }
+	provider "fathom" { alias = "second" }
+	resource "fathom_subnet" "main" {
+		tenant = fathom_tenant.main.id
+		name   = "subnet-2"
+		prefix = "10.0.0.0/24"
+	}
+	resource "fathom_route" "egress" {
+		provider = fathom.second
+		tenant   = fathom_tenant.main.id
+		name     = "egress"
+		prefix   = "0.0.0.0/0"
+		next_hop = fathom_port.db.id
+	}` + strings.ReplaceAll(dualStackPort+denyRule, `"acme"`, "fathom_subnet.main.tenant")
+	w.applyConfiguration(configuration)
+	renamed := strings.Replace(configuration, `"acme"`, `"new"`, 1)
+	for kind, flags := range map[string]string{
+		"port": "", "subnet": "--prefix 10.9.0.0/24", "rule": "--direction ingress --action deny",
+		"route": "--prefix 192.0.2.0/24 --next-hop drop",
+	} {
+		w.runCommand(fmt.Sprintf("bin/fathom %s create unmanaged -t acme %s", kind, flags))
+		w.requireRefusal(renamed, fmt.Sprintf(`such as %s "unmanaged"`, kind))
+		w.runCommand(fmt.Sprintf("bin/fathom %s delete unmanaged -t acme", kind))
+	}
+	w.runCommand("tofu taint fathom_rule.deny")
+	require.Contains(t, w.applyConfiguration(renamed), "5 added, 0 changed, 5 destroyed")
+}
