@@ -7,11 +7,11 @@ import (
 	"time"
 )
 
-// A source is stalled if it has minStalledHandshakes pending, and has completed none for sourceStallTimeout.
-// A machine whose many hosts reconnect together keeps completing them.
+// A source is stalled if it has completed none of its pending handshakes for sourceStallTimeout, or for half of that if
+// it has minStalledHandshakes. A machine whose many hosts reconnect together keeps completing them.
 const (
 	minStalledHandshakes = maxPendingHandshakes / 16
-	sourceStallTimeout   = time.Second
+	sourceStallTimeout   = 2 * time.Second
 )
 
 // handshakeSources tracks the IP addresses that have pending handshakes. The zero value is ready for concurrent use.
@@ -56,6 +56,9 @@ func (s *handshakeSources) removeHandshake(source *handshakeSource, isComplete b
 func (s *handshakeSources) isStalled(source *handshakeSource) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return source.address.IsValid() && source.pendingCount >= minStalledHandshakes &&
-		time.Since(source.progressTime) >= sourceStallTimeout
+	timeout := sourceStallTimeout
+	if source.pendingCount >= minStalledHandshakes {
+		timeout /= 2
+	}
+	return source.address.IsValid() && time.Since(source.progressTime) >= timeout
 }

@@ -8,26 +8,25 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"fathom.example/fathom/test/knownissues"
 )
 
 type socketWithSource struct {
 	net.Conn
-	lastOctet byte
+	sourceIndex int
 }
 
 func (s socketWithSource) RemoteAddr() net.Addr {
-	return &net.TCPAddr{IP: net.IPv4(192, 0, 2, s.lastOctet)}
+	return &net.TCPAddr{IP: net.IPv4(198, 18, byte(s.sourceIndex>>8), byte(s.sourceIndex))}
 }
 
 func TestSourceThatStallsAfterItsClientHellosDoesNotBlockHandshakes(t *testing.T) {
 	require.Equal(t, time.Second, measureHandshakeBehindStalls(t, 1))
 }
 
-func TestKnownIssueStallsFromManySourcesBlockHandshakes(t *testing.T) {
-	duration := measureHandshakeBehindStalls(t, 32)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Less(t, duration, handshakeTimeout/2) })
+func TestStallsFromManySourcesDoNotBlockHandshakes(t *testing.T) {
+	for _, sourceCount := range []int{32, maxPendingHandshakes} {
+		require.Equal(t, 2*time.Second, measureHandshakeBehindStalls(t, sourceCount))
+	}
 }
 
 func measureHandshakeBehindStalls(t *testing.T, sourceCount int) (duration time.Duration) {
@@ -36,7 +35,7 @@ func measureHandshakeBehindStalls(t *testing.T, sourceCount int) (duration time.
 		startTime := time.Now()
 		for index := range maxPendingHandshakes {
 			socket, accepted := net.Pipe()
-			listener.backlog <- socketWithSource{accepted, byte(index % sourceCount)}
+			listener.backlog <- socketWithSource{accepted, index % sourceCount}
 			go func() { _, _ = client.StartClient(t.Context(), delayedSocket{socket, startTime.Add(handshakeTimeout)}) }()
 		}
 		_, err := client.StartClient(t.Context(), listener.openConnection())
