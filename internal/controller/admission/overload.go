@@ -31,6 +31,9 @@ type stage struct {
 	completedCost, throughput float64
 	// overloadedUntil is overloadDuration after the stage last had a limit.
 	overloadedUntil time.Time
+	// lastBacklogCost is that of the updateLimit at lastUpdateTime.
+	lastBacklogCost float64
+	lastUpdateTime  time.Time
 }
 
 func (s *stage) recordProgress(completedCost float64, elapsed time.Duration) {
@@ -42,7 +45,10 @@ func (s *stage) recordProgress(completedCost float64, elapsed time.Duration) {
 // updateLimit returns the cost per second at which backlogCost converges to what the stage completes in targetLag.
 // There is no limit before lag exceeds targetLag, and none below half of that backlog, so a limited stage is never idle.
 func (s *stage) updateLimit(backlogCost float64, lag, targetLag time.Duration, now time.Time) float64 {
-	isOverloaded := lag > targetLag || now.Before(s.overloadedUntil)
+	// The lag after a stall is no overload if the backlog shrinks fast enough to be gone within targetLag.
+	isDraining := (s.lastBacklogCost-backlogCost)*targetLag.Seconds() > backlogCost*now.Sub(s.lastUpdateTime).Seconds()
+	s.lastBacklogCost, s.lastUpdateTime = backlogCost, now
+	isOverloaded := lag > targetLag && !isDraining || now.Before(s.overloadedUntil)
 	if !isOverloaded || backlogCost <= s.throughput*targetLag.Seconds()/2 {
 		return math.Inf(1)
 	}

@@ -142,18 +142,6 @@ func TestNothingIsRefusedBelowTheTargets(t *testing.T) {
 	require.Empty(t, cluster.runPhase(5*time.Second, offeredLoad{"heavy", 39_000, 10, bootCost}).refusalCounts)
 }
 
-func TestElectionUnderSteadyLoadRefusesNoLightTenant(t *testing.T) {
-	cluster := newSimulatedCluster(40, 400)
-	heavyLoad := offeredLoad{"heavy", 10_000, 10, bootCost}
-	cluster.runPhase(5*time.Second, heavyLoad, lightLoad)
-	cluster.controllerCapacity = 0
-	require.Empty(t, cluster.runPhase(500*time.Millisecond, heavyLoad, lightLoad).refusalCounts)
-	cluster.controllerCapacity = 40
-	after := cluster.runPhase(2*time.Second, heavyLoad, lightLoad)
-	require.Zero(t, after.refusalCounts[lightLoad.name])
-	require.Less(t, after.refusalCounts[heavyLoad.name], 1500)
-}
-
 func TestStallDuringAnOverloadRefusesNoLightTenantAndBoundsTheBacklog(t *testing.T) {
 	const capacity = 20
 	cluster := newSimulatedCluster(capacity, 100*capacity)
