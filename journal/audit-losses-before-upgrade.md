@@ -5,4 +5,9 @@
 After that merge, each store now counts its records against every tenant's version, and reports a loss if one is missing. That costs one pass over the store.
 Reporting a possible loss always would have failed every full export of an upgraded cluster. The test is `TestLossFromBeforeTheCoverageIsReported`.
 
-No evidence remains of lost records of shard 0 or of deleted tenants, and of a tenant that has been restored only the first is checked. A cluster that a2b6ac0 has already merged is not checked again.
+A model reviewing the code found that deleted tenants and shard 0 were not checked. A tenant that has records but does not exist must now have consecutive versions and a deletion.
+Every host, fence, token, revocation and key rotation that shard 0 shows must have its record, and so must the deletion of every other enrolled host. What a restore may have discarded or
+revoked is exempt. Hosts and tokens from a snapshot of 4feb2a7 never had records, and are reported too. The tests are `TestInheritedLossOfADeletedTenantIsReported` and `TestInheritedLossOfASystemCommandIsReported`.
+
+**What cannot be detected.** If every record of a deleted tenant or host was lost, or that of a change which was undone, the state and the stores are those of a cluster without the loss.
+`TestKnownIssueInheritedLossOfAWholeTenantIsNotReported` shows it. Versions after a restore are not checked, nor is a cluster that a2b6ac0 has already merged.

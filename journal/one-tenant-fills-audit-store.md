@@ -1,7 +1,13 @@
-# One tenant could delete everybody's audit records
+# Heavy tenants could delete everybody's audit records
 
 [The audit store's design](audit-store.md) left this open: a full store deleted its oldest hour, whoever had filled it.
 
-A tenant with over a quarter of the store now loses its own oldest hour first. Its size is that of the tables that hold only its records, which Pebble knows
-without a read; a count per tenant would have needed a migration. Four or more equally heavy tenants still cause the deletion of everybody's oldest hour.
-The export reports the deleted time as incomplete in both cases. The test is `TestTenantThatFillsTheStoreLosesOnlyItsOwnEntries`.
+The first fix singled out one tenant with over a quarter of the store, measured by the tables that held only its records. Four equally heavy tenants escaped it.
+
+A full store now measures its tenants, takes the largest that together hold a quarter, and deletes their oldest hour. A tenant thus loses records only once all larger ones together have less than a quarter.
+Small hours of a tenant are summed, and Pebble estimates large ones; a stored count would have needed a migration. Nothing is deleted while only a compaction is outstanding.
+
+The measurement takes the largest hours first, and ends after two million steps. If those hours hold under a quarter of the limit, they consist of very many small tenants, and everybody's oldest hour is deleted.
+The export reports the deleted time as incomplete in both cases.
+
+The tests are `TestTenantThatFillsTheStoreLosesOnlyItsOwnEntries` and `TestSeveralHeavyTenantsExpireNoEntriesOfOthers`. The cost is that measurement, once a minute while the store is full. It was not timed on a store of 64 GiB.

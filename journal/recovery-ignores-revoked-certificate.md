@@ -6,4 +6,4 @@ The gateway was accepted. Of two certificate policies, the epoch took the one wi
 The [ledger](restore-invents-revocations.md) now has the revocations of every policy, and controllers add the missing ones to the current policy. The command cannot do that itself,
 because a policy is signed. A controller that the operator keeps as a member is not revoked.
 
-The test is `TestRecoveryMergesCertificateRevocations`. Such a revocation takes effect about 50 ms and one commit after shard 0 serves, not before; a process that connects in that time can read the packet key.
+The test is `TestRecoveryMergesCertificateRevocations`. The feed [waits for the merged policy](merged-revocations-take-effect-late.md).

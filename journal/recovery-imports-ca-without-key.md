@@ -7,4 +7,4 @@ The epoch's payload now has the key that matches the policy's newest CA. No resu
 The test is `TestImportedAuthorityHasItsKey`. The cost is that the manifest, which already held packet keys, holds that key too.
 
 A model testing that fix found that a survivor on a2b6ac0 ignores the imported key. `ca activate` therefore proposes it again, in a field that a2b6ac0 applies.
-That was checked on processes of both releases, and has no Go test.
+That was checked on processes of both releases. Its test is `TestActivationOfAnAuthorityRepeatsItsKey`.

@@ -11,7 +11,7 @@ The first version did so at once. A model testing it showed that an identical re
 so request IDs are normalized this way only from feature version 4. A second test showed the same for a retry across `cluster finalize`, so such a request also
 carries its former key and hash, which the shard looks up first.
 
-**Tests.** `TestAPI/RequestIDSpellings`, `TestRequestIDIsNormalizedAsInThePreviousReleaseUntilFinalization`,
+**Tests.** `TestAPI/RequestIDSpellings`, `TestPreviousReleaseFindsTheResultOfARequestIDWithAByteOrderMark`,
 `TestRetryAfterFinalizationGetsTheFirstResult`.
 
 **Cost.** About 30 bytes in the log for a request whose ID needs normalization.

@@ -14,8 +14,8 @@ ledgers and flags, also for hosts and tokens that the backup lacks, so a later r
 | In a message that earlier releases skip | Chosen. They drop it with their next snapshot, so no command may depend on it. |
 
 For data of earlier releases, absence still counts if the directory's snapshot continues the backup in the same epoch. The end of its log would not do: an
-uncommitted tail can be longer than the backup and lack its hosts. Retained results of deletions count too. A host that an earlier release deleted in another
-epoch than the backup's, with 4 MiB of results since, is no longer fenced.
+uncommitted tail can be longer than the backup and lack its hosts. Retained results of deletions count too. So does
+[other evidence](restore-revives-deleted-host.md) of a deletion in another epoch.
 
 `TestRandomRestoresNeitherUndoNorInventARevocation` compares 150 random sequences of changes, restores, retries and recoveries with a model.
 `TestRevocationsOfAReleaseWithoutTheLedgerOutlastARestore` covers old data. The ledger grows by 9 bytes per entry and is never pruned.

@@ -19,4 +19,4 @@ full. A list of revoked tokens in each shard would need its own expiry.
 **Tests.** `TestRevocationEndsCallsInProgress`, `TestWriteThatARevocationOvertakesIsNotSaved`.
 
 **Cost.** A few bytes in each write's log entry. A revocation is saved, but reports an unknown outcome, while a shard that the token may change has no quorum.
-Before finalization, a write that was already queued or proposed can still be saved after the revocation.
+[Before finalization](revoked-write-before-finalization.md), the barrier works differently.

@@ -4,7 +4,7 @@
 
 **Cause.** The command reads the blockers, and then requests the step. The controller that gets the request checks them again, and its own link to that gateway may not be back yet.
 
-**Fix.** The command treats that refusal like a blocker, and tries again until its timeout.
+**Fix.** The command treats that refusal like a blocker, and tries again until its timeout. It does the same if a concurrent rotation has saved the step first.
 
 **Test.** `TestRotationRepeatsAStepThatAnotherControllerFindsBlocked`.
 

@@ -92,8 +92,10 @@ func (s *session) rotatePacketKey(ctx context.Context) error {
 			var version uint64
 			version, err = s.advanceKeyRotation(ctx, status.GetNextStep())
 			failure, _ := errors.AsType[exitError](err)
-			if connect.CodeOf(failure.error) == connect.CodeFailedPrecondition && time.Now().Before(deadline) {
-				// The controller that refused has not seen the acknowledgements that were in status.
+			code := connect.CodeOf(failure.error)
+			if (code == connect.CodeFailedPrecondition || code == connect.CodeAborted) && time.Now().Before(deadline) {
+				// The controller that refused has not seen the acknowledgements that were in status, needs more time
+				// than one call has, or has saved the step of a concurrent rotation.
 				err = notify.Sleep(ctx, keyPollInterval)
 				break
 			}

@@ -35,7 +35,9 @@ func (c *disagreeingControllers) AdvancePacketKeyRotation(
 }
 
 func TestRotationRepeatsAStepThatAnotherControllerFindsBlocked(t *testing.T) {
-	controllers := &disagreeingControllers{codes: []connect.Code{connect.CodeFailedPrecondition, connect.CodePermissionDenied}}
+	controllers := &disagreeingControllers{codes: []connect.Code{
+		connect.CodeFailedPrecondition, connect.CodeAborted, connect.CodePermissionDenied,
+	}}
 	s := &session{client: &client.Client{ClusterServiceClient: controllers}, timeout: time.Minute}
 	failure, _ := errors.AsType[exitError](s.rotatePacketKey(t.Context()))
 	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(failure.error))

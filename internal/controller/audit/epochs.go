@@ -20,6 +20,18 @@ func findEpochEnd(shard *commandv1.ShardCoverage, epoch uint64) (found *commandv
 	return found
 }
 
+// listCoveredEnds returns the last position that shard has reached without a gap in each epoch that it has left, or that
+// precedes currentEpoch.
+func listCoveredEnds(shard *commandv1.ShardCoverage, currentEpoch uint64) []*commandv1.AuditPosition {
+	ends := slices.Clone(shard.GetEpochEnds())
+	if last := shard.GetLast(); last != nil && last.Epoch < currentEpoch {
+		ends = append(ends, last)
+	}
+	return slices.DeleteFunc(ends, func(end *commandv1.AuditPosition) bool {
+		return comparePositions(end, getCoveredPosition(shard)) > 0
+	})
+}
+
 func raiseEpochEnd(shard *commandv1.ShardCoverage, position *commandv1.AuditPosition) {
 	index, found := slices.BinarySearchFunc(shard.EpochEnds, position.Epoch,
 		func(end *commandv1.AuditPosition, epoch uint64) int { return cmp.Compare(end.Epoch, epoch) })

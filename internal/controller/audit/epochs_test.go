@@ -91,3 +91,17 @@ func TestLossIncludesTheEntriesThatARestoreDiscards(t *testing.T) {
 	require.NoError(t, repairFrom(t, restored))
 	require.Equal(t, time.Hour+time.Millisecond, getMissingBefore(t, restored))
 }
+
+func TestEntriesThatARestoreDiscardsAreCopiedToEveryStore(t *testing.T) {
+	complete := openStoreWithVersions(t, 1, 25)
+	outdated := openStoreWithVersions(t, 1, 10)
+	restoreBackup(10, 1, complete, outdated)
+	erased := openStore(t, vfs.NewMem())
+	erased.RecordSkipped(Progress{ShardIndex: testShard, Epoch: 1, Index: 11, FeatureVersion: feature.Latest})
+	require.NoError(t, repairFrom(t, erased, outdated, complete))
+	require.False(t, erased.IsCopying(testShard))
+	require.Len(t, listVersions(t, 0, erased), 25)
+	require.NoError(t, repairFrom(t, outdated, nil, erased))
+	require.Len(t, listVersions(t, 0, outdated), 25)
+	require.EqualValues(t, 25, findEpochEnd(outdated.GetCoverage().Shards[testShard], 0).Index, "it would copy them again")
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,8 +13,9 @@ import (
 )
 
 const (
-	hourSize = 4
-	keySize  = hourSize + 16
+	hourSize      = 4
+	versionOffset = hourSize + 8
+	keySize       = versionOffset + 8
 )
 
 // encodeKey orders entries by hour, tenant and version. The hour comes first
@@ -25,6 +27,14 @@ func encodeKey(hour uint32, tenantID, version uint64) []byte {
 
 func decodeKey(key []byte) (hour uint32, tenantID uint64) {
 	return binary.BigEndian.Uint32(key), binary.BigEndian.Uint64(key[hourSize:])
+}
+
+// decodeVersion returns the highest version for an empty cursor.
+func decodeVersion(key []byte) uint64 {
+	if len(key) < keySize {
+		return math.MaxUint64
+	}
+	return binary.BigEndian.Uint64(key[versionOffset:])
 }
 
 func getHour(unixMs int64) uint32 { return uint32(max(0, unixMs) / time.Hour.Milliseconds()) }

@@ -40,6 +40,8 @@ func (s *Store) ReadPage(query *commandv1.AuditQuery) (*commandv1.AuditPage, err
 			return err
 		}
 		switch {
+		case query.GetOrdersByVersion():
+			err = reader.readTenantByVersion()
 		case query.GetTenantId() != 0:
 			err = reader.readTenant()
 		case query.ShardIndex != nil:
@@ -160,7 +162,10 @@ func (r *pageReader) readTenant() error {
 // lacks the changes that it did not apply, because it was down or had no replica.
 func MergePages(query *commandv1.AuditQuery, pages []*commandv1.AuditPage) *commandv1.AuditPage {
 	compareKeys := bytes.Compare
-	if query.GetTenantId() != 0 {
+	if query.GetOrdersByVersion() {
+		compareKeys = func(a, b []byte) int { return cmp.Compare(decodeVersion(b), decodeVersion(a)) }
+		pages = omitListedVersions(query, pages)
+	} else if query.GetTenantId() != 0 {
 		compareKeys = func(a, b []byte) int { return bytes.Compare(b, a) }
 	}
 	merged := &commandv1.AuditPage{}

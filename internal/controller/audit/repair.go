@@ -16,6 +16,8 @@ import (
 
 const (
 	repairInterval = 100 * time.Millisecond
+	// tailCheckInterval separates the comparisons of how far the stores have followed earlier epochs.
+	tailCheckInterval = 2 * time.Second
 	// copyPageLimit leaves the size of a page to maxPageBytes.
 	copyPageLimit = maxPageBytes
 )
@@ -35,10 +37,10 @@ type copySource struct {
 
 // RepairGaps copies from the peers the entries that the store lacks, until ctx ends.
 func (s *Store) RepairGaps(ctx context.Context, listPeers func() []Peer) {
-	for notify.Sleep(ctx, repairInterval) == nil {
+	for elapsed := time.Duration(0); notify.Sleep(ctx, repairInterval) == nil; elapsed += repairInterval {
 		var sources []copySource
 		for shardIndex, shard := range s.GetCoverage().GetShards() {
-			if shard.Gap == nil {
+			if shard.Gap == nil && (shard.Last.GetEpoch() == 0 || elapsed%tailCheckInterval != 0) {
 				continue
 			}
 			if sources == nil {
@@ -88,6 +90,9 @@ func (s *Store) repairGap(ctx context.Context, shardIndex int, sources []copySou
 	r := &gapRepair{store: s, shardIndex: shardIndex, gap: own.Gap, discardCount: s.discardCount, own: own}
 	epochStartMs := min(s.getEpochStartMs(), time.Now().UnixMilli())
 	s.mutex.Unlock()
+	if r.gap == nil {
+		return r.finish(ctx, sources, nil)
+	}
 	candidates := slices.DeleteFunc(slices.Clone(sources), func(source copySource) bool {
 		return comparePositions(r.getCoveredPosition(source.summary), r.gap.After) <= 0
 	})
@@ -99,7 +104,7 @@ func (s *Store) repairGap(ctx context.Context, shardIndex int, sources []copySou
 		if err := r.copyEntries(ctx, best); err != nil {
 			return err
 		}
-		return r.finish(r.getCoveredPosition(best.summary))
+		return r.finish(ctx, sources, r.getCoveredPosition(best.summary))
 	}
 	isInherited := r.gap.IsInherited
 	for _, source := range sources {
@@ -130,7 +135,7 @@ func (s *Store) repairGap(ctx context.Context, shardIndex int, sources []copySou
 		r.lostBeforeMs = max(r.lostBeforeMs, endMs)
 		slog.Warn("no controller has all audit records of a shard", "shard", shardIndex, "before", time.UnixMilli(endMs).UTC())
 	}
-	return r.finish(r.gap.Through)
+	return r.finish(ctx, sources, r.gap.Through)
 }
 
 func (r *gapRepair) getCoveredPosition(page *commandv1.AuditPage) *commandv1.AuditPosition {
@@ -154,13 +159,10 @@ func (r *gapRepair) getLostBeforeMs(page *commandv1.AuditPage) int64 {
 func (r *gapRepair) copyEntries(ctx context.Context, source copySource) error {
 	shard := findShard(source.summary.Coverage, r.shardIndex)
 	startMs := r.gap.After.GetUnixMs()
-	for _, end := range shard.GetEpochEnds() {
-		if comparePositions(end, getCoveredPosition(shard)) > 0 {
-			break
-		}
+	for _, end := range listCoveredEnds(shard, r.own.Last.GetEpoch()) {
 		r.epochEnds = append(r.epochEnds, end)
-		if ownEnd := findEpochEnd(r.own, end.Epoch); ownEnd != nil && comparePositions(ownEnd, end) < 0 {
-			startMs = min(startMs, ownEnd.UnixMs)
+		if ownEnd := findEpochEnd(r.own, end.Epoch); comparePositions(ownEnd, end) < 0 {
+			startMs = min(startMs, ownEnd.GetUnixMs())
 		}
 	}
 	startMs = max(0, startMs-maxClockRewind.Milliseconds())
@@ -196,19 +198,48 @@ func (r *gapRepair) copyEntries(ctx context.Context, source copySource) error {
 	return nil
 }
 
-// finish records that the entries up to copied are stored.
-func (r *gapRepair) finish(copied *commandv1.AuditPosition) error {
+// copyEpochTails copies from each source that has followed an earlier epoch further. No log has those entries.
+func (r *gapRepair) copyEpochTails(ctx context.Context, sources []copySource) error {
+	isBeyondOwnEnd := func(end *commandv1.AuditPosition) bool {
+		return comparePositions(findEpochEnd(r.own, end.Epoch), end) < 0
+	}
+	for _, source := range sources {
+		for _, end := range r.epochEnds {
+			raiseEpochEnd(r.own, end)
+		}
+		shard := findShard(source.summary.GetCoverage(), r.shardIndex)
+		if !slices.ContainsFunc(listCoveredEnds(shard, r.own.Last.GetEpoch()), isBeyondOwnEnd) {
+			continue
+		}
+		tail := *r
+		tail.gap = &commandv1.AuditGap{After: r.own.Last, Through: r.own.Last}
+		if err := tail.copyEntries(ctx, source); err != nil {
+			return err
+		}
+		r.epochEnds = tail.epochEnds
+		r.lostBeforeMs = max(r.lostBeforeMs, shard.GetLostBeforeMs())
+	}
+	return nil
+}
+
+// finish calls copyEpochTails, and records that the entries of the gap, if there is one, are stored up to copied.
+func (r *gapRepair) finish(ctx context.Context, sources []copySource, copied *commandv1.AuditPosition) error {
+	if err := r.copyEpochTails(ctx, sources); err != nil || r.gap == nil && r.epochEnds == nil {
+		return err
+	}
 	s := r.store
 	s.mutex.Lock()
 	// The gap may have grown during the copy, at either end.
 	shard := s.editShard(r.shardIndex)
-	if s.discardCount == r.discardCount && comparePositions(shard.Gap.After, r.gap.After) == 0 {
+	if s.discardCount == r.discardCount && comparePositions(shard.Gap.GetAfter(), r.gap.GetAfter()) == 0 {
 		shard.LostBeforeMs = max(shard.LostBeforeMs, r.lostBeforeMs)
 		shard.ClockRewind = slices.MaxFunc([]*commandv1.AuditPosition{shard.ClockRewind, r.clockRewind}, comparePositions)
 		for _, end := range r.epochEnds {
 			raiseEpochEnd(shard, end)
 		}
-		shard.Gap = shrinkGap(shard.Gap, copied)
+		if r.gap != nil {
+			shard.Gap = shrinkGap(shard.Gap, copied)
+		}
 	}
 	s.mutex.Unlock()
 	return s.Sync()

@@ -10,6 +10,8 @@ type epochPreview struct {
 	epoch    uint64
 	position raftnode.Position
 	tokens   *token.Table
+	// isRecovery is set if the epoch may start from another survivor's log instead.
+	isRecovery bool
 }
 
 // PreviewEpoch makes Read show the tokens that payloads revoke and add, until the position changes. It has no
@@ -22,13 +24,30 @@ func (s *System) PreviewEpoch(epoch uint64, payloads [][]byte) {
 	}
 	s.preview = epochPreview{epoch: epoch, position: s.position, tokens: s.tokens}
 	for _, payload := range payloads {
-		s.preview.tokens = revokeTokens(s.preview.tokens, decodeRevocations(payload))
+		revocations := decodeRevocations(payload)
+		s.preview.tokens = revokeTokens(s.preview.tokens, revocations)
+		s.preview.isRecovery = s.preview.isRecovery || revocations.RecoveryUnixMs > s.ledger.RecoveryUnixMs
 	}
+}
+
+// GetTokenEpoch returns the latest epoch of whose initial revocations Read shows all.
+func (s *System) GetTokenEpoch() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.isPreviewCurrent() && !s.preview.isRecovery {
+		return s.preview.epoch
+	}
+	return s.position.Epoch
+}
+
+// isPreviewCurrent requires the mutex.
+func (s *System) isPreviewCurrent() bool {
+	return s.preview.epoch > s.position.Epoch && s.preview.position == s.position
 }
 
 // getVisibleTokens requires the mutex.
 func (s *System) getVisibleTokens() *token.Table {
-	if s.preview.epoch > s.position.Epoch && s.preview.position == s.position {
+	if s.isPreviewCurrent() {
 		return s.preview.tokens
 	}
 	return s.tokens

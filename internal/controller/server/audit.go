@@ -66,6 +66,7 @@ func (s *networkService) ListAuditRecords(
 	if err == nil && audit.IsWithoutGaps(query, page, version) {
 		return s.shards.describeAuditPage(ctx, omitLaterDeletion(page, version), time.Time{})
 	}
+	audit.OrderByVersion(query)
 	pages := s.shards.fetchAuditPages(ctx, query)
 	page = audit.MergePages(query, pages)
 	response, err := s.shards.describeAuditPage(ctx, omitLaterDeletion(page, version), time.Time{})

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -30,4 +31,33 @@ func TestAuditListOmitsADeletionThatFollowsTheLookupOfItsTenant(t *testing.T) {
 	})
 	require.Len(t, response.Records, 1)
 	require.Equal(t, "create_tenant", response.Records[0].Operation)
+}
+
+func TestAuditListIsInOrderOfVersionWhateverTheClocksOfItsLeaders(t *testing.T) {
+	shards := startControllerAtVersion(t, feature.Latest)
+	newCreationFunc(t, shards)("acme", "creation")
+	summary, _ := shards.tenantShards[1].FindSummary("acme")
+	expected := []uint64{1}
+	for _, hourOffset := range []time.Duration{-1, -1, 30, -1, -3000, 0, 30} {
+		expected = slices.Insert(expected, 0, expected[0]+1)
+		shards.system.Audit.Append(&commandv1.AuditEntry{
+			TenantId: summary.ID, Version: expected[0], UnixMs: time.Now().Add(hourOffset * time.Hour).UnixMilli(), OperationField: 1,
+		})
+	}
+	ctx := newCallContext(t.Context(), token.InitialID)
+	for pageSize := range uint32(4) {
+		var versions []uint64
+		for request := (&fathomv1.ListRequest{Tenant: "acme", PageSize: pageSize}); versions == nil || request.PageToken != ""; {
+			var response *fathomv1.ListAuditRecordsResponse
+			retryCall(t, func() (err error) {
+				response, err = (&networkService{shards: shards}).ListAuditRecords(ctx, request)
+				return err
+			})
+			for _, record := range response.Records {
+				versions = append(versions, record.Version)
+			}
+			request.PageToken = response.NextPageToken
+		}
+		require.Equal(t, expected, versions, pageSize)
+	}
 }

@@ -48,13 +48,17 @@ type authenticator struct {
 // requireToken authenticates and authorizes each call before its body is read. See revocation.go for the later checks.
 func (a *authenticator) requireToken(next http.Handler, errorWriter *connect.ErrorWriter) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		caller, err := a.admitCall(request)
+		callCount := 1
+		if isForwardedStreamedWrite(request) {
+			callCount = 0
+		}
+		caller, err := a.admitCall(request, callCount)
 		if err != nil {
 			a.metrics.rejectedCalls.WithLabelValues(connect.CodeOf(err).String()).Inc()
 			_ = errorWriter.Write(writer, request, convertWriteError(newNotSavedError(err)))
 			return
 		}
-		releaseCall := sync.OnceFunc(func() { a.callCounts.Release(caller.getAccountID(), 1) })
+		releaseCall := sync.OnceFunc(func() { a.callCounts.Release(caller.getAccountID(), callCount) })
 		defer releaseCall()
 		body := &chargedBody{
 			ReadCloser:    request.Body,
@@ -76,8 +80,8 @@ func (a *authenticator) requireToken(next http.Handler, errorWriter *connect.Err
 	})
 }
 
-// admitCall acquires one of callCounts unless it returns an error.
-func (a *authenticator) admitCall(request *http.Request) (caller, error) {
+// admitCall acquires callCount of callCounts unless it returns an error.
+func (a *authenticator) admitCall(request *http.Request, callCount int) (caller, error) {
 	procedure := request.URL.Path
 	authenticated, err := a.authenticate(request.Context(), procedure, request.Header.Get("Authorization"))
 	if err != nil {
@@ -89,22 +93,17 @@ func (a *authenticator) admitCall(request *http.Request) (caller, error) {
 	if err := a.checkResponseBudget(authenticated, procedure); err != nil {
 		return caller{}, err
 	}
-	if err := authenticated.acquireCall(&a.callCounts); err != nil {
-		return caller{}, err
+	if limit := authenticated.getCallLimit(); !a.callCounts.Acquire(authenticated.getAccountID(), callCount, limit) {
+		return caller{}, newError(connect.CodeResourceExhausted, "the limit of %d concurrent calls is reached; retry later", limit)
 	}
 	return authenticated, nil
 }
 
-// acquireCall adds one call of the caller's tenant to callCounts. Release must follow unless it fails.
-func (c caller) acquireCall(callCounts *admission.Counter) error {
-	limit := maxOperatorCalls
-	if !c.isOperator() {
-		limit = maxTenantCalls
+func (c caller) getCallLimit() int {
+	if c.isOperator() {
+		return maxOperatorCalls
 	}
-	if !callCounts.Acquire(c.getAccountID(), 1, limit) {
-		return newError(connect.CodeResourceExhausted, "the limit of %d concurrent calls is reached; retry later", limit)
-	}
-	return nil
+	return maxTenantCalls
 }
 
 func hasService(procedure, service string) bool { return strings.HasPrefix(procedure, "/"+service+"/") }

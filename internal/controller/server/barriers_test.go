@@ -7,8 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/test/knownissues"
 )
 
 func TestBarriersStarveNoQueuedWriteBeforeFinalization(t *testing.T) {
@@ -42,4 +44,27 @@ func TestBarrierWaitsForWritesInFlightBeforeFinalization(t *testing.T) {
 	commitTime := time.Now()
 	shards.delayBarrier(t.Context(), commitTime.Add(-commitDuration))
 	require.GreaterOrEqual(t, time.Since(commitTime), 2*commitDuration)
+}
+
+// See journal/revoked-write-before-finalization.md.
+func TestKnownIssueSystemCommandThatARevocationOvertakesIsSavedBeforeFinalization(t *testing.T) {
+	shards := startControllerAtVersion(t, feature.Version3)
+	service := &clusterService{shards: shards, writes: newTestPipeline(shards)}
+	ctx := newCallContext(t.Context(), token.InitialID)
+	var lateErr error
+	retryCall(t, func() error {
+		created, err := service.CreateToken(ctx, &fathomv1.CreateTokenRequest{RequestId: "1", Name: "leaked", Operator: true})
+		if err == nil {
+			_, err = service.RevokeToken(ctx, &fathomv1.RevokeTokenRequest{RequestId: "2", Name: "leaked"})
+		}
+		if err == nil {
+			// This call has passed its authentication before the revocation.
+			late := &fathomv1.CreateTokenRequest{RequestId: "3", Name: "late", Operator: true}
+			if _, lateErr = service.CreateToken(newCallContext(t.Context(), created.Token.Id), late); isTransient(lateErr) {
+				return lateErr
+			}
+		}
+		return err
+	})
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Error(t, lateErr) })
 }

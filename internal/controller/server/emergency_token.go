@@ -33,12 +33,19 @@ func (s *Shards) getEmergencyToken() (found *fathomv1.Token) {
 	return found
 }
 
+// isRevokedByPolicy ignores a revocation from before the epoch of the token table. That table has it too, unless the
+// operator has accepted its loss. Policy versions jump to the epoch.
+func (s *Shards) isRevokedByPolicy(policy *certificatev1.Policy, tokenID uint64) bool {
+	index := findRevocation(policy, formatTokenIdentity(tokenID))
+	return index >= 0 && policy.Revocations[index].Version >= s.system.GetTokenEpoch()
+}
+
 // prepareDiagnosis is prepareTokens for a call that needs no quorum, on a controller without recent contact with one.
 func (a *authenticator) prepareDiagnosis(ctx context.Context, tokenID uint64) error {
-	if findRevocation(a.trust.GetPolicy(), formatTokenIdentity(tokenID)) >= 0 {
+	a.shards.system.PreviewEpoch(a.shards.node.GetEpochPayloads())
+	if a.shards.isRevokedByPolicy(a.trust.GetPolicy(), tokenID) {
 		return errInvalidToken
 	}
-	a.shards.system.PreviewEpoch(a.shards.node.GetEpochPayloads())
 	emergency := a.shards.getEmergencyToken()
 	if emergency.GetId() == tokenID {
 		// A controller that resumes after a pause has a quorum, although its last contact is old.
@@ -59,7 +66,7 @@ func (s *clusterService) publishEmergencyRevocation(ctx context.Context, revoked
 	}
 	identity := formatTokenIdentity(revoked.GetId())
 	err := s.issuer.revokeIdentity(ctx, identity, func(policy *certificatev1.Policy) bool {
-		return findRevocation(policy, identity) < 0
+		return !s.shards.isRevokedByPolicy(policy, revoked.GetId())
 	})
 	if err != nil {
 		return err

@@ -13,10 +13,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/dynamicpb"
 
-	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
-	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/token"
@@ -27,11 +25,10 @@ import (
 
 // forwarder passes the calls of a tenant whose shard is not local to a controller that has a replica.
 type forwarder struct {
-	shards     *Shards
-	tokenKey   token.Key
-	httpClient connect.HTTPClient
-	// streamedWriteCounts holds the streamed writes in progress, each of which is a call at the replica.
-	streamedWriteCounts admission.Counter
+	shards         *Shards
+	tokenKey       token.Key
+	httpClient     connect.HTTPClient
+	streamedWrites forwardingQueue
 }
 
 func newForwarder(config Config) *forwarder {
@@ -148,32 +145,6 @@ func (f *forwarder) getTenant(ctx context.Context, name string) (*fathomv1.Tenan
 	return tenant, tenant.UnmarshalVT(encoded)
 }
 
-// startWrite forwards a streamed write without blocking. The replica admits it, and charges it to the tenant.
-func (f *forwarder) startWrite(
-	ctx context.Context, shardIndex int, request *fathomv1.WriteRequest, done func(*commandv1.Result),
-) {
-	caller := getCaller(ctx)
-	if err := caller.acquireCall(&f.streamedWriteCounts); err != nil {
-		done(&commandv1.Result{Error: newNotSavedError(err)})
-		return
-	}
-	encodedRequest := mustMarshal(request)
-	go func() {
-		spec := connect.Spec{Procedure: fathomv1connect.NetworkServiceWriteProcedure}
-		encoded, failure := f.forward(ctx, shardIndex, spec, func() []byte { return encodedRequest })
-		f.streamedWriteCounts.Release(caller.getAccountID(), 1)
-		response := new(fathomv1.WriteResponse)
-		if err := response.UnmarshalVT(encoded); err != nil {
-			failure = extractWriteError(err)
-		}
-		if failure != nil {
-			done(&commandv1.Result{Error: failure})
-		} else {
-			done(&commandv1.Result{Write: response})
-		}
-	}()
-}
-
 // forward tries the shard's replicas in turn, as long as the call has certainly had no effect.
 func (f *forwarder) forward(
 	ctx context.Context, shardIndex int, spec connect.Spec, encodeRequest func() []byte,
@@ -207,6 +178,9 @@ func (f *forwarder) callReplica(
 	defer stopPolling()
 	request := connect.NewRequest(&encoded)
 	request.Header().Set("Authorization", "Bearer "+f.tokenKey.Sign(getCaller(ctx).GetId()))
+	if ctx.Value(streamedWriteKey{}) != nil {
+		request.Header().Set(streamedWriteHeader, "1")
+	}
 	url := getForwardingURL(replica) + procedure
 	client := connect.NewClient[encodedMessage, encodedMessage](f.httpClient, url, connect.WithCodec(apicodec.Binary{}))
 	response, err := client.CallUnary(ctx, request)

@@ -15,11 +15,11 @@ import (
 	"fathom.example/fathom/internal/model/feature"
 )
 
-func TestStreamedWriteAboveTheCallLimitIsNotForwarded(t *testing.T) {
+func TestStreamedWriteAboveTheByteLimitIsNotForwarded(t *testing.T) {
 	const tenantID = 7
 	var forwarder forwarder
-	require.True(t, forwarder.streamedWriteCounts.Acquire(tenantID, maxTenantCalls, maxTenantCalls))
 	ctx := context.WithValue(t.Context(), callerKey{}, caller{&fathomv1.Token{TenantId: tenantID}})
+	require.NotNil(t, forwarder.streamedWrites.addWrite(getCaller(ctx), maxForwardingBytes))
 	var failure *fathomv1.WriteError
 	forwarder.startWrite(ctx, 1, &fathomv1.WriteRequest{}, func(result *commandv1.Result) { failure = result.GetError() })
 	require.Equal(t, connect.CodeResourceExhausted, connect.Code(failure.GetCode()))

@@ -22,8 +22,8 @@ const maxPublicRequestSize = 4096
 func (s *Server) serveAPI(ctx context.Context, listener net.Listener) error {
 	options := connect.WithHandlerOptions(
 		connect.WithCodec(apicodec.Limited{Codec: apicodec.Binary{}}),
-		connect.WithCodec(apicodec.Limited{Codec: apicodec.JSON("json")}),
-		connect.WithCodec(apicodec.Limited{Codec: apicodec.JSON("json; charset=utf-8")}),
+		connect.WithCodec(streamJSONCodec{apicodec.Limited{Codec: apicodec.JSON("json")}}),
+		connect.WithCodec(streamJSONCodec{apicodec.Limited{Codec: apicodec.JSON("json; charset=utf-8")}}),
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(apicodec.MaxMessageSize),
 		connect.WithInterceptors(
@@ -31,6 +31,7 @@ func (s *Server) serveAPI(ctx context.Context, listener net.Listener) error {
 			s.authenticator,
 			connect.UnaryInterceptorFunc(s.network.forwarder.interceptUnary),
 			connect.UnaryInterceptorFunc(s.reads.interceptUnary),
+			connect.UnaryInterceptorFunc(addShardStaleness),
 		),
 	)
 	mux := http.NewServeMux()

@@ -15,6 +15,7 @@ import (
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // testProposer is a proposer whose log commits an entry when the test says so.
@@ -183,6 +184,21 @@ func TestRefusedWriteIsChargedItsMeasuredCost(t *testing.T) {
 		Costs:  []time.Duration{2 * time.Second},
 	}}, nil)
 	write := started.writes[0]
+	_, err := write.pipeline.admission.Admit(write.admitted, futureTime)
+	require.ErrorIs(t, err, admission.ErrShareExceeded)
+}
+
+func TestDryRunIsChargedItsMeasuredCost(t *testing.T) {
+	p := newTestProposer(t)
+	p.submitWrite("acme", time.Millisecond, futureTime)
+	started := p.startProposals(time.Now())[0]
+	write := started.writes[0]
+	write.operationCount = 100 * input.MaxOperationsPerWrite // The measured cost is capped for each operation.
+	write.runDry = func() *commandv1.Result {
+		write.dryRunDuration = 2 * time.Second
+		return &commandv1.Result{}
+	}
+	p.answerDryRun(started)
 	_, err := write.pipeline.admission.Admit(write.admitted, futureTime)
 	require.ErrorIs(t, err, admission.ErrShareExceeded)
 }

@@ -60,7 +60,7 @@ func (a *authenticator) authorizeResponse(ctx context.Context, procedure string)
 	tokenID := getCaller(ctx).GetId()
 	policy := a.trust.GetPolicy()
 	if tokenID == a.shards.getEmergencyToken().GetId() && policy.GetVersion() >= a.minPolicyVersion &&
-		findRevocation(policy, formatTokenIdentity(tokenID)) < 0 {
+		!a.shards.isRevokedByPolicy(policy, tokenID) {
 		// Its revocation succeeds only once it is in this policy, so a diagnosis need not wait for a quorum twice.
 		return nil
 	}

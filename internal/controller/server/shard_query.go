@@ -32,6 +32,7 @@ func (s *Shards) queryShards(
 		if query := getQuery(tenants.index); query != nil {
 			group.Go(func() (err error) {
 				answers[tenants.index], err = s.queryShard(ctx, tenants.index, query)
+				recordStaleness(ctx, answers[tenants.index].GetStalenessMs())
 				return err
 			})
 		}

@@ -150,6 +150,8 @@ func (s *networkService) receiveWrites(ctx context.Context, stream *writeStream,
 			}
 			if callerErr != nil {
 				done(&commandv1.Result{Error: newNotSavedError(callerErr)})
+			} else if err := getDecodingError(write); err != nil {
+				done(&commandv1.Result{Error: newRefusal(err)})
 			} else if shardIndex := s.forwarder.findShard(ctx, write.GetRequest()); !s.shards.isLocal(shardIndex) {
 				s.forwarder.startWrite(ctx, shardIndex, write.GetRequest(), done)
 			} else {

@@ -136,10 +136,13 @@ type AuditQuery struct {
 	// 0 asks for no entries.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// With tenant_id 0: selects only this shard's entries from the Unix millisecond start_ms on.
-	ShardIndex    *uint32 `protobuf:"varint,4,opt,name=shard_index,json=shardIndex,proto3,oneof" json:"shard_index,omitempty"`
-	StartMs       int64   `protobuf:"varint,5,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardIndex *uint32 `protobuf:"varint,4,opt,name=shard_index,json=shardIndex,proto3,oneof" json:"shard_index,omitempty"`
+	StartMs    int64   `protobuf:"varint,5,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	// With tenant_id: orders by version, also if a leader's clock has put a later version into an earlier hour.
+	// It costs a seek for each hour of the store. Earlier releases ignore it.
+	OrdersByVersion bool `protobuf:"varint,6,opt,name=orders_by_version,json=ordersByVersion,proto3" json:"orders_by_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AuditQuery) Reset() {
@@ -205,6 +208,13 @@ func (x *AuditQuery) GetStartMs() int64 {
 		return x.StartMs
 	}
 	return 0
+}
+
+func (x *AuditQuery) GetOrdersByVersion() bool {
+	if x != nil {
+		return x.OrdersByVersion
+	}
+	return false
 }
 
 type AuditPage struct {
@@ -621,7 +631,7 @@ const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"\x0foperation_field\x18\x06 \x01(\rR\x0eoperationField\x12'\n" +
 	"\x0foperation_count\x18\a \x01(\rR\x0eoperationCount\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\b \x01(\fR\trequestId\"\xa8\x01\n" +
+	"request_id\x18\b \x01(\fR\trequestId\"\xd4\x01\n" +
 	"\n" +
 	"AuditQuery\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x16\n" +
@@ -629,7 +639,8 @@ const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12$\n" +
 	"\vshard_index\x18\x04 \x01(\rH\x00R\n" +
 	"shardIndex\x88\x01\x01\x12\x19\n" +
-	"\bstart_ms\x18\x05 \x01(\x03R\astartMsB\x0e\n" +
+	"\bstart_ms\x18\x05 \x01(\x03R\astartMs\x12*\n" +
+	"\x11orders_by_version\x18\x06 \x01(\bR\x0fordersByVersionB\x0e\n" +
 	"\f_shard_index\"\xf1\x01\n" +
 	"\tAuditPage\x127\n" +
 	"\aentries\x18\x01 \x03(\v2\x1d.fathom.command.v1.AuditEntryR\aentries\x12\x1f\n" +

@@ -59,6 +59,7 @@ func (m *AuditQuery) CloneVT() *AuditQuery {
 	r.TenantId = m.TenantId
 	r.Limit = m.Limit
 	r.StartMs = m.StartMs
+	r.OrdersByVersion = m.OrdersByVersion
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -291,6 +292,9 @@ func (this *AuditQuery) EqualVT(that *AuditQuery) bool {
 		return false
 	}
 	if this.StartMs != that.StartMs {
+		return false
+	}
+	if this.OrdersByVersion != that.OrdersByVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -636,6 +640,16 @@ func (m *AuditQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OrdersByVersion {
+		i--
+		if m.OrdersByVersion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.StartMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartMs))
@@ -1132,6 +1146,9 @@ func (m *AuditQuery) SizeVT() (n int) {
 	}
 	if m.StartMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartMs))
+	}
+	if m.OrdersByVersion {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1678,6 +1695,26 @@ func (m *AuditQuery) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OrdersByVersion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OrdersByVersion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
