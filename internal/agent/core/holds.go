@@ -31,6 +31,8 @@ type heldPayload struct {
 	header    geneve.Header
 	payload   []byte
 	expiresAt Time
+	// keepsVerdict is true if a gateway's verdict was current on arrival. Later versions bind only later packets.
+	keepsVerdict bool
 }
 
 // holdQueue keeps payloads for bindings that the host has not learned yet, in arrival order per tenant.
@@ -38,6 +40,8 @@ type holdQueue struct {
 	byTenant   densemap.Map[uint64, []heldPayload]
 	totalCount int
 	expiresAt  Time
+	// knowsReports is false while the host may have reported versions, before its restart, that it no longer has.
+	knowsReports bool
 }
 
 func (r *receiver) holdPayload(now Time, source netip.AddrPort, header *geneve.Header, payload []byte) {
@@ -46,7 +50,10 @@ func (r *receiver) holdPayload(now Time, source netip.AddrPort, header *geneve.H
 		r.dropOnHost(now, header.TenantID, packet.DropHoldOverflow)
 		return
 	}
-	held := heldPayload{source, *header, bytes.Clone(payload), now + holdTimeout}
+	held := heldPayload{source: source, header: *header, payload: bytes.Clone(payload), expiresAt: now + holdTimeout}
+	if t := r.tenants.Find(header.TenantID); r.holds.knowsReports && header.Control == geneve.ControlNone {
+		held.keepsVerdict = t == nil || header.Version >= max(t.version.applied, t.minReportedVersion)
+	}
 	if header.Flags&geneve.FlagHeld != 0 {
 		held.expiresAt = now + repeatedHoldTimeout
 	}
@@ -82,6 +89,9 @@ func (r *receiver) dispatchHolds(now Time, queue *[]heldPayload, output Output) 
 	remaining := (*queue)[:0]
 	for index := range *queue {
 		held := &(*queue)[index]
+		if held.keepsVerdict && r.findDestination(&held.header) != nil {
+			held.header.Version = max(held.header.Version, r.tenants.Find(held.header.TenantID).version.applied)
+		}
 		switch {
 		case r.dispatchPayload(now, held.source, &held.header, held.payload, output):
 		case held.expiresAt > now:

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/test/knownissues"
+	"fathom.example/fathom/internal/agent/agenttest"
 )
 
 // A packet that is not delivered is decided again, and so is lost if a change long after its send denies it.
@@ -19,6 +19,24 @@ func TestPacketThatWaitedForAMovedPortKeepsItsVerdict(t *testing.T) {
 		return host.takeDeliveries()
 	}
 	require.Len(t, learnPortAtVersion(startVersion), 1)
-	deliveries := learnPortAtVersion(startVersion + 1)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Len(t, deliveries, 1) })
+	require.Len(t, learnPortAtVersion(startVersion+1), 1)
+}
+
+func TestHeldPacketThatMayFollowAReportIsDecidedAgain(t *testing.T) {
+	requireReturn := func(host *testHost) {
+		host.SetAttached(host.now, server.ID, true, host)
+		require.Empty(t, host.takeDeliveries())
+		require.EqualValues(t, startVersion+1, host.takeDatagram().header.Version)
+	}
+	unattached := newHost(t, serverHostAddress)
+	unattached.apply(&sessionv1.Update{Ports: []*sessionv1.Port{server.BuildMessage()}, Versions: []uint64{tenantID, startVersion + 1, 0}})
+	unattached.receiveDecidedAtStartVersion()
+	requireReturn(unattached)
+
+	restarted := newHost(t, serverHostAddress)
+	restarted.save()
+	restarted.restart()
+	restarted.receiveDecidedAtStartVersion()
+	restarted.startSession(agenttest.BuildSlice(startVersion+1, gateways, server))
+	requireReturn(restarted)
 }
