@@ -71,7 +71,7 @@ func (s *Session) HasPacketKeys(keySetVersion uint64) bool {
 	return s.acknowledgedKeySetVersion >= max(1, keySetVersion)
 }
 
-// ConfirmHost calls complete if the host acknowledges an update that is sent after this call. It returns false if the
+// ConfirmHost calls complete if the host applies an update that is sent after this call. It returns false if the
 // host has no open session.
 func (l *Loop) ConfirmHost(hostID uint64, complete func()) bool {
 	session := l.frontend.FindOpenSession(hostID)

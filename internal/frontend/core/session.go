@@ -129,7 +129,7 @@ func (s *Session) countUnacknowledgedPorts() (count int) {
 	return count
 }
 
-// roundTrip is a request for the acknowledgement of a new update on the connection.
+// roundTrip is a request for the host's answer to a new update on the connection.
 type roundTrip struct {
 	// sequence is 0 until that update is sent.
 	sequence uint64
@@ -176,7 +176,7 @@ func (s *Session) canServe(priority class) bool {
 	}
 }
 
-// startRoundTrip calls complete once the host has acknowledged an update that is sent after this call. That update
+// startRoundTrip calls complete once the host has applied an update that is sent after this call. That update
 // uses the connection, so every report that the host has made until now arrives first.
 func (s *Session) startRoundTrip(scheduler *scheduler, complete func()) {
 	s.roundTrips = append(s.roundTrips, roundTrip{complete: complete})
@@ -205,16 +205,16 @@ func (s *Session) recordApplication(now time.Duration, sequence uint64) {
 	s.appliedSequence = sequence
 	s.unacknowledgedPorts = slices.DeleteFunc(s.unacknowledgedPorts, func(sent sentPorts) bool { return sent.sequence <= sequence })
 	s.times.lastProgressAt = now
+	for len(s.roundTrips) > 0 && s.roundTrips[0].sequence != 0 && s.roundTrips[0].sequence <= sequence {
+		complete := s.roundTrips[0].complete
+		s.roundTrips = s.roundTrips[1:]
+		complete()
+	}
 }
 
 func (s *Session) recordAcknowledgement(sequence uint64) {
 	s.acknowledgedSequence = sequence
 	if sequence >= s.keySetSequence {
 		s.acknowledgedKeySetVersion = s.sentKeySetVersion
-	}
-	for len(s.roundTrips) > 0 && s.roundTrips[0].sequence != 0 && s.roundTrips[0].sequence <= sequence {
-		complete := s.roundTrips[0].complete
-		s.roundTrips = s.roundTrips[1:]
-		complete()
 	}
 }

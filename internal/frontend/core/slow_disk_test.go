@@ -28,3 +28,15 @@ func TestHostWhoseDiskHangsGetsEveryUpdateAndConfirmsNone(t *testing.T) {
 	require.Len(t, host.ports, 2*sliceWindow)
 	require.Equal(t, settled, host.session.settlement.settled)
 }
+
+func TestHostWhoseDiskHangsIsReachable(t *testing.T) {
+	c := newTestCluster(t, 1)
+	host := c.hosts[0]
+	host.isSilent = true
+	var isConfirmed bool
+	c.loop.ConfirmHost(host.id, func() { isConfirmed = true })
+	c.deliverMessages()
+	require.False(t, isConfirmed)
+	host.sendReport(&sessionv1.Report{AppliedSequence: host.sequence})
+	require.True(t, isConfirmed)
+}
