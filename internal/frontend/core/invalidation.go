@@ -54,8 +54,9 @@ const (
 // ruleScan is the search, in steps, for the direct rules that one change affects.
 type ruleScan struct {
 	classify func(*directRule) impact
-	// exactVersion is the version before the change.
+	// exactVersion is the version before the change, which arrived at changedAt.
 	exactVersion uint64
+	changedAt    time.Duration
 	// The scan has visited the indexes from unvisitedCount on. A removal only moves the last rule to a lower index, and
 	// a rule that is added later is resolved later, so going downward misses none.
 	unvisitedCount int
@@ -231,7 +232,7 @@ func (v *ruleInvalidator) startScan(tenant *tenantIndex, exactVersion uint64, cl
 		last.exactVersion = min(last.exactVersion, exactVersion)
 		return
 	}
-	scan := &ruleScan{classify: classify, exactVersion: exactVersion, unvisitedCount: math.MaxInt}
+	scan := &ruleScan{classify: classify, exactVersion: exactVersion, changedAt: v.scheduler.now, unvisitedCount: math.MaxInt}
 	rules.pendingScans = append(rules.pendingScans, scan)
 	if len(rules.pendingScans) == 1 {
 		v.scheduleScan(tenant)
@@ -241,6 +242,10 @@ func (v *ruleInvalidator) startScan(tenant *tenantIndex, exactVersion uint64, cl
 func (v *ruleInvalidator) scheduleScan(tenant *tenantIndex) {
 	v.scheduler.enqueueJob(tenant.id, classRules, func() {
 		v.continueScan(tenant.rules)
+		// With one scan per turn, each change would wait for the resolutions that the previous one causes.
+		for len(tenant.rules.pendingScans) > 0 && !v.scheduler.isStepOver() {
+			v.continueScan(tenant.rules)
+		}
 		if len(tenant.rules.pendingScans) > 0 {
 			v.scheduleScan(tenant)
 		}
@@ -278,6 +283,7 @@ func (v *ruleInvalidator) visitRule(scan *ruleScan, rule *directRule) {
 	case impactUsed:
 		v.markStale(rule, classFlows, scan.exactVersion)
 	}
+	rule.staleAt = min(rule.staleAt, scan.changedAt)
 	if len(scan.affected) <= maxUrgentRuleCount {
 		scan.affected = append(scan.affected, rule)
 	}

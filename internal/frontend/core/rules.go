@@ -335,7 +335,10 @@ func (d *directRules) refreshRules(entry *hostTenant, priority class, update *se
 	entry.rules.stale = slices.DeleteFunc(entry.rules.stale, func(rule *directRule) bool {
 		waitingSince := max(rule.staleAt, entry.session.times.unblockedAt)
 		// Rules that hosts bring to a new session wait for the other sessions' starts, which is not their tenant's cost.
-		isDelayingChange := rule.sent != ruleResult{} && rule.exactVersion != noVersionLimit
+		// A wait for its budget is.
+		isTenantsDelay := rule.sent != ruleResult{} ||
+			entry.lacksStableVersion() && d.scheduler.queues[entry.tenant.id].throttledAt > rule.staleAt
+		isDelayingChange := isTenantsDelay && rule.exactVersion != noVersionLimit
 		isOverdue := isDelayingChange && waitingSince < d.scheduler.overdueBefore
 		switch {
 		case rule.isRemoved:

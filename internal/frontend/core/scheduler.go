@@ -57,14 +57,22 @@ type workQueue struct {
 	// position is in scheduler.throttled if isThrottled, and otherwise in scheduler.runnable.
 	position    heapPosition
 	isThrottled bool
+	// throttledAt is the last time at which the budget delayed a task other than of classIdleRules.
+	throttledAt time.Duration
 }
 
 func (q *workQueue) getHeapPosition() *heapPosition { return &q.position }
 
 // selectClass returns the class of the next task, or classCount if there is none, and the time at which it may run.
-func (q *workQueue) selectClass(promotedBefore time.Duration) (selected class, readyAt time.Duration) {
+func (q *workQueue) selectClass(overdueBefore, promotedBefore time.Duration) (selected class, readyAt time.Duration) {
 	for selected < classCount && len(q.tasks[selected]) == 0 {
 		selected++
+	}
+	// An overdue task withdraws its rules, which is cheap. More urgent resolutions may use up the whole budget.
+	for _, starved := range [...]class{classFlows, classIdleRules} {
+		if tasks := q.tasks[starved]; selected > classPorts && len(tasks) > 0 && tasks[0].queuedAt < min(overdueBefore, q.throttledAt) {
+			return starved, q.budget.getReadyTime(tenantBurst)
+		}
 	}
 	idleTasks := q.tasks[classIdleRules]
 	switch {
@@ -182,12 +190,15 @@ func (s *scheduler) updateQueue(queue *workQueue) {
 	} else {
 		s.runnable.remove(queue)
 	}
-	next, readyAt := queue.selectClass(s.promotedBefore)
+	next, readyAt := queue.selectClass(s.overdueBefore, s.promotedBefore)
 	queue.isThrottled = readyAt > s.now
 	switch {
 	case next == classCount:
 	case queue.isThrottled:
 		s.throttled.setKey(queue, readyAt)
+		if next != classIdleRules {
+			queue.throttledAt = s.now
+		}
 	default:
 		s.makeRunnable(queue, next)
 	}
@@ -210,7 +221,7 @@ func (s *scheduler) startStep() (*workQueue, task) {
 	queue := s.runnable.getMin()
 	s.virtualTime = max(s.virtualTime, queue.virtualTime)
 	s.stepStartedAt = s.readStopwatch()
-	selected, _ := queue.selectClass(s.promotedBefore)
+	selected, _ := queue.selectClass(s.overdueBefore, s.promotedBefore)
 	next := queue.tasks[selected][0]
 	queue.tasks[selected][0] = task{}
 	queue.tasks[selected] = queue.tasks[selected][1:]
