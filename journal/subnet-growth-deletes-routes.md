@@ -15,5 +15,8 @@ The second fix replaced every such address, and another tester saw guests with s
 A model reviewing the code found that a loopback interface without IPv6 made every configuration fail, and that an agent killed during the replacement left the address there.
 The next configuration deletes it (`TestIPv6SubnetGrowsWhateverTheLoopbackInterfaceHas`, `TestInterruptedChangeOfAPrefixLengthIsCompleted`).
 
+A stream of 10,000 packets/s then still lost 4 in 71 growths: the wait for an address's local route accepted that of the other interface, which was about to be deleted
+(`TestWaitForALocalRouteIgnoresOtherInterfaces`).
+
 **Open.** The fault after a rollback remains for addresses that keep their length, until the agent is upgraded again (`TestKnownIssueOneOfSeveralIPv6AddressesKeepsItsPrefixLength`).
 While such an address is replaced, Linux prefers any other of the interface as the source, so each growth would lose packets.

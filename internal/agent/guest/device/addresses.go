@@ -69,15 +69,18 @@ func addAddress(link netlink.Link, prefix netip.Prefix) error {
 	case err != nil || prefix.Addr().Is4() || link.Attrs().Flags&(net.FlagUp|net.FlagLoopback) == 0:
 		return err
 	}
-	return waitForLocalRoute(prefix.Addr())
+	return waitForLocalRoute(link, prefix.Addr())
 }
 
-// waitForLocalRoute returns when the namespace accepts packets for an IPv6 address. The kernel adds its route in the
+// waitForLocalRoute returns when the namespace accepts packets for an IPv6 address of link. The kernel adds its route in the
 // background, even without duplicate address detection. A route lookup would depend on the guest's routing rules.
-func waitForLocalRoute(address netip.Addr) error {
-	filter := &netlink.Route{Table: unix.RT_TABLE_UNSPEC, Type: unix.RTN_LOCAL, Dst: netlink.NewIPNet(address.AsSlice())}
+func waitForLocalRoute(link netlink.Link, address netip.Addr) error {
+	filter := &netlink.Route{
+		LinkIndex: link.Attrs().Index, Table: unix.RT_TABLE_UNSPEC, Type: unix.RTN_LOCAL, Dst: netlink.NewIPNet(address.AsSlice()),
+	}
+	const filterMask = netlink.RT_FILTER_OIF | netlink.RT_FILTER_TABLE | netlink.RT_FILTER_TYPE | netlink.RT_FILTER_DST
 	for interval := minLocalRoutePollInterval; interval < maxLocalRoutePollInterval; interval *= 2 {
-		routes, err := listRoutes(netlink.FAMILY_V6, filter, netlink.RT_FILTER_TABLE|netlink.RT_FILTER_TYPE|netlink.RT_FILTER_DST)
+		routes, err := listRoutes(netlink.FAMILY_V6, filter, filterMask)
 		if err != nil || len(routes) > 0 {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
 )
 
 func createGuestInterface(t *testing.T) netlink.Link {
@@ -68,4 +69,26 @@ func TestSearchesForAnAbsentNamespaceBackOff(t *testing.T) {
 		}
 		require.Len(t, searchTimes, 6)
 	})
+}
+
+func TestWaitForALocalRouteIgnoresOtherInterfaces(t *testing.T) {
+	link := createGuestInterface(t)
+	loopback, err := netlink.LinkByName("lo")
+	require.NoError(t, err)
+	prefix := netip.MustParsePrefix("fd00::10/128")
+	require.NoError(t, addAddress(link, prefix))
+	result := make(chan error)
+	namespace, err := netns.Get()
+	require.NoError(t, err)
+	defer namespace.Close()
+	go func() {
+		result <- runInNamespace(namespace, func() error { return waitForLocalRoute(loopback, prefix.Addr()) })
+	}()
+	select {
+	case err := <-result:
+		require.Fail(t, "the route of the other interface ended the wait", err)
+	case <-time.After(100 * time.Millisecond):
+	}
+	require.NoError(t, addAddress(loopback, prefix))
+	require.NoError(t, <-result)
 }
