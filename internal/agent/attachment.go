@@ -67,7 +67,7 @@ func (a *attachment) setPort(port *core.Port) {
 	a.link.SetPort(port)
 	a.configurer.setPort(port)
 	a.sendAnnouncements()
-	a.writer.releasePackets()
+	go a.writer.releasePackets() // The caller applies the updates of all tenants.
 }
 
 func (a *attachment) refreshNeighbors() { a.socket.WriteFrames(a.link.Neighbors.BuildRefreshQueries()) }

@@ -110,13 +110,18 @@ func (t *portTable) startHost() error {
 
 // addAttachment connects an open attachment to its port, or closes it.
 func (t *portTable) addAttachment(attached *attachment) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	portID := attached.device.PortID
-	attached.setPort(t.ports[portID])
+	port := t.getPort(portID)
+	attached.setPort(port)
+	// The guest controls how long its held packets take, so mutex is not held.
 	if err := attached.connect(); err != nil {
 		attached.close()
 		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ports[portID] != port {
+		attached.setPort(t.ports[portID])
 	}
 	t.attachments[portID] = attached
 	t.orphans.ExcludePort(portID)

@@ -29,6 +29,11 @@ const (
 	minBulkBytes       = 128 << 10
 	coalescingDelay    = 50 * time.Microsecond
 	maxCoalescingCount = 4
+
+	// After a batch of more than maxBatchDuration, a queue counts as slow for slowPeriodFactor times that batch's duration.
+	maxBatchDuration = 25 * time.Millisecond
+	slowPeriodFactor = 10
+	maxSlowPeriod    = 5 * time.Second
 )
 
 // Source is a socket with the processing of its packets. A Buffer holds one batch.
@@ -60,6 +65,9 @@ type Queue[Buffer any] struct {
 	// buffers holds values of type *Buffer. Queues share it, so an idle one has no buffer.
 	buffers  *sync.Pool
 	isClosed atomic.Bool
+	// slowUntil is a time after the scheduler's start. isSlow is updated after each batch.
+	slowUntil time.Duration
+	isSlow    atomic.Bool
 
 	readMutex sync.Mutex
 	readCount uint64
@@ -152,7 +160,8 @@ func (q *Queue[Buffer]) pollForBatches(size batchSize) batchSize {
 // coalescing delays. size is that of the previous batch.
 func (q *Queue[Buffer]) serveBacklog(size batchSize, granted chan struct{}, maxSleepCount int) {
 	tenantID := q.TenantID.Load()
-	q.scheduler.acquireCore(tenantID, granted)
+	scheduler := q.selectScheduler()
+	scheduler.acquireCore(tenantID, granted)
 	for emptyCount := 0; ; {
 		mayCoalesce := size.isDrained && emptyCount < maxSleepCount && q.mayCoalesce()
 		switch {
@@ -161,7 +170,7 @@ func (q *Queue[Buffer]) serveBacklog(size batchSize, granted chan struct{}, maxS
 		case mayCoalesce:
 			sleepOnThread(coalescingDelay)
 		case size.isEmpty():
-			q.scheduler.releaseCore(tenantID, 0, nil)
+			scheduler.releaseCore(tenantID, 0, nil)
 			return
 		}
 		startedAt := time.Now()
@@ -171,8 +180,30 @@ func (q *Queue[Buffer]) serveBacklog(size batchSize, granted chan struct{}, maxS
 			continue
 		}
 		emptyCount = 0
-		q.scheduler.releaseCore(tenantID, time.Since(startedAt), granted)
+		if next := q.selectScheduler(); next == scheduler {
+			scheduler.releaseCore(tenantID, time.Since(startedAt), granted)
+		} else {
+			scheduler.releaseCore(tenantID, time.Since(startedAt), nil)
+			scheduler = next
+			scheduler.acquireCore(tenantID, granted)
+		}
 	}
+}
+
+func (q *Queue[Buffer]) selectScheduler() *Scheduler {
+	if q.isSlow.Load() {
+		return q.scheduler.slowQueues
+	}
+	return q.scheduler
+}
+
+// recordDuration is for a batch that has just been processed. It requires the batch's turn.
+func (q *Queue[Buffer]) recordDuration(startedAt time.Duration) {
+	now := time.Since(q.scheduler.startedAt)
+	if duration := now - startedAt; duration > maxBatchDuration {
+		q.slowUntil = now + min(slowPeriodFactor*duration, maxSlowPeriod)
+	}
+	q.isSlow.Store(now < q.slowUntil)
 }
 
 // sleepOnThread bypasses the Go runtime, whose timers have a resolution of 1 ms and wake further threads.
@@ -183,7 +214,8 @@ func sleepOnThread(duration time.Duration) {
 
 func (q *Queue[Buffer]) startHelper() {
 	count := q.helperCount.Load()
-	if int(count) < maxHelperCount && q.scheduler.hasSpareCore() && q.helperCount.CompareAndSwap(count, count+1) {
+	if int(count) < maxHelperCount && !q.isSlow.Load() && q.scheduler.hasSpareCore() &&
+		q.helperCount.CompareAndSwap(count, count+1) {
 		q.helpers.Go(func() {
 			q.serveBacklog(batchSize{}, make(chan struct{}, 1), 0)
 			q.helperCount.Add(-1)
@@ -208,7 +240,10 @@ func (q *Queue[Buffer]) serveBatch() (size batchSize) {
 	if size.byteCount >= minBulkBytes {
 		q.scheduler.recordBulkTransfer(q.TenantID.Load())
 	}
+	startedAt := time.Since(q.scheduler.startedAt)
 	q.source.ProcessBatch(buffer, turn)
+	turn.Wait()
+	q.recordDuration(startedAt)
 	turn.finish()
 	return size
 }
@@ -220,9 +255,9 @@ func (q *Queue[Buffer]) takeTurn() Turn {
 }
 
 // Drain returns when the queue has been empty and the batches that were then in progress have ended, or at deadline.
-// A guest controls the duration of a batch, so the caller runs none.
+// A guest controls the duration of a batch, so the caller runs none, and a slow queue is skipped.
 func (q *Queue[Buffer]) Drain(deadline time.Time) {
-	if !time.Now().Before(deadline) || !q.drainMutex.TryLock() {
+	if q.isSlow.Load() || !time.Now().Before(deadline) || !q.drainMutex.TryLock() {
 		return
 	}
 	drained := make(chan struct{})

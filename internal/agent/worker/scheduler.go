@@ -27,6 +27,8 @@ const (
 // that has used the least CPU time. A queue without a backlog does not wait for it. It is safe for concurrent use.
 type Scheduler struct {
 	coreCount int
+	// slowQueues schedules the queues whose batches take so long that no other queue should wait for one.
+	slowQueues *Scheduler
 	// busyCount is written with mutex held.
 	busyCount    atomic.Int32
 	pollingCount atomic.Int32
@@ -49,7 +51,13 @@ type waiter struct {
 // NewScheduler returns the scheduler of a process with processorCount processors. If there are several, backlogs leave
 // one free, because the Go runtime notices a readable socket at once only on an idle processor.
 func NewScheduler(processorCount int) *Scheduler {
-	return &Scheduler{coreCount: max(1, processorCount-1), usages: map[uint64]time.Duration{}, startedAt: time.Now()}
+	scheduler := newScheduler(max(1, processorCount-1))
+	scheduler.slowQueues = newScheduler(scheduler.coreCount)
+	return scheduler
+}
+
+func newScheduler(coreCount int) *Scheduler {
+	return &Scheduler{coreCount: coreCount, usages: map[uint64]time.Duration{}, startedAt: time.Now()}
 }
 
 // acquireCore returns when tenantID may process one batch. granted must have capacity 1.

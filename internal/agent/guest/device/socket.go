@@ -21,6 +21,9 @@ const (
 	// nothing else pushes back on it.
 	queueBytes    = 8 << 20
 	readBatchSize = 8
+	// A call with more than maxRawMessageCount frames releases its processor. A namespace's network stack runs inside
+	// it, and would otherwise delay other goroutines and the garbage collector.
+	maxRawMessageCount = 16
 	// frameStride holds a frame of the highest gso_max_size that a guest can set. It is not a power of two, so that
 	// the headers of a batch are in different cache sets.
 	frameStride = 1<<19 + 5*64
@@ -47,6 +50,10 @@ func (t *transfer) addMessage(parts ...[]byte) {
 }
 
 func transferMessages(call, descriptor uintptr, messages []message) (int, syscall.Errno) {
+	if len(messages) > maxRawMessageCount {
+		count, _, errno := unix.Syscall6(call, descriptor, uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
+		return int(count), errno
+	}
 	count, _, errno := unix.RawSyscall6(call, descriptor, uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
 	return int(count), errno
 }
