@@ -14,6 +14,15 @@ first.
 **Test.** `TestWorkerDropsOnlyTheDatagramsThatExpiredDuringItsPause`. No revocation has timed out in the [later runs](host-without-standby-leaves-late.md).
 
 **Cost.** Those packets are lost instead of late, within the existing exemption: about 630 in a run instead of 63. The kernel reads its clock for each packet,
-which was not measured. AF_XDP queues have no arrival times, and still deliver late.
-One of ten runs still had a round trip of 20 s. It was not traced; a batch that the worker is reading when it is paused escapes the check.
-`TestWorkerThatIsPausedWithinAPassForwardsNoExpiredDatagram` shows that, and is expected to fail.
+which was not measured.
+
+**Later finds.** One of ten runs still had a round trip of 20 s, because the check ran only between passes. It now runs before each batch, and also covers these:
+
+| Packets | After a pause | Test |
+|---|---|---|
+| Queued during a pass | Dropped by their arrival times | `TestWorkerThatIsPausedWithinAPassForwardsNoExpiredDatagram` |
+| Read, but not sent | Each send call checks the batch's deadline; they count as send errors | `TestWorkerThatIsPausedAfterAReadDoesNotSendItsBatch` |
+| In an AF_XDP queue, which has no arrival times | All dropped after 1.5 s without a batch, also fresh ones. An idle worker wakes twice a second. | `TestPausedWorkerEmptiesItsQueuesWithoutArrivalTimes` |
+| In the backlog, or held for a version | Dropped | `TestDroppedBacklogIsCountedAndFreed`, `TestPacketThatWasHeldThroughAPauseIsDropped` |
+
+That costs a reading of the clock per system call. A pause between that reading and the call still delays the call's packets, as a pause of the network would; no program can close that gap.

@@ -11,6 +11,12 @@ import (
 // gateway by then, and it would arrive long after its retransmissions, decided by rules that may have changed twice.
 const maxDatagramAge = time.Second
 
+const (
+	// AF_XDP frames have no arrival time, so their worker wakes after maxXDPIdleTime to tell a stall from idleness.
+	maxXDPIdleTime     = 500 * time.Millisecond
+	maxXDPDropDuration = 100 * time.Millisecond
+)
+
 // readArrivalTime returns when the kernel received the datagram that was last read or peeked from a UDP socket. The first
 // call fails, and makes the kernel record these times.
 func readArrivalTime(descriptor int) (arrivedAt time.Time, isKnown bool) {
@@ -19,11 +25,37 @@ func readArrivalTime(descriptor int) (arrivedAt time.Time, isKnown bool) {
 	return time.Unix(stamp.Unix()), errno == 0
 }
 
-// dropExpiredDatagrams is called before each pass. It makes no system call unless the previous one started maxDatagramAge ago.
+// startBatch is called before each batch. It drops what has expired if the previous one started maxDatagramAge ago.
+func (w *worker) startBatch(now time.Time) {
+	idleTime := now.Sub(w.output.now)
+	isFirst := w.output.now.IsZero()
+	w.output.startBatch(now)
+	if idleTime <= maxDatagramAge {
+		return
+	}
+	w.forwarder.DropBacklog()
+	w.dropExpiredDatagrams(now)
+	if !isFirst && idleTime > maxDatagramAge+maxXDPIdleTime {
+		w.dropXDPFrames()
+	}
+}
+
+// dropXDPFrames empties the AF_XDP queues. It stops after maxXDPDropDuration, because a flood may never let one drain.
+func (w *worker) dropXDPFrames() {
+	for _, queue := range w.queues[1:] {
+		for startedAt := time.Now(); time.Since(startedAt) < maxXDPDropDuration; {
+			datagrams, isDrained, err := queue.Read()
+			w.forwarder.CountOverloadDrops(0, uint64(len(datagrams)))
+			if isDrained || err != nil {
+				break
+			}
+		}
+	}
+}
+
+// dropExpiredDatagrams drops the datagrams of the UDP socket that are older than maxDatagramAge.
 func (w *worker) dropExpiredDatagrams(now time.Time) {
-	mayHaveExpired := now.Sub(w.lastPassAt) > maxDatagramAge
-	w.lastPassAt = now
-	for descriptor := w.udp.Descriptor(); mayHaveExpired; {
+	for descriptor := w.udp.Descriptor(); ; {
 		var firstByte [1]byte
 		_, _, err := unix.Recvfrom(descriptor, firstByte[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
 		if arrivedAt, isKnown := readArrivalTime(descriptor); err != nil || !isKnown || now.Sub(arrivedAt) <= maxDatagramAge {

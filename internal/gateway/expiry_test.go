@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/network/packet"
-	"fathom.example/fathom/test/knownissues"
 )
 
-func TestWorkerDropsOnlyTheDatagramsThatExpiredDuringItsPause(t *testing.T) {
+// newPausedWorker returns a worker that has run one pass, and whose datagrams have arrival times.
+func newPausedWorker(t *testing.T) (*fixture, *Datapath, *worker) {
 	f := newFixture(t)
 	datapath := f.newDatapath()
 	paused := datapath.workers[0]
@@ -23,7 +23,11 @@ func TestWorkerDropsOnlyTheDatagramsThatExpiredDuringItsPause(t *testing.T) {
 		arrivedAt, _ := readArrivalTime(paused.udp.Descriptor())
 		return len(datagrams) > 0 && arrivedAt.Before(sentAt)
 	}, testTimeout, time.Millisecond)
+	return f, datapath, paused
+}
 
+func TestWorkerDropsOnlyTheDatagramsThatExpiredDuringItsPause(t *testing.T) {
+	f, datapath, paused := newPausedWorker(t)
 	for range 3 {
 		f.send(datapath.Address(), newHeader(tenantID, 1))
 	}
@@ -38,13 +42,47 @@ func TestWorkerDropsOnlyTheDatagramsThatExpiredDuringItsPause(t *testing.T) {
 }
 
 func TestWorkerThatIsPausedWithinAPassForwardsNoExpiredDatagram(t *testing.T) {
-	f := newFixture(t)
-	datapath := f.newDatapath()
-	paused := datapath.workers[0]
+	f, datapath, paused := newPausedWorker(t)
 	current := &pass{startedAt: time.Now(), now: time.Now()}
-	paused.dropExpiredDatagrams(current.startedAt)
+	paused.startBatch(current.startedAt)
 	f.send(datapath.Address(), newHeader(tenantID, 1))
 	time.Sleep(maxDatagramAge + 50*time.Millisecond)
 	require.NoError(t, paused.runPass(current))
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, datapath.GetStatistics().Forwarded) })
+	require.Zero(t, datapath.GetStatistics().Forwarded)
+}
+
+// pausingQueue stalls its worker after each read that returned a datagram.
+type pausingQueue struct{ receiveQueue }
+
+func (q pausingQueue) Read() ([]packet.Datagram, bool, error) {
+	datagrams, isDrained, err := q.receiveQueue.Read()
+	if len(datagrams) > 0 {
+		time.Sleep(maxDatagramAge + 50*time.Millisecond)
+	}
+	return datagrams, isDrained, err
+}
+
+func TestWorkerThatIsPausedAfterAReadDoesNotSendItsBatch(t *testing.T) {
+	f, datapath, paused := newPausedWorker(t)
+	paused.queues[0] = pausingQueue{&paused.udp}
+	f.send(datapath.Address(), newHeader(tenantID, 1))
+	require.NoError(t, paused.runPass(&pass{startedAt: time.Now(), now: time.Now()}))
+	paused.queues[0] = &paused.udp
+	f.send(datapath.Address(), newHeader(otherTenantID, 1))
+	require.NoError(t, paused.runPass(&pass{startedAt: time.Now(), now: time.Now()}))
+	require.EqualValues(t, otherTenantID, f.receive().TenantID)
+}
+
+// The socket of a second datapath stands for an AF_XDP queue.
+func TestPausedWorkerEmptiesItsQueuesWithoutArrivalTimes(t *testing.T) {
+	f, datapath, paused := newPausedWorker(t)
+	second := f.newDatapath()
+	require.NoError(t, paused.addQueue(&second.workers[0].udp))
+	idle := &pass{startedAt: time.Now(), now: time.Now()}
+	require.NoError(t, paused.runPass(idle))
+	require.WithinDuration(t, idle.now, idle.dueAt, maxXDPIdleTime)
+	f.send(second.Address(), newHeader(tenantID, 1))
+	time.Sleep(maxDatagramAge + maxXDPIdleTime + 50*time.Millisecond)
+	require.NoError(t, paused.runPass(&pass{startedAt: time.Now(), now: time.Now()}))
+	require.Zero(t, datapath.GetStatistics().Forwarded)
 }

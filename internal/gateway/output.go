@@ -15,8 +15,14 @@ type output struct {
 	guard  *underlay.NeighborGuard
 	// xdpSocket is nil without AF_XDP.
 	xdpSocket *xdp.Socket
-	// now is the start of the worker's current pass.
+	// now is the start of the worker's current batch.
 	now time.Time
+}
+
+// startBatch makes the output discard the datagrams that are still unsent maxDatagramAge after now.
+func (o *output) startBatch(now time.Time) {
+	o.now = now
+	o.writer.Deadline = now.Add(maxDatagramAge)
 }
 
 // Send implements core.Output.
@@ -32,6 +38,9 @@ func (o *output) Send(destination netip.AddrPort, datagram []byte) {
 // Flush implements core.Output.
 func (o *output) Flush() {
 	if o.xdpSocket != nil {
+		if time.Until(o.writer.Deadline) < 0 {
+			o.xdpSocket.DiscardUnflushed()
+		}
 		o.xdpSocket.Flush()
 	}
 	o.writer.Flush()

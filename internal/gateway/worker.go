@@ -62,8 +62,7 @@ type worker struct {
 	usesThrottle bool
 	// emptyAt holds, for each queue, the worker's busy time when the queue was last empty. The busy time
 	// since then bounds the queueing delay of its datagrams.
-	emptyAt    []time.Duration
-	lastPassAt time.Time
+	emptyAt []time.Duration
 
 	// passCount is incremented before and after each pass, so it is odd while a decided packet may be unsent.
 	passCount atomic.Uint64
@@ -170,8 +169,6 @@ func (w *worker) waitForWork(finished *pass) error {
 func (w *worker) runPass(current *pass) error {
 	w.passCount.Add(1)
 	defer w.passCount.Add(1)
-	w.output.now = current.startedAt
-	w.dropExpiredDatagrams(current.startedAt)
 	for index := range w.queues {
 		if err := w.receive(current, index); err != nil {
 			return err
@@ -180,11 +177,15 @@ func (w *worker) runPass(current *pass) error {
 	if !current.hasMoreWork {
 		w.forwarder.NotifyDrained()
 	}
+	w.startBatch(current.now)
 	current.dueAt = w.forwarder.Poll(current.now)
 	current.hasMoreWork = current.hasMoreWork || current.dueAt.Equal(current.now)
 	if w.output.hasUnsentFrames() {
 		w.output.Flush()
 		current.dueAt = current.now.Add(xdpRetryInterval)
+	}
+	if len(w.queues) > 1 && current.dueAt.IsZero() {
+		current.dueAt = current.now.Add(maxXDPIdleTime)
 	}
 	current.now = time.Now()
 	w.busyNanoseconds.Add(int64(current.now.Sub(current.startedAt)))
@@ -203,6 +204,7 @@ func (w *worker) receive(current *pass, queueIndex int) error {
 	readCount := 0
 	for ; current.now.Before(deadline); readCount++ {
 		busyTime := time.Duration(w.busyNanoseconds.Load()) + current.now.Sub(current.startedAt)
+		w.startBatch(time.Now())
 		datagrams, isDrained, err := queue.Read()
 		if err != nil {
 			return err

@@ -15,6 +15,8 @@ const (
 	// HoldTimeout is how long a packet waits for its version. It exceeds the second for which the
 	// stable position waits for a lagging pool.
 	HoldTimeout = 2 * time.Second
+	// maxScanDelay after its timeout a packet is dropped even if its version has arrived, because the gateway was paused.
+	maxScanDelay = time.Second
 	// A packet goes back to its sender after isolatedHoldTimeout if no peer answers, since the gateway may be cut from all
 	// but the hosts.
 	isolatedHoldTimeout = 500 * time.Millisecond
@@ -187,9 +189,10 @@ func (h *hold) scan(now time.Time, state *model.State, result *scanResult, drops
 		ownVersion := getTenantVersion(state, tenant.id)
 		peerVersion := tenant.getPeerVersion(now)
 		for head := tenant.queue.getHead(); head != nil; head = tenant.queue.getHead() {
-			if head.version <= max(ownVersion, peerVersion) {
+			wasPaused := now.After(head.expiresAt.Add(maxScanDelay))
+			if !wasPaused && head.version <= max(ownVersion, peerVersion) {
 				result.released = append(result.released, h.memory.pop(&tenant.queue))
-			} else if isIsolated && now.After(head.expiresAt.Add(isolatedHoldTimeout-HoldTimeout)) {
+			} else if !wasPaused && isIsolated && now.After(head.expiresAt.Add(isolatedHoldTimeout-HoldTimeout)) {
 				result.returned = append(result.returned, h.memory.pop(&tenant.queue))
 			} else if now.After(head.expiresAt) {
 				h.memory.pop(&tenant.queue)

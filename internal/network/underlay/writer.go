@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"net/netip"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -33,6 +34,9 @@ const (
 // Statistics. Queueing flushes first if the Writer is full or holds datagrams of another socket.
 // A Writer is not safe for concurrent use.
 type Writer struct {
+	// Deadline, unless it is zero, is the time after which queued datagrams count as refused and are not sent.
+	Deadline time.Time
+
 	socket  *Socket
 	arena   []byte
 	entries []writeEntry
@@ -222,6 +226,11 @@ func getEndAddress(vector *unix.Iovec) uintptr {
 func (writer *Writer) sendMessages(sender *Socket) {
 	mayWait := true
 	for index := 0; index < len(writer.messages); {
+		if !writer.Deadline.IsZero() && time.Until(writer.Deadline) < 0 {
+			writer.socket.sendErrorCount.Add(uint64(writer.messageGroups[index].count))
+			index++
+			continue
+		}
 		count, errno := transferMessages(unix.SYS_SENDMMSG, sender, writer.messages[index:])
 		switch {
 		case errno == 0:
