@@ -63,7 +63,8 @@ func newPortCreateCommand() *cobra.Command {
 		return &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: create}}, nil
 	})
 	command.Long = "Create a port. Without --address and --subnet it gets one address of each family\n" +
-		"that has a subnet. --wait waits only for the gateways and the port's host."
+		"that has a subnet. --wait waits only for the gateways, the port's host, and hosts that\n" +
+		"may still deliver its addresses to their former owners."
 	w.addHostFlag(command, &create.Host, "`name` of the host to bind the port to (not with a tenant token)")
 	w.addPortFlags(&create.Addresses, &create.Tags, &create.Mac, &create.IpForwarding)
 	w.addRateLimitFlags(&create.MaxBitsPerSecond, &create.MaxPacketsPerSecond)

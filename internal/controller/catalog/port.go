@@ -223,6 +223,7 @@ func (w *write) replaceAddresses(previous model.Port, port *statev1.Port, values
 	if len(values) == 0 {
 		w.clearedPortIDs = append(w.clearedPortIDs, port.Id)
 	}
+	w.recordReleases(previous, false)
 	w.releaseAddresses(previous)
 	addresses, err := w.claimAddresses(port.Id, values)
 	model.SetPortAddresses(port, addresses)
@@ -254,6 +255,7 @@ func (w *write) movePort(operation *fathomv1.MovePort) (*fathomv1.Port, error) {
 		return nil, input.NewInvalidError("host", operation.Host, "must be empty if unbind is set")
 	}
 	port := previous.Encode()
+	w.recordReleases(previous, true)
 	w.leaveHost(port.HostId)
 	w.changeHostUse(hostID, 1)
 	w.bindPort(port, hostID)
@@ -266,6 +268,7 @@ func (w *write) deletePort(operation *fathomv1.DeletePort) (*fathomv1.Port, erro
 		return nil, err
 	}
 	description := w.describePort(w.tenantEntry.name, entry)
+	w.recordReleases(port, true)
 	w.leaveHost(port.HostID())
 	w.releaseAddresses(port)
 	w.releaseTags(listPortTags(port))

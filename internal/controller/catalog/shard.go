@@ -16,6 +16,8 @@ import (
 
 // Shard is a controller's state of one tenant shard.
 type Shard struct {
+	recentReleases recentReleases
+
 	replica *model.Shard
 	names   nameTable
 	// settings has an immutable value for each tenant that differs from the defaults.

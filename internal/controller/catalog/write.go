@@ -55,6 +55,7 @@ type write struct {
 	tenantEntry  nameEntry
 	usage        *tenantUsage
 	leftHostIDs  []uint64
+	releases     []AddressRelease
 	hostIDs      map[string]uint64
 	tokenHostID  uint64
 	epochCounter uint64
@@ -116,6 +117,7 @@ func (s *Shard) Write(request Request) (Result, error) {
 		result.LeftHostIDs = w.deleteTenant()
 	} else {
 		result.LeftHostIDs = w.leftHostIDs
+		w.recentReleases.add(w.releases)
 		w.usage.indexHostsIfLarge(w.tenant)
 	}
 	result.Change = w.transaction.Commit()

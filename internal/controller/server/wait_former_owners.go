@@ -1,0 +1,92 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model"
+)
+
+// formerOwners describes the hosts on which other ports had the addresses of a wait's named ports.
+type formerOwners struct {
+	// unrelatedHostIDs has the hosts whose known departures all concern other addresses.
+	unrelatedHostIDs hostSet
+	// updateTargets has the version at which a port that stayed on its host released an address, by host ID.
+	updateTargets map[uint64]versionTarget
+}
+
+func findFormerOwners(state machine.TenantState, target versionTarget, portNames []string) formerOwners {
+	portIDs := map[string]uint64{}
+	for _, name := range portNames {
+		port, _ := state.Catalog.GetPort(state.Catalog.TenantName(target.tenantID), name) // It may have been deleted since.
+		for _, address := range port.GetAddresses() {
+			portIDs[address] = port.GetId()
+		}
+	}
+	owners, relatedHostIDs := formerOwners{hostSet{}, map[uint64]versionTarget{}}, hostSet{}
+	for _, release := range state.Catalog.ListRecentReleases(target.tenantID) {
+		portID := portIDs[release.Address.String()]
+		isRelated := portID != 0 && portID != release.PortID && release.Version <= target.version
+		switch {
+		case release.IsDeparture && isRelated:
+			relatedHostIDs.add(release.HostID)
+		case release.IsDeparture:
+			owners.unrelatedHostIDs.add(release.HostID)
+		case isRelated && release.Version > owners.updateTargets[release.HostID].version:
+			released := target
+			released.version = release.Version
+			released.index = state.RecentVersions.FindIndex(target.tenantID, release.Version, target.index)
+			owners.updateTargets[release.HostID] = released
+		}
+	}
+	for hostID := range relatedHostIDs {
+		delete(owners.unrelatedHostIDs, hostID)
+	}
+	return owners
+}
+
+// waitForFormerOwners returns the hosts that may, at deadline, still deliver an address of a named port to its former
+// owner. Without wait_for_unreachable_hosts it returns none, so that a dead host does not block the boots that reuse its
+// addresses.
+func (v *versionWaiter) waitForFormerOwners(
+	ctx context.Context, wait *versionWait, request *fathomv1.WaitForVersionRequest, deadline time.Time,
+) []uint64 {
+	if wait.isWholeTenant() || !request.GetWaitForUnreachableHosts() {
+		return nil
+	}
+	var owners formerOwners
+	v.shards.readShardOfID(wait.tenantID, func(state machine.TenantState) {
+		owners = findFormerOwners(state, wait.versionTarget, request.GetPorts())
+	})
+	for {
+		pendingIDs := v.listPendingFormerOwners(wait, owners)
+		remainingTime := time.Until(deadline)
+		if len(pendingIDs) == 0 || remainingTime <= 0 || notify.Sleep(ctx, min(pendingListLifetime, remainingTime)) != nil {
+			return pendingIDs
+		}
+	}
+}
+
+func (v *versionWaiter) listPendingFormerOwners(wait *versionWait, owners formerOwners) []uint64 {
+	departedIDs := v.shards.tenantShards[model.ShardOfID(wait.tenantID)].Departures.ListHosts(wait.tenantID)
+	pendingIDs, _, _ := v.claims.listPending(slices.DeleteFunc(departedIDs, owners.unrelatedHostIDs.contains), wait.versionTarget)
+	for hostID, target := range owners.updateTargets {
+		if ids, _, _ := v.claims.listPending([]uint64{hostID}, target); len(ids) > 0 {
+			pendingIDs = append(pendingIDs, hostID)
+		}
+	}
+	if len(pendingIDs) == 0 {
+		return nil
+	}
+	// A source host that has the version sends nothing to a former owner.
+	if sourceIDs, _, _ := v.claims.listPending(v.shards.listTenantHosts(wait.tenantID), wait.versionTarget); len(sourceIDs) == 0 {
+		return nil
+	}
+	awaitedIDs := hostSet{}
+	awaitedIDs.add(v.listAwaitedHosts(&versionWait{versionTarget: wait.versionTarget})...)
+	return slices.DeleteFunc(pendingIDs, func(hostID uint64) bool { return !awaitedIDs.contains(hostID) })
+}
