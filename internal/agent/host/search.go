@@ -281,6 +281,7 @@ func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted boo
 	s.withLock(func() {
 		isAccepted = err == nil && s.ctx.Err() == nil && s.isImprovement(conn)
 		s.search.attempt = nil
+		reason := s.getSearchReason()
 		// A redirect gets one attempt, so a host that cannot connect there stays.
 		if plan.reason == reasonRedirected {
 			s.health.redirectAddress = ""
@@ -288,7 +289,7 @@ func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted boo
 		switch {
 		case isAccepted:
 			if s.current != nil || s.search.lastAddress != "" {
-				s.instance.host.runtime.moves.WithLabelValues(reasonNames[s.getSearchReason()]).Inc()
+				s.instance.host.runtime.moves.WithLabelValues(reasonNames[reason]).Inc()
 			}
 			if s.current != nil {
 				s.current.Close()
