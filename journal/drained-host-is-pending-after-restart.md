@@ -7,13 +7,20 @@ wait of that tenant named it.
 the frontends.
 
 **Fix.** From feature version 4, a shard's leader logs `SettledDepartures` once a second while there are any: an index before which all are settled, and the
-hosts that are settled beyond it. A follower proposes what the leader has left for two rounds, because the leader may lack the claim. A file per controller was
-rejected, since a replaced controller would replay the log without it.
+hosts that are settled beyond it. A follower proposes what the leader has left for two rounds, because the leader may lack the claim. A file per controller does
+not suffice, since a replaced controller would replay the log without it.
 
-A model testing the fix found that departures which were settled before `cluster finalize` returned after it. Each replica now remembers what it removed only from
-memory, for about 65,000 hosts per shard, and logs that once it may.
+A model testing the fix found that departures which were settled before `cluster finalize` returned after it, or after a restart. Release a2b6ac0 stops at
+an entry with an unknown field. So until finalization each replica keeps what it has removed in `settled-departures-SHARD`, for about 65,000 hosts per shard. It
+applies that file to a replay, logs it once it may, and deletes it.
 
-**Tests.** `TestSettledDepartureLeavesReplicasWithoutTheClaim`, `TestDeparturesSettledBeforeFinalizationAreLoggedAfterIt`.
+A drained host also returned if everything stopped within the second before the entry. A wait for a whole tenant now logs that tenant's departures before it
+says `in_force`.
 
-**Cost.** At most one small entry per shard and second. Until `cluster finalize` the old behavior remains. If the host, its frontend and all of a shard's
-replicas stop within a second of the confirmation, the host is pending until it returns or is fenced.
+**Tests.** `TestSettledDepartureLeavesReplicasWithoutTheClaim`, `TestDeparturesSettledBeforeFinalizationAreLoggedAfterIt`,
+`TestDeparturesSettledBeforeFinalizationSurviveARestart`, `TestDrainedHostIsNotPendingAfterAllProcessesStopAtOnce`.
+
+**Cost.** One small entry per shard and second, and one per wait that follows a move or deletion. That wait takes one commit longer, at most 250 ms.
+
+A host is still pending, until it returns or is fenced, if its confirmation was lost before any controller saved it. No wait has then said `in_force`, unless that
+commit failed or the cluster is not finalized. Before finalization, a controller that gets a new replica has no file for it.

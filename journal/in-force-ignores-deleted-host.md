@@ -15,5 +15,9 @@ Keeping a deleted host pending was rejected, because nothing could end that.
 **Cost.** A host that died with ports needs `host fence` before `host delete`.
 
 **A host that never connected** needs no fence. The first fix took every host without a claim for one, and a model testing it deleted a running host after a
-rolling restart. Now the host's ID must also be later than the controller's start. That relies on the clocks, and on the controller having heard the frontends.
-`TestRestartedControllerWithSlowClockAssumesThatAHostHasConnected` is expected to fail.
+rolling restart. The second compared the host's ID with the controller's start time, which relied on the clocks and missed a frontend that restarted while it
+was cut from this controller.
+
+Now each start of a frontend's link makes the controller read the registry's ID counter linearizably. A host counts as never connected only if its ID is later,
+it has no claim, and every known frontend is linked or has stopped gracefully (`TestOnlyAHostEnrolledAfterTheLastLinkStartedCountsAsNeverConnected`). So a host
+that had ports but never ran needs a fence after a restart of a frontend too.

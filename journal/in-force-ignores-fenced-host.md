@@ -20,13 +20,25 @@ only later is refused before it names its release, and keeps them.
 
 **Cost.** The VMs of a fenced host lose their network at once.
 
-## Open: a host that reaches no frontend
+## A host that reaches no frontend
 
-The same model showed that such a host keeps its direct rules, between its own ports and to other hosts that are cut off. That also holds for one that a restore
-has discarded. `TestCutOffHostRunsNoDeletedPortAfterItsFence` is expected to fail.
+The same model showed that such a host kept its direct rules, between its own ports and to other fenced hosts. So did one that a restore had discarded. Other
+hosts and the gateways already refused its packets, because they have the version that removed its ports.
 
-No fix can cover a host that is cut from everything. It must keep forwarding without a time limit, so it can hold no lease. The servers receive from it exactly
-what they receive from a dead host, which is nothing. So a wait either counts both for ever, or neither once the operator has said that the host is gone.
+**Fix.** While a host has direct rules and no current frontend, it asks its two gateways once a second whether it is fenced or deleted. After an answer it leaves
+every packet to the gateways, until a frontend says otherwise. It removes no port: any holder of the packet key can forge the answer, and that must cost only the
+offload. A wait counts a fenced host for 3 s after the fence, which covers the host's silence timeout and one query. `host fence` returns after that time if the host
+may run a port, so a wait that follows it is not delayed.
 
-A host that still reaches the gateways could be told by them. That was not built: their messages are authenticated only by the packet key, which a compromised
-host has, so that host could make every other one drop its ports.
+Sending all traffic through the gateways whenever a host lacks a frontend was rejected, because an outage of the frontends would then overload them.
+
+**Test.** `TestHostWithoutFrontendForwardsForNoDeletedPortAfterItsFence`.
+
+**Cost.** Fencing a host with ports takes 3 s. Without a current frontend, each host with direct rules sends two datagrams a second, which a gateway of a2b6ac0
+counts as `misdirected`. No wait knows a discarded host, so that one stops up to a second after its gateways have the restored state.
+
+## Impossible: a host that reaches no server
+
+It must keep forwarding without a time limit, so it can hold no lease. The servers receive from it exactly what they receive from a dead host, which is nothing.
+So a wait either counts both for ever, or neither once the operator has said that the host is gone. Only packets among fenced hosts are affected.
+`TestKnownIssueIsolatedHostRunsADeletedPortAfterItsFence` is expected to fail.

@@ -15,7 +15,7 @@ ended with `REASON_OVERSIZED`, for all the host's tenants.
 | Hello and reports | 200,000 ports, versions and attachments each. Further versions and attachments follow in reports; the first update replaces the ports anyway. |
 | Direct rules, flows, drop counters, ticks | They were bounded already. |
 
-Splitting an update was rejected: each one claims that all ports are exact at its positions, and is applied atomically. So was a limit of ports per host, which
+Splitting an update was rejected: each one claims that all bindings are exact at its positions, and is applied atomically. So was a limit of ports per host, which
 no shard can check alone. An agent of a2b6ac0 gets the old encoding, and is still refused above 16 MiB.
 
 **Tests.** `TestCrowdedHostGetsOneCompactUpdateAtATime`, `TestHostAppliesUpdateBeyondTheOrdinaryFrameSize`, `TestHelloAndReportsOfCrowdedHostFitInFrames`,
@@ -23,5 +23,4 @@ no shard can check alone. An agent of a2b6ac0 gets the old encoding, and is stil
 
 **Cost.** A new port waits for the acknowledgement of a preceding update of 4,096 ports or more.
 
-**Open.** With 100,000 ports of 8 addresses on one host, the same change delayed another tenant's write there by 4.5 s, in one run on four busy cores.
-`TestLargeUpdateDelaysNoOtherTenantOfItsHost` is expected to fail.
+A change to a subnet keeps the bindings, and so [can be split](large-update-delays-other-tenants.md).
