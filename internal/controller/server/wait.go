@@ -89,6 +89,7 @@ func (v *versionWaiter) WaitForVersion(
 	defer cancel()
 	shardIndex := model.ShardOfID(wait.tenantID)
 	pendingGateways, gatewayErr := v.members.hub.WaitForGateways(gatewayContext, shardIndex, wait.epoch, wait.index)
+	pending.add(v.waitForFormerOwners(ctx, wait, request, deadline)...)
 	if v.shards.node.ShardStatus(shardIndex).Applied.Epoch != wait.epoch {
 		// The retry finds out whether the new epoch discarded the version.
 		return nil, newError(connect.CodeUnavailable, "the cluster started a new epoch during the wait")
