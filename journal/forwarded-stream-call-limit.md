@@ -8,6 +8,6 @@
 The forwarder holds up to 16,384 writes or 256 MiB for an account. It sends 1,024 of a tenant's at a time, so that other tenants keep their HTTP/2 streams, and the others wait up to 2.1 s.
 A replica of a2b6ac0 still counts them.
 
-**Test.** `TestForwardedAPI/StreamedWritesAreNoCalls`.
+**Tests.** `TestForwardedStreamedWritesAreNotLimitedAsCalls`, `TestForwardedAPI/StreamedWritesAreNoCalls`.
 
 **Cost.** A goroutine for each waiting write.

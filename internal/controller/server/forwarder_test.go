@@ -2,16 +2,23 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
 	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model/feature"
 )
 
@@ -40,5 +47,29 @@ func TestCallsAreForwardedToTheRaftPortOfABuildThatServesThem(t *testing.T) {
 		metadata, err := json.Marshal(Metadata{FeatureVersion: version, APIAddress: "192.0.2.1:7440"})
 		require.NoError(t, err)
 		require.Equal(t, expected, getForwardingURL(raftnode.Member{PeerAddress: "192.0.2.1:7441", Metadata: metadata}))
+	}
+}
+
+func TestForwardedStreamedWritesAreNotLimitedAsCalls(t *testing.T) {
+	shards := startControllerAtVersion(t, feature.Latest)
+	authenticator := &authenticator{
+		shards: shards, tokenKey: make(token.Key, 32), metrics: newMetrics(prometheus.NewRegistry(), shards),
+	}
+	require.True(t, authenticator.callCounts.Acquire(0, maxOperatorCalls, maxOperatorCalls))
+	handler := authenticator.requireToken(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), connect.NewErrorWriter())
+	for socket, expectedStatus := range map[net.Conn]int{&forwardingSocket{}: http.StatusOK, &tls.Conn{}: http.StatusTooManyRequests} {
+		require.Eventually(t, func() bool {
+			ctx := newConnectionContextFunc(nil)(t.Context(), socket)
+			request := httptest.NewRequestWithContext(ctx, http.MethodPost, fathomv1connect.NetworkServiceWriteProcedure, nil)
+			request.Header.Set("Authorization", "Bearer "+authenticator.tokenKey.Sign(token.InitialID))
+			request.Header.Set(streamedWriteHeader, "1")
+			response := httptest.NewRecorder()
+			handler.ServeHTTP(response, request)
+			return response.Code == expectedStatus
+		}, clusterTimeout, time.Millisecond)
+	}
+	var queue forwardingQueue
+	for range 10 * maxTenantCalls {
+		require.NotNil(t, queue.addWrite(caller{&fathomv1.Token{TenantId: 7}}, minForwardingBytes))
 	}
 }
