@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -40,6 +41,8 @@ type logHistory struct {
 	epoch uint64
 	// systemEpoch is the latest one whose start the system shard is known to have committed.
 	systemEpoch uint64
+	// lastCommandTime is that of the latest command after the snapshots, or zero.
+	lastCommandTime time.Time
 }
 
 // listEpochs returns the epochs whose logs cluster continues, and its own. The first is 0 or that of a restore.
@@ -63,6 +66,12 @@ func readLogHistory(directory *storage.Directory, cluster *shardv1.Cluster) (log
 	for shardIndex, log := range logs {
 		history.isEmpty = history.isEmpty && log.Snapshot.Index == 0 && len(log.Entries) == 0
 		history.epoch = max(history.epoch, findLastEpoch(log, math.MaxUint64))
+		for _, entry := range log.Entries {
+			data := entryData(entry.Data)
+			if entry.GetType() == raftpb.EntryNormal && data.getKind() == kindCommand && data.getTime().After(history.lastCommandTime) {
+				history.lastCommandTime = data.getTime()
+			}
+		}
 		if shardIndex == systemShard {
 			history.systemEpoch = findLastEpoch(log, log.HardState.GetCommit())
 		}
@@ -125,6 +134,8 @@ func (h logHistory) isContinuedBy(previous, next *shardv1.Cluster, name string) 
 	switch {
 	case h.isEmpty || survivor == nil || previous.Membership.Epoch == next.Membership.Epoch:
 		return false, ""
+	case h.hasOvertakenRestore(previous, next):
+		return false, fmt.Sprintf("it has saved writes since the restore was prepared on %s", next.RestoredMemberName)
 	case h.epoch < listEpochs(next)[0]:
 		// A restore has replaced this history.
 		return false, ""
@@ -139,4 +150,13 @@ func (h logHistory) isContinuedBy(previous, next *shardv1.Cluster, name string) 
 			former.PeerAddress, survivor.PeerAddress)
 	}
 	return true, ""
+}
+
+// hasOvertakenRestore reports whether next is a restore that has not served, and the logs have a command from after its
+// preparation, because the members of previous could not know that they had to wait for the prepared one.
+func (h logHistory) hasOvertakenRestore(previous, next *shardv1.Cluster) bool {
+	restoreEpoch := listEpochs(next)[0]
+	return h.epoch < restoreEpoch && !hasServed(next) && next.RestoredMemberName != "" &&
+		!isAwaitedAtColdStart(findMemberByName(previous.Membership, next.RestoredMemberName)) &&
+		h.lastCommandTime.After(time.UnixMicro(int64(restoreEpoch)))
 }

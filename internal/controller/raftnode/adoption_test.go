@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
-	"fathom.example/fathom/test/knownissues"
 )
 
 // prepareRecovery runs Recover on the stopped node n. payload may be nil.
@@ -266,23 +265,43 @@ func (c *testCluster) recoverFromImages(loadImages func()) (epoch uint64) {
 	return epoch
 }
 
-func TestKnownIssueMembersDoNotWaitForARestoreUnderANewName(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, clusterOptions{memberCount: 1})
-	member := c.nodes[0]
-	backup := c.takeBackup(member)
-	c.stop(member)
-	prepared := c.addNode()
-	config := prepared.newRestoreConfig()
-	config.Bootstrap.Members = []Member{member.member, prepared.member}
-	epoch, err := Restore(config, backup)
-	require.NoError(t, err)
-	c.start(member)
-	c.write(member, 1)
-	acknowledged := member.getProcess().stateMachines[tenantShard].getValues()
-	c.start(prepared)
-	c.waitForEpoch(epoch, c.nodes...)
-	knownissues.ExpectFailure(t, func(t require.TestingT) {
-		require.Equal(t, acknowledged, member.getProcess().stateMachines[tenantShard].getValues())
-	})
+func TestRestoreUnderANewNameDiscardsNoLaterWrite(t *testing.T) {
+	for _, decision := range []string{"no later write", "keep the write", "discard the write"} {
+		t.Run(decision, func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, clusterOptions{memberCount: 1})
+			member := c.nodes[0]
+			c.write(member, 1)
+			backup := c.takeBackup(member)
+			c.stop(member)
+			prepared := c.addNode()
+			config := prepared.newRestoreConfig()
+			config.Bootstrap.Members = []Member{member.member, prepared.member}
+			epoch, err := Restore(config, backup)
+			require.NoError(t, err)
+			c.start(member)
+			c.waitUntilServing(member)
+			if decision == "no later write" {
+				c.start(prepared)
+				c.waitForEpoch(epoch, c.nodes...)
+				return
+			}
+			c.write(member, 1)
+			c.start(prepared)
+			const expectedReason = "it has saved writes since the restore was prepared on controller-2"
+			c.waitForReason(member, expectedReason)
+			c.crash(member)
+			c.start(member)
+			c.waitForReason(member, expectedReason)
+			if decision == "keep the write" {
+				c.waitForEpoch(c.recover(member, member), member)
+				c.verify(member)
+				return
+			}
+			c.stop(member)
+			member.wipeDisk()
+			c.start(member)
+			c.waitForEpoch(epoch, c.nodes...)
+		})
+	}
 }

@@ -173,6 +173,7 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 		return 0, err
 	}
 	cluster.RefusesEmptyShards = true
+	cluster.RestoredMemberName = config.Name
 	cluster.Membership.Servers = membership.GetServers()
 	// Only this node has the data, so it starts with a replica of every shard.
 	selfID := findMemberByName(cluster.Membership, config.Name).Id

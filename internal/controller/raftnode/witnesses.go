@@ -289,7 +289,7 @@ func (g *group) describeMissingLearners() string {
 		switch report := g.rejoin.reports[member.Id]; {
 		case report != nil && !report.IsStarting:
 			return ""
-		case report == nil && !member.IsLeaving && len(member.Metadata) > 0: // A member without metadata has never run.
+		case report == nil && isAwaitedAtColdStart(member):
 			names = append(names, member.Name)
 		}
 	}
@@ -298,4 +298,9 @@ func (g *group) describeMissingLearners() string {
 	}
 	return fmt.Sprintf("cannot prove yet that no restore is prepared: that needs an answer from %s; "+
 		"start them, or run `fathom cluster confirm` if they will not return", strings.Join(names, " and "))
+}
+
+// isAwaitedAtColdStart returns false for nil. A member without metadata has never run.
+func isAwaitedAtColdStart(member *shardv1.Member) bool {
+	return !member.GetIsLeaving() && len(member.GetMetadata()) > 0
 }

@@ -534,9 +534,11 @@ type Cluster struct {
 	// After a recovery: the latest epoch that the prepared member knew to have started.
 	RecoveredEpoch uint64 `protobuf:"varint,8,opt,name=recovered_epoch,json=recoveredEpoch,proto3" json:"recovered_epoch,omitempty"`
 	// The shards that are known to have lost committed entries. They do not serve again in that epoch.
-	Rollbacks     []*Rollback `protobuf:"bytes,9,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rollbacks []*Rollback `protobuf:"bytes,9,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	// The member on which the restore that began this history was prepared, if any.
+	RestoredMemberName string `protobuf:"bytes,10,opt,name=restored_member_name,json=restoredMemberName,proto3" json:"restored_member_name,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -630,6 +632,13 @@ func (x *Cluster) GetRollbacks() []*Rollback {
 		return x.Rollbacks
 	}
 	return nil
+}
+
+func (x *Cluster) GetRestoredMemberName() string {
+	if x != nil {
+		return x.RestoredMemberName
+	}
+	return ""
 }
 
 type Rollback struct {
@@ -1110,7 +1119,7 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\x12\x1b\n" +
 	"\tvoter_ids\x18\x04 \x03(\x04R\bvoterIds\x12\x1f\n" +
 	"\vlearner_ids\x18\x05 \x03(\x04R\n" +
-	"learnerIds\"\xd6\x03\n" +
+	"learnerIds\"\x88\x04\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1124,7 +1133,9 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\x0eepoch_payloads\x18\x06 \x01(\v2\x1e.fathom.shard.v1.EpochPayloadsR\repochPayloads\x120\n" +
 	"\x14refuses_empty_shards\x18\a \x01(\bR\x12refusesEmptyShards\x12'\n" +
 	"\x0frecovered_epoch\x18\b \x01(\x04R\x0erecoveredEpoch\x127\n" +
-	"\trollbacks\x18\t \x03(\v2\x19.fathom.shard.v1.RollbackR\trollbacks\"A\n" +
+	"\trollbacks\x18\t \x03(\v2\x19.fathom.shard.v1.RollbackR\trollbacks\x120\n" +
+	"\x14restored_member_name\x18\n" +
+	" \x01(\tR\x12restoredMemberName\"A\n" +
 	"\bRollback\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_index\x18\x02 \x01(\rR\n" +

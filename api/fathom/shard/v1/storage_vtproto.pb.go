@@ -202,6 +202,7 @@ func (m *Cluster) CloneVT() *Cluster {
 	r.EpochPayloads = m.EpochPayloads.CloneVT()
 	r.RefusesEmptyShards = m.RefusesEmptyShards
 	r.RecoveredEpoch = m.RecoveredEpoch
+	r.RestoredMemberName = m.RestoredMemberName
 	if rhs := m.AncestorEpochs; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -687,6 +688,9 @@ func (this *Cluster) EqualVT(that *Cluster) bool {
 				return false
 			}
 		}
+	}
+	if this.RestoredMemberName != that.RestoredMemberName {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1395,6 +1399,13 @@ func (m *Cluster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RestoredMemberName) > 0 {
+		i -= len(m.RestoredMemberName)
+		copy(dAtA[i:], m.RestoredMemberName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RestoredMemberName)))
+		i--
+		dAtA[i] = 0x52
+	}
 	if len(m.Rollbacks) > 0 {
 		for iNdEx := len(m.Rollbacks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Rollbacks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2101,6 +2112,10 @@ func (m *Cluster) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.RestoredMemberName)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3958,6 +3973,38 @@ func (m *Cluster) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if err := m.Rollbacks[len(m.Rollbacks)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredMemberName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoredMemberName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

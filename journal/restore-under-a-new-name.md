@@ -1,0 +1,16 @@
+# A restore under a new name discarded later writes
+
+**Found by** the model that [made a cold start wait for all members](restore-discards-writes-made-after-it.md). A restore was prepared on a controller that the others did not know.
+They started first and acknowledged writes, which they discarded when it arrived.
+
+**Cause.** They cannot wait for a member that they do not know: their start is an ordinary restart.
+
+**Fix.** The restore names the prepared member. A controller that would not have waited for it, and whose logs have a command from after the preparation, stops serving and keeps its
+logs. `/readyz` says so. The operator keeps the writes with `cluster recover`, or discards them by moving the data directories aside. Refusing every restore under a new name would
+have needed no clock, but would have broken the documented order, in which the prepared controller starts first.
+
+**What is left.** The comparison uses two machines' clocks, and only the entries after the last snapshots.
+
+**Test.** `TestRestoreUnderANewNameDiscardsNoLaterWrite`.
+
+**Cost.** Starting in the wrong order needs an operator, also if the later commands were only the controllers' own.
