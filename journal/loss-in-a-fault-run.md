@@ -16,6 +16,9 @@ fathom-bench run workloads/faults.yaml --scale 0.02 --duration 120s --seed 55209
 
 **Fix.** A host also keeps the packets that it sends to a fallback. If that has not answered after 50 ms and another gateway has, they are sent again. It keeps up to 256, at the price of one probe for all.
 
-**Tests.** `TestPacketToAFallbackGatewayIsForwardedOnce`, `TestBusyFlowThatStartsBesideASilentFrontendLosesNothing`.
+With that, one run lost 6 packets, and the next, which logged, none. The earlier logs had hosts whose probe budget was spent, and those can send nothing again. So the fallback is now the gateway
+with the oldest suspicion, and a pool that ranks a gateway last counts as one.
+
+**Tests.** `TestFallbackIsNotTheGatewayThatThePoolHasSinceRankedLast`, `TestPacketToAFallbackGatewayIsForwardedOnce`, `TestBusyFlowThatStartsBesideASilentFrontendLosesNothing`.
 
 **Cost.** A packet can arrive twice if its gateway was only slow.

@@ -201,11 +201,14 @@ func (s *server) HandleStatus(status model.FeedStatus) {
 		return
 	}
 	s.membership = status.Membership
-	var peers []netip.AddrPort
+	var peers, currentPeers []netip.AddrPort
 	for _, member := range status.Membership.GetGateways() {
 		if address, err := netip.ParseAddrPort(member.GetInfo().GetAddress()); err == nil && address != s.datapath.Address() {
 			peers = append(peers, address)
+			if member.State == feedv1.MemberState_MEMBER_STATE_SERVING {
+				currentPeers = append(currentPeers, address)
+			}
 		}
 	}
-	s.datapath.SetPeers(peers)
+	s.datapath.SetPeers(peers, currentPeers...)
 }

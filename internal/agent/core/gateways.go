@@ -187,16 +187,16 @@ func (s *gatewaySelector) selectGateway(flowHash uint32) *gateway {
 }
 
 // selectFallbackGateway returns the index of the gateway that answered last, or of the first one that has not failed
-// if none has ever answered. The pool's preference overrides an earlier answer. A suspected gateway comes last, because
-// this host's own timeouts are weaker evidence.
+// if none has ever answered. The pool's preference overrides an earlier answer. Suspected gateways come last, because
+// this host's own timeouts are weaker evidence, and the most recently suspected one is the very last.
 func (s *gatewaySelector) selectFallbackGateway() int {
 	best := max(0, slices.IndexFunc(s.pool, func(candidate gateway) bool { return candidate.state != gatewayFailed }))
 	for index := range s.pool {
 		candidate := &s.pool[index]
 		confirmedAt := candidate.liveness.confirmedAt
 		isBetter := confirmedAt > s.pool[best].liveness.confirmedAt
-		if candidate.isSuspected() != s.pool[best].isSuspected() {
-			isBetter = !candidate.isSuspected()
+		if suspectedAt := s.getSuspicionTime(index); suspectedAt != s.getSuspicionTime(best) {
+			isBetter = suspectedAt < s.getSuspicionTime(best)
 		}
 		if isBetter && (index < s.preferredCount || confirmedAt > s.replacedAt) {
 			best = index
@@ -205,7 +205,18 @@ func (s *gatewaySelector) selectFallbackGateway() int {
 	return best
 }
 
-func (g *gateway) isSuspected() bool { return g.suspectedAt > g.liveness.confirmedAt }
+// getSuspicionTime returns the time of the latest indirect evidence against a gateway since its last answer, or 0. A pool
+// that does not prefer the gateway is such evidence.
+func (s *gatewaySelector) getSuspicionTime(index int) Time {
+	suspectedAt := s.pool[index].suspectedAt
+	if index >= s.preferredCount {
+		suspectedAt = max(suspectedAt, s.replacedAt)
+	}
+	if suspectedAt <= s.pool[index].liveness.confirmedAt {
+		return 0
+	}
+	return suspectedAt
+}
 
 // getDeadline returns the time of the next probe, timeout, check or report, or 0.
 func (s *gatewaySelector) getDeadline() Time {

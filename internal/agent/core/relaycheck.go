@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"time"
 
 	"fathom.example/fathom/internal/base/backoff"
@@ -15,6 +16,9 @@ const (
 	requiredRelayAnswerCount = 3
 	// minRelayProbeInterval spreads those probes, so that they do not all meet one burst of loss.
 	minRelayProbeInterval = 20 * time.Millisecond
+	// relayHashStep takes the two highest bits of a flow hash through their four values, and so a probe and its answer
+	// through all pairs of gateways. It also selects the next subpath.
+	relayHashStep = 1<<30 + 1
 	// Without that evidence a flow falls back after between one and two times maxSilence. Without a frontend the limit
 	// is maxSilenceWhileStale, because the peer's host may be dead, and only the gateways know where its VM went.
 	maxSilence           = 5 * time.Second
@@ -33,6 +37,8 @@ type relayCheck struct {
 	nextProbeAt   Time
 	probeInterval time.Duration
 	answerCount   int
+	// flowHash selects the routes of a probe and of its answer. It changes only after a loss.
+	flowHash uint32
 }
 
 // reviewSilence continues the check of a silent path, and ends the path if it has failed.
@@ -40,7 +46,7 @@ func (ps *pathSelector) reviewSilence(now Time, p *port, rule *directRule, outpu
 	current := rule.liveness.findSilence()
 	relay := &rule.relay
 	if relay.silentSince != current.since {
-		*relay = relayCheck{silentSince: current.since}
+		*relay = relayCheck{silentSince: current.since, flowHash: mixToken(makeRequestToken(now, rule.peerAddress))}
 	}
 	switch {
 	case current.since == 0:
@@ -73,17 +79,19 @@ func (ps *pathSelector) sendRelayProbe(now Time, p *port, rule *directRule, leng
 	relay := &rule.relay
 	if relay.probedAt != 0 {
 		relay.answerCount = 0
+		relay.flowHash += relayHashStep
 	}
 	relay.probedAt = now.Truncate(time.Microsecond)
 	relay.probeInterval = relayProbeBackoff.GetNextDelay(relay.probeInterval)
 	relay.nextProbeAt = now + max(relay.probeInterval, 2*rule.liveness.roundTrip.getAnswerTimeout())
 	header := geneve.Header{
 		Control: geneve.ControlRelay, TenantID: p.TenantID, Source: rule.local, Destination: rule.peer,
+		Version: uint64(relay.flowHash),
 	}
 	message := pathMessage{flags: pathRequest, key: rule.key, requestToken: makeRequestToken(now, rule.peerAddress)}
 	body := geneve.AppendRelayAddress(nil, rule.peerAddress)
 	body = append(body, message.encode(length-geneve.RelayAddressLength)...)
-	ps.sendToGateway(now, &header, [][]byte{body}, mixToken(message.requestToken), output)
+	ps.sendToGateway(now, &header, [][]byte{body}, relay.flowHash, output)
 }
 
 // mixToken returns a flow hash that differs between probes, so that they try each gateway and subpath.
@@ -103,7 +111,8 @@ func (ps *pathSelector) receiveRelayedMessage(now Time, header *geneve.Header, b
 		}
 		confirmation := pathMessage{flags: pathConfirm, key: message.key, confirmedToken: message.requestToken}
 		body := append(geneve.AppendRelayAddress(nil, peerAddress), confirmation.encode(0)...)
-		ps.sendToGateway(now, &answer, [][]byte{body}, mixToken(message.requestToken), output)
+		flowHash := cmp.Or(uint32(header.Version), mixToken(message.requestToken)) // An earlier release sends none.
+		ps.sendToGateway(now, &answer, [][]byte{body}, flowHash^flowHash<<1, output)
 		return
 	}
 	p := ps.findDestination(header)

@@ -72,3 +72,17 @@ func TestPacketToAFallbackGatewayIsForwardedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestFallbackIsNotTheGatewayThatThePoolHasSinceRankedLast(t *testing.T) {
+	u := newTestUnderlay(t)
+	pool := agenttest.BuildGatewayPool(gateways[:3]...)
+	pool.CheckIntervalMs = uint32(time.Hour.Milliseconds()) * 24
+	pool.SuspectedIndexes = []uint32{0, 1}
+	u.clientHost.apply(&sessionv1.Update{Gateways: pool.CloneVT()})
+	u.clientHost.advance(time.Second)
+	pool.SuspectedIndexes = nil
+	pool.PreferredCount = 2
+	u.clientHost.apply(&sessionv1.Update{Gateways: pool})
+	u.runFlows(time.Second, time.Second, 1)
+	require.Contains(t, gateways[:2], u.data[0].destination)
+}

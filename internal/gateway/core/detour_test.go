@@ -213,3 +213,13 @@ func TestLongPacketThatCloselyFollowsShortOnesGetsADetour(t *testing.T) {
 		require.Equal(t, 50, sendBursts(50), "isAnswerDelayed %v", isAnswerDelayed)
 	}
 }
+
+func TestDetourLeavesAPeerThatLags(t *testing.T) {
+	p := newGatewayPool(t)
+	p.cutGateways = poolAddresses[:1]
+	for _, current := range poolAddresses[1:] {
+		p.gateways[poolAddresses[0]].gateway.SetPeers(poolAddresses[1:], current)
+		p.sendPackets(50, 10*time.Millisecond)
+		require.Equal(t, slices.Repeat([]netip.AddrPort{current}, 50), p.sendPackets(50, 10*time.Millisecond))
+	}
+}

@@ -75,11 +75,14 @@ func NewGateway(config Config) *Gateway {
 // It forwards either way, because the version check alone makes a decision safe.
 func (g *Gateway) SetServing(isServing bool) { g.isServing.Store(isServing) }
 
-// SetPeers sets the other gateways, to which packets that need a newer version or a detour may be passed.
-// It retains peers.
-func (g *Gateway) SetPeers(peers []netip.AddrPort) {
+// SetPeers sets the other gateways, to which packets that need a newer version may be passed. Detours use only
+// currentPeers, if there are any, because one that lags would pass the packets back. It retains both.
+func (g *Gateway) SetPeers(peers []netip.AddrPort, currentPeers ...netip.AddrPort) {
 	g.hold.setPeers(peers)
-	g.peers.Store(&peers)
+	if len(currentPeers) == 0 {
+		currentPeers = peers
+	}
+	g.peers.Store(&currentPeers)
 }
 
 // NotifyStateChange makes held packets due before the time that Poll last returned.
