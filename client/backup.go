@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -43,17 +44,22 @@ func (c *Client) selectBackupStream(ctx context.Context) (*backupStream, error) 
 	}
 	maxCount := len(c.transport.endpoints)
 	results := make(chan openResult, maxCount)
+	idleEndpoints := c.listBackupEndpoints()
 	for startedCount, failedCount := 0, 0; ; {
 		if startedCount < maxCount {
 			startedCount++
 			go func() {
-				stream, err := c.openBackupStream(ctx)
+				stream, err := c.openBackupStream(ctx, idleEndpoints)
 				results <- openResult{stream, err}
 			}()
 		}
 		select {
 		case <-time.After(c.timeout + minAttemptDuration): // The margin lets a call that is only retrying fail first.
 		case result := <-results:
+			if connect.CodeOf(result.err) == connect.CodeUnavailable && startedCount-failedCount > 1 {
+				startedCount-- // The call that remains may be stalled, so the others are asked until they return.
+				continue
+			}
 			if connect.CodeOf(result.err) != connect.CodeInternal {
 				maxCount = startedCount
 			}
@@ -64,10 +70,24 @@ func (c *Client) selectBackupStream(ctx context.Context) (*backupStream, error) 
 	}
 }
 
-// openBackupStream returns a stream that has received its first message.
-func (c *Client) openBackupStream(ctx context.Context) (stream *backupStream, err error) {
+// listBackupEndpoints returns a queue of all controllers, in which the first has no recent failure.
+func (c *Client) listBackupEndpoints() chan *endpoint {
+	endpoints := c.transport.endpoints
+	firstIndex := slices.Index(endpoints, c.transport.selectEndpoint())
+	queue := make(chan *endpoint, len(endpoints))
+	for _, target := range slices.Concat(endpoints[firstIndex:], endpoints[:firstIndex]) {
+		queue <- target
+	}
+	return queue
+}
+
+// openBackupStream returns a stream that has received its first message. Each attempt takes one of idleEndpoints, so
+// that a stalled controller holds only one call.
+func (c *Client) openBackupStream(ctx context.Context, idleEndpoints chan *endpoint) (stream *backupStream, err error) {
 	failure := c.runAttempts(ctx, time.Now().Add(c.timeout), "", "", func() *WriteError {
-		stream, err = c.Backup(ctx, &fathomv1.BackupRequest{})
+		target := <-idleEndpoints
+		defer func() { idleEndpoints <- target }()
+		stream, err = c.Backup(withEndpoint(ctx, target), &fathomv1.BackupRequest{})
 		if err != nil {
 			return classifyError(err)
 		}

@@ -10,4 +10,7 @@ Found by a model testing the core. `cluster backup` hung if it selected a contro
 
 **Alternatives and mistakes.** A plain deadline would fail every large backup.
 
+A model reviewing the fix found that it still hung if the others were unavailable for a moment: their retries went to the stalled controller, or ended the search.
+A controller now holds one call at most, and the others are asked until they return (`TestBackupBesideAStalledControllerOutlastsAnOutageOfTheOthers`).
+
 **Cost.** A backup that takes longer than the timeout to start is staged on several controllers.
