@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 // confirmationTimeout bounds the wait of ConfirmControllers for shard 0 to start, so that the caller learns why it did not.
@@ -81,10 +83,18 @@ func (s *clusterService) RemoveController(
 		return nil, err
 	}
 	err = s.shards.node.RemoveMember(ctx, name, func(err error) { logMembershipChange(ctx, request, name, err) })
-	if err != nil {
+	if isRetry := errors.Is(err, raftnode.ErrInvalidArgument) && s.wasControllerRemoved(name); err != nil && !isRetry {
 		return nil, convertWriteError(newProposalError(err))
 	}
 	return &fathomv1.RemoveControllerResponse{}, nil
+}
+
+// wasControllerRemoved reports whether name is that of a former member. A removal revokes the member's certificate, which
+// outlasts this process but reaches its trust with a delay.
+func (s *clusterService) wasControllerRemoved(name string) bool {
+	isMember := slices.ContainsFunc(s.shards.node.Members(), func(member raftnode.Member) bool { return member.Name == name })
+	isRevoked := s.shards.trust.IsVersionRevoked(auth.Identity{Role: auth.RoleController, Name: name}, 0)
+	return !isMember && (isRevoked || !s.shards.node.GetChangeTime(name).IsZero())
 }
 
 // ConfirmControllers implements ClusterService.
