@@ -11,6 +11,8 @@ import (
 type ServerConfig struct {
 	// ListObserved returns the servers that have had a link to this node since its start.
 	ListObserved func() []*shardv1.Server
+	// ListRunning, if not nil, returns those of them that it hears now.
+	ListRunning func() []*shardv1.Server
 	// IsRetired reports whether a server can never connect again.
 	IsRetired func(*shardv1.Server) bool
 }
@@ -29,34 +31,56 @@ func (n *Node) mergeServers(recorded []*shardv1.Server) []*shardv1.Server {
 	if e := n.engine.Load(); e != nil {
 		recorded = addServers(recorded, e.manifest.InheritedServers)
 	}
-	observed := slices.DeleteFunc(config.ListObserved(), config.IsRetired)
-	return slices.DeleteFunc(addServers(recorded, observed), config.IsRetired)
+	merged := addServers(recorded, slices.DeleteFunc(config.ListObserved(), config.IsRetired))
+	var running []*shardv1.Server
+	if config.ListRunning != nil {
+		running = config.ListRunning()
+	}
+	for _, current := range running {
+		// A process that runs now is the latest, whatever its clock says.
+		if index, found := findServer(merged, current); found && merged[index].ProcessId != current.ProcessId {
+			merged[index] = merged[index].CloneVT()
+			supersedeProcess(merged[index], current.ProcessId)
+		}
+	}
+	return slices.DeleteFunc(merged, config.IsRetired)
+}
+
+// supersedeProcess makes the running process with processID later than the one that server records.
+func supersedeProcess(server *shardv1.Server, processID int64) {
+	server.ProcessId = processID
+	server.IsStopped = false
+	server.StartTimeUs++
+}
+
+func findServer(sorted []*shardv1.Server, target *shardv1.Server) (index int, found bool) {
+	return slices.BinarySearchFunc(sorted, target, func(a, b *shardv1.Server) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role))
+	})
 }
 
 // addServers returns a sorted union, and modifies neither recorded, which is sorted, nor added.
 func addServers(recorded, added []*shardv1.Server) []*shardv1.Server {
 	merged := slices.Clone(recorded)
 	for _, observed := range added {
-		observed = observed.CloneVT()
-		index, found := slices.BinarySearchFunc(merged, observed, func(a, b *shardv1.Server) int {
-			return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role))
-		})
+		index, found := findServer(merged, observed)
 		if !found {
-			merged = slices.Insert(merged, index, observed)
+			merged = slices.Insert(merged, index, observed.CloneVT())
 			continue
 		}
-		observed.PolicyVersion = max(observed.PolicyVersion, merged[index].PolicyVersion)
-		observed.ExpireTime = max(observed.ExpireTime, merged[index].ExpireTime)
-		if known := merged[index]; known.StartTimeUs > observed.StartTimeUs ||
-			known.StartTimeUs == observed.StartTimeUs && known.IsStopped {
+		known := merged[index].CloneVT()
+		policyVersion := max(observed.PolicyVersion, known.PolicyVersion)
+		switch {
+		case observed.StartTimeUs > known.StartTimeUs:
+			known = observed.CloneVT()
+		case observed.StartTimeUs == 0 && known.IsStopped:
 			// A process without a start time may be later than the one that has stopped.
-			observed.IsStopped = known.IsStopped && observed.StartTimeUs != 0
-			observed.StartTimeUs = known.StartTimeUs
-			if known.IsStopped && !observed.IsStopped {
-				observed.StartTimeUs++
-			}
+			supersedeProcess(known, 0)
+		case observed.StartTimeUs == known.StartTimeUs || observed.ProcessId != 0 && observed.ProcessId == known.ProcessId:
+			known.IsStopped = known.IsStopped || observed.IsStopped
 		}
-		merged[index] = observed
+		known.PolicyVersion = policyVersion
+		merged[index] = known
 	}
 	return merged
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"slices"
-	"time"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 	"fathom.example/fathom/internal/controller/raftnode"
@@ -12,19 +11,22 @@ import (
 
 // NewServerConfig returns the configuration by which the membership records the servers of listLinked.
 func (s *Shards) NewServerConfig(listLinked func() []link.LinkedServer) *raftnode.ServerConfig {
-	return &raftnode.ServerConfig{
-		ListObserved: func() (servers []*shardv1.Server) {
-			for _, linked := range listLinked() {
+	listServers := func(mustBeRunning bool) (servers []*shardv1.Server) {
+		for _, linked := range listLinked() {
+			if linked.IsRunning || !mustBeRunning {
 				servers = append(servers, &shardv1.Server{
 					Role: string(linked.Identity.Role), Name: linked.Identity.Name, IsStopped: linked.IsStopped,
-					StartTimeUs:   linked.StartTimeUs,
-					PolicyVersion: linked.Certificate.PolicyVersion, ExpireTime: linked.Certificate.ExpireTime.Unix(),
+					StartTimeUs: linked.StartTimeUs, ProcessId: linked.StartTimeUs, PolicyVersion: linked.Certificate.PolicyVersion,
 				})
 			}
-			return servers
-		},
+		}
+		return servers
+	}
+	return &raftnode.ServerConfig{
+		ListObserved: func() []*shardv1.Server { return listServers(false) },
+		ListRunning:  func() []*shardv1.Server { return listServers(true) },
 		IsRetired: func(server *shardv1.Server) bool {
-			return server.ExpireTime < time.Now().Unix() || s.trust.IsVersionRevoked(getServerIdentity(server), server.PolicyVersion)
+			return s.trust.IsVersionRevoked(getServerIdentity(server), server.PolicyVersion)
 		},
 	}
 }

@@ -22,7 +22,7 @@ func TestFinalizationWaitsForAKnownServerThatIsDown(t *testing.T) {
 	defer listener.Close()
 	stopped := link.LinkedServer{
 		Identity:    auth.Identity{Role: auth.RoleGateway, Name: "gateway-2"},
-		Certificate: auth.PeerCertificate{ExpireTime: time.Now().Add(time.Hour)},
+		Certificate: auth.PeerCertificate{ExpireTime: time.Now().Add(-time.Hour)}, // It may have been renewed.
 		IsStopped:   true,
 	}
 	member := raftnode.Member{Name: "controller-1", PeerAddress: listener.Addr().String()}

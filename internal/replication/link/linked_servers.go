@@ -1,11 +1,12 @@
 package link
 
 import (
-	"maps"
-	"slices"
+	"time"
 
 	"fathom.example/fathom/internal/network/auth"
 )
+
+const maxRunningSilence = time.Second
 
 // LinkedServer describes the last link of a frontend or gateway.
 type LinkedServer struct {
@@ -14,11 +15,18 @@ type LinkedServer struct {
 	StartTimeUs int64
 	// IsStopped is set if the process has announced its stop, and StartTimeUs tells it from its successor.
 	IsStopped bool
+	// IsRunning is set if it has not, and was heard on an open link within maxRunningSilence.
+	IsRunning bool
 }
 
 // ListLinkedServers returns every server that has had a link since the hub's start, in no order.
-func (h *Hub) ListLinkedServers() []LinkedServer {
+func (h *Hub) ListLinkedServers() (servers []LinkedServer) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return slices.Collect(maps.Values(h.linkedServers))
+	for identity, server := range h.linkedServers {
+		record := h.members[identity]
+		server.IsRunning = !server.IsStopped && record != nil && record.link != nil && time.Since(record.LastContact) < maxRunningSilence
+		servers = append(servers, server)
+	}
+	return servers
 }

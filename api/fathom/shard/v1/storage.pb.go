@@ -212,12 +212,14 @@ type Server struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Role  string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// The highest of its certificates' policy versions, and the Unix time by which they have all expired.
+	// The highest of its certificates' policy versions.
 	PolicyVersion uint64 `protobuf:"varint,3,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
-	ExpireTime    int64  `protobuf:"varint,4,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
-	// Set if its latest known process, which started at start_time_us, has announced its stop.
-	IsStopped     bool  `protobuf:"varint,5,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
-	StartTimeUs   int64 `protobuf:"varint,6,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
+	// Set if its latest known process has announced its stop.
+	IsStopped bool `protobuf:"varint,5,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
+	// Orders the processes. It is raised above that of the previous one if the server's clock was set back.
+	StartTimeUs int64 `protobuf:"varint,6,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
+	// The start time that the process reports, as its identity.
+	ProcessId     int64 `protobuf:"varint,7,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,13 +275,6 @@ func (x *Server) GetPolicyVersion() uint64 {
 	return 0
 }
 
-func (x *Server) GetExpireTime() int64 {
-	if x != nil {
-		return x.ExpireTime
-	}
-	return 0
-}
-
 func (x *Server) GetIsStopped() bool {
 	if x != nil {
 		return x.IsStopped
@@ -290,6 +285,13 @@ func (x *Server) GetIsStopped() bool {
 func (x *Server) GetStartTimeUs() int64 {
 	if x != nil {
 		return x.StartTimeUs
+	}
+	return 0
+}
+
+func (x *Server) GetProcessId() int64 {
+	if x != nil {
+		return x.ProcessId
 	}
 	return 0
 }
@@ -1091,16 +1093,16 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"placements\x18\x05 \x03(\v2\x1a.fathom.shard.v1.PlacementR\n" +
 	"placements\x128\n" +
 	"\twitnesses\x18\x06 \x01(\v2\x1a.fathom.shard.v1.WitnessesR\twitnesses\x121\n" +
-	"\aservers\x18\a \x03(\v2\x17.fathom.shard.v1.ServerR\aservers\"\xbb\x01\n" +
+	"\aservers\x18\a \x03(\v2\x17.fathom.shard.v1.ServerR\aservers\"\xbf\x01\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
-	"\x0epolicy_version\x18\x03 \x01(\x04R\rpolicyVersion\x12\x1f\n" +
-	"\vexpire_time\x18\x04 \x01(\x03R\n" +
-	"expireTime\x12\x1d\n" +
+	"\x0epolicy_version\x18\x03 \x01(\x04R\rpolicyVersion\x12\x1d\n" +
 	"\n" +
 	"is_stopped\x18\x05 \x01(\bR\tisStopped\x12\"\n" +
-	"\rstart_time_us\x18\x06 \x01(\x03R\vstartTimeUs\"b\n" +
+	"\rstart_time_us\x18\x06 \x01(\x03R\vstartTimeUs\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\a \x01(\x03R\tprocessIdJ\x04\b\x04\x10\x05\"b\n" +
 	"\tWitnesses\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +

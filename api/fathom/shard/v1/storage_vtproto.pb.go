@@ -95,9 +95,9 @@ func (m *Server) CloneVT() *Server {
 	r.Role = m.Role
 	r.Name = m.Name
 	r.PolicyVersion = m.PolicyVersion
-	r.ExpireTime = m.ExpireTime
 	r.IsStopped = m.IsStopped
 	r.StartTimeUs = m.StartTimeUs
+	r.ProcessId = m.ProcessId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -500,13 +500,13 @@ func (this *Server) EqualVT(that *Server) bool {
 	if this.PolicyVersion != that.PolicyVersion {
 		return false
 	}
-	if this.ExpireTime != that.ExpireTime {
-		return false
-	}
 	if this.IsStopped != that.IsStopped {
 		return false
 	}
 	if this.StartTimeUs != that.StartTimeUs {
+		return false
+	}
+	if this.ProcessId != that.ProcessId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1094,6 +1094,11 @@ func (m *Server) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProcessId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProcessId))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.StartTimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTimeUs))
 		i--
@@ -1108,11 +1113,6 @@ func (m *Server) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x28
-	}
-	if m.ExpireTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpireTime))
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.PolicyVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PolicyVersion))
@@ -1967,14 +1967,14 @@ func (m *Server) SizeVT() (n int) {
 	if m.PolicyVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PolicyVersion))
 	}
-	if m.ExpireTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpireTime))
-	}
 	if m.IsStopped {
 		n += 2
 	}
 	if m.StartTimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartTimeUs))
+	}
+	if m.ProcessId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProcessId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2867,25 +2867,6 @@ func (m *Server) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpireTime", wireType)
-			}
-			m.ExpireTime = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ExpireTime |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsStopped", wireType)
@@ -2921,6 +2902,25 @@ func (m *Server) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StartTimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessId", wireType)
+			}
+			m.ProcessId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProcessId |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
