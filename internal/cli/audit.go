@@ -10,7 +10,6 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/cli/output"
-	"fathom.example/fathom/internal/model/input"
 )
 
 func newAuditCommand() *cobra.Command {
@@ -26,7 +25,7 @@ func newAuditCommand() *cobra.Command {
 
 func newAuditExportCommand() *cobra.Command {
 	s := &session{}
-	request := &fathomv1.ListAllAuditRecordsRequest{PageSize: input.MaxPageSize}
+	request := &fathomv1.ListAllAuditRecordsRequest{}
 	command := s.newCommand("export", "Print every change in the cluster as a line of JSON (operators only)",
 		func(ctx context.Context, _ []string) error { return s.exportAuditRecords(ctx, request) })
 	s.flags.StringVar(&request.StartTime, "since", "", "start at this `time`, such as 2027-01-31T08:00:00Z")
@@ -35,8 +34,12 @@ func newAuditExportCommand() *cobra.Command {
 
 func (s *session) exportAuditRecords(ctx context.Context, request *fathomv1.ListAllAuditRecordsRequest) error {
 	var incompleteErr error
+	fetch := func(ctx context.Context, size uint32, token string) (*fathomv1.ListAuditRecordsResponse, error) {
+		request.PageSize, request.PageToken = size, token
+		return s.client.ListAllAuditRecords(ctx, request)
+	}
 	for encoder := json.NewEncoder(s.stdout); ; {
-		page, err := s.client.ListAllAuditRecords(ctx, request)
+		page, err := fetchPage(ctx, fetch, request.PageToken)
 		if err != nil {
 			return err
 		}

@@ -3,12 +3,15 @@ package cli
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 const soleSurvivorCommand = "cluster recover --data-dir " + restoredDirectory + " --survivors " + restoredController
@@ -21,12 +24,15 @@ func restartController(t *testing.T, cluster *devcluster.Cluster, whileStopped f
 }
 
 // recoverWithoutWrites runs a recovery on a copy of the data directory from before write. The original is then "lost".
-func recoverWithoutWrites(t *testing.T, cluster *devcluster.Cluster, flags string, write func()) {
+func recoverWithoutWrites(t *testing.T, cluster *devcluster.Cluster, flags string, write func(), whileStopped ...func()) {
 	restartController(t, cluster, func() { require.NoError(t, os.CopyFS("outdated", os.DirFS(restoredDirectory))) })
 	write()
 	restartController(t, cluster, func() {
 		require.NoError(t, os.Rename(restoredDirectory, "lost"))
 		require.NoError(t, os.Rename("outdated", restoredDirectory))
+		for _, run := range whileStopped {
+			run()
+		}
 		requireSuccess(t, soleSurvivorCommand+flags, `{}`)
 	})
 }
@@ -59,4 +65,23 @@ func TestRecoveryRepeatsNoPortGenerationOfALostDisk(t *testing.T) {
 	})
 	movePort()
 	require.IsIncreasing(t, generations)
+}
+
+func TestRecoveryKeepsTheCertificateRevocationsThatOnlyServersHave(t *testing.T) {
+	cluster := startCluster(t)
+	t.Chdir(cluster.Directory)
+	policyPath := filepath.Join(restoredController, auth.AuthorityCertificateFile)
+	outdatedPolicy, err := os.ReadFile(policyPath)
+	require.NoError(t, err)
+	recoverWithoutWrites(t, cluster, "", func() {
+		requireSuccess(t, "certificate revoke gateway first", `{}`)
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			trust, err := auth.LoadTrust("frontend-1")
+			require.NoError(t, err)
+			require.NotEmpty(t, trust.GetPolicy().GetRevocations())
+		}, time.Minute, 10*time.Millisecond)
+	}, func() { require.NoError(t, os.WriteFile(policyPath, outdatedPolicy, 0o600)) })
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		require.Contains(collect, runCommand(t, "certificate status", "").stdout, "gateway/first")
+	}, 30*time.Second, 100*time.Millisecond)
 }

@@ -2,11 +2,15 @@ package cli
 
 import (
 	"context"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/model/input"
 )
@@ -20,12 +24,24 @@ type pageResponse interface {
 // pageFunc fetches one page of a list.
 type pageFunc func(ctx context.Context, size uint32, token string) (pageResponse, error)
 
+// fetchPage returns the largest page at token. If the earlier pages have used the token's share of the controller, it
+// waits for up to client.MaxTimeout.
+func fetchPage[T any](ctx context.Context, fetch func(context.Context, uint32, string) (T, error), token string) (T, error) {
+	for deadline := time.Now().Add(client.MaxTimeout); ; {
+		page, err := fetch(ctx, input.MaxPageSize, token)
+		isThrottled := token != "" && connect.CodeOf(err) == connect.CodeResourceExhausted
+		if !isThrottled || time.Now().After(deadline) || notify.Sleep(ctx, client.MaxOverloadDelay/4) != nil {
+			return page, err
+		}
+	}
+}
+
 // fetchAllPages returns the last page, with the items of all pages.
 func fetchAllPages(ctx context.Context, fetch pageFunc) (pageResponse, error) {
 	all, err := fetch(ctx, input.MaxPageSize, "")
 	for err == nil && all.GetNextPageToken() != "" {
 		var page pageResponse
-		page, err = fetch(ctx, input.MaxPageSize, all.GetNextPageToken())
+		page, err = fetchPage(ctx, fetch, all.GetNextPageToken())
 		if err == nil {
 			all.ProtoReflect().Clear(all.ProtoReflect().Descriptor().Fields().ByName("next_page_token"))
 			proto.Merge(all, page)

@@ -135,6 +135,7 @@ func (s *Store) discardCoverage() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.discardCount++
+	s.coverage.FirstEpoch = unusedEpoch
 	s.isInherited = false
 	for shardIndex, shard := range s.coverage.Shards {
 		if shard.Last != nil {
@@ -181,6 +182,7 @@ func (s *Store) IsCopying(shardIndex int) bool {
 func FindMissingBefore(pages []*commandv1.AuditPage, shardIndex int) (unixMs int64, found bool) {
 	var times []int64
 	for _, page := range pages {
+		unixMs = max(unixMs, page.GetCoverage().GetDiscardedBeforeMs())
 		if !slices.Contains(page.GetCurrentShards(), uint32(shardIndex)) {
 			continue
 		}
@@ -194,7 +196,7 @@ func FindMissingBefore(pages []*commandv1.AuditPage, shardIndex int) (unixMs int
 	if len(times) == 0 {
 		return 0, false
 	}
-	return slices.Min(times), true
+	return max(unixMs, slices.Min(times)), true
 }
 
 // getGapEndMs returns a Unix millisecond after the gap's entries, or 0 if the shard had no command until its end.

@@ -38,6 +38,7 @@ type copySource struct {
 // RepairGaps copies from the peers the entries that the store lacks, until ctx ends.
 func (s *Store) RepairGaps(ctx context.Context, listPeers func() []Peer) {
 	for elapsed := time.Duration(0); notify.Sleep(ctx, repairInterval) == nil; elapsed += repairInterval {
+		s.countSurvivingStores(ctx, listPeers)
 		var sources []copySource
 		for shardIndex, shard := range s.GetCoverage().GetShards() {
 			if shard.Gap == nil && (shard.Last.GetEpoch() == 0 || elapsed%tailCheckInterval != 0) {

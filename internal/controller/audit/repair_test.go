@@ -40,9 +40,13 @@ func openStoreWithVersions(t *testing.T, first, last uint64) *Store {
 	return store
 }
 
-// repairFrom makes one attempt. A nil source does not answer.
+// repairFrom makes one attempt.
 func repairFrom(t *testing.T, store *Store, sources ...*Store) error {
-	var peers []Peer
+	return store.repairGap(t.Context(), testShard, querySources(t.Context(), newPeers(sources)))
+}
+
+// newPeers returns a peer that does not answer for each nil in sources.
+func newPeers(sources []*Store) (peers []Peer) {
 	for _, source := range sources {
 		readPage := func(_ context.Context, query *commandv1.AuditQuery) (*commandv1.AuditPage, error) {
 			if source == nil {
@@ -52,7 +56,7 @@ func repairFrom(t *testing.T, store *Store, sources ...*Store) error {
 		}
 		peers = append(peers, Peer{ReadPage: readPage})
 	}
-	return store.repairGap(t.Context(), testShard, querySources(t.Context(), peers))
+	return peers
 }
 
 func getMissingBefore(t *testing.T, store *Store) time.Duration {

@@ -74,7 +74,7 @@ func Open(fileSystem vfs.FS, directory string) (*Store, error) {
 		directory:  directory,
 		unsynced:   &pebble.Batch{},
 		pending:    &pebble.Batch{},
-		coverage:   &commandv1.AuditCoverage{},
+		coverage:   &commandv1.AuditCoverage{FirstEpoch: unusedEpoch},
 	}
 	exists, err := checkFormat(s.fileSystem, directory)
 	if errors.Is(err, pebblefs.ErrUnsupportedFormat) {

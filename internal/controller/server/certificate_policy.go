@@ -39,6 +39,9 @@ func getNextAuthorityStep(policy *certificatev1.Policy) string {
 func (s *clusterService) UpdateCertificatePolicy(
 	ctx context.Context, request *fathomv1.UpdateCertificatePolicyRequest,
 ) (*fathomv1.UpdateCertificatePolicyResponse, error) {
+	if err := s.inspector.mergeServerPolicies(ctx, false); err != nil {
+		return nil, convertWriteError(newNotSavedError(err))
+	}
 	change, err := s.issuer.newPolicyChange(ctx)
 	if err != nil {
 		return nil, err

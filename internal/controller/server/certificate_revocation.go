@@ -57,6 +57,13 @@ func (i *Issuer) proposePolicy(ctx context.Context, change *commandv1.SetCertifi
 	return err
 }
 
+func (i *Issuer) signAndProposePolicy(ctx context.Context, change *commandv1.SetCertificatePolicy) error {
+	if err := i.Authority.SignPolicy(change.Policy); err != nil {
+		return err
+	}
+	return i.proposePolicy(ctx, change)
+}
+
 // revokeIdentity returns nil once the policy revokes identity, or isNeeded is false. It calls isNeeded after it has
 // read the policy that it replaces.
 func (i *Issuer) revokeIdentity(ctx context.Context, identity string, isNeeded func(*certificatev1.Policy) bool) error {
@@ -69,10 +76,7 @@ func (i *Issuer) revokeIdentity(ctx context.Context, identity string, isNeeded f
 			return err
 		}
 		setRevocation(change.Policy, identity)
-		if err := i.Authority.SignPolicy(change.Policy); err != nil {
-			return err
-		}
-		if err := i.proposePolicy(ctx, change); err != nil {
+		if err := i.signAndProposePolicy(ctx, change); err != nil {
 			return err
 		}
 		if i.Shards.getCertificatePolicy().EqualVT(change.Policy) {

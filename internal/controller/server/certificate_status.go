@@ -34,6 +34,8 @@ type certificateInspector struct {
 	members *memberQuerier
 	// latest is the result of the last periodic inspection, or nil.
 	latest atomic.Pointer[inspection]
+	// isPolicyCompared has a bool for each policyComparison that was attempted.
+	isPolicyCompared sync.Map
 }
 
 // inspection describes the certificates of the whole cluster. Its lists of ROLE/NAME are sorted.
@@ -114,10 +116,12 @@ func (i *certificateInspector) inspectPeriodically(ctx context.Context) {
 	}
 }
 
-// restorePolicyPeriodically calls restoreLocalPolicy until ctx ends.
+// restorePolicyPeriodically calls restoreLocalPolicy and mergeServerPolicies until ctx ends.
 func (i *certificateInspector) restorePolicyPeriodically(ctx context.Context) {
 	for notify.Sleep(ctx, renewal.CheckInterval) == nil {
 		i.restoreLocalPolicy(ctx)
+		// The next iteration retries after a failure.
+		_ = i.mergeServerPolicies(ctx, true)
 	}
 }
 
@@ -149,6 +153,10 @@ func (i *certificateInspector) addToStatus(response *fathomv1.GetStatusResponse)
 func (s *clusterService) GetCertificateStatus(
 	ctx context.Context, _ *fathomv1.GetCertificateStatusRequest,
 ) (*fathomv1.CertificateStatus, error) {
+	// 'cluster add' issues a certificate with the version in the status.
+	if err := s.inspector.mergeServerPolicies(ctx, false); err != nil {
+		return nil, err
+	}
 	policy, err := s.issuer.readPolicy(ctx)
 	if err != nil {
 		return nil, err

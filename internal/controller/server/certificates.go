@@ -28,6 +28,9 @@ func (s *clusterService) IssueCertificate(
 		return nil, err
 	}
 	// The certificate states the policy's version, which must include an earlier revocation of its name.
+	if err := s.inspector.mergeServerPolicies(ctx, false); err != nil {
+		return nil, convertWriteError(newNotSavedError(err))
+	}
 	if _, err := s.issuer.readPolicy(ctx); err != nil {
 		return nil, err
 	}

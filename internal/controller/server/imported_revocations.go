@@ -28,7 +28,7 @@ func (i *Issuer) importRevocations(ctx context.Context) {
 
 func (i *Issuer) mergeImportedRevocations(ctx context.Context) error {
 	epoch := i.Shards.node.ShardStatus(model.SystemShard).Applied.Epoch
-	imported := i.listImportedRevocations()
+	imported := i.filterRevocations(i.Shards.system.ListImportedRevocations())
 	isChanged := len(imported) > 0 && i.Shards.system.GetFeatureVersion() >= feature.Version2
 	if isChanged {
 		_, isChanged = machine.MergeCertificateRevocations(i.adoptPolicy().GetRevocations(), imported)
@@ -48,10 +48,7 @@ func (i *Issuer) mergeImportedRevocations(ctx context.Context) error {
 	if !isChanged {
 		return nil
 	}
-	if err := i.Authority.SignPolicy(change.Policy); err != nil {
-		return err
-	}
-	return i.proposePolicy(ctx, change)
+	return i.signAndProposePolicy(ctx, change)
 }
 
 // checkPolicyMerged returns an error while the certificate policy may lack a revocation that the epoch has imported.
@@ -64,9 +61,8 @@ func (s *Shards) checkPolicyMerged(shardIndex int) error {
 		"%s is adding the revocations of a discarded history to the certificate policy", s.controllerName)
 }
 
-// listImportedRevocations omits those that have expired, and those of the controllers that the operator has kept.
-func (i *Issuer) listImportedRevocations() []*certificatev1.Revocation {
-	imported := i.Shards.system.ListImportedRevocations()
+// filterRevocations removes from imported those that have expired, and those of the controllers that the operator has kept.
+func (i *Issuer) filterRevocations(imported []*certificatev1.Revocation) []*certificatev1.Revocation {
 	if len(imported) == 0 {
 		return nil
 	}

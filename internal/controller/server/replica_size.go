@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
@@ -70,9 +71,15 @@ func isCreation(operation *fathomv1.Operation) bool {
 		operation.GetCreateRule() != nil || operation.GetCreateRoute() != nil
 }
 
-// addsLists reports whether operation gives a subnet DNS settings, or a port more than two addresses.
+// maxInlineTagCount is the number of tags that a port of a replica holds without an overflow record.
+const maxInlineTagCount = 4
+
+// addsLists reports whether operation gives a subnet DNS settings, or a port an overflow record.
 func addsLists(operation *fathomv1.Operation) bool {
-	subnet := operation.GetUpdateSubnet()
-	return len(subnet.GetDnsServers()) > 0 || subnet.GetSearchDomain() != "" ||
-		len(operation.GetUpdatePort().GetAddresses()) > 2
+	subnet, port := operation.GetUpdateSubnet(), operation.GetUpdatePort()
+	addresses := port.GetAddresses()
+	repeatsFamily := len(addresses) > 2 ||
+		len(addresses) == 2 && strings.Contains(addresses[0], ":") == strings.Contains(addresses[1], ":")
+	return len(subnet.GetDnsServers()) > 0 || subnet.GetSearchDomain() != "" || repeatsFamily ||
+		len(port.GetTags()) > maxInlineTagCount
 }

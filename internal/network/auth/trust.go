@@ -111,17 +111,24 @@ func (t *Trust) GetPolicy() *certificatev1.Policy { return t.current.Load().Poli
 
 // UpdatePolicy adopts policy if it is newer. It fails unless a trusted authority has signed it.
 func (t *Trust) UpdatePolicy(policy *certificatev1.Policy) error {
-	current := t.current.Load()
-	if policy.GetVersion() <= current.Version {
+	if policy.GetVersion() <= t.GetPolicy().Version {
 		return nil
 	}
+	if err := t.VerifyPolicy(policy); err != nil {
+		return err
+	}
+	return t.adoptPolicy(policy)
+}
+
+// VerifyPolicy returns an error unless a trusted authority has signed policy.
+func (t *Trust) VerifyPolicy(policy *certificatev1.Policy) error {
 	content, err := encodeUnsignedPolicy(policy)
 	if err != nil {
 		return err
 	}
-	for _, authority := range current.authorities {
+	for _, authority := range t.current.Load().authorities {
 		if authority.CheckSignature(x509.ECDSAWithSHA256, content, policy.Signature) == nil {
-			return t.adoptPolicy(policy)
+			return nil
 		}
 	}
 	return fmt.Errorf("certificate policy of version %d: no trusted authority has signed it", policy.Version)

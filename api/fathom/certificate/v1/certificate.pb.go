@@ -307,8 +307,10 @@ type Inspection struct {
 	ExpireTime int64 `protobuf:"varint,4,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
 	// The hosts whose certificates were inspected, possibly more than once.
 	ConnectedHostIds []uint64 `protobuf:"varint,5,rep,packed,name=connected_host_ids,json=connectedHostIds,proto3" json:"connected_host_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The policy that the process enforces.
+	Policy        *Policy `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inspection) Reset() {
@@ -376,6 +378,13 @@ func (x *Inspection) GetConnectedHostIds() []uint64 {
 	return nil
 }
 
+func (x *Inspection) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
 var File_fathom_certificate_v1_certificate_proto protoreflect.FileDescriptor
 
 const file_fathom_certificate_v1_certificate_proto_rawDesc = "" +
@@ -401,7 +410,7 @@ const file_fathom_certificate_v1_certificate_proto_rawDesc = "" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12A\n" +
 	"\n" +
 	"inspection\x18\x03 \x01(\v2!.fathom.certificate.v1.InspectionR\n" +
-	"inspection\"\xb8\x01\n" +
+	"inspection\"\xef\x01\n" +
 	"\n" +
 	"Inspection\x12%\n" +
 	"\x0epolicy_version\x18\x01 \x01(\x04R\rpolicyVersion\x12\x1a\n" +
@@ -409,7 +418,8 @@ const file_fathom_certificate_v1_certificate_proto_rawDesc = "" +
 	"\aoverdue\x18\x03 \x03(\tR\aoverdue\x12\x1f\n" +
 	"\vexpire_time\x18\x04 \x01(\x03R\n" +
 	"expireTime\x12,\n" +
-	"\x12connected_host_ids\x18\x05 \x03(\x04R\x10connectedHostIdsB\xe2\x01\n" +
+	"\x12connected_host_ids\x18\x05 \x03(\x04R\x10connectedHostIds\x125\n" +
+	"\x06policy\x18\x06 \x01(\v2\x1d.fathom.certificate.v1.PolicyR\x06policyB\xe2\x01\n" +
 	"\x19com.fathom.certificate.v1B\x10CertificateProtoP\x01Z=fathom.example/fathom/api/fathom/certificate/v1;certificatev1\xa2\x02\x03FCX\xaa\x02\x15Fathom.Certificate.V1\xca\x02\x15Fathom\\Certificate\\V1\xe2\x02!Fathom\\Certificate\\V1\\GPBMetadata\xea\x02\x17Fathom::Certificate::V1b\x06proto3"
 
 var (
@@ -435,11 +445,12 @@ var file_fathom_certificate_v1_certificate_proto_goTypes = []any{
 var file_fathom_certificate_v1_certificate_proto_depIdxs = []int32{
 	1, // 0: fathom.certificate.v1.Policy.revocations:type_name -> fathom.certificate.v1.Revocation
 	4, // 1: fathom.certificate.v1.Response.inspection:type_name -> fathom.certificate.v1.Inspection
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 2: fathom.certificate.v1.Inspection.policy:type_name -> fathom.certificate.v1.Policy
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_fathom_certificate_v1_certificate_proto_init() }

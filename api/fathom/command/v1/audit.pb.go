@@ -303,8 +303,15 @@ type AuditCoverage struct {
 	Shards []*ShardCoverage `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The entries before this Unix millisecond were deleted to bound the store's size.
 	ExpiredBeforeMs int64 `protobuf:"varint,2,opt,name=expired_before_ms,json=expiredBeforeMs,proto3" json:"expired_before_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The epoch in which the store's controller first served with it. It is the highest value until then, and 0 for a
+	// store that an earlier release has created.
+	FirstEpoch uint64 `protobuf:"varint,3,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	// The latest epoch for which the stores that predate it have been counted.
+	CountedEpoch uint64 `protobuf:"varint,4,opt,name=counted_epoch,json=countedEpoch,proto3" json:"counted_epoch,omitempty"`
+	// The start of the latest epoch for which those were too few to have the entry of every earlier write.
+	DiscardedBeforeMs int64 `protobuf:"varint,5,opt,name=discarded_before_ms,json=discardedBeforeMs,proto3" json:"discarded_before_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AuditCoverage) Reset() {
@@ -347,6 +354,27 @@ func (x *AuditCoverage) GetShards() []*ShardCoverage {
 func (x *AuditCoverage) GetExpiredBeforeMs() int64 {
 	if x != nil {
 		return x.ExpiredBeforeMs
+	}
+	return 0
+}
+
+func (x *AuditCoverage) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *AuditCoverage) GetCountedEpoch() uint64 {
+	if x != nil {
+		return x.CountedEpoch
+	}
+	return 0
+}
+
+func (x *AuditCoverage) GetDiscardedBeforeMs() int64 {
+	if x != nil {
+		return x.DiscardedBeforeMs
 	}
 	return 0
 }
@@ -648,10 +676,14 @@ const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"nextCursor\x12<\n" +
 	"\bcoverage\x18\x03 \x01(\v2 .fathom.command.v1.AuditCoverageR\bcoverage\x12%\n" +
 	"\x0ecurrent_shards\x18\x04 \x03(\rR\rcurrentShards\x12%\n" +
-	"\x0eloading_shards\x18\x05 \x03(\rR\rloadingShards\"u\n" +
+	"\x0eloading_shards\x18\x05 \x03(\rR\rloadingShards\"\xeb\x01\n" +
 	"\rAuditCoverage\x128\n" +
 	"\x06shards\x18\x01 \x03(\v2 .fathom.command.v1.ShardCoverageR\x06shards\x12*\n" +
-	"\x11expired_before_ms\x18\x02 \x01(\x03R\x0fexpiredBeforeMs\"\xa0\x02\n" +
+	"\x11expired_before_ms\x18\x02 \x01(\x03R\x0fexpiredBeforeMs\x12\x1f\n" +
+	"\vfirst_epoch\x18\x03 \x01(\x04R\n" +
+	"firstEpoch\x12#\n" +
+	"\rcounted_epoch\x18\x04 \x01(\x04R\fcountedEpoch\x12.\n" +
+	"\x13discarded_before_ms\x18\x05 \x01(\x03R\x11discardedBeforeMs\"\xa0\x02\n" +
 	"\rShardCoverage\x124\n" +
 	"\x04last\x18\x01 \x01(\v2 .fathom.command.v1.AuditPositionR\x04last\x12-\n" +
 	"\x03gap\x18\x02 \x01(\v2\x1b.fathom.command.v1.AuditGapR\x03gap\x12$\n" +

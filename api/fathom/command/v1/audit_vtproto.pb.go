@@ -125,6 +125,9 @@ func (m *AuditCoverage) CloneVT() *AuditCoverage {
 	}
 	r := new(AuditCoverage)
 	r.ExpiredBeforeMs = m.ExpiredBeforeMs
+	r.FirstEpoch = m.FirstEpoch
+	r.CountedEpoch = m.CountedEpoch
+	r.DiscardedBeforeMs = m.DiscardedBeforeMs
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardCoverage, len(rhs))
 		for k, v := range rhs {
@@ -388,6 +391,15 @@ func (this *AuditCoverage) EqualVT(that *AuditCoverage) bool {
 		}
 	}
 	if this.ExpiredBeforeMs != that.ExpiredBeforeMs {
+		return false
+	}
+	if this.FirstEpoch != that.FirstEpoch {
+		return false
+	}
+	if this.CountedEpoch != that.CountedEpoch {
+		return false
+	}
+	if this.DiscardedBeforeMs != that.DiscardedBeforeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -813,6 +825,21 @@ func (m *AuditCoverage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiscardedBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiscardedBeforeMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.CountedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountedEpoch))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.FirstEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEpoch))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ExpiredBeforeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredBeforeMs))
 		i--
@@ -1206,6 +1233,15 @@ func (m *AuditCoverage) SizeVT() (n int) {
 	}
 	if m.ExpiredBeforeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiredBeforeMs))
+	}
+	if m.FirstEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstEpoch))
+	}
+	if m.CountedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CountedEpoch))
+	}
+	if m.DiscardedBeforeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiscardedBeforeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2138,6 +2174,63 @@ func (m *AuditCoverage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiredBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpoch", wireType)
+			}
+			m.FirstEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedEpoch", wireType)
+			}
+			m.CountedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedBeforeMs", wireType)
+			}
+			m.DiscardedBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiscardedBeforeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
