@@ -9,10 +9,10 @@ A write that is prepared before finalization also fails behind a barrier from af
 
 That barrier applies to all tokens, so it could [starve other writes](cordons-starve-writes.md). It follows the revocation's wait of 600 ms, when those have a later index.
 
-**What cannot be fixed.** A controller of a2b6ac0 adds no placeholder. And nothing in a host, token or key command makes a2b6ac0 fail it for its token, so one that is already
-on its way to the log of shard 0 is applied. A new replica that failed it would diverge. The expiry of delayed attempts was considered, but it applies only while the request log is full.
-`TestKnownIssueSystemCommandThatARevocationOvertakesIsSavedBeforeFinalization` shows it.
+Shard 0 has no barrier, and a replica that checked the token itself would diverge from one of a2b6ac0. Its leader therefore adds a refusal to the command of a revoked token before it appends it.
 
-**Test.** `TestWriteThatARevocationOvertakesIsNotSaved`.
+**Limits.** A controller of a2b6ac0 adds neither the placeholder nor the refusal. A leader that has not applied the revocation 600 ms after its commit adds no refusal.
+
+**Tests.** `TestWriteThatARevocationOvertakesIsNotSaved`, `TestSystemCommandThatARevocationOvertakesIsNotSavedBeforeFinalization`.
 
 **Cost.** Until finalization, each write has about 10 more bytes, and frontends and gateways apply it only after that index of shard 0, as they do a boot. A revocation takes one commit longer.

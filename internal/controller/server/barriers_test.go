@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model/feature"
-	"fathom.example/fathom/test/knownissues"
 )
 
 func TestBarriersStarveNoQueuedWriteBeforeFinalization(t *testing.T) {
@@ -46,8 +46,7 @@ func TestBarrierWaitsForWritesInFlightBeforeFinalization(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(commitTime), 2*commitDuration)
 }
 
-// See journal/revoked-write-before-finalization.md.
-func TestKnownIssueSystemCommandThatARevocationOvertakesIsSavedBeforeFinalization(t *testing.T) {
+func TestSystemCommandThatARevocationOvertakesIsNotSavedBeforeFinalization(t *testing.T) {
 	shards := startControllerAtVersion(t, feature.Version3)
 	service := &clusterService{shards: shards, writes: newTestPipeline(shards)}
 	ctx := newCallContext(t.Context(), token.InitialID)
@@ -66,5 +65,5 @@ func TestKnownIssueSystemCommandThatARevocationOvertakesIsSavedBeforeFinalizatio
 		}
 		return err
 	})
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Error(t, lateErr) })
+	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(lateErr))
 }
