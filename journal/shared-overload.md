@@ -54,3 +54,13 @@ Real failures, as the worst 10 s p99 of boot and version in ms, one run each:
 | `faulty-frontend --scale 0.005` | 1,246, 682 | 1,972, 494 |
 
 The last two have too few boots per window for the verdict. The 1,972 ms, during a pause, were not traced; an intermediate build's worst was 796.
+
+## A second attempt
+
+After the fixes to [failovers](host-without-standby-leaves-late.md), far fewer of the 1,000 hosts moved, on four cores: 19 and 7 in `starved-frontends`, none in
+`starved-controllers`, and 9 in `overload-sustained`. No run had an election or a violation, and all were invalid because of late packets. The starved clusters kept
+the promises 10 s later; the last workload is too heavy for four cores to recover.
+
+The 19 had left a silent frontend. A build in which a host stays with one that last reported lag from load had 5 moves, in one valid run. That is no clear gain, and it
+keeps hosts for 2.25 s with a loaded frontend that has died, so it was not kept. A host cannot tell a frontend that load silences for 0.5 s from a paused one, which
+it must leave at once.

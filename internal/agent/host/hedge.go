@@ -9,6 +9,8 @@ import (
 const (
 	// dialHedgeDelay is how long a handshake may take before one with the next frontend starts beside it.
 	dialHedgeDelay = 500 * time.Millisecond
+	// silencePollInterval is how often a hanging attempt checks whether a stale frontend has fallen silent too.
+	silencePollInterval = 25 * time.Millisecond
 	// maxHedgeCount bounds the handshakes that start beside one attempt.
 	maxHedgeCount = 2
 	// earlyDialSpeedup is the factor by which the handshakes after a silence are denser than those of standby connections.
@@ -16,9 +18,9 @@ const (
 )
 
 // mayDialEarly reports whether a handshake would add to no overload: the frontends have room for standby connections, and
-// the current one did not lag when it was last heard. It requires host.mutex, as does drawEarlyDialDelay.
+// the current one last reported no lag from load, which it does as exactly the limit. It requires host.mutex, as does drawEarlyDialDelay.
 func (s *session) mayDialEarly() bool {
-	return s.getStandbyDelay() != 0 && !s.instance.host.config.SkipsStandby && s.health.staleness < s.getMaxStaleness()
+	return s.getStandbyDelay() != 0 && !s.instance.host.config.SkipsStandby && s.health.staleness != s.getMaxStaleness()
 }
 
 func (s *session) drawEarlyDialDelay() time.Duration {
@@ -49,9 +51,11 @@ func (s *session) reachFirstFrontend(ctx context.Context, plan *attempt) (first 
 	for runningCount, addresses := 1, plan.hedgeAddresses; runningCount > 0; {
 		select {
 		case <-timer.C:
-			isNeeded := false
-			s.withLock(func() { isNeeded = s.getSearchReason() != reasonNone })
-			if isNeeded && len(addresses) > 0 && ctx.Err() == nil {
+			var reason searchReason
+			s.withLock(func() { reason = s.getSearchReason() })
+			if reason == reasonStale && plan.reason == reasonStale {
+				timer.Reset(silencePollInterval) // Every election makes all frontends stale.
+			} else if reason != reasonNone && len(addresses) > 0 && ctx.Err() == nil {
 				go dialFrontend(addresses[0])
 				addresses = addresses[1:]
 				runningCount++

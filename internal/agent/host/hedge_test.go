@@ -22,11 +22,9 @@ func startHostWithStandbyDelay(cluster *testCluster, delay time.Duration) (*host
 	return agent, session
 }
 
-func TestHostLeavesSilentFrontendWhoseStandbyIsSilentToo(t *testing.T) {
-	cluster := newCluster(t, 3)
-	agent, session := startHostWithStandbyDelay(cluster, 10*time.Millisecond)
+func waitForStandby(cluster *testCluster) *testFrontend {
 	var standby *testFrontend
-	require.Eventually(t, func() bool {
+	require.Eventually(cluster.t, func() bool {
 		for _, standby = range cluster.frontends {
 			if standby.probeCount.Load() > 0 {
 				return true
@@ -34,6 +32,13 @@ func TestHostLeavesSilentFrontendWhoseStandbyIsSilentToo(t *testing.T) {
 		}
 		return false
 	}, eventTimeout, time.Millisecond)
+	return standby
+}
+
+func TestHostLeavesSilentFrontendWhoseStandbyIsSilentToo(t *testing.T) {
+	cluster := newCluster(t, 3)
+	agent, session := startHostWithStandbyDelay(cluster, 10*time.Millisecond)
+	standby := waitForStandby(cluster)
 	cluster.sendTick(agent, sessiontick.Header{Number: 1, Interval: time.Millisecond}, 1, 11)
 	session.readProbe()
 	standby.probeMutex.Lock()
@@ -56,4 +61,26 @@ func TestSilenceCausesNoEarlyHandshakeOnLaggingOrFullFrontends(t *testing.T) {
 		hasDialed := func() bool { return cluster.frontends[0].greetings.Load()+cluster.frontends[1].greetings.Load() > 1 }
 		require.Never(t, hasDialed, 1200*time.Millisecond, 10*time.Millisecond)
 	}
+}
+
+// cutOffStalenessMs is above the limit of 400 ms, which is all that a frontend reports of lag from load.
+const cutOffStalenessMs = 450
+
+func TestHostLeavesCutOffFrontendWhoseStandbyIsCutOffToo(t *testing.T) {
+	cluster := newCluster(t, 3)
+	_, session := startHostWithStandbyDelay(cluster, 10*time.Millisecond)
+	standby := waitForStandby(cluster)
+	standby.stalenessMs.Store(cutOffStalenessMs)
+	session.frontend.stalenessMs.Store(cutOffStalenessMs)
+	session.sendUpdate(&sessionv1.Update{StalenessMs: cutOffStalenessMs})
+	require.Zero(t, receiveEvent(t, cluster.sessions).frontend.stalenessMs.Load())
+}
+
+// A frontend that receives nothing reports that it is stale before it falls silent.
+func TestHostProbesCutOffFrontendThatFallsSilent(t *testing.T) {
+	cluster := newCluster(t, 1)
+	agent, session := startHostWithStandbyDelay(cluster, eventTimeout+time.Second)
+	session.frontend.stalenessMs.Store(cutOffStalenessMs)
+	cluster.sendTick(agent, sessiontick.Header{Number: 1, Interval: time.Millisecond, StalenessMs: cutOffStalenessMs}, 1, 11)
+	session.readProbe()
 }

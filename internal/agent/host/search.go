@@ -146,6 +146,8 @@ type attempt struct {
 	isDialing bool
 	// standby, if set by beginDial, is used instead of a new connection.
 	standby *connection
+	// skipsStandby is true if address is dialed although the host has a standby connection.
+	skipsStandby bool
 	// If that or address has not answered after hedgeDelay, hedgeAddresses are dialed too. beginDial sets both.
 	hedgeAddresses []string
 	hedgeDelay     time.Duration
@@ -202,8 +204,24 @@ func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Tim
 	if !lastDialAt.IsZero() {
 		plan.delay -= time.Since(lastDialAt)
 	}
-	if plan.reason == reasonSilent {
-		s.adaptPlanToSilence(plan, candidates[:len(candidates)-1], staleCount)
+	switch otherAddresses := candidates[:len(candidates)-1]; {
+	case plan.reason == reasonSilent:
+		s.adaptPlanToSilence(plan, otherAddresses, staleCount)
+	case plan.reason == reasonStale && len(otherAddresses) > 1:
+		s.adaptPlanToStaleness(plan, otherAddresses, staleCount)
+	}
+}
+
+// adaptPlanToStaleness finds a third frontend, because two may be cut from the controllers together. The second attempt is
+// as dense as the handshakes of standby connections, and every second one skips the standby. host.mutex must be held.
+func (s *session) adaptPlanToStaleness(plan *attempt, otherAddresses []string, staleCount int) {
+	if staleCount == 1 && s.mayDialEarly() {
+		plan.delay = rand.N(s.getStandbyDelay())
+	}
+	if standby := s.standby.conn; standby != nil && staleCount%2 == 1 {
+		otherAddresses = slices.DeleteFunc(otherAddresses, func(address string) bool { return address == standby.address })
+		plan.address = otherAddresses[staleCount/2%len(otherAddresses)]
+		plan.skipsStandby = true
 	}
 }
 
@@ -217,6 +235,10 @@ func (s *session) adaptPlanToSilence(plan *attempt, otherAddresses []string, sta
 	case s.standby.conn != nil:
 		plan.delay = min(max(plan.delay, s.getLastResortDelay()), standbyRetryDelays.GetDelay(staleCount))
 	case isEarly && len(otherAddresses) > 0:
+		// The frontend that the host left last may still be silent.
+		if index := slices.Index(otherAddresses, s.search.lastAddress); index >= 0 {
+			otherAddresses = append(slices.Delete(otherAddresses, index, index+1), s.search.lastAddress)
+		}
 		plan.address = otherAddresses[s.search.failureCount%len(otherAddresses)]
 		plan.delay = max(plan.delay, s.drawEarlyDialDelay())
 	default:
@@ -252,7 +274,7 @@ func (s *session) beginDial(plan *attempt) (isNeeded bool) {
 	s.withLock(func() {
 		isNeeded = s.getSearchReason() == plan.reason
 		plan.isDialing = isNeeded
-		if isNeeded && plan.reason != reasonRedirected {
+		if isNeeded && plan.reason != reasonRedirected && !plan.skipsStandby {
 			plan.standby = s.takeStandby()
 		}
 		s.planHedges(plan)
@@ -268,7 +290,7 @@ func (s *session) planHedges(plan *attempt) {
 		plan.address = plan.standby.address
 		plan.hedgeDelay = probeTimeout/2 + s.drawEarlyDialDelay()
 	}
-	if s.mayDialEarly() && (plan.reason == reasonSilent || plan.reason == reasonDisconnected && plan.standby != nil) {
+	if s.mayDialEarly() && (plan.reason == reasonSilent || plan.reason == reasonStale || plan.standby != nil) {
 		candidates := s.orderFrontends()
 		others := slices.DeleteFunc(candidates[:len(candidates)-1], func(address string) bool { return address == plan.address })
 		plan.hedgeAddresses = others[:min(len(others), maxHedgeCount)]
@@ -324,7 +346,11 @@ func (s *session) reachFrontend(ctx context.Context, plan *attempt) (conn *conne
 	if err == nil && plan.reason == reasonStale {
 		// After an election both frontends are fresh again, and only the current one has not said so yet.
 		var delay time.Duration
-		s.withLock(func() { delay = min(s.getSilenceTimeout(), maxStalenessReportDelay) })
+		s.withLock(func() {
+			if s.getSearchReason() == reasonStale {
+				delay = min(s.getSilenceTimeout(), maxStalenessReportDelay)
+			}
+		})
 		_ = notify.Sleep(ctx, delay)
 	}
 	return conn, err

@@ -16,6 +16,8 @@ const (
 	// tickRetryPeriod-th tick. So a host whose answers do not arrive finds its frontend silent.
 	maxMissedTickCount = 3
 	tickRetryPeriod    = 8
+	// minOmittedTickCount intervals exceed a host's silence timeout and that of its probe.
+	minOmittedTickCount = 5
 )
 
 // group holds open sessions of one rack, which are ticked together. It is soft state.
@@ -39,6 +41,8 @@ func (s *memberSession) getListIndex() *int { return &s.member.index }
 
 // groupMember is the state of one session's ticks.
 type groupMember struct {
+	// omittedCount counts the intervals since missedCount reached its limit, up to minOmittedTickCount.
+	omittedCount uint8
 	// key is nil if the host accepts no ticks.
 	key     *sessiontick.Key
 	group   *group

@@ -84,7 +84,9 @@ func (t *tickSender) tickGroup(due *group) []Datagram {
 		}
 		l.rules.checkExpiry(session)
 		t.countMissedTick(&session.member)
-		lacksVersion := t.tickMember(session, session.usesTicks() || due.tickCount%tickRetryPeriod == 0)
+		// An earlier retry would end the silence before the host has noticed it.
+		isRetried := due.tickCount%tickRetryPeriod == 0 && session.member.omittedCount >= minOmittedTickCount
+		lacksVersion := t.tickMember(session, session.usesTicks() || isRetried)
 		if l.builder.needsUpkeep(session, lacksVersion) {
 			l.scheduler.enqueueUpkeep(session)
 		}
@@ -123,6 +125,10 @@ func (t *tickSender) countMissedTick(member *groupMember) {
 		if member.isRelay {
 			member.relayFailureCount++
 		}
+	}
+	member.omittedCount = min(member.omittedCount+1, minOmittedTickCount)
+	if member.missedCount < maxMissedTickCount {
+		member.omittedCount = 0
 	}
 	member.isAwaitingReceipt = false
 	member.isRelay = false
