@@ -20,6 +20,8 @@ The fourth covers them. Forwarding every such packet would have let a denied UDP
 - A silent UDP opener sends no acknowledgement, so its host sends the other entry, as a handoff's record.
 
 The verdict is that of any reply: the destination's entry names its own port as the opener and the source port as the peer, and the rules allow that opening.
+The source port must also own its address. A model testing the fourth version without that check showed that a forwarding port, which had answered for another port,
+passed its own egress rules (`TestThirdPortCannotResumeAConnectionAgainstItsEgressRules`).
 
 The tests are `TestSilentOpenerReceivesDataAfterItsPeerLostTheEntry`, `TestNewOwnerOfAnAddressCannotResumeItsConnections` and those of test/firewall/recovery_test.go.
 The cost is two more hops for a marked packet that is denied. A destination of a2b6ac0 may count it as `misdirected`. A UDP flow that was never answered before the loss

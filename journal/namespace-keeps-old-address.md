@@ -12,6 +12,7 @@
 
 **Cost.** Before Linux 5.18 the new address arrives, but an old one can stay beside it.
 
-**A later find.** A device of the previous release that was inactive at the upgrade still took its next port for the applied one (`TestInactiveDeviceOfAnEarlierReleaseIsConfigured`). It now gets the new address. Its old ones have no mark and no saved port, so the agent infers them on an interface without any marked address: the first IPv4 address,
-and, in a family in which the port has a new address or none, those with the attributes that a2b6ac0 set (permanent, with a broadcast address or `nodad`).
-Nothing records more. A guest's own address with those attributes is therefore deleted too, and a further address that the port lost without getting another stays.
+**A later find.** A device of the previous release that was inactive at the upgrade still took its next port for the applied one (`TestInactiveDeviceOfAnEarlierReleaseIsConfigured`). It now gets the new address. Its old ones have no mark and no saved port, so the agent infers them on an interface without any marked address. If the port has a new address,
+those are the first IPv4 address and the ones with the attributes that a2b6ac0 set (permanent, with a broadcast address or `nodad`).
+Nothing records more. A guest's own address with those attributes is then deleted too, and a further address that the port lost without getting another stays.
+The first version also deleted a guest's address of a family that its unchanged port lacked, as a model testing it showed (`TestUnchangedPortOfAnEarlierReleaseKeepsTheGuestsOtherFamily`).

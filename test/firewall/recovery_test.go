@@ -119,3 +119,19 @@ func TestNewOwnerOfAnAddressCannotResumeItsUDPFlows(t *testing.T) {
 		n.requireDrop(server.buildData().via(successor))
 	})
 }
+
+func TestThirdPortCannotResumeAConnectionAgainstItsEgressRules(t *testing.T) {
+	for _, protocol := range []uint8{tcp, udp} {
+		runInEachFamily(t, func(_ *testing.T, n *network) {
+			client, server := n.connectWithAllowList()
+			if protocol != tcp {
+				client, server = pairSockets(protocol, n.client.bind(40000), n.server.bind(8001))
+			}
+			allowAll := rule{priority: 2}
+			n.setRules(allowAll)
+			n.requireDelivery(client.buildData(), server.buildData(), server.buildData().via(n.firstRouter))
+			n.setRules(allowAll, rule{isEgress: true, isDeny: true, target: n.firstRouter})
+			n.requireDrop(server.buildData().via(n.firstRouter))
+		})
+	}
+}

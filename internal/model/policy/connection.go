@@ -81,7 +81,7 @@ func (p *Path) JudgeConnection(traffic Traffic, quoted *Connection) (Decision, g
 		return decision, p.findErrorConditions(traffic, quoted)
 	}
 	conditions := p.findForwardedReplyConditions(traffic)
-	if conditions == 0 && traffic.IsOpenerUnknown && p.isSourceInternal && traffic.needsOpeningVerdict() &&
+	if conditions == 0 && traffic.IsOpenerUnknown && p.Source.HasAddress(p.sourceAddress) && traffic.needsOpeningVerdict() &&
 		flags&geneve.FlagOpeningDenied == 0 {
 		// The destination may open this connection, and its host knows whether it has.
 		conditions = geneve.FlagUnlessGuess

@@ -141,21 +141,21 @@ func moveToEnd(link netlink.Link, secondary *interfaceAddress, addresses []inter
 	return errors.Join(deleteAddress(link, secondary.prefix), secondary.addAgain())
 }
 
-// inferUnmarkedAssignments returns those of addresses that an agent has probably added without a mark: the first IPv4
-// address and, in a family in which the port has a new address or none, all that have the attributes of the agent's.
+// inferUnmarkedAssignments returns those of addresses that an agent has probably added without a mark. If the port has a
+// new address, those have the attributes of the agent's or are the first of IPv4. Otherwise they must be both.
 func inferUnmarkedAssignments(addresses []interfaceAddress, assignments []assignment) (inferred []assignment) {
 	if slices.ContainsFunc(addresses, func(a interfaceAddress) bool { return a.isMarked }) {
 		return nil
 	}
+	isNew := func(a assignment) bool { return findAddress(addresses, a.prefix) == nil }
 	for index, address := range addresses {
 		isIPv4 := address.prefix.Addr().Is4()
 		family := slices.DeleteFunc(slices.Clone(assignments), func(a assignment) bool { return a.prefix.Addr().Is4() != isIPv4 })
-		hasChanged := len(family) == 0 || slices.ContainsFunc(family, func(a assignment) bool { return findAddress(addresses, a.prefix) == nil })
-		isLikely := hasChanged && address.flags == unix.IFA_F_PERMANENT|unix.IFA_F_NODAD
-		if isIPv4 {
-			isLikely = address.flags&^unix.IFA_F_SECONDARY == unix.IFA_F_PERMANENT && (index == 0 || hasChanged && address.hasBroadcast)
-		}
-		if isLikely && !address.prefix.IsSingleIP() {
+		hasChanged := slices.ContainsFunc(family, isNew) || len(family) == 0 && slices.ContainsFunc(assignments, isNew)
+		isFirst := isIPv4 && index == 0 && len(family) > 0 && address.flags == unix.IFA_F_PERMANENT
+		hasAttributes := address.flags == unix.IFA_F_PERMANENT|unix.IFA_F_NODAD ||
+			address.hasBroadcast && address.flags&^unix.IFA_F_SECONDARY == unix.IFA_F_PERMANENT
+		if !address.prefix.IsSingleIP() && (isFirst && hasAttributes || hasChanged && (isFirst || hasAttributes)) {
 			inferred = append(inferred, deriveAssignment(address.prefix))
 		}
 	}

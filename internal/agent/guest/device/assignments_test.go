@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
 )
 
 func createGuestInterface(t *testing.T) netlink.Link {
@@ -91,4 +92,15 @@ func TestWaitForALocalRouteIgnoresOtherInterfaces(t *testing.T) {
 	}
 	require.NoError(t, addAddress(loopback, prefix))
 	require.NoError(t, <-result)
+}
+
+func TestUnchangedPortOfAnEarlierReleaseKeepsTheGuestsOtherFamily(t *testing.T) {
+	addresses := []interfaceAddress{
+		{prefix: netip.MustParsePrefix("10.0.0.10/24"), flags: unix.IFA_F_PERMANENT, hasBroadcast: true},
+		{prefix: netip.MustParsePrefix("fd00::10/64"), flags: unix.IFA_F_PERMANENT | unix.IFA_F_NODAD},
+	}
+	for index, assigned := range addresses {
+		inferred := inferUnmarkedAssignments(addresses, []assignment{deriveAssignment(assigned.prefix)})
+		require.NotContains(t, inferred, deriveAssignment(addresses[1-index].prefix))
+	}
 }
