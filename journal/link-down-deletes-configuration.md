@@ -8,4 +8,7 @@
 
 **Test.** `TestNamespaceIsConfiguredAgainAfterItsLinkWasDown`.
 
-**Cost.** 7 bytes of the alias.
+A model testing the fix saw the default route of a namespace with two ports return on whichever came up first. The alias also records that an interface had none
+(`TestDefaultRouteReturnsToItsInterfaceAfterAllLinksWereDown`).
+
+**Cost.** 7 to 16 bytes of the alias.

@@ -57,3 +57,13 @@ func TestRouterAnswersAFragmentedEchoRequest(t *testing.T) {
 	vm.requirePing("-s 9001", "10.0.0.1")
 	vm.requirePing("-s 9001", "fd00::1")
 }
+
+func TestDefaultRouteReturnsToItsInterfaceAfterAllLinksWereDown(t *testing.T) {
+	h := startCluster(t, "").hosts[0]
+	vm := h.startGuest(10)
+	h.runFathom("port attach %s --netns %s --interface eth1", h.createGuest("acme", 1, 10).portID, vm.name)
+	vm.run("ip link set eth0 down && ip link set eth1 down && ip link set eth1 up")
+	vm.waitForSuccess("ip address | grep fd00:1::10/64")
+	vm.run("ip link set eth0 up")
+	vm.waitForSuccess("ip route | grep 'default via 10.0.0.1 dev eth0'")
+}

@@ -16,7 +16,7 @@ import (
 // UnknownPort stands for a port that the agent may have applied, and has no record of.
 var UnknownPort = new(core.Port)
 
-// assignment is an address of a guest's interface, with the next hop of its default route.
+// assignment is an address of a guest's interface, with the next hop of its default route, if it gets one.
 type assignment struct {
 	prefix netip.Prefix
 	router netip.Addr

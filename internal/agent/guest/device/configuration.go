@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/guest"
@@ -52,7 +54,9 @@ func (d *Device) Configure(port, former *core.Port, replaceMAC MACReplacer) erro
 	}))
 	if d.IsConfigured {
 		err = errors.Join(err, d.applyChange(&d.AddressesHash, hashAddresses(port), func(link netlink.Link) error {
-			return replaceAssignments(link, former, listAssignments(port))
+			err := replaceAssignments(link, former, listAssignments(port))
+			d.UnroutedFamilies = findUnroutedFamilies(link)
+			return err
 		}), d.restoreAfterLinkDown(port, carrierUpCount))
 	}
 	if alias := d.encodeAlias(); alias != hostLink.Attrs().Alias {
@@ -84,6 +88,11 @@ func (d *Device) restoreAfterLinkDown(port *core.Port, carrierUpCount uint32) (e
 			isDeleted := func(a assignment) bool { return a.prefix.Addr().Is4() && findAddress(addresses, a.prefix) == nil }
 			if err != nil || link.Attrs().MasterIndex != 0 || slices.ContainsFunc(assignments, isDeleted) {
 				return err
+			}
+			for index, restored := range assignments {
+				if d.UnroutedFamilies&familyBits[nl.GetIPFamily(restored.router.AsSlice())] != 0 {
+					assignments[index].router = netip.Addr{}
+				}
 			}
 			return replaceAssignments(link, nil, assignments)
 		})

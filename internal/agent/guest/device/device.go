@@ -57,6 +57,8 @@ type Record struct {
 	AddressesHash uint32 `json:"addr,omitempty"`
 	// CarrierUpCount is the kernel's counter when the addresses were last set, or 0 if that is unknown.
 	CarrierUpCount uint32 `json:"up,omitempty"`
+	// UnroutedFamilies has a bit for each address family whose default route then was another interface's.
+	UnroutedFamilies uint8 `json:"nogw,omitempty"`
 	// IsAdopted marks a TAP device that existed before the attachment, and outlives it.
 	IsAdopted bool `json:"adopted,omitempty"`
 }
@@ -123,7 +125,7 @@ func (d *Device) encodeAlias() string {
 	record := d.Record
 	alias, _ := json.Marshal(record) // A Record always encodes.
 	if len(alias) > maxAliasLength {
-		record.MACHash, record.AddressesHash, record.CarrierUpCount = 0, 0, 0
+		record.MACHash, record.AddressesHash, record.CarrierUpCount, record.UnroutedFamilies = 0, 0, 0, 0
 		alias, _ = json.Marshal(record)
 	}
 	if len(alias) > maxAliasLength {

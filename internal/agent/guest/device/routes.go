@@ -29,14 +29,19 @@ func demoteAdvertisedRoute(link netlink.Link) {
 	_ = os.WriteFile(path, fmt.Append(nil, fallbackMetric), 0) // The setting is absent without IPv6, and before Linux 5.12.
 }
 
+// listDefaultRoutes omits those with fallbackMetric.
+func listDefaultRoutes(family int) ([]netlink.Route, error) {
+	routes, err := listRoutes(family, &netlink.Route{}, netlink.RT_FILTER_DST)
+	return slices.DeleteFunc(routes, func(route netlink.Route) bool { return route.Priority == fallbackMetric }), err
+}
+
 // replaceDefaultRoute gives the namespace a default route of family through the first of assignments, unless it has
 // one of any metric. It replaces the default routes that the agent added for formerAssignments or advertised.
 func replaceDefaultRoute(link netlink.Link, family int, formerAssignments, assignments []assignment) error {
-	routes, err := listRoutes(family, &netlink.Route{}, netlink.RT_FILTER_DST)
+	routes, err := listDefaultRoutes(family)
 	if err != nil {
 		return err
 	}
-	routes = slices.DeleteFunc(routes, func(route netlink.Route) bool { return route.Priority == fallbackMetric })
 	staleRoutes := slices.DeleteFunc(slices.Clone(routes), func(route netlink.Route) bool {
 		hasRouter := func(a assignment) bool { return route.Gw.Equal(a.router.AsSlice()) }
 		isCurrent := slices.ContainsFunc(assignments, hasRouter)
@@ -45,7 +50,9 @@ func replaceDefaultRoute(link netlink.Link, family int, formerAssignments, assig
 			route.Protocol == unix.RTPROT_BOOT && !isCurrent && slices.ContainsFunc(formerAssignments, hasRouter)
 		return route.LinkIndex != link.Attrs().Index || !isStale
 	})
-	index := slices.IndexFunc(assignments, func(a assignment) bool { return nl.GetIPFamily(a.router.AsSlice()) == family })
+	index := slices.IndexFunc(assignments, func(a assignment) bool {
+		return a.router.IsValid() && nl.GetIPFamily(a.router.AsSlice()) == family
+	})
 	if index >= 0 {
 		added := &netlink.Route{LinkIndex: link.Attrs().Index, Gw: assignments[index].router.AsSlice(), Protocol: unix.RTPROT_BOOT}
 		if family == netlink.FAMILY_V4 && len(staleRoutes) > 0 {
@@ -61,6 +68,20 @@ func replaceDefaultRoute(link netlink.Link, family int, formerAssignments, assig
 		err = errors.Join(err, deleteRoute(&route))
 	}
 	return err
+}
+
+// familyBits are those of Record.UnroutedFamilies.
+var familyBits = map[int]uint8{netlink.FAMILY_V4: 1, netlink.FAMILY_V6: 2}
+
+// findUnroutedFamilies returns the families in which the namespace has default routes, of which none is through link.
+func findUnroutedFamilies(link netlink.Link) (families uint8) {
+	for family, bit := range familyBits {
+		routes, _ := listDefaultRoutes(family) // After an error the family counts as routed.
+		if len(routes) > 0 && !slices.ContainsFunc(routes, func(route netlink.Route) bool { return route.LinkIndex == link.Attrs().Index }) {
+			families |= bit
+		}
+	}
+	return families
 }
 
 // replaceOnLinkRoutes makes subnets the only IPv6 routes of link that have agentProtocol.
