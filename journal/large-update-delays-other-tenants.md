@@ -11,6 +11,7 @@ it has saved it, so that the updates share saves; each save writes the whole sli
 
 The other tenant's eight boots then took 0.6 to 1.2 s, and the change itself 2.3 to 2.4 s.
 
-**Tests.** `TestLargeUpdateDelaysNoOtherTenantOfItsHost`, `TestLargeUpdateIsReportedAsAppliedBeforeItsSave`.
+**Tests.** `TestLargeUpdateDelaysNoOtherTenantOfItsHost`, `TestLargeUpdateIsReportedAsAppliedBeforeItsSave`. The first version of the fix also split a
+tenant's deletion that followed such a change, and so could confirm it early (`TestTenantDeletionEndsAPortRefreshAtOnce`).
 
 **Cost.** None on other hosts. A new session, and a frontend's snapshot, still send the whole slice in one update.

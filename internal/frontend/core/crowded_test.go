@@ -107,3 +107,13 @@ func TestCrowdedHostGetsOneCompactUpdateAtATime(t *testing.T) {
 		require.Equal(t, domain, update.Ports[index].Addresses[0].SearchDomain)
 	}
 }
+
+func TestTenantDeletionEndsAPortRefreshAtOnce(t *testing.T) {
+	c := newCrowdedCluster(t, 9000)
+	host := c.hosts[0]
+	host.isSilent, host.allowsPortRefresh = true, true
+	_, err := c.tryWrite(testTenant, newSearchDomainChange("first.example"))
+	require.NoError(t, err)
+	c.write(testTenant, parseOperation(`delete_tenant: {force: true}`))
+	require.Zero(t, host.countPortsWithDomain(""), "no version would keep the host from being confirmed")
+}

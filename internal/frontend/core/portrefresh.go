@@ -19,15 +19,15 @@ type portRefresh struct {
 
 // handleSubnetChange has all the tenant's ports on the host sent again. version is that of the change.
 func (h *hostTenant) handleSubnetChange(version uint64) {
-	switch {
-	case h.portCount <= maxRefreshedPortCount:
+	if h.portCount <= maxRefreshedPortCount || h.areAllPortsDirty {
 		h.markAllPorts()
-	case h.areAllPortsDirty:
-	case h.refresh == nil:
-		h.refresh = &portRefresh{exactVersion: version - 1, needsPass: true}
-	default:
-		h.refresh.needsPass = true
+		return
 	}
+	if h.refresh == nil {
+		h.refresh = &portRefresh{exactVersion: version - 1}
+	}
+	h.refresh.needsPass = true
+	h.tenant.recordSentPorts(h) // The tenant's deletion must still mark all its ports.
 }
 
 // continueRefresh marks the next ports of the refresh of entry. The caller must send them in the same step.
@@ -38,7 +38,6 @@ func (l *Loop) continueRefresh(entry *hostTenant) {
 		refresh.portIDs = slices.DeleteFunc(sortIDs(ports), isOfOtherTenant)
 		refresh.passVersion = getTenantVersion(l.frontend.state, entry.tenant.id)
 		refresh.needsPass = false
-		entry.tenant.recordSentPorts(entry)
 	}
 	portCount := min(len(refresh.portIDs), maxRefreshedPortCount)
 	for _, portID := range refresh.portIDs[:portCount] {
