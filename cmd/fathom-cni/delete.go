@@ -36,7 +36,7 @@ func (p *plugin) deleteContainer(ctx context.Context) error {
 // ignoreAbsentPort returns err, the error of a read of the port, unless the port is known not to exist.
 func (p *plugin) ignoreAbsentPort(err error) error {
 	if connect.CodeOf(err) == connect.CodePermissionDenied {
-		portID := p.loadRecord()
+		portID := p.loadRecord(p.portName)
 		mayExist := p.agentErr != nil || slices.ContainsFunc(p.agentStatus.Ports, func(port *agentv1.Port) bool {
 			return port.State != "inactive" &&
 				(port.PortId == portID || port.Device != "" && port.Interface == p.arguments.IfName && port.Netns == p.arguments.Netns)
@@ -63,7 +63,7 @@ func (p *plugin) deletePort(ctx context.Context, port *fathomv1.Port) error {
 	if err := errors.Join(ignoreNotFound(detachErr), ignoreNotFound(err)); err != nil {
 		return fmt.Errorf("delete port %q: %w", port.Name, err)
 	}
-	if err == nil {
+	if p.loadRecord(port.Name) <= port.Id { // A later ADD has a higher ID.
 		p.removeRecord(port.Name)
 	}
 	return nil

@@ -94,6 +94,20 @@ func TestDeletion(t *testing.T) {
 		require.NoError(t, p.deleteContainer(t.Context()))
 		requirePortCount(t, p, 1)
 	})
+	for name, hasSuccessor := range map[string]bool{"RecordOfAnAbsentPortIsRemoved": false, "RecordOfTheNextPortIsKept": true} {
+		t.Run(name, func(t *testing.T) {
+			p, _ := startInvocation(t, cluster, name)
+			port := &fathomv1.Port{Name: p.portName, Id: recreatePort(t, *p)}
+			require.NoError(t, p.deletePort(t.Context(), port))
+			var expectedID uint64
+			if p.saveRecord(port.Id); hasSuccessor {
+				expectedID = recreatePort(t, *p)
+				p.saveRecord(expectedID)
+			}
+			require.NoError(t, p.deletePort(t.Context(), port))
+			require.Equal(t, expectedID, p.loadRecord(p.portName))
+		})
+	}
 	for name, run := range map[string]func(*plugin, context.Context) error{
 		"DEL": (*plugin).deleteContainer, "GC": (*plugin).collectGarbage,
 	} {

@@ -20,8 +20,8 @@ func (p *plugin) saveRecord(portID uint64) {
 }
 
 // loadRecord returns 0 without a record.
-func (p *plugin) loadRecord() uint64 {
-	content, _ := os.ReadFile(p.getRecordPath(p.portName))
+func (p *plugin) loadRecord(portName string) uint64 {
+	content, _ := os.ReadFile(p.getRecordPath(portName))
 	portID, _ := strconv.ParseUint(string(content), 10, 64)
 	return portID
 }
