@@ -4,7 +4,7 @@ Found by a model testing the clients. It printed `in_force` while the cut-off ol
 
 **Cause.** The command waited only for the gateways and the port's new host.
 
-**Fix.** It waits for the whole tenant. `fathom wait` without `--version` also names the tenant by the ID whose version it read. Only `port create --wait` and CNI `ADD` still narrow a wait; they promise that the new port is reachable.
+**Fix.** It waits for the whole tenant. `fathom wait` without `--version` also names the tenant by the ID whose version it read. Only `port create --wait` and CNI `ADD` still [narrow a wait](port-create-wait-ignores-former-owner.md).
 
 **Test.** `TestWaitOfWrite/MoveWaitsForThePreviousHost`.
 

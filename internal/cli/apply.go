@@ -17,6 +17,7 @@ import (
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli/manifest"
 	"fathom.example/fathom/internal/cli/output"
+	"fathom.example/fathom/internal/model/identifier"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -117,8 +118,7 @@ func (r *applier) refuseDeletedTenant(ctx context.Context, tenantID, currentID u
 	switch code := connect.CodeOf(err); {
 	case err == nil, code == connect.CodeFailedPrecondition:
 		return errTenantDeleted
-	case code == connect.CodePermissionDenied && tenantID < currentID && uint8(tenantID) == uint8(currentID):
-		// The low byte of an ID is its shard, within which IDs only rise.
+	case code == connect.CodePermissionDenied && identifier.IsIssuedBefore(tenantID, currentID):
 		// Tenants of one name are in one shard.
 		return fmt.Errorf("%w (or it is another tenant, which the token cannot see)", errTenantDeleted)
 	case code == connect.CodeOutOfRange, code == connect.CodeNotFound, code == connect.CodePermissionDenied:

@@ -6,21 +6,21 @@
 // capture a Shard or Registry, but not concurrently with a change to it.
 package model
 
+import "fathom.example/fathom/internal/model/identifier"
+
 // SystemShard is the index of the shard that holds the registry.
 const SystemShard = 0
 
-const shardIndexBits = 8
-
 // MaxTenantShardCount is the highest shard index that an ID can encode.
-const MaxTenantShardCount = 1<<shardIndexBits - 1
+const MaxTenantShardCount = identifier.MaxShardIndex
 
 // MakeID returns the ID that a shard issues for a counter value. Counters start at 1.
 func MakeID(counter uint64, shardIndex int) uint64 {
-	return counter<<shardIndexBits | uint64(shardIndex)
+	return identifier.MakeID(counter, shardIndex)
 }
 
 // CounterOfID returns the counter value that id was issued for.
-func CounterOfID(id uint64) uint64 { return id >> shardIndexBits }
+func CounterOfID(id uint64) uint64 { return identifier.GetCounter(id) }
 
 // ShardOfID returns the index of the shard that issued id.
-func ShardOfID(id uint64) int { return int(id & MaxTenantShardCount) }
+func ShardOfID(id uint64) int { return identifier.GetShardIndex(id) }

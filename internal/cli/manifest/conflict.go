@@ -3,8 +3,12 @@ package manifest
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/identifier"
 )
 
 // maxListedChanges bounds the changes that one error names.
@@ -89,7 +93,7 @@ func (p *Plan) checkConflicts(file *Manifest) error {
 			outdated = append(outdated, description)
 		case difference.Kind == "route" && difference.Action != "create" && file.mayBeTruncated():
 			return fmt.Errorf("the file would %s: %w", description, errMayBeTruncated)
-		case difference.Kind != "port" || baseline.Ports != "":
+		case difference.Kind != "port" || baseline.Ports != "" && hasDefaultMAC(port):
 		case baseline.TenantID != "":
 			if !baseline.hasPortState(difference.Name, port) {
 				outdated = append(outdated, description)
@@ -107,6 +111,12 @@ func (p *Plan) checkConflicts(file *Manifest) error {
 			joinChanges(disruptive))
 	}
 	return nil
+}
+
+// hasDefaultMAC reports whether the port's MAC stands for its ID, which a fingerprint of format version 1 lacks. Any
+// other port may have been created again on another host.
+func hasDefaultMAC(port *fathomv1.Port) bool {
+	return port.GetMac() == net.HardwareAddr(identifier.DeriveMAC(port.GetId())).String()
 }
 
 func (m *Manifest) fingerprintVersion1Ports() string {

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"encoding/binary"
 	"net"
 	"net/netip"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/model/identifier"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -112,8 +112,7 @@ func setMAC(port *statev1.Port, value string) (err error) {
 		port.Mac, err = input.ParseMAC("mac", value)
 		return err
 	}
-	port.Mac = binary.BigEndian.AppendUint64(nil, model.CounterOfID(port.Id))[2:]
-	port.Mac[0] = 0x02
+	port.Mac = identifier.DeriveMAC(port.Id)
 	return nil
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/controller/catalog"
-	"fathom.example/fathom/test/knownissues"
 )
 
 func TestVersion1ExportKeepsARecreatedPort(t *testing.T) {
@@ -24,6 +23,6 @@ func TestVersion1ExportKeepsARecreatedPort(t *testing.T) {
 		Tenant: "acme", Operations: recreation.Operations, HostIDs: map[string]uint64{"host-3": 3},
 	})
 	require.NoError(t, err)
-	plan, err := ComputeSafePlan(exportTenant(t, shard), mustParse(t, string(content)))
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, err != nil || len(plan.Operations) == 0) })
+	_, err = ComputeSafePlan(exportTenant(t, shard), mustParse(t, string(content)))
+	require.ErrorContains(t, err, "would disconnect bound ports: update port db")
 }
