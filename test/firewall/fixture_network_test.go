@@ -258,12 +258,16 @@ type host struct {
 }
 
 func (h *host) start() {
+	h.restoreMachine()
+	h.synchronize()
+}
+
+func (h *host) restoreMachine() {
 	h.machine = agentcore.NewMachine(agentcore.Config{
 		ConnectionLimit:   connectionLimit,
 		ConnectionStorage: &h.connections,
 	})
 	require.NoError(h.network.t, h.machine.Restore(h.network.now, h.disk))
-	h.synchronize()
 }
 
 func (h *host) crash() { h.machine = nil }

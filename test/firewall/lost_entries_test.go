@@ -72,3 +72,14 @@ func TestKnownIssueRevokedConnectionContinuesAfterBothEntriesAreLost(t *testing.
 		knownissues.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, receivers) })
 	})
 }
+
+// The opener's host cannot tell this reply from one of a new owner of the address. See journal/lost-connection-entries.md.
+func TestKnownIssueFirstUDPReplyIsDroppedAfterItsEntryIsLost(t *testing.T) {
+	runInEachFamily(t, func(t *testing.T, n *network) {
+		client, server := n.pairAllowedUDPSockets()
+		n.requireDelivery(client.buildData())
+		n.server.host.restartWithEmptyDisk()
+		receivers := n.sendPackets(n.server, server.buildData().packets...)
+		knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, receivers) })
+	})
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"fathom.example/fathom/internal/agent/conntrack"
 	"fathom.example/fathom/internal/network/packet"
 )
 
@@ -31,6 +32,12 @@ func runAfterEachLoss(t *testing.T, protocol uint8, test func(n *network, server
 			})
 		})
 	}
+}
+
+// pairAllowedUDPSockets returns the ends of a flow that only the client may open.
+func (n *network) pairAllowedUDPSockets() (client, server *socket) {
+	n.setRules(rule{protocol: udp, port: 8001})
+	return pairSockets(udp, n.client.bind(40000), n.server.bind(8001))
 }
 
 // countDatagramsTo returns a counter of the datagrams that reach the host of p from now on.
@@ -134,4 +141,16 @@ func TestThirdPortCannotResumeAConnectionAgainstItsEgressRules(t *testing.T) {
 			n.requireDrop(server.buildData().via(n.firstRouter))
 		})
 	}
+}
+
+func TestHostWithoutAFrontendRegainsALostUDPEntry(t *testing.T) {
+	runInEachFamily(t, func(_ *testing.T, n *network) {
+		client, server := n.pairAllowedUDPSockets()
+		n.requireDelivery(client.buildData(), server.buildData())
+		h := n.server.host
+		h.connections = conntrack.MemoryStorage{}
+		h.restoreMachine()
+		h.machine.SetAttached(n.now, n.server.ID, true, h)
+		n.requireDelivery(server.buildData())
+	})
 }

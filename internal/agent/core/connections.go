@@ -31,6 +31,7 @@ type connectionTracker struct {
 	*hostTables
 	handoffs         handoffs
 	recoveredEntries densemap.Map[geneve.Binding, recoveredEntries]
+	restoredAt       Time
 }
 
 func (c *connectionTracker) newConnectionTable(owner conntrack.Owner) *conntrack.Table {
@@ -96,6 +97,7 @@ func (c *connectionTracker) receiveConnections(
 
 // restoreConnections loads the storage's connections. Those of a port that is not in the saved slice await a handoff.
 func (c *connectionTracker) restoreConnections(now Time) {
+	c.restoredAt = now
 	var departed densemap.Map[conntrack.Owner, *conntrack.Table]
 	for _, saved := range c.config.ConnectionStorage.List() {
 		if p := c.ports.Get(saved.Owner.PortID); p != nil {

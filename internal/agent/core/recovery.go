@@ -39,7 +39,7 @@ func (c *connectionTracker) mayHaveLostEntries(now Time, p *port, protocol uint8
 		return true
 	}
 	since := now - conntrack.GetFlowTimeout(protocol)
-	hadEarlierTable := p.Generation > 1 || p.BoundVersion <= c.tenants.Find(p.TenantID).minReportedVersion
+	hadEarlierTable := p.Generation > 1 || p.learnedAt <= c.restoredAt || p.BoundVersion <= c.tenants.Find(p.TenantID).minReportedVersion
 	return hadEarlierTable && p.learnedAt > since || c.getConnections(now, p).HasEvictedSince(since)
 }
 
