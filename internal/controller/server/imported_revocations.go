@@ -44,10 +44,7 @@ func (i *Issuer) mergeImportedRevocations(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	change.Policy.Revocations, isChanged = machine.MergeCertificateRevocations(change.Policy.Revocations, imported)
-	if !isChanged {
-		return nil
-	}
+	change.Policy.Revocations, _ = machine.MergeCertificateRevocations(change.Policy.Revocations, imported)
 	return i.signAndProposePolicy(ctx, change)
 }
 
