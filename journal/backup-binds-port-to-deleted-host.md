@@ -8,6 +8,10 @@
 A port's host is the only reference between shards that must resolve. Stopping all shards for an exact instant would have paused writes.
 A restore of an older backup [unbinds such ports](recover-leaves-ports-on-deleted-host.md).
 
+Tenant shards are captured milliseconds apart, so of two writes to different tenants *during* the capture, a backup may have only the later one. No promise can observe that.
+A write, a read and a version concern one tenant, no state of a tenant shard refers to another, and a restore may discard any write that was not acknowledged before the backup.
+The result is the state of a run in which the missing writes were never sent, except that a token may name a tenant that it lacks, as after that tenant's deletion.
+
 My first version no longer tried another replica if one could not write its captured shard, which a model reviewing it noticed. The backup now starts again without that member.
 
 **Tests.** `TestBackupCapturesShardsAgainAfterADeletion`, `TestBackupUsesAnotherReplicaIfOneCannotStageItsShard`.

@@ -18,7 +18,7 @@ its version was issued again, hosts kept the lost port, and a wait for the new w
 | More fields in `witness.json` | An earlier release would drop them, fail the MAC, and abstain at a cold start. |
 | Acknowledge a write only after witnesses have saved it | Closes the last gap, but makes every write depend on the gateways' disks. |
 
-**What is left.** A loss is silent only if every process that knew of the write forgets it: all are rolled back, or [lose power before their next save](old-disks-after-power-loss-reissue-version.md).
+**What is left.** A loss is silent only if every process that knew of the write forgets it: that includes the [credentials directory of the controller that acknowledged it](old-disks-after-power-loss-reissue-version.md).
 No surviving state then differs from that of a cluster in which the write was never made. The progress has no MAC, so a compromised gateway can force a recovery.
 
 **Tests.** `TestTenantShardOnOldDisksWaitsForTheCurrentOnes`, `TestLateWitnessStopsAShardThatStartedFromOldDisks`, `TestProgressSurvivesARestart`. `spec/progress.pml` is safe in

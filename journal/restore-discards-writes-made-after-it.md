@@ -11,3 +11,5 @@ Allowing a restore only on a voter was the alternative, but a backup does not kn
 **Test.** `TestVotersWaitForALearnerThatMayHaveARestore`.
 
 **Cost.** With more than five controllers, one that stays down after all have stopped now delays every shard until the confirmation. Before, it blocked only its own shards.
+That cannot be avoided safely: to the others, a dead member and a prepared one that starts late are both silent. If they served, they would have to
+[refuse the restore later](restore-under-a-new-name.md), and the operator would lose either it or acknowledged writes. A restart in which every member returns needs no operator.

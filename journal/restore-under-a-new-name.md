@@ -9,8 +9,10 @@ They started first and acknowledged writes, which they discarded when it arrived
 logs. `/readyz` says so. The operator keeps the writes with `cluster recover`, or discards them by moving the data directories aside. Refusing every restore under a new name would
 have needed no clock, but would have broken the documented order, in which the prepared controller starts first.
 
-**What is left.** The comparison uses two machines' clocks, and only the entries after the last snapshots.
+My first version skipped controllers that the restore replaces, which a model testing it noticed. They took the restore's record, and `cluster recover` then failed on them.
 
-**Test.** `TestRestoreUnderANewNameDiscardsNoLaterWrite`.
+**What is left.** If only such controllers have the writes, the restored cluster serves, and only their `/readyz` reports it. The comparison uses two machines' clocks, and only the entries after the last snapshots.
+
+**Tests.** `TestRestoreUnderANewNameDiscardsNoLaterWrite`, `TestControllerThatARestoreReplacesKeepsItsLaterWrites`.
 
 **Cost.** Starting in the wrong order needs an operator, also if the later commands were only the controllers' own.

@@ -11,6 +11,9 @@ what two hosts have reached, if it knows that neither is fenced. One is not enou
 arrives, and accept the emergency token of that time. Hosts know indexes but no terms. Their evidence is thus lost if the new log passes those indexes before two of them reach one frontend.
 Waiting for all hosts would let one dead host prevent every cold start.
 
-**Tests.** `TestProgressHasWhatTwoHostsHaveApplied`, `TestProgressOfALaterEpochStopsTheCluster`.
+No protocol can close that. Run A stops all servers at time t and starts them. Run B acknowledges a write after t, and then returns every file of every process that learned of it to t.
+Each process that can answer has the same state in both runs, so it acts the same. A must serve without an operator, and therefore B does. Only storage that cannot be rolled back differs.
+
+**Tests.** `TestKnownIssueRollbackThatNoProcessRemembersIsSilent`, `TestProgressHasWhatTwoHostsHaveApplied`, `TestProgressOfALaterEpochStopsTheCluster`.
 
 **Cost.** Two compromised hosts can force a recovery.

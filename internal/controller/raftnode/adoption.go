@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -41,8 +40,8 @@ type logHistory struct {
 	epoch uint64
 	// systemEpoch is the latest one whose start the system shard is known to have committed.
 	systemEpoch uint64
-	// lastCommandTime is that of the latest command after the snapshots, or zero.
-	lastCommandTime time.Time
+	// lastCommandTimeUs is the highest result of findLastCommandTime.
+	lastCommandTimeUs uint64
 }
 
 // listEpochs returns the epochs whose logs cluster continues, and its own. The first is 0 or that of a restore.
@@ -66,12 +65,7 @@ func readLogHistory(directory *storage.Directory, cluster *shardv1.Cluster) (log
 	for shardIndex, log := range logs {
 		history.isEmpty = history.isEmpty && log.Snapshot.Index == 0 && len(log.Entries) == 0
 		history.epoch = max(history.epoch, findLastEpoch(log, math.MaxUint64))
-		for _, entry := range log.Entries {
-			data := entryData(entry.Data)
-			if entry.GetType() == raftpb.EntryNormal && data.getKind() == kindCommand && data.getTime().After(history.lastCommandTime) {
-				history.lastCommandTime = data.getTime()
-			}
-		}
+		history.lastCommandTimeUs = max(history.lastCommandTimeUs, findLastCommandTime(log))
 		if shardIndex == systemShard {
 			history.systemEpoch = findLastEpoch(log, log.HardState.GetCommit())
 		}
@@ -111,7 +105,7 @@ func (n *Node) adoptCluster(directory *storage.Directory, manifest *shardv1.Mani
 	n.logger.Info("adopting a new identity", "epoch", next.Membership.Epoch, "member_id", id)
 	if id != 0 && !isContinued {
 		if !history.isEmpty && history.epoch < listEpochs(next)[0] {
-			n.archiveLogs(directory)
+			n.archiveLogs(directory, next.ReplacedProgress)
 		}
 		if err := n.discardData(directory, "they belong to another epoch or member ID"); err != nil {
 			return err
@@ -132,10 +126,10 @@ func (h logHistory) isContinuedBy(previous, next *shardv1.Cluster, name string) 
 	former := findMemberByName(previous.Membership, name)
 	survivor := findMemberByID(next.InitialMembership, findMemberByName(next.Membership, name).GetId())
 	switch {
+	case h.hasOvertakenRestore(previous, next) && (!hasServed(next) || findMemberByName(next.Membership, name) == nil):
+		return false, fmt.Sprintf("it has saved writes since the restore was prepared on %s", next.RestoredMemberName)
 	case h.isEmpty || survivor == nil || previous.Membership.Epoch == next.Membership.Epoch:
 		return false, ""
-	case h.hasOvertakenRestore(previous, next):
-		return false, fmt.Sprintf("it has saved writes since the restore was prepared on %s", next.RestoredMemberName)
 	case h.epoch < listEpochs(next)[0]:
 		// A restore has replaced this history.
 		return false, ""
@@ -152,11 +146,11 @@ func (h logHistory) isContinuedBy(previous, next *shardv1.Cluster, name string) 
 	return true, ""
 }
 
-// hasOvertakenRestore reports whether next is a restore that has not served, and the logs have a command from after its
+// hasOvertakenRestore reports whether next continues a restore, and the logs have a command from after its
 // preparation, because the members of previous could not know that they had to wait for the prepared one.
 func (h logHistory) hasOvertakenRestore(previous, next *shardv1.Cluster) bool {
 	restoreEpoch := listEpochs(next)[0]
-	return h.epoch < restoreEpoch && !hasServed(next) && next.RestoredMemberName != "" &&
+	return h.epoch < restoreEpoch && next.RestoredMemberName != "" &&
 		!isAwaitedAtColdStart(findMemberByName(previous.Membership, next.RestoredMemberName)) &&
-		h.lastCommandTime.After(time.UnixMicro(int64(restoreEpoch)))
+		h.lastCommandTimeUs > restoreEpoch
 }

@@ -144,7 +144,7 @@ func (a *applier) applyBatch(entries []committedEntry) {
 			if entry.Command != nil {
 				result.Value = a.batch[i].Result
 			}
-			entry.proposal.finish(result, nil)
+			a.group.engine.node.acknowledger.acknowledge(acknowledgement{entry.proposal, a.group.index, result})
 		}
 	}
 	clear(a.batch)

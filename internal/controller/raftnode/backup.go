@@ -19,7 +19,9 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
 	"fathom.example/fathom/internal/controller/raftnode/storage"
+	"fathom.example/fathom/internal/replication/witness"
 )
 
 // BackupFormatVersion is the version of the format that shardv1.BackupHeader describes.
@@ -119,6 +121,10 @@ type RestoreConfig struct {
 	Bootstrap Bootstrap
 	// KnownEpoch is one that the cluster has served. The new one is later, even if the clock is not.
 	KnownEpoch uint64
+	// KnownProgress, which may be nil, is that of the history that the restore replaces.
+	KnownProgress *witnessv1.Progress
+	// ReplacedDirectories are data directories of that history. The new epoch is later than their last commands.
+	ReplacedDirectories []string
 	// BuildEpochPayload is optional.
 	BuildEpochPayload EpochPayloadFunc
 	// FS defaults to the operating system's file system.
@@ -149,9 +155,13 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 	if _, err := directory.DiscardData(); err != nil {
 		return 0, err
 	}
-	backupEpoch, membership, err := importSnapshots(
-		directory, config.Bootstrap.ShardCount, input, func(*shardv1.Snapshot) error { return nil },
-	)
+	progress := config.KnownProgress
+	addProgress := func(shardIndex int, snapshot *shardv1.Snapshot) error {
+		entry := witness.AcknowledgedEntry{Epoch: snapshot.State.Epoch, Term: snapshot.Term, Index: snapshot.Index}
+		progress = witness.MergeProgress(progress, entry.NewProgress(shardIndex))
+		return nil
+	}
+	backupEpoch, membership, err := importSnapshots(directory, config.Bootstrap.ShardCount, input, addProgress)
 	if err != nil {
 		return 0, err
 	}
@@ -168,12 +178,17 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 			return 0, err
 		}
 	}
-	cluster, err := newCluster(config.Bootstrap, chooseEpoch(max(backupEpoch, config.KnownEpoch)))
+	knownEpoch := max(backupEpoch, config.KnownEpoch)
+	for _, path := range config.ReplacedDirectories {
+		knownEpoch = max(knownEpoch, readLastCommandTime(config.FS, path))
+	}
+	cluster, err := newCluster(config.Bootstrap, chooseEpoch(knownEpoch))
 	if err != nil {
 		return 0, err
 	}
 	cluster.RefusesEmptyShards = true
 	cluster.RestoredMemberName = config.Name
+	cluster.ReplacedProgress = progress
 	cluster.Membership.Servers = membership.GetServers()
 	// Only this node has the data, so it starts with a replica of every shard.
 	selfID := findMemberByName(cluster.Membership, config.Name).Id
@@ -220,7 +235,7 @@ func (r backupReader) readHeader(clusterID string, shardCount int) error {
 // importSnapshots stores the backup's snapshots that are ahead of the logs in directory, after prepareSnapshot.
 // It returns their highest epoch, and the membership of shard 0.
 func importSnapshots(
-	directory *storage.Directory, shardCount int, input backupReader, prepareSnapshot func(*shardv1.Snapshot) error,
+	directory *storage.Directory, shardCount int, input backupReader, prepareSnapshot func(int, *shardv1.Snapshot) error,
 ) (epoch uint64, membership *shardv1.Membership, err error) {
 	store, err := directory.OpenStore(slog.Default(), func(error) {})
 	if err != nil {
@@ -244,7 +259,7 @@ func importSnapshots(
 		}
 		epoch = max(epoch, snapshot.State.Epoch)
 		membership = snapshot.State.Membership
-		if err := prepareSnapshot(snapshot); err != nil {
+		if err := prepareSnapshot(shardIndex, snapshot); err != nil {
 			return 0, nil, err
 		}
 		if !isAheadOfLog(snapshot, logs[shardIndex]) {

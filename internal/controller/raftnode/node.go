@@ -41,6 +41,8 @@ type Node struct {
 	replicas []*replica
 	progress *witness.ProgressStore
 
+	acknowledger *acknowledger
+
 	// engine is nil while storage is not open.
 	engine atomic.Pointer[engine]
 	// cluster is the most recent record. Its target is immutable.
@@ -69,6 +71,7 @@ func New(config Config) (*Node, error) {
 		endpoint: wire.NewEndpoint(config.Credentials, peerProtocol, auth.RoleController),
 		progress: witness.OpenProgressStore(config.Credentials),
 	}
+	node.acknowledger = newAcknowledger(witness.OpenAcknowledgedStore(config.Credentials, config.Bootstrap.ShardCount))
 	node.endpoint.AnswerRevokedPeers(node.announceRemoval)
 	if address, err := netip.ParseAddrPort(config.Listener.Addr().String()); err == nil {
 		node.endpoint.LocalAddress = address.Addr()
@@ -126,6 +129,7 @@ func (n *Node) Run(ctx context.Context) error {
 		})
 	})
 	server.Go(func() { n.progress.Run(serverCtx, n.progress.GetProgress) })
+	server.Go(func() { n.acknowledger.run(serverCtx) })
 	return n.superviseEngines(ctx, directory)
 }
 

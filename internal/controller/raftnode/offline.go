@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,7 +24,7 @@ func (build EpochPayloadFunc) addPayload(cluster *shardv1.Cluster, directory *st
 		return nil
 	}
 	payload, err := build(cluster.ClusterId, func(stateMachine StateMachine) error {
-		return replayShard(directory, systemShard, stateMachine)
+		return replayShard(directory, systemShard, math.MaxUint64, stateMachine)
 	})
 	if len(payload) > 0 {
 		cluster.EpochPayloads = &shardv1.EpochPayloads{Payloads: append(cluster.EpochPayloads.GetPayloads(), payload)}
@@ -50,6 +52,31 @@ func openStoppedDirectory(fileSystem vfs.FS, path string) (*storage.Directory, *
 	return directory, manifest, nil
 }
 
+// findLastCommandTime returns the time of the last command after the snapshot in Unix microseconds, or 0.
+func findLastCommandTime(log storage.Log) uint64 {
+	for _, entry := range slices.Backward(log.Entries) {
+		if data := entryData(entry.Data); entry.GetType() == raftpb.EntryNormal && data.getKind() == kindCommand {
+			return uint64(data.getTime().UnixMicro())
+		}
+	}
+	return 0
+}
+
+// readLastCommandTime is findLastCommandTime for the readable logs of a stopped node. It modifies no file.
+func readLastCommandTime(fileSystem vfs.FS, path string) (timeUs uint64) {
+	directory, manifest, err := openStoppedDirectory(fileSystem, path)
+	if err != nil {
+		return 0
+	}
+	defer directory.Close()
+	for shardIndex := range int(manifest.Cluster.ShardCount) {
+		if log, err := directory.ReadLog(shardIndex, func(*shardv1.Snapshot, io.Reader) error { return nil }); err == nil {
+			timeUs = max(timeUs, findLastCommandTime(log))
+		}
+	}
+	return timeUs
+}
+
 // LoadSystemShard is LoadShard for shard 0.
 func LoadSystemShard(path, clusterID string, stateMachine StateMachine) error {
 	return LoadShard(path, clusterID, systemShard, stateMachine)
@@ -68,10 +95,11 @@ func LoadShard(path, clusterID string, shardIndex int, stateMachine StateMachine
 			"data directory %q is of cluster %q, expected %q", path, manifest.Cluster.ClusterId, clusterID,
 		)
 	}
-	return replayShard(directory, shardIndex, stateMachine)
+	return replayShard(directory, shardIndex, math.MaxUint64, stateMachine)
 }
 
-func replayShard(directory *storage.Directory, shardIndex int, stateMachine StateMachine) error {
+// replayShard applies the snapshot, and the entries up to maxIndex.
+func replayShard(directory *storage.Directory, shardIndex int, maxIndex uint64, stateMachine StateMachine) error {
 	log, err := directory.ReadLog(shardIndex, func(snapshot *shardv1.Snapshot, input io.Reader) error {
 		return stateMachine.Restore(Position{Epoch: snapshot.State.Epoch, Index: snapshot.Index}, input)
 	})
@@ -80,6 +108,9 @@ func replayShard(directory *storage.Directory, shardIndex int, stateMachine Stat
 	}
 	epoch := log.Snapshot.GetState().GetEpoch()
 	for _, stored := range log.Entries {
+		if stored.GetIndex() > maxIndex {
+			break
+		}
 		entry := Entry{Index: stored.GetIndex()}
 		data := entryData(stored.Data)
 		switch {

@@ -110,7 +110,7 @@ func TestProgressOfALaterEpochStopsTheCluster(t *testing.T) {
 	c.waitForReason(c.nodes[0], reasonOldDisks)
 }
 
-// This is also the state after a power loss of all servers before they have saved their progress.
+// The node has no credentials directory, which equals one that is rolled back too. See journal/rollback-of-all-servers.md.
 func TestKnownIssueRollbackThatNoProcessRemembersIsSilent(t *testing.T) {
 	c := startWitnessedCluster(t, 1)
 	n := c.nodes[0]

@@ -62,7 +62,7 @@ func Recover(config RecoverConfig) (uint64, error) {
 	// This node's placements may be outdated. So every survivor starts with every shard, which finds the most recent
 	// log wherever it is, and the balancer then removes the surplus replicas.
 	membership := &shardv1.Membership{
-		Epoch:        chooseEpoch(cluster.Membership.Epoch),
+		Epoch:        chooseEpoch(max(cluster.Membership.Epoch, history.lastCommandTimeUs)),
 		Version:      1,
 		NextMemberId: cluster.Membership.NextMemberId,
 		Servers:      cluster.Membership.Servers,
@@ -114,7 +114,7 @@ func (c RecoverConfig) supplyLostShards(directory *storage.Directory, manifest *
 	if err := input.readHeader(cluster.ClusterId, int(cluster.ShardCount)); err != nil {
 		return err
 	}
-	_, _, err := importSnapshots(directory, int(cluster.ShardCount), input, func(snapshot *shardv1.Snapshot) error {
+	_, _, err := importSnapshots(directory, int(cluster.ShardCount), input, func(_ int, snapshot *shardv1.Snapshot) error {
 		epoch := snapshot.State.Epoch
 		if epoch < cluster.RecoveredEpoch {
 			// The backup may be of a discarded history, whose terms must not outrank the log of a survivor.

@@ -56,9 +56,13 @@ func (f *recordFile) writeRecord(record clusterRecord) bool {
 	if err == nil {
 		err = durable.WriteFile(f.path, append(content, '\n'), 0o644)
 	}
+	f.logFirstFailure(err)
+	return err == nil
+}
+
+func (f *recordFile) logFirstFailure(err error) {
 	if err != nil && !f.hasWriteFailed {
 		slog.Warn("cannot write the witness record", "path", f.path, "error", err)
 	}
 	f.hasWriteFailed = err != nil
-	return err == nil
 }

@@ -74,7 +74,7 @@ func OpenProgressStore(credentials *auth.Credentials) *ProgressStore {
 	if !s.file.readRecord(s.saved) {
 		s.saved = &witnessv1.Progress{ClusterId: s.file.clusterID}
 	}
-	s.progress.Store(s.saved)
+	s.progress.Store(addAcknowledgedEntries(s.saved, credentials))
 	return s
 }
 

@@ -9,6 +9,7 @@
 package shardv1
 
 import (
+	v1 "fathom.example/fathom/api/fathom/witness/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -539,8 +540,10 @@ type Cluster struct {
 	Rollbacks []*Rollback `protobuf:"bytes,9,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
 	// The member on which the restore that began this history was prepared, if any.
 	RestoredMemberName string `protobuf:"bytes,10,opt,name=restored_member_name,json=restoredMemberName,proto3" json:"restored_member_name,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How far that member and the backup knew the replaced history to have committed.
+	ReplacedProgress *v1.Progress `protobuf:"bytes,11,opt,name=replaced_progress,json=replacedProgress,proto3" json:"replaced_progress,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -641,6 +644,13 @@ func (x *Cluster) GetRestoredMemberName() string {
 		return x.RestoredMemberName
 	}
 	return ""
+}
+
+func (x *Cluster) GetReplacedProgress() *v1.Progress {
+	if x != nil {
+		return x.ReplacedProgress
+	}
+	return nil
 }
 
 type Rollback struct {
@@ -1074,7 +1084,7 @@ var File_fathom_shard_v1_storage_proto protoreflect.FileDescriptor
 
 const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfathom/shard/v1/storage.proto\x12\x0ffathom.shard.v1\"\x9e\x01\n" +
+	"\x1dfathom/shard/v1/storage.proto\x12\x0ffathom.shard.v1\x1a\x1ffathom/witness/v1/witness.proto\"\x9e\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1121,7 +1131,7 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\x12\x1b\n" +
 	"\tvoter_ids\x18\x04 \x03(\x04R\bvoterIds\x12\x1f\n" +
 	"\vlearner_ids\x18\x05 \x03(\x04R\n" +
-	"learnerIds\"\x88\x04\n" +
+	"learnerIds\"\xd2\x04\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1137,7 +1147,8 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\x0frecovered_epoch\x18\b \x01(\x04R\x0erecoveredEpoch\x127\n" +
 	"\trollbacks\x18\t \x03(\v2\x19.fathom.shard.v1.RollbackR\trollbacks\x120\n" +
 	"\x14restored_member_name\x18\n" +
-	" \x01(\tR\x12restoredMemberName\"A\n" +
+	" \x01(\tR\x12restoredMemberName\x12H\n" +
+	"\x11replaced_progress\x18\v \x01(\v2\x1b.fathom.witness.v1.ProgressR\x10replacedProgress\"A\n" +
 	"\bRollback\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_index\x18\x02 \x01(\rR\n" +
@@ -1202,6 +1213,7 @@ var file_fathom_shard_v1_storage_proto_goTypes = []any{
 	(*SnapshotFile)(nil),  // 11: fathom.shard.v1.SnapshotFile
 	(*Snapshot)(nil),      // 12: fathom.shard.v1.Snapshot
 	(*BackupHeader)(nil),  // 13: fathom.shard.v1.BackupHeader
+	(*v1.Progress)(nil),   // 14: fathom.witness.v1.Progress
 }
 var file_fathom_shard_v1_storage_proto_depIdxs = []int32{
 	0,  // 0: fathom.shard.v1.Membership.members:type_name -> fathom.shard.v1.Member
@@ -1213,17 +1225,18 @@ var file_fathom_shard_v1_storage_proto_depIdxs = []int32{
 	1,  // 6: fathom.shard.v1.Cluster.membership:type_name -> fathom.shard.v1.Membership
 	8,  // 7: fathom.shard.v1.Cluster.epoch_payloads:type_name -> fathom.shard.v1.EpochPayloads
 	7,  // 8: fathom.shard.v1.Cluster.rollbacks:type_name -> fathom.shard.v1.Rollback
-	6,  // 9: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
-	2,  // 10: fathom.shard.v1.Manifest.inherited_servers:type_name -> fathom.shard.v1.Server
-	5,  // 11: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
-	1,  // 12: fathom.shard.v1.ShardState.membership:type_name -> fathom.shard.v1.Membership
-	10, // 13: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
-	11, // 14: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 9: fathom.shard.v1.Cluster.replaced_progress:type_name -> fathom.witness.v1.Progress
+	6,  // 10: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
+	2,  // 11: fathom.shard.v1.Manifest.inherited_servers:type_name -> fathom.shard.v1.Server
+	5,  // 12: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
+	1,  // 13: fathom.shard.v1.ShardState.membership:type_name -> fathom.shard.v1.Membership
+	10, // 14: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
+	11, // 15: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_fathom_shard_v1_storage_proto_init() }

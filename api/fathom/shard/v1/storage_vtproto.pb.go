@@ -6,6 +6,7 @@ package shardv1
 
 import (
 	binary "encoding/binary"
+	v1 "fathom.example/fathom/api/fathom/witness/v1"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -214,6 +215,13 @@ func (m *Cluster) CloneVT() *Cluster {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Rollbacks = tmpContainer
+	}
+	if rhs := m.ReplacedProgress; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Progress }); ok {
+			r.ReplacedProgress = vtpb.CloneVT()
+		} else {
+			r.ReplacedProgress = proto.Clone(rhs).(*v1.Progress)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -690,6 +698,13 @@ func (this *Cluster) EqualVT(that *Cluster) bool {
 		}
 	}
 	if this.RestoredMemberName != that.RestoredMemberName {
+		return false
+	}
+	if equal, ok := interface{}(this.ReplacedProgress).(interface{ EqualVT(*v1.Progress) bool }); ok {
+		if !equal.EqualVT(that.ReplacedProgress) {
+			return false
+		}
+	} else if !proto.Equal(this.ReplacedProgress, that.ReplacedProgress) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1398,6 +1413,28 @@ func (m *Cluster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplacedProgress != nil {
+		if vtmsg, ok := interface{}(m.ReplacedProgress).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ReplacedProgress)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x5a
 	}
 	if len(m.RestoredMemberName) > 0 {
 		i -= len(m.RestoredMemberName)
@@ -2115,6 +2152,16 @@ func (m *Cluster) SizeVT() (n int) {
 	}
 	l = len(m.RestoredMemberName)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReplacedProgress != nil {
+		if size, ok := interface{}(m.ReplacedProgress).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ReplacedProgress)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4005,6 +4052,50 @@ func (m *Cluster) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RestoredMemberName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedProgress", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ReplacedProgress == nil {
+				m.ReplacedProgress = &v1.Progress{}
+			}
+			if unmarshal, ok := interface{}(m.ReplacedProgress).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ReplacedProgress); err != nil {
+					return err
+				}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

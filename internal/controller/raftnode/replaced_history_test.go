@@ -1,0 +1,112 @@
+package raftnode
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"fathom.example/fathom/internal/controller/raftnode/storage"
+)
+
+type archiveRecorder struct {
+	StateMachine
+	positions chan<- Position
+}
+
+func (r archiveRecorder) ArchiveLog(last Position, _ func(StateMachine) error) error {
+	r.positions <- last
+	return nil
+}
+
+func TestRestoreArchivesNoEntryThatALaterTermHasDiscarded(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{})
+	deposed, prepared := c.nodes[0], c.nodes[1]
+	c.write(deposed, 1)
+	c.stop(c.nodes...)
+	currentDisk := deposed.copyDisk()
+	uncommittedIndex := deposed.appendCommandOffline(dataDirectory, time.Now())
+	deposedDisk := deposed.disk
+	deposed.disk = currentDisk
+	c.start(c.nodes...)
+	c.write(prepared, 1)
+	backup := c.takeBackup(prepared)
+	c.stop(c.nodes...)
+	epoch := c.restore(prepared, backup)
+	c.start(c.getOtherNodes(deposed)...)
+
+	positions := make(chan Position, 1)
+	c.options.configure = func(_ *testNode, config *Config) {
+		config.StateMachines[tenantShard] = archiveRecorder{config.StateMachines[tenantShard], positions}
+	}
+	deposed.disk = deposedDisk
+	c.start(deposed)
+	c.waitForEpoch(epoch, c.nodes...)
+	require.Len(t, positions, 1)
+	require.Less(t, (<-positions).Index, uncommittedIndex)
+}
+
+// appendCommandOffline adds an uncommitted command to tenantShard in the directory at path, and returns its index.
+func (n *testNode) appendCommandOffline(path string, commandTime time.Time) uint64 {
+	t := n.cluster.t
+	directory, err := storage.OpenDirectory(n.disk, path)
+	require.NoError(t, err)
+	defer directory.Close()
+	store, err := directory.OpenStore(slog.New(slog.DiscardHandler), func(error) {})
+	require.NoError(t, err)
+	defer store.Close()
+	logs, err := store.LoadLogs(n.cluster.bootstrap.ShardCount)
+	require.NoError(t, err)
+	log := logs[tenantShard]
+	index := log.Snapshot.Index + uint64(len(log.Entries)) + 1
+	data := newEntryData(kindCommand, 0, 0, []byte("uncommitted"))
+	data.setTime(commandTime)
+	entries := []*raftpb.Entry{{Term: new(max(1, log.HardState.GetTerm())), Index: &index, Data: data}}
+	require.NoError(t, store.Write([]storage.Update{{ShardIndex: tenantShard, Entries: entries, MustSync: true}}))
+	return index
+}
+
+func TestEpochFollowsTheCommandsOfAFasterClock(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{memberCount: 1})
+	n := c.nodes[0]
+	backup := c.takeBackup(n)
+	c.stop(n)
+	commandTime := time.Now().Add(time.Hour)
+	n.appendCommandOffline(dataDirectory, commandTime)
+
+	epoch, err := Restore(RestoreConfig{
+		Name: n.member.Name, DataDirectory: "/restored", Bootstrap: c.bootstrap, FS: n.disk,
+		ReplacedDirectories: []string{dataDirectory},
+	}, backup)
+	require.NoError(t, err)
+	require.Greater(t, epoch, uint64(commandTime.UnixMicro()))
+	epoch, err = Recover(RecoverConfig{DataDirectory: dataDirectory, FS: n.disk, MemberNames: []string{n.member.Name}})
+	require.NoError(t, err)
+	require.Greater(t, epoch, uint64(commandTime.UnixMicro()))
+}
+
+func TestControllerThatARestoreReplacesKeepsItsLaterWrites(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{memberCount: 2})
+	kept, replaced := c.nodes[0], c.nodes[1]
+	backup := c.takeBackup(kept)
+	prepared := c.addNode()
+	config := prepared.newRestoreConfig()
+	config.Bootstrap.Members = []Member{kept.member, prepared.member}
+	epoch, err := Restore(config, backup)
+	require.NoError(t, err)
+	c.write(kept, 1)
+	expectedCount := len(kept.getProcess().stateMachines[tenantShard].getValues())
+	c.stop(kept)
+	kept.wipeDisk()
+	c.start(kept, prepared)
+	c.waitForReason(replaced, fmt.Sprintf("epoch %d, because it has saved writes since the restore", epoch))
+	c.stop(kept, prepared)
+	c.waitForEpoch(c.recover(replaced, replaced), replaced)
+	require.Len(t, replaced.getProcess().stateMachines[tenantShard].getValues(), expectedCount)
+}

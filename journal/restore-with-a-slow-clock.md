@@ -1,0 +1,13 @@
+# After a restore with a slow clock, a wait confirmed a discarded tenant
+
+**Found by** a model testing the operator's tools. The prepared machine's clock was 60 s behind.
+
+**Cause.** The epoch came from that clock. IDs follow the leaders' clocks, so those of the last minute counted as the new epoch's.
+
+**Fix.** The epoch also follows the last command of each log in `--revocations-from`, and for a recovery in the prepared directory.
+
+**What is left.** If no directory survives, only the clock is known.
+
+**Test.** `TestEpochFollowsTheCommandsOfAFasterClock`.
+
+**Cost.** A restore reads those logs once more.
