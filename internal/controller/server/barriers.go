@@ -5,23 +5,37 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model/feature"
 )
 
 // placeholderHostIDs is immutable. No operation can name its host.
 var placeholderHostIDs = map[string]uint64{"": 0}
 
-// setAuthenticationIndex makes write fail behind the barrier of a revocation that follows systemIndex.
-func setAuthenticationIndex(write *commandv1.Write, systemIndex uint64, version feature.Version) {
-	if version >= feature.Version4 {
-		write.AuthenticationIndex = &systemIndex
-	} else if _, isResubmitted := write.HostIds[""]; len(write.HostIds) == 0 || isResubmitted {
-		write.HostIds, write.RegistryIndex = placeholderHostIDs, systemIndex
+// setAuthenticationIndex makes the write fail behind the barrier of a revocation that follows systemIndex.
+func (w *pendingWrite) setAuthenticationIndex(systemIndex uint64) {
+	switch _, hasPlaceholder := w.command.HostIds[""]; {
+	case w.featureVersion >= feature.Version4:
+		w.command.AuthenticationIndex = &systemIndex
+	case len(w.command.HostIds) > 0 && !hasPlaceholder:
+	case w.resubmissionCount > 0 && w.pipeline.shards.hasEarlierController():
+		// That controller does not call delayBarrier, so its cordons could overtake every attempt.
+		w.command.HostIds = nil
+	default:
+		w.command.HostIds, w.command.RegistryIndex = placeholderHostIDs, systemIndex
 	}
+}
+
+// hasEarlierController reports whether a controller is not known to support feature.Version4.
+func (s *Shards) hasEarlierController() bool {
+	return slices.ContainsFunc(s.node.Members(), func(member raftnode.Member) bool {
+		return decodeMetadata(member).FeatureVersion < feature.Version4
+	})
 }
 
 // raiseRegistryIndex sets the registry index of write to the current one, unless its token or one of its hosts has

@@ -14,20 +14,35 @@ import (
 )
 
 func TestBarriersStarveNoQueuedWriteBeforeFinalization(t *testing.T) {
+	require.Equal(t, 1, countAttemptsBehindBarriers(t, false))
+}
+
+// The test's controller declares no feature version, so it counts as one of an earlier release.
+func TestUndelayedBarriersOfAnEarlierReleaseStarveNoWriteWithoutAHost(t *testing.T) {
+	require.Equal(t, 2, countAttemptsBehindBarriers(t, true))
+}
+
+// countAttemptsBehindBarriers saves a write whose attempts are each overtaken by a barrier, in the queue or after it.
+func countAttemptsBehindBarriers(t *testing.T, isOvertakenAfterQueue bool) (attemptCount int) {
 	shards := startControllerAtVersion(t, feature.Version3)
 	pipeline := newTestPipeline(shards)
 	ctx := newCallContext(t.Context(), token.InitialID)
 	retryCall(t, func() error {
+		attemptCount = 0
 		results := make(chan *commandv1.Result, 1)
 		pipeline.startWrite(ctx, getCaller(ctx), newTenantCreation("acme"), func(result *commandv1.Result) { results <- result })
 		for ; len(results) == 0; time.Sleep(time.Millisecond) {
 			if pipeline.proposers[1].getQueueLength() == 0 {
 				continue
 			}
-			// A barrier overtakes each attempt in the queue.
+			var sends []func()
+			for isOvertakenAfterQueue && len(sends)+len(results) == 0 {
+				sends = pipeline.proposers[1].prepareProposals(nil)
+			}
 			raiseFeatureVersion(t, shards, feature.Version3)
 			_, _ = shards.queryAllShards(ctx, shards.newBarrierQuery(&commandv1.HostBarrier{RegistryIndex: shards.getSystemIndex()}))
-			for _, send := range pipeline.proposers[1].prepareProposals(nil) {
+			for _, send := range pipeline.proposers[1].prepareProposals(sends) {
+				attemptCount++
 				send()
 			}
 		}
@@ -36,6 +51,7 @@ func TestBarriersStarveNoQueuedWriteBeforeFinalization(t *testing.T) {
 		}
 		return nil
 	})
+	return attemptCount
 }
 
 func TestBarrierWaitsForWritesInFlightBeforeFinalization(t *testing.T) {

@@ -163,7 +163,7 @@ func (p *writePipeline) submitWrite(ctx context.Context, write *pendingWrite, te
 		write.fail(newNotSavedError(err))
 		return
 	}
-	setAuthenticationIndex(write.command, systemIndex, write.featureVersion)
+	write.setAuthenticationIndex(systemIndex)
 	movesPort := func(operation *fathomv1.Operation) bool { return operation.GetMovePort() != nil }
 	if write.featureVersion >= feature.Version4 && slices.ContainsFunc(write.request.GetOperations(), movesPort) {
 		summary, _ := tenants.FindSummary(write.request.GetTenant())
