@@ -19,6 +19,9 @@ fathom-bench run workloads/faults.yaml --scale 0.02 --duration 120s --seed 55209
 With that, one run lost 6 packets, and the next, which logged, none. The earlier logs had hosts whose probe budget was spent, and those can send nothing again. So the fallback is now the gateway
 with the oldest suspicion, and a pool that ranks a gateway last counts as one.
 
-**Tests.** `TestFallbackIsNotTheGatewayThatThePoolHasSinceRankedLast`, `TestPacketToAFallbackGatewayIsForwardedOnce`, `TestBusyFlowThatStartsBesideASilentFrontendLosesNothing`.
+The next run lost 2, of which the one that was read came 40 ms after the frontend had resumed. By reading, such a frontend's first tick ended the precautions before it knew of the dead
+gateway. They now last until each gateway has answered.
+
+**Tests.** `TestSparseFlowsLoseNothingWhenAFrontendResumesWithoutNewsOfAGateway`, `TestFallbackIsNotTheGatewayThatThePoolHasSinceRankedLast`, `TestPacketToAFallbackGatewayIsForwardedOnce`, `TestBusyFlowThatStartsBesideASilentFrontendLosesNothing`.
 
 **Cost.** A packet can arrive twice if its gateway was only slow.

@@ -14,3 +14,15 @@ func (s *synchronizer) HandleFrontendSilence(now Time) {
 	s.selector.gateways.suspectGateways(now, s.gatewayPool.GetFrontendZoneIndexes())
 	s.selector.gateways.advanceCheck(now)
 }
+
+func (s *gatewaySelector) endSilence(now Time) {
+	if s.isFrontendSilent {
+		s.isFrontendSilent = false
+		s.silenceEndedAt = now
+	}
+}
+
+// mayHaveMissedFailure outlasts a silence until g has answered, because a frontend that resumes is heard before it has the news.
+func (s *gatewaySelector) mayHaveMissedFailure(g *gateway) bool {
+	return s.isFrontendSilent || g.liveness.confirmedAt < s.silenceEndedAt
+}

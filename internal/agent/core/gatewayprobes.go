@@ -28,7 +28,7 @@ func (ps *pathSelector) sendToGateway(now Time, header *geneve.Header, run [][]b
 	l.comparesAllSubpaths = header.Control == geneve.ControlRelay
 	sendProbe := func(request probe) { ps.probeGateway(now, selected, request, output) }
 	header.SubpathIndex = l.selectSubpath(now, flowHash, sendProbe)
-	if selected.state != gatewayFailed && l.recordPackets(now, header.SubpathIndex, run, s.getSparseInterval(now)) {
+	if selected.state != gatewayFailed && l.recordPackets(now, header.SubpathIndex, run, s.getSparseInterval(now, selected)) {
 		if header.Flags&geneve.FlagReturned == 0 {
 			header.Flags |= geneve.FlagConfirm
 			header.Token = makeRequestToken(now, selected.address)

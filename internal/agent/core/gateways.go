@@ -43,8 +43,9 @@ type gatewaySelector struct {
 	replacedAt     Time
 	// currentUntil is the time until which a frontend is expected to announce the loss of a gateway.
 	currentUntil Time
-	// isFrontendSilent is true from a silence until a current frontend is heard again.
+	// isFrontendSilent is true from a silence until a current frontend is heard again, at silenceEndedAt.
 	isFrontendSilent bool
+	silenceEndedAt   Time
 	// active holds indexes into pool. It is empty only if pool is.
 	active []int
 	// isDegraded is true while a gateway that the host would use first has failed.
@@ -229,8 +230,8 @@ func (s *gatewaySelector) getDeadline() Time {
 
 // getSparseInterval returns the longest time for which sparse traffic carries no request for confirmation. Without a
 // frontend it is 0, because nobody else would tell the host of a failure.
-func (s *gatewaySelector) getSparseInterval(now Time) time.Duration {
-	if now >= s.currentUntil {
+func (s *gatewaySelector) getSparseInterval(now Time, g *gateway) time.Duration {
+	if now >= s.currentUntil || s.mayHaveMissedFailure(g) {
 		return 0
 	}
 	return 2 * s.checkInterval

@@ -23,7 +23,7 @@ type unconfirmedPacket struct {
 // It returns true if run is the first that is kept.
 func (s *gatewaySelector) keepUnconfirmed(now Time, g *gateway, header *geneve.Header, run [][]byte, flowHash uint32) (isFirst bool) {
 	isFallback := g.state != gatewayUp && s.lacksPreferredGateway() && len(s.pool) > 1
-	if !s.isFrontendSilent && !isFallback || header.Control != geneve.ControlNone {
+	if !s.mayHaveMissedFailure(g) && !isFallback || header.Control != geneve.ControlNone {
 		return false
 	}
 	if len(g.unconfirmed) > 0 && now-g.unconfirmed[0].sentAt >= sparseAnswerTimeout {

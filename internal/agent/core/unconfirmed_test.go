@@ -86,3 +86,18 @@ func TestFallbackIsNotTheGatewayThatThePoolHasSinceRankedLast(t *testing.T) {
 	u.runFlows(time.Second, time.Second, 1)
 	require.Contains(t, gateways[:2], u.data[0].destination)
 }
+
+func TestSparseFlowsLoseNothingWhenAFrontendResumesWithoutNewsOfAGateway(t *testing.T) {
+	u := newTestUnderlay(t)
+	pool := agenttest.BuildGatewayPool(gateways...)
+	pool.CheckIntervalMs = uint32(time.Hour.Milliseconds()) * 24
+	u.clientHost.apply(&sessionv1.Update{Gateways: pool})
+	u.runFlows(2*time.Second, time.Second, 4)
+
+	u.isLost = func(datagram transit) bool { return datagram.destination == gateways[0] }
+	u.clientHost.HandleFrontendSilence(u.clientHost.now)
+	u.clientHost.apply(&sessionv1.Update{})
+	u.runFlows(3*time.Second, time.Second, 4)
+	require.NotEmpty(t, u.lostData)
+	require.Equal(t, 20, u.countForwardedPackets())
+}
