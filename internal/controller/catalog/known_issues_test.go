@@ -23,8 +23,8 @@ func TestGrowthBeforeFinalizationReservesTheBroadcastAddress(t *testing.T) {
 func TestKnownIssueSnapshotForgetsAnAddressRelease(t *testing.T) {
 	shard := newTestShard(t, "10.0.0.0/24")
 	mustWrite(t, shard, `{"create_port": {"name": "older", "host": "host-1"}}`)
-	tenantID := mustWrite(t, shard, `{"update_port": {"name": "older", "addresses": ["10.0.0.20"]}}`).TenantID
-	require.Len(t, shard.ListRecentReleases(tenantID), 1)
-	releases := loadChunks(t, shard.Capture().Chunks(), NewLoader(1)).ListRecentReleases(tenantID)
+	mustWrite(t, shard, `{"update_port": {"name": "older", "addresses": ["10.0.0.20"]}}`)
+	require.Len(t, shard.GetAddressReleases().Capture(), 1)
+	releases := loadChunks(t, shard.Capture().Chunks(), NewLoader(1)).GetAddressReleases().Capture()
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Len(t, releases, 1) })
 }

@@ -16,7 +16,7 @@ import (
 
 // Shard is a controller's state of one tenant shard.
 type Shard struct {
-	recentReleases recentReleases
+	addressReleases AddressReleases
 
 	replica *model.Shard
 	names   nameTable

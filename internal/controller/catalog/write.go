@@ -117,7 +117,7 @@ func (s *Shard) Write(request Request) (Result, error) {
 		result.LeftHostIDs = w.deleteTenant()
 	} else {
 		result.LeftHostIDs = w.leftHostIDs
-		w.recentReleases.add(w.releases)
+		w.addressReleases.add(w.releases)
 		w.usage.indexHostsIfLarge(w.tenant)
 	}
 	result.Change = w.transaction.Commit()

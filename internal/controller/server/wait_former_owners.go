@@ -1,13 +1,17 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
 )
 
@@ -28,9 +32,12 @@ func findFormerOwners(state machine.TenantState, target versionTarget, portNames
 		}
 	}
 	owners, relatedHostIDs := formerOwners{hostSet{}, map[uint64]versionTarget{}}, hostSet{}
-	for _, release := range state.Catalog.ListRecentReleases(target.tenantID) {
+	for _, release := range state.Catalog.GetAddressReleases().Capture() {
+		if release.TenantID != target.tenantID {
+			continue
+		}
 		portID := portIDs[release.Address.String()]
-		isRelated := portID != 0 && portID != release.PortID && release.Version <= target.version
+		isRelated := (portID != 0 && portID != release.PortID || !release.Address.IsValid()) && release.Version <= target.version
 		switch {
 		case release.IsDeparture && isRelated:
 			relatedHostIDs.add(release.HostID)
@@ -40,6 +47,7 @@ func findFormerOwners(state machine.TenantState, target versionTarget, portNames
 			released := target
 			released.version = release.Version
 			released.index = state.RecentVersions.FindIndex(target.tenantID, release.Version, target.index)
+			released.index = min(released.index, cmp.Or(release.Index, target.index))
 			owners.updateTargets[release.HostID] = released
 		}
 	}
@@ -47,6 +55,25 @@ func findFormerOwners(state machine.TenantState, target versionTarget, portNames
 		delete(owners.unrelatedHostIDs, hostID)
 	}
 	return owners
+}
+
+// pruneAddressReleases forgets the releases that their host has saved or whose host has stopped, until ctx ends.
+func (v *versionWaiter) pruneAddressReleases(ctx context.Context) {
+	for notify.Sleep(ctx, departurePruneInterval) == nil {
+		getCheck := sync.OnceValue(func() settlementCheck { return v.newSettlementCheck(ctx) })
+		for _, tenants := range v.shards.tenantShards[1:] {
+			var releases *catalog.AddressReleases
+			var captured []catalog.AddressRelease
+			var position raftnode.Position
+			tenants.Read(func(state machine.TenantState) {
+				releases, position = state.Catalog.GetAddressReleases(), state.Position
+				captured = releases.Capture()
+			})
+			releases.Prune(captured, position.Index, func(hostID, index uint64) bool {
+				return getCheck()(hostID, tenants.index, position.Epoch, index) || v.hasHostStopped(hostID)
+			})
+		}
+	}
 }
 
 // waitForFormerOwners returns the hosts that may, at deadline, still deliver an address of a named port to its former
