@@ -144,6 +144,7 @@ func New(config Config) *Server {
 		writes.watchLoad,
 		config.Claims.wakeWatchers,
 		waiter.pruneDepartures,
+		waiter.pruneAddressReleases,
 		waiter.recordEpochProgress,
 		s.network.watchLeaders,
 	}
