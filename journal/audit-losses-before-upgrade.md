@@ -10,4 +10,7 @@ Every host, fence, token, revocation and key rotation that shard 0 shows must ha
 revoked is exempt. Hosts and tokens from a snapshot of 4feb2a7 never had records, and are reported too. The tests are `TestInheritedLossOfADeletedTenantIsReported` and `TestInheritedLossOfASystemCommandIsReported`.
 
 **What cannot be detected.** If every record of a deleted tenant or host was lost, or that of a change which was undone, the state and the stores are those of a cluster without the loss.
-`TestKnownIssueInheritedLossOfAWholeTenantIsNotReported` shows it. Versions after a restore are not checked, nor is a cluster that a2b6ac0 has already merged.
+`TestKnownIssueInheritedLossOfAWholeTenantIsNotReported` shows it.
+
+**Open, and not tried.** Versions after a restore are not checked. Nor is a cluster that a2b6ac0 has already merged, which is the usual upgrade path
+(`TestKnownIssueLossThatThePreviousReleaseHasMergedIsNotReported`).

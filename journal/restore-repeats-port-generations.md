@@ -17,5 +17,5 @@ clock. A controller puts it into each move, and a port that predates the epoch c
 Only a restore waits. The recovery's test is `TestRecoveryRepeatsNoPortGenerationOfALostDisk`.
 It costs one load of the directory's tenant shards, unless that is from the first epoch.
 
-**What cannot be fixed** without that limit on moves: generations that only lost disks held. The jump then depends only on the backup and the clock, so it must grow at least as fast
+**Open,** because that limit on moves was rejected: generations that only lost disks held. The jump then depends only on the backup and the clock, so it must grow at least as fast
 as a port can move. At the default quota of 5,000 writes a second, 32 bits would last ten days. `TestKnownIssueEpochRepeatsGenerationsThatOnlyLostDisksHeld` is expected to fail.

@@ -47,3 +47,13 @@ func TestKnownIssueInheritedLossOfAWholeTenantIsNotReported(t *testing.T) {
 	isReported := reportsInheritedLoss(t, 1, 2, 3)
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, isReported) })
 }
+
+func TestKnownIssueLossThatThePreviousReleaseHasMergedIsNotReported(t *testing.T) {
+	merged := openStore(t, vfs.NewMem())
+	merged.ListTenantVersions = func(int) map[uint64]uint64 { return map[uint64]uint64{testTenantID: 10} }
+	appendVersions(merged, testTenantID, 5, 10)
+	merged.RecordApplied(newProgress(10, feature.Version3))
+	require.NoError(t, repairFrom(t, merged))
+	missingBefore := getMissingBefore(t, merged)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, missingBefore) })
+}
