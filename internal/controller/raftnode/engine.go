@@ -66,6 +66,7 @@ type engine struct {
 	health        nodeHealth
 	groupCount    int
 	tickCount     uint64
+	pollTime      time.Time
 	pendingWrites []logWrite
 	isWriteDue    bool
 	// snapshotWriter is the group whose snapshot is being written, or nil.
@@ -198,6 +199,12 @@ func (e *engine) runEventLoop(shutdown context.Context) {
 			for _, event := range events {
 				event()
 			}
+			// A busy loop would otherwise select a due tick only half of the time.
+			select {
+			case <-ticker.C:
+				e.tick()
+			default:
+			}
 		case <-ticker.C:
 			e.tick()
 		case <-shutdownRequested:
@@ -216,7 +223,11 @@ func (e *engine) runEventLoop(shutdown context.Context) {
 
 func (e *engine) tick() {
 	now := time.Now()
-	isPollTick := e.tickCount%pollTicks == 0
+	// A starved loop skips ticks, but its followers' timeouts do not.
+	isPollTick := e.tickCount%pollTicks == 0 || now.Sub(e.pollTime) > e.node.config.ElectionTimeout/4
+	if isPollTick {
+		e.pollTime = now
+	}
 	e.tickCount++
 	e.isWriteDue = e.isWriteDue || isPollTick
 	for id, p := range e.peers {

@@ -180,7 +180,7 @@ func (g *group) tick(now time.Time) {
 func (g *group) poll(now time.Time) {
 	g.isDirty = true
 	g.leadership.quorumRoundTrip = g.computeQuorumRoundTrip(now, 0)
-	g.leadership.voteDelay = g.computeVoteDelay(now)
+	g.updateVoteDelay(now)
 	g.expireProposals(now)
 	g.pollReads(now)
 	g.pollRejoin()
@@ -264,6 +264,9 @@ func (g *group) processReady() {
 	for g.raft != nil && g.raft.HasReady() {
 		ready := g.raft.Ready()
 		if !raft.IsEmptyHardState(ready.HardState) {
+			if ready.GetTerm() != g.hardState.GetTerm() {
+				g.leadership.termTick = g.engine.tickCount
+			}
 			g.hardState = ready.HardState
 		}
 		if ready.SoftState != nil {

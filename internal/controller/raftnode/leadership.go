@@ -23,9 +23,13 @@ const (
 type leadershipState struct {
 	// campaignTick is the tick of an early campaign, or 0.
 	campaignTick uint64
+	// hasYielded adds voteDelay to campaignTick. That of an idle disk is known only while the vote is being saved.
+	hasYielded bool
 	// leaderContactTick is the tick of the last message from the leader.
 	leaderContactTick uint64
-	nextBalanceTime   time.Time
+	// termTick is the tick at which this replica entered its term.
+	termTick        uint64
+	nextBalanceTime time.Time
 	// quorumRoundTrip and voteDelay are updated at each poll.
 	quorumRoundTrip, voteDelay time.Duration
 }
@@ -83,6 +87,7 @@ func (g *group) scheduleCampaign(excludedID uint64) {
 	}
 	staggerTicks := max(campaignStaggerTicks, g.convertToTicks(g.leadership.quorumRoundTrip))
 	g.leadership.campaignTick = g.engine.tickCount + 1 + uint64(rank)*staggerTicks
+	g.leadership.hasYielded = false
 }
 
 // yieldToCandidate postpones this replica's campaign if message supports another. A vote needs two fsyncs, which can
@@ -91,7 +96,8 @@ func (g *group) yieldToCandidate(message *raftpb.Message) {
 	isVote := message.GetType() == raftpb.MsgVoteResp || message.GetType() == raftpb.MsgPreVoteResp
 	if isVote && !message.GetReject() && g.leadership.campaignTick != 0 {
 		g.scheduleCampaign(message.GetTo())
-		g.leadership.campaignTick += electionTicks/2 + g.convertToTicks(g.leadership.voteDelay)
+		g.leadership.campaignTick += electionTicks / 2
+		g.leadership.hasYielded = true
 	}
 }
 
@@ -136,7 +142,11 @@ func (g *group) substituteHeartbeat(memberID uint64) {
 }
 
 func (g *group) campaignIfDue() {
-	if tick := g.leadership.campaignTick; tick == 0 || g.engine.tickCount < tick {
+	dueTick := g.leadership.campaignTick
+	if g.leadership.hasYielded {
+		dueTick += g.convertToTicks(g.leadership.voteDelay)
+	}
+	if g.leadership.campaignTick == 0 || g.engine.tickCount < dueTick {
 		return
 	}
 	g.leadership.campaignTick = 0

@@ -26,10 +26,15 @@ func (g *group) computeQuorumRoundTrip(now time.Time, syncCount int) time.Durati
 	return roundTrips[min(getQuorumSize(len(voterIDs)), len(roundTrips))-1]
 }
 
-// computeVoteDelay returns the time that an election takes. Each vote waits for a running fsync and for its own.
-func (g *group) computeVoteDelay(now time.Time) time.Duration {
+// updateVoteDelay estimates the time that an election takes. Each vote waits for a running fsync and for its own.
+func (g *group) updateVoteDelay(now time.Time) {
 	const syncCount = 2
-	return max(g.computeQuorumRoundTrip(now, syncCount), syncCount*g.engine.syncTimer.getDelay(now))
+	delay := max(g.computeQuorumRoundTrip(now, syncCount), syncCount*g.engine.syncTimer.getDelay(now))
+	if previous := g.leadership.voteDelay; g.leaderID == raft.None {
+		// A vote is still in transit when its fsync has ended.
+		delay = max(delay, previous-previous/delaySmoothing)
+	}
+	g.leadership.voteDelay = delay
 }
 
 func (g *group) convertToTicks(duration time.Duration) uint64 {
@@ -37,8 +42,10 @@ func (g *group) convertToTicks(duration time.Duration) uint64 {
 }
 
 // isRaftTickDue slows the library's clock while there is no leader, so that a campaign outlasts two rounds of votes.
+// It stops that clock until the votes of the current term can have arrived.
 func (g *group) isRaftTickDue() bool {
-	return g.leaderID != raft.None || g.engine.tickCount%(1+2*g.convertToTicks(g.leadership.voteDelay)/electionTicks) == 0
+	tickCount, voteTicks := g.engine.tickCount, g.convertToTicks(g.leadership.voteDelay)
+	return g.leaderID != raft.None || tickCount >= g.leadership.termTick+voteTicks && tickCount%(1+2*voteTicks/electionTicks) == 0
 }
 
 // confirmDistantFollower counts a report toward the quorum of the shards that this node leads, if its sender is too
