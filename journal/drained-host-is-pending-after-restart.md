@@ -24,3 +24,4 @@ says `in_force`.
 
 A host is still pending, until it returns or is fenced, if its confirmation was lost before any controller saved it. No wait has then said `in_force`, unless that
 commit failed or the cluster is not finalized. Before finalization, a controller that gets a new replica has no file for it.
+`TestDeparturesSettledBeforeFinalizationAreLoggedAfterIt` has an expected failure for that.

@@ -41,5 +41,9 @@ counts as `misdirected`. No wait knows a discarded host, so that one stops up to
 
 It must keep forwarding without a time limit, so it can hold no lease. The servers receive from it exactly what they receive from a dead host, which is nothing.
 So a wait either counts both for ever, or neither once the operator has said that the host is gone. Only packets among fenced hosts are affected.
-A host that first reaches a gateway after a key rotation is in the same state, because its queries are no longer authentic.
 `TestKnownIssueIsolatedHostRunsADeletedPortAfterItsFence` is expected to fail.
+
+## Open: a host that first reaches a gateway after a key rotation
+
+A model testing the fix found that its queries are no longer authentic, so it keeps its direct rules. Gateways would have to keep retired keys for these
+queries, which was not tried. `TestKnownIssueHostWithARetiredKeyDoesNotLearnOfItsFence` is expected to fail.

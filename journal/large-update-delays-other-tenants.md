@@ -14,4 +14,7 @@ The other tenant's eight boots then took 0.6 to 1.2 s, and the change itself 2.3
 **Tests.** `TestLargeUpdateDelaysNoOtherTenantOfItsHost`, `TestLargeUpdateIsReportedAsAppliedBeforeItsSave`. The first version of the fix also split a
 tenant's deletion that followed such a change, and so could confirm it early (`TestTenantDeletionEndsAPortRefreshAtOnce`).
 
-**Cost.** None on other hosts. A new session, and a frontend's snapshot, still send the whole slice in one update.
+**Cost.** None on other hosts.
+
+**Open.** A new session, and a frontend's snapshot, still send the whole slice in one update.
+Splitting that needs a change to the protocol, which was not tried. `TestKnownIssueNewSessionOfACrowdedHostGetsOneLargeUpdate` is expected to fail.

@@ -15,6 +15,7 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/test/knownissues"
 )
 
 // commitDeparture creates a tenant and a port on hostID, deletes the port, and returns the tenant's ID.
@@ -81,6 +82,7 @@ func TestDeparturesSettledBeforeFinalizationAreLoggedAfterIt(t *testing.T) {
 	require.Zero(t, pruner.tenants.Departures.Len())
 	otherDepartures := &other.tenantShards[1].Departures
 	require.Eventually(t, func() bool { return otherDepartures.Len() == 2 }, clusterTimeout, time.Millisecond)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, otherDepartures.Len(), "a replica without claims or a file") })
 
 	setFeatureVersion(t, pruning, feature.Version4)
 	require.Eventually(t, func() bool {
