@@ -8,10 +8,10 @@ Found by a model reviewing the code. It printed `in_force` while a sender's host
 
 **Test.** `TestWaitOfCreationCoversFormerOwnersOfItsAddresses`.
 
-**Correction.** The first fix kept a shard's last 4,096 releases. A model testing it displaced them with another tenant's deletions, which brought the bug back and failed a wait for an unused address (`TestAddressReleaseLastsUntilItsHostHasSettled`).
+**Correction.** The first fix kept a shard's last 4,096 releases. A model testing it displaced them with another tenant's deletions, which brought the bug back and failed a wait for an unused address (`TestAddressReleaseLastsUntilItsHostHasSettled`). It also counted a fenced host that had other ports (`TestWaitOfCreationIgnoresAFencedFormerOwner`).
 
 **Open.** The releases are not in snapshots. After a controller has loaded one, the wait misses its host if the former owner stayed there, or if a later departure from that host is remembered (`TestKnownIssueSnapshotForgetsAnAddressRelease`). `fathom wait` without `--port` is exact.
 
 **Alternatives.** Waiting for the whole tenant would let any dead host fail every boot of its tenants. CNI `ADD` keeps its wait for the same reason: allocation reuses a dead host's address at once, and so would each retry. It promises reachability through the gateways, and does not report `in_force`.
 
-**Cost.** 72 bytes per pending release. Reusing the address of a dead host's port exits with 5 while that host still has ports of the tenant. So does any address, if that host's departure was loaded from a snapshot or it has over 1,024 pending releases.
+**Cost.** 72 bytes per pending release. Reusing the address of a dead host's port exits with 5 until that host is fenced or has no port of the tenant. So does any address, if that host's departure was loaded from a snapshot or it has over 1,024 pending releases.

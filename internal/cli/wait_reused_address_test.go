@@ -32,3 +32,17 @@ func TestWaitOfCreationCoversFormerOwnersOfItsAddresses(t *testing.T) {
 	requireSuccess(t, "port delete updated -t acme", "{}")
 	requireSuccess(t, "wait -t acme --port new-10.0.0.10,new-10.0.0.11,new-10.0.0.12", `{"in_force": true}`)
 }
+
+func TestWaitOfCreationIgnoresAFencedFormerOwner(t *testing.T) {
+	startCluster(t)
+	for _, commandLine := range []string{
+		"tenant create acme --subnet 10.0.0.0/24",
+		"host enroll silent --underlay-address 127.0.0.1:9 --credentials " + t.TempDir() + "/silent",
+		"port create old -t acme --host silent --address 10.0.0.10",
+		"port update old -t acme --address 10.0.0.20",
+		"host fence silent",
+	} {
+		requireSuccess(t, commandLine, "{}")
+	}
+	requireSuccess(t, "port create new -t acme --host host-1 --address 10.0.0.10 --wait --timeout 20s", `{"in_force": true}`)
+}

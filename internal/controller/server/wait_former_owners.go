@@ -115,5 +115,5 @@ func (v *versionWaiter) listPendingFormerOwners(wait *versionWait, owners former
 	}
 	awaitedIDs := hostSet{}
 	awaitedIDs.add(v.listAwaitedHosts(&versionWait{versionTarget: wait.versionTarget})...)
-	return slices.DeleteFunc(pendingIDs, func(hostID uint64) bool { return !awaitedIDs.contains(hostID) })
+	return slices.DeleteFunc(pendingIDs, func(hostID uint64) bool { return !awaitedIDs.contains(hostID) || v.hasHostStopped(hostID) })
 }
