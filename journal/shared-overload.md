@@ -33,7 +33,7 @@ Nine cores, valid runs, no violation, no election and no link replacement. Moves
 | `starved-gateways` | 2,717 | 2,471 of one | 0 | 363, 128, 113 | 33, 164 | 6,538 at those gateways |
 | `overload-new-tenants` | 200 of 200 | | 0 | 303, 208, 110 with 200,000 more ports | 12, 152 | 8 to VMs that had not started |
 
-So few rates do not establish the capacity. An earlier run of `overload-sustained` had two elections in shard 0, which are unexplained. A guess: heartbeats follow processed ticks, which a starved leader skips.
+So few rates do not establish the capacity. An earlier run of `overload-sustained` had two elections in shard 0, probably because [a starved leader skipped heartbeats](starved-leader-skips-heartbeats.md).
 
 Small tenants' p99 of boot, revocation and version, in ms. All keep the promises, and miss the goal of 1.5 times.
 
