@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"math"
@@ -28,10 +29,11 @@ func (s *Store) expireOldestHour(sizeLimit uint64) error {
 	var expired *expiry
 	err := s.useDatabase(func(database *pebble.DB) (err error) {
 		if database.Metrics().DiskSpaceUsage() > sizeLimit {
-			expired, err = selectExpiry(database, sizeLimit)
+			expired, err = selectExpiry(database, sizeLimit, maxScanStepCount)
 		}
 		return err
 	})
+	s.hasJustExpired = expired != nil
 	if err != nil || expired == nil {
 		return err
 	}
@@ -67,5 +69,9 @@ func (e *expiry) deleteEntries(database *pebble.DB) (err error) {
 	for _, tenantID := range e.tenantIDs {
 		err = errors.Join(err, batch.DeleteRange(encodeKey(e.hour, tenantID, 1), encodeKey(e.hour, tenantID, math.MaxUint64), nil))
 	}
-	return errors.Join(err, batch.Commit(pebble.NoSync), database.Flush())
+	if err := errors.Join(err, batch.Commit(pebble.NoSync)); err != nil {
+		return err
+	}
+	// Pebble would not soon free the tables that also hold other entries.
+	return database.Compact(context.Background(), encodeKey(e.hour, 0, 1), encodeKey(e.hour+1, 0, 0), false)
 }

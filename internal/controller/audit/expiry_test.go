@@ -51,3 +51,23 @@ func TestSeveralHeavyTenantsExpireNoEntriesOfOthers(t *testing.T) {
 	}
 	require.Len(t, listVersions(t, 0, store), 200)
 }
+
+func TestHeavyTenantIsFoundAmongMoreTenantsThanAreMeasured(t *testing.T) {
+	const heavyID = 500
+	store := openStore(t, vfs.NewMem())
+	for tenantID := range uint64(1000) {
+		appendVersions(store, tenantID+1, 59, 60)
+	}
+	content := make([]byte, 1<<20)
+	rand.Read(content)
+	store.Append(&commandv1.AuditEntry{TenantId: heavyID, Version: 1, Content: content})
+	require.NoError(t, store.Sync())
+	expired, err := selectExpiry(store.database, 64<<20, 1)
+	require.NoError(t, err)
+	require.Equal(t, &expiry{tenantIDs: []uint64{heavyID}}, expired)
+
+	require.NoError(t, expired.deleteEntries(store.database))
+	byteCount, err := store.database.EstimateDiskUsage(firstEntryKey, encodeKey(2, 0, 0))
+	require.NoError(t, err)
+	require.Less(t, int(byteCount), len(content), "the deletion frees the space")
+}

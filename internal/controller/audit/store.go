@@ -27,7 +27,7 @@ const (
 	maxUnsyncedSize = 128 << 20
 
 	syncInterval      = time.Second
-	sizeCheckInterval = time.Minute
+	sizeCheckInterval = 10 * time.Second
 )
 
 // Store is safe for concurrent use. A nil Store discards entries.
@@ -45,6 +45,8 @@ type Store struct {
 	failStop      *pebblefs.FailStopFS
 	// openError is why Open left the database closed.
 	openError error
+	// hasJustExpired is set if the last expireOldestHour deleted entries. Only Run uses it.
+	hasJustExpired bool
 	// stalledReadCount is the number of reads that continue after their timeout.
 	stalledReadCount atomic.Int32
 
@@ -197,7 +199,7 @@ func (s *Store) Run(ctx context.Context) error {
 		if err == nil {
 			err = s.Sync()
 		}
-		if err == nil && elapsed%sizeCheckInterval == 0 {
+		if err == nil && (s.hasJustExpired || elapsed%sizeCheckInterval == 0) {
 			err = s.expireOldestHour(s.getSizeLimit())
 		}
 	}

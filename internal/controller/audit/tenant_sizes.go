@@ -20,30 +20,26 @@ const (
 	estimateStepCount = 100
 	// maxScanStepCount ends a measurement after its current hour, which bounds it to a few seconds.
 	maxScanStepCount = 2_000_000
+	// After such a measurement, the largest tenants count only if they are at most one in sampleDivisor.
+	sampleDivisor = 20
 )
-
-// tenantSize describes a tenant's entries in the measured hours.
-type tenantSize struct {
-	tenantID, byteCount uint64
-	firstHour           uint32
-}
 
 // sizeScanner measures the entries of a database by tenant.
 type sizeScanner struct {
 	database  *pebble.DB
 	iterator  *pebble.Iterator
-	sizes     map[uint64]*tenantSize
+	sizes     map[uint64]uint64
 	byteCount uint64
 	stepCount int
 }
 
 // selectExpiry returns the oldest hour of the largest tenants, or nil if the database only awaits a compaction.
-func selectExpiry(database *pebble.DB, sizeLimit uint64) (_ *expiry, err error) {
+func selectExpiry(database *pebble.DB, sizeLimit uint64, maxStepCount int) (_ *expiry, err error) {
 	// Estimates omit the entries that are in no table.
 	if err := database.Flush(); err != nil {
 		return nil, err
 	}
-	scanner := sizeScanner{database: database, sizes: map[uint64]*tenantSize{}}
+	scanner := sizeScanner{database: database, sizes: map[uint64]uint64{}}
 	if scanner.iterator, err = database.NewIter(&pebble.IterOptions{LowerBound: firstEntryKey}); err != nil {
 		return nil, err
 	}
@@ -52,23 +48,23 @@ func selectExpiry(database *pebble.DB, sizeLimit uint64) (_ *expiry, err error) 
 	if err != nil {
 		return nil, err
 	}
-	for _, hour := range hours {
-		switch {
-		case scanner.stepCount < maxScanStepCount:
-			if err := scanner.measureHour(hour); err != nil {
-				return nil, err
-			}
-		case scanner.byteCount > sizeLimit/heavyDivisor:
-			return scanner.selectLargestTenants(), nil
-		default:
-			// Even the largest hours consist of very many small tenants.
-			return &expiry{hour: slices.Min(hours)}, nil
+	measuredCount := 0
+	for ; measuredCount < len(hours) && scanner.stepCount < maxStepCount; measuredCount++ {
+		if err := scanner.measureHour(hours[measuredCount]); err != nil {
+			return nil, err
 		}
 	}
-	if scanner.byteCount <= sizeLimit-sizeLimit/heavyDivisor {
+	isComplete := measuredCount == len(hours)
+	if isComplete && scanner.byteCount <= sizeLimit-sizeLimit/heavyDivisor {
 		return nil, nil
 	}
-	return scanner.selectLargestTenants(), nil
+	slices.Sort(hours)
+	tenantIDs := scanner.listLargestTenants()
+	if !isComplete && len(tenantIDs) > max(1, len(scanner.sizes)/sampleDivisor) {
+		// No tenant stands out in the measured hours, so those do not show which are the largest overall.
+		return &expiry{hour: hours[0]}, nil
+	}
+	return scanner.findOldestHour(hours, tenantIDs), nil
 }
 
 // listHoursBySize returns the hours that have entries, the largest first.
@@ -94,10 +90,7 @@ func (s *sizeScanner) measureHour(hour uint32) error {
 		if err != nil {
 			return err
 		}
-		size := cmp.Or(s.sizes[tenantID], &tenantSize{tenantID: tenantID, firstHour: hour})
-		size.byteCount += byteCount
-		size.firstHour = min(size.firstHour, hour)
-		s.sizes[tenantID] = size
+		s.sizes[tenantID] += byteCount
 		s.byteCount += byteCount
 	}
 	return s.iterator.Error()
@@ -119,21 +112,27 @@ func (s *sizeScanner) measureUpTo(endKey []byte) (byteCount uint64, err error) {
 	return byteCount, err
 }
 
-func (s *sizeScanner) selectLargestTenants() *expiry {
-	expired := &expiry{hour: math.MaxUint32}
-	var byteCount uint64
-	for _, size := range slices.SortedFunc(maps.Values(s.sizes), func(a, b *tenantSize) int {
-		return cmp.Or(cmp.Compare(b.byteCount, a.byteCount), cmp.Compare(a.tenantID, b.tenantID))
-	}) {
-		if size.firstHour < expired.hour {
-			*expired = expiry{hour: size.firstHour}
-		}
-		if size.firstHour == expired.hour {
-			expired.tenantIDs = append(expired.tenantIDs, size.tenantID)
-		}
-		if byteCount += size.byteCount; byteCount > s.byteCount/heavyDivisor {
-			break
+func (s *sizeScanner) listLargestTenants() []uint64 {
+	tenantIDs := slices.SortedFunc(maps.Keys(s.sizes), func(a, b uint64) int {
+		return cmp.Or(cmp.Compare(s.sizes[b], s.sizes[a]), cmp.Compare(a, b))
+	})
+	tenantCount := 0
+	for byteCount := uint64(0); tenantCount < len(tenantIDs) && byteCount <= s.byteCount/heavyDivisor; tenantCount++ {
+		byteCount += s.sizes[tenantIDs[tenantCount]]
+	}
+	return tenantIDs[:tenantCount]
+}
+
+// findOldestHour returns the first of hours in which some of tenantIDs have entries, or nil.
+func (s *sizeScanner) findOldestHour(hours []uint32, tenantIDs []uint64) *expiry {
+	for _, hour := range hours {
+		presentIDs := slices.DeleteFunc(slices.Clone(tenantIDs), func(tenantID uint64) bool {
+			key := encodeKey(hour, tenantID, 1)
+			return !s.iterator.SeekGE(key) || !bytes.HasPrefix(s.iterator.Key(), key[:versionOffset])
+		})
+		if len(presentIDs) > 0 {
+			return &expiry{hour: hour, tenantIDs: presentIDs}
 		}
 	}
-	return expired
+	return nil
 }
