@@ -17,6 +17,7 @@ The fourth covers them. Forwarding every such packet would have let a denied UDP
 - The source host marks the candidates: TCP without a handshake, and unanswered flows of other protocols for one idle timeout after a start, a move or an eviction.
   It marks 5,000 packets per second of a port, and reserves half of the burst for each connection's first packet in 200 ms, so that a busy flow starves no other.
 - A destination without the connection sends the packet back unmarked. The gateway then drops it and counts its rule.
+- A host that lacks the destination port holds at most 256 of them. At first they displaced permitted packets there, which a model testing the fix found.
 - A silent UDP opener sends no acknowledgement, so its host sends the other entry, as a handoff's record.
 
 The verdict is that of any reply: the destination's entry names its own port as the opener and the source port as the peer, and the rules allow that opening.

@@ -10,4 +10,8 @@ They do not: agents and gateways split a message, and authenticate and judge eac
 
 **Rejected.** Without `UDP_GRO` every bulk transfer would be read datagram by datagram. The option cannot be turned off only during a flood, because queued messages then lose their segment length. A selector that reads all 64 headers does not fit beside 256 ports.
 
-**Cost.** A burst of combined messages has 24 MiB of queue instead of 32, and reading the excess takes some of the flooded tenant's share of the cores. A packet that was combined with a flood still waits in its queue, and is lost if the flood exceeds what the agent can read.
+**The first fix** also discarded a quarter of a burst that had fit into the queue, as a model testing it showed. The queue must now grow between two reads (`TestBurstThatFitsAPortsQueueIsDeliveredWhole`).
+
+**Open.** Behind a slow guest, the other port's packets wait for seconds. Emptying a flooded queue was tried, but a burst that it took for a flood then lost 98% of its packets.
+
+**Cost.** A flood of combined messages that outruns its reader has 24 MiB of queue instead of 32, and reading the excess takes some of the flooded tenant's share of the cores. A packet that was combined with a flood still waits in its queue, and is lost if the flood exceeds what the agent can read.

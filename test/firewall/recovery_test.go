@@ -154,3 +154,18 @@ func TestHostWithoutAFrontendRegainsALostUDPEntry(t *testing.T) {
 		n.requireDelivery(server.buildData())
 	})
 }
+
+func TestDeniedPacketsTakeFewHoldSlotsOfALaggingHost(t *testing.T) {
+	const packetCount = 2000
+	runAfterEachLoss(t, udp, func(n *network, _ *socket) {
+		lagging := n.hosts[2]
+		lagging.crash()
+		n.bindPort(n.client, lagging)
+		lagging.restoreMachine()
+		unopened, _ := pairSockets(udp, n.server.bind(8001), n.client.bind(40001))
+		for range packetCount {
+			n.requireDrop(unopened.buildData())
+		}
+		require.Less(n.t, lagging.machine.SumCounters().IndexByName()["held_packets"], uint64(packetCount/4))
+	})
+}

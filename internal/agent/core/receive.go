@@ -139,7 +139,7 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 	case controlConnectionsReceived:
 		r.tracker.handoffs.receiveAcknowledgement(now, &header, controlLink{r.hostTables, output})
 	default:
-		if !r.dispatchPayload(now, source, &header, payload, output) {
+		if !r.dispatchPayload(now, source, &header, payload, output) && r.mayHoldPayload(now, &header, payload, output) {
 			r.holdPayload(now, source, &header, payload)
 		}
 	}
@@ -187,7 +187,7 @@ func (r *receiver) receiveFromGateway(now Time, header *geneve.Header, payload [
 		r.dropOnPort(now, p, packet.DropMalformed)
 		return true
 	}
-	if header.Flags&geneve.ConditionalFlags == geneve.FlagUnlessGuess && !r.judgeUnknownOpener(now, p, header, &info, payload, output) {
+	if hasUnknownOpener(header) && !r.judgeUnknownOpener(now, p, header, &info, payload, output) {
 		return true
 	}
 	if rule := p.rules.findByAddress(info.Destination, info.Source); rule != nil {

@@ -18,6 +18,9 @@ const (
 	recoveryTimeout        = time.Second
 )
 
+// maxHeldQueryCount is the length of a tenant's hold queue up to which it takes packets that are probably denied.
+const maxHeldQueryCount = 256
+
 // recoveredEntries are connection records for a peer port whose host has lost them.
 type recoveredEntries struct {
 	records   []byte
@@ -43,16 +46,34 @@ func (c *connectionTracker) mayHaveLostEntries(now Time, p *port, protocol uint8
 	return hadEarlierTable && p.learnedAt > since || c.getConnections(now, p).HasEvictedSince(since)
 }
 
-// judgeUnknownOpener handles a packet for p that a gateway forwarded only because of geneve.UnknownOpener. It returns
-// false if p has no such connection. A gateway then gets the packet without the mark, and counts the rule that drops it.
+// hasUnknownOpener reports whether a gateway forwarded the packet only because of geneve.UnknownOpener.
+func hasUnknownOpener(header *geneve.Header) bool {
+	return header.Flags&geneve.ConditionalFlags == geneve.FlagUnlessGuess
+}
+
+// rejectUnknownOpener sends such a packet to a gateway without the mark, which then counts the rule that drops it.
+func (r *receiver) rejectUnknownOpener(now Time, header *geneve.Header, payload []byte, output Output) {
+	header.Flags &^= geneve.VerdictFlags | geneve.FlagConfirm | geneve.FlagReturned
+	header.Destination = geneve.Binding{}
+	header.OpenerPortID = 0
+	r.resendUndecided(now, netip.AddrPort{}, header, payload, output)
+}
+
+// mayHoldPayload rejects such a packet, and returns false, if it could displace permitted ones from the hold queue.
+func (r *receiver) mayHoldPayload(now Time, header *geneve.Header, payload []byte, output Output) bool {
+	if !hasUnknownOpener(header) || len(r.holds.byTenant.Get(header.TenantID)) < maxHeldQueryCount {
+		return true
+	}
+	r.rejectUnknownOpener(now, header, payload, output)
+	return false
+}
+
+// judgeUnknownOpener rejects such a packet, and returns false, unless p has its connection.
 func (r *receiver) judgeUnknownOpener(
 	now Time, p *port, header *geneve.Header, info *packet.Info, payload []byte, output Output,
 ) bool {
 	if !r.tracker.getConnections(now, p).MeetsConditions(now, info, payload, header) {
-		header.Flags &^= geneve.VerdictFlags | geneve.FlagConfirm | geneve.FlagReturned
-		header.Destination = geneve.Binding{}
-		header.OpenerPortID = 0
-		r.resendUndecided(now, netip.AddrPort{}, header, payload, output)
+		r.rejectUnknownOpener(now, header, payload, output)
 		return false
 	}
 	// The port's acknowledgement restores the entry of a TCP connection.

@@ -10,7 +10,10 @@ import (
 // Receive offload can combine datagrams for several ports into one message, which the kernel queues or drops by the
 // first. The agent therefore discards a flooded port's excess itself, before the kernel has to.
 const (
-	// floodedQueuePercent is the fill level above which the port's datagrams in other ports' queues are discarded.
+	// backloggedQueuePercent is the fill level above which growth between two reads shows a flood, and not one burst.
+	backloggedQueuePercent = 20
+	// floodedQueuePercent is the fill level above which a growing queue counts as flooded. Its port's datagrams in other
+	// ports' queues are then discarded.
 	floodedQueuePercent = 60
 	// fullQueuePercent is the fill level above which those in its own queue are discarded too.
 	fullQueuePercent = 75
@@ -18,15 +21,29 @@ const (
 	maxDiscardedBatchCount = 256
 )
 
-// measureBacklog counts the kernel's drops, and returns the fill level of the queue.
-func (q *portQueue) measureBacklog() (fillPercent int) {
+// measureBacklog counts the kernel's drops, updates isFlooded after a read of byteCount, and returns the queue's fill level.
+func (q *portQueue) measureBacklog(byteCount int, isDrained bool) (fillPercent int) {
+	previousBytes := q.queuedBytes
+	q.queuedBytes = 0
+	if isDrained {
+		q.isFlooded.Store(false)
+		return 0
+	}
 	statistics, err := q.socket.ReadStatistics()
 	if err != nil {
 		return 0
 	}
-	q.countOverflow(q.portID.Load(), int(statistics.OverflowCount-q.overflowCount))
+	dropCount := int(statistics.OverflowCount - q.overflowCount)
+	q.countOverflow(q.portID.Load(), dropCount)
 	q.overflowCount = statistics.OverflowCount
-	return 100 * statistics.QueuedBytes / statistics.QueueLimitBytes
+	q.queuedBytes = statistics.QueuedBytes
+	// The kernel subtracts what was read only in large steps, so a smaller increase does not show growth.
+	isGrowing := q.queuedBytes-previousBytes > byteCount || dropCount > 0
+	wasBackloggedTwice := 100*min(previousBytes, q.queuedBytes) > backloggedQueuePercent*statistics.QueueLimitBytes
+	q.hasGrown = wasBackloggedTwice && (isGrowing || q.hasGrown)
+	fillPercent = 100 * q.queuedBytes / statistics.QueueLimitBytes
+	q.isFlooded.Store(q.hasGrown && fillPercent > floodedQueuePercent)
+	return fillPercent
 }
 
 func (q *portQueue) countOverflow(portID uint64, count int) {
@@ -37,9 +54,8 @@ func (q *portQueue) countOverflow(portID uint64, count int) {
 
 // discardExcess returns a batch of the queue without the datagrams of flooded ports.
 func (q *portQueue) discardExcess(datagrams []packet.Datagram, fillPercent int) []packet.Datagram {
-	q.isFlooded.Store(fillPercent > floodedQueuePercent)
 	hasCombinedMessage := len(datagrams) > portBatchSize
-	if fillPercent > fullQueuePercent && hasCombinedMessage && q.discardedBatchCount < maxDiscardedBatchCount {
+	if q.isFlooded.Load() && fillPercent > fullQueuePercent && hasCombinedMessage && q.discardedBatchCount < maxDiscardedBatchCount {
 		q.discardedBatchCount++
 	} else {
 		q.discardedBatchCount = 0

@@ -48,20 +48,18 @@ type portQueue struct {
 
 	// Only ReadBatch uses the remaining fields.
 	overflowCount       uint32
+	queuedBytes         int
+	hasGrown            bool
 	discardedBatchCount int
 }
 
 // ReadBatch implements worker.Source.
 func (q *portQueue) ReadBatch(batch *receivedBatch) (byteCount int, isDrained bool) {
 	batch.datagrams, isDrained = q.instance.readDatagrams(batch.reader, q.socket)
-	fillPercent := 0
-	if !isDrained {
-		fillPercent = q.measureBacklog()
-	}
 	for index := range batch.datagrams {
 		byteCount += len(batch.datagrams[index].Data)
 	}
-	batch.datagrams = q.discardExcess(batch.datagrams, fillPercent)
+	batch.datagrams = q.discardExcess(batch.datagrams, q.measureBacklog(byteCount, isDrained))
 	return byteCount, isDrained
 }
 

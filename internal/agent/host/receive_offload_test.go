@@ -19,18 +19,28 @@ import (
 	"fathom.example/fathom/internal/network/auth"
 )
 
-// The loopback device delivers a segmentation offload message whole, as receive offload would have combined it.
-func TestCombinedMessagesOfAFloodedPortLoseNoPacketOfAnotherTenant(t *testing.T) {
+// newHostWithPortQueues returns a host whose gateway sends messages with datagrams of segmentLength. The loopback device
+// delivers such a message whole, as receive offload would have combined it.
+func newHostWithPortQueues(t *testing.T, segmentLength int) (*testCluster, *host.Host) {
 	if os.Geteuid() != 0 {
 		t.Skip("the agent's receive buffers need root")
 	}
-	const messageCount, floodedPerMessage = 2000, 40
 	cluster := newCluster(t, 1)
 	shared, err := cluster.runtime.NewHost(host.Config{
 		Credentials: cluster.issueCredentials(auth.RoleHost, "256"), UnderlayAddress: anyLoopbackPort,
 		Frontends: []string{cluster.frontends[0].address}, Scheduler: worker.NewScheduler(2),
 	})
 	require.NoError(t, err)
+	gateway, err := cluster.gateway.SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, gateway.Control(func(descriptor uintptr) {
+		assert.NoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_SEGMENT, segmentLength))
+	}))
+	return cluster, shared
+}
+
+func TestCombinedMessagesOfAFloodedPortLoseNoPacketOfAnotherTenant(t *testing.T) {
+	const messageCount, floodedPerMessage = 2000, 40
 	neighborClient, neighbor := client, server
 	neighborClient.TenantID, neighbor.TenantID, neighbor.ID = tenantID+0x100, tenantID+0x100, server.ID+1
 	floodedPacket, neighborPacket := client.BuildUDP(1, server, 53, 1200), client.BuildUDP(2, neighbor, 53, 1200)
@@ -38,11 +48,7 @@ func TestCombinedMessagesOfAFloodedPortLoseNoPacketOfAnotherTenant(t *testing.T)
 	neighborDatagram := agenttest.Seal(1, neighborClient.BuildDecidedHeader(neighbor, 10), neighborPacket)
 	flood := slices.Repeat(floodedDatagram, floodedPerMessage)
 	messages := [][]byte{slices.Concat(flood, neighborDatagram), slices.Concat(neighborDatagram, flood)}
-	gateway, err := cluster.gateway.SyscallConn()
-	require.NoError(t, err)
-	require.NoError(t, gateway.Control(func(descriptor uintptr) {
-		assert.NoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_SEGMENT, len(floodedDatagram)))
-	}))
+	cluster, shared := newHostWithPortQueues(t, len(floodedDatagram))
 
 	var sentCount, floodedCount, neighborCount atomic.Int32
 	sendMessage := func() {
@@ -72,4 +78,26 @@ func TestCombinedMessagesOfAFloodedPortLoseNoPacketOfAnotherTenant(t *testing.T)
 		require.EqualValues(t, messageCount, neighborCount.Load())
 	}, eventTimeout, time.Millisecond)
 	require.Less(t, floodedCount.Load(), int32(messageCount*floodedPerMessage*9/10), "the queue was not flooded")
+}
+
+func TestBurstThatFitsAPortsQueueIsDeliveredWhole(t *testing.T) {
+	const messageCount, datagramsPerMessage = 540, 40 // About 90% of the queue.
+	datagram := agenttest.Seal(1, client.BuildDecidedHeader(server, 10), client.BuildUDP(1, server, 53, 1200))
+	cluster, receiver := newHostWithPortQueues(t, len(datagram))
+	sendMessage := func(datagramCount int) {
+		_, err := cluster.gateway.WriteToUDPAddrPort(slices.Repeat(datagram, datagramCount), receiver.UnderlayAddress())
+		assert.NoError(t, err)
+	}
+	var deliveredCount atomic.Int32
+	_, err := receiver.Attach(server.ID, attachmentFunc(func(deliveries []core.Delivery) {
+		if deliveredCount.Add(int32(len(deliveries))) == 1 {
+			for range messageCount {
+				sendMessage(datagramsPerMessage)
+			}
+		}
+	}))
+	require.NoError(t, err)
+	cluster.startHost(receiver, server)
+	sendMessage(1)
+	require.Eventually(t, func() bool { return deliveredCount.Load() == 1+messageCount*datagramsPerMessage }, eventTimeout, time.Millisecond)
 }
