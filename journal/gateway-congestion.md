@@ -85,3 +85,13 @@ A limit on the rate of suspicions was rejected on paper: false ones would use it
 The cost falls on sparse flows of a gateway that only hosts cannot reach, since controllers announce other failures. In four runs each of `sparse-gateway-loss.yaml`, about 100 affected flows of 1 packet/s lost
 55 to 69 packets instead of 21 to 27, and none more than one. In a fifth pair, on cores shared with another run, one flow lost three with the change, which is unexplained. Busy flows leave as before.
 **The full fleet has not run with these two changes.**
+
+## Later runs on one machine
+
+One valid run each of bf333eb on 32 idle cores lost no packet. The losses on several machines were therefore not reproduced, and nothing was changed for them.
+
+| Workload | Seed | p99 of boots and round trips, ms |
+|---|---|---|
+| `many-gateways.yaml` at 1,250 datagrams/s; no suspicion, 76,000 answers | 81474942 | 44, 234 |
+| `mass-start.yaml --scale 0.1` | 744004060 | 22, 6 |
+| `reference.yaml --scale 0.1 --duration 30s` with the simulators' `--rack-count 312` | 541052198 | 16, 6 |

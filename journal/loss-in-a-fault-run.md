@@ -20,7 +20,7 @@ With that, one run lost 6 packets, and the next, which logged, none. The earlier
 with the oldest suspicion, and a pool that ranks a gateway last counts as one.
 
 The next run lost 2, of which the one that was read came 40 ms after the frontend had resumed. By reading, such a frontend's first tick ended the precautions before it knew of the dead
-gateway. They now last until each gateway has answered.
+gateway. They now last until each gateway has answered. The run after that passed.
 
 **Tests.** `TestSparseFlowsLoseNothingWhenAFrontendResumesWithoutNewsOfAGateway`, `TestFallbackIsNotTheGatewayThatThePoolHasSinceRankedLast`, `TestPacketToAFallbackGatewayIsForwardedOnce`, `TestBusyFlowThatStartsBesideASilentFrontendLosesNothing`.
 

@@ -60,3 +60,6 @@ All five controllers were killed at `--scale 0.25`. Every run saturated its 32 c
 them (in another run most failed), and 4.4 s with the variant (another run timed out). Two runs moved 15,000 and 23,000 hosts, the latter before these changes.
 The run with 7.7 s lost 1,037 packets while no controller served, and the variant's run had 35 violations of unrecorded kind; the earlier build's had none.
 **These violations are unexplained.** Seven runs at `--scale 0.03`, four with the variant and three before these changes, had none.
+
+At bf333eb, `restart-controllers.yaml --scale 0.25 --seed 544155951` again saturated 32 otherwise idle cores, was invalid, and lost 74 packets. One gateway's socket had overflowed by 166 datagrams,
+which would account for them: on one machine, the controllers' recovery takes the gateways' CPU time. The packets were not matched to those drops, and nothing was changed.
