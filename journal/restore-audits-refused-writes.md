@@ -7,7 +7,7 @@
 **Fix.** A restore carries the latest committed term of each shard that the backup or the prepared controller knows. A log that ends in an earlier term is replayed only to its commit index.
 My first version replayed only what each controller knew to be committed. That lost the last acknowledged write's record, because the controller that knew had been prepared.
 
-**What is left.** A restore of an earlier backup on a new machine knows no later term.
+**What is left.** A restore of an earlier backup on a new machine knows no later term: `TestKnownIssueRestoreThatKnowsNoLaterTermArchivesDiscardedEntries`.
 
 **Test.** `TestRestoreArchivesNoEntryThatALaterTermHasDiscarded`.
 

@@ -11,8 +11,11 @@ have needed no clock, but would have broken the documented order, in which the p
 
 My first version skipped controllers that the restore replaces, which a model testing it noticed. They took the restore's record, and `cluster recover` then failed on them.
 
-**What is left.** If only such controllers have the writes, the restored cluster serves, and only their `/readyz` reports it. The comparison uses two machines' clocks, and only the entries after the last snapshots.
+It also relied on the clocks alone. Any command served since the process's start now counts, and the manifest remembers the refusal.
 
-**Tests.** `TestRestoreUnderANewNameDiscardsNoLaterWrite`, `TestControllerThatARestoreReplacesKeepsItsLaterWrites`.
+**What is left.** If only such controllers have the writes, the restored cluster serves, and only their `/readyz` reports it. If the holders restart between the write and their first contact with the prepared member,
+only the clocks and the entries after the last snapshots remain, so a fast clock there discards the writes. `TestKnownIssueRestoreUnderANewNameMissesLaterWrites` shows both.
+
+**Tests.** `TestRestoreOfAFastClockDiscardsNoLaterWrite`, `TestRestoreUnderANewNameDiscardsNoLaterWrite`, `TestControllerThatARestoreReplacesKeepsItsLaterWrites`.
 
 **Cost.** Starting in the wrong order needs an operator, also if the later commands were only the controllers' own.

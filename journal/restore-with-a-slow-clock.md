@@ -6,7 +6,7 @@
 
 **Fix.** The epoch also follows the last command of each log in `--revocations-from`, and for a recovery in the prepared directory.
 
-**What is left.** If no directory survives, only the clock is known.
+**What is left.** If no directory survives, only the clock is known: `TestKnownIssueEpochWithoutADirectoryPrecedesTheCommandsOfAFasterClock`.
 
 **Test.** `TestEpochFollowsTheCommandsOfAFasterClock`.
 

@@ -42,6 +42,8 @@ type logHistory struct {
 	systemEpoch uint64
 	// lastCommandTimeUs is the highest result of findLastCommandTime.
 	lastCommandTimeUs uint64
+	// hasRecentCommand needs no clock: all members are stopped for a restore, and this one has served a command since its start.
+	hasRecentCommand bool
 }
 
 // listEpochs returns the epochs whose logs cluster continues, and its own. The first is 0 or that of a restore.
@@ -94,12 +96,19 @@ func (n *Node) adoptCluster(directory *storage.Directory, manifest *shardv1.Mani
 		return err
 	}
 	id := findMemberByName(next.Membership, n.name).GetId()
+	restoreEpoch := listEpochs(next)[0]
+	history.hasRecentCommand = n.hasServedCommand.Load() || manifest.OvertakenRestoreEpoch == restoreEpoch
 	isContinued, refusalReason := history.isContinuedBy(previous, next, n.name)
 	if refusalReason != "" {
 		refusal := &epochRefusal{epoch: next.Membership.Epoch, memberName: n.name, reason: refusalReason}
 		n.logger.Error("stopped serving", "reason", refusal)
 		n.refusal.Store(refusal)
-		return nil
+		if !history.hasOvertakenRestore(previous, next) {
+			return nil
+		}
+		manifest = manifest.CloneVT()
+		manifest.Cluster, manifest.OvertakenRestoreEpoch = previous, restoreEpoch
+		return directory.WriteManifest(manifest)
 	}
 	n.refusal.Store(nil)
 	n.logger.Info("adopting a new identity", "epoch", next.Membership.Epoch, "member_id", id)
@@ -152,5 +161,5 @@ func (h logHistory) hasOvertakenRestore(previous, next *shardv1.Cluster) bool {
 	restoreEpoch := listEpochs(next)[0]
 	return h.epoch < restoreEpoch && next.RestoredMemberName != "" &&
 		!isAwaitedAtColdStart(findMemberByName(previous.Membership, next.RestoredMemberName)) &&
-		h.lastCommandTimeUs > restoreEpoch
+		(h.hasRecentCommand || h.lastCommandTimeUs > restoreEpoch)
 }

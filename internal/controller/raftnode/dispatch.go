@@ -49,6 +49,9 @@ func (g *group) dispatchEntry(entry *raftpb.Entry) committedEntry {
 	data := entryData(entry.Data)
 	switch data.getKind() {
 	case kindCommand:
+		if g.isServing() {
+			g.engine.node.hasServedCommand.Store(true)
+		}
 		committed.proposal = g.takeProposal(data)
 		committed.Time = data.getTime()
 		committed.Command = data.getPayload()

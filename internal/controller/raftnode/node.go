@@ -55,6 +55,8 @@ type Node struct {
 	changeTimes sync.Map
 	// refusal is nil unless the logs are kept out of a later epoch.
 	refusal atomic.Pointer[epochRefusal]
+	// hasServedCommand is set once a serving replica has learned that a command is committed.
+	hasServedCommand atomic.Bool
 	// confirmationCount is the number of running ConfirmMembership calls.
 	confirmationCount atomic.Int32
 }

@@ -62,7 +62,7 @@ func Recover(config RecoverConfig) (uint64, error) {
 	// This node's placements may be outdated. So every survivor starts with every shard, which finds the most recent
 	// log wherever it is, and the balancer then removes the surplus replicas.
 	membership := &shardv1.Membership{
-		Epoch:        chooseEpoch(max(cluster.Membership.Epoch, history.lastCommandTimeUs)),
+		Epoch:        chooseEpoch(max(cluster.Membership.Epoch, history.lastCommandTimeUs, manifest.OvertakenRestoreEpoch)),
 		Version:      1,
 		NextMemberId: cluster.Membership.NextMemberId,
 		Servers:      cluster.Membership.Servers,

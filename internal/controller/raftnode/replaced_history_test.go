@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"fathom.example/fathom/internal/controller/raftnode/storage"
+	"fathom.example/fathom/test/knownissues"
 )
 
 type archiveRecorder struct {
@@ -24,17 +25,32 @@ func (r archiveRecorder) ArchiveLog(last Position, _ func(StateMachine) error) e
 
 func TestRestoreArchivesNoEntryThatALaterTermHasDiscarded(t *testing.T) {
 	t.Parallel()
+	archivedIndex, uncommittedIndex := restoreBesideDeposedLeader(t, false)
+	require.Less(t, archivedIndex, uncommittedIndex)
+}
+
+func TestKnownIssueRestoreThatKnowsNoLaterTermArchivesDiscardedEntries(t *testing.T) {
+	t.Parallel()
+	archivedIndex, uncommittedIndex := restoreBesideDeposedLeader(t, true)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Less(t, archivedIndex, uncommittedIndex) })
+}
+
+// restoreBesideDeposedLeader takes the backup before or after the term that discards the entry at uncommittedIndex.
+func restoreBesideDeposedLeader(t *testing.T, isBackupEarlier bool) (archivedIndex, uncommittedIndex uint64) {
 	c := startTestCluster(t, clusterOptions{})
 	deposed, prepared := c.nodes[0], c.nodes[1]
 	c.write(deposed, 1)
+	backup := c.takeBackup(deposed)
 	c.stop(c.nodes...)
 	currentDisk := deposed.copyDisk()
-	uncommittedIndex := deposed.appendCommandOffline(dataDirectory, time.Now())
+	uncommittedIndex = deposed.appendCommandOffline(dataDirectory, time.Now())
 	deposedDisk := deposed.disk
 	deposed.disk = currentDisk
 	c.start(c.nodes...)
 	c.write(prepared, 1)
-	backup := c.takeBackup(prepared)
+	if !isBackupEarlier {
+		backup = c.takeBackup(prepared)
+	}
 	c.stop(c.nodes...)
 	epoch := c.restore(prepared, backup)
 	c.start(c.getOtherNodes(deposed)...)
@@ -47,7 +63,7 @@ func TestRestoreArchivesNoEntryThatALaterTermHasDiscarded(t *testing.T) {
 	c.start(deposed)
 	c.waitForEpoch(epoch, c.nodes...)
 	require.Len(t, positions, 1)
-	require.Less(t, (<-positions).Index, uncommittedIndex)
+	return (<-positions).Index, uncommittedIndex
 }
 
 // appendCommandOffline adds an uncommitted command to tenantShard in the directory at path, and returns its index.
@@ -109,4 +125,65 @@ func TestControllerThatARestoreReplacesKeepsItsLaterWrites(t *testing.T) {
 	c.stop(kept, prepared)
 	c.waitForEpoch(c.recover(replaced, replaced), replaced)
 	require.Len(t, replaced.getProcess().stateMachines[tenantShard].getValues(), expectedCount)
+}
+
+func TestKnownIssueEpochWithoutADirectoryPrecedesTheCommandsOfAFasterClock(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{memberCount: 1})
+	n := c.nodes[0]
+	backup := c.takeBackup(n)
+	c.stop(n)
+	commandTime := time.Now().Add(time.Hour)
+	n.appendCommandOffline(dataDirectory, commandTime)
+	epoch := c.restore(n, backup)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, epoch, uint64(commandTime.UnixMicro())) })
+}
+
+// overtakeRestoreOfAFastClock returns a running member with a write, and a stopped node that was prepared before it.
+func overtakeRestoreOfAFastClock(t *testing.T, isMemberKept bool) (c *testCluster, member, prepared *testNode) {
+	c = startTestCluster(t, clusterOptions{memberCount: 1})
+	member, prepared = c.nodes[0], c.addNode()
+	backup := c.takeBackup(member)
+	c.stop(member)
+	config := prepared.newRestoreConfig()
+	config.Bootstrap.Members = []Member{prepared.member}
+	if isMemberKept {
+		config.Bootstrap.Members = append(config.Bootstrap.Members, member.member)
+	}
+	config.KnownEpoch = uint64(time.Now().Add(time.Hour).UnixMicro())
+	_, err := Restore(config, backup)
+	require.NoError(t, err)
+	c.start(member)
+	c.write(member, 1)
+	return c, member, prepared
+}
+
+func TestRestoreOfAFastClockDiscardsNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	c, member, prepared := overtakeRestoreOfAFastClock(t, true)
+	c.start(prepared)
+	c.waitForReason(member, "it has saved writes")
+	c.crash(member)
+	c.start(member)
+	c.waitForReason(member, "it has saved writes")
+	epoch := c.recover(member, member)
+	c.waitForEpoch(epoch, member)
+	c.waitForReason(prepared, "is not a member")
+	c.verify(member)
+}
+
+func TestKnownIssueRestoreUnderANewNameMissesLaterWrites(t *testing.T) {
+	for name, isMemberKept := range map[string]bool{"fast clock and restart": true, "all holders replaced": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, member, prepared := overtakeRestoreOfAFastClock(t, isMemberKept)
+			acknowledged := member.getProcess().stateMachines[tenantShard].getValues()
+			c.stop(member)
+			c.start(c.nodes...)
+			c.waitUntilServing(prepared)
+			knownissues.ExpectFailure(t, func(t require.TestingT) {
+				require.Equal(t, acknowledged, prepared.getProcess().stateMachines[tenantShard].getValues())
+			})
+		})
+	}
 }

@@ -760,8 +760,10 @@ type Manifest struct {
 	HasDiscardedData bool `protobuf:"varint,3,opt,name=has_discarded_data,json=hasDiscardedData,proto3" json:"has_discarded_data,omitempty"`
 	// The servers that the node knew in earlier epochs. It adds them to the membership.
 	InheritedServers []*Server `protobuf:"bytes,4,rep,name=inherited_servers,json=inheritedServers,proto3" json:"inherited_servers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The epoch of a restore that the node has refused, because it had saved later commands.
+	OvertakenRestoreEpoch uint64 `protobuf:"varint,5,opt,name=overtaken_restore_epoch,json=overtakenRestoreEpoch,proto3" json:"overtaken_restore_epoch,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -820,6 +822,13 @@ func (x *Manifest) GetInheritedServers() []*Server {
 		return x.InheritedServers
 	}
 	return nil
+}
+
+func (x *Manifest) GetOvertakenRestoreEpoch() uint64 {
+	if x != nil {
+		return x.OvertakenRestoreEpoch
+	}
+	return 0
 }
 
 // ShardState is the replicated state that the Raft layer keeps beside the state machine.
@@ -1154,13 +1163,14 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\vshard_index\x18\x02 \x01(\rR\n" +
 	"shardIndex\"+\n" +
 	"\rEpochPayloads\x12\x1a\n" +
-	"\bpayloads\x18\x01 \x03(\fR\bpayloads\"\xd3\x01\n" +
+	"\bpayloads\x18\x01 \x03(\fR\bpayloads\"\x8b\x02\n" +
 	"\bManifest\x12\x1f\n" +
 	"\vmember_name\x18\x01 \x01(\tR\n" +
 	"memberName\x122\n" +
 	"\acluster\x18\x02 \x01(\v2\x18.fathom.shard.v1.ClusterR\acluster\x12,\n" +
 	"\x12has_discarded_data\x18\x03 \x01(\bR\x10hasDiscardedData\x12D\n" +
-	"\x11inherited_servers\x18\x04 \x03(\v2\x17.fathom.shard.v1.ServerR\x10inheritedServers\"\xa5\x01\n" +
+	"\x11inherited_servers\x18\x04 \x03(\v2\x17.fathom.shard.v1.ServerR\x10inheritedServers\x126\n" +
+	"\x17overtaken_restore_epoch\x18\x05 \x01(\x04R\x15overtakenRestoreEpoch\"\xa5\x01\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12D\n" +

@@ -285,6 +285,7 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.MemberName = m.MemberName
 	r.Cluster = m.Cluster.CloneVT()
 	r.HasDiscardedData = m.HasDiscardedData
+	r.OvertakenRestoreEpoch = m.OvertakenRestoreEpoch
 	if rhs := m.InheritedServers; rhs != nil {
 		tmpContainer := make([]*Server, len(rhs))
 		for k, v := range rhs {
@@ -795,6 +796,9 @@ func (this *Manifest) EqualVT(that *Manifest) bool {
 				return false
 			}
 		}
+	}
+	if this.OvertakenRestoreEpoch != that.OvertakenRestoreEpoch {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1650,6 +1654,11 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OvertakenRestoreEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OvertakenRestoreEpoch))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.InheritedServers) > 0 {
 		for iNdEx := len(m.InheritedServers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.InheritedServers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2222,6 +2231,9 @@ func (m *Manifest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OvertakenRestoreEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OvertakenRestoreEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4466,6 +4478,25 @@ func (m *Manifest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OvertakenRestoreEpoch", wireType)
+			}
+			m.OvertakenRestoreEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OvertakenRestoreEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
