@@ -8,6 +8,6 @@ Found by a model testing the clients. A new name and an unrelated prefix for a s
 
 **Tests.** `TestSubnetIsRenumberedWithAllItsPorts`, `TestRemovedSubnetWithAnUnmanagedPortDeletesNothing`, `TestReplacedTenantWithUnmanagedResourcesDeletesNothing`.
 
-**Alternatives.** Replacing the subnet was tried, and lost the managed ports beside an unmanaged one. Letting a port's plan wait for the others needs a timeout, and would refuse valid plans with `-parallelism=1` or with dependencies between the resources.
+**Alternatives and mistakes.** At first, creating a tenant of the same name in another cluster blocked a replacement (`TestTenantOfAnotherClusterBlocksNoReplacement`). Replacing the subnet was tried, and lost the managed ports beside an unmanaged one. Letting a port's plan wait for the others needs a timeout, and would refuse valid plans with `-parallelism=1` or with dependencies between the resources.
 
 **Cost.** The refusal comes at the start of the apply, not in the plan. A saved plan of this kind is refused in a directory without the record. A plan writes one empty file for each creation and deletion, and a later plan removes it after 30 days. The apply lists the tenant's resources once.

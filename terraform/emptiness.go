@@ -35,7 +35,9 @@ func (r *managedResource) listEmptinessConditions(
 	ctx context.Context, replaced replacedResource, plan *resourcePlan, subnetNames []string,
 ) (conditions []emptinessCondition, _ error) {
 	record, tenant := getDeletionRecord(), r.getTenant(plan.planned).name
-	if r.kind != tenantKind && record.hasResource(tenantKind, "", replaced.Tenant) {
+	// The record also has the tenants of provider aliases for other clusters.
+	leavesTenant := tenant != replaced.Tenant || r.provider.planned.createsTenant(tenant)
+	if r.kind != tenantKind && leavesTenant && record.hasResource(tenantKind, "", replaced.Tenant) {
 		conditions = append(conditions, emptinessCondition{Record: record, Tenant: replaced.Tenant})
 	}
 	for _, name := range subnetNames {

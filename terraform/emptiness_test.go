@@ -79,3 +79,16 @@ func TestReplacedTenantWithUnmanagedResourcesDeletesNothing(t *testing.T) {
 	w.runCommand("tofu taint fathom_rule.deny")
 	require.Contains(t, w.applyConfiguration(renamed), "5 added, 0 changed, 5 destroyed")
 }
+
+func TestTenantOfAnotherClusterBlocksNoReplacement(t *testing.T) {
+	w, other := newDualStackWorkspace(t), newWorkspace(t)
+	w.applyConfiguration(dualStackPort)
+	w.applyConfiguration(fmt.Sprintf(`provider "fathom" {
+		alias  = "other"
+		config = "%s/cluster/client.yaml"
+	}
+	resource "fathom_tenant" "other" {
+		provider = fathom.other
+		name     = "acme"
+	}`, other.directory) + strings.Replace(dualStackPort, `"subnet-2"]`, `"subnet-1"]`+"\ndepends_on = [fathom_tenant.other]", 1))
+}
