@@ -5,7 +5,7 @@
 **Cause.** An outdated store closed the others' gaps, which end at the backup. No gap covers the writes that a restore discards.
 
 **Fix.** Each store records the epoch in which it first served. Once per epoch the controllers count the new stores. If those are a quorum, records from before the restore are reported as possibly missing.
-The quorum is that of the current members, so a restore into a smaller cluster can still hide a loss (`TestKnownIssueRestoreIntoASmallerClusterHidesALoss`).
+Stores also record the number of controllers, so those that a restore drops count as lost (`TestRestoreIntoASmallerClusterReportsALoss`).
 
 **Rejected.** Copying the store from `--revocations-from` could delay a restore by 64 GiB, and does not help if that directory was behind too.
 

@@ -114,8 +114,8 @@ var routeKind = &resourceKind{
 		route.NextHop = nextHop.name
 		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreateRoute{CreateRoute: route}, ExpectedNextHopId: nextHop.id}}
 	},
-	buildUpdate: func(planned, _ attributes) []*fathomv1.Operation {
-		update := fillMessage(&fathomv1.UpdateRoute{}, planned)
+	buildUpdate: func(planned, prior attributes) []*fathomv1.Operation {
+		update := fillMessage(&fathomv1.UpdateRoute{Name: planned.getString("name")}, planned.selectSettings().selectChanged(prior))
 		nextHop := parseReference(update.NextHop)
 		update.NextHop = nextHop.name
 		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateRoute{UpdateRoute: update}, ExpectedNextHopId: nextHop.id}}

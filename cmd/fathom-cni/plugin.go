@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 	"time"
 
@@ -66,6 +68,9 @@ func newHandler(run func(*plugin, context.Context) error) func(*skel.CmdArgs) er
 		}
 		p.readAgentStatus(ctx)
 		if err := p.openCluster(); err != nil {
+			if os.Getenv("CNI_COMMAND") == "DEL" {
+				err = errors.Join(err, p.deleteInterface(nil))
+			}
 			return types.NewError(types.ErrInvalidNetworkConfig, "invalid client configuration", err.Error())
 		}
 		defer p.cluster.Close()

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/model/feature"
-	"fathom.example/fathom/test/knownissues"
 )
 
 func TestRestoreReportsALossIfAQuorumOfStoresIsNew(t *testing.T) {
@@ -40,7 +39,7 @@ func TestRestoreReportsALossIfAQuorumOfStoresIsNew(t *testing.T) {
 }
 
 // Two of five stores survive, and the restored cluster has three controllers.
-func TestKnownIssueRestoreIntoASmallerClusterHidesALoss(t *testing.T) {
+func TestRestoreIntoASmallerClusterReportsALoss(t *testing.T) {
 	stores := make([]*Store, 5)
 	for index := range stores {
 		stores[index] = openStore(t, vfs.NewMem())
@@ -50,6 +49,5 @@ func TestKnownIssueRestoreIntoASmallerClusterHidesALoss(t *testing.T) {
 	restored := openStore(t, vfs.NewMem())
 	restored.RecordApplied(Progress{Epoch: uint64(time.Hour.Microseconds()), Index: 1, FeatureVersion: feature.Latest})
 	restored.countSurvivingStores(t.Context(), func() []Peer { return newPeers(stores[:2]) })
-	missingBefore := getMissingBefore(t, restored)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, missingBefore) })
+	require.NotZero(t, getMissingBefore(t, restored))
 }

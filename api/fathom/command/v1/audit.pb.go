@@ -310,8 +310,10 @@ type AuditCoverage struct {
 	CountedEpoch uint64 `protobuf:"varint,4,opt,name=counted_epoch,json=countedEpoch,proto3" json:"counted_epoch,omitempty"`
 	// The start of the latest epoch for which those were too few to have the entry of every earlier write.
 	DiscardedBeforeMs int64 `protobuf:"varint,5,opt,name=discarded_before_ms,json=discardedBeforeMs,proto3" json:"discarded_before_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The last known number of controllers in counted_epoch, or 0.
+	ControllerCount uint32 `protobuf:"varint,6,opt,name=controller_count,json=controllerCount,proto3" json:"controller_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AuditCoverage) Reset() {
@@ -375,6 +377,13 @@ func (x *AuditCoverage) GetCountedEpoch() uint64 {
 func (x *AuditCoverage) GetDiscardedBeforeMs() int64 {
 	if x != nil {
 		return x.DiscardedBeforeMs
+	}
+	return 0
+}
+
+func (x *AuditCoverage) GetControllerCount() uint32 {
+	if x != nil {
+		return x.ControllerCount
 	}
 	return 0
 }
@@ -676,14 +685,15 @@ const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"nextCursor\x12<\n" +
 	"\bcoverage\x18\x03 \x01(\v2 .fathom.command.v1.AuditCoverageR\bcoverage\x12%\n" +
 	"\x0ecurrent_shards\x18\x04 \x03(\rR\rcurrentShards\x12%\n" +
-	"\x0eloading_shards\x18\x05 \x03(\rR\rloadingShards\"\xeb\x01\n" +
+	"\x0eloading_shards\x18\x05 \x03(\rR\rloadingShards\"\x96\x02\n" +
 	"\rAuditCoverage\x128\n" +
 	"\x06shards\x18\x01 \x03(\v2 .fathom.command.v1.ShardCoverageR\x06shards\x12*\n" +
 	"\x11expired_before_ms\x18\x02 \x01(\x03R\x0fexpiredBeforeMs\x12\x1f\n" +
 	"\vfirst_epoch\x18\x03 \x01(\x04R\n" +
 	"firstEpoch\x12#\n" +
 	"\rcounted_epoch\x18\x04 \x01(\x04R\fcountedEpoch\x12.\n" +
-	"\x13discarded_before_ms\x18\x05 \x01(\x03R\x11discardedBeforeMs\"\xa0\x02\n" +
+	"\x13discarded_before_ms\x18\x05 \x01(\x03R\x11discardedBeforeMs\x12)\n" +
+	"\x10controller_count\x18\x06 \x01(\rR\x0fcontrollerCount\"\xa0\x02\n" +
 	"\rShardCoverage\x124\n" +
 	"\x04last\x18\x01 \x01(\v2 .fathom.command.v1.AuditPositionR\x04last\x12-\n" +
 	"\x03gap\x18\x02 \x01(\v2\x1b.fathom.command.v1.AuditGapR\x03gap\x12$\n" +

@@ -128,6 +128,7 @@ func (m *AuditCoverage) CloneVT() *AuditCoverage {
 	r.FirstEpoch = m.FirstEpoch
 	r.CountedEpoch = m.CountedEpoch
 	r.DiscardedBeforeMs = m.DiscardedBeforeMs
+	r.ControllerCount = m.ControllerCount
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardCoverage, len(rhs))
 		for k, v := range rhs {
@@ -400,6 +401,9 @@ func (this *AuditCoverage) EqualVT(that *AuditCoverage) bool {
 		return false
 	}
 	if this.DiscardedBeforeMs != that.DiscardedBeforeMs {
+		return false
+	}
+	if this.ControllerCount != that.ControllerCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -825,6 +829,11 @@ func (m *AuditCoverage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ControllerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControllerCount))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.DiscardedBeforeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiscardedBeforeMs))
 		i--
@@ -1242,6 +1251,9 @@ func (m *AuditCoverage) SizeVT() (n int) {
 	}
 	if m.DiscardedBeforeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiscardedBeforeMs))
+	}
+	if m.ControllerCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ControllerCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2231,6 +2243,25 @@ func (m *AuditCoverage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiscardedBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControllerCount", wireType)
+			}
+			m.ControllerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ControllerCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
