@@ -10,6 +10,9 @@ of current members. They do so every second, and before a certificate is issued 
 
 **Rejected.** Raising the version at the start of every epoch would make the servers forget those revocations. Adopting the whole policy could add a CA whose key is lost.
 
+**Open.** A model testing this fix changed the policy while every server that had the revocation was down. Those adopted the new policy on their return, and forgot it. No fix was tried;
+servers would have to keep the policy that a new epoch replaces. `TestKnownIssuePolicyChangeDiscardsTheRevocationsOfAbsentServers` is expected to fail.
+
 **Test.** `TestRecoveryKeepsTheCertificateRevocationsThatOnlyServersHave`.
 
 **Cost.** Each inspection carries the policy. A certificate that is issued for such a name before any server has reconnected is revoked, and must be issued again.

@@ -206,6 +206,7 @@ func (r *managedResource) applyChange(ctx context.Context, applied change, resul
 	if applied.prior == nil && errors.Is(err, client.ErrOutcomeUnknown) {
 		err = fmt.Errorf("%w; if the next apply finds that it exists, import %q", err, values.formatImportID())
 	} else if errors.Is(err, client.ErrOutcomeUnknown) {
+		result.recordAttemptedName(ctx, applied)
 		result.savePrivate(ctx, waitKey, versionWait{})
 		result.diagnostics.Append(result.state.SetAttribute(ctx, path.Root(inForceAttribute), false)...)
 	}
@@ -305,6 +306,7 @@ func (r *managedResource) Read(ctx context.Context, request resource.ReadRequest
 	values := getAttributes(ctx, request.State.Get, &response.Diagnostics)
 	current, err := r.readResource(ctx, values)
 	if connect.CodeOf(err) == connect.CodeNotFound {
+		r.reportAbsentResource(ctx, values, outcome{private: request.Private, diagnostics: &response.Diagnostics})
 		response.State.RemoveResource(ctx)
 		return
 	}
@@ -387,7 +389,11 @@ func (r *managedResource) Delete(
 	if err == nil {
 		write, err = r.provider.client.Write(ctx, deletion)
 	}
-	if connect.CodeOf(err) == connect.CodeNotFound || addError(&response.Diagnostics, "The write failed", err) {
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		r.reportAbsentResource(ctx, values, planned)
+		return
+	}
+	if addError(&response.Diagnostics, "The write failed", err) {
 		return
 	}
 	// An error would stop a replacement between its deletion and its creation. The next refresh waits again.

@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/test/knownissues"
 )
 
 const soleSurvivorCommand = "cluster recover --data-dir " + restoredDirectory + " --survivors " + restoredController
@@ -67,8 +69,8 @@ func TestRecoveryRepeatsNoPortGenerationOfALostDisk(t *testing.T) {
 	require.IsIncreasing(t, generations)
 }
 
-func TestRecoveryKeepsTheCertificateRevocationsThatOnlyServersHave(t *testing.T) {
-	cluster := startCluster(t)
+// recoverWithoutRevocation leaves the revocation of gateway/first only on the frontends and gateways, and kills killedNames.
+func recoverWithoutRevocation(t *testing.T, cluster *devcluster.Cluster, killedNames ...string) {
 	t.Chdir(cluster.Directory)
 	policyPath := filepath.Join(restoredController, auth.AuthorityCertificateFile)
 	outdatedPolicy, err := os.ReadFile(policyPath)
@@ -80,8 +82,29 @@ func TestRecoveryKeepsTheCertificateRevocationsThatOnlyServersHave(t *testing.T)
 			require.NoError(t, err)
 			require.NotEmpty(t, trust.GetPolicy().GetRevocations())
 		}, time.Minute, 10*time.Millisecond)
-	}, func() { require.NoError(t, os.WriteFile(policyPath, outdatedPolicy, 0o600)) })
+	}, func() {
+		require.NoError(t, os.WriteFile(policyPath, outdatedPolicy, 0o600))
+		for _, name := range killedNames {
+			require.NoError(t, cluster.Kill(name))
+		}
+	})
+}
+
+func TestRecoveryKeepsTheCertificateRevocationsThatOnlyServersHave(t *testing.T) {
+	recoverWithoutRevocation(t, startCluster(t))
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		require.Contains(collect, runCommand(t, "certificate status", "").stdout, "gateway/first")
 	}, 30*time.Second, 100*time.Millisecond)
+}
+
+// See journal/servers-keep-discarded-policy.md.
+func TestKnownIssuePolicyChangeDiscardsTheRevocationsOfAbsentServers(t *testing.T) {
+	cluster := startCluster(t)
+	serverNames := append(cluster.ListNames(inventory.Frontend), cluster.ListNames(inventory.Gateway)...)
+	recoverWithoutRevocation(t, cluster, serverNames...)
+	requireSuccess(t, "certificate revoke gateway second", `{}`)
+	require.NoError(t, cluster.Start(serverNames...))
+	require.NoError(t, cluster.WaitUntilReady(t.Context(), serverNames...))
+	status := fmt.Sprint(requireSuccess(t, "certificate status", `{}`))
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, status, "gateway/first") })
 }
