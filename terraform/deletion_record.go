@@ -51,7 +51,7 @@ func (r deletionRecord) getDirectory() string {
 	return filepath.Join(getDeletionRecordRoot(), string(r))
 }
 
-// getEntryPath takes tenant "" for a tenant itself, and for a resource whose tenant is unknown until apply.
+// getEntryPath takes tenant "" for a tenant itself.
 func (r deletionRecord) getEntryPath(kind *resourceKind, tenant, name string) string {
 	return filepath.Join(r.getDirectory(), url.PathEscape(kind.name+"/"+tenant+"/"+input.Trim(name)))
 }
@@ -64,16 +64,16 @@ func (r deletionRecord) addResource(kind *resourceKind, values attributes) {
 
 func (r deletionRecord) hasResource(kind *resourceKind, tenant, name string) bool {
 	_, err := os.Stat(r.getEntryPath(kind, tenant, name))
-	return err == nil || tenant != "" && r.hasResource(kind, "", name)
+	return err == nil
 }
 
-// recordDeletion records the resource that plan replaces. Terraform plans a tainted resource only as a creation, so a
-// creation counts as the deletion of the resource with its name.
-func (r *managedResource) recordDeletion(replaced replacedResource, plan *resourcePlan) {
-	switch {
-	case replaced.Name != "":
-		getDeletionRecord().addResource(r.kind, r.buildIdentity(replaced))
-	case len(plan.prior) == 0:
-		getDeletionRecord().addResource(r.kind, plan.planned)
+// listNames returns the recorded resources of one kind and tenant. It returns none if the record is missing.
+func (r deletionRecord) listNames(kind *resourceKind, tenant string) (names []string) {
+	entries, _ := os.ReadDir(r.getDirectory())
+	for _, entry := range entries {
+		if name, found := strings.CutPrefix(entry.Name(), filepath.Base(r.getEntryPath(kind, tenant, ""))); found {
+			names = append(names, name)
+		}
 	}
+	return names
 }

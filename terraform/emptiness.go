@@ -23,6 +23,8 @@ const emptinessKey = "replacement_emptiness"
 type emptinessCondition struct {
 	Record deletionRecord `json:"record"`
 	Tenant string         `json:"tenant"`
+	// SelectsRecordedSubnets makes the condition that of each subnet in Record, which a port's plan may precede.
+	SelectsRecordedSubnets bool `json:"selects_recorded_subnets"`
 	// Subnet, SubnetID and Prefix are zero for a whole tenant.
 	Subnet   string `json:"subnet"`
 	SubnetID uint64 `json:"subnet_id"`
@@ -40,12 +42,15 @@ func (r *managedResource) listEmptinessConditions(
 	if r.kind != tenantKind && leavesTenant && record.hasResource(tenantKind, "", replaced.Tenant) {
 		conditions = append(conditions, emptinessCondition{Record: record, Tenant: replaced.Tenant})
 	}
+	if r.kind == portKind {
+		conditions = append(conditions, emptinessCondition{Record: record, Tenant: replaced.Tenant, SelectsRecordedSubnets: true})
+	}
 	for _, name := range subnetNames {
 		subnet, err := r.provider.client.GetSubnet(ctx, &fathomv1.GetRequest{Tenant: tenant, Name: name})
 		if err != nil {
 			return nil, err
 		}
-		conditions = append(conditions, emptinessCondition{record, tenant, subnet.Name, subnet.Id, subnet.Prefix})
+		conditions = append(conditions, emptinessCondition{record, tenant, false, subnet.Name, subnet.Id, subnet.Prefix})
 	}
 	return conditions, nil
 }
@@ -66,6 +71,9 @@ func (r *managedResource) checkEmptiness(ctx context.Context, result outcome) er
 }
 
 func (c emptinessCondition) checkResources(ctx context.Context, fathom *client.Client) error {
+	if c.SelectsRecordedSubnets {
+		return c.checkRecordedSubnets(ctx, fathom)
+	}
 	prefix, _ := netip.ParsePrefix(c.Prefix) // It is unused for a whole tenant.
 	if c.Subnet != "" {
 		subnet, err := fathom.GetSubnet(ctx, &fathomv1.GetRequest{Tenant: c.Tenant, Name: c.Subnet})
@@ -90,6 +98,19 @@ func (c emptinessCondition) checkResources(ctx context.Context, fathom *client.C
 	return checkPages(ctx, c, ruleKind, fathom.ListRules, func(page *fathomv1.ListRulesResponse) []*fathomv1.FirewallRule {
 		return slices.DeleteFunc(page.Rules, func(rule *fathomv1.FirewallRule) bool { return rule.Name == input.DefaultRuleName })
 	})
+}
+
+func (c emptinessCondition) checkRecordedSubnets(ctx context.Context, fathom *client.Client) error {
+	for _, name := range c.Record.listNames(subnetKind, c.Tenant) {
+		subnet, err := fathom.GetSubnet(ctx, &fathomv1.GetRequest{Tenant: c.Tenant, Name: name})
+		if err == nil {
+			err = emptinessCondition{c.Record, c.Tenant, false, subnet.Name, subnet.Id, subnet.Prefix}.checkResources(ctx, fathom)
+		}
+		if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkPages returns an error for the first result of selectResources that is not in the record of condition.

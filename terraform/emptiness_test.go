@@ -27,6 +27,14 @@ func TestSubnetIsRenumberedWithAllItsPorts(t *testing.T) {
 	w.runCommand("tofu plan -parallelism 1 -out saved.tfplan && tofu apply -parallelism 1 saved.tfplan")
 	w.applyConfiguration(fmt.Sprintf(twoSubnets, "e", "f", 3))
 
+	t.Log("the new prefix has too few addresses")
+	w.requireRefusal(strings.Replace(fmt.Sprintf(twoSubnets, "g", "h", 4), "/24", "/30", 1), "has only 1 addresses")
+
+	t.Log("the subnet is tainted")
+	w.writeFile("main.tf", fmt.Sprintf(twoSubnets, "e", "f", 3))
+	w.runCommand("tofu taint 'fathom_subnet.net[0]' && " +
+		"tofu apply -auto-approve -replace 'fathom_port.vm[0]' -replace 'fathom_port.vm[1]'")
+
 	t.Log("the subnet has a port outside Terraform")
 	w.runCommand("bin/fathom port create unmanaged -t acme --subnet e")
 	w.requireRefusal(fmt.Sprintf(twoSubnets, "g", "h", 4), `such as port "unmanaged"`)
@@ -47,6 +55,11 @@ func TestRemovedSubnetWithAnUnmanagedPortDeletesNothing(t *testing.T) {
 	w.applyConfiguration(configuration)
 	w.runCommand("bin/fathom port create unmanaged -t acme --subnet first")
 	w.requireRefusal(strings.ReplaceAll(configuration, "first", "second"), `such as port "unmanaged"`)
+	w.requireRefusal(strings.NewReplacer("first", "second", "10.1.", "10.2.").Replace(configuration), `such as port "unmanaged"`)
+
+	t.Log("the subnet is renumbered, and the replacement names no subnet")
+	w.requireRefusal(strings.NewReplacer("10.1.", "10.2.", `addresses = ["10.0.0.10"]`, "",
+		"subnets   = [fathom_subnet.first.name]", "depends_on = [fathom_subnet.first]").Replace(configuration), `such as port "unmanaged"`)
 }
 
 func TestReplacedTenantWithUnmanagedResourcesDeletesNothing(t *testing.T) {
@@ -76,7 +89,14 @@ func TestReplacedTenantWithUnmanagedResourcesDeletesNothing(t *testing.T) {
 		w.requireRefusal(renamed, fmt.Sprintf(`such as %s "unmanaged"`, kind))
 		w.runCommand(fmt.Sprintf("bin/fathom %s delete unmanaged -t acme", kind))
 	}
-	w.runCommand("tofu taint fathom_rule.deny")
+	t.Log("a creation deletes no unmanaged resource of its name, and a tainted port is checked too")
+	w.runCommand("tofu taint fathom_rule.deny && tofu taint fathom_port.db && bin/fathom port create extra -t acme")
+	w.requireRefusal(renamed+`
+	resource "fathom_port" "extra" {
+		tenant = fathom_subnet.main.tenant
+		name   = "extra"
+	}`, `such as port "extra"`)
+	w.runCommand("bin/fathom port delete extra -t acme")
 	require.Contains(t, w.applyConfiguration(renamed), "5 added, 0 changed, 5 destroyed")
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -40,7 +41,9 @@ func (r *managedResource) ModifyPlan(
 	response.Diagnostics.Append(response.Private.SetKey(ctx, dryRunKey, nil)...)
 	response.Diagnostics.Append(response.Private.SetKey(ctx, emptinessKey, nil)...)
 	if request.Plan.Raw.IsNull() {
-		r.provider.planned.addRemoval(r.kind, getAttributes(ctx, request.State.Get, &response.Diagnostics))
+		prior := getAttributes(ctx, request.State.Get, &response.Diagnostics)
+		r.setUnplanned(prior, false)
+		r.provider.planned.addRemoval(r.kind, prior)
 		return
 	}
 	plan := &resourcePlan{
@@ -51,12 +54,12 @@ func (r *managedResource) ModifyPlan(
 	}
 	var replaced replacedResource
 	if len(plan.prior) > 0 {
+		r.setUnplanned(plan.prior, false)
 		r.planIdentity(ctx, plan)
 		result.savePrivate(ctx, replacedKey, replacedResource{r.getTenant(plan.prior).name, plan.prior.getString("name")})
 	} else if result.loadPrivate(ctx, replacedKey, &replaced); replaced.Name == "" {
-		replaced = r.findReplacedPort(ctx, plan.planned)
+		replaced = cmp.Or(r.findTaintedResource(plan.planned), r.findReplacedPort(ctx, plan.planned))
 	}
-	r.recordDeletion(replaced, plan)
 	if r.kind.completePlan != nil {
 		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.kind.completePlan(ctx, r.provider.client, plan))
 	}
@@ -67,6 +70,7 @@ func (r *managedResource) ModifyPlan(
 	}
 	if hasChanged && r.kind == portKind && !response.Diagnostics.HasError() {
 		addError(&response.Diagnostics, "Invalid port", r.provider.planned.claimAddresses(plan.configured, replaced.Tenant))
+		addError(&response.Diagnostics, "Invalid port", r.provider.planned.claimCapacity(plan, replaced.Tenant))
 	}
 	if replaced.Name != "" && !response.Diagnostics.HasError() {
 		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.planReplacement(ctx, replaced, plan, result))

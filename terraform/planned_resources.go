@@ -28,6 +28,8 @@ type plannedResources struct {
 	released sync.Map
 	// removedSubnets has the keys "TENANT/NAME" of the subnets that have left the configuration.
 	removedSubnets sync.Map
+	// subnetUses maps "TENANT/NAME" of a changed subnet to its *subnetUse. TENANT is "" if it is unknown.
+	subnetUses sync.Map
 	// requesters maps "TENANT/ADDRESS" to the name of the changed port that requests the address.
 	requesters sync.Map
 }
@@ -42,6 +44,7 @@ func (p *plannedResources) addPlan(kind *resourceKind, plan *resourcePlan) {
 	if prefix, err := input.ParsePrefix("prefix", plan.planned.getString("prefix")); err == nil && kind == subnetKind {
 		p.prefixes = append(p.prefixes, prefix)
 		p.addSubnetChange(plan)
+		p.addSubnetUse(plan.planned, prefix)
 	}
 	if len(plan.prior) > 0 && (len(plan.replacingPaths) > 0 || len(plan.planned.selectChanged(plan.prior, "name", "prefix")) > 0) {
 		p.addRelease(kind, plan.prior)

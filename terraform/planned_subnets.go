@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"net/netip"
 	"regexp"
 	"slices"
 	"time"
@@ -52,6 +53,49 @@ func (p *plannedResources) waitForRelease(kindName, tenant, name string) bool {
 		}
 	}
 	return false
+}
+
+// subnetUse counts the new ports of a changed subnet. The mutex of plannedResources guards it.
+type subnetUse struct {
+	// capacity is the number of assignable addresses. Of several subnets in unknown tenants, it is the highest.
+	capacity int
+	// portCounts is indexed by the previous tenant if the tenant is unknown, and otherwise by "".
+	portCounts map[string]int
+}
+
+// addSubnetUse requires the mutex.
+func (p *plannedResources) addSubnetUse(planned attributes, prefix netip.Prefix) {
+	const maxHostBits = 30
+	capacity := 1<<min(prefix.Addr().BitLen()-prefix.Bits(), maxHostBits) - 2
+	if prefix.Addr().Is4() {
+		capacity--
+	}
+	key := parseReference(planned.getString("tenant")).name + "/" + input.Trim(planned.getString("name"))
+	stored, _ := p.subnetUses.LoadOrStore(key, &subnetUse{portCounts: map[string]int{}})
+	use := stored.(*subnetUse)
+	use.capacity = max(use.capacity, capacity)
+}
+
+// claimCapacity refuses a new port for which a changed subnet has no address. previousTenant is as in claimAddresses.
+func (p *plannedResources) claimCapacity(plan *resourcePlan, previousTenant string) error {
+	tenant := parseReference(plan.planned.getString("tenant")).name
+	if len(plan.prior) > 0 || tenant+previousTenant == "" {
+		return nil
+	}
+	if tenant != "" {
+		previousTenant = ""
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, name := range plan.planned.getStrings("subnets") {
+		if stored, found := p.subnetUses.Load(tenant + "/" + input.Trim(name)); found && name != "" {
+			use := stored.(*subnetUse)
+			if use.portCounts[previousTenant]++; use.portCounts[previousTenant] > use.capacity {
+				return input.NewError(input.QuotaExceeded, "subnets", name, "has only %d addresses for the planned ports", use.capacity)
+			}
+		}
+	}
+	return nil
 }
 
 // addSubnetChange requires the mutex.

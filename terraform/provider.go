@@ -28,6 +28,7 @@ type fathomProvider struct {
 	// tenantWaits maps a tenant's name to a function that returns the result of its one waitForTenant.
 	tenantWaits sync.Map
 	planned     plannedResources
+	unplanned   unplannedResources
 	// emptinessResults maps an emptinessCondition to a function that returns the result of its one evaluation.
 	emptinessResults sync.Map
 	// allocationMutex is held from selectFreeAddresses until its addresses are saved.

@@ -78,8 +78,8 @@ func (r *managedResource) validateReplacement(
 	}
 }
 
-// findReplacedPort returns the existing port that has the name of a planned one. Terraform plans a tainted resource
-// only as a creation.
+// findReplacedPort returns the existing port that has the name of a planned one. That finds a tainted port
+// without a refresh.
 func (r *managedResource) findReplacedPort(ctx context.Context, planned attributes) replacedResource {
 	if r.kind == portKind && planned.isKnown("tenant") && planned.isKnown("name") {
 		if _, err := r.readResource(ctx, planned); err == nil {
@@ -98,17 +98,19 @@ func (r *managedResource) buildIdentity(replaced replacedResource) attributes {
 	return identity
 }
 
-// dependsOnPlannedSubnet reports whether plan creates a port in a changed subnet of the tenant of dryRun, which may be nil.
+// dependsOnPlannedSubnet reports whether plan may create a port in a changed subnet of the tenant of dryRun, which may be nil.
 func (r *managedResource) dependsOnPlannedSubnet(plan *resourcePlan, dryRun *fathomv1.WriteRequest) bool {
 	planned, tenant := &r.provider.planned, r.getTenant(plan.planned).name
 	return r.kind == portKind && dryRun != nil && dryRun.Tenant == tenant && !planned.createsTenant(tenant) &&
-		planned.omitProvidedValues(connect.CodeFailedPrecondition, r.kind.buildCreation(plan.planned)[0])
+		(len(plan.planned.getStrings("subnets"))+len(plan.planned.getStrings("addresses")) == 0 ||
+			planned.omitProvidedValues(connect.CodeFailedPrecondition, r.kind.buildCreation(plan.planned)[0]))
 }
 
 func (r *managedResource) planReplacement(
 	ctx context.Context, replaced replacedResource, plan *resourcePlan, result outcome,
 ) error {
 	planned := &r.provider.planned
+	getDeletionRecord().addResource(r.kind, r.buildIdentity(replaced))
 	planned.addRelease(r.kind, r.buildIdentity(replaced))
 	if r.kind == subnetKind {
 		planned.addSubnetDeletion(replaced)

@@ -324,6 +324,7 @@ func (r *managedResource) Read(ctx context.Context, request resource.ReadRequest
 		result.recordRemovedAddresses(ctx, values, port)
 	}
 	stored := maps.Clone(values)
+	r.setUnplanned(stored, true)
 	canonical := canonicalForm{}
 	result.loadPrivate(ctx, canonicalKey, &canonical)
 	for name, value := range readMessage(current.ProtoReflect(), r.kind.definitions) {
