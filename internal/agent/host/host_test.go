@@ -120,7 +120,7 @@ func TestRestartsWithoutFrontend(t *testing.T) {
 	require.NoError(t, host.ReplaceSavedState(oldState))
 	header = restartAndReply()
 	require.EqualValues(t, 10, header.Version)
-	require.Zero(t, header.OpenerPortID)
+	require.Equal(t, uint64(geneve.UnknownOpener), header.OpenerPortID, "a rollback loses the connection")
 
 	host.Crash()
 	require.NoError(t, host.ReplaceSavedState([]byte(`{"slice": "AQID"}`)))
