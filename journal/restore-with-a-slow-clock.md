@@ -6,7 +6,9 @@
 
 **Fix.** The epoch also follows the last command of each log in `--revocations-from`, and for a recovery in the prepared directory.
 
-**What is left.** If no directory survives, only the clock is known: `TestKnownIssueEpochWithoutADirectoryPrecedesTheCommandsOfAFasterClock`.
+My first version had no bound, and a model testing it moved an epoch a day ahead with one write. Commands more than an hour ahead are now ignored.
+
+**What is left.** While an epoch is ahead, a restore on new machines has to be repeated, as `/readyz` says. If the clock is over an hour behind, or no directory survives, only the clock is known: `TestKnownIssueEpochWithoutADirectoryPrecedesTheCommandsOfAFasterClock`.
 
 **Test.** `TestEpochFollowsTheCommandsOfAFasterClock`.
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -52,10 +53,16 @@ func openStoppedDirectory(fileSystem vfs.FS, path string) (*storage.Directory, *
 	return directory, manifest, nil
 }
 
+// maxClockLead bounds how far a command can move an epoch ahead of the clock. A later restore must exceed that epoch.
+const maxClockLead = time.Hour
+
 // findLastCommandTime returns the time of the last command after the snapshot in Unix microseconds, or 0.
+// It ignores commands beyond maxClockLead.
 func findLastCommandTime(log storage.Log) uint64 {
+	maxTime := time.Now().Add(maxClockLead)
 	for _, entry := range slices.Backward(log.Entries) {
-		if data := entryData(entry.Data); entry.GetType() == raftpb.EntryNormal && data.getKind() == kindCommand {
+		data := entryData(entry.Data)
+		if entry.GetType() == raftpb.EntryNormal && data.getKind() == kindCommand && !data.getTime().After(maxTime) {
 			return uint64(data.getTime().UnixMicro())
 		}
 	}

@@ -94,6 +94,8 @@ func TestEpochFollowsTheCommandsOfAFasterClock(t *testing.T) {
 	c.stop(n)
 	commandTime := time.Now().Add(time.Hour)
 	n.appendCommandOffline(dataDirectory, commandTime)
+	wrongTime := time.Now().Add(24 * time.Hour)
+	n.appendCommandOffline(dataDirectory, wrongTime)
 
 	epoch, err := Restore(RestoreConfig{
 		Name: n.member.Name, DataDirectory: "/restored", Bootstrap: c.bootstrap, FS: n.disk,
@@ -104,6 +106,7 @@ func TestEpochFollowsTheCommandsOfAFasterClock(t *testing.T) {
 	epoch, err = Recover(RecoverConfig{DataDirectory: dataDirectory, FS: n.disk, MemberNames: []string{n.member.Name}})
 	require.NoError(t, err)
 	require.Greater(t, epoch, uint64(commandTime.UnixMicro()))
+	require.Less(t, epoch, uint64(wrongTime.UnixMicro()))
 }
 
 func TestControllerThatARestoreReplacesKeepsItsLaterWrites(t *testing.T) {
