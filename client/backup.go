@@ -39,25 +39,29 @@ type backupStream = connect.ServerStreamForClient[fathomv1.BackupResponse]
 // large backup can take longer than the timeout.
 func (c *Client) selectBackupStream(ctx context.Context) (*backupStream, error) {
 	type openResult struct {
-		stream *backupStream
-		err    error
+		stream  *backupStream
+		err     error
+		isFirst bool
 	}
 	maxCount := len(c.transport.endpoints)
 	results := make(chan openResult, maxCount)
 	idleEndpoints := c.listBackupEndpoints()
+	isFirstPending := true
 	for startedCount, failedCount := 0, 0; ; {
 		if startedCount < maxCount {
+			isFirst := startedCount == 0
 			startedCount++
 			go func() {
 				stream, err := c.openBackupStream(ctx, idleEndpoints)
-				results <- openResult{stream, err}
+				results <- openResult{stream, err, isFirst}
 			}()
 		}
 		select {
 		case <-time.After(c.timeout + minAttemptDuration): // The margin lets a call that is only retrying fail first.
 		case result := <-results:
-			if connect.CodeOf(result.err) == connect.CodeUnavailable && startedCount-failedCount > 1 {
-				startedCount-- // The call that remains may be stalled, so the others are asked until they return.
+			isFirstPending = isFirstPending && !result.isFirst
+			if connect.CodeOf(result.err) == connect.CodeUnavailable && isFirstPending {
+				startedCount-- // The first call may be stalled, so the others are asked until they return.
 				continue
 			}
 			if connect.CodeOf(result.err) != connect.CodeInternal {

@@ -48,3 +48,26 @@ func TestBackupBesideAStalledControllerOutlastsAnOutageOfTheOthers(t *testing.T)
 	require.NoError(t, err)
 	require.Positive(t, byteCount)
 }
+
+// lateRefusalService is unavailable, and says so after delay.
+type lateRefusalService struct {
+	backupService
+	delay time.Duration
+}
+
+func (s *lateRefusalService) Backup(context.Context, *fathomv1.BackupRequest, *connect.ServerStream[fathomv1.BackupResponse]) error {
+	time.Sleep(s.delay)
+	return connect.NewError(connect.CodeUnavailable, io.ErrNoProgress)
+}
+
+func TestBackupFailsIfOverlappingCallsAreAllUnavailable(t *testing.T) {
+	cluster := startFakeCluster(t)
+	cluster.client.timeout = 100 * time.Millisecond
+	service := &lateRefusalService{delay: 2 * (cluster.client.timeout + minAttemptDuration)}
+	cluster.servers[0].Config.Handler.(*http.ServeMux).Handle(fathomv1connect.NewClusterServiceHandler(service))
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	_, err := cluster.client.DownloadBackup(ctx, io.Discard)
+	require.NoError(t, ctx.Err())
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+}
