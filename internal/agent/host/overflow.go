@@ -12,6 +12,8 @@ import (
 const (
 	// backloggedQueuePercent is the fill level above which growth between two reads shows a flood, and not one burst.
 	backloggedQueuePercent = 20
+	// minGrowthPercent of the queue is more than the traffic that happens to follow a burst.
+	minGrowthPercent = 5
 	// floodedQueuePercent is the fill level above which a growing queue counts as flooded. Its port's datagrams in other
 	// ports' queues are then discarded.
 	floodedQueuePercent = 60
@@ -38,8 +40,12 @@ func (q *portQueue) measureBacklog(byteCount int, isDrained bool) (fillPercent i
 	q.overflowCount = statistics.OverflowCount
 	q.queuedBytes = statistics.QueuedBytes
 	// The kernel subtracts what was read only in large steps, so a smaller increase does not show growth.
-	isGrowing := q.queuedBytes-previousBytes > byteCount || dropCount > 0
+	q.growthBytes = max(0, q.growthBytes+max(0, q.queuedBytes-previousBytes)-byteCount)
 	wasBackloggedTwice := 100*min(previousBytes, q.queuedBytes) > backloggedQueuePercent*statistics.QueueLimitBytes
+	if !wasBackloggedTwice {
+		q.growthBytes = 0
+	}
+	isGrowing := 100*q.growthBytes > minGrowthPercent*statistics.QueueLimitBytes || dropCount > 0
 	q.hasGrown = wasBackloggedTwice && (isGrowing || q.hasGrown)
 	fillPercent = 100 * q.queuedBytes / statistics.QueueLimitBytes
 	q.isFlooded.Store(q.hasGrown && fillPercent > floodedQueuePercent)

@@ -49,6 +49,7 @@ type portQueue struct {
 	// Only ReadBatch uses the remaining fields.
 	overflowCount       uint32
 	queuedBytes         int
+	growthBytes         int
 	hasGrown            bool
 	discardedBatchCount int
 }
