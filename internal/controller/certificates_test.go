@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli"
 	"fathom.example/fathom/internal/network/auth"
 )
@@ -21,6 +22,8 @@ import (
 func TestDisconnectedHostBlocksTheRetirementOfAnAuthority(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	c.mustRunCommand(t, "certificate", "ca", "add")
+	// The earlier client does not trust the certificate that the controller gets after the activation.
+	c.client = c.newClient(t, func(*client.Config) {})
 	activation := c.mustRunCommand(t, "certificate", "ca", "activate", "--timeout", testTimeout.String())
 	waitUntil(t, func(collect *assert.CollectT) {
 		host, err := c.client.GetHost(t.Context(), &fathomv1.GetHostRequest{Name: "host-1"})
