@@ -8,4 +8,6 @@
 
 **Test.** `TestRepeatedRemovalOfAControllerSucceeds`.
 
-**Cost.** None.
+The first fix did not revoke again. A model testing it showed that a member which was added again and then dropped by a recovery kept its certificate.
+
+**Cost.** Each repetition changes the certificate policy, and revokes a certificate that was issued for that name meanwhile.

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
@@ -83,17 +84,24 @@ func (s *clusterService) RemoveController(
 		return nil, err
 	}
 	err = s.shards.node.RemoveMember(ctx, name, func(err error) { logMembershipChange(ctx, request, name, err) })
-	if isRetry := errors.Is(err, raftnode.ErrInvalidArgument) && s.wasControllerRemoved(name); err != nil && !isRetry {
+	if errors.Is(err, raftnode.ErrInvalidArgument) && s.wasControllerRemoved(name) {
+		// A recovery may have dropped a later member of this name, whose certificate is still valid.
+		identity := auth.Identity{Role: auth.RoleController, Name: name}
+		err = s.issuer.revokeIdentity(ctx, identity.String(), func(*certificatev1.Policy) bool { return s.wasControllerRemoved(name) })
+	}
+	if err != nil {
 		return nil, convertWriteError(newProposalError(err))
 	}
 	return &fathomv1.RemoveControllerResponse{}, nil
 }
 
 // wasControllerRemoved reports whether name is that of a former member. A removal revokes the member's certificate, which
-// outlasts this process but reaches its trust with a delay.
+// outlasts this process.
 func (s *clusterService) wasControllerRemoved(name string) bool {
 	isMember := slices.ContainsFunc(s.shards.node.Members(), func(member raftnode.Member) bool { return member.Name == name })
-	isRevoked := s.shards.trust.IsVersionRevoked(auth.Identity{Role: auth.RoleController, Name: name}, 0)
+	isRevoked := slices.ContainsFunc(s.shards.getCertificatePolicy().GetRevocations(), func(revocation *certificatev1.Revocation) bool {
+		return revocation.Identity == auth.Identity{Role: auth.RoleController, Name: name}.String()
+	})
 	return !isMember && (isRevoked || !s.shards.node.GetChangeTime(name).IsZero())
 }
 
