@@ -75,6 +75,9 @@ inferred from the times; a test with that sequence reproduced the wrong delivery
 The answering host now marks a reply that it sends within a second of the opener's last packet, and a marked reply never changes the opener. A longer
 silence would only have moved the hole, and would delay a peer that the rules now permit to open.
 
+A model testing the packet path found that revoked flows resumed after an agent's restart or a late handoff, because the time in which the host saw no packet counted as silence.
+A host now changes no opener in its first second with a port (`TestTimeThatAHostDidNotObserveIsNoSilenceOfARevokedOpener`).
+
 ## The file moved to a tmpfs
 
 With the data directory frozen by `fsfreeze`, the first store to the mapping blocked with the host's lock held, and no packet moved.

@@ -169,3 +169,20 @@ func TestDeniedPacketsTakeFewHoldSlotsOfALaggingHost(t *testing.T) {
 		require.Less(n.t, lagging.machine.SumCounters().IndexByName()["held_packets"], uint64(packetCount/4))
 	})
 }
+
+func TestTimeThatAHostDidNotObserveIsNoSilenceOfARevokedOpener(t *testing.T) {
+	for _, restart := range []func(*host){(*host).start, (*host).restartWithEmptyDisk} {
+		runInEachFamily(t, func(_ *testing.T, n *network) {
+			client, server := n.pairAllowedUDPSockets()
+			n.requireDelivery(client.buildData(), server.buildData())
+			n.setRules(rule{target: n.client})
+			n.client.host.crash()
+			n.advanceTime(2 * time.Second)
+			restart(n.client.host)
+			n.requireDelivery(server.buildData())
+			n.requireDrop(client.buildData())
+			n.advanceTime(2 * time.Second)
+			n.requireDelivery(server.buildData(), client.buildData())
+		})
+	}
+}

@@ -46,6 +46,9 @@ func (m *Marks) MarkForwarded(info *packet.Info) {
 
 // Table holds the connections of one port. It is not safe for concurrent use.
 type Table struct {
+	// ObservedSince is the time from which the host has seen every packet of the port.
+	ObservedSince time.Duration
+
 	owner   Owner
 	limit   int
 	storage Storage
@@ -126,6 +129,7 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 		return
 	}
 	claim := readClaim(info, header, t.owner.PortID)
+	claim.isSilenceUnknown = now-t.ObservedSince < openerSilence
 	tracked := t.findLive(now, connection)
 	if tracked == nil || tracked.hasNewPeer(header) {
 		if info.TCPFlags&packet.TCPRst != 0 || info.IsEchoReply() {

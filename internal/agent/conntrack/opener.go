@@ -26,6 +26,8 @@ type claim struct {
 	isOpenerActive  bool
 	// isForwarded is true if the sender is a router, which need not have seen the local end's packets.
 	isForwarded bool
+	// isSilenceUnknown is true if the local port may have sent packets within openerSilence that the host did not see.
+	isSilenceUnknown bool
 }
 
 func readClaim(info *packet.Info, header *geneve.Header, localPortID uint64) claim {
@@ -96,7 +98,7 @@ func (e *entry) applyClaim(now time.Duration, c claim) {
 	case e.isUnanswered() && !c.isReply && (!hasSent || !c.isForwarded || c.isOpeningDenied):
 		// No packet of the local port has reached the peer.
 		e.setOpener(sidePeer)
-	case c.isOpeningDenied && (!hasSent || now-e.localSentAt >= openerSilence && !c.isOpenerActive):
+	case c.isOpeningDenied && !c.isSilenceUnknown && (!hasSent || now-e.localSentAt >= openerSilence && !c.isOpenerActive):
 		e.setOpener(sidePeer)
 		e.flags |= flagYielded
 	}

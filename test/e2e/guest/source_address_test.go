@@ -66,4 +66,8 @@ func TestDefaultRouteReturnsToItsInterfaceAfterAllLinksWereDown(t *testing.T) {
 	vm.waitForSuccess("ip address | grep fd00:1::10/64")
 	vm.run("ip link set eth0 up")
 	vm.waitForSuccess("ip route | grep 'default via 10.0.0.1 dev eth0'")
+
+	h.runFathom("port detach %s", vm.portID)
+	vm.run("ip link set eth1 down && ip link set eth1 up")
+	vm.waitForSuccess("ip route | grep 'default via 10.0.1.1 dev eth1'")
 }

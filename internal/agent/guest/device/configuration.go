@@ -45,6 +45,12 @@ func (d *Device) Configure(port, former *core.Port, replaceMAC MACReplacer) erro
 	if d.MACHash == 0 && port.MTU > geneve.TenantMTU { // An earlier release never raised the MTU.
 		err = d.runOnGuestInterface(func(link netlink.Link) error { return raiseMTU(link, port.MTU) })
 	}
+	if d.AddressesHash == 0 && d.IsConfigured { // Nor did it record the default routes. A failure only leaves that so.
+		_ = d.runOnGuestInterface(func(link netlink.Link) error {
+			d.UnroutedFamilies = findUnroutedFamilies(link)
+			return nil
+		})
+	}
 	if former != nil {
 		d.MACHash = cmp.Or(d.MACHash, computeHash(former.MAC[:]))
 		d.AddressesHash = cmp.Or(d.AddressesHash, hashAddresses(former))
@@ -88,6 +94,11 @@ func (d *Device) restoreAfterLinkDown(port *core.Port, carrierUpCount uint32) (e
 			isDeleted := func(a assignment) bool { return a.prefix.Addr().Is4() && findAddress(addresses, a.prefix) == nil }
 			if err != nil || link.Attrs().MasterIndex != 0 || slices.ContainsFunc(assignments, isDeleted) {
 				return err
+			}
+			if links, _ := netlink.LinkList(); !slices.ContainsFunc(links, func(other netlink.Link) bool {
+				return other.Attrs().Index != link.Attrs().Index && other.Attrs().EncapType == "ether"
+			}) {
+				d.UnroutedFamilies = 0 // The other interface is gone.
 			}
 			for index, restored := range assignments {
 				if d.UnroutedFamilies&familyBits[nl.GetIPFamily(restored.router.AsSlice())] != 0 {
