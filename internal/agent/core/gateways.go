@@ -231,8 +231,11 @@ func (s *gatewaySelector) getDeadline() Time {
 // getSparseInterval returns the longest time for which sparse traffic carries no request for confirmation. Without a
 // frontend it is 0, because nobody else would tell the host of a failure.
 func (s *gatewaySelector) getSparseInterval(now Time, g *gateway) time.Duration {
-	if now >= s.currentUntil || s.mayHaveMissedFailure(g) {
+	if now >= s.currentUntil {
 		return 0
+	}
+	if s.mayHaveMissedFailure(g) {
+		return maxBusyPacketGap // Unlike 0, this keeps sparseAnswerTimeout, without which a queue would cause probes.
 	}
 	return 2 * s.checkInterval
 }

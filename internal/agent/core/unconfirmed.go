@@ -10,6 +10,9 @@ import (
 // maxUnconfirmedPacketCount bounds the packets that are kept for one gateway. It covers 2,000 packets/s until the timeout.
 const maxUnconfirmedPacketCount = 256
 
+// maxUnconfirmedAge covers the timeout of a sparse packet's request and of its repetitions.
+const maxUnconfirmedAge = sparseAnswerTimeout + 3*minAnswerTimeout
+
 // unconfirmedPacket is a copy of a packet that was sent to a gateway which has not answered since.
 type unconfirmedPacket struct {
 	header   geneve.Header
@@ -26,7 +29,7 @@ func (s *gatewaySelector) keepUnconfirmed(now Time, g *gateway, header *geneve.H
 	if !s.mayHaveMissedFailure(g) && !isFallback || header.Control != geneve.ControlNone {
 		return false
 	}
-	if len(g.unconfirmed) > 0 && now-g.unconfirmed[0].sentAt >= sparseAnswerTimeout {
+	if len(g.unconfirmed) > 0 && now-g.unconfirmed[0].sentAt >= maxUnconfirmedAge {
 		g.unconfirmed = nil
 	}
 	isFirst = len(g.unconfirmed) == 0
@@ -61,7 +64,7 @@ func (ps *pathSelector) resendUnconfirmed(now Time, output Output) {
 			continue
 		}
 		useful := slices.DeleteFunc(failed.unconfirmed, func(kept unconfirmedPacket) bool {
-			return now-kept.sentAt >= sparseAnswerTimeout || s.selectGateway(kept.flowHash).state == gatewayFailed
+			return now-kept.sentAt >= maxUnconfirmedAge || s.selectGateway(kept.flowHash).state == gatewayFailed
 		})
 		if len(useful) > 0 && s.budget.takeProbe() {
 			for _, kept := range useful {
