@@ -124,7 +124,10 @@ func (t *Table) mergeEntry(now time.Duration, connection key, imported entry) en
 		imported.ends[sideLocal] |= endAcknowledged
 	}
 	existing := t.findLive(now, connection)
-	if existing == nil || existing.activeAt < imported.activeAt {
+	// The old host may have taken its own pause for the silence of a port that is sending here.
+	isYieldRefuted := existing != nil && imported.flags&flagYielded != 0 && existing.flags&flagPeerReplies != 0 &&
+		now-existing.localSentAt < openerSilence
+	if existing == nil || existing.activeAt < imported.activeAt && !isYieldRefuted {
 		return imported
 	}
 	// The table made its entry while the record was in transit, so each has seen some of the connection's packets.
