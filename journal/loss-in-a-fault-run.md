@@ -25,3 +25,6 @@ gateway. They now last until each gateway has answered. The run after that passe
 **Tests.** `TestSparseFlowsLoseNothingWhenAFrontendResumesWithoutNewsOfAGateway`, `TestFallbackIsNotTheGatewayThatThePoolHasSinceRankedLast`, `TestPacketToAFallbackGatewayIsForwardedOnce`, `TestBusyFlowThatStartsBesideASilentFrontendLosesNothing`.
 
 **Cost.** A packet can arrive twice if its gateway was only slow.
+
+The requests after a silence first had the short timeout. With that, one invalid run of `many-gateways.yaml` at 1,250 datagrams/s, seed 469904567, became congested: 9 suspicions and 5,943 lost packets.
+Its machine was short of CPU time, so the cause is not established. With the long timeout, three valid runs of that seed passed with 5 to 16 duplicates and 0 or 1 suspicions; b8fcfed had none of either.
