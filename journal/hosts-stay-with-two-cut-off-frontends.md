@@ -20,4 +20,8 @@ Seconds from the fault until a change was in force on 60 hosts, three times each
 
 Probing as soon as a frontend reports staleness would be faster. It was rejected: every election would cause a probe per host, and late answers handshakes.
 
-**Cost.** While no controller has a quorum, hosts with a standby connection make a handshake after about 0.9 s, spread like those of standby connections, and then one or two a minute.
+A model testing the fix cut off three of four frontends, and hosts stayed for over 10 s, because only the first dial was early. Up to three are now
+(`TestStaleFrontendAndStandbyCauseDialsOfSeveralOthers`). A host whose first five frontends are all cut off still needs tens of seconds for each further one.
+
+**Cost.** While no controller has a quorum, hosts with a standby connection make up to three handshakes from about 0.9 s on, spread like those of standby
+connections, and then one or two a minute.

@@ -31,6 +31,8 @@ const (
 	// maxStalenessReportDelay exceeds the interval of heartbeats.
 	maxStalenessReportDelay = 1200 * time.Millisecond
 	fencedRetryDelay        = 10 * time.Second
+	// maxEarlyStaleDialCount bounds the handshakes that an outage of all controllers causes before staleDelays applies.
+	maxEarlyStaleDialCount = 3
 )
 
 // searchReason says why the host needs another connection.
@@ -212,15 +214,20 @@ func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Tim
 	}
 }
 
-// adaptPlanToStaleness finds a third frontend, because two may be cut from the controllers together. The second attempt is
-// as dense as the handshakes of standby connections, and every second one skips the standby. host.mutex must be held.
+// adaptPlanToStaleness finds further frontends, because several may be cut from the controllers together. The first dials
+// are as dense as those of standby connections. Later ones alternate with the standby. host.mutex must be held.
 func (s *session) adaptPlanToStaleness(plan *attempt, otherAddresses []string, staleCount int) {
-	if staleCount == 1 && s.mayDialEarly() {
+	if staleCount == 0 {
+		return
+	}
+	earlyCount := min(staleCount, len(otherAddresses)-1, maxEarlyStaleDialCount)
+	laterCount := staleCount - earlyCount
+	if laterCount == 0 && s.mayDialEarly() {
 		plan.delay = rand.N(s.getStandbyDelay())
 	}
-	if standby := s.standby.conn; standby != nil && staleCount%2 == 1 {
+	if standby := s.standby.conn; standby != nil && laterCount%2 == 0 {
 		otherAddresses = slices.DeleteFunc(otherAddresses, func(address string) bool { return address == standby.address })
-		plan.address = otherAddresses[staleCount/2%len(otherAddresses)]
+		plan.address = otherAddresses[(earlyCount-1+laterCount/2)%len(otherAddresses)]
 		plan.skipsStandby = true
 	}
 }

@@ -9,6 +9,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/session/sessionfailure"
+	"fathom.example/fathom/test/knownissues"
 )
 
 func TestOnlyACompletedHandshakeCountsAsOverload(t *testing.T) {
@@ -30,4 +31,26 @@ func TestDelayBetweenProbesOfAStaleStandbyDoesNotOverflow(t *testing.T) {
 		s.adaptPlanToSilence(plan, nil, staleCount)
 		require.GreaterOrEqual(t, plan.delay, probeTimeout)
 	}
+}
+
+func TestStaleFrontendAndStandbyCauseDialsOfSeveralOthers(t *testing.T) {
+	s := &session{instance: &instance{host: &Host{}, machine: core.NewMachine(core.Config{})}}
+	_, err := s.instance.machine.ApplyUpdate(time.Second, &sessionv1.Update{Settings: &sessionv1.Settings{StandbyDelayMs: 200}}, nil)
+	require.NoError(t, err)
+	s.standby.conn = &connection{address: "standby"}
+	var earlyAddresses, laterAddresses []string
+	for staleCount := 1; staleCount <= 7; staleCount++ {
+		plan := &attempt{delay: time.Minute}
+		s.adaptPlanToStaleness(plan, []string{"standby", "a", "b", "c", "d", "e"}, staleCount)
+		if plan.skipsStandby && plan.delay < time.Second {
+			earlyAddresses = append(earlyAddresses, plan.address)
+		} else if plan.skipsStandby {
+			laterAddresses = append(laterAddresses, plan.address)
+		}
+	}
+	require.Equal(t, []string{"a", "b", "c"}, earlyAddresses)
+	require.Equal(t, []string{"d", "e"}, laterAddresses)
+	knownissues.ExpectFailure(t, func(t require.TestingT) {
+		require.Empty(t, laterAddresses, "the only fresh frontend may be among these")
+	})
 }
