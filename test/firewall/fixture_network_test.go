@@ -255,6 +255,7 @@ type host struct {
 	disk        agentcore.SavedState
 	connections conntrack.MemoryStorage
 	codec       geneve.Codec
+	resumedAt   agentcore.Time
 }
 
 func (h *host) start() {
@@ -266,6 +267,7 @@ func (h *host) restoreMachine() {
 	h.machine = agentcore.NewMachine(agentcore.Config{
 		ConnectionLimit:   connectionLimit,
 		ConnectionStorage: &h.connections,
+		GetResumeTime:     func(agentcore.Time) agentcore.Time { return h.resumedAt },
 	})
 	require.NoError(h.network.t, h.machine.Restore(h.network.now, h.disk))
 }

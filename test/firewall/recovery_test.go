@@ -186,3 +186,17 @@ func TestTimeThatAHostDidNotObserveIsNoSilenceOfARevokedOpener(t *testing.T) {
 		})
 	}
 }
+
+func TestPauseOfAHostIsNoSilenceOfARevokedOpener(t *testing.T) {
+	runInEachFamily(t, func(_ *testing.T, n *network) {
+		client, server := n.pairAllowedUDPSockets()
+		n.requireDelivery(client.buildData(), server.buildData())
+		n.setRules(rule{target: n.client})
+		n.advanceTime(2 * time.Second)
+		n.client.host.resumedAt = n.now
+		n.requireDelivery(server.buildData())
+		n.requireDrop(client.buildData())
+		n.advanceTime(2 * time.Second)
+		n.requireDelivery(server.buildData(), client.buildData())
+	})
+}

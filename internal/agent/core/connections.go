@@ -43,6 +43,9 @@ func (c *connectionTracker) getConnections(now Time, p *port) *conntrack.Table {
 		p.connections = c.newConnectionTable(p.getOwner())
 	}
 	p.connections.ObservedSince = p.learnedAt
+	if c.config.GetResumeTime != nil {
+		p.connections.ObservedSince = max(p.learnedAt, c.config.GetResumeTime(now))
+	}
 	c.scheduleSweep(now)
 	return p.connections
 }

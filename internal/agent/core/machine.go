@@ -31,6 +31,8 @@ type Config struct {
 	FitsPathMTU func(destination netip.AddrPort, length int) bool
 	// SendMTUProbe, if not nil, sends a UDP payload unfragmented, whatever path MTU the kernel has learned.
 	SendMTUProbe func(destination netip.AddrPort, datagram []byte)
+	// GetResumeTime, if not nil, returns the end of the last pause of the process.
+	GetResumeTime func(now Time) Time
 	// KeyRings, if not nil, lets the hosts of one process share their expanded packet keys.
 	KeyRings *geneve.KeyRingCache
 }
