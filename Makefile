@@ -7,7 +7,7 @@ build:
 
 # Each end-to-end package starts as many clusters as the machine has cores for, so it runs alone.
 # The test cache is off, because it does not track the binaries that tests build.
-test: export PATH := $(PATH):$(CURDIR)/bin/opentofu/bin
+test test-known-issues: export PATH := $(PATH):$(CURDIR)/bin/opentofu/bin
 test:
 	test/setup.sh
 	$(GO_TEST) -count 1 -p 4 -timeout 30m $$(go list ./... | grep -v /test/e2e)
@@ -17,7 +17,7 @@ test:
 test-race:
 	$(GO_TEST) -race -count 1 -p 4 -timeout 30m $$(go list ./... | grep -v /test/e2e)
 
-test-known-issues: build
+test-known-issues: build provider
 	test/setup.sh python3
 	test/knownissues/run
 

@@ -18,7 +18,7 @@ overflowed at the 36th attempt.
 
 ## Runs
 
-These are all the runs of these workloads on 32 otherwise idle cores, and all were valid. "After" is several commits, which also have the fixes for [sparse
+These runs were on 32 otherwise idle cores, and all were valid. "After" is several commits, which also have the fixes for [sparse
 flows](sparse-loss-beside-silent-frontend.md) and [paused gateways](paused-gateway-delivers-old-packets.md). `silent-zone.yaml` did not yet have its allow lists
 and TCP flows.
 
@@ -34,6 +34,8 @@ and TCP flows.
 | `sparse-zone-loss` | 671586333 | After | 1 of 1 | |
 | `many-gateways` at 1,250 datagrams/s | 144405175, 600248942 | After | 2 of 2, without a suspicion | 133, 36 |
 | `starved-frontends` | 33292996 | After | 1 of 1, with one host move | |
+
+ecbe169 passed `silent-zone` five times of five with seed 15927854, and once each with 529311800, 904377836, 886628270, 67548847 and 222612773.
 
 With 400 hosts on four busy cores, in one run each, one-way cuts from two of three frontends delayed `in_force` by over 5 s before and 1.8 s after. With two
 frontends, one restarted and the other cut 15 s later, it was 2.2 and 0.7 s.
