@@ -13,9 +13,25 @@ My first version skipped controllers that the restore replaces, which a model te
 
 It also relied on the clocks alone. Any command served since the process's start now counts, and the manifest remembers the refusal.
 
-**What is left.** If only such controllers have the writes, the restored cluster serves, and only their `/readyz` reports it. If the holders restart between the write and their first contact with the prepared member,
-only the clocks and the entries after the last snapshots remain, so a fast clock there discards the writes. `TestKnownIssueRestoreUnderANewNameMissesLaterWrites` shows both.
+That still lost the writes if their holders restarted before their first contact with the prepared member, and its clock was ahead.
 
-**Tests.** `TestRestoreOfAFastClockDiscardsNoLaterWrite`, `TestRestoreUnderANewNameDiscardsNoLaterWrite`, `TestControllerThatARestoreReplacesKeepsItsLaterWrites`.
+**An order without clocks.** The operator gives up what was saved before all controllers stopped. Serving again takes an election, so every later write has a higher term. The restore
+records the last terms of the backup, of its credentials directory and of each directory in `--revocations-from`, and a controller refuses if it has a command of a higher one.
+Comparing indexes too would have refused every restore whose named directory had stopped a moment before the others.
 
-**Cost.** Starting in the wrong order needs an operator, also if the later commands were only the controllers' own.
+Reading the code for twins gave three:
+
+- A kept controller took part in the election, but missed the write. If the restore replaces a quorum, any entry of a higher term now makes it refuse.
+- The prepared member has a known name at another address, so the old one answers for it. It now counts as unknown.
+- The restored cluster can serve before it reaches a holder that is a non-voter, or is added later. That discarded its logs. It now does so only if it has joined the epoch before.
+
+**What cannot be fixed.** Let the restore keep no controller that has an entry of the later term. In run A the replaced machines are destroyed before the preparation. In run B they serve
+after it, and are unreachable when the restored controllers start. Those have the same files and receive the same messages in both runs: frontends and gateways need not know their
+addresses yet, or may be lost too. A is what a restore is for, and must serve, so B does. The holders keep their logs, and `cluster recover` on them brings the writes back.
+Dialing the backup's members would cover the reachable ones, but a trial restore beside a running cluster would then stop one of the two.
+`TestKnownIssueRestoreThatKeepsNoControllerMissesLaterWrites` shows this.
+
+**Tests.** Those of `overtaken_restore_test.go`, `TestRestoreOfAFastClockDiscardsNoLaterWrite`, `TestRestoreUnderANewNameDiscardsNoLaterWrite`, `TestControllerThatARestoreReplacesKeepsItsLaterWrites`.
+
+**Cost.** Starting in the wrong order needs an operator, also if the later commands were only the controllers' own. So does the right order, if the prepared name or address is new, and
+a kept controller has a write from after an election that no named directory has seen. Without a clock, that equals the wrong order.

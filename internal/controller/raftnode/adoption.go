@@ -44,6 +44,8 @@ type logHistory struct {
 	lastCommandTimeUs uint64
 	// hasRecentCommand needs no clock: all members are stopped for a restore, and this one has served a command since its start.
 	hasRecentCommand bool
+	// ends is indexed by shard.
+	ends []logEnd
 }
 
 // listEpochs returns the epochs whose logs cluster continues, and its own. The first is 0 or that of a restore.
@@ -68,6 +70,7 @@ func readLogHistory(directory *storage.Directory, cluster *shardv1.Cluster) (log
 		history.isEmpty = history.isEmpty && log.Snapshot.Index == 0 && len(log.Entries) == 0
 		history.epoch = max(history.epoch, findLastEpoch(log, math.MaxUint64))
 		history.lastCommandTimeUs = max(history.lastCommandTimeUs, findLastCommandTime(log))
+		history.ends = append(history.ends, findLogEnd(log))
 		if shardIndex == systemShard {
 			history.systemEpoch = findLastEpoch(log, log.HardState.GetCommit())
 		}
@@ -103,7 +106,7 @@ func (n *Node) adoptCluster(directory *storage.Directory, manifest *shardv1.Mani
 		refusal := &epochRefusal{epoch: next.Membership.Epoch, memberName: n.name, reason: refusalReason}
 		n.logger.Error("stopped serving", "reason", refusal)
 		n.refusal.Store(refusal)
-		if !history.hasOvertakenRestore(previous, next) {
+		if history.describeLaterWrites(previous, next) == "" {
 			return nil
 		}
 		manifest = manifest.CloneVT()
@@ -134,9 +137,11 @@ func (n *Node) adoptCluster(directory *storage.Directory, manifest *shardv1.Mani
 func (h logHistory) isContinuedBy(previous, next *shardv1.Cluster, name string) (isContinued bool, refusalReason string) {
 	former := findMemberByName(previous.Membership, name)
 	survivor := findMemberByID(next.InitialMembership, findMemberByName(next.Membership, name).GetId())
-	switch {
-	case h.hasOvertakenRestore(previous, next) && (!hasServed(next) || findMemberByName(next.Membership, name) == nil):
-		return false, fmt.Sprintf("it has saved writes since the restore was prepared on %s", next.RestoredMemberName)
+	// A member that has published its metadata has adopted the restore before, so these logs are an old image.
+	hasJoined := len(findMemberByName(next.Membership, name).GetMetadata()) > 0
+	switch laterWrites := h.describeLaterWrites(previous, next); {
+	case laterWrites != "" && !hasJoined:
+		return false, laterWrites
 	case h.isEmpty || survivor == nil || previous.Membership.Epoch == next.Membership.Epoch:
 		return false, ""
 	case h.epoch < listEpochs(next)[0]:
@@ -153,13 +158,4 @@ func (h logHistory) isContinuedBy(previous, next *shardv1.Cluster, name string) 
 			former.PeerAddress, survivor.PeerAddress)
 	}
 	return true, ""
-}
-
-// hasOvertakenRestore reports whether next continues a restore, and the logs have a command from after its
-// preparation, because the members of previous could not know that they had to wait for the prepared one.
-func (h logHistory) hasOvertakenRestore(previous, next *shardv1.Cluster) bool {
-	restoreEpoch := listEpochs(next)[0]
-	return h.epoch < restoreEpoch && next.RestoredMemberName != "" &&
-		!isAwaitedAtColdStart(findMemberByName(previous.Membership, next.RestoredMemberName)) &&
-		(h.hasRecentCommand || h.lastCommandTimeUs > restoreEpoch)
 }

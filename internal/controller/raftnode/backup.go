@@ -11,7 +11,6 @@ import (
 	"hash"
 	"io"
 	"log/slog"
-	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -179,8 +178,10 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 		}
 	}
 	knownEpoch := max(backupEpoch, config.KnownEpoch)
+	var logEnds *witnessv1.Progress
 	for _, path := range config.ReplacedDirectories {
-		knownEpoch = max(knownEpoch, readLastCommandTime(config.FS, path))
+		ends, lastCommandTimeUs := readLogEnds(config.FS, path)
+		logEnds, knownEpoch = witness.MergeProgress(logEnds, ends), max(knownEpoch, lastCommandTimeUs)
 	}
 	cluster, err := newCluster(config.Bootstrap, chooseEpoch(knownEpoch))
 	if err != nil {
@@ -189,6 +190,7 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 	cluster.RefusesEmptyShards = true
 	cluster.RestoredMemberName = config.Name
 	cluster.ReplacedProgress = progress
+	cluster.ReplacedLogEnds = logEnds
 	cluster.Membership.Servers = membership.GetServers()
 	// Only this node has the data, so it starts with a replica of every shard.
 	selfID := findMemberByName(cluster.Membership, config.Name).Id
@@ -278,12 +280,9 @@ func importSnapshots(
 }
 
 func isAheadOfLog(snapshot *shardv1.Snapshot, log storage.Log) bool {
-	if epoch := findLastEpoch(log, math.MaxUint64); snapshot.State.Epoch != epoch {
-		return snapshot.State.Epoch > epoch
+	end := findLogEnd(log)
+	if snapshot.State.Epoch != end.epoch {
+		return snapshot.State.Epoch > end.epoch
 	}
-	last := entryID{log.Snapshot.Term, log.Snapshot.Index}
-	if len(log.Entries) > 0 {
-		last = getEntryID(log.Entries[len(log.Entries)-1])
-	}
-	return last.isBefore(entryID{snapshot.Term, snapshot.Index})
+	return end.isBefore(entryID{snapshot.Term, snapshot.Index})
 }

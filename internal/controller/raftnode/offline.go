@@ -69,21 +69,6 @@ func findLastCommandTime(log storage.Log) uint64 {
 	return 0
 }
 
-// readLastCommandTime is findLastCommandTime for the readable logs of a stopped node. It modifies no file.
-func readLastCommandTime(fileSystem vfs.FS, path string) (timeUs uint64) {
-	directory, manifest, err := openStoppedDirectory(fileSystem, path)
-	if err != nil {
-		return 0
-	}
-	defer directory.Close()
-	for shardIndex := range int(manifest.Cluster.ShardCount) {
-		if log, err := directory.ReadLog(shardIndex, func(*shardv1.Snapshot, io.Reader) error { return nil }); err == nil {
-			timeUs = max(timeUs, findLastCommandTime(log))
-		}
-	}
-	return timeUs
-}
-
 // LoadSystemShard is LoadShard for shard 0.
 func LoadSystemShard(path, clusterID string, stateMachine StateMachine) error {
 	return LoadShard(path, clusterID, systemShard, stateMachine)

@@ -174,19 +174,3 @@ func TestRestoreOfAFastClockDiscardsNoLaterWrite(t *testing.T) {
 	c.waitForReason(prepared, "is not a member")
 	c.verify(member)
 }
-
-func TestKnownIssueRestoreUnderANewNameMissesLaterWrites(t *testing.T) {
-	for name, isMemberKept := range map[string]bool{"fast clock and restart": true, "all holders replaced": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c, member, prepared := overtakeRestoreOfAFastClock(t, isMemberKept)
-			acknowledged := member.getProcess().stateMachines[tenantShard].getValues()
-			c.stop(member)
-			c.start(c.nodes...)
-			c.waitUntilServing(prepared)
-			knownissues.ExpectFailure(t, func(t require.TestingT) {
-				require.Equal(t, acknowledged, prepared.getProcess().stateMachines[tenantShard].getValues())
-			})
-		})
-	}
-}

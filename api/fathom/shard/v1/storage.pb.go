@@ -542,8 +542,10 @@ type Cluster struct {
 	RestoredMemberName string `protobuf:"bytes,10,opt,name=restored_member_name,json=restoredMemberName,proto3" json:"restored_member_name,omitempty"`
 	// How far that member and the backup knew the replaced history to have committed.
 	ReplacedProgress *v1.Progress `protobuf:"bytes,11,opt,name=replaced_progress,json=replacedProgress,proto3" json:"replaced_progress,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The last entries, committed or not, of the data directories that the restore has read.
+	ReplacedLogEnds *v1.Progress `protobuf:"bytes,12,opt,name=replaced_log_ends,json=replacedLogEnds,proto3" json:"replaced_log_ends,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -649,6 +651,13 @@ func (x *Cluster) GetRestoredMemberName() string {
 func (x *Cluster) GetReplacedProgress() *v1.Progress {
 	if x != nil {
 		return x.ReplacedProgress
+	}
+	return nil
+}
+
+func (x *Cluster) GetReplacedLogEnds() *v1.Progress {
+	if x != nil {
+		return x.ReplacedLogEnds
 	}
 	return nil
 }
@@ -760,7 +769,7 @@ type Manifest struct {
 	HasDiscardedData bool `protobuf:"varint,3,opt,name=has_discarded_data,json=hasDiscardedData,proto3" json:"has_discarded_data,omitempty"`
 	// The servers that the node knew in earlier epochs. It adds them to the membership.
 	InheritedServers []*Server `protobuf:"bytes,4,rep,name=inherited_servers,json=inheritedServers,proto3" json:"inherited_servers,omitempty"`
-	// The epoch of a restore that the node has refused, because it had saved later commands.
+	// The epoch of a restore that the node has refused, because later commands may have been saved.
 	OvertakenRestoreEpoch uint64 `protobuf:"varint,5,opt,name=overtaken_restore_epoch,json=overtakenRestoreEpoch,proto3" json:"overtaken_restore_epoch,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -1140,7 +1149,7 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\x12\x1b\n" +
 	"\tvoter_ids\x18\x04 \x03(\x04R\bvoterIds\x12\x1f\n" +
 	"\vlearner_ids\x18\x05 \x03(\x04R\n" +
-	"learnerIds\"\xd2\x04\n" +
+	"learnerIds\"\x9b\x05\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1157,7 +1166,8 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\trollbacks\x18\t \x03(\v2\x19.fathom.shard.v1.RollbackR\trollbacks\x120\n" +
 	"\x14restored_member_name\x18\n" +
 	" \x01(\tR\x12restoredMemberName\x12H\n" +
-	"\x11replaced_progress\x18\v \x01(\v2\x1b.fathom.witness.v1.ProgressR\x10replacedProgress\"A\n" +
+	"\x11replaced_progress\x18\v \x01(\v2\x1b.fathom.witness.v1.ProgressR\x10replacedProgress\x12G\n" +
+	"\x11replaced_log_ends\x18\f \x01(\v2\x1b.fathom.witness.v1.ProgressR\x0freplacedLogEnds\"A\n" +
 	"\bRollback\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_index\x18\x02 \x01(\rR\n" +
@@ -1236,17 +1246,18 @@ var file_fathom_shard_v1_storage_proto_depIdxs = []int32{
 	8,  // 7: fathom.shard.v1.Cluster.epoch_payloads:type_name -> fathom.shard.v1.EpochPayloads
 	7,  // 8: fathom.shard.v1.Cluster.rollbacks:type_name -> fathom.shard.v1.Rollback
 	14, // 9: fathom.shard.v1.Cluster.replaced_progress:type_name -> fathom.witness.v1.Progress
-	6,  // 10: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
-	2,  // 11: fathom.shard.v1.Manifest.inherited_servers:type_name -> fathom.shard.v1.Server
-	5,  // 12: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
-	1,  // 13: fathom.shard.v1.ShardState.membership:type_name -> fathom.shard.v1.Membership
-	10, // 14: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
-	11, // 15: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 10: fathom.shard.v1.Cluster.replaced_log_ends:type_name -> fathom.witness.v1.Progress
+	6,  // 11: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
+	2,  // 12: fathom.shard.v1.Manifest.inherited_servers:type_name -> fathom.shard.v1.Server
+	5,  // 13: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
+	1,  // 14: fathom.shard.v1.ShardState.membership:type_name -> fathom.shard.v1.Membership
+	10, // 15: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
+	11, // 16: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_fathom_shard_v1_storage_proto_init() }

@@ -223,6 +223,13 @@ func (m *Cluster) CloneVT() *Cluster {
 			r.ReplacedProgress = proto.Clone(rhs).(*v1.Progress)
 		}
 	}
+	if rhs := m.ReplacedLogEnds; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Progress }); ok {
+			r.ReplacedLogEnds = vtpb.CloneVT()
+		} else {
+			r.ReplacedLogEnds = proto.Clone(rhs).(*v1.Progress)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -706,6 +713,13 @@ func (this *Cluster) EqualVT(that *Cluster) bool {
 			return false
 		}
 	} else if !proto.Equal(this.ReplacedProgress, that.ReplacedProgress) {
+		return false
+	}
+	if equal, ok := interface{}(this.ReplacedLogEnds).(interface{ EqualVT(*v1.Progress) bool }); ok {
+		if !equal.EqualVT(that.ReplacedLogEnds) {
+			return false
+		}
+	} else if !proto.Equal(this.ReplacedLogEnds, that.ReplacedLogEnds) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1417,6 +1431,28 @@ func (m *Cluster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplacedLogEnds != nil {
+		if vtmsg, ok := interface{}(m.ReplacedLogEnds).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ReplacedLogEnds)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.ReplacedProgress != nil {
 		if vtmsg, ok := interface{}(m.ReplacedProgress).(interface {
@@ -2170,6 +2206,16 @@ func (m *Cluster) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.ReplacedProgress)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReplacedLogEnds != nil {
+		if size, ok := interface{}(m.ReplacedLogEnds).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ReplacedLogEnds)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -4105,6 +4151,50 @@ func (m *Cluster) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ReplacedProgress); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedLogEnds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ReplacedLogEnds == nil {
+				m.ReplacedLogEnds = &v1.Progress{}
+			}
+			if unmarshal, ok := interface{}(m.ReplacedLogEnds).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ReplacedLogEnds); err != nil {
 					return err
 				}
 			}

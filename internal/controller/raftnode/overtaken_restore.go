@@ -1,0 +1,111 @@
+package raftnode
+
+// A restore gives up the writes from before the operator stopped all controllers. Members that do not know the prepared
+// one cannot wait for it, and may serve again. That takes an election, so the terms order their writes and the
+// preparation without a clock. See journal/restore-under-a-new-name.md.
+
+import (
+	"io"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
+	"fathom.example/fathom/internal/controller/raftnode/storage"
+	"fathom.example/fathom/internal/replication/witness"
+)
+
+// logEnd describes the last entry of a log.
+type logEnd struct {
+	entryID
+	epoch uint64
+	// commandTerm is at least the term of the last command, which may be in the snapshot.
+	commandTerm uint64
+}
+
+func findLogEnd(log storage.Log) logEnd {
+	end := logEnd{entryID{log.Snapshot.Term, log.Snapshot.Index}, findLastEpoch(log, math.MaxUint64), log.Snapshot.Term}
+	for _, entry := range log.Entries {
+		end.entryID = getEntryID(entry)
+		if entry.GetType() == raftpb.EntryNormal && entryData(entry.Data).getKind() == kindCommand {
+			end.commandTerm = end.term
+		}
+	}
+	return end
+}
+
+// readLogEnds returns the last entries and the highest findLastCommandTime of the readable logs of a stopped node.
+// It modifies no file.
+func readLogEnds(fileSystem vfs.FS, path string) (ends *witnessv1.Progress, lastCommandTimeUs uint64) {
+	directory, manifest, err := openStoppedDirectory(fileSystem, path)
+	if err != nil {
+		return nil, 0
+	}
+	defer directory.Close()
+	// The directory may be that of a restore that has not started.
+	ends = manifest.Cluster.ReplacedLogEnds
+	for shardIndex := range int(manifest.Cluster.ShardCount) {
+		if log, err := directory.ReadLog(shardIndex, func(*shardv1.Snapshot, io.Reader) error { return nil }); err == nil {
+			end := findLogEnd(log)
+			entry := witness.AcknowledgedEntry{Epoch: end.epoch, Term: end.term, Index: end.index}
+			ends = witness.MergeProgress(ends, entry.NewProgress(shardIndex))
+			lastCommandTimeUs = max(lastCommandTimeUs, findLastCommandTime(log))
+		}
+	}
+	return ends, lastCommandTimeUs
+}
+
+// describeLaterWrites returns "" unless next continues a restore, and the members of previous may have saved a command
+// after its preparation, because they could not know that they had to wait for the prepared one.
+func (h logHistory) describeLaterWrites(previous, next *shardv1.Cluster) string {
+	restoreEpoch, name := listEpochs(next)[0], next.RestoredMemberName
+	known, prepared := findMemberByName(previous.Membership, name), findMemberByName(next.InitialMembership, name)
+	isAwaited := isAwaitedAtColdStart(known) && (prepared == nil || prepared.PeerAddress == known.PeerAddress)
+	if h.epoch >= restoreEpoch || name == "" || isAwaited {
+		return ""
+	}
+	if h.hasRecentCommand || h.lastCommandTimeUs > restoreEpoch {
+		return "it has saved writes since the restore was prepared on " + name
+	}
+	// Logs from before the first epoch of previous are those of a backup, or have been given up already.
+	discarded := witness.MergeProgress(next.ReplacedProgress, witness.NewProgress(listEpochs(previous)[0], nil))
+	hasLaterCommand, hasLaterEntry := h.compareTerms(witness.MergeProgress(discarded, next.ReplacedLogEnds))
+	switch {
+	case hasLaterCommand:
+		return "it has saved writes that may be later than the restore that was prepared on " + name
+	case hasLaterEntry && replacesQuorum(previous, next):
+		return "the controllers that are replaced may have saved writes after the restore was prepared on " + name
+	}
+	return ""
+}
+
+// compareTerms reports whether a log has a command, and any entry, of a later term than known.
+func (h logHistory) compareTerms(known *witnessv1.Progress) (hasLaterCommand, hasLaterEntry bool) {
+	for shardIndex, end := range h.ends {
+		if end.epoch >= known.Epoch {
+			knownTerm := witness.GetShardProgress(known, end.epoch, shardIndex).GetTerm()
+			hasLaterCommand = hasLaterCommand || end.commandTerm > knownTerm
+			hasLaterEntry = hasLaterEntry || end.term > knownTerm
+		}
+	}
+	return hasLaterCommand, hasLaterEntry
+}
+
+// replacesQuorum reports whether members of previous that next does not start with can commit in some shard.
+func replacesQuorum(previous, next *shardv1.Cluster) bool {
+	for shardIndex := range int(previous.ShardCount) {
+		replicaIDs, replacedCount := getPlacement(previous.Membership, shardIndex).ReplicaIds, 0
+		for _, id := range replicaIDs {
+			member := findMemberByID(previous.Membership, getMemberID(id))
+			if findMemberByName(next.InitialMembership, member.GetName()) == nil {
+				replacedCount++
+			}
+		}
+		if replacedCount >= getQuorumSize(len(replicaIDs)) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,121 @@
+package raftnode
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/test/knownissues"
+)
+
+// prepareWithFastClock restores backup on n, for n and keptNodes. It reads the directory of source, unless that is nil.
+func (n *testNode) prepareWithFastClock(backup *bytes.Buffer, source *testNode, keptNodes ...*testNode) (epoch uint64) {
+	config := n.newRestoreConfig()
+	config.Bootstrap.Members = []Member{n.member}
+	for _, kept := range keptNodes {
+		config.Bootstrap.Members = append(config.Bootstrap.Members, kept.member)
+	}
+	if source != nil {
+		n.disk = source.copyDisk()
+		config.FS, config.ReplacedDirectories = n.disk, []string{"/replaced"}
+		require.NoError(n.cluster.t, n.disk.Rename(dataDirectory, "/replaced"))
+	}
+	config.KnownEpoch = uint64(time.Now().Add(time.Hour).UnixMicro())
+	epoch, err := Restore(config, backup)
+	require.NoError(n.cluster.t, err)
+	return epoch
+}
+
+func TestRestartedMemberKeepsWritesAfterARestoreOfAFastClock(t *testing.T) {
+	t.Parallel()
+	c, member, prepared := overtakeRestoreOfAFastClock(t, true)
+	c.stop(member)
+	c.start(prepared, member)
+	c.waitForReason(prepared, "it has saved writes that may be later")
+	c.requireNotServing(prepared)
+	c.waitForEpoch(c.recover(member, member), member)
+	c.verify(member)
+}
+
+func TestRestoreUnderANewNameDiscardsTheWritesThatItHasRead(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{memberCount: 1})
+	member, prepared := c.nodes[0], c.addNode()
+	backup := c.takeBackup(member)
+	c.stop(member)
+	c.start(member)
+	c.write(member, 1)
+	c.crash(member)
+	epoch := prepared.prepareWithFastClock(backup, member, member)
+	c.start(prepared, member)
+	c.waitForEpoch(epoch, c.nodes...)
+}
+
+func TestKeptMemberRefusesARestoreThatReplacesAllHoldersOfAWrite(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{})
+	members, holders, kept := c.nodes, c.nodes[:2], c.nodes[2]
+	backup := c.takeBackup(kept)
+	c.stop(members...)
+	prepared := c.addNode()
+	prepared.prepareWithFastClock(backup, kept, kept)
+	c.start(members...)
+	c.verify(members...)
+	c.stop(kept)
+	c.write(holders[0], 1)
+	c.stop(holders...)
+
+	c.start(prepared, kept)
+	c.waitForReason(prepared, "the controllers that are replaced may have saved writes")
+	c.stop(prepared)
+	epoch := c.recover(kept, members...)
+	c.start(holders...)
+	c.waitForEpoch(epoch, members...)
+	c.verify(members...)
+}
+
+func TestRestoreAtANewAddressDiscardsNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{memberCount: 2})
+	members, kept, replaced := c.nodes, c.nodes[0], c.nodes[1]
+	c.waitUntilPlacementsRecorded(kept)
+	backup := c.takeBackup(kept)
+	c.stop(members...)
+	prepared := c.addNode()
+	prepared.member.Name, prepared.credentials = replaced.member.Name, replaced.credentials
+	prepared.prepareWithFastClock(backup, replaced, kept)
+	c.start(members...)
+	c.write(kept, 1)
+	c.stop(members...)
+	c.start(prepared, kept)
+	c.waitForReason(prepared, "it has saved writes that may be later")
+}
+
+func TestMemberKeepsItsLaterWritesAfterTheRestoreHasServedWithoutIt(t *testing.T) {
+	t.Parallel()
+	c, member, prepared := overtakeRestoreOfAFastClock(t, false)
+	c.stop(member)
+	c.start(prepared)
+	c.addMember(prepared, member)
+	c.start(member)
+	c.waitForReason(member, "it has saved writes that may be later")
+	c.stop(prepared)
+	c.waitForEpoch(c.recover(member, member), member)
+	c.verify(member)
+}
+
+// See journal/restore-under-a-new-name.md.
+func TestKnownIssueRestoreThatKeepsNoControllerMissesLaterWrites(t *testing.T) {
+	t.Parallel()
+	c, member, prepared := overtakeRestoreOfAFastClock(t, false)
+	acknowledged := member.getProcess().stateMachines[tenantShard].getValues()
+	c.stop(member)
+	c.start(c.nodes...)
+	c.waitUntilServing(prepared)
+	c.verify(member)
+	knownissues.ExpectFailure(t, func(t require.TestingT) {
+		require.Equal(t, acknowledged, prepared.getProcess().stateMachines[tenantShard].getValues())
+	})
+}
