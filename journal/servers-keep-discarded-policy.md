@@ -10,8 +10,7 @@ of current members. They do so every second, and before a certificate is issued 
 
 **Rejected.** Raising the version at the start of every epoch would make the servers forget those revocations. Adopting the whole policy could add a CA whose key is lost.
 
-**Open.** A model testing this fix changed the policy while every server that had the revocation was down. Those adopted the new policy on their return, and forgot it. No fix was tried;
-servers would have to keep the policy that a new epoch replaces. `TestKnownIssuePolicyChangeDiscardsTheRevocationsOfAbsentServers` is expected to fail.
+**Not enough.** Servers that were down during the next change of the policy [forgot the revocation](absent-servers-forget-revocations.md).
 
 **Test.** `TestRecoveryKeepsTheCertificateRevocationsThatOnlyServersHave`.
 

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/network/auth"
-	"fathom.example/fathom/test/knownissues"
 )
 
 const soleSurvivorCommand = "cluster recover --data-dir " + restoredDirectory + " --survivors " + restoredController
@@ -77,11 +77,7 @@ func recoverWithoutRevocation(t *testing.T, cluster *devcluster.Cluster, killedN
 	require.NoError(t, err)
 	recoverWithoutWrites(t, cluster, "", func() {
 		requireSuccess(t, "certificate revoke gateway first", `{}`)
-		require.EventuallyWithT(t, func(t *assert.CollectT) {
-			trust, err := auth.LoadTrust("frontend-1")
-			require.NoError(t, err)
-			require.NotEmpty(t, trust.GetPolicy().GetRevocations())
-		}, time.Minute, 10*time.Millisecond)
+		waitForSavedPolicy(t, "frontend-1", func(policy *certificatev1.Policy) bool { return len(policy.Revocations) > 0 })
 	}, func() {
 		require.NoError(t, os.WriteFile(policyPath, outdatedPolicy, 0o600))
 		for _, name := range killedNames {
@@ -97,14 +93,45 @@ func TestRecoveryKeepsTheCertificateRevocationsThatOnlyServersHave(t *testing.T)
 	}, 30*time.Second, 100*time.Millisecond)
 }
 
-// See journal/servers-keep-discarded-policy.md.
-func TestKnownIssuePolicyChangeDiscardsTheRevocationsOfAbsentServers(t *testing.T) {
+func TestPolicyChangeKeepsTheRevocationsOfAbsentServers(t *testing.T) {
 	cluster := startCluster(t)
 	serverNames := append(cluster.ListNames(inventory.Frontend), cluster.ListNames(inventory.Gateway)...)
 	recoverWithoutRevocation(t, cluster, serverNames...)
 	requireSuccess(t, "certificate revoke gateway second", `{}`)
 	require.NoError(t, cluster.Start(serverNames...))
 	require.NoError(t, cluster.WaitUntilReady(t.Context(), serverNames...))
-	status := fmt.Sprint(requireSuccess(t, "certificate status", `{}`))
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, status, "gateway/first") })
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		require.Regexp(collect, `(?s)gateway/first.*gateway/second`, runCommand(t, "certificate status", "").stdout)
+	}, 30*time.Second, 100*time.Millisecond)
+}
+
+func TestRecoveryKeepsTheRetirementOfAnAuthorityThatOnlyServersHave(t *testing.T) {
+	cluster := startCluster(t)
+	t.Chdir(cluster.Directory)
+	requireSuccess(t, "certificate ca add", `{}`)
+	requireSuccess(t, "certificate ca activate --timeout 2m", `{}`)
+	waitForSavedPolicy(t, restoredController, func(policy *certificatev1.Policy) bool { return policy.SigningIndex == 1 })
+	policyPath := filepath.Join(restoredController, auth.AuthorityCertificateFile)
+	outdatedPolicy, err := os.ReadFile(policyPath)
+	require.NoError(t, err)
+	recoverWithoutWrites(t, cluster, "", func() {
+		requireSuccess(t, "certificate ca retire --timeout 2m", `{}`)
+		waitForSavedPolicy(t, "frontend-1", func(policy *certificatev1.Policy) bool { return len(policy.Authorities) == 1 })
+	}, func() { require.NoError(t, os.WriteFile(policyPath, outdatedPolicy, 0o600)) })
+
+	requireSuccess(t, "certificate revoke gateway first", `{}`)
+	for _, name := range []string{restoredController, "frontend-1"} {
+		waitForSavedPolicy(t, name, func(policy *certificatev1.Policy) bool {
+			return len(policy.Authorities) == 1 && len(policy.Revocations) == 1
+		})
+	}
+}
+
+func waitForSavedPolicy(t *testing.T, directory string, isExpected func(*certificatev1.Policy) bool) {
+	t.Helper()
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		trust, err := auth.LoadTrust(directory)
+		require.NoError(t, err)
+		require.True(t, isExpected(trust.GetPolicy()), directory)
+	}, time.Minute, 10*time.Millisecond)
 }

@@ -1,10 +1,12 @@
 package machine
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/x509"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -30,6 +32,22 @@ func (s *System) setCertificatePolicy(
 	}
 	response := &fathomv1.UpdateCertificatePolicyResponse{Version: command.GetPolicy().GetVersion()}
 	return &commandv1.Result{CertificatePolicy: response}, s.registry.SetCertificatePolicy(command.GetPolicy()), nil
+}
+
+// comparePolicies orders policies by their oldest authority, and then by version. The higher version can be from a
+// later epoch that has lost the retirement of an authority.
+func comparePolicies(a, b *certificatev1.Policy) int {
+	return cmp.Or(getOldestAuthorityTime(a).Compare(getOldestAuthorityTime(b)), cmp.Compare(a.GetVersion(), b.GetVersion()))
+}
+
+// getOldestAuthorityTime returns the zero time if policy has no valid authority.
+func getOldestAuthorityTime(policy *certificatev1.Policy) time.Time {
+	if authorities := policy.GetAuthorities(); len(authorities) > 0 {
+		if authority, err := x509.ParseCertificate(authorities[0]); err == nil {
+			return authority.NotBefore
+		}
+	}
+	return time.Time{}
 }
 
 // findAuthorityKey returns the private key of the newest authority in policy, or nil if no history has it.

@@ -117,7 +117,7 @@ func (h *History) addPacketKeys(revocations *commandv1.Revocations, histories []
 		}
 	}
 	for _, set := range sets {
-		if set.CertificatePolicy.GetVersion() > chosen.CertificatePolicy.GetVersion() {
+		if comparePolicies(set.CertificatePolicy, chosen.CertificatePolicy) > 0 {
 			chosen.CertificatePolicy = set.CertificatePolicy
 		}
 	}

@@ -166,8 +166,12 @@ func (s *clusterService) advanceAuthority(
 		policy.SigningIndex = 1
 		policy.HostRenewalWindowSeconds = uint32(s.shards.countHosts() / hostRenewalsPerSecond)
 	default:
-		policy.Authorities = policy.Authorities[1:]
-		policy.SigningIndex = 0
+		retireAuthority(policy)
 	}
 	return err
+}
+
+func retireAuthority(policy *certificatev1.Policy) {
+	policy.Authorities = policy.Authorities[1:]
+	policy.SigningIndex = 0
 }

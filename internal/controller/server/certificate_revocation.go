@@ -14,10 +14,6 @@ import (
 	"fathom.example/fathom/internal/network/auth"
 )
 
-// revocationRetention exceeds the longest lifetime, so a revocation is forgotten only after its
-// certificates have expired.
-const revocationRetention = auth.CertificateLifetime + 30*24*time.Hour
-
 func findRevocation(policy *certificatev1.Policy, identity string) int {
 	return slices.IndexFunc(
 		policy.Revocations, func(entry *certificatev1.Revocation) bool { return entry.Identity == identity },
@@ -26,11 +22,10 @@ func findRevocation(policy *certificatev1.Policy, identity string) int {
 
 // setRevocation revokes the certificates of identity from before policy's version, and forgets expired revocations.
 func setRevocation(policy *certificatev1.Policy, identity string) {
-	now := time.Now()
 	policy.Revocations = slices.DeleteFunc(policy.Revocations, func(entry *certificatev1.Revocation) bool {
-		return entry.Identity == identity || now.Sub(time.Unix(entry.Time, 0)) > revocationRetention
+		return entry.Identity == identity || auth.IsRevocationExpired(entry)
 	})
-	revocation := &certificatev1.Revocation{Identity: identity, Version: policy.Version, Time: now.Unix()}
+	revocation := &certificatev1.Revocation{Identity: identity, Version: policy.Version, Time: time.Now().Unix()}
 	policy.Revocations = append(policy.Revocations, revocation)
 }
 

@@ -76,6 +76,7 @@ func (i *certificateInspector) inspectCluster(ctx context.Context) *inspection {
 	for name, address := range addresses {
 		calls.Go(func() {
 			answer, err := renewal.Client{Credentials: i.issuer.Credentials}.InspectServer(ctx, address)
+			i.scheduleMerge(name, answer)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil || answer.GetPolicyVersion() < policyVersion {

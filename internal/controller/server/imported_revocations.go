@@ -68,6 +68,6 @@ func (i *Issuer) filterRevocations(imported []*certificatev1.Revocation) []*cert
 		isMember[auth.Identity{Role: auth.RoleController, Name: member.Name}.String()] = true
 	}
 	return slices.DeleteFunc(imported, func(revocation *certificatev1.Revocation) bool {
-		return isMember[revocation.Identity] || time.Since(time.Unix(revocation.Time, 0)) > revocationRetention
+		return isMember[revocation.Identity] || auth.IsRevocationExpired(revocation)
 	})
 }

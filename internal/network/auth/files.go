@@ -24,6 +24,8 @@ const (
 	// The format version is part of the block type, because not every reader of CA files accepts PEM headers.
 	policyBlockPrefix = "FATHOM CERTIFICATE POLICY"
 	policyBlockType   = policyBlockPrefix + " V1"
+	// replacedPolicyBlockType lacks policyBlockPrefix, so that earlier releases skip it.
+	replacedPolicyBlockType = "FATHOM REPLACED POLICY V1"
 )
 
 func writeFile(directory, name string, content []byte) error {

@@ -92,6 +92,7 @@ func (c *Credentials) Inspect() *certificatev1.Inspection {
 	own := summarizeCertificate(c.identity, c.Certificate())
 	inspection := &certificatev1.Inspection{PolicyVersion: c.getSavedPolicyVersion(), ExpireTime: own.expireTime.Unix()}
 	inspection.Policy = policy.Policy
+	inspection.ReplacedPolicies = policy.replacedPolicies
 	now := time.Now()
 	addCertificate := func(certificate *summary) {
 		inspection.ExpireTime = min(inspection.ExpireTime, certificate.expireTime.Unix())

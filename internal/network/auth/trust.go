@@ -35,6 +35,8 @@ type parsedPolicy struct {
 	pool        *x509.CertPool
 	// revocationVersions is indexed by identity.
 	revocationVersions map[string]uint64
+	// replacedPolicies have revocations that Policy lacks.
+	replacedPolicies []*certificatev1.Policy
 }
 
 func parsePolicy(policy *certificatev1.Policy) (*parsedPolicy, error) {
@@ -72,7 +74,11 @@ func ParseTrust(content []byte) (*Trust, error) {
 	if len(policy.Authorities) == 0 {
 		return nil, fmt.Errorf("CA certificate of %d bytes: no PEM block", len(content))
 	}
-	return newTrust(policy)
+	replacedPolicies, err := decodeReplacedPolicies(content)
+	if err != nil {
+		return nil, fmt.Errorf("parse replaced certificate policy: %w", err)
+	}
+	return newTrust(policy, replacedPolicies...)
 }
 
 // LoadTrust reads AuthorityCertificateFile in directory.
@@ -84,11 +90,12 @@ func LoadTrust(directory string) (*Trust, error) {
 	return ParseTrust(content)
 }
 
-func newTrust(policy *certificatev1.Policy) (*Trust, error) {
+func newTrust(policy *certificatev1.Policy, replacedPolicies ...*certificatev1.Policy) (*Trust, error) {
 	parsed, err := parsePolicy(policy)
 	if err != nil {
 		return nil, err
 	}
+	parsed.retainRevocations(replacedPolicies)
 	trust := &Trust{peers: map[*Peer]struct{}{}}
 	trust.current.Store(parsed)
 	return trust, nil
@@ -96,14 +103,16 @@ func newTrust(policy *certificatev1.Policy) (*Trust, error) {
 
 // save writes AuthorityCertificateFile. The policy is in the same file, so that both change atomically.
 func (t *Trust) save(directory string) error {
-	policy := t.GetPolicy().CloneVT()
+	current := t.current.Load()
+	policy := current.CloneVT()
 	content := encodePEMBlocks(certificateBlockType, policy.Authorities...)
 	policy.Authorities = nil
 	encoded, err := policy.MarshalVT()
 	if len(encoded) > 0 {
 		content = append(content, encodePEMBlocks(policyBlockType, encoded)...)
 	}
-	return errors.Join(err, writeFile(directory, AuthorityCertificateFile, content))
+	replaced, replacedErr := encodeReplacedPolicies(current.replacedPolicies)
+	return errors.Join(err, replacedErr, writeFile(directory, AuthorityCertificateFile, append(content, replaced...)))
 }
 
 // GetPolicy returns the policy in force. The caller must not modify it.
@@ -151,6 +160,8 @@ func (t *Trust) adoptPolicy(policy *certificatev1.Policy) error {
 	if err != nil {
 		return err
 	}
+	previous := t.current.Load()
+	parsed.retainRevocations(append([]*certificatev1.Policy{previous.Policy}, previous.replacedPolicies...))
 	for peer := range t.peers {
 		peer.closeIfInvalid(parsed)
 	}

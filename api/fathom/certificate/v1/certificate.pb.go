@@ -308,9 +308,11 @@ type Inspection struct {
 	// The hosts whose certificates were inspected, possibly more than once.
 	ConnectedHostIds []uint64 `protobuf:"varint,5,rep,packed,name=connected_host_ids,json=connectedHostIds,proto3" json:"connected_host_ids,omitempty"`
 	// The policy that the process enforces.
-	Policy        *Policy `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Policy *Policy `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
+	// Its earlier policies with revocations that policy lacks, because a restore or recovery has lost them.
+	ReplacedPolicies []*Policy `protobuf:"bytes,7,rep,name=replaced_policies,json=replacedPolicies,proto3" json:"replaced_policies,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Inspection) Reset() {
@@ -385,6 +387,13 @@ func (x *Inspection) GetPolicy() *Policy {
 	return nil
 }
 
+func (x *Inspection) GetReplacedPolicies() []*Policy {
+	if x != nil {
+		return x.ReplacedPolicies
+	}
+	return nil
+}
+
 var File_fathom_certificate_v1_certificate_proto protoreflect.FileDescriptor
 
 const file_fathom_certificate_v1_certificate_proto_rawDesc = "" +
@@ -410,7 +419,7 @@ const file_fathom_certificate_v1_certificate_proto_rawDesc = "" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12A\n" +
 	"\n" +
 	"inspection\x18\x03 \x01(\v2!.fathom.certificate.v1.InspectionR\n" +
-	"inspection\"\xef\x01\n" +
+	"inspection\"\xbb\x02\n" +
 	"\n" +
 	"Inspection\x12%\n" +
 	"\x0epolicy_version\x18\x01 \x01(\x04R\rpolicyVersion\x12\x1a\n" +
@@ -419,7 +428,8 @@ const file_fathom_certificate_v1_certificate_proto_rawDesc = "" +
 	"\vexpire_time\x18\x04 \x01(\x03R\n" +
 	"expireTime\x12,\n" +
 	"\x12connected_host_ids\x18\x05 \x03(\x04R\x10connectedHostIds\x125\n" +
-	"\x06policy\x18\x06 \x01(\v2\x1d.fathom.certificate.v1.PolicyR\x06policyB\xe2\x01\n" +
+	"\x06policy\x18\x06 \x01(\v2\x1d.fathom.certificate.v1.PolicyR\x06policy\x12J\n" +
+	"\x11replaced_policies\x18\a \x03(\v2\x1d.fathom.certificate.v1.PolicyR\x10replacedPoliciesB\xe2\x01\n" +
 	"\x19com.fathom.certificate.v1B\x10CertificateProtoP\x01Z=fathom.example/fathom/api/fathom/certificate/v1;certificatev1\xa2\x02\x03FCX\xaa\x02\x15Fathom.Certificate.V1\xca\x02\x15Fathom\\Certificate\\V1\xe2\x02!Fathom\\Certificate\\V1\\GPBMetadata\xea\x02\x17Fathom::Certificate::V1b\x06proto3"
 
 var (
@@ -446,11 +456,12 @@ var file_fathom_certificate_v1_certificate_proto_depIdxs = []int32{
 	1, // 0: fathom.certificate.v1.Policy.revocations:type_name -> fathom.certificate.v1.Revocation
 	4, // 1: fathom.certificate.v1.Response.inspection:type_name -> fathom.certificate.v1.Inspection
 	0, // 2: fathom.certificate.v1.Inspection.policy:type_name -> fathom.certificate.v1.Policy
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0, // 3: fathom.certificate.v1.Inspection.replaced_policies:type_name -> fathom.certificate.v1.Policy
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fathom_certificate_v1_certificate_proto_init() }
