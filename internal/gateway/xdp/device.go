@@ -10,10 +10,16 @@ import (
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/safchain/ethtool"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+)
+
+const (
+	queueReleaseTimeout = 3 * time.Second
+	queueRetryInterval  = 20 * time.Millisecond
 )
 
 // Device is a network interface with one Socket for each of its queues.
@@ -59,13 +65,12 @@ func (d *Device) open(interfaceName string) error {
 		return fmt.Errorf("count transmit queues: %w", err)
 	}
 	for queue := range d.link.NumRxQueues {
-		socket := &Socket{device: d, hasTransmitQueue: queue < transmitQueueCount}
-		if err := socket.open(queue); err != nil {
-			// NumRxQueues includes the queues that are not configured.
-			if closeError := socket.Close(); queue == 0 || !errors.Is(err, unix.EINVAL) {
-				return errors.Join(fmt.Errorf("queue %d: %w", queue, err), closeError)
-			}
+		socket, err := d.openSocket(queue, queue < transmitQueueCount)
+		if queue > 0 && errors.Is(err, unix.EINVAL) { // NumRxQueues includes the queues that are not configured.
 			break
+		}
+		if err != nil {
+			return fmt.Errorf("queue %d: %w", queue, err)
 		}
 		d.Sockets = append(d.Sockets, socket)
 		d.resources = append(d.resources, socket)
@@ -74,6 +79,20 @@ func (d *Device) open(interfaceName string) error {
 		return err
 	}
 	return d.attachProgram()
+}
+
+// openSocket retries while queue is busy. The kernel releases the queue of a closed socket asynchronously, without a notification.
+func (d *Device) openSocket(queue int, hasTransmitQueue bool) (*Socket, error) {
+	for deadline := time.Now().Add(queueReleaseTimeout); ; time.Sleep(queueRetryInterval) {
+		socket := &Socket{device: d, hasTransmitQueue: hasTransmitQueue}
+		err := socket.open(queue)
+		if err == nil {
+			return socket, nil
+		}
+		if err = errors.Join(err, socket.Close()); !errors.Is(err, unix.EBUSY) || time.Now().After(deadline) {
+			return nil, err
+		}
+	}
 }
 
 func countTransmitQueues(link *netlink.LinkAttrs) (int, error) {
