@@ -130,7 +130,8 @@ func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, route receipt
 	return isNew
 }
 
-// applySuspicions skips a gateway that an earlier message of the same suspicion has failed.
+// applySuspicions skips a gateway that an earlier message of the same suspicion has failed. It also skips one that the pool
+// already keeps out of use, which an idle host would otherwise go on avoiding after its return.
 func (s *synchronizer) applySuspicions(now Time, hashes []uint64) {
 	if len(hashes) == 0 {
 		return
@@ -140,7 +141,8 @@ func (s *synchronizer) applySuspicions(now Time, hashes []uint64) {
 	for index, address := range s.gatewayPool.GetAddresses() {
 		suspectedAt := selector.pool[index].suspectedAt
 		isRepeated := suspectedAt != 0 && now-suspectedAt < sessioncodec.SuspicionLifetime
-		if !isRepeated && slices.Contains(hashes, sessioncodec.HashGateway(address)) {
+		isAvoided := index >= selector.preferredCount && !selector.isInUse(index)
+		if !isRepeated && !isAvoided && slices.Contains(hashes, sessioncodec.HashGateway(address)) {
 			indexes = append(indexes, uint32(index))
 		}
 	}

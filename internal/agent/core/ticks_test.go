@@ -132,7 +132,6 @@ func TestRelayReturnsReceiptsTogetherAndLateOnesLater(t *testing.T) {
 	require.Equal(t, []int{2, 1}, countReceipts(relay.sent[tickFrontend]))
 }
 
-// The frontend would credit the receipt to the tenant's next stay on the host.
 func TestTickNamesASuspectedGatewayWhileUpdatesAreLate(t *testing.T) {
 	h := newTickedHost(t, 1)
 	pool := agenttest.BuildGatewayPool(gateways...)
@@ -147,6 +146,20 @@ func TestTickNamesASuspectedGatewayWhileUpdatesAreLate(t *testing.T) {
 	}
 }
 
+func TestTickDoesNotFailAGatewayThatThePoolAlreadyAvoids(t *testing.T) {
+	h := newTickedHost(t, 1)
+	pool := agenttest.BuildGatewayPool(gateways[:3]...)
+	pool.PreferredCount = 2
+	_, err := h.ApplyUpdate(time.Second, &sessionv1.Update{Gateways: pool}, h)
+	require.NoError(t, err)
+	var sealer sessiontick.Sealer
+	sealer.Start(&sessiontick.Header{Number: 1, SuspectedGateways: []uint64{sessioncodec.HashGateway(pool.Addresses[2])}})
+	sealer.Add(h.address, h.key, sessiontick.Part{Sequence: 1})
+	h.receiveDatagram(tickFrontend, sealer.Finish(nil, 0, h.key))
+	require.False(t, h.Status().Gateways[2].Failed)
+}
+
+// The frontend would credit the receipt to the tenant's next stay on the host.
 func TestLateTickOfARemovedTenantIsNotAnswered(t *testing.T) {
 	h := newTickedHost(t, 1)
 	_, err := h.ApplyUpdate(time.Second, &sessionv1.Update{Sequence: 2, RemovedTenantIds: []uint64{client.TenantID}}, h)

@@ -25,7 +25,9 @@ type unconfirmedPacket struct {
 // failed, or g is only a fallback. The host then finds a working gateway by these packets, and need not lose them for it.
 // It returns true if run is the first that is kept.
 func (s *gatewaySelector) keepUnconfirmed(now Time, g *gateway, header *geneve.Header, run [][]byte, flowHash uint32) (isFirst bool) {
-	isFallback := g.state != gatewayUp && s.lacksPreferredGateway() && len(s.pool) > 1
+	// An answer from before the pool's last change says nothing about a gateway that the pool does not prefer.
+	isKnownToWork := g.state == gatewayUp && g.liveness.confirmedAt >= s.replacedAt
+	isFallback := !isKnownToWork && s.lacksPreferredGateway() && len(s.pool) > 1
 	if !s.mayHaveMissedFailure(g) && !isFallback || header.Control != geneve.ControlNone {
 		return false
 	}

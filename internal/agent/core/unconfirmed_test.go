@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -100,4 +101,21 @@ func TestSparseFlowsLoseNothingWhenAFrontendResumesWithoutNewsOfAGateway(t *test
 	u.runFlows(3*time.Second, time.Second, 4)
 	require.NotEmpty(t, u.lostData)
 	require.Equal(t, 20, u.countForwardedPackets())
+}
+
+func TestIdleHostLosesNothingToADrainedGatewayThatWasItsOnlyOne(t *testing.T) {
+	u := newTestUnderlay(t)
+	pool := agenttest.BuildGatewayPool(gateways[:3]...)
+	pool.CheckIntervalMs = uint32(time.Hour.Milliseconds()) * 24
+	u.clientHost.apply(&sessionv1.Update{Gateways: pool.CloneVT()})
+	u.isLost = func(datagram transit) bool { return slices.Contains(gateways[:2], datagram.destination) }
+	u.runFlows(2*time.Second, 10*time.Millisecond, 1)
+	u.runFlows(2*time.Second, time.Second, 0)
+
+	pool.PreferredCount = 2
+	u.clientHost.apply(&sessionv1.Update{Gateways: pool})
+	u.isLost = func(datagram transit) bool { return datagram.destination == gateways[2] }
+	forwardedCount := u.countForwardedPackets()
+	u.runFlows(3*time.Second, time.Second, 1)
+	require.Equal(t, forwardedCount+3, u.countForwardedPackets())
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"bytes"
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -27,6 +28,8 @@ type gateway struct {
 	hash    uint64
 	rank    int
 	zone    string
+	// leftAt is the time at which rank rose above maxPreferredRank, or 0.
+	leftAt time.Duration
 }
 
 // peer is another frontend, which has been serving since servingSince.
@@ -62,7 +65,7 @@ func (m *membership) update(now time.Duration, latest *feedv1.Membership, ownNam
 			changed |= partStandbyGateways
 		}
 	}
-	if m.updateGateways(latest.Gateways) {
+	if m.updateGateways(now, latest.Gateways) {
 		changed |= partGateways
 	}
 	if m.updateFrontends(now, latest.Frontends, ownName) {
@@ -74,7 +77,7 @@ func (m *membership) update(now time.Duration, latest *feedv1.Membership, ownNam
 func (m *membership) hasGatewayCapacity() bool { return m.gatewayLoad < offload.LowGatewayLoad }
 
 // updateGateways reports whether the hosts' pools change. An empty pool never replaces another.
-func (m *membership) updateGateways(members []*feedv1.Member) bool {
+func (m *membership) updateGateways(now time.Duration, members []*feedv1.Member) bool {
 	var gateways []gateway
 	var totalLoad, servingCount float64
 	for _, member := range members {
@@ -100,8 +103,29 @@ func (m *membership) updateGateways(members []*feedv1.Member) bool {
 	if len(gateways) == 0 || slices.EqualFunc(gateways, m.gateways, isSame) {
 		return false
 	}
+	for _, previous := range m.gateways {
+		index := slices.IndexFunc(gateways, func(candidate gateway) bool { return candidate.hash == previous.hash })
+		if index >= 0 && gateways[index].rank > maxPreferredRank {
+			gateways[index].leftAt = cmp.Or(previous.leftAt, now)
+		}
+	}
 	m.gateways = gateways
 	return true
+}
+
+// listTickSuspicions returns the hashes of the suspected gateways, and of those that have just left while another one serves.
+// The new pool can wait for seconds in a connection that retransmits, while the host's ticks still arrive.
+func (m *membership) listTickSuspicions() []uint64 {
+	hashes := m.monitor.listAnnounced()
+	if !slices.ContainsFunc(m.gateways, func(candidate gateway) bool { return candidate.rank == 0 }) {
+		return hashes
+	}
+	for _, candidate := range m.gateways {
+		if m.monitor.isAnnounced(candidate.leftAt) && !slices.Contains(hashes, candidate.hash) {
+			hashes = append(hashes, candidate.hash)
+		}
+	}
+	return hashes
 }
 
 // updateFrontends reports whether the list for hosts changes. A frontend stays in it while it is unresponsive or

@@ -232,7 +232,7 @@ func (t *tickSender) startBundle() {
 		StalenessMs: encodeStaleness(l.frontend.staleness),
 		Indexes:     l.frontend.state.Positions.Indexes,
 
-		SuspectedGateways: l.frontend.membership.monitor.listAnnounced(),
+		SuspectedGateways: l.frontend.membership.listTickSuspicions(),
 	})
 }
 

@@ -62,6 +62,7 @@ type Hub struct {
 	enforced        atomic.Pointer[model.Positions]
 	enforcedChanged notify.Signal
 	status          atomic.Pointer[hubStatus]
+	statusUpdatedAt atomic.Pointer[time.Time]
 
 	mutex              sync.Mutex
 	members            map[auth.Identity]*memberRecord
@@ -124,7 +125,7 @@ func (h *Hub) serveLink(ctx context.Context, conn *wire.Conn) {
 	current := &memberLink{downlink: newDownlink(conn)}
 	current.queries = querySender{frames: current.frames, closed: ctx.Done(), slots: make(chan struct{}, maxQueryCount)}
 	current.handleRequest = func(request *feedv1.Request) { h.handleRequest(current, request) }
-	current.completeFrame = func(frame *feedv1.Frame) { current.addStatus(frame, h.status.Load()) }
+	current.completeFrame = func(frame *feedv1.Frame) { current.addStatus(frame, h.getStatus(time.Now())) }
 	err := current.serve(ctx, h.config.Source)
 	slog.Info("link ended", "member", conn.Peer.String(), "error", err)
 	h.mutex.Lock()

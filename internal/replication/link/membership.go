@@ -51,7 +51,18 @@ func (h *Hub) runUpdates(ctx context.Context) {
 			h.publishMembership(controllers)
 		}
 		h.mutex.Unlock()
+		h.statusUpdatedAt.Store(&now)
 	}
+}
+
+// getStatus omits the membership between a stall of this controller and its next update. A gateway that has stopped meanwhile
+// is still serving in it, and the higher member count would make this controller the preferred status source.
+func (h *Hub) getStatus(now time.Time) *hubStatus {
+	status := h.status.Load()
+	if updatedAt := h.statusUpdatedAt.Load(); updatedAt != nil && now.Sub(*updatedAt) > gatewaySilenceTimeout {
+		return &hubStatus{FeedStatus: model.FeedStatus{Stable: status.Stable}}
+	}
+	return status
 }
 
 // updateStates requires h.mutex, as do the following methods.

@@ -109,8 +109,8 @@ type Header struct {
 	// StalenessMs and Indexes are those of a sessionv1.Update.
 	StalenessMs uint32
 	Indexes     []uint64
-	// SuspectedGateways has the sessioncodec.HashGateway of each gateway that a pool would name as suspected. The
-	// pool itself can be seconds late on a connection that loses packets.
+	// SuspectedGateways has the sessioncodec.HashGateway of each gateway that a pool would name as suspected, or has
+	// just ceased to prefer. The pool itself can be seconds late on a connection that loses packets.
 	SuspectedGateways []uint64
 }
 
