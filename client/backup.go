@@ -36,7 +36,7 @@ type backupStream = connect.ServerStreamForClient[fathomv1.BackupResponse]
 
 // selectBackupStream returns the first stream with a message. It asks a further controller after an internal error or
 // the timeout, because either may come from one controller's disk. Earlier calls continue until ctx ends, because a
-// large backup can take longer than the timeout.
+// large backup can take longer than the timeout. No call retries after the timeout.
 func (c *Client) selectBackupStream(ctx context.Context) (*backupStream, error) {
 	type openResult struct {
 		stream  *backupStream
@@ -47,12 +47,13 @@ func (c *Client) selectBackupStream(ctx context.Context) (*backupStream, error) 
 	results := make(chan openResult, maxCount)
 	idleEndpoints := c.listBackupEndpoints()
 	isFirstPending := true
+	deadline := time.Now().Add(c.timeout)
 	for startedCount, failedCount := 0, 0; ; {
 		if startedCount < maxCount {
 			isFirst := startedCount == 0
 			startedCount++
 			go func() {
-				stream, err := c.openBackupStream(ctx, idleEndpoints)
+				stream, err := c.openBackupStream(ctx, deadline, idleEndpoints)
 				results <- openResult{stream, err, isFirst}
 			}()
 		}
@@ -62,6 +63,7 @@ func (c *Client) selectBackupStream(ctx context.Context) (*backupStream, error) 
 			isFirstPending = isFirstPending && !result.isFirst
 			if connect.CodeOf(result.err) == connect.CodeUnavailable && isFirstPending {
 				startedCount-- // The first call may be stalled, so the others are asked until they return.
+				sleep(ctx, minAttemptDuration)
 				continue
 			}
 			if connect.CodeOf(result.err) != connect.CodeInternal {
@@ -87,8 +89,10 @@ func (c *Client) listBackupEndpoints() chan *endpoint {
 
 // openBackupStream returns a stream that has received its first message. Each attempt takes one of idleEndpoints, so
 // that a stalled controller holds only one call.
-func (c *Client) openBackupStream(ctx context.Context, idleEndpoints chan *endpoint) (stream *backupStream, err error) {
-	failure := c.runAttempts(ctx, time.Now().Add(c.timeout), "", "", func() *WriteError {
+func (c *Client) openBackupStream(
+	ctx context.Context, deadline time.Time, idleEndpoints chan *endpoint,
+) (stream *backupStream, err error) {
+	failure := c.runAttempts(ctx, deadline, "", "", func() *WriteError {
 		target := <-idleEndpoints
 		defer func() { idleEndpoints <- target }()
 		stream, err = c.Backup(withEndpoint(ctx, target), &fathomv1.BackupRequest{})

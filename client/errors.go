@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -34,13 +35,15 @@ type WriteError struct {
 
 // Error states the outcome and its cause.
 func (e *WriteError) Error() string {
+	// The controller names the outcome of the last attempt only.
+	message := strings.TrimPrefix(strings.TrimPrefix(e.Cause.Message(), "not saved: "), "outcome unknown: ")
 	if e.Outcome != fathomv1.Outcome_OUTCOME_UNKNOWN {
-		return fmt.Sprintf("%s: %s", ErrNotSaved, e.Cause.Message())
+		return fmt.Sprintf("%s: %s", ErrNotSaved, message)
 	}
 	if e.RequestID == "" {
-		return fmt.Sprintf("%s: %s", ErrOutcomeUnknown, e.Cause.Message())
+		return fmt.Sprintf("%s: %s", ErrOutcomeUnknown, message)
 	}
-	return fmt.Sprintf("%s, retry with request ID %q: %s", ErrOutcomeUnknown, e.RequestID, e.Cause.Message())
+	return fmt.Sprintf("%s, retry with request ID %q: %s", ErrOutcomeUnknown, e.RequestID, message)
 }
 
 // Unwrap returns the cause.

@@ -40,7 +40,8 @@ func newClusterBackupCommand() *cobra.Command {
 	command.Long = command.Short + ".\n\nIt holds every write acknowledged before the command, the packet keys\n" +
 		"and, once the CA has been replaced, its key. " +
 		"A restore also needs a controller's credentials\n" +
-		"directory, which the backup does not hold."
+		"directory, which the backup does not hold. --timeout ends the retries, but not a backup that a\n" +
+		"controller is encoding or sending."
 	command.ValidArgsFunction = nil
 	return command
 }
