@@ -8,8 +8,20 @@
 
 My first version had no bound, and a model testing it moved an epoch a day ahead with one write. Commands more than an hour ahead are now ignored.
 
-**What is left.** While an epoch is ahead, a restore on new machines has to be repeated, as `/readyz` says. If the clock is over an hour behind, or no directory survives, only the clock is known: `TestKnownIssueEpochWithoutADirectoryPrecedesTheCommandsOfAFasterClock`.
+That left a restore without a directory, or with a clock that is over an hour behind. No epoch can be above IDs that nothing has recorded, so the wait no longer relies on that.
 
-**Test.** `TestEpochFollowsTheCommandsOfAFasterClock`.
+| Option | Assessment |
+|---|---|
+| New tenants start at the epoch's version | Needs no state, but clients expect version 1. |
+| A hash of the epoch in each ID | Only probable. |
+| Record the epoch's deletions | Chosen. A missing tenant without such a record is `not_found`. |
 
-**Cost.** A restore reads those logs once more.
+A shard keeps its last 65,536 deletions, where earlier releases skip them, so this needs no finalization. After a snapshot of such a release, the IDs below its counter are judged as before.
+
+**What cannot be fixed.** While an earlier epoch is ahead of the clock, a restore on machines that do not know it has to be repeated, as `/readyz` says. In run A, a restore is prepared and
+abandoned, a second one serves, and the first directory is then started by mistake. In run B, the second one comes first, from a fast clock. The prepared controller has the same files in both, and
+meets the same later epoch. Raising its own would discard acknowledged writes in A, so it must not in B. The repeated command knows that epoch, and is the operator's decision.
+
+**Tests.** `TestEpochFollowsTheCommandsOfAFasterClock`, `TestWaitFindsNoDiscardedTenantAfterARestoreWithASlowClock`.
+
+**Cost.** A restore reads those logs once more. After a restore or recovery, a shard's snapshot grows by up to 600 kB, and a wait for a deletion that 65,536 others in its shard have followed gets `not_found`.

@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"fathom.example/fathom/internal/controller/raftnode/storage"
-	"fathom.example/fathom/test/knownissues"
 )
 
 type archiveRecorder struct {
@@ -25,32 +24,17 @@ func (r archiveRecorder) ArchiveLog(last Position, _ func(StateMachine) error) e
 
 func TestRestoreArchivesNoEntryThatALaterTermHasDiscarded(t *testing.T) {
 	t.Parallel()
-	archivedIndex, uncommittedIndex := restoreBesideDeposedLeader(t, false)
-	require.Less(t, archivedIndex, uncommittedIndex)
-}
-
-func TestKnownIssueRestoreThatKnowsNoLaterTermArchivesDiscardedEntries(t *testing.T) {
-	t.Parallel()
-	archivedIndex, uncommittedIndex := restoreBesideDeposedLeader(t, true)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Less(t, archivedIndex, uncommittedIndex) })
-}
-
-// restoreBesideDeposedLeader takes the backup before or after the term that discards the entry at uncommittedIndex.
-func restoreBesideDeposedLeader(t *testing.T, isBackupEarlier bool) (archivedIndex, uncommittedIndex uint64) {
 	c := startTestCluster(t, clusterOptions{})
 	deposed, prepared := c.nodes[0], c.nodes[1]
 	c.write(deposed, 1)
-	backup := c.takeBackup(deposed)
 	c.stop(c.nodes...)
 	currentDisk := deposed.copyDisk()
-	uncommittedIndex = deposed.appendCommandOffline(dataDirectory, time.Now())
+	uncommittedIndex := deposed.appendCommandOffline(dataDirectory, time.Now())
 	deposedDisk := deposed.disk
 	deposed.disk = currentDisk
 	c.start(c.nodes...)
 	c.write(prepared, 1)
-	if !isBackupEarlier {
-		backup = c.takeBackup(prepared)
-	}
+	backup := c.takeBackup(prepared)
 	c.stop(c.nodes...)
 	epoch := c.restore(prepared, backup)
 	c.start(c.getOtherNodes(deposed)...)
@@ -63,7 +47,7 @@ func restoreBesideDeposedLeader(t *testing.T, isBackupEarlier bool) (archivedInd
 	c.start(deposed)
 	c.waitForEpoch(epoch, c.nodes...)
 	require.Len(t, positions, 1)
-	return (<-positions).Index, uncommittedIndex
+	require.Less(t, (<-positions).Index, uncommittedIndex)
 }
 
 // appendCommandOffline adds an uncommitted command to tenantShard in the directory at path, and returns its index.
@@ -128,18 +112,6 @@ func TestControllerThatARestoreReplacesKeepsItsLaterWrites(t *testing.T) {
 	c.stop(kept, prepared)
 	c.waitForEpoch(c.recover(replaced, replaced), replaced)
 	require.Len(t, replaced.getProcess().stateMachines[tenantShard].getValues(), expectedCount)
-}
-
-func TestKnownIssueEpochWithoutADirectoryPrecedesTheCommandsOfAFasterClock(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, clusterOptions{memberCount: 1})
-	n := c.nodes[0]
-	backup := c.takeBackup(n)
-	c.stop(n)
-	commandTime := time.Now().Add(time.Hour)
-	n.appendCommandOffline(dataDirectory, commandTime)
-	epoch := c.restore(n, backup)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, epoch, uint64(commandTime.UnixMicro())) })
 }
 
 // overtakeRestoreOfAFastClock returns a running member with a write, and a stopped node that was prepared before it.
