@@ -6,9 +6,9 @@ missed their promises.
 | Cause | Fix | Test |
 |---|---|---|
 | A host with a stale frontend only ever asked its standby. If that was stale too, it stayed for as long as the fault lasted. | Every second attempt dials a third frontend. | `TestHostLeavesCutOffFrontendWhoseStandbyIsCutOffToo` |
-| A frontend that receives nothing reports staleness before it falls silent. Hosts took that for overload, and so dialed no other early. | Only the staleness that stands for load prevents that. An attempt that began for staleness dials others once the frontend is silent. | `TestHostProbesCutOffFrontendThatFallsSilent` |
+| A frontend that receives nothing reports staleness before it falls silent. Hosts took that for overload, and so dialed no other early. | Only the staleness that stands for load prevents that. An attempt that began for staleness dials others once the frontend is silent, and no longer waits for its next report. | `TestHostProbesCutOffFrontendThatFallsSilent`, `TestHangingAttemptIsHedgedOnceTheStaleFrontendIsSilent`, `TestSilentFrontendGetsNoTimeToReportThatItIsFresh` |
 | That frontend retried its ticks at any phase, which often ended the silence before the host had noticed it. | The first retry comes after five omitted ticks at the earliest. | `TestHostWhoseReceiptsAreLostGetsNoTickUntilItHasNoticed` |
-| A host dialed first the silent frontend that it had just left. | It dials that one last. | None of its own |
+| A host dialed first the silent frontend that it had just left. | It dials that one last. | `TestSilentFrontendThatTheHostLeftIsDialedLast` |
 
 Seconds from the fault until a change was in force on 60 hosts, three times each on four busy cores:
 
@@ -20,8 +20,11 @@ Seconds from the fault until a change was in force on 60 hosts, three times each
 
 Probing as soon as a frontend reports staleness would be faster. It was rejected: every election would cause a probe per host, and late answers handshakes.
 
-A model testing the fix cut off three of four frontends, and hosts stayed for over 10 s, because only the first dial was early. Up to three are now
-(`TestStaleFrontendAndStandbyCauseDialsOfSeveralOthers`). A host whose first five frontends are all cut off still needs tens of seconds for each further one.
+A model testing the fix cut off three of four frontends, and hosts stayed for over 10 s, because only the first dial was early. Three early dials only moved
+the delay to the sixth frontend. Now a host makes one early pass over all frontends, without a pause after a stale one. The delay then grows with each pass instead of
+each dial, to at most 4, 16 and 30 s, so a frontend that recovers alone is found sooner too (`TestStaleFrontendAndStandbyCauseDialsOfSeveralOthers`,
+`TestOnlyAStaleStandbyDelaysTheNextDial`). Hosts of frontends that are too full for standby connections still back off with each dial, because those frontends lack
+the processor time for the handshakes.
 
-**Cost.** While no controller has a quorum, hosts with a standby connection make up to three handshakes from about 0.9 s on, spread like those of standby
-connections, and then one or two a minute.
+**Cost.** While no controller has a quorum, each host makes one handshake with each frontend from about 0.9 s on, and later one or two a minute. By calculation
+that is at most 2,000 a second for a frontend, and lasts 100 s for 200,000 hosts. It ends with the outage.

@@ -31,8 +31,6 @@ const (
 	// maxStalenessReportDelay exceeds the interval of heartbeats.
 	maxStalenessReportDelay = 1200 * time.Millisecond
 	fencedRetryDelay        = 10 * time.Second
-	// maxEarlyStaleDialCount bounds the handshakes that an outage of all controllers causes before staleDelays applies.
-	maxEarlyStaleDialCount = 3
 )
 
 // searchReason says why the host needs another connection.
@@ -214,16 +212,22 @@ func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Tim
 	}
 }
 
-// adaptPlanToStaleness finds further frontends, because several may be cut from the controllers together. The first dials
-// are as dense as those of standby connections. Later ones alternate with the standby. host.mutex must be held.
+// adaptPlanToStaleness finds further frontends, because several may be cut from the controllers together. The first pass over
+// them is as dense as the dials of standby connections. Later passes alternate with the standby, and each has a longer delay.
+// host.mutex must be held.
 func (s *session) adaptPlanToStaleness(plan *attempt, otherAddresses []string, staleCount int) {
 	if staleCount == 0 {
 		return
 	}
-	earlyCount := min(staleCount, len(otherAddresses)-1, maxEarlyStaleDialCount)
+	earlyCount := min(staleCount, len(otherAddresses)-1)
 	laterCount := staleCount - earlyCount
-	if laterCount == 0 && s.mayDialEarly() {
+	switch {
+	case !s.mayDialEarly():
+	case laterCount == 0:
 		plan.delay = rand.N(s.getStandbyDelay())
+	default:
+		passIndex := 1 + (laterCount-1)/(2*(len(otherAddresses)-1))
+		plan.delay = min(plan.delay, s.getStandbyDelay()+rand.N(staleDelays.GetDelay(2*passIndex)))
 	}
 	if standby := s.standby.conn; standby != nil && laterCount%2 == 0 {
 		otherAddresses = slices.DeleteFunc(otherAddresses, func(address string) bool { return address == standby.address })
@@ -350,22 +354,33 @@ func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted boo
 // reachFrontend returns a connection whose Greeting has just arrived.
 func (s *session) reachFrontend(ctx context.Context, plan *attempt) (conn *connection, err error) {
 	conn, err = s.reachFirstFrontend(ctx, plan)
-	if err == nil && plan.reason == reasonStale {
-		// After an election both frontends are fresh again, and only the current one has not said so yet.
+	if err == nil {
 		var delay time.Duration
-		s.withLock(func() {
-			if s.getSearchReason() == reasonStale {
-				delay = min(s.getSilenceTimeout(), maxStalenessReportDelay)
-			}
-		})
-		_ = notify.Sleep(ctx, delay)
+		s.withLock(func() { delay = s.getComparisonDelay(plan, conn) })
+		if delay > 0 {
+			_ = notify.Sleep(ctx, delay)
+		}
 	}
 	return conn, err
 }
 
-// isImprovement requires host.mutex.
+// getComparisonDelay returns the time before conn is compared with the current connection. After an election both frontends
+// are fresh again, and only the current one has not said so yet. The delay after a stale standby keeps an election from
+// causing dials. host.mutex must be held.
+func (s *session) getComparisonDelay(plan *attempt, conn *connection) time.Duration {
+	if plan.reason != reasonStale || s.getSearchReason() != reasonStale || plan.skipsStandby && !s.isFresh(conn) {
+		return 0
+	}
+	return min(s.getSilenceTimeout(), maxStalenessReportDelay)
+}
+
+// isFresh requires host.mutex, as does isImprovement.
+func (s *session) isFresh(conn *connection) bool {
+	return conn.greetingStaleness <= s.getMaxStaleness()/2
+}
+
 func (s *session) isImprovement(conn *connection) bool {
-	isFresh := conn.greetingStaleness <= s.getMaxStaleness()/2
+	isFresh := s.isFresh(conn)
 	switch s.getSearchReason() {
 	case reasonNone:
 		return false

@@ -9,7 +9,6 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/session/sessionfailure"
-	"fathom.example/fathom/test/knownissues"
 )
 
 func TestOnlyACompletedHandshakeCountsAsOverload(t *testing.T) {
@@ -33,24 +32,42 @@ func TestDelayBetweenProbesOfAStaleStandbyDoesNotOverflow(t *testing.T) {
 	}
 }
 
-func TestStaleFrontendAndStandbyCauseDialsOfSeveralOthers(t *testing.T) {
-	s := &session{instance: &instance{host: &Host{}, machine: core.NewMachine(core.Config{})}}
-	_, err := s.instance.machine.ApplyUpdate(time.Second, &sessionv1.Update{Settings: &sessionv1.Settings{StandbyDelayMs: 200}}, nil)
+func newSessionWithStandbyDelay(t *testing.T) *session {
+	s := &session{instance: &instance{host: &Host{runtime: &Runtime{startedAt: time.Now()}}, machine: core.NewMachine(core.Config{})}}
+	settings := &sessionv1.Settings{StandbyDelayMs: 200, SilenceTimeoutMs: uint32(time.Hour.Milliseconds())}
+	_, err := s.instance.machine.ApplyUpdate(time.Second, &sessionv1.Update{Settings: settings}, nil)
 	require.NoError(t, err)
+	s.health.lastFrameAt = s.instance.host.runtime.getTime()
+	return s
+}
+
+func TestStaleFrontendAndStandbyCauseDialsOfSeveralOthers(t *testing.T) {
+	s := newSessionWithStandbyDelay(t)
 	s.standby.conn = &connection{address: "standby"}
-	var earlyAddresses, laterAddresses []string
-	for staleCount := 1; staleCount <= 7; staleCount++ {
-		plan := &attempt{delay: time.Minute}
-		s.adaptPlanToStaleness(plan, []string{"standby", "a", "b", "c", "d", "e"}, staleCount)
-		if plan.skipsStandby && plan.delay < time.Second {
-			earlyAddresses = append(earlyAddresses, plan.address)
-		} else if plan.skipsStandby {
-			laterAddresses = append(laterAddresses, plan.address)
+	staleCount := 0
+	for _, maxDelay := range []time.Duration{200 * time.Millisecond, 4200 * time.Millisecond, 16200 * time.Millisecond} {
+		var addresses []string
+		for len(addresses) < 5 {
+			staleCount++
+			plan := &attempt{delay: time.Minute}
+			s.adaptPlanToStaleness(plan, []string{"standby", "a", "b", "c", "d", "e"}, staleCount)
+			require.Less(t, plan.delay, maxDelay)
+			if plan.skipsStandby {
+				addresses = append(addresses, plan.address)
+			}
 		}
+		require.Equal(t, []string{"a", "b", "c", "d", "e"}, addresses)
 	}
-	require.Equal(t, []string{"a", "b", "c"}, earlyAddresses)
-	require.Equal(t, []string{"d", "e"}, laterAddresses)
-	knownissues.ExpectFailure(t, func(t require.TestingT) {
-		require.Empty(t, laterAddresses, "the only fresh frontend may be among these")
-	})
+	require.Equal(t, 5+10+10, staleCount, "after the first pass, every second attempt needs no handshake")
+}
+
+func TestSilentFrontendThatTheHostLeftIsDialedLast(t *testing.T) {
+	s := newSessionWithStandbyDelay(t)
+	s.search.lastAddress = "a"
+	for failureCount, expected := range []string{"b", "c", "a"} {
+		s.search.failureCount = failureCount
+		plan := &attempt{}
+		s.adaptPlanToSilence(plan, []string{"a", "b", "c"}, 0)
+		require.Equal(t, expected, plan.address)
+	}
 }
