@@ -7,6 +7,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/netipcodec"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 // Port is a port that is bound to the host. It is immutable.
@@ -27,6 +28,8 @@ type Port struct {
 	MAC     [6]byte
 	// MTU is the length of the longest IP packet that the port sends unfragmented.
 	MTU int
+
+	digest sessioncodec.PortDigest
 }
 
 // Equal returns true if p and other describe the same binding with the same settings.
@@ -71,5 +74,6 @@ func DecodePort(message *sessionv1.Port) (*Port, error) {
 		decoded.Subnets = append(decoded.Subnets, prefix.Masked())
 		decoded.Routers = append(decoded.Routers, router)
 	}
+	decoded.digest = sessioncodec.HashPort(message)
 	return decoded, nil
 }

@@ -228,7 +228,7 @@ func (s *synchronizer) StartSession(tickKey []byte) *sessionv1.Hello {
 		Epoch: s.epoch, Indexes: slices.Clone(s.indexes),
 		Restarted: s.needsBarrier(), Report: &sessionv1.Report{}, AcceptsPermissionSets: true,
 		FeatureVersion: uint32(feature.Latest), Release: feature.GetRelease(),
-		AcceptsTicks: s.ticks.key != nil, AcceptsLargeUpdates: true,
+		AcceptsTicks: s.ticks.key != nil, AcceptsLargeUpdates: true, AcceptsKeptPorts: true, PortDigests: s.sumPortDigests(),
 	}
 	s.permissionSets = nil
 	s.isSessionFenced = false
@@ -263,6 +263,18 @@ func (s *synchronizer) StartSession(tickKey []byte) *sessionv1.Hello {
 	}
 	s.TakeReport(hello.Report)
 	return hello
+}
+
+// sumPortDigests returns Hello.port_digests.
+func (s *synchronizer) sumPortDigests() []uint64 {
+	if s.ports.Len() < sessioncodec.MinCrowdedPortCount {
+		return nil
+	}
+	var digests sessioncodec.BucketDigests
+	for _, entry := range s.ports.Entries() {
+		digests.AddPort(entry.Key, entry.Value.digest)
+	}
+	return digests[:]
 }
 
 func encodeFlowKey(portID uint64, key flowKey) *sessionv1.FlowKey {

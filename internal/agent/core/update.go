@@ -262,7 +262,7 @@ func (s *synchronizer) removeObsoleteState(now Time, update *sessionv1.Update, d
 	}
 	for _, entry := range slices.Clone(s.ports.Entries()) {
 		p := entry.Value
-		if s.tenants.Find(p.TenantID) == nil || update.Replace && !decoded.portIDs[p.ID] {
+		if s.tenants.Find(p.TenantID) == nil || update.Replace && !decoded.portIDs[p.ID] && !sessioncodec.IsPortKept(update, p.ID) {
 			s.removePort(now, p, output)
 			continue
 		}

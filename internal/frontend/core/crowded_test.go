@@ -12,7 +12,6 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/session/sessioncodec"
-	"fathom.example/fathom/test/knownissues"
 )
 
 const crowdedPortCount = 5000
@@ -117,14 +116,4 @@ func TestTenantDeletionEndsAPortRefreshAtOnce(t *testing.T) {
 	require.NoError(t, err)
 	c.write(testTenant, parseOperation(`delete_tenant: {force: true}`))
 	require.Zero(t, host.countPortsWithDomain(""), "no version would keep the host from being confirmed")
-}
-
-func TestKnownIssueNewSessionOfACrowdedHostGetsOneLargeUpdate(t *testing.T) {
-	c := newCrowdedCluster(t, 9000)
-	host := c.hosts[0]
-	host.updates = nil
-	host.connect()
-	c.deliverMessages()
-	portCount := len(host.updates[0].Ports)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, portCount, maxRefreshedPortCount) })
 }

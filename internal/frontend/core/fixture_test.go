@@ -3,6 +3,7 @@ package core
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"testing"
@@ -199,6 +200,7 @@ type testHost struct {
 	underlay          testUnderlay
 	// allowsPortRefresh leaves it to the test to check the ports, which a portRefresh does not keep exact.
 	allowsPortRefresh bool
+	acceptsKeptPorts  bool
 
 	positions       model.Positions
 	sequence        uint64
@@ -247,6 +249,7 @@ func (h *testHost) connect() {
 			TenantId: h.ports[portID].TenantId, PortId: portID, Generation: h.ports[portID].Generation,
 		})
 	}
+	h.addPortDigests(hello)
 	for _, rule := range h.rules {
 		hello.Flows = append(hello.Flows, &sessionv1.HeldFlow{
 			Key: rule.Key, Initiator: rule.Initiator, PeerPortId: rule.PeerPortId,
@@ -351,7 +354,7 @@ func (h *testHost) applyUpdate(update *sessionv1.Update) {
 	}
 	if update.Replace {
 		positions.Epoch = update.Epoch
-		clear(h.ports)
+		maps.DeleteFunc(h.ports, func(portID uint64, _ *sessionv1.Port) bool { return !sessioncodec.IsPortKept(update, portID) })
 	}
 	require.True(t, positions.Covers(h.positions))
 	h.positions = positions

@@ -1,6 +1,10 @@
 package core
 
-import "slices"
+import (
+	"slices"
+
+	"fathom.example/fathom/internal/session/sessioncodec"
+)
 
 // maxRefreshedPortCount is the number of ports that one update repeats for a change to their subnets.
 const maxRefreshedPortCount = 8192
@@ -41,7 +45,8 @@ func (l *Loop) continueRefresh(entry *hostTenant) {
 	}
 	portCount := min(len(refresh.portIDs), maxRefreshedPortCount)
 	for _, portID := range refresh.portIDs[:portCount] {
-		if ports.Find(portID) != nil {
+		if port := ports.Find(portID); port != nil {
+			port.digest = sessioncodec.PortDigest{} // omitHeldPorts must not defer it again.
 			entry.markPort(portID, 0)
 		}
 	}

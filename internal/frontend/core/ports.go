@@ -17,6 +17,8 @@ const maxUnsentBindingCount = 256
 // slicePort is a port that a host holds or is about to be sent.
 type slicePort struct {
 	tenantID uint64
+	// digest is that of the port as it was last sent in this session, or zero.
+	digest sessioncodec.PortDigest
 	// departureVersion is the version that ended the held binding, or 0 if no change was seen to.
 	departureVersion uint64
 	generation       uint32
@@ -99,9 +101,13 @@ func findPort(state *model.State, portID uint64) (model.Port, bool) {
 	return model.Port{}, false
 }
 
-// appendPorts adds the difference between the session's marked ports and the replica to update.
-func appendPorts(state *model.State, session *Session, update *sessionv1.Update) {
+// appendPorts adds the difference between the session's marked ports and the replica to update. heldDigests is the result
+// of takeHeldDigests if update is a replace.
+func (l *Loop) appendPorts(session *Session, update *sessionv1.Update, heldDigests *sessioncodec.BucketDigests) {
+	state := l.frontend.state
 	session.expandMarkedPorts()
+	comparesPorts := session.hasSnapshotMarks && !update.Replace && session.ports.Len() >= sessioncodec.MinCrowdedPortCount
+	var differences []portDifference
 	for _, portID := range session.dirtyPortIDs {
 		held := session.ports.Get(portID)
 		entry := session.tenants.Get(held.tenantID)
@@ -119,11 +125,23 @@ func appendPorts(state *model.State, session *Session, update *sessionv1.Update)
 		if !held.isHeld {
 			entry.portCount++
 		}
+		message := encodePort(state, port)
+		digest := sessioncodec.HashPort(message)
 		session.ports.Set(portID, slicePort{
-			tenantID: held.tenantID, generation: port.Generation(), isHeld: true, isAttached: held.isAttached,
+			tenantID: held.tenantID, digest: digest, generation: port.Generation(), isHeld: true, isAttached: held.isAttached,
 		})
-		update.Ports = append(update.Ports, encodePort(state, port))
+		update.Ports = append(update.Ports, message)
+		if comparesPorts {
+			differences = append(differences, compareDigests(held.digest, digest))
+		}
 	}
+	if heldDigests != nil {
+		differences = keepEqualBuckets(update, heldDigests, session.sumPortDigests())
+	}
+	if differences != nil {
+		l.omitHeldPorts(session, update, differences)
+	}
+	session.hasSnapshotMarks = false
 	if session.acceptsLargeUpdates {
 		update.Ports = sessioncodec.CompactPorts(update.Ports)
 	}

@@ -50,6 +50,7 @@ type Session struct {
 	isQueued            bool
 	isUpkeepQueued      bool
 	acceptsLargeUpdates bool
+	acceptsKeptPorts    bool
 
 	// What the next sequenced update must cover.
 	needsReplace  bool
@@ -57,6 +58,8 @@ type Session struct {
 	dirtyParts    partSet
 	dirtyPortIDs  []uint64
 	dirtyTenants  []*hostTenant
+	// hasSnapshotMarks is true if ports are marked because a snapshot may have changed them.
+	hasSnapshotMarks bool
 	// unsentBindings holds the departures of bindings that ended before the host was sent them.
 	unsentBindings []*sessionv1.Departure
 
@@ -76,6 +79,8 @@ type Session struct {
 	// What the host holds once it has applied every update that was sent.
 	ports   densemap.Map[uint64, slicePort]
 	tenants densemap.Map[uint64, *hostTenant]
+	// helloDigests is Hello.port_digests, until the first replace.
+	helloDigests []uint64
 	// rules is nil until the host has a direct rule.
 	rules *sessionRules
 	// leadingGatewaysHash is that of the host's gateway pool; see orderGateways.

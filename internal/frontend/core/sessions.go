@@ -111,6 +111,8 @@ func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, tickKe
 		helloPositions: model.Positions{Epoch: hello.Epoch, Indexes: hello.Indexes},
 
 		acceptsLargeUpdates: hello.AcceptsLargeUpdates,
+		acceptsKeptPorts:    hello.AcceptsKeptPorts,
+		helloDigests:        hello.PortDigests,
 	}
 	if hello.Restarted {
 		session.requiredBarrier = t.frontend.startedBarrier + 1
@@ -224,6 +226,7 @@ func (t *sessionTable) markShards(session *Session, shards []int) {
 		}
 	}
 	if session.hasPortChange {
+		session.hasSnapshotMarks = true
 		t.loop.scheduler.enqueueSession(session)
 	}
 	if session.sentKeySetVersion != state.Registry.PacketKeys().Version {
@@ -269,6 +272,7 @@ func (t *sessionTable) closeSession(session *Session) {
 	t.loop.rules.dropAllRules(session)
 	session.phase = phaseClosed
 	session.times.phaseChangedAt = t.loop.scheduler.now
+	session.helloDigests = nil
 	session.dirtyPortIDs = nil
 	session.dirtyTenants = nil
 	session.unsentBindings = nil

@@ -8,6 +8,7 @@ import (
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/netipcodec"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 const (
@@ -99,15 +100,17 @@ func (b *updateBuilder) appendSliceChange(next task) bool {
 		return false
 	}
 	update := &b.update
-	if next.entry != nil && next.entry.refresh != nil && next.class == classPorts {
+	if next.entry != nil && next.entry.refresh != nil && next.class == classPorts && !session.needsReplace {
 		b.loop.continueRefresh(next.entry)
 	}
 	hasPortChange := session.hasPortChange
+	var heldDigests *sessioncodec.BucketDigests
 	if session.needsReplace {
+		heldDigests = session.takeHeldDigests()
 		b.startReplace(session)
 	}
 	if hasPortChange {
-		appendPorts(b.frontend.state, session, update)
+		b.loop.appendPorts(session, update, heldDigests)
 	}
 	b.loop.rules.appendRules(next, update)
 	hasChange := hasPortChange || len(update.Rules)+len(update.RemovedRules) > 0

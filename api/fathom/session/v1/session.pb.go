@@ -495,8 +495,12 @@ type Hello struct {
 	Release string `protobuf:"bytes,21,opt,name=release,proto3" json:"release,omitempty"`
 	// True if the host knows PortAddress.repeats_dns, and reads frames of up to MaxUpdateSize.
 	AcceptsLargeUpdates bool `protobuf:"varint,22,opt,name=accepts_large_updates,json=acceptsLargeUpdates,proto3" json:"accepts_large_updates,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// True if the host knows Update.kept_port_buckets.
+	AcceptsKeptPorts bool `protobuf:"varint,23,opt,name=accepts_kept_ports,json=acceptsKeptPorts,proto3" json:"accepts_kept_ports,omitempty"`
+	// Set by a crowded host: two digests of the ports in each bucket, as package sessioncodec computes them.
+	PortDigests   []uint64 `protobuf:"fixed64,24,rep,packed,name=port_digests,json=portDigests,proto3" json:"port_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -611,6 +615,20 @@ func (x *Hello) GetAcceptsLargeUpdates() bool {
 		return x.AcceptsLargeUpdates
 	}
 	return false
+}
+
+func (x *Hello) GetAcceptsKeptPorts() bool {
+	if x != nil {
+		return x.AcceptsKeptPorts
+	}
+	return false
+}
+
+func (x *Hello) GetPortDigests() []uint64 {
+	if x != nil {
+		return x.PortDigests
+	}
+	return nil
 }
 
 // HeldPort identifies a binding that the host holds.
@@ -807,9 +825,11 @@ type Update struct {
 	// With replace, for a restarted host: the shards that lack a quorum, and so were not
 	// read linearizably. The host reports no version of their tenants, and keeps setting
 	// Hello.restarted. Another replace follows when they have been read.
-	UnreadShards  []uint32 `protobuf:"varint,30,rep,packed,name=unread_shards,json=unreadShards,proto3" json:"unread_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnreadShards []uint32 `protobuf:"varint,30,rep,packed,name=unread_shards,json=unreadShards,proto3" json:"unread_shards,omitempty"`
+	// With replace, by bucket index: the host's ports in that bucket stay although they are not listed.
+	KeptPortBuckets []bool `protobuf:"varint,32,rep,packed,name=kept_port_buckets,json=keptPortBuckets,proto3" json:"kept_port_buckets,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
@@ -985,6 +1005,13 @@ func (x *Update) GetKeepsRules() bool {
 func (x *Update) GetUnreadShards() []uint32 {
 	if x != nil {
 		return x.UnreadShards
+	}
+	return nil
+}
+
+func (x *Update) GetKeptPortBuckets() []bool {
+	if x != nil {
+		return x.KeptPortBuckets
 	}
 	return nil
 }
@@ -1461,7 +1488,7 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\rREASON_FENCED\x10\x03\x12\x15\n" +
 	"\x11REASON_SUPERSEDED\x10\x04\x12\x13\n" +
 	"\x0fREASON_PROTOCOL\x10\x05\x12\x14\n" +
-	"\x10REASON_OVERSIZED\x10\x06\"\xe3\x03\n" +
+	"\x10REASON_OVERSIZED\x10\x06\"\xb4\x04\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1c\n" +
@@ -1474,7 +1501,9 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x17accepts_permission_sets\x18\b \x01(\bR\x15acceptsPermissionSets\x12'\n" +
 	"\x0ffeature_version\x18\x14 \x01(\rR\x0efeatureVersion\x12\x18\n" +
 	"\arelease\x18\x15 \x01(\tR\arelease\x122\n" +
-	"\x15accepts_large_updates\x18\x16 \x01(\bR\x13acceptsLargeUpdatesJ\x04\b\a\x10\b\"`\n" +
+	"\x15accepts_large_updates\x18\x16 \x01(\bR\x13acceptsLargeUpdates\x12,\n" +
+	"\x12accepts_kept_ports\x18\x17 \x01(\bR\x10acceptsKeptPorts\x12!\n" +
+	"\fport_digests\x18\x18 \x03(\x06R\vportDigestsJ\x04\b\a\x10\b\"`\n" +
 	"\bHeldPort\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +
@@ -1485,7 +1514,7 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12\x1c\n" +
 	"\tinitiator\x18\x02 \x01(\bR\tinitiator\x12 \n" +
 	"\fpeer_port_id\x18\x03 \x01(\x04R\n" +
-	"peerPortId\"\xd0\a\n" +
+	"peerPortId\"\xfc\a\n" +
 	"\x06Update\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x18\n" +
@@ -1512,7 +1541,8 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x1aremoved_permission_set_ids\x18\x12 \x03(\x04R\x17removedPermissionSetIds\x12\x1f\n" +
 	"\vkeeps_rules\x18\x13 \x01(\bR\n" +
 	"keepsRules\x12#\n" +
-	"\runread_shards\x18\x1e \x03(\rR\funreadShards\"\xf6\x02\n" +
+	"\runread_shards\x18\x1e \x03(\rR\funreadShards\x12*\n" +
+	"\x11kept_port_buckets\x18  \x03(\bR\x0fkeptPortBuckets\"\xf6\x02\n" +
 	"\bSettings\x12,\n" +
 	"\x12silence_timeout_ms\x18\x01 \x01(\rR\x10silenceTimeoutMs\x12(\n" +
 	"\x10max_staleness_ms\x18\x02 \x01(\rR\x0emaxStalenessMs\x125\n" +

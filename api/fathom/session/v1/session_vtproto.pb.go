@@ -120,6 +120,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.FeatureVersion = m.FeatureVersion
 	r.Release = m.Release
 	r.AcceptsLargeUpdates = m.AcceptsLargeUpdates
+	r.AcceptsKeptPorts = m.AcceptsKeptPorts
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -138,6 +139,11 @@ func (m *Hello) CloneVT() *Hello {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Flows = tmpContainer
+	}
+	if rhs := m.PortDigests; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PortDigests = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -263,6 +269,11 @@ func (m *Update) CloneVT() *Update {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.UnreadShards = tmpContainer
+	}
+	if rhs := m.KeptPortBuckets; rhs != nil {
+		tmpContainer := make([]bool, len(rhs))
+		copy(tmpContainer, rhs)
+		r.KeptPortBuckets = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -605,6 +616,18 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if this.AcceptsLargeUpdates != that.AcceptsLargeUpdates {
 		return false
 	}
+	if this.AcceptsKeptPorts != that.AcceptsKeptPorts {
+		return false
+	}
+	if len(this.PortDigests) != len(that.PortDigests) {
+		return false
+	}
+	for i, vx := range this.PortDigests {
+		vy := that.PortDigests[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.AcceptsTicks != that.AcceptsTicks {
 		return false
 	}
@@ -839,6 +862,15 @@ func (this *Update) EqualVT(that *Update) bool {
 	}
 	if this.CheckUnderlay != that.CheckUnderlay {
 		return false
+	}
+	if len(this.KeptPortBuckets) != len(that.KeptPortBuckets) {
+		return false
+	}
+	for i, vx := range this.KeptPortBuckets {
+		vy := that.KeptPortBuckets[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1379,6 +1411,29 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.PortDigests) > 0 {
+		for iNdEx := len(m.PortDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PortDigests[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PortDigests)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc2
+	}
+	if m.AcceptsKeptPorts {
+		i--
+		if m.AcceptsKeptPorts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.AcceptsLargeUpdates {
 		i--
 		if m.AcceptsLargeUpdates {
@@ -1624,6 +1679,21 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.KeptPortBuckets) > 0 {
+		for iNdEx := len(m.KeptPortBuckets) - 1; iNdEx >= 0; iNdEx-- {
+			i--
+			if m.KeptPortBuckets[iNdEx] {
+				dAtA[i] = 1
+			} else {
+				dAtA[i] = 0
+			}
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeptPortBuckets)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.CheckUnderlay {
 		i--
@@ -2406,6 +2476,12 @@ func (m *Hello) SizeVT() (n int) {
 	if m.AcceptsLargeUpdates {
 		n += 3
 	}
+	if m.AcceptsKeptPorts {
+		n += 3
+	}
+	if len(m.PortDigests) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.PortDigests)*8)) + len(m.PortDigests)*8
+	}
 	if m.AcceptsTicks {
 		n += 3
 	}
@@ -2563,6 +2639,9 @@ func (m *Update) SizeVT() (n int) {
 	}
 	if m.CheckUnderlay {
 		n += 3
+	}
+	if len(m.KeptPortBuckets) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.KeptPortBuckets))) + len(m.KeptPortBuckets)*1
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3745,6 +3824,78 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.AcceptsLargeUpdates = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsKeptPorts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsKeptPorts = bool(v != 0)
+		case 24:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.PortDigests = append(m.PortDigests, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.PortDigests) == 0 {
+					m.PortDigests = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.PortDigests = append(m.PortDigests, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PortDigests", wireType)
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsTicks", wireType)
@@ -4927,6 +5078,76 @@ func (m *Update) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.CheckUnderlay = bool(v != 0)
+		case 32:
+			if wireType == 0 {
+				var v int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.KeptPortBuckets = append(m.KeptPortBuckets, bool(v != 0))
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen
+				if elementCount != 0 && len(m.KeptPortBuckets) == 0 {
+					m.KeptPortBuckets = make([]bool, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.KeptPortBuckets = append(m.KeptPortBuckets, bool(v != 0))
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptPortBuckets", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
