@@ -1,16 +1,17 @@
 package catalog
 
 import (
-	"cmp"
+	"math"
 	"net/netip"
 	"slices"
 	"sync"
 
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
 )
 
 const (
-	// maxHostReleaseCount bounds the releases of one tenant and host. One release of every address replaces the others.
+	// maxHostReleaseCount bounds the releases of one tenant, host and kind. One release of every address replaces the others.
 	maxHostReleaseCount = 1024
 	// maxUnprunedReleaseCount bounds the releases between two calls of Prune, for users of a Shard that make none.
 	maxUnprunedReleaseCount = 1 << 20
@@ -19,7 +20,7 @@ const (
 // AddressRelease says that a host delivers an address to a port until it applies Version.
 type AddressRelease struct {
 	TenantID, Version, PortID, HostID uint64
-	// Index is a log index that includes Version. It is 0 until Prune sets it.
+	// Index is a log index that includes Version. It is 0 until AssignIndex sets it.
 	Index uint64
 	// Address is invalid if the release stands for every address.
 	Address netip.Addr
@@ -27,11 +28,14 @@ type AddressRelease struct {
 	IsDeparture bool
 }
 
-// AddressReleases lists the releases that their hosts may not have applied. It is not part of a snapshot, and never
-// affects the result of a write. It is safe for concurrent use, with one caller of Prune.
+// AddressReleases lists the releases that their hosts may not have applied. The list may differ between replicas, and never
+// affects the result of a write. It is safe for concurrent use.
 type AddressReleases struct {
+	// rewriteMutex is held while list is replaced, so that only additions happen meanwhile.
+	rewriteMutex sync.Mutex
+
 	mutex sync.Mutex
-	// list is in the order of the writes. Its elements are immutable, and the first prunedCount have an Index.
+	// list is in the order of the writes. An element with an Index is immutable. Prune has seen the first prunedCount.
 	list        []AddressRelease
 	prunedCount int
 }
@@ -54,26 +58,86 @@ func (r *AddressReleases) Capture() []AddressRelease {
 	return slices.Clip(r.list)
 }
 
-// Prune removes those of captured for which isSettled returns true. captured is a result of Capture at logIndex, since
-// the previous Prune.
-func (r *AddressReleases) Prune(captured []AddressRelease, logIndex uint64, isSettled func(hostID, index uint64) bool) {
-	var remaining []AddressRelease
-	counts := map[[2]uint64]int{}
-	for _, release := range slices.Backward(captured) {
-		release.Index = cmp.Or(release.Index, logIndex)
-		key := [2]uint64{release.TenantID, release.HostID}
-		if counts[key] > maxHostReleaseCount || isSettled(release.HostID, release.Index) {
-			continue
-		}
-		if counts[key]++; counts[key] > maxHostReleaseCount {
-			release.Address, release.IsDeparture = netip.Addr{}, false
-		}
-		remaining = append(remaining, release)
-	}
-	slices.Reverse(remaining)
+// AssignIndex sets the Index of the last write's releases. The caller prevents a Capture between that write and this call.
+func (r *AddressReleases) AssignIndex(logIndex uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.list, r.prunedCount = append(remaining, r.list[len(captured):]...), len(remaining)
+	for i := len(r.list) - 1; i >= r.prunedCount && r.list[i].Index == 0; i-- {
+		r.list[i].Index = logIndex
+	}
+}
+
+// Load adds releases of a snapshot, before the first write.
+func (r *AddressReleases) Load(releases []AddressRelease) {
+	r.rewriteList(math.MaxUint64, func(loaded []AddressRelease) []AddressRelease { return append(loaded, releases...) })
+}
+
+// LimitIndexes lowers every Index to maxIndex, at the start of an epoch.
+func (r *AddressReleases) LimitIndexes(maxIndex uint64) {
+	r.rewriteList(math.MaxUint64, func(releases []AddressRelease) []AddressRelease {
+		releases = slices.Clone(releases)
+		for i := range releases {
+			releases[i].Index = min(releases[i].Index, maxIndex)
+		}
+		return releases
+	})
+}
+
+// Prune removes the releases up to maxIndex for which isSettled returns true. It does not block writes meanwhile.
+func (r *AddressReleases) Prune(maxIndex uint64, isSettled func(AddressRelease) bool) {
+	r.rewriteList(maxIndex, func(releases []AddressRelease) (remaining []AddressRelease) {
+		counts := map[AddressRelease]int{}
+		for _, release := range slices.Backward(releases) {
+			key := AddressRelease{TenantID: release.TenantID, HostID: release.HostID, IsDeparture: release.IsDeparture}
+			if counts[key] > maxHostReleaseCount || isSettled(release) {
+				continue
+			}
+			if counts[key]++; counts[key] > maxHostReleaseCount {
+				release.Address = netip.Addr{}
+			}
+			remaining = append(remaining, release)
+		}
+		slices.Reverse(remaining)
+		return remaining
+	})
+}
+
+// rewriteList replaces the releases up to maxIndex with the result of rewrite, which must not modify them.
+func (r *AddressReleases) rewriteList(maxIndex uint64, rewrite func([]AddressRelease) []AddressRelease) {
+	r.rewriteMutex.Lock()
+	defer r.rewriteMutex.Unlock()
+	r.mutex.Lock()
+	count := len(r.list)
+	for count > 0 && (r.list[count-1].Index > maxIndex || count > r.prunedCount && r.list[count-1].Index == 0) {
+		count--
+	}
+	captured := r.list[:count]
+	r.mutex.Unlock()
+	rewritten := rewrite(captured)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.list, r.prunedCount = append(rewritten, r.list[count:]...), len(rewritten)
+}
+
+func encodeReleases(releases []AddressRelease) (messages []*statev1.AddressRelease) {
+	for _, release := range releases {
+		messages = append(messages, &statev1.AddressRelease{
+			TenantId: release.TenantID, Version: release.Version, PortId: release.PortID, HostId: release.HostID,
+			Index: release.Index, Address: release.Address.AsSlice(), IsDeparture: release.IsDeparture,
+		})
+	}
+	return messages
+}
+
+func decodeReleases(messages []*statev1.AddressRelease) (releases []AddressRelease) {
+	for _, message := range messages {
+		address, _ := netip.AddrFromSlice(message.Address) // An invalid one stands for every address.
+		releases = append(releases, AddressRelease{
+			TenantID: message.TenantId, Version: message.Version, PortID: message.PortId, HostID: message.HostId,
+			Index: message.Index, Address: address, IsDeparture: message.IsDeparture,
+		})
+	}
+	return releases
 }
 
 // recordReleases notes that port leaves its host, or else that its addresses are replaced.

@@ -18,13 +18,3 @@ func TestGrowthBeforeFinalizationReservesTheBroadcastAddress(t *testing.T) {
 	addresses := createPort(t, shard, "newer").Addresses
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, addresses, "10.0.0.3") })
 }
-
-// A wait for a port that reuses the address then ignores the former owner's host.
-func TestKnownIssueSnapshotForgetsAnAddressRelease(t *testing.T) {
-	shard := newTestShard(t, "10.0.0.0/24")
-	mustWrite(t, shard, `{"create_port": {"name": "older", "host": "host-1"}}`)
-	mustWrite(t, shard, `{"update_port": {"name": "older", "addresses": ["10.0.0.20"]}}`)
-	require.Len(t, shard.GetAddressReleases().Capture(), 1)
-	releases := loadChunks(t, shard.Capture().Chunks(), NewLoader(1)).GetAddressReleases().Capture()
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Len(t, releases, 1) })
-}

@@ -22,6 +22,7 @@ type Snapshot struct {
 	epoch    uint64
 	// isDeleted has the tenants whose entries in names are left out.
 	isDeleted map[uint64]bool
+	releases  []AddressRelease
 }
 
 // Capture returns the current state, at the cost of model.Shard.Capture.
@@ -30,7 +31,9 @@ func (s *Shard) Capture() *Snapshot {
 	for _, tenantID := range s.deletedTenantIDs {
 		isDeleted[tenantID] = true
 	}
-	return &Snapshot{s.replica.Capture(), s.names.capture(), slices.Collect(maps.Values(s.settings)), s.epoch, isDeleted}
+	return &Snapshot{
+		s.replica.Capture(), s.names.capture(), slices.Collect(maps.Values(s.settings)), s.epoch, isDeleted, s.addressReleases.Capture(),
+	}
 }
 
 // Chunks iterates over encoded statev1.CatalogChunk messages, which the caller
@@ -47,6 +50,11 @@ func (s *Snapshot) Chunks() iter.Seq2[[]byte, error] {
 		}
 		for settings := range slices.Chunk(s.settings, entriesPerChunk) {
 			if !yield((&statev1.CatalogChunk{Settings: settings}).MarshalVT()) {
+				return
+			}
+		}
+		for releases := range slices.Chunk(s.releases, entriesPerChunk) {
+			if !yield((&statev1.CatalogChunk{AddressReleases: encodeReleases(releases)}).MarshalVT()) {
 				return
 			}
 		}
@@ -101,6 +109,7 @@ func (l *Loader) Load(encoded []byte) error {
 	for _, settings := range chunk.Settings {
 		l.shard.settings[settings.TenantId] = settings
 	}
+	l.shard.addressReleases.Load(decodeReleases(chunk.AddressReleases))
 	for _, name := range chunk.Names {
 		l.shard.names.insert(nameEntry{scope(name.Scope), name.Id, name.Name})
 	}

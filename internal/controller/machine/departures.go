@@ -11,7 +11,11 @@ import (
 )
 
 // departure says that a port of the tenant left the host at a log index.
-type departure struct{ tenantID, hostID, index uint64 }
+type departure struct {
+	tenantID, hostID, index uint64
+	// firstIndex is at most that of the earliest unsettled departure that this one has replaced.
+	firstIndex uint64
+}
 
 // Departures lists the hosts that lost a port and may not know it yet, which a
 // wait for a version must still count. The list may differ between replicas, and
@@ -30,7 +34,7 @@ func (d *Departures) add(tenantID, index uint64, hostIDs ...uint64) {
 	defer d.mutex.Unlock()
 	d.list = slices.Grow(d.list, len(hostIDs))
 	for _, hostID := range hostIDs {
-		d.list = append(d.list, departure{tenantID, hostID, index})
+		d.list = append(d.list, departure{tenantID, hostID, index, index})
 	}
 }
 
@@ -79,11 +83,16 @@ func (d *Departures) removeMatching(isSettled func(departure) bool) {
 	defer d.rewriteMutex.Unlock()
 	captured := d.capture()
 	var remaining []departure
-	isListed := map[[2]uint64]bool{}
+	remainingIndexes := map[[2]uint64]int{}
 	for _, listed := range slices.Backward(captured) {
-		if key := [2]uint64{listed.tenantID, listed.hostID}; !isListed[key] && !isSettled(listed) {
+		key := [2]uint64{listed.tenantID, listed.hostID}
+		switch index, isListed := remainingIndexes[key]; {
+		case isSettled(listed):
+		case isListed:
+			remaining[index].firstIndex = listed.firstIndex
+		default:
+			remainingIndexes[key] = len(remaining)
 			remaining = append(remaining, listed)
-			isListed[key] = true
 		}
 	}
 	slices.Reverse(remaining)
@@ -133,6 +142,7 @@ func (d *Departures) replace(departures []departure, maxIndex uint64) {
 	departures = slices.Clone(departures)
 	for i := range departures {
 		departures[i].index = min(departures[i].index, maxIndex)
+		departures[i].firstIndex = 0
 	}
 	d.rewriteMutex.Lock()
 	defer d.rewriteMutex.Unlock()
@@ -152,7 +162,7 @@ func encodeDepartures(departures []departure) (messages []*commandv1.Departure) 
 
 func decodeDepartures(messages []*commandv1.Departure) (departures []departure) {
 	for _, message := range messages {
-		departures = append(departures, departure{message.GetTenantId(), message.GetHostId(), message.GetIndex()})
+		departures = append(departures, departure{message.GetTenantId(), message.GetHostId(), message.GetIndex(), 0})
 	}
 	return departures
 }

@@ -275,6 +275,7 @@ func (t *Tenants) executeWrite(
 	}
 	t.recentVersions.add(result.TenantID, result.Version, entry.Index)
 	t.Departures.add(result.TenantID, entry.Index, result.LeftHostIDs...)
+	t.catalog.GetAddressReleases().AssignIndex(entry.Index)
 	if result.Change.GetDeleteTenant() {
 		t.summaries.Load().Delete(request.GetTenant())
 		if !t.isFreeingMemory {
@@ -342,7 +343,7 @@ func (t *Tenants) StartEpoch(position raftnode.Position) {
 	t.requiredRegistryIndex = 0
 	t.barriers = barrierList{}
 	t.recentVersions = RecentVersions{}
-	t.Departures.replace(t.Departures.capture(), position.Index)
+	t.replaceDepartures(t.Departures.capture(), position.Index)
 	t.resetPosition(position)
 }
 
@@ -386,7 +387,7 @@ func (t *Tenants) Restore(position raftnode.Position, snapshot io.Reader) error 
 	defer t.mutex.Unlock()
 	t.catalog = restored
 	t.recentVersions = RecentVersions{}
-	t.Departures.replace(decodeDepartures(loaded.GetDepartures()), position.Index)
+	t.replaceDepartures(decodeDepartures(loaded.GetDepartures()), position.Index)
 	t.requiredRegistryIndex = loaded.GetHeader().GetRequiredRegistryIndex()
 	t.barriers = barrierList{loaded.GetHeader().GetBarrierRegistryIndex(), loaded.GetHeader().GetRecentBarriers()}
 	t.epochCounter = loaded.GetHeader().GetEpochCounter()

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -9,16 +8,14 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
-	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
-	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
 )
 
 // formerOwners describes the hosts on which other ports had the addresses of a wait's named ports.
 type formerOwners struct {
-	// unrelatedHostIDs has the hosts whose known departures all concern other addresses.
-	unrelatedHostIDs hostSet
+	// departedHostIDs has the hosts that such a port has left.
+	departedHostIDs hostSet
 	// updateTargets has the version at which a port that stayed on its host released an address, by host ID.
 	updateTargets map[uint64]versionTarget
 }
@@ -31,7 +28,7 @@ func findFormerOwners(state machine.TenantState, target versionTarget, portNames
 			portIDs[address] = port.GetId()
 		}
 	}
-	owners, relatedHostIDs := formerOwners{hostSet{}, map[uint64]versionTarget{}}, hostSet{}
+	owners := formerOwners{hostSet{}, map[uint64]versionTarget{}}
 	for _, release := range state.Catalog.GetAddressReleases().Capture() {
 		if release.TenantID != target.tenantID {
 			continue
@@ -40,19 +37,13 @@ func findFormerOwners(state machine.TenantState, target versionTarget, portNames
 		isRelated := (portID != 0 && portID != release.PortID || !release.Address.IsValid()) && release.Version <= target.version
 		switch {
 		case release.IsDeparture && isRelated:
-			relatedHostIDs.add(release.HostID)
-		case release.IsDeparture:
-			owners.unrelatedHostIDs.add(release.HostID)
+			owners.departedHostIDs.add(release.HostID)
 		case isRelated && release.Version > owners.updateTargets[release.HostID].version:
 			released := target
 			released.version = release.Version
-			released.index = state.RecentVersions.FindIndex(target.tenantID, release.Version, target.index)
-			released.index = min(released.index, cmp.Or(release.Index, target.index))
+			released.index = release.Index
 			owners.updateTargets[release.HostID] = released
 		}
-	}
-	for hostID := range relatedHostIDs {
-		delete(owners.unrelatedHostIDs, hostID)
 	}
 	return owners
 }
@@ -62,15 +53,8 @@ func (v *versionWaiter) pruneAddressReleases(ctx context.Context) {
 	for notify.Sleep(ctx, departurePruneInterval) == nil {
 		getCheck := sync.OnceValue(func() settlementCheck { return v.newSettlementCheck(ctx) })
 		for _, tenants := range v.shards.tenantShards[1:] {
-			var releases *catalog.AddressReleases
-			var captured []catalog.AddressRelease
-			var position raftnode.Position
-			tenants.Read(func(state machine.TenantState) {
-				releases, position = state.Catalog.GetAddressReleases(), state.Position
-				captured = releases.Capture()
-			})
-			releases.Prune(captured, position.Index, func(hostID, index uint64) bool {
-				return getCheck()(hostID, tenants.index, position.Epoch, index) || v.hasHostStopped(hostID)
+			tenants.PruneAddressReleases(func(hostID, epoch, index uint64) bool {
+				return getCheck()(hostID, tenants.index, epoch, index) || v.hasHostStopped(hostID)
 			})
 		}
 	}
@@ -100,7 +84,8 @@ func (v *versionWaiter) waitForFormerOwners(
 
 func (v *versionWaiter) listPendingFormerOwners(wait *versionWait, owners formerOwners) []uint64 {
 	departedIDs := v.shards.tenantShards[model.ShardOfID(wait.tenantID)].Departures.ListHosts(wait.tenantID)
-	pendingIDs, _, _ := v.claims.listPending(slices.DeleteFunc(departedIDs, owners.unrelatedHostIDs.contains), wait.versionTarget)
+	departedIDs = slices.DeleteFunc(departedIDs, func(hostID uint64) bool { return !owners.departedHostIDs.contains(hostID) })
+	pendingIDs, _, _ := v.claims.listPending(departedIDs, wait.versionTarget)
 	for hostID, target := range owners.updateTargets {
 		if ids, _, _ := v.claims.listPending([]uint64{hostID}, target); len(ids) > 0 {
 			pendingIDs = append(pendingIDs, hostID)

@@ -1226,9 +1226,11 @@ type CatalogChunk struct {
 	// In the last chunk: the total over all chunks.
 	NameCount uint64 `protobuf:"varint,5,opt,name=name_count,json=nameCount,proto3" json:"name_count,omitempty"`
 	// In the last chunk: the most recent epoch.
-	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Release a2b6ac0 skips them.
+	AddressReleases []*AddressRelease `protobuf:"bytes,7,rep,name=address_releases,json=addressReleases,proto3" json:"address_releases,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CatalogChunk) Reset() {
@@ -1303,6 +1305,109 @@ func (x *CatalogChunk) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *CatalogChunk) GetAddressReleases() []*AddressRelease {
+	if x != nil {
+		return x.AddressReleases
+	}
+	return nil
+}
+
+// AddressRelease says that a host delivers an address to a port until it applies a version.
+type AddressRelease struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Version  uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	PortId   uint64                 `protobuf:"varint,3,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
+	HostId   uint64                 `protobuf:"varint,4,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	// A log index that includes the version.
+	Index uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	// Empty if the release stands for every address.
+	Address []byte `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
+	// False if the port stayed on the host.
+	IsDeparture   bool `protobuf:"varint,7,opt,name=is_departure,json=isDeparture,proto3" json:"is_departure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddressRelease) Reset() {
+	*x = AddressRelease{}
+	mi := &file_fathom_state_v1_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddressRelease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddressRelease) ProtoMessage() {}
+
+func (x *AddressRelease) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_state_v1_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddressRelease.ProtoReflect.Descriptor instead.
+func (*AddressRelease) Descriptor() ([]byte, []int) {
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AddressRelease) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *AddressRelease) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AddressRelease) GetPortId() uint64 {
+	if x != nil {
+		return x.PortId
+	}
+	return 0
+}
+
+func (x *AddressRelease) GetHostId() uint64 {
+	if x != nil {
+		return x.HostId
+	}
+	return 0
+}
+
+func (x *AddressRelease) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *AddressRelease) GetAddress() []byte {
+	if x != nil {
+		return x.Address
+	}
+	return nil
+}
+
+func (x *AddressRelease) GetIsDeparture() bool {
+	if x != nil {
+		return x.IsDeparture
+	}
+	return false
+}
+
 // The name of a tenant, a resource or a tag.
 type Name struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1316,7 +1421,7 @@ type Name struct {
 
 func (x *Name) Reset() {
 	*x = Name{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[15]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1433,7 @@ func (x *Name) String() string {
 func (*Name) ProtoMessage() {}
 
 func (x *Name) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[15]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1446,7 @@ func (x *Name) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Name.ProtoReflect.Descriptor instead.
 func (*Name) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Name) GetScope() uint64 {
@@ -1383,7 +1488,7 @@ type TenantSettings struct {
 
 func (x *TenantSettings) Reset() {
 	*x = TenantSettings{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[16]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1500,7 @@ func (x *TenantSettings) String() string {
 func (*TenantSettings) ProtoMessage() {}
 
 func (x *TenantSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[16]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1513,7 @@ func (x *TenantSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantSettings.ProtoReflect.Descriptor instead.
 func (*TenantSettings) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TenantSettings) GetTenantId() uint64 {
@@ -1478,7 +1583,7 @@ type VersionGap struct {
 
 func (x *VersionGap) Reset() {
 	*x = VersionGap{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[17]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1595,7 @@ func (x *VersionGap) String() string {
 func (*VersionGap) ProtoMessage() {}
 
 func (x *VersionGap) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[17]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1608,7 @@ func (x *VersionGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionGap.ProtoReflect.Descriptor instead.
 func (*VersionGap) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VersionGap) GetAfter() uint64 {
@@ -1623,7 +1728,7 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x1f.fathom.state.v1.SnapshotHeaderR\x06header\x12>\n" +
 	"\vpacket_keys\x18\x02 \x01(\v2\x1d.fathom.state.v1.PacketKeySetR\n" +
 	"packetKeys\x12+\n" +
-	"\x05hosts\x18\x03 \x03(\v2\x15.fathom.state.v1.HostR\x05hosts\"\xe6\x01\n" +
+	"\x05hosts\x18\x03 \x03(\v2\x15.fathom.state.v1.HostR\x05hosts\"\xb2\x02\n" +
 	"\fCatalogChunk\x12#\n" +
 	"\rreplica_chunk\x18\x01 \x01(\fR\freplicaChunk\x12+\n" +
 	"\x05names\x18\x02 \x03(\v2\x15.fathom.state.v1.NameR\x05names\x12;\n" +
@@ -1631,7 +1736,16 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\bR\x04last\x12\x1d\n" +
 	"\n" +
 	"name_count\x18\x05 \x01(\x04R\tnameCount\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"@\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12J\n" +
+	"\x10address_releases\x18\a \x03(\v2\x1f.fathom.state.v1.AddressReleaseR\x0faddressReleases\"\xcc\x01\n" +
+	"\x0eAddressRelease\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
+	"\aport_id\x18\x03 \x01(\x04R\x06portId\x12\x17\n" +
+	"\ahost_id\x18\x04 \x01(\x04R\x06hostId\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x18\n" +
+	"\aaddress\x18\x06 \x01(\fR\aaddress\x12!\n" +
+	"\fis_departure\x18\a \x01(\bR\visDeparture\"@\n" +
 	"\x04Name\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\x04R\x05scope\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -1666,7 +1780,7 @@ func file_fathom_state_v1_state_proto_rawDescGZIP() []byte {
 	return file_fathom_state_v1_state_proto_rawDescData
 }
 
-var file_fathom_state_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_fathom_state_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_fathom_state_v1_state_proto_goTypes = []any{
 	(*Change)(nil),         // 0: fathom.state.v1.Change
 	(*Mutation)(nil),       // 1: fathom.state.v1.Mutation
@@ -1683,10 +1797,11 @@ var file_fathom_state_v1_state_proto_goTypes = []any{
 	(*PacketKey)(nil),      // 12: fathom.state.v1.PacketKey
 	(*RegistryChunk)(nil),  // 13: fathom.state.v1.RegistryChunk
 	(*CatalogChunk)(nil),   // 14: fathom.state.v1.CatalogChunk
-	(*Name)(nil),           // 15: fathom.state.v1.Name
-	(*TenantSettings)(nil), // 16: fathom.state.v1.TenantSettings
-	(*VersionGap)(nil),     // 17: fathom.state.v1.VersionGap
-	(*v1.Policy)(nil),      // 18: fathom.certificate.v1.Policy
+	(*AddressRelease)(nil), // 15: fathom.state.v1.AddressRelease
+	(*Name)(nil),           // 16: fathom.state.v1.Name
+	(*TenantSettings)(nil), // 17: fathom.state.v1.TenantSettings
+	(*VersionGap)(nil),     // 18: fathom.state.v1.VersionGap
+	(*v1.Policy)(nil),      // 19: fathom.certificate.v1.Policy
 }
 var file_fathom_state_v1_state_proto_depIdxs = []int32{
 	1,  // 0: fathom.state.v1.Change.mutations:type_name -> fathom.state.v1.Mutation
@@ -1702,18 +1817,19 @@ var file_fathom_state_v1_state_proto_depIdxs = []int32{
 	10, // 10: fathom.state.v1.RegistryChange.put_hosts:type_name -> fathom.state.v1.Host
 	11, // 11: fathom.state.v1.RegistryChange.packet_keys:type_name -> fathom.state.v1.PacketKeySet
 	12, // 12: fathom.state.v1.PacketKeySet.keys:type_name -> fathom.state.v1.PacketKey
-	18, // 13: fathom.state.v1.PacketKeySet.certificate_policy:type_name -> fathom.certificate.v1.Policy
+	19, // 13: fathom.state.v1.PacketKeySet.certificate_policy:type_name -> fathom.certificate.v1.Policy
 	7,  // 14: fathom.state.v1.RegistryChunk.header:type_name -> fathom.state.v1.SnapshotHeader
 	11, // 15: fathom.state.v1.RegistryChunk.packet_keys:type_name -> fathom.state.v1.PacketKeySet
 	10, // 16: fathom.state.v1.RegistryChunk.hosts:type_name -> fathom.state.v1.Host
-	15, // 17: fathom.state.v1.CatalogChunk.names:type_name -> fathom.state.v1.Name
-	16, // 18: fathom.state.v1.CatalogChunk.settings:type_name -> fathom.state.v1.TenantSettings
-	17, // 19: fathom.state.v1.TenantSettings.version_gaps:type_name -> fathom.state.v1.VersionGap
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	16, // 17: fathom.state.v1.CatalogChunk.names:type_name -> fathom.state.v1.Name
+	17, // 18: fathom.state.v1.CatalogChunk.settings:type_name -> fathom.state.v1.TenantSettings
+	15, // 19: fathom.state.v1.CatalogChunk.address_releases:type_name -> fathom.state.v1.AddressRelease
+	18, // 20: fathom.state.v1.TenantSettings.version_gaps:type_name -> fathom.state.v1.VersionGap
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_fathom_state_v1_state_proto_init() }
@@ -1735,7 +1851,7 @@ func file_fathom_state_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_state_v1_state_proto_rawDesc), len(file_fathom_state_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
