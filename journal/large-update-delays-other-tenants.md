@@ -16,5 +16,4 @@ tenant's deletion that followed such a change, and so could confirm it early (`T
 
 **Cost.** None on other hosts.
 
-**Open.** A new session, and a frontend's snapshot, still send the whole slice in one update.
-Splitting that needs a change to the protocol, which was not tried. `TestKnownIssueNewSessionOfACrowdedHostGetsOneLargeUpdate` is expected to fail.
+A [new session](crowded-host-new-session.md) had the same effect.
