@@ -40,10 +40,18 @@ counts as `misdirected`. No wait knows a discarded host, so that one stops up to
 ## Impossible: a host that reaches no server
 
 It must keep forwarding without a time limit, so it can hold no lease. The servers receive from it exactly what they receive from a dead host, which is nothing.
-So a wait either counts both for ever, or neither once the operator has said that the host is gone. Only packets among fenced hosts are affected.
+So a wait either counts both for ever, or neither once the operator has said that the host is gone. Only its direct flows are affected, and only with hosts that have no frontend either.
 `TestKnownIssueIsolatedHostRunsADeletedPortAfterItsFence` is expected to fail.
 
-## Open: a host that first reaches a gateway after a key rotation
+## A host that first reaches a gateway after a key rotation
 
-A model testing the fix found that its queries are no longer authentic, so it keeps its direct rules. Gateways would have to keep retired keys for these
-queries, which was not tried. `TestKnownIssueHostWithARetiredKeyDoesNotLearnOfItsFence` is expected to fail.
+A model testing the fix found that its queries were no longer authentic, so it kept its direct rules.
+
+**Fix.** The query carries its own answer, which the host has sealed. A gateway authenticates neither, and sends that body back if the host is fenced. Keeping retired
+keys in the gateways was rejected, because a restarted gateway has none. The answer is half as long as the query and is never a query, so it amplifies nothing and
+cannot loop.
+
+**Tests.** `TestHostWithARetiredKeyLearnsOfItsFence`, `TestFenceQueryReturnsNothingButAnAnswer`.
+
+**Cost.** Anyone in the underlay can ask whether a host ID is fenced. Anyone who can read a host's query can answer it, which sends that host's packets through the
+gateways until it has a frontend again.

@@ -30,10 +30,14 @@ type Registry struct {
 	hosts                slab[Host]
 	hostsByID            hashIndex
 	packetKeys           *statev1.PacketKeySet
+	// fencedHostIDs is derived from hosts. It is small, so a lookup for each packet stays in the CPU cache.
+	fencedHostIDs map[uint64]bool
 }
 
 // NewRegistry returns a registry without hosts or keys.
-func NewRegistry() *Registry { return &Registry{nextCounter: 1, packetKeys: &statev1.PacketKeySet{}} }
+func NewRegistry() *Registry {
+	return &Registry{nextCounter: 1, packetKeys: &statev1.PacketKeySet{}, fencedHostIDs: map[uint64]bool{}}
+}
 
 // Version returns the version of the last applied change.
 func (r *Registry) Version() uint64 { return r.version }
@@ -54,6 +58,9 @@ func (r *Registry) Host(id uint64) (Host, bool) {
 	}
 	return Host{}, false
 }
+
+// IsFenced reports whether the host with this ID exists and is fenced.
+func (r *Registry) IsFenced(id uint64) bool { return len(r.fencedHostIDs) > 0 && r.fencedHostIDs[id] }
 
 // Hosts iterates over the hosts in no particular order.
 func (r *Registry) Hosts() iter.Seq[Host] { return iterateHosts(r.hosts.pages) }
@@ -98,6 +105,7 @@ func (r *Registry) Apply(change *statev1.RegistryChange) error {
 		if slot := r.findHost(id); slot != 0 {
 			r.hostsByID.remove(hashID(id), slot)
 			r.hosts.release(slot)
+			delete(r.fencedHostIDs, id)
 		}
 	}
 	if change.PacketKeys != nil {
@@ -123,6 +131,11 @@ func (r *Registry) putHosts(messages []*statev1.Host) error {
 			r.hostsByID.insert(hashID(host.ID), slot)
 		}
 		*r.hosts.edit(slot) = host
+		if host.Fenced {
+			r.fencedHostIDs[host.ID] = true
+		} else {
+			delete(r.fencedHostIDs, host.ID)
+		}
 		r.nextCounter = max(r.nextCounter, CounterOfID(host.ID)+1)
 	}
 	return nil

@@ -24,8 +24,11 @@ func makeServicePair(traffic policy.Traffic) servicePair {
 }
 
 // checkCoverage returns true if the permissions of rule are exact for traffic. Otherwise it asks the frontend to widen
-// the rule.
+// the rule. No rule of a fenced host is exact, in either direction.
 func (h *hostTables) checkCoverage(now Time, rule *directRule, traffic policy.Traffic) bool {
+	if h.isReportedFenced {
+		return false
+	}
 	rule.services = makeServicePair(traffic)
 	if len(rule.coverage) == 0 || rule.coverage.Contains(traffic.Service) && rule.coverage.Contains(traffic.Opening) {
 		return true

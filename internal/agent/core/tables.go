@@ -21,6 +21,8 @@ type hostTables struct {
 	settings   *sessionv1.Settings
 	// isReportedFenced is true from a gateway's ControlFenceAnswer until a current frontend is heard.
 	isReportedFenced bool
+	// fenceCodec seals the answer that a ControlFenceQuery carries.
+	fenceCodec geneve.Codec
 
 	counters Counters
 	report   pendingReport

@@ -9,7 +9,7 @@ import (
 	"fathom.example/fathom/internal/network/packet"
 )
 
-// handleControl handles an authenticated control message.
+// handleControl handles a control message that authenticate has accepted.
 func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram *packet.Datagram) {
 	switch header.Control {
 	case geneve.ControlGatewayProbe:
@@ -24,7 +24,7 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 	case geneve.ControlPortQuery:
 		f.answerPortQuery(header, datagram)
 	case geneve.ControlFenceQuery:
-		f.answerFenceQuery(header, datagram)
+		f.answerFenceQuery(datagram)
 	case geneve.ControlHostReply:
 		f.gateway.hosts.recordAnswer(now, datagram.Source, header.GatewayToken)
 	case geneve.ControlDetour:
@@ -52,16 +52,22 @@ func (f *Forwarder) answerPortQuery(header *geneve.Header, datagram *packet.Data
 	}
 }
 
-// answerFenceQuery answers only a host that is fenced or deleted.
-func (f *Forwarder) answerFenceQuery(header *geneve.Header, datagram *packet.Datagram) {
-	hostID := header.Version
+// answerFenceQuery sends back the answer in the body, if its host is fenced or deleted. The query is not authenticated, so
+// no other body may be sent: it could be a query for the next gateway.
+func (f *Forwarder) answerFenceQuery(datagram *packet.Datagram) {
+	var answer geneve.Header
+	body := datagram.Data[geneve.HeaderLength:]
+	if len(body) != geneve.HeaderLength || answer.Decode(body) != nil || answer.Control != geneve.ControlFenceAnswer {
+		f.drops.add(0, packet.DropMalformed)
+		return
+	}
 	f.gateway.config.StateReadLock.Lock()
 	registry := f.gateway.config.State.Registry
-	host, _ := registry.Host(hostID)
-	isFenced := host.Fenced || registry.IsDeleted(hostID)
+	isFenced := registry.IsFenced(answer.Version) || registry.IsDeleted(answer.Version)
 	f.gateway.config.StateReadLock.Unlock()
-	if isFenced {
-		f.sendAnswer(*header, geneve.ControlFenceAnswer, datagram.Source, nil)
+	if isFenced && f.gateway.isServing.Load() {
+		f.output.Send(datagram.Source, body)
+		f.Counters.Answered.Add(1)
 	}
 }
 

@@ -63,7 +63,7 @@ func decide(state *model.State, r *request) verdict {
 	}
 	path := policy.Resolve(tenant, r.source.PortID, r.sourceAddress, r.destinationAddress)
 	switch {
-	case path.Outcome != policy.UnknownSource && !isSourceBindingCurrent(&path, r):
+	case path.Outcome != policy.UnknownSource && (!isSourceBindingCurrent(&path, r) || state.Registry.IsFenced(path.Source.HostID())):
 		return verdict{dropReason: packet.DropSourceBinding}
 	case path.Outcome != policy.Resolved:
 		return verdict{dropReason: outcomeDropReasons[path.Outcome]}
@@ -73,7 +73,7 @@ func decide(state *model.State, r *request) verdict {
 		return verdict{dropReason: packet.DropFirewall, ruleID: decision.RuleID}
 	}
 	host, isRegistered := state.Registry.Host(path.Destination.HostID())
-	if !isRegistered {
+	if !isRegistered || host.Fenced {
 		return verdict{dropReason: packet.DropDestinationUnbound}
 	}
 	return verdict{

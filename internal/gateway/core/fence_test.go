@@ -5,12 +5,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"fathom.example/fathom/internal/gateway/gatewaytest"
 	"fathom.example/fathom/internal/network/geneve"
-	"fathom.example/fathom/test/knownissues"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 func newFenceQuery(hostID uint64) message {
-	return message{address: clientHost.UnderlayAddress, header: geneve.Header{Control: geneve.ControlFenceQuery, Version: hostID}}
+	return message{
+		address: clientHost.UnderlayAddress, header: geneve.Header{Control: geneve.ControlFenceQuery},
+		payload: gatewaytest.SealPacket(testRing, geneve.Header{Control: geneve.ControlFenceAnswer, Version: hostID}, nil),
+	}
 }
 
 func newFixtureWithFencedClient(t *testing.T) *fixture {
@@ -29,9 +33,29 @@ func TestOnlyAFencedHostsQueryIsAnswered(t *testing.T) {
 	require.Equal(t, clientHost.ID, answer.header.Version)
 }
 
-func TestKnownIssueHostWithARetiredKeyDoesNotLearnOfItsFence(t *testing.T) {
+func TestHostWithARetiredKeyLearnsOfItsFence(t *testing.T) {
 	f := newFixtureWithFencedClient(t)
 	f.SetKeys(2)
-	answers := f.receive(newFenceQuery(clientHost.ID))
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Len(t, answers, 1) })
+	answer := f.requireOne(f.receive(newFenceQuery(clientHost.ID), newFenceQuery(serverHost.ID)))
+	require.Equal(t, geneve.Header{Control: geneve.ControlFenceAnswer, Version: clientHost.ID}, answer.header)
+}
+
+func TestFenceQueryReturnsNothingButAnAnswer(t *testing.T) {
+	f := newFixtureWithFencedClient(t)
+	query := newFenceQuery(clientHost.ID)
+	for _, query.payload = range [][]byte{
+		nil, make([]byte, geneve.HeaderLength), append(query.payload, 0),
+		gatewaytest.SealPacket(testRing, geneve.Header{Control: geneve.ControlFenceQuery, Version: clientHost.ID}, nil),
+	} {
+		require.Empty(t, f.receive(query))
+	}
+}
+
+func TestGatewayForwardsNothingFromOrToAFencedHost(t *testing.T) {
+	require.Len(t, newFixture(t, 0).receive(newRequest(tenantID), newReply()), 2)
+	f := newFixtureWithFencedClient(t)
+	require.Empty(t, f.receive(newRequest(tenantID), newReply()))
+	require.Equal(t, map[packet.DropKey]uint64{
+		{TenantID: tenantID, Reason: packet.DropSourceBinding}: 1, {TenantID: tenantID, Reason: packet.DropDestinationUnbound}: 1,
+	}, f.getDropCounts())
 }
