@@ -66,6 +66,8 @@ type AppliedWrite struct {
 	Work    admission.WriteWork
 	// IsLocal reports whether this controller admitted the write.
 	IsLocal bool
+	// IsByOperator reports whether the write's token belongs to no tenant or host.
+	IsByOperator bool
 }
 
 // Tenants is the raftnode.StateMachine of one tenant shard.
@@ -205,7 +207,9 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 		result.Writes[index] = written
 		result.Costs[index] = work.ComputeCost()
 		if t.OnWrite != nil {
-			t.OnWrite(AppliedWrite{Tenant: request.GetTenant(), Summary: summary, Work: work, IsLocal: entry.IsLocal})
+			t.OnWrite(AppliedWrite{
+				Tenant: request.GetTenant(), Summary: summary, Work: work, IsLocal: entry.IsLocal, IsByOperator: write.GetTokenTenantId() == 0,
+			})
 		}
 	}
 	if barrier := command.GetHostBarrier(); barrier != nil {
