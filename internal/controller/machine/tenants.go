@@ -50,6 +50,8 @@ type TenantState struct {
 	RecentVersions *RecentVersions
 	// EpochCounter is above the counter of each ID from an earlier epoch, and of no other.
 	EpochCounter uint64
+
+	deletedTenants *deletedTenants
 }
 
 // TenantSummary is what admission control needs to know about a tenant.
@@ -82,6 +84,7 @@ type Tenants struct {
 	catalog               *catalog.Shard
 	requiredRegistryIndex uint64
 	barriers              barrierList
+	deletedTenants        deletedTenants
 	// epochCounter is that of commandv1.SnapshotHeader.
 	epochCounter uint64
 	// isFreeingMemory is set while freeDeletedTenants runs.
@@ -113,7 +116,7 @@ func (t *Tenants) Read(read func(TenantState)) {
 	defer t.mutex.RUnlock()
 	read(TenantState{
 		Catalog: t.catalog, Position: t.position, RegistryIndex: t.requiredRegistryIndex, RecentVersions: &t.recentVersions,
-		EpochCounter: max(t.epochCounter, t.position.Epoch),
+		EpochCounter: max(t.epochCounter, t.position.Epoch), deletedTenants: &t.deletedTenants,
 	})
 }
 
@@ -282,6 +285,7 @@ func (t *Tenants) executeWrite(
 	t.catalog.GetAddressReleases().AssignIndex(entry.Index)
 	if result.Change.GetDeleteTenant() {
 		t.summaries.Load().Delete(request.GetTenant())
+		t.deletedTenants.addTenant(result.TenantID)
 		if !t.isFreeingMemory {
 			t.isFreeingMemory = true
 			go t.freeDeletedTenants()
@@ -346,6 +350,7 @@ func (t *Tenants) StartEpoch(position raftnode.Position) {
 	// Indexes of the previous epoch say nothing about this one.
 	t.requiredRegistryIndex = 0
 	t.barriers = barrierList{}
+	t.deletedTenants = deletedTenants{}
 	t.recentVersions = RecentVersions{}
 	t.replaceDepartures(t.Departures.capture(), position.Index)
 	t.resetPosition(position)
@@ -356,7 +361,8 @@ func (t *Tenants) Snapshot() raftnode.SnapshotFunc {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	departures := t.Departures.capture()
-	listChunks := func() (chunks []*commandv1.SnapshotChunk) {
+	chunks := t.deletedTenants.encodeChunks(t.position.Epoch)
+	listChunks := func() []*commandv1.SnapshotChunk {
 		for part := range slices.Chunk(departures, recordsPerChunk) {
 			chunks = append(chunks, &commandv1.SnapshotChunk{Departures: encodeDepartures(part)})
 		}
@@ -390,6 +396,7 @@ func (t *Tenants) Restore(position raftnode.Position, snapshot io.Reader) error 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.catalog = restored
+	t.deletedTenants = decodeDeletedTenants(loaded, restored)
 	t.recentVersions = RecentVersions{}
 	t.replaceDepartures(decodeDepartures(loaded.GetDepartures()), position.Index)
 	t.requiredRegistryIndex = loaded.GetHeader().GetRequiredRegistryIndex()

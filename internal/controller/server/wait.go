@@ -160,7 +160,7 @@ func (w *versionWait) resolveTarget(state machine.TenantState, portNames []strin
 		// An epoch raises the versions to its own number. Whether the tenant of an earlier version
 		// was deleted or discarded is unknown.
 		return newTenantIDError(w.tenantID)
-	case tenant == nil && state.Catalog.Replica().IsDeleted(w.tenantID) && len(portNames) == 0:
+	case tenant == nil && state.IsTenantDeleted(w.tenantID) && len(portNames) == 0:
 		w.index = state.RecentVersions.FindIndex(w.tenantID, math.MaxUint64, state.Position.Index)
 		return nil
 	case tenant == nil:

@@ -1476,8 +1476,10 @@ type AuditLog struct {
 	NewerCount uint32 `protobuf:"varint,4,opt,name=newer_count,json=newerCount,proto3" json:"newer_count,omitempty"`
 	// The only field in a snapshot of the system shard. Earlier releases skip it here; in a chunk they would refuse it.
 	RevocationLedger *RevocationLedger `protobuf:"bytes,5,opt,name=revocation_ledger,json=revocationLedger,proto3" json:"revocation_ledger,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Tenant shards. It is here for the same reason.
+	DeletedTenants *DeletedTenants `protobuf:"bytes,70,opt,name=deleted_tenants,json=deletedTenants,proto3" json:"deleted_tenants,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AuditLog) Reset() {
@@ -1545,6 +1547,67 @@ func (x *AuditLog) GetRevocationLedger() *RevocationLedger {
 	return nil
 }
 
+func (x *AuditLog) GetDeletedTenants() *DeletedTenants {
+	if x != nil {
+		return x.DeletedTenants
+	}
+	return nil
+}
+
+// DeletedTenants has the latest deletions of the epoch.
+type DeletedTenants struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Tenants with a lower ID counter may have been deleted without a record.
+	MinCounter    uint64   `protobuf:"varint,1,opt,name=min_counter,json=minCounter,proto3" json:"min_counter,omitempty"`
+	TenantIds     []uint64 `protobuf:"varint,2,rep,packed,name=tenant_ids,json=tenantIds,proto3" json:"tenant_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletedTenants) Reset() {
+	*x = DeletedTenants{}
+	mi := &file_fathom_command_v1_command_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletedTenants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletedTenants) ProtoMessage() {}
+
+func (x *DeletedTenants) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_command_v1_command_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletedTenants.ProtoReflect.Descriptor instead.
+func (*DeletedTenants) Descriptor() ([]byte, []int) {
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DeletedTenants) GetMinCounter() uint64 {
+	if x != nil {
+		return x.MinCounter
+	}
+	return 0
+}
+
+func (x *DeletedTenants) GetTenantIds() []uint64 {
+	if x != nil {
+		return x.TenantIds
+	}
+	return nil
+}
+
 // Departure says that a port of the tenant left the host at a log index.
 type Departure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1557,7 +1620,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[17]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1632,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[17]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1645,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{17}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Departure) GetTenantId() uint64 {
@@ -1741,14 +1804,20 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x0eRequestSegment\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\xc6\x01\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\x92\x02\n" +
 	"\bAuditLog\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x14\n" +
 	"\x05older\x18\x02 \x01(\fR\x05older\x12\x14\n" +
 	"\x05newer\x18\x03 \x01(\fR\x05newer\x12\x1f\n" +
 	"\vnewer_count\x18\x04 \x01(\rR\n" +
 	"newerCount\x12P\n" +
-	"\x11revocation_ledger\x18\x05 \x01(\v2#.fathom.command.v1.RevocationLedgerR\x10revocationLedger\"W\n" +
+	"\x11revocation_ledger\x18\x05 \x01(\v2#.fathom.command.v1.RevocationLedgerR\x10revocationLedger\x12J\n" +
+	"\x0fdeleted_tenants\x18F \x01(\v2!.fathom.command.v1.DeletedTenantsR\x0edeletedTenants\"P\n" +
+	"\x0eDeletedTenants\x12\x1f\n" +
+	"\vmin_counter\x18\x01 \x01(\x04R\n" +
+	"minCounter\x12\x1d\n" +
+	"\n" +
+	"tenant_ids\x18\x02 \x03(\x04R\ttenantIds\"W\n" +
 	"\tDeparture\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\x12\x14\n" +
@@ -1767,7 +1836,7 @@ func file_fathom_command_v1_command_proto_rawDescGZIP() []byte {
 	return file_fathom_command_v1_command_proto_rawDescData
 }
 
-var file_fathom_command_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_fathom_command_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_fathom_command_v1_command_proto_goTypes = []any{
 	(*Header)(nil),                              // 0: fathom.command.v1.Header
 	(*TenantCommand)(nil),                       // 1: fathom.command.v1.TenantCommand
@@ -1786,63 +1855,65 @@ var file_fathom_command_v1_command_proto_goTypes = []any{
 	(*RequestClock)(nil),                        // 14: fathom.command.v1.RequestClock
 	(*RequestSegment)(nil),                      // 15: fathom.command.v1.RequestSegment
 	(*AuditLog)(nil),                            // 16: fathom.command.v1.AuditLog
-	(*Departure)(nil),                           // 17: fathom.command.v1.Departure
-	nil,                                         // 18: fathom.command.v1.Write.HostIdsEntry
-	(*v1.WriteError)(nil),                       // 19: fathom.v1.WriteError
-	(*SettledDepartures)(nil),                   // 20: fathom.command.v1.SettledDepartures
-	(*v1.EnrollHostsRequest)(nil),               // 21: fathom.v1.EnrollHostsRequest
-	(*v1.UpdateHostRequest)(nil),                // 22: fathom.v1.UpdateHostRequest
-	(*v11.Policy)(nil),                          // 23: fathom.certificate.v1.Policy
-	(*v1.TokenTenant)(nil),                      // 24: fathom.v1.TokenTenant
-	(*v1.WriteResponse)(nil),                    // 25: fathom.v1.WriteResponse
-	(*v1.EnrollHostsResponse)(nil),              // 26: fathom.v1.EnrollHostsResponse
-	(*v1.HostWriteResponse)(nil),                // 27: fathom.v1.HostWriteResponse
-	(*v1.TokenWriteResponse)(nil),               // 28: fathom.v1.TokenWriteResponse
-	(*v1.AdvancePacketKeyRotationResponse)(nil), // 29: fathom.v1.AdvancePacketKeyRotationResponse
-	(*v1.UpdateCertificatePolicyResponse)(nil),  // 30: fathom.v1.UpdateCertificatePolicyResponse
-	(*v1.Token)(nil),                            // 31: fathom.v1.Token
-	(*RevocationLedger)(nil),                    // 32: fathom.command.v1.RevocationLedger
+	(*DeletedTenants)(nil),                      // 17: fathom.command.v1.DeletedTenants
+	(*Departure)(nil),                           // 18: fathom.command.v1.Departure
+	nil,                                         // 19: fathom.command.v1.Write.HostIdsEntry
+	(*v1.WriteError)(nil),                       // 20: fathom.v1.WriteError
+	(*SettledDepartures)(nil),                   // 21: fathom.command.v1.SettledDepartures
+	(*v1.EnrollHostsRequest)(nil),               // 22: fathom.v1.EnrollHostsRequest
+	(*v1.UpdateHostRequest)(nil),                // 23: fathom.v1.UpdateHostRequest
+	(*v11.Policy)(nil),                          // 24: fathom.certificate.v1.Policy
+	(*v1.TokenTenant)(nil),                      // 25: fathom.v1.TokenTenant
+	(*v1.WriteResponse)(nil),                    // 26: fathom.v1.WriteResponse
+	(*v1.EnrollHostsResponse)(nil),              // 27: fathom.v1.EnrollHostsResponse
+	(*v1.HostWriteResponse)(nil),                // 28: fathom.v1.HostWriteResponse
+	(*v1.TokenWriteResponse)(nil),               // 29: fathom.v1.TokenWriteResponse
+	(*v1.AdvancePacketKeyRotationResponse)(nil), // 30: fathom.v1.AdvancePacketKeyRotationResponse
+	(*v1.UpdateCertificatePolicyResponse)(nil),  // 31: fathom.v1.UpdateCertificatePolicyResponse
+	(*v1.Token)(nil),                            // 32: fathom.v1.Token
+	(*RevocationLedger)(nil),                    // 33: fathom.command.v1.RevocationLedger
 }
 var file_fathom_command_v1_command_proto_depIdxs = []int32{
-	19, // 0: fathom.command.v1.Header.refusal:type_name -> fathom.v1.WriteError
+	20, // 0: fathom.command.v1.Header.refusal:type_name -> fathom.v1.WriteError
 	3,  // 1: fathom.command.v1.TenantCommand.writes:type_name -> fathom.command.v1.Write
 	4,  // 2: fathom.command.v1.TenantCommand.host_barrier:type_name -> fathom.command.v1.HostBarrier
 	2,  // 3: fathom.command.v1.TenantCommand.state_report:type_name -> fathom.command.v1.StateReport
-	20, // 4: fathom.command.v1.TenantCommand.settled_departures:type_name -> fathom.command.v1.SettledDepartures
+	21, // 4: fathom.command.v1.TenantCommand.settled_departures:type_name -> fathom.command.v1.SettledDepartures
 	0,  // 5: fathom.command.v1.Write.header:type_name -> fathom.command.v1.Header
-	18, // 6: fathom.command.v1.Write.host_ids:type_name -> fathom.command.v1.Write.HostIdsEntry
+	19, // 6: fathom.command.v1.Write.host_ids:type_name -> fathom.command.v1.Write.HostIdsEntry
 	0,  // 7: fathom.command.v1.SystemCommand.header:type_name -> fathom.command.v1.Header
 	2,  // 8: fathom.command.v1.SystemCommand.state_report:type_name -> fathom.command.v1.StateReport
 	6,  // 9: fathom.command.v1.SystemCommand.synchronized_hosts:type_name -> fathom.command.v1.EpochHosts
-	21, // 10: fathom.command.v1.SystemCommand.enroll_hosts:type_name -> fathom.v1.EnrollHostsRequest
-	22, // 11: fathom.command.v1.SystemCommand.update_host:type_name -> fathom.v1.UpdateHostRequest
+	22, // 10: fathom.command.v1.SystemCommand.enroll_hosts:type_name -> fathom.v1.EnrollHostsRequest
+	23, // 11: fathom.command.v1.SystemCommand.update_host:type_name -> fathom.v1.UpdateHostRequest
 	8,  // 12: fathom.command.v1.SystemCommand.delete_host:type_name -> fathom.command.v1.DeleteHost
 	9,  // 13: fathom.command.v1.SystemCommand.create_token:type_name -> fathom.command.v1.CreateToken
 	10, // 14: fathom.command.v1.SystemCommand.packet_key_step:type_name -> fathom.command.v1.PacketKeyStep
 	7,  // 15: fathom.command.v1.SystemCommand.set_certificate_policy:type_name -> fathom.command.v1.SetCertificatePolicy
-	23, // 16: fathom.command.v1.SetCertificatePolicy.policy:type_name -> fathom.certificate.v1.Policy
-	24, // 17: fathom.command.v1.CreateToken.tenants:type_name -> fathom.v1.TokenTenant
-	19, // 18: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
-	25, // 19: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
-	26, // 20: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
-	27, // 21: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
-	28, // 22: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
-	29, // 23: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
-	30, // 24: fathom.command.v1.Result.certificate_policy:type_name -> fathom.v1.UpdateCertificatePolicyResponse
+	24, // 16: fathom.command.v1.SetCertificatePolicy.policy:type_name -> fathom.certificate.v1.Policy
+	25, // 17: fathom.command.v1.CreateToken.tenants:type_name -> fathom.v1.TokenTenant
+	20, // 18: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
+	26, // 19: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
+	27, // 20: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
+	28, // 21: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
+	29, // 22: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
+	30, // 23: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
+	31, // 24: fathom.command.v1.Result.certificate_policy:type_name -> fathom.v1.UpdateCertificatePolicyResponse
 	13, // 25: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
 	15, // 26: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
 	16, // 27: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
-	17, // 28: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
-	31, // 29: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
+	18, // 28: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
+	32, // 29: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
 	14, // 30: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
 	6,  // 31: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
 	4,  // 32: fathom.command.v1.SnapshotHeader.recent_barriers:type_name -> fathom.command.v1.HostBarrier
-	32, // 33: fathom.command.v1.AuditLog.revocation_ledger:type_name -> fathom.command.v1.RevocationLedger
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	33, // 33: fathom.command.v1.AuditLog.revocation_ledger:type_name -> fathom.command.v1.RevocationLedger
+	17, // 34: fathom.command.v1.AuditLog.deleted_tenants:type_name -> fathom.command.v1.DeletedTenants
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_command_proto_init() }
@@ -1871,7 +1942,7 @@ func file_fathom_command_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_command_v1_command_proto_rawDesc), len(file_fathom_command_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
