@@ -12,7 +12,7 @@ import (
 )
 
 // saveTimeoutMargin is how much longer than its commit a result waits for that save. The entry is on a quorum of disks
-// already, and one controller's slow or failed disk must not stop the writes through it.
+// already, and the writes must not stop if no controller can write beside its credentials.
 const saveTimeoutMargin = 250 * time.Millisecond
 
 // acknowledgement is the result of an applied proposal.
@@ -25,7 +25,8 @@ type acknowledgement struct {
 // acknowledger returns the results of all shards in order, with one save for all that arrive during the previous one.
 type acknowledger struct {
 	pending *queue[acknowledgement]
-	// saveEntries is nil if the node has nowhere to save.
+	// saver and saveEntries are nil if the node has nowhere to save.
+	saver       *progressSaver
 	saveEntries func(map[int]witness.AcknowledgedEntry)
 
 	// Only run uses the following fields.
@@ -41,7 +42,8 @@ type acknowledger struct {
 func newAcknowledger(store *witness.AcknowledgedStore) *acknowledger {
 	a := &acknowledger{pending: newQueue[acknowledgement](), unsaved: map[int]witness.AcknowledgedEntry{}}
 	if store != nil {
-		a.saveEntries = store.SaveEntries
+		a.saver = &progressSaver{saveProgress: store.SaveProgress}
+		a.saveEntries = a.saver.saveEntries
 	}
 	return a
 }
@@ -55,6 +57,9 @@ func (a *acknowledger) acknowledge(applied acknowledgement) {
 
 // run returns after ctx has ended, and all queued results have been returned.
 func (a *acknowledger) run(ctx context.Context) {
+	if a.saver != nil {
+		defer a.saver.writers.Wait()
+	}
 	defer a.savers.Wait()
 	var batch []acknowledgement
 	for {

@@ -95,14 +95,19 @@ func (e *engine) getCallTimeout(peerID uint64) time.Duration {
 }
 
 func (e *engine) callMember(ctx context.Context, member Member, shardIndex int, request []byte) ([]byte, error) {
+	call := &shardv1.Call{Id: e.nextSequence.Add(1), Payload: request}
+	envelope := &shardv1.Envelope{Payload: &shardv1.Envelope_Call{Call: call}}
+	return e.sendCall(ctx, member, call.Id, peerMessage{shardIndex: shardIndex, envelope: envelope})
+}
+
+// sendCall sends message, which holds the call with callID, and waits for its result.
+func (e *engine) sendCall(ctx context.Context, member Member, callID uint64, message peerMessage) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, e.getCallTimeout(member.ID))
 	defer cancel()
-	call := &shardv1.Call{Id: e.nextSequence.Add(1), Payload: request}
 	results := make(chan *shardv1.Call, 1)
 	e.post(func() {
-		envelope := &shardv1.Envelope{Payload: &shardv1.Envelope_Call{Call: call}}
-		if e.send(member.ID, peerMessage{shardIndex: shardIndex, envelope: envelope}) {
-			e.pendingCalls[call.Id] = results
+		if e.send(member.ID, message) {
+			e.pendingCalls[callID] = results
 		} else {
 			cancel()
 		}
@@ -114,17 +119,17 @@ func (e *engine) callMember(ctx context.Context, member Member, shardIndex int, 
 		}
 		return result.Payload, nil
 	case <-ctx.Done():
-		e.post(func() { delete(e.pendingCalls, call.Id) })
-		return nil, newUnavailableError("%s did not answer for shard %d", member.Name, shardIndex)
+		e.post(func() { delete(e.pendingCalls, callID) })
+		return nil, newUnavailableError("%s did not answer for shard %d", member.Name, message.shardIndex)
 	}
 }
 
 // handleCall needs no limit of its own: the caller's API limits its concurrent requests.
-func (e *engine) handleCall(senderID uint64, shardIndex int, call *shardv1.Call) {
+func (e *engine) handleCall(senderID uint64, shardIndex int, call *shardv1.Call, handler CallHandler) {
 	e.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(e.ctx, e.getCallTimeout(senderID))
 		defer cancel()
-		response, err := e.node.config.HandleCall(ctx, shardIndex, call.Payload)
+		response, err := handler(ctx, shardIndex, call.Payload)
 		if len(response) > maxAnswerSize {
 			err = newInvalidArgumentError("the response has %d bytes, the limit is %d", len(response), maxAnswerSize)
 		}

@@ -110,6 +110,9 @@ func (e *engine) run(shutdown context.Context) error {
 		return err
 	}
 	e.node.engine.Store(e)
+	if saver := e.node.acknowledger.saver; saver != nil {
+		saver.engine.Store(e)
+	}
 	e.runEventLoop(shutdown)
 	e.stop(nil)
 	e.node.engine.Store(nil)
@@ -261,7 +264,9 @@ func (e *engine) receive(senderID uint64, message peerMessage) {
 	case *shardv1.Envelope_NodeReport:
 		e.handleReport(senderID, payload.NodeReport)
 	case *shardv1.Envelope_Call:
-		e.handleCall(senderID, message.shardIndex, payload.Call)
+		e.handleCall(senderID, message.shardIndex, payload.Call, e.node.config.HandleCall)
+	case *shardv1.Envelope_SaveProgress:
+		e.handleCall(senderID, message.shardIndex, payload.SaveProgress, e.savePeerProgress)
 	case *shardv1.Envelope_CallResult:
 		e.handleCallResult(payload.CallResult)
 	default:

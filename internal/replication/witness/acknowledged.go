@@ -36,7 +36,7 @@ func (e AcknowledgedEntry) NewProgress(shardIndex int) *witnessv1.Progress {
 // AcknowledgedStore saves those entries with a single fsync. OpenProgressStore reads them. It is not safe for concurrent use.
 type AcknowledgedStore struct {
 	recordFile
-	content []byte
+	progress *witnessv1.Progress
 }
 
 // OpenAcknowledgedStore returns nil if credentials have no directory.
@@ -44,25 +44,26 @@ func OpenAcknowledgedStore(credentials *auth.Credentials, shardCount int) *Ackno
 	if credentials.Directory() == "" {
 		return nil
 	}
-	s := &AcknowledgedStore{newRecordFile(credentials, AcknowledgedFileName), make([]byte, shardCount*slotSize)}
-	stored, _ := os.ReadFile(s.path) // A missing file has no entries.
-	copy(s.content, stored)
-	return s
+	stored := addAcknowledgedEntries(NewProgress(0, make([]uint64, shardCount)), credentials)
+	return &AcknowledgedStore{newRecordFile(credentials, AcknowledgedFileName), stored}
 }
 
-// SaveEntries replaces the entries of some shards, by shard index. It logs the first of successive failures.
-func (s *AcknowledgedStore) SaveEntries(entries map[int]AcknowledgedEntry) {
-	for shardIndex, entry := range entries {
-		copy(s.content[shardIndex*slotSize:], entry.encodeSlot(s.clusterID))
+// SaveProgress merges progress into the file, and reports whether that is durable. It logs the first of successive failures.
+func (s *AcknowledgedStore) SaveProgress(progress *witnessv1.Progress) bool {
+	s.progress = MergeProgress(s.progress, progress)
+	var content []byte
+	for _, shard := range s.progress.Shards {
+		content = append(content, AcknowledgedEntry{s.progress.Epoch, shard.Term, shard.Index}.encodeSlot(s.clusterID)...)
 	}
 	file, err := os.OpenFile(s.path, os.O_WRONLY|unix.O_DSYNC, 0)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
-		err = durable.WriteFile(s.path, s.content, 0o644)
+		err = durable.WriteFile(s.path, content, 0o644)
 	} else if err == nil {
-		_, err = file.Write(s.content)
+		_, err = file.Write(content)
 		err = errors.Join(err, file.Close())
 	}
 	s.logFirstFailure(err)
+	return err == nil
 }
 
 func (e AcknowledgedEntry) encodeSlot(clusterID string) (slot []byte) {

@@ -300,6 +300,7 @@ type Envelope struct {
 	//	*Envelope_NodeReport
 	//	*Envelope_Call
 	//	*Envelope_CallResult
+	//	*Envelope_SaveProgress
 	Payload       isEnvelope_Payload `protobuf_oneof:"payload"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -430,6 +431,15 @@ func (x *Envelope) GetCallResult() *Call {
 	return nil
 }
 
+func (x *Envelope) GetSaveProgress() *Call {
+	if x != nil {
+		if x, ok := x.Payload.(*Envelope_SaveProgress); ok {
+			return x.SaveProgress
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Payload interface {
 	isEnvelope_Payload()
 }
@@ -471,6 +481,11 @@ type Envelope_CallResult struct {
 	CallResult *Call `protobuf:"bytes,10,opt,name=call_result,json=callResult,proto3,oneof"`
 }
 
+type Envelope_SaveProgress struct {
+	// Asks the recipient to save the payload, a fathom.witness.v1.Progress, beside its credentials. Earlier releases ignore it.
+	SaveProgress *Call `protobuf:"bytes,11,opt,name=save_progress,json=saveProgress,proto3,oneof"`
+}
+
 func (*Envelope_RaftMessage) isEnvelope_Payload() {}
 
 func (*Envelope_Forward) isEnvelope_Payload() {}
@@ -488,6 +503,8 @@ func (*Envelope_NodeReport) isEnvelope_Payload() {}
 func (*Envelope_Call) isEnvelope_Payload() {}
 
 func (*Envelope_CallResult) isEnvelope_Payload() {}
+
+func (*Envelope_SaveProgress) isEnvelope_Payload() {}
 
 // NodeReport is the sender's condition. It goes to every peer at each poll.
 type NodeReport struct {
@@ -1118,7 +1135,7 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"\x05Batch\x127\n" +
 	"\tenvelopes\x18\x01 \x03(\v2\x19.fathom.shard.v1.EnvelopeR\tenvelopes\x12\x1a\n" +
 	"\bfragment\x18\x02 \x01(\fR\bfragment\x12(\n" +
-	"\x10is_last_fragment\x18\x03 \x01(\bR\x0eisLastFragment\"\xdc\x04\n" +
+	"\x10is_last_fragment\x18\x03 \x01(\bR\x0eisLastFragment\"\x9a\x05\n" +
 	"\bEnvelope\x12\x1f\n" +
 	"\vshard_index\x18\x01 \x01(\rR\n" +
 	"shardIndex\x12#\n" +
@@ -1133,7 +1150,8 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"\x04call\x18\t \x01(\v2\x15.fathom.shard.v1.CallH\x00R\x04call\x128\n" +
 	"\vcall_result\x18\n" +
 	" \x01(\v2\x15.fathom.shard.v1.CallH\x00R\n" +
-	"callResultB\t\n" +
+	"callResult\x12<\n" +
+	"\rsave_progress\x18\v \x01(\v2\x15.fathom.shard.v1.CallH\x00R\fsaveProgressB\t\n" +
 	"\apayload\"\xd0\x02\n" +
 	"\n" +
 	"NodeReport\x12 \n" +
@@ -1235,16 +1253,17 @@ var file_fathom_shard_v1_peer_proto_depIdxs = []int32{
 	5,  // 8: fathom.shard.v1.Envelope.node_report:type_name -> fathom.shard.v1.NodeReport
 	7,  // 9: fathom.shard.v1.Envelope.call:type_name -> fathom.shard.v1.Call
 	7,  // 10: fathom.shard.v1.Envelope.call_result:type_name -> fathom.shard.v1.Call
-	6,  // 11: fathom.shard.v1.NodeReport.led_shards:type_name -> fathom.shard.v1.ShardReport
-	14, // 12: fathom.shard.v1.ShardReport.configuration:type_name -> fathom.shard.v1.Configuration
-	10, // 13: fathom.shard.v1.RejoinReport.request:type_name -> fathom.shard.v1.RejoinRequest
-	14, // 14: fathom.shard.v1.RejoinReport.configuration:type_name -> fathom.shard.v1.Configuration
-	15, // 15: fathom.shard.v1.RejoinReport.progress:type_name -> fathom.witness.v1.ShardProgress
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	7,  // 11: fathom.shard.v1.Envelope.save_progress:type_name -> fathom.shard.v1.Call
+	6,  // 12: fathom.shard.v1.NodeReport.led_shards:type_name -> fathom.shard.v1.ShardReport
+	14, // 13: fathom.shard.v1.ShardReport.configuration:type_name -> fathom.shard.v1.Configuration
+	10, // 14: fathom.shard.v1.RejoinReport.request:type_name -> fathom.shard.v1.RejoinRequest
+	14, // 15: fathom.shard.v1.RejoinReport.configuration:type_name -> fathom.shard.v1.Configuration
+	15, // 16: fathom.shard.v1.RejoinReport.progress:type_name -> fathom.witness.v1.ShardProgress
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_fathom_shard_v1_peer_proto_init() }
@@ -1264,6 +1283,7 @@ func file_fathom_shard_v1_peer_proto_init() {
 		(*Envelope_NodeReport)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_CallResult)(nil),
+		(*Envelope_SaveProgress)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

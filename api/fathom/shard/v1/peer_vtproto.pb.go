@@ -220,6 +220,15 @@ func (m *Envelope_CallResult) CloneVT() isEnvelope_Payload {
 	return r
 }
 
+func (m *Envelope_SaveProgress) CloneVT() isEnvelope_Payload {
+	if m == nil {
+		return (*Envelope_SaveProgress)(nil)
+	}
+	r := new(Envelope_SaveProgress)
+	r.SaveProgress = m.SaveProgress.CloneVT()
+	return r
+}
+
 func (m *NodeReport) CloneVT() *NodeReport {
 	if m == nil {
 		return (*NodeReport)(nil)
@@ -767,6 +776,31 @@ func (this *Envelope_CallResult) EqualVT(thatIface isEnvelope_Payload) bool {
 		return false
 	}
 	if p, q := this.CallResult, that.CallResult; p != q {
+		if p == nil {
+			p = &Call{}
+		}
+		if q == nil {
+			q = &Call{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Envelope_SaveProgress) EqualVT(thatIface isEnvelope_Payload) bool {
+	that, ok := thatIface.(*Envelope_SaveProgress)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SaveProgress, that.SaveProgress; p != q {
 		if p == nil {
 			p = &Call{}
 		}
@@ -1532,6 +1566,29 @@ func (m *Envelope_CallResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
 		dAtA[i] = 0x52
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Envelope_SaveProgress) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Envelope_SaveProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SaveProgress != nil {
+		size, err := m.SaveProgress.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x5a
 	}
 	return len(dAtA) - i, nil
 }
@@ -2309,6 +2366,20 @@ func (m *Envelope_CallResult) SizeVT() (n int) {
 	_ = l
 	if m.CallResult != nil {
 		l = m.CallResult.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 2
+	}
+	return n
+}
+func (m *Envelope_SaveProgress) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SaveProgress != nil {
+		l = m.SaveProgress.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -3526,6 +3597,47 @@ func (m *Envelope) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					return err
 				}
 				m.Payload = &Envelope_CallResult{CallResult: v}
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SaveProgress", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Payload.(*Envelope_SaveProgress); ok {
+				if err := oneof.SaveProgress.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+					return err
+				}
+			} else {
+				v := &Call{}
+				if err := v.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+					return err
+				}
+				m.Payload = &Envelope_SaveProgress{SaveProgress: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -1,0 +1,12 @@
+# A slow credentials disk made the leader refuse writes
+
+**Found by** a model testing the core. With 200 ms per synchronous write on the leader's credentials disk alone, 21 to 45% of 1,500 writes per second were refused as an overload. a2b6ac0 refused none.
+
+**Cause.** Each result waited for [its save there](old-disks-after-power-loss-reissue-version.md) if that took under 250 ms. Admission took the delay for an overload, and the leader's health did not include it.
+
+**Fix.** [Other voters save the entries](stalled-credentials-disk-hides-rollback.md), and are asked at once if the last local save took over 50 ms. Moving the leader instead would have left the delay for
+writes that enter through that controller.
+
+**Tests.** `TestSlowCredentialsDiskLetsTheNextSaveAskPeersAtOnce`, `TestPeerSavesAnAcknowledgementIfTheCredentialsDiskDoesNot`.
+
+**Cost.** That of those saves.
