@@ -117,7 +117,7 @@ func (n *Node) adoptCluster(directory *storage.Directory, manifest *shardv1.Mani
 	n.logger.Info("adopting a new identity", "epoch", next.Membership.Epoch, "member_id", id)
 	if id != 0 && !isContinued {
 		if !history.isEmpty && history.epoch < listEpochs(next)[0] {
-			n.archiveLogs(directory, next.ReplacedProgress)
+			n.archiveLogs(directory, next)
 		}
 		if err := n.discardData(directory, "they belong to another epoch or member ID"); err != nil {
 			return err

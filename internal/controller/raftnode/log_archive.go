@@ -17,7 +17,8 @@ type LogArchiver interface {
 }
 
 // archiveLogs offers the logs that a restore replaces to the state machines. No store of directory may be open.
-func (n *Node) archiveLogs(directory *storage.Directory, replaced *witnessv1.Progress) {
+func (n *Node) archiveLogs(directory *storage.Directory, next *shardv1.Cluster) {
+	replaced := next.ReplacedProgress
 	for shardIndex, replica := range n.replicas {
 		archiver, isArchiver := replica.stateMachine.(LogArchiver)
 		if !isArchiver {
