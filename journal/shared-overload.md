@@ -64,3 +64,13 @@ the promises 10 s later; the last workload is too heavy for four cores to recove
 The 19 had left a silent frontend. A build in which a host stays with one that last reported lag from load had 5 moves, in one valid run. That is no clear gain, and it
 keeps hosts for 2.25 s with a loaded frontend that has died, so it was not kept. A host cannot tell a frontend that load silences for 0.5 s from a paused one, which
 it must leave at once.
+
+## A third attempt
+
+`test/knownissues/starved-frontends-move-hosts`, which is expected to fail, gives two frontends 1% of a core each. Their 200 hosts moved 108, 117 and 54 times.
+
+A slow standby suggests a shared overload. So one build gave a silent frontend eight times as long as the standby had taken to answer, at most 2 s. It had 0, 0 and
+37 moves, the last in an invalid run with 15 failed boots. No host left for a standby that looked fresh; redirects and the last resort after 2.25 s remained.
+
+It was not kept. It misses the goal, and a standby is also slow when a failed zone's hosts all arrive, so it would multiply the delay of a real failover, which a
+promise covers. That cost was not measured.
