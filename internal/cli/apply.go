@@ -212,7 +212,7 @@ func (r *applier) applyManifest(ctx context.Context, desired *manifest.Manifest,
 		r.printWarning("%d ports that other writers changed differ from the file; --force overwrites them", count)
 	}
 	if !r.isDryRun {
-		if err := record.saveBaseline(plan.Advance(desired, response.TenantId, response.Results)); err != nil {
+		if err := r.updateRecord(ctx, record, desired, plan, response); err != nil {
 			r.printWarning("the next edit of this file needs a new export: %v", err)
 		}
 	}
@@ -223,6 +223,17 @@ func (r *applier) applyManifest(ctx context.Context, desired *manifest.Manifest,
 	err = r.finishWrite(ctx, wait, object, changesTable)
 	r.warnAboutUnusedTags(ctx, plan.Operations)
 	return err
+}
+
+// updateRecord saves the baseline that follows the write of plan.
+func (r *applier) updateRecord(
+	ctx context.Context, record applyRecord, desired *manifest.Manifest, plan *manifest.Plan, write *fathomv1.WriteResponse,
+) (readErr error) {
+	results := write.Results
+	if write.ResultsOmitted && record.path != "" && desired.Exported != nil {
+		results, readErr = r.readOmittedResults(ctx, plan, write)
+	}
+	return cmp.Or(record.saveBaseline(plan.Advance(desired, write.TenantId, results)), readErr)
 }
 
 var operationIndexPattern = regexp.MustCompile(`operations\[(\d+)\]`)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +43,7 @@ func (r *applier) resolveRetry(
 	if err != nil {
 		return nil, nil, newOutcomeUnknownError(err)
 	}
-	records, err := r.listRecordsSinceRequest(ctx)
+	records, err := r.listRecordsSince(ctx, func(record *fathomv1.AuditRecord) bool { return record.RequestId == input.Trim(r.requestID) })
 	_, wasSent := errors.AsType[*client.WriteError](failure)
 	switch {
 	case err != nil:
@@ -64,17 +65,49 @@ func (r *applier) resolveRetry(
 	return plan, &fathomv1.WriteResponse{TenantId: records[0].TenantId, Version: records[0].Version}, err
 }
 
-// recoverPlan returns an error unless the first of records is an apply of desired.
-func (r *applier) recoverPlan(current, desired *manifest.Manifest, records []*fathomv1.AuditRecord) (*manifest.Plan, error) {
-	var operations []*fathomv1.Operation
+func decodeOperations(records []*fathomv1.AuditRecord) (operations []*fathomv1.Operation, _ error) {
 	for _, record := range records {
 		for _, change := range record.Changes {
 			operation := &fathomv1.Operation{}
 			if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal([]byte(change), operation); err != nil {
-				return nil, newOutcomeUnknownError(err)
+				return nil, err
 			}
 			operations = append(operations, operation)
 		}
+	}
+	return operations, nil
+}
+
+// readOmittedResults returns the ports that write saved for plan, and marks in plan those that later writes have changed.
+func (r *applier) readOmittedResults(
+	ctx context.Context, plan *manifest.Plan, write *fathomv1.WriteResponse,
+) (results []*fathomv1.OperationResult, _ error) {
+	ports, err := r.selectPorts(plan.ListChangedPorts())(ctx)
+	if err != nil || len(plan.ListChangedPorts()) == 0 {
+		return nil, err
+	}
+	records, err := r.listRecordsSince(ctx, func(record *fathomv1.AuditRecord) bool {
+		return record.TenantId == write.TenantId && record.Version == write.Version
+	})
+	if err != nil || records == nil {
+		return nil, cmp.Or(err, fmt.Errorf("version %d has no audit record", write.Version))
+	}
+	laterOperations, err := decodeOperations(records[1:])
+	if err != nil {
+		return nil, err
+	}
+	plan.MarkOutdatedPorts(laterOperations)
+	for _, port := range ports {
+		results = append(results, &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Port{Port: port}})
+	}
+	return results, nil
+}
+
+// recoverPlan returns an error unless the first of records is an apply of desired.
+func (r *applier) recoverPlan(current, desired *manifest.Manifest, records []*fathomv1.AuditRecord) (*manifest.Plan, error) {
+	operations, err := decodeOperations(records)
+	if err != nil {
+		return nil, newOutcomeUnknownError(err)
 	}
 	saved := records[0]
 	plan, err := manifest.RecoverPlan(current, desired, manifest.SavedWrite{
@@ -92,8 +125,10 @@ func (r *applier) recoverPlan(current, desired *manifest.Manifest, records []*fa
 	return nil, newOutcomeUnknownError(err)
 }
 
-// listRecordsSinceRequest returns the audit record of --request-id and the later ones, oldest first, or nil.
-func (r *applier) listRecordsSinceRequest(ctx context.Context) (records []*fathomv1.AuditRecord, _ error) {
+// listRecordsSince returns the newest audit record that satisfies isFirst and the later ones, oldest first, or nil.
+func (r *applier) listRecordsSince(
+	ctx context.Context, isFirst func(*fathomv1.AuditRecord) bool,
+) (records []*fathomv1.AuditRecord, _ error) {
 	var newestTime, oldestTime time.Time
 	var gapErr error
 	for request := r.makeListRequest(input.DefaultPageSize, ""); ; request.PageSize = input.MaxPageSize {
@@ -102,7 +137,7 @@ func (r *applier) listRecordsSinceRequest(ctx context.Context) (records []*fatho
 			return nil, err
 		}
 		for _, record := range page.Records {
-			if records = append(records, record); record.RequestId == input.Trim(r.requestID) {
+			if records = append(records, record); isFirst(record) {
 				slices.Reverse(records)
 				return records, gapErr
 			}

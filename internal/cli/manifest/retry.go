@@ -32,6 +32,16 @@ type SavedWrite struct {
 	IsUnconditional bool
 }
 
+// MarkOutdatedPorts makes Advance treat the ports that laterOperations change as changed by other writers.
+func (p *Plan) MarkOutdatedPorts(laterOperations []*fathomv1.Operation) {
+	p.isPortOutdated = map[string]bool{}
+	for _, operation := range laterOperations {
+		if existing, introduced := findTarget(operation); existing.kind == "port" {
+			p.isPortOutdated[cmp.Or(existing.name, introduced.name)] = true
+		}
+	}
+}
+
 // RecoverPlan returns a plan without operations, for Advance, if write made the tenant match file.
 func RecoverPlan(current, file *Manifest, write SavedWrite) (*Plan, error) {
 	saved := map[resourceKey]*fathomv1.Operation{}
@@ -52,12 +62,8 @@ func RecoverPlan(current, file *Manifest, write SavedWrite) (*Plan, error) {
 			existedAfterWrite[key] = true
 		}
 	}
-	plan := &Plan{current: current, isPortKept: map[string]bool{}, isPortOutdated: map[string]bool{}}
-	for key := range existedAfterWrite {
-		if key.kind == "port" {
-			plan.isPortOutdated[key.name] = true
-		}
-	}
+	plan := &Plan{current: current, isPortKept: map[string]bool{}}
+	plan.MarkOutdatedPorts(write.LaterOperations)
 	_, kept := keepPortsOfOthers(current, file)
 	for _, difference := range kept {
 		if saved[resourceKey{"port", difference.Name}] == nil {
