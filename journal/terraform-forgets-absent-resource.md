@@ -8,9 +8,9 @@
 **Fix.** The state keeps the new name of a rename with an unknown outcome. If the old name is gone and the new one exists, the run fails and says what to import.
 Every absent resource also waits for its tenant's version, and warns if that is not in force.
 
-**Open.** OpenTofu's `destroy` discards the warnings of its refresh, so only `plan`, `apply` and `destroy -refresh=false` show that one. An error would block every run while a host is down,
-and keeping the resource in the state would keep `apply` from creating it again.
+**Second fix.** OpenTofu's `destroy` discards the warnings of its refresh. So an absent resource stays in the state while its deletion is not in force, and `Delete` warns.
+If it is still configured, its update creates it. An error would block every run while a host is down, and `prevent_destroy` would refuse a replacement.
 
-**Tests.** `TestDestroyReportsARuleWhoseRenameHadAnUnknownOutcome`, and `TestDestroyWaitsForAnEarlierDeletion`, whose last part is expected to fail.
+**Tests.** `TestDestroyReportsARuleWhoseRenameHadAnUnknownOutcome`, `TestDestroyWaitsForAnEarlierDeletion`, `TestResourceIsRecreatedWhileItsDeletionIsPending`.
 
-**Cost.** One read for each absent resource.
+**Cost.** One read for each absent resource. While a host is pending, a plan shows its creation as an update with a new `id`.

@@ -12,6 +12,4 @@ Found by a model testing the clients. A new name and an unrelated prefix for a s
 
 **Later finds.** A model testing this fix found six more cases, which those tests now include. Creations had counted as deletions, to cover tainted resources; that hid an unmanaged namesake, and still missed tainted subnets and ports. A tainted resource is now one that is refreshed and then planned only as a creation. Every replaced port checks all subnets that the plan deletes in its tenant, and one that names no subnet checks all changed ones. The plan counts the new ports that name a changed subnet.
 
-**Open.** The resources of a tenant that does not exist yet are not validated together, so its quota or overlapping subnets fail after the deletions (`TestKnownIssueQuotaOfANewTenantFailsAfterTheDeletions`). Planning them in one in-memory catalog was not tried.
-
-**Cost.** The refusal comes at the start of the apply, not in the plan. A saved plan of this kind is refused in a directory without the record. A plan writes one empty file for each deletion, and a later plan removes it after 30 days. The apply lists the tenant's resources once.
+**Redesign.** [One validation of the whole plan](terraform-plan-validation.md) has replaced this record and its conditions, and states the cost.

@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/hashicorp/terraform-plugin-framework/types"
+	"github.com/hashicorp/terraform-plugin-go/tftypes"
 )
 
 // attemptedNameKey names the private state that holds the new name of the last rename whose outcome was unknown.
@@ -19,11 +20,11 @@ func (o outcome) recordAttemptedName(ctx context.Context, update change) {
 	}
 }
 
-// reportAbsentResource reports what may remain of a resource that leaves the state because it was not found.
-// A resource with the attempted name is not adopted, because another client may have created it.
-func (r *managedResource) reportAbsentResource(ctx context.Context, values attributes, result outcome) {
+// reportAbsentResource reports what may remain of a resource that was not found, and whether its deletion is
+// in force. A resource with the attempted name is not adopted, because another client may have created it.
+func (r *managedResource) reportAbsentResource(ctx context.Context, values attributes, result outcome) (isInForce bool) {
 	if r.kind == tenantKind {
-		return
+		return true
 	}
 	var attemptedName string
 	if result.loadPrivate(ctx, attemptedNameKey, &attemptedName); attemptedName != "" {
@@ -35,7 +36,44 @@ func (r *managedResource) reportAbsentResource(ctx context.Context, values attri
 				"the outcome of its rename was unknown; to manage or destroy it, remove it from the state and import %q", renamed.formatImportID()))
 		}
 	}
-	if _, err := r.provider.getCurrentVersion(ctx, r.getTenant(values).name); err == nil {
-		r.refreshTenantWait(ctx, values, result)
+	_, err := r.provider.getCurrentVersion(ctx, r.getTenant(values).name)
+	return err != nil || r.refreshTenantWait(ctx, values, result)
+}
+
+// absentKey names the private state that marks a deleted resource whose deletion is not in force.
+const absentKey = "absent"
+
+func (o outcome) isAbsent(ctx context.Context) (isAbsent bool) {
+	o.loadPrivate(ctx, absentKey, &isAbsent)
+	return isAbsent
+}
+
+// refreshAbsentResource keeps a resource in the state until its deletion is in force. A destroy discards the warnings of
+// its refresh, so Delete has to repeat them.
+func (r *managedResource) refreshAbsentResource(ctx context.Context, values attributes, result outcome) {
+	isImport := values[inForceAttribute].IsNull()
+	if r.reportAbsentResource(ctx, values, result) || isImport {
+		result.state.RemoveResource(ctx)
+		return
+	}
+	values[inForceAttribute] = types.BoolValue(false)
+	result.savePrivate(ctx, absentKey, true)
+	result.saveState(ctx, values)
+}
+
+// assignedAttributes are those that an update keeps, and that the cluster assigns in a creation unless they are configured.
+var assignedAttributes = []string{
+	idAttribute, "router_address", "host", "addresses", allocatedAttribute, "mac", "max_bits_per_second", "max_packets_per_second",
+}
+
+// planRecreation turns the update of an absent resource into a creation. prevent_destroy would refuse a replacement.
+func planRecreation(ctx context.Context, plan *resourcePlan) {
+	plan.prior = nil
+	for _, name := range assignedAttributes {
+		if value := plan.configured[name]; value != nil && value.IsNull() {
+			// Every type has an unknown value.
+			unknown := tftypes.NewValue(value.Type(ctx).TerraformType(ctx), tftypes.UnknownValue)
+			plan.planned[name], _ = value.Type(ctx).ValueFromTerraform(ctx, unknown)
+		}
 	}
 }

@@ -5,11 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"fathom.example/fathom/test/knownissues"
 )
 
 func TestRouteUpdateChangesOnlyItsPlannedAttributes(t *testing.T) {
@@ -49,10 +48,29 @@ func TestDestroyWaitsForAnEarlierDeletion(t *testing.T) {
 	w.writeFile("main.tf", `provider "fathom" { wait_timeout = "1s" }`+denyRule)
 	w.runCommand("bin/fathom dev kill --dir cluster simhost-1 && bin/fathom rule delete deny -t acme && cp terraform.tfstate saved")
 	const restoreState = "cp saved terraform.tfstate && "
-	for _, command := range []string{"tofu plan", "tofu destroy -auto-approve -refresh=false"} {
+	for _, command := range []string{"tofu plan", "tofu destroy -auto-approve -refresh=false", "tofu destroy -auto-approve"} {
 		require.Contains(t, w.runCommand(restoreState+command), "not in force")
 	}
-	// See journal/terraform-forgets-absent-resource.md.
-	output := w.runCommand(restoreState + "tofu destroy -auto-approve")
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, output, "not in force") })
+	require.Empty(t, w.runCommand("tofu state list"))
+}
+
+func TestResourceIsRecreatedWhileItsDeletionIsPending(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	w.runCommand("bin/fathom port create web -t acme --host host-2 --wait")
+	configuration := strings.Replace(dualStackPort, "}", "lifecycle { prevent_destroy = true }\n}", 1) + denyRule + `
+		resource "fathom_route" "egress" {
+			tenant   = "acme"
+			name     = "egress"
+			prefix   = "0.0.0.0/0"
+			next_hop = fathom_port.db.id
+		}`
+	w.applyConfiguration(configuration)
+	w.writeFile("main.tf", `provider "fathom" { wait_timeout = "1s" }`+configuration)
+	w.runCommand("bin/fathom dev kill --dir cluster simhost-1 && bin/fathom rule delete deny -t acme && bin/fathom port delete db -t acme")
+	require.Contains(t, w.runCommand("! tofu import -state other.tfstate fathom_rule.deny acme/deny"), "non-existent")
+	w.runCommand("tofu apply -auto-approve && bin/fathom rule get deny -t acme")
+	require.Contains(t, w.runCommand("bin/fathom route get egress -t acme -o json"), `"next_hop": "db"`)
+	expectedVersion := w.getTenantVersion()
+	w.runCommand("tofu apply -auto-approve -refresh=false")
+	require.Equal(t, expectedVersion, w.getTenantVersion())
 }

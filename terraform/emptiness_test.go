@@ -28,7 +28,7 @@ func TestSubnetIsRenumberedWithAllItsPorts(t *testing.T) {
 	w.applyConfiguration(fmt.Sprintf(twoSubnets, "e", "f", 3))
 
 	t.Log("the new prefix has too few addresses")
-	w.requireRefusal(strings.Replace(fmt.Sprintf(twoSubnets, "g", "h", 4), "/24", "/30", 1), "has only 1 addresses")
+	w.requireRefusal(strings.Replace(fmt.Sprintf(twoSubnets, "g", "h", 4), "/24", "/30", 1), "has no free address")
 
 	t.Log("the subnet is tainted")
 	w.writeFile("main.tf", fmt.Sprintf(twoSubnets, "e", "f", 3))
@@ -38,11 +38,6 @@ func TestSubnetIsRenumberedWithAllItsPorts(t *testing.T) {
 	t.Log("the subnet has a port outside Terraform")
 	w.runCommand("bin/fathom port create unmanaged -t acme --subnet e")
 	w.requireRefusal(fmt.Sprintf(twoSubnets, "g", "h", 4), `such as port "unmanaged"`)
-
-	t.Log("the plan's deletion record is missing")
-	expectedVersion := w.getTenantVersion()
-	require.Contains(t, w.runCommand("tofu plan -out saved.tfplan && rm -r .terraform && ! tofu apply saved.tfplan"), "is unreadable")
-	require.Equal(t, expectedVersion, w.getTenantVersion())
 }
 
 func TestRemovedSubnetWithAnUnmanagedPortDeletesNothing(t *testing.T) {

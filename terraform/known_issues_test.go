@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -20,16 +19,5 @@ func TestFailedReplacementKeepsThePort(t *testing.T) {
 		}
 	}`+strings.Replace(dualStackPort, `"subnet-2"]`, `"subnet-1"]`+"\ndepends_on = [terraform_data.cordon]", 1), "is cordoned")
 	_, err := w.tryCommand("bin/fathom port get db -t acme")
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
-}
-
-func TestKnownIssueQuotaOfANewTenantFailsAfterTheDeletions(t *testing.T) {
-	t.Parallel()
-	w := newWorkspace(t)
-	const tenant = "resource \"fathom_tenant\" \"main\" {\nname = %q\nmax_ports = %d\n}"
-	network := strings.ReplaceAll(fmt.Sprintf(twoSubnets, "a", "b", 1), `"acme"`, "fathom_tenant.main.id")
-	w.applyConfiguration(fmt.Sprintf(tenant, "acme", 2) + network)
-	w.requireFailure(fmt.Sprintf(tenant, "new", 1)+network, "quota")
-	_, err := w.tryCommand("bin/fathom port get vm-0 -t acme")
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }

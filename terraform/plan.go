@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -37,13 +36,10 @@ func (r *managedResource) ModifyPlan(
 	ctx context.Context, request resource.ModifyPlanRequest, response *resource.ModifyPlanResponse,
 ) {
 	result := outcome{private: response.Private, diagnostics: &response.Diagnostics}
-	// A failed deletion leaves the dry run and conditions of its plan in the state.
-	response.Diagnostics.Append(response.Private.SetKey(ctx, dryRunKey, nil)...)
-	response.Diagnostics.Append(response.Private.SetKey(ctx, emptinessKey, nil)...)
+	// A failed deletion leaves the check of its plan in the state.
+	response.Diagnostics.Append(response.Private.SetKey(ctx, replacementKey, nil)...)
 	if request.Plan.Raw.IsNull() {
-		prior := getAttributes(ctx, request.State.Get, &response.Diagnostics)
-		r.setUnplanned(prior, false)
-		r.provider.planned.addRemoval(r.kind, prior)
+		r.recordDeletion(getAttributes(ctx, request.State.Get, &response.Diagnostics))
 		return
 	}
 	plan := &resourcePlan{
@@ -52,13 +48,11 @@ func (r *managedResource) ModifyPlan(
 		configured:       getAttributes(ctx, request.Config.Get, &response.Diagnostics),
 		removedAddresses: result.loadRemovedAddresses(ctx),
 	}
-	var replaced replacedResource
 	if len(plan.prior) > 0 {
-		r.setUnplanned(plan.prior, false)
 		r.planIdentity(ctx, plan)
-		result.savePrivate(ctx, replacedKey, replacedResource{r.getTenant(plan.prior).name, plan.prior.getString("name")})
-	} else if result.loadPrivate(ctx, replacedKey, &replaced); replaced.Name == "" {
-		replaced = cmp.Or(r.findTaintedResource(plan.planned), r.findReplacedPort(ctx, plan.planned))
+	}
+	if result.isAbsent(ctx) {
+		planRecreation(ctx, plan)
 	}
 	if r.kind.completePlan != nil {
 		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.kind.completePlan(ctx, r.provider.client, plan))
@@ -66,14 +60,12 @@ func (r *managedResource) ModifyPlan(
 	hasChanged := !maps.EqualFunc(plan.planned, plan.prior, attr.Value.Equal)
 	if hasChanged {
 		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.validateAttributes(plan.planned))
-		r.provider.planned.addPlan(r.kind, plan)
 	}
-	if hasChanged && r.kind == portKind && !response.Diagnostics.HasError() {
-		addError(&response.Diagnostics, "Invalid port", r.provider.planned.claimAddresses(plan.configured, replaced.Tenant))
-		addError(&response.Diagnostics, "Invalid port", r.provider.planned.claimCapacity(plan, replaced.Tenant))
-	}
-	if replaced.Name != "" && !response.Diagnostics.HasError() {
-		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.planReplacement(ctx, replaced, plan, result))
+	if len(plan.prior) > 0 {
+		result.savePrivate(ctx, replacedKey, r.getIdentity(plan.prior))
+		r.recordUpdate(plan)
+	} else if !response.Diagnostics.HasError() {
+		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.planCreation(ctx, plan, result))
 	}
 	if hasChanged || plan.prior[inForceAttribute].Equal(types.BoolValue(false)) {
 		plan.planned[inForceAttribute] = types.BoolUnknown()
@@ -97,8 +89,13 @@ func (r *managedResource) planIdentity(ctx context.Context, plan *resourcePlan) 
 	}
 }
 
-// permitsSubnetRename reports whether the subnet's new name is free.
+// permitsSubnetRename reports whether the subnet's new name is free, and its planned prefix keeps its addresses.
 func (r *managedResource) permitsSubnetRename(ctx context.Context, plan *resourcePlan) bool {
+	priorPrefix, _ := input.ParsePrefix("prefix", plan.prior.getString("prefix"))
+	plannedPrefix, _ := input.ParsePrefix("prefix", plan.planned.getString("prefix"))
+	if !keepsAddresses(priorPrefix, plannedPrefix) {
+		return false
+	}
 	_, err := r.readResource(ctx, plan.planned)
 	return connect.CodeOf(err) == connect.CodeNotFound
 }
@@ -141,6 +138,10 @@ func (r *managedResource) validateAttributes(planned attributes) error {
 	if !isRefusal || refusal.Code != input.InvalidArgument {
 		return nil
 	}
+	return removeOperationIndex(refusal)
+}
+
+func removeOperationIndex(refusal *input.Error) error {
 	if strings.HasPrefix(refusal.Field, "operations[") {
 		_, refusal.Field, _ = strings.Cut(refusal.Field, ".")
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/terraform-plugin-framework/datasource"
@@ -17,6 +18,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 const defaultWaitTimeout = "30s"
@@ -27,10 +29,10 @@ type fathomProvider struct {
 	waitTimeout time.Duration
 	// tenantWaits maps a tenant's name to a function that returns the result of its one waitForTenant.
 	tenantWaits sync.Map
-	planned     plannedResources
-	unplanned   unplannedResources
-	// emptinessResults maps an emptinessCondition to a function that returns the result of its one evaluation.
-	emptinessResults sync.Map
+	record      planRecord
+	validation  planValidation
+	// isReplacing is set once the apply has begun a replacement with its deletion.
+	isReplacing atomic.Bool
 	// allocationMutex is held from selectFreeAddresses until its addresses are saved.
 	allocationMutex sync.Mutex
 }
@@ -80,6 +82,9 @@ func (p *fathomProvider) Configure(
 	if err == nil {
 		config.Token = cmp.Or(settings.Token.ValueString(), config.Token)
 		p.client, err = client.New(config)
+	}
+	if trust, trustErr := auth.ParseTrust([]byte(config.CACertificate)); trustErr == nil {
+		p.record.clusterID = trust.ClusterID()
 	}
 	if err != nil {
 		response.Diagnostics.AddAttributeError(path.Root("config"), "Invalid client configuration", err.Error())

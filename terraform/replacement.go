@@ -1,149 +1,195 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"strings"
+	"regexp"
+	"slices"
+	"sync"
+	"time"
 
 	"connectrpc.com/connect"
-	"github.com/hashicorp/terraform-plugin-framework/types"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/model/input"
 )
 
-// replacedKey names the private state that holds a replacedResource. Terraform plans a replacement as an update and
-// then as a creation, and passes the private state of the first plan to the second.
-const replacedKey = "replaced"
+const (
+	// replacedKey names the private state that holds the resourceIdentity of an update. Terraform plans a replacement as
+	// an update and then as a creation, and passes the private state of the first plan to the second.
+	replacedKey = "replaced"
+	// replacementKey names the private state of a planned creation that holds its replacementCheck. Terraform passes it
+	// to the deletion that precedes the creation, if there is one.
+	replacementKey = "replacement"
 
-// replacedResource identifies the resource that a planned creation replaces.
-type replacedResource struct {
-	Tenant string `json:"tenant"`
-	Name   string `json:"name"`
+	retryInterval = 200 * time.Millisecond
+)
+
+// replacementCheck is what Delete verifies before the first half of a replacement.
+type replacementCheck struct {
+	RecordName string            `json:"record_name"`
+	DryRun     replacementDryRun `json:"dry_run"`
+	// HasPassed is set if the cluster accepted DryRun in the plan. A later conflict is then with a new resource.
+	HasPassed bool `json:"has_passed"`
 }
 
-// dryRunKey names the private state of a planned replacement that holds its successful dry run, which Delete repeats.
-const dryRunKey = "replacement_dry_run"
+// replacementDryRun tests one creation on the cluster. The zero value tests nothing.
+type replacementDryRun struct {
+	// Tenant is "" if it is new or unknown.
+	Tenant   string        `json:"tenant"`
+	Creation operationList `json:"creation,omitzero"`
+	// IgnoredFields lists the fields whose refusal does not show that the creation would fail.
+	IgnoredFields []string `json:"ignored_fields"`
+}
 
-// validateReplacement returns the error with which the cluster would refuse plan, a creation, once replaced is deleted.
-// Otherwise it returns the dry run that succeeded, or nil if none applies.
-func (r *managedResource) validateReplacement(
-	ctx context.Context, replaced replacedResource, plan *resourcePlan,
-) (*fathomv1.WriteRequest, error) {
-	for _, name := range plan.configured.listNames() {
-		switch {
-		case plan.configured.isKnown(name):
-		case r.kind != portKind:
-			return nil, nil
-		case name != "tenant":
-			return nil, fmt.Errorf("%s: is unknown until apply, so port %q would be deleted before its replacement is "+
-				"validated; first apply its dependencies with -target", name, replaced.Name)
+var refusedFieldPattern = regexp.MustCompile(`^(?:operations\[\d+\]\.)?(\w+) "`)
+
+// getRefusedField returns "" unless err is the cluster's refusal of a field of a write.
+func getRefusedField(err error) string {
+	if refusal, isConnectError := errors.AsType[*connect.Error](err); isConnectError && errors.Is(err, client.ErrNotSaved) {
+		if match := refusedFieldPattern.FindStringSubmatch(refusal.Message()); match != nil {
+			return match[1]
 		}
 	}
-	planned := &r.provider.planned
-	request := &fathomv1.WriteRequest{Tenant: input.Trim(r.getTenant(plan.planned).name), DryRun: true}
-	creation := r.kind.buildCreation(plan.planned)
-	creation[0].ExpectedNextHopId = 0
-	if r.kind != tenantKind && (request.Tenant == "" || planned.createsTenant(request.Tenant)) {
-		port := creation[0].GetCreatePort()
-		if port == nil {
-			return nil, nil
+	return ""
+}
+
+// isConflict reports whether err is a refusal that the deletion of another resource may resolve.
+func isConflict(err error) bool {
+	field, code := getRefusedField(err), connect.CodeOf(err)
+	return field != "" && (code == connect.CodeAlreadyExists || code == connect.CodeResourceExhausted) ||
+		field == "prefix" && code == connect.CodeFailedPrecondition
+}
+
+// retryWhile repeats attempt for up to timeout while its error satisfies isTransient. Terraform does not order the
+// changes of independent resources, so the one that frees a name, address or subnet may still be pending.
+func retryWhile(ctx context.Context, isTransient func(error) bool, timeout time.Duration, attempt func() error) error {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(retryInterval) {
+		if err := attempt(); !isTransient(err) || ctx.Err() != nil || !time.Now().Before(deadline) {
+			return err
 		}
-		if err := planned.checkProvided(port); err != nil {
-			return nil, err
-		}
-		// The old tenant shows whether the host and the token's access are valid.
-		request.Tenant, port.Name, port.Addresses, port.Subnets = replaced.Tenant, replaced.Name, nil, nil
+	}
+}
+
+// sendDryRun returns the error with which the cluster would refuse dryRun's creation once replaced is deleted.
+// Without an error, hasPassed is false if the dry run was inconclusive.
+func (r *managedResource) sendDryRun(ctx context.Context, dryRun replacementDryRun, replaced resourceIdentity) (hasPassed bool, _ error) {
+	if dryRun.Creation == nil || dryRun.Tenant == "" && r.kind != portKind {
+		return false, nil
+	}
+	deletion := &fathomv1.WriteRequest{Tenant: replaced.Tenant, DryRun: true, Operations: operationList{r.kind.buildDeletion(replaced.Name)}}
+	// In place of a new tenant, the old one shows whether the host and the token's access are valid.
+	request := &fathomv1.WriteRequest{Tenant: cmp.Or(dryRun.Tenant, replaced.Tenant), DryRun: true, Operations: dryRun.Creation}
+	if dryRun.Tenant == "" {
+		dryRun.IgnoredFields = []string{"name", "subnets", "addresses"}
 	}
 	if request.Tenant == replaced.Tenant {
-		request.Operations = []*fathomv1.Operation{r.kind.buildDeletion(replaced.Name)}
-		// A refused deletion depends on other deletions of the plan, or will delete nothing.
-		if _, err := r.provider.client.Write(ctx, request); errors.Is(err, client.ErrRefused) || r.kind == tenantKind {
-			return nil, nil
+		request.Operations = slices.Concat(deletion.Operations, request.Operations)
+	}
+	_, err := r.provider.client.Write(ctx, request)
+	if err == nil || slices.Contains(dryRun.IgnoredFields, getRefusedField(err)) {
+		return err == nil, nil
+	}
+	// A refused deletion depends on other deletions of the plan, or will delete nothing.
+	if _, deletionErr := r.provider.client.Write(ctx, deletion); errors.Is(deletionErr, client.ErrRefused) {
+		return false, nil
+	}
+	return false, err
+}
+
+// waitForConcurrentPlans delays the first refusal of a plan, because a port may name a planned subnet without depending
+// on it.
+var waitForConcurrentPlans = sync.OnceFunc(func() { time.Sleep(time.Second) })
+
+// planCreation records plan, and returns an error if it is a replacement that no later part of the plan can make valid.
+func (r *managedResource) planCreation(ctx context.Context, plan *resourcePlan, result outcome) error {
+	var replaced resourceIdentity
+	result.loadPrivate(ctx, replacedKey, &replaced)
+	entry := r.recordCreation(ctx, plan, replaced)
+	if replaced.Name == "" && entry.Planned.ID != 0 {
+		replaced = entry.Planned // The creation fails unless the plan deletes this resource, which may be tainted.
+	}
+	check := replacementCheck{RecordName: getRecordName()}
+	defer result.savePrivate(ctx, replacementKey, &check)
+	for _, name := range plan.configured.listNames() {
+		switch {
+		case name == "tenant" || plan.configured.isKnown(name):
+		case r.kind == portKind && replaced.Name != "":
+			return fmt.Errorf("%s: is unknown until apply, so port %q would be deleted before its replacement is "+
+				"validated; first apply its dependencies with -target", name, replaced.Name)
+		default:
+			return nil
 		}
 	}
-	request.Operations = append(request.Operations, creation...)
-	for {
-		switch _, err := r.provider.client.Write(ctx, request); {
-		case err == nil:
-			return request, nil
-		case planned.mayRaiseQuota(request.Tenant, err):
-			return nil, nil
-		case !planned.omitProvidedValues(connect.CodeOf(err), creation[0]):
-			return nil, fmt.Errorf("the replacement of %q would fail after its deletion: %w; if another change of this "+
-				"plan makes it valid, first apply that with -target", replaced.Name, err)
-		}
-	}
-}
-
-// findReplacedPort returns the existing port that has the name of a planned one. That finds a tainted port
-// without a refresh.
-func (r *managedResource) findReplacedPort(ctx context.Context, planned attributes) replacedResource {
-	if r.kind == portKind && planned.isKnown("tenant") && planned.isKnown("name") {
-		if _, err := r.readResource(ctx, planned); err == nil {
-			return replacedResource{r.getTenant(planned).name, planned.getString("name")}
-		}
-	}
-	return replacedResource{}
-}
-
-// buildIdentity returns the attributes that name replaced.
-func (r *managedResource) buildIdentity(replaced replacedResource) attributes {
-	identity := attributes{"name": types.StringValue(replaced.Name)}
-	if r.kind != tenantKind {
-		identity["tenant"] = types.StringValue(replaced.Tenant)
-	}
-	return identity
-}
-
-// dependsOnPlannedSubnet reports whether plan may create a port in a changed subnet of the tenant of dryRun, which may be nil.
-func (r *managedResource) dependsOnPlannedSubnet(plan *resourcePlan, dryRun *fathomv1.WriteRequest) bool {
-	planned, tenant := &r.provider.planned, r.getTenant(plan.planned).name
-	return r.kind == portKind && dryRun != nil && dryRun.Tenant == tenant && !planned.createsTenant(tenant) &&
-		(len(plan.planned.getStrings("subnets"))+len(plan.planned.getStrings("addresses")) == 0 ||
-			planned.omitProvidedValues(connect.CodeFailedPrecondition, r.kind.buildCreation(plan.planned)[0]))
-}
-
-func (r *managedResource) planReplacement(
-	ctx context.Context, replaced replacedResource, plan *resourcePlan, result outcome,
-) error {
-	planned := &r.provider.planned
-	getDeletionRecord().addResource(r.kind, r.buildIdentity(replaced))
-	planned.addRelease(r.kind, r.buildIdentity(replaced))
-	if r.kind == subnetKind {
-		planned.addSubnetDeletion(replaced)
-	}
-	request, err := r.validateReplacement(ctx, replaced, plan)
-	var occupiedSubnets []string
-	if err == nil && r.dependsOnPlannedSubnet(plan, request) {
-		occupiedSubnets, err = planned.validateSubnets(ctx, r.provider.client, request)
-	}
+	err := r.planDryRun(ctx, &check, entry, replaced)
 	if err != nil {
-		return err
+		waitForConcurrentPlans()
+		err = r.planDryRun(ctx, &check, entry, replaced)
 	}
-	conditions, err := r.listEmptinessConditions(ctx, replaced, plan, occupiedSubnets)
-	if err != nil {
-		return err
+	if isConflict(err) {
+		result.diagnostics.AddWarning("The replacement depends on other changes", fmt.Sprintf(
+			"the apply refuses to replace %s %q unless the plan resolves this conflict: %s", r.kind.name, replaced.Name, err))
+	} else if err != nil {
+		return fmt.Errorf("the replacement of %q would fail after its deletion: %w; if another change of this plan makes "+
+			"it valid, add that resource to depends_on", replaced.Name, err)
 	}
-	result.savePrivate(ctx, emptinessKey, conditions)
-	encoded, err := request.MarshalVT()
-	result.savePrivate(ctx, dryRunKey, encoded)
+	return nil
+}
+
+// planDryRun sets the dry run of check, and sends it unless replaced is zero.
+func (r *managedResource) planDryRun(ctx context.Context, check *replacementCheck, entry recordEntry, replaced resourceIdentity) error {
+	r.provider.record.readProvidedValues(func(provided *providedValues) { check.DryRun = provided.buildDryRun(entry) })
+	const reason = "the tenant is new or unknown, and the plan has no such subnet"
+	switch port := check.DryRun.Creation[0].GetCreatePort(); {
+	case replaced.Name == "":
+		return nil
+	case check.DryRun.Tenant == "" && len(port.GetSubnets()) > 0:
+		return input.NewError(input.NotFound, "subnets", port.Subnets[0], reason)
+	case check.DryRun.Tenant == "" && len(port.GetAddresses()) > 0:
+		return input.NewError(input.FailedPrecondition, "addresses", port.Addresses[0], reason)
+	}
+	hasPassed, err := r.sendDryRun(ctx, check.DryRun, replaced)
+	check.HasPassed = hasPassed
 	return err
 }
 
-// repeatDryRun returns an error if a deletion is part of a replacement that has become invalid since its plan.
-func (r *managedResource) repeatDryRun(ctx context.Context, result outcome) error {
-	var encoded []byte
-	result.loadPrivate(ctx, dryRunKey, &encoded)
-	request := &fathomv1.WriteRequest{}
-	if err := request.UnmarshalVT(encoded); err != nil || !request.DryRun {
+// checkReplacement returns an error if the deletion of replaced is part of a replacement that would fail.
+func (r *managedResource) checkReplacement(ctx context.Context, replaced resourceIdentity, result outcome) error {
+	var check replacementCheck
+	if result.loadPrivate(ctx, replacementKey, &check); check.RecordName == "" {
+		return nil
+	}
+	validation := &r.provider.validation
+	validation.once.Do(func() {
+		entries, _, err := r.provider.record.readEntries(check.RecordName, 0)
+		if validation.hasRecord = err == nil; validation.hasRecord {
+			validation.err = retryWhile(ctx, func(err error) bool { return errors.Is(err, errPendingUpdate) }, r.provider.waitTimeout,
+				func() error { return validatePlan(ctx, r.provider.client, entries, replaced.Tenant) })
+		} else {
+			result.diagnostics.AddWarning("Replacements are validated only one at a time", fmt.Sprintf(
+				"to validate the whole plan before its first deletion, copy %s with a saved plan: %s", getRecordPath(""), err))
+		}
+	})
+	if validation.err != nil {
+		return validation.err
+	}
+	sendDryRun := func() error {
+		_, err := r.sendDryRun(ctx, check.DryRun, replaced)
 		return err
 	}
-	_, err := r.provider.client.Write(ctx, request)
-	if connect.CodeOf(err) == connect.CodeNotFound && strings.Contains(err.Error(), "operations[0].name") {
-		return nil // Another writer has deleted the resource.
+	err := sendDryRun()
+	switch {
+	case !isConflict(err), check.HasPassed && connect.CodeOf(err) == connect.CodeAlreadyExists:
+	case validation.hasRecord, r.kind == subnetKind: // The ports of a subnet are already deleted.
+		err = nil
+	default:
+		err = retryWhile(ctx, isConflict, r.provider.waitTimeout, sendDryRun)
+	}
+	if err == nil {
+		r.provider.isReplacing.Store(true)
 	}
 	return err
 }

@@ -33,6 +33,7 @@ func TestInvalidReplacementDeletesNothing(t *testing.T) {
 	w.applyConfiguration(dualStackPort)
 	expectedVersion := w.getTenantVersion()
 	for _, test := range []struct{ original, replacement, expectedMessage string }{
+		{`"subnet-2"`, "terraform_data.source.output", "unknown until apply"},
 		{"subnet-2", "acme/subnet-2/7", `subnets "acme/subnet-2/7"`},
 		{"subnet-2", "absent", "no such subnet"},
 		{"10.0.0.10", "10.9.0.10", "is not in any subnet"},
@@ -40,7 +41,6 @@ func TestInvalidReplacementDeletesNothing(t *testing.T) {
 		{"host-1", "host-2", "cordoned"},
 		{`"sql"`, `"other"`, "already exists"},
 		{`"acme"`, `"absent"`, "no such tenant"},
-		{`"subnet-2"`, "terraform_data.source.output", "unknown until apply"},
 	} {
 		w.requireFailure(source+strings.Replace(renamedPort, test.original, test.replacement, 1), test.expectedMessage)
 		require.Equal(t, expectedVersion, w.getTenantVersion(), test.replacement)
@@ -254,10 +254,9 @@ const twoSubnets = `
 		subnets = [fathom_subnet.net[0].name]
 	}`
 
-func TestExchangeOfSubnetNamesDeletesNothing(t *testing.T) {
+func TestSubnetsExchangeTheirNames(t *testing.T) {
 	w := newDualStackWorkspace(t)
 	w.applyConfiguration(fmt.Sprintf(twoSubnets, "a", "b", 1))
-	expectedVersion := w.getTenantVersion()
-	w.requireFailure(fmt.Sprintf(twoSubnets, "b", "a", 1), "already exists")
-	require.Equal(t, expectedVersion, w.getTenantVersion())
+	w.applyConfiguration(fmt.Sprintf(twoSubnets, "b", "a", 1))
+	require.Contains(t, w.runCommand("bin/fathom subnet get b -t acme"), "10.1.0.0/24")
 }

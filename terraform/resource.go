@@ -163,6 +163,10 @@ func (r *managedResource) Update(
 	planned := getAttributes(ctx, request.Plan.Get, &response.Diagnostics)
 	prior := getAttributes(ctx, request.State.Get, &response.Diagnostics)
 	result := outcome{&response.State, response.Private, &response.Diagnostics}
+	if result.isAbsent(ctx) {
+		r.applyChange(ctx, change{planned: planned, operations: r.kind.buildCreation(planned)}, result)
+		return
+	}
 	if r.kind == portKind && planned[allocatedAttribute].IsUnknown() {
 		r.provider.allocationMutex.Lock()
 		defer r.provider.allocationMutex.Unlock()
@@ -202,7 +206,15 @@ type change struct {
 // would delete it.
 func (r *managedResource) applyChange(ctx context.Context, applied change, result outcome) {
 	values := maps.Clone(applied.planned)
-	write, err := r.provider.sendWrite(ctx, r.newWriteRequest(values, applied.operations...))
+	var conflictTimeout time.Duration
+	if r.provider.isReplacing.Load() {
+		conflictTimeout = r.provider.waitTimeout
+	}
+	var write *fathomv1.WriteResponse
+	err := retryWhile(ctx, isConflict, conflictTimeout, func() (err error) {
+		write, err = r.provider.sendWrite(ctx, r.newWriteRequest(values, applied.operations...).CloneVT())
+		return err
+	})
 	if applied.prior == nil && errors.Is(err, client.ErrOutcomeUnknown) {
 		err = fmt.Errorf("%w; if the next apply finds that it exists, import %q", err, values.formatImportID())
 	} else if errors.Is(err, client.ErrOutcomeUnknown) {
@@ -213,6 +225,7 @@ func (r *managedResource) applyChange(ctx context.Context, applied change, resul
 	if addError(result.diagnostics, "The write failed", err) {
 		return
 	}
+	result.diagnostics.Append(result.private.SetKey(ctx, absentKey, nil)...)
 	result.savePrivate(ctx, waitKey, versionWait{write.TenantId, write.Version})
 	if err := r.addWrittenValues(ctx, write, applied, values, result); err != nil {
 		result.diagnostics.AddWarning("The change is saved, but the next refresh has to read its result", err.Error())
@@ -305,9 +318,9 @@ func (r *managedResource) readResource(ctx context.Context, values attributes) (
 func (r *managedResource) Read(ctx context.Context, request resource.ReadRequest, response *resource.ReadResponse) {
 	values := getAttributes(ctx, request.State.Get, &response.Diagnostics)
 	current, err := r.readResource(ctx, values)
+	result := outcome{&response.State, response.Private, &response.Diagnostics}
 	if connect.CodeOf(err) == connect.CodeNotFound {
-		r.reportAbsentResource(ctx, values, outcome{private: request.Private, diagnostics: &response.Diagnostics})
-		response.State.RemoveResource(ctx)
+		r.refreshAbsentResource(ctx, values, result)
 		return
 	}
 	if addError(&response.Diagnostics, "The read failed", err) {
@@ -319,12 +332,11 @@ func (r *managedResource) Read(ctx context.Context, request resource.ReadRequest
 		response.State.RemoveResource(ctx)
 		return
 	}
-	result := outcome{&response.State, response.Private, &response.Diagnostics}
+	response.Diagnostics.Append(response.Private.SetKey(ctx, absentKey, nil)...)
 	if port, isPort := current.(*fathomv1.Port); isPort {
 		result.recordRemovedAddresses(ctx, values, port)
 	}
 	stored := maps.Clone(values)
-	r.setUnplanned(stored, true)
 	canonical := canonicalForm{}
 	result.loadPrivate(ctx, canonicalKey, &canonical)
 	for name, value := range readMessage(current.ProtoReflect(), r.kind.definitions) {
@@ -375,10 +387,6 @@ func (r *managedResource) Delete(
 ) {
 	values := getAttributes(ctx, request.State.Get, &response.Diagnostics)
 	planned := outcome{private: request.Private, diagnostics: &response.Diagnostics}
-	if addError(&response.Diagnostics, "The replacement would fail", r.repeatDryRun(ctx, planned)) ||
-		addError(&response.Diagnostics, "The replacement would fail", r.checkEmptiness(ctx, planned)) {
-		return
-	}
 	deletion := r.newWriteRequest(values, r.kind.buildDeletion(values.getString("name")))
 	var write *fathomv1.WriteResponse
 	var err error
@@ -388,6 +396,9 @@ func (r *managedResource) Delete(
 		deletion.Operations[0].ExpectedId = values.getNumericID()
 	}
 	if err == nil {
+		if addError(&response.Diagnostics, "The replacement would fail", r.checkReplacement(ctx, r.getIdentity(values), planned)) {
+			return
+		}
 		write, err = r.provider.client.Write(ctx, deletion)
 	}
 	if connect.CodeOf(err) == connect.CodeNotFound {

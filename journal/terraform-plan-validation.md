@@ -1,0 +1,27 @@
+# Terraform's deletion checks refused valid plans, and missed invalid ones
+
+**Found by** models testing the clients and reviewing the code. Each test of [the earlier checks](terraform-renumbered-subnet.md) found another case:
+
+- A renamed tainted port was deleted, and then the apply failed. A tainted subnet could not be renamed, and `-refresh=false` hid tainted resources.
+- A new tenant's quota, or its overlapping subnets, failed after the deletions.
+- These worked at a2b6ac0 and were refused: a saved plan in another directory, a port that leaves a subnet in place, replaced ports that take each other's names, an exchange of subnet names, and a subnet of another provider alias.
+
+**Cause.** Separate mechanisms each judged one aspect from a part of the plan, and one guessed which creation replaces a tainted resource.
+
+**Fix.** There is one rule, with the exceptions below: refuse what would fail in every order.
+
+- The plan records each loaded, kept, deleted and created resource in one file. A resource that is loaded and never planned is tainted, and needs no pairing with its successor.
+- Before the first deletion of a replacement, the apply builds the resulting tenants in an in-memory catalog, which is the code that controllers run. That replaces the checks of capacity, duplicate addresses and subnet conflicts.
+- Each replacement keeps its dry run. A missing subnet or a cordoned host fails the plan, before Terraform destroys anything that depends on the port. A used name or address is a warning, because a later part of the plan may release it.
+- If an update takes a port out of a subnet that must become empty, the first deletion waits for it for up to `wait_timeout`.
+- Without the file, the apply warns and has only the dry runs.
+- Once a replacement has begun, a write that meets a used name, address or quota is repeated for up to `wait_timeout`, because Terraform does not order independent deletions before it.
+- A subnet that is renamed and renumbered is replaced, as at a2b6ac0, so `create_before_destroy` works for it.
+
+**Tests.** `TestTaintedResourcesAreRenamed`, `TestInvalidNewTenantDeletesNothing`, `TestSavedPlanIsAppliedWithoutItsRecord`, `TestPortLeavesAReplacedSubnetInPlace`, `TestReplacedPortsTakeEachOthersNames`, `TestSubnetsExchangeTheirNames`, `TestReplacementUsesASubnetOfAnotherAlias`.
+
+**Alternatives.** Removing the file would again empty a tenant that has one unmanaged rule. A resource's private state cannot replace it: it holds only what was planned before, and no call marks the end of a plan.
+
+**What a provider cannot know.** A new tenant's ID is unknown in the plan. If a plan creates several tenants, only replaced resources are attributed to them, through their former tenant. A tainted tenant or subnet looks like one in a `removed` block, so a plan passes if either reading is valid. An attribute that is unknown until apply cannot be validated, so a replaced port may have none; a2b6ac0 accepted that, and deleted the port first. Nor are dependencies and `create_before_destroy` visible. So an update that has not left its subnet in time refuses the replacements, although at a2b6ac0 it could succeed later if only the subnet had that setting. At first such an update counted as done, and ports were deleted before the subnet's deletion failed.
+
+**Cost.** One read for each planned creation, and one listing of each changed tenant in an apply with a replacement. A conflict with an unmanaged resource is refused at the port's deletion and not in the plan, so other providers' resources that depend on the port may already be destroyed. A failing write may take `wait_timeout`.

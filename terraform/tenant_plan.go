@@ -1,0 +1,216 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/model/input"
+)
+
+// tenantPlan is the part of a plan that concerns the tenants with one name.
+type tenantPlan struct {
+	name    string
+	current []tenantResource
+	entries []recordEntry
+	// hasUnknownSubnet is set if the plan may create a subnet that entries lacks.
+	hasUnknownSubnet bool
+}
+
+// validateResult returns an error if the plan cannot delete what it should, or its result is invalid. loadedAction
+// replaces actionLoad for a tenant or subnet. Other such resources count as deleted, which never causes an error.
+func (p tenantPlan) validateResult(loadedAction recordAction) error {
+	changes := map[string]recordEntry{}
+	for _, entry := range p.entries {
+		if entry.Action == actionLoad && (entry.Kind == tenantKind.name || entry.Kind == subnetKind.name) {
+			entry.Action = loadedAction
+		}
+		if entry.Prior.Tenant == p.name {
+			changes[fmt.Sprint(entry.Kind, "/", entry.Prior.Name, "/", entry.Prior.ID)] = entry
+		}
+	}
+	// outdated has the current state of the updated resources.
+	var unchanged, outdated, updated, emptied []tenantResource
+	for _, resource := range p.current {
+		entry, found := changes[fmt.Sprint(resource.kindName, "/", resource.name, "/", resource.id)]
+		if !found {
+			entry, found = changes[resource.kindName+"/"+resource.name+"/0"]
+		}
+		switch planned := entry.buildResource(resource.id); {
+		case !found, entry.Action == actionKeep && entry.Creation == nil:
+			unchanged = append(unchanged, resource)
+		case entry.Action != actionKeep:
+			emptied = append(emptied, resource)
+		default:
+			outdated, updated = append(outdated, resource), append(updated, planned)
+			if prefix := planned.getSubnetPrefix(); prefix.IsValid() && !keepsAddresses(resource.getSubnetPrefix(), prefix) {
+				emptied = append(emptied, resource)
+			}
+		}
+	}
+	remaining := slices.Concat(unchanged, updated)
+	for _, resource := range emptied {
+		if err := requireEmptyResource(resource, remaining, unchanged); err != nil {
+			return err
+		}
+	}
+	if err := p.validateResources(p.appendCreations(remaining)); err != nil {
+		return err
+	}
+	for _, resource := range emptied {
+		if name := resource.findContainedPort(outdated); name != "" {
+			return fmt.Errorf("subnet %q: still has port %q: %w", resource.name, name, errPendingUpdate)
+		}
+	}
+	return nil
+}
+
+// errPendingUpdate is the only error of validateResult that the apply's own progress can resolve. Terraform updates a
+// port that depends on a subnet only after that subnet's deletion or update.
+var errPendingUpdate = errors.New("its update has not preceded the replacements; first apply it with -target, or replace it with -replace")
+
+func (e recordEntry) buildResource(id uint64) tenantResource {
+	if e.HasUnknownValues {
+		e.Creation = nil
+	}
+	return tenantResource{e.Kind, e.Planned.Name, id, e.Creation}
+}
+
+// getOperation returns nil if the resource has unknown values.
+func (r tenantResource) getOperation() *fathomv1.Operation {
+	if len(r.creation) == 0 {
+		return nil
+	}
+	return r.creation[0]
+}
+
+// getSubnetPrefix returns the zero prefix unless the resource is a known subnet.
+func (r tenantResource) getSubnetPrefix() netip.Prefix {
+	prefix, _ := netip.ParsePrefix(input.Trim(r.getOperation().GetCreateSubnet().GetPrefix()))
+	return prefix
+}
+
+// keepsAddresses reports whether a subnet with ports can change its prefix from prior to planned.
+func keepsAddresses(prior, planned netip.Prefix) bool {
+	return planned.Addr() == prior.Addr() && planned.Bits() <= prior.Bits()
+}
+
+// requireEmptyResource refuses a tenant with remaining resources, and a subnet with unchanged ports.
+func requireEmptyResource(resource tenantResource, remaining, unchanged []tenantResource) error {
+	const format = "%s that the plan does not delete, such as %s %q; delete them, or make their configuration refer to " +
+		"the id of fathom_tenant and the name of fathom_subnet"
+	if resource.kindName == tenantKind.name && len(remaining) > 0 {
+		return fmt.Errorf(format, "has resources", remaining[0].kindName, remaining[0].name)
+	}
+	if name := resource.findContainedPort(unchanged); name != "" {
+		return fmt.Errorf(format, fmt.Sprintf("subnet %q: has ports", resource.name), portKind.name, name)
+	}
+	return nil
+}
+
+// findContainedPort returns the name of a port among resources that has an address in r, or "".
+func (r tenantResource) findContainedPort(resources []tenantResource) string {
+	if prefix := r.getSubnetPrefix(); prefix.IsValid() {
+		for _, other := range resources {
+			if slices.ContainsFunc(parseAddresses(other.getOperation().GetCreatePort().GetAddresses()), prefix.Contains) {
+				return other.name
+			}
+		}
+	}
+	return ""
+}
+
+// appendCreations omits the creations that the apply has already made, and those that it has recorded again.
+func (p tenantPlan) appendCreations(resources []tenantResource) []tenantResource {
+	currentIDs, processIDs := map[string]uint64{}, map[string]int{}
+	for _, resource := range p.current {
+		currentIDs[resource.kindName+"/"+resource.name] = resource.id
+	}
+	remainingIDs := map[string]uint64{}
+	for _, resource := range resources {
+		remainingIDs[resource.kindName+"/"+resource.name] = resource.id
+	}
+	for _, entry := range p.entries {
+		if entry.Planned.Tenant != p.name || entry.Action == actionKeep {
+			continue
+		}
+		key := entry.Kind + "/" + entry.Planned.Name
+		processIDs[key] = cmp.Or(processIDs[key], entry.ProcessID)
+		id := remainingIDs[key]
+		isCreated := id != 0 && id == currentIDs[key] && id != entry.Planned.ID
+		// A resource with an unknown name may be among the current ones.
+		if entry.Planned.Name == "" && entry.Kind != subnetKind.name {
+			continue
+		}
+		if !isCreated && processIDs[key] == entry.ProcessID {
+			resources = append(resources, entry.buildResource(0))
+		}
+	}
+	return resources
+}
+
+// getCreationRank orders resources after those that they need, and ports by their freedom to select addresses.
+func (r tenantResource) getCreationRank() int {
+	rank := slices.Index([]string{tenantKind.name, subnetKind.name, ruleKind.name, routeKind.name, portKind.name}, r.kindName)
+	if port := r.getOperation().GetCreatePort(); port != nil && len(port.Addresses) == 0 {
+		return rank + 2 - min(len(port.Subnets), 1)
+	}
+	return rank
+}
+
+// validateResources creates resources in an in-memory catalog.
+func (p tenantPlan) validateResources(resources []tenantResource) error {
+	slices.SortStableFunc(resources, func(a, b tenantResource) int { return a.getCreationRank() - b.getCreationRank() })
+	shard := catalog.NewShard(1)
+	var plannedQuota *fathomv1.Quota
+	for _, resource := range resources {
+		if resource.kindName == portKind.name && p.hasUnknownSubnet {
+			break
+		}
+		var result catalog.Result
+		var err error
+		if resource.creation != nil {
+			result, err = shard.Write(catalog.Request{Tenant: p.name, Operations: resource.buildCatalogOperations(plannedQuota)})
+		}
+		// validateAttributes has refused invalid values, so these are unknown ones, or those of an earlier release.
+		refusal, isRefusal := errors.AsType[*input.Error](err)
+		isUnknown := resource.creation == nil || isRefusal && refusal.Code == input.InvalidArgument
+		switch {
+		case isUnknown && resource.kindName == tenantKind.name:
+			return nil
+		case isUnknown:
+			p.hasUnknownSubnet = p.hasUnknownSubnet || resource.kindName == subnetKind.name
+		case err != nil:
+			return fmt.Errorf("%s %q: %w", resource.kindName, resource.name, removeOperationIndex(refusal))
+		case resource.kindName == tenantKind.name:
+			plannedQuota = shard.Quota(result.TenantID)
+		}
+	}
+	return nil
+}
+
+// buildCatalogOperations returns the resource's creation without its host and next hop. quota does not apply to a
+// resource that exists.
+func (r tenantResource) buildCatalogOperations(quota *fathomv1.Quota) operationList {
+	if r.kindName == tenantKind.name {
+		return r.creation
+	}
+	creation := r.creation[0].CloneVT()
+	if port := creation.GetCreatePort(); port != nil {
+		port.Host = ""
+	}
+	if route := creation.GetCreateRoute(); route != nil {
+		route.NextHop, creation.ExpectedNextHopId = input.DropNextHop, 0
+	}
+	if r.id != 0 {
+		quota = &fathomv1.Quota{
+			MaxSubnets: catalog.MaxSubnetQuota, MaxPorts: catalog.MaxPortQuota,
+			MaxRules: catalog.MaxRuleQuota, MaxRoutes: catalog.MaxRouteQuota,
+		}
+	}
+	return operationList{{Kind: &fathomv1.Operation_UpdateTenant{UpdateTenant: &fathomv1.UpdateTenant{Quota: quota}}}, creation}
+}
