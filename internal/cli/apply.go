@@ -230,7 +230,7 @@ func (r *applier) updateRecord(
 	ctx context.Context, record applyRecord, desired *manifest.Manifest, plan *manifest.Plan, write *fathomv1.WriteResponse,
 ) (readErr error) {
 	results := write.Results
-	if write.ResultsOmitted && record.path != "" && desired.Exported != nil {
+	if write.ResultsOmitted && record.paths != nil && desired.Exported != nil {
 		results, readErr = r.readOmittedResults(ctx, plan, write)
 	}
 	return cmp.Or(record.saveBaseline(plan.Advance(desired, write.TenantId, results)), readErr)

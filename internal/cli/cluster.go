@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"net/netip"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/controller/bootstrap"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/geneve"
 )
@@ -123,10 +125,17 @@ func newClusterInitCommand() *cobra.Command {
 func newClusterFinalizeCommand() *cobra.Command {
 	s := &session{}
 	return s.newCommand("finalize", "End an upgrade: enable the new release's features, and rule out a rollback",
-		func(ctx context.Context, _ []string) error {
-			return s.printResponse(output.Table{Columns: "feature_version"})(
-				s.client.FinalizeUpgrade(ctx, &fathomv1.FinalizeUpgradeRequest{}))
-		})
+		s.finalizeUpgrade)
+}
+
+// finalizeUpgrade checks the answer's version, because a controller of an earlier release succeeds at its own latest one.
+func (s *session) finalizeUpgrade(ctx context.Context, _ []string) error {
+	response, err := s.client.FinalizeUpgrade(ctx, &fathomv1.FinalizeUpgradeRequest{})
+	if err == nil && feature.Version(response.FeatureVersion) < feature.Latest {
+		err = newNotSavedError(fmt.Errorf("the upgrade is incomplete: a controller runs an earlier release, and the "+
+			"feature version is %d instead of %d; see 'fathom status'", response.FeatureVersion, feature.Latest))
+	}
+	return s.printResponse(output.Table{Columns: "feature_version"})(response, err)
 }
 
 func addUnderlayMTUFlag(flags *pflag.FlagSet, mtu *int) {

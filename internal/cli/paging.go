@@ -56,17 +56,26 @@ func (s *session) newListCommand(short string, table output.Table, fetch pageFun
 	var pageToken string
 	command := s.newCommand("list", short, func(ctx context.Context, _ []string) error {
 		if pageSize == 0 && pageToken == "" {
-			return s.printResponse(table)(fetchAllPages(ctx, fetch))
+			return s.printPage(table)(fetchAllPages(ctx, fetch))
 		}
-		page, err := fetch(ctx, pageSize, pageToken)
-		if err == nil && page.GetNextPageToken() != "" {
-			return s.printResponse(table, output.Table{Columns: "next_page_token"})(page, nil)
-		}
-		return s.printResponse(table)(page, err)
+		return s.printPage(table)(fetch(ctx, pageSize, pageToken))
 	})
 	addDecimalFlag(s.flags, &pageSize, "page-size", "print one page of this size instead of the whole list")
 	s.flags.StringVar(&pageToken, "page-token", "", "print the page after the one that returned this next_page_token")
 	return command
+}
+
+// printPage is like printResponse, and also says if more items follow or may be missing.
+func (s *session) printPage(table output.Table) func(pageResponse, error) error {
+	return func(page pageResponse, err error) error {
+		if partial, hasField := page.(interface{ GetIncomplete() bool }); hasField && partial.GetIncomplete() {
+			s.printWarning("the list is incomplete: %s may be missing", table.List)
+		}
+		if err == nil && page.GetNextPageToken() != "" {
+			return s.printResponse(table, output.Table{Columns: "next_page_token"})(page, nil)
+		}
+		return s.printResponse(table)(page, err)
+	}
 }
 
 func (s *session) makeListRequest(size uint32, token string) *fathomv1.ListRequest {
