@@ -40,6 +40,10 @@ func (s Subnet) buildCreation() *fathomv1.Operation {
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateSubnet{CreateSubnet: subnet}}
 }
 
+func (s Subnet) buildDeletion() *fathomv1.Operation {
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteSubnet{DeleteSubnet: &fathomv1.DeleteResource{Name: s.Name}}}
+}
+
 // buildUpdate returns the operation that turns current into s. It uses update_fields only for DNS settings, because a
 // cluster that is being upgraded accepts neither.
 func (s Subnet) buildUpdate(current Subnet) *fathomv1.Operation {
@@ -83,23 +87,46 @@ func (p *Plan) changeSubnets(subnets sectionDiff[Subnet]) {
 	withSamePrefix := pairSubnets(&deleted, &created, func(subnet Subnet) string { return subnet.Prefix })
 	withSameName := pairSubnets(&deleted, &created, Subnet.getName)
 	for _, subnet := range deleted {
-		p.add(&fathomv1.Operation{
-			Kind: &fathomv1.Operation_DeleteSubnet{DeleteSubnet: &fathomv1.DeleteResource{Name: subnet.Name}},
-		})
+		p.add(subnet.buildDeletion())
 	}
 	p.renameSubnets(withSamePrefix)
-	// A subnet grows last, because another one may be leaving its new prefix.
-	for _, isGrowthPass := range []bool{false, true} {
-		for _, subnet := range withSameName {
-			current, desired := netip.MustParsePrefix(subnet.current.Prefix), netip.MustParsePrefix(subnet.desired.Prefix)
-			if isGrowthPass == (desired.Overlaps(current) && desired.Bits() < current.Bits()) {
-				p.add(subnet.desired.buildUpdate(subnet.current))
-			}
-		}
-	}
-	for _, subnet := range created {
+	for _, subnet := range slices.Concat(p.changePrefixes(withSameName), created) {
 		p.add(subnet.buildCreation())
 	}
+}
+
+// changePrefixes updates each subnet after those that are leaving its new prefix. It breaks a cycle by deleting a subnet,
+// which it returns. That subnet does not grow, so its update too would require it to be empty.
+func (p *Plan) changePrefixes(subnets []revision[Subnet]) (recreated []Subnet) {
+	// The zero prefix, which overlaps none, replaces that of a subnet that is updated or deleted.
+	occupied := convertEach(subnets, func(r revision[Subnet]) netip.Prefix { return netip.MustParsePrefix(r.current.Prefix) })
+	isVisited := make([]bool, len(subnets))
+	var releasePrefix func(index int)
+	releasePrefix = func(index int) {
+		subnet := subnets[index]
+		if isVisited[index] {
+			p.add(subnet.current.buildDeletion())
+			recreated, occupied[index] = append(recreated, subnet.desired), netip.Prefix{}
+			return
+		}
+		isVisited[index] = true
+		desired := netip.MustParsePrefix(subnet.desired.Prefix)
+		for otherIndex := range subnets {
+			if otherIndex != index && occupied[otherIndex].Overlaps(desired) {
+				releasePrefix(otherIndex)
+			}
+		}
+		if occupied[index].IsValid() {
+			p.add(subnet.desired.buildUpdate(subnet.current))
+			occupied[index] = netip.Prefix{}
+		}
+	}
+	for index := range subnets {
+		if !isVisited[index] {
+			releasePrefix(index)
+		}
+	}
+	return recreated
 }
 
 // renameSubnets gives a temporary name to a subnet whose name an earlier element of subnets takes.
