@@ -32,6 +32,8 @@ type leadershipState struct {
 	nextBalanceTime time.Time
 	// quorumRoundTrip and voteDelay are updated at each poll.
 	quorumRoundTrip, voteDelay time.Duration
+	// voteDelayPeakTime is the last poll at which voteDelay did not fall.
+	voteDelayPeakTime time.Time
 }
 
 func (g *group) setLeader(leaderID uint64) {

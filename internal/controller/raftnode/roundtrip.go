@@ -30,8 +30,10 @@ func (g *group) computeQuorumRoundTrip(now time.Time, syncCount int) time.Durati
 func (g *group) updateVoteDelay(now time.Time) {
 	const syncCount = 2
 	delay := max(g.computeQuorumRoundTrip(now, syncCount), syncCount*g.engine.syncTimer.getDelay(now))
-	if previous := g.leadership.voteDelay; g.leaderID == raft.None {
-		// A vote is still in transit when its fsync has ended.
+	if previous := g.leadership.voteDelay; delay >= previous {
+		g.leadership.voteDelayPeakTime = now
+	} else if g.leaderID == raft.None && now.Sub(g.leadership.voteDelayPeakTime) < g.engine.node.config.ElectionTimeout+g.leadership.quorumRoundTrip {
+		// A vote is still in transit when its fsync has ended, for a time that does not depend on the fsync's duration.
 		delay = max(delay, previous-previous/delaySmoothing)
 	}
 	g.leadership.voteDelay = delay

@@ -2,9 +2,12 @@ package raftnode
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 )
 
 func TestVoterDoesNotCampaignWhileItsVoteIsBeingSaved(t *testing.T) {
@@ -34,4 +37,18 @@ func TestVoterDoesNotCampaignWhileItsVoteIsBeingSaved(t *testing.T) {
 		elapsedTicks <- tick
 	})
 	require.Equal(t, syncTicks, <-elapsedTicks)
+}
+
+func TestElectionTimerResumesSoonAfterALongDiskStall(t *testing.T) {
+	t.Parallel()
+	e := &engine{node: &Node{config: Config{ElectionTimeout: DefaultElectionTimeout}}}
+	g := &group{engine: e, state: &shardv1.ShardState{Configuration: &shardv1.Configuration{VoterIds: []uint64{1}}}}
+	endTime := time.Now()
+	e.syncTimer.start(endTime.Add(-15 * time.Second))
+	g.updateVoteDelay(endTime)
+	e.syncTimer.finish()
+	g.updateVoteDelay(endTime.Add(DefaultElectionTimeout / 2))
+	require.False(t, g.isRaftTickDue())
+	g.updateVoteDelay(endTime.Add(DefaultElectionTimeout))
+	require.True(t, g.isRaftTickDue())
 }
