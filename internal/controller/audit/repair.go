@@ -20,6 +20,8 @@ const (
 	tailCheckInterval = 2 * time.Second
 	// copyPageLimit leaves the size of a page to maxPageBytes.
 	copyPageLimit = maxPageBytes
+	// maxPageAttempts is above 1 because a failed page makes the copy of its shard start again.
+	maxPageAttempts = 5
 )
 
 // Peer is another controller.
@@ -33,6 +35,15 @@ type Peer struct {
 type copySource struct {
 	Peer
 	summary *commandv1.AuditPage
+}
+
+func (p Peer) readPageWithRetries(ctx context.Context, query *commandv1.AuditQuery) (*commandv1.AuditPage, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		page, err := p.ReadPage(ctx, query)
+		if err == nil || attemptCount == maxPageAttempts || notify.Sleep(ctx, repairInterval) != nil {
+			return page, err
+		}
+	}
 }
 
 // RepairGaps copies from the peers the entries that the store lacks, until ctx ends.
@@ -178,7 +189,7 @@ func (r *gapRepair) copyEntries(ctx context.Context, source copySource) error {
 		Limit:      copyPageLimit,
 	}
 	for len(query.Cursor) > 0 {
-		page, err := source.ReadPage(ctx, query)
+		page, err := source.readPageWithRetries(ctx, query)
 		if err != nil {
 			return err
 		}
