@@ -141,6 +141,7 @@ func newClusterRecoverCommand() *cobra.Command {
 				defer backup.Close()
 				config.Backup = backup
 			}
+			config.ReplacedDirectories = addNestedDataDirectories(revocations.directories)
 			epoch, err := raftnode.Recover(config)
 			if err == nil {
 				err = durable.InheritOwners(config.DataDirectory)

@@ -47,6 +47,12 @@ func (r *revocationImport) addFlag(flags *pflag.FlagSet) {
 	)
 }
 
+// comparedHistory loads a history without the entries that another one shows to be discarded.
+type comparedHistory struct {
+	*machine.History
+	*raftnode.ReplacedHistory
+}
+
 // buildPayload is a raftnode.EpochPayloadFunc.
 func (r *revocationImport) buildPayload(
 	clusterID string, loadInitial func(raftnode.StateMachine) error,
@@ -59,10 +65,11 @@ func (r *revocationImport) buildPayload(
 		return machine.EncodeEpochPayload(nil, recoveryTime)
 	}
 	initial := machine.NewOfflineSystem()
-	if err := loadInitial(initial); err != nil {
+	replaced := raftnode.ReadReplacedHistory(nil, addNestedDataDirectories(r.directories))
+	if err := loadInitial(comparedHistory{initial, replaced}); err != nil {
 		return nil, err
 	}
-	discarded, err := r.loadDirectories(clusterID, initial)
+	discarded, err := r.loadDirectories(clusterID, initial, replaced)
 	if err != nil {
 		return nil, err
 	}
@@ -81,12 +88,14 @@ func (r *revocationImport) buildPayload(
 	return machine.EncodeEpochPayload(revocations, recoveryTime)
 }
 
-func (r *revocationImport) loadDirectories(clusterID string, initial *machine.History) ([]*machine.History, error) {
+func (r *revocationImport) loadDirectories(
+	clusterID string, initial *machine.History, replaced *raftnode.ReplacedHistory,
+) ([]*machine.History, error) {
 	var histories []*machine.History
 	var outdated []error
 	for _, directory := range addNestedDataDirectories(r.directories) {
 		history := machine.NewOfflineSystem()
-		if err := raftnode.LoadSystemShard(directory, clusterID, history); err != nil {
+		if err := raftnode.LoadSystemShard(directory, clusterID, comparedHistory{history, replaced}); err != nil {
 			return nil, fmt.Errorf("--revocations-from %q: %w", directory, err)
 		}
 		if err := history.LoadAuditedDeletions(directory); err != nil {

@@ -177,21 +177,16 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 			return 0, err
 		}
 	}
-	knownEpoch := max(backupEpoch, config.KnownEpoch)
-	var logEnds *witnessv1.Progress
-	for _, path := range config.ReplacedDirectories {
-		ends, lastCommandTimeUs := readLogEnds(config.FS, path)
-		logEnds, knownEpoch = witness.MergeProgress(logEnds, ends), max(knownEpoch, lastCommandTimeUs)
-	}
-	cluster, err := newCluster(config.Bootstrap, chooseEpoch(knownEpoch))
+	replaced := ReadReplacedHistory(config.FS, config.ReplacedDirectories)
+	cluster, err := newCluster(config.Bootstrap, chooseEpoch(max(backupEpoch, config.KnownEpoch, replaced.lastCommandTimeUs)))
 	if err != nil {
 		return 0, err
 	}
 	cluster.RefusesEmptyShards = true
 	cluster.RestoredMemberName = config.Name
 	cluster.ReplacedProgress = progress
-	cluster.ReplacedLogEnds = logEnds
-	cluster.Membership.Servers = membership.GetServers()
+	cluster.ReplacedLogEnds = replaced.logEnds
+	cluster.Membership.Servers = addServers(membership.GetServers(), replaced.servers)
 	// Only this node has the data, so it starts with a replica of every shard.
 	selfID := findMemberByName(cluster.Membership, config.Name).Id
 	placeInitially(cluster.Membership, config.Bootstrap.ShardCount, config.Bootstrap.getReplicaCount(), selfID)

@@ -98,6 +98,11 @@ func replayShard(directory *storage.Directory, shardIndex int, maxIndex uint64, 
 	if err != nil {
 		return err
 	}
+	// A restore in progress has no manifest yet, and a recovery in progress has the previous one.
+	manifest, err := directory.ReadManifest()
+	if comparer, ok := stateMachine.(systemLogComparer); ok && comparer.addSystemLog(findLogEnd(log), manifest.GetCluster()) {
+		maxIndex = log.HardState.GetCommit()
+	}
 	epoch := log.Snapshot.GetState().GetEpoch()
 	for _, stored := range log.Entries {
 		if stored.GetIndex() > maxIndex {
@@ -117,8 +122,6 @@ func replayShard(directory *storage.Directory, shardIndex int, maxIndex uint64, 
 		}
 		stateMachine.Apply([]Entry{entry})
 	}
-	// A restore in progress has no manifest yet, and a recovery in progress has the previous one.
-	manifest, err := directory.ReadManifest()
 	loadPendingEpoch(stateMachine, epoch, manifest.GetCluster())
 	return err
 }

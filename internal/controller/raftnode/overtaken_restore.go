@@ -5,57 +5,10 @@ package raftnode
 // preparation without a clock. See journal/restore-under-a-new-name.md.
 
 import (
-	"io"
-	"math"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
-
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
-	"fathom.example/fathom/internal/controller/raftnode/storage"
 	"fathom.example/fathom/internal/replication/witness"
 )
-
-// logEnd describes the last entry of a log.
-type logEnd struct {
-	entryID
-	epoch uint64
-	// commandTerm is at least the term of the last command, which may be in the snapshot.
-	commandTerm uint64
-}
-
-func findLogEnd(log storage.Log) logEnd {
-	end := logEnd{entryID{log.Snapshot.Term, log.Snapshot.Index}, findLastEpoch(log, math.MaxUint64), log.Snapshot.Term}
-	for _, entry := range log.Entries {
-		end.entryID = getEntryID(entry)
-		if entry.GetType() == raftpb.EntryNormal && entryData(entry.Data).getKind() == kindCommand {
-			end.commandTerm = end.term
-		}
-	}
-	return end
-}
-
-// readLogEnds returns the last entries and the highest findLastCommandTime of the readable logs of a stopped node.
-// It modifies no file.
-func readLogEnds(fileSystem vfs.FS, path string) (ends *witnessv1.Progress, lastCommandTimeUs uint64) {
-	directory, manifest, err := openStoppedDirectory(fileSystem, path)
-	if err != nil {
-		return nil, 0
-	}
-	defer directory.Close()
-	// The directory may be that of a restore that has not started.
-	ends = manifest.Cluster.ReplacedLogEnds
-	for shardIndex := range int(manifest.Cluster.ShardCount) {
-		if log, err := directory.ReadLog(shardIndex, func(*shardv1.Snapshot, io.Reader) error { return nil }); err == nil {
-			end := findLogEnd(log)
-			entry := witness.AcknowledgedEntry{Epoch: end.epoch, Term: end.term, Index: end.index}
-			ends = witness.MergeProgress(ends, entry.NewProgress(shardIndex))
-			lastCommandTimeUs = max(lastCommandTimeUs, findLastCommandTime(log))
-		}
-	}
-	return ends, lastCommandTimeUs
-}
 
 // describeLaterWrites returns "" unless next continues a restore, and the members of previous may have saved a command
 // after its preparation, because they could not know that they had to wait for the prepared one.

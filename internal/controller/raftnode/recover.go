@@ -18,6 +18,8 @@ type RecoverConfig struct {
 	MemberNames []string
 	// Backup, if set, supplies the shards of which no survivor has a more recent replica.
 	Backup io.Reader
+	// ReplacedDirectories are data directories of other members. The frontends and gateways that they know stay known.
+	ReplacedDirectories []string
 	// BuildEpochPayload is optional.
 	BuildEpochPayload EpochPayloadFunc
 	// FS defaults to the operating system's file system.
@@ -65,7 +67,7 @@ func Recover(config RecoverConfig) (uint64, error) {
 		Epoch:        chooseEpoch(max(cluster.Membership.Epoch, history.lastCommandTimeUs, manifest.OvertakenRestoreEpoch)),
 		Version:      1,
 		NextMemberId: cluster.Membership.NextMemberId,
-		Servers:      cluster.Membership.Servers,
+		Servers:      addServers(cluster.Membership.Servers, ReadReplacedHistory(config.FS, config.ReplacedDirectories).servers),
 	}
 	for _, member := range cluster.Membership.Members {
 		if slices.Contains(config.MemberNames, member.Name) {
