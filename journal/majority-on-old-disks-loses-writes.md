@@ -21,7 +21,8 @@ its version was issued again, hosts kept the lost port, and a wait for the new w
 **What is left.** A loss is silent only if every process that knew of the write forgets it: that includes the [credentials directory of the controller that acknowledged it](old-disks-after-power-loss-reissue-version.md).
 No surviving state then differs from that of a cluster in which the write was never made. The progress has no MAC, so a compromised gateway can force a recovery.
 
-**Tests.** `TestTenantShardOnOldDisksWaitsForTheCurrentOnes`, `TestLateWitnessStopsAShardThatStartedFromOldDisks`, `TestProgressSurvivesARestart`. `spec/progress.pml` is safe in
-1,273,923 states, and has a counterexample for each of: no witnesses, one answer, indexes without terms, and a reused term.
+**Tests.** `TestTenantShardOnOldDisksWaitsForTheCurrentOnes`, `TestLateWitnessStopsAShardThatStartedFromOldDisks`, `TestProgressSurvivesARestart`. `spec/progress.pml` is safe,
+and has a counterexample for each of: no witnesses, one answer, indexes without terms, and a reused term. It later gained the saved acknowledgements, witnesses that forget, and the hosts' indexes,
+with counterexamples for an answer before the save and for trusting one host.
 
 **Cost.** Each server writes a small file four times a second while shards change. A tenant shard whose quorum restarts now needs the witnesses, as shard 0 did.

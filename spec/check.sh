@@ -67,6 +67,10 @@ check_model reachable MAX_LENGTH=3 MAX_RESTARTS=1 WITNESS_STOP
 for mutation in NO_WITNESSES ONE_ANSWER INDEX_ONLY REUSE_TERM; do
   check_model violation MAX_LENGTH=3 MAX_RESTARTS=1 "MUTATION_$mutation"
 done
+check_model safe MAX_LENGTH=2 MAX_RESTARTS=2 ACKNOWLEDGEMENTS
+check_model violation MAX_LENGTH=2 MAX_RESTARTS=1 ACKNOWLEDGEMENTS MUTATION_ANSWER_BEFORE_SAVE
+check_model safe MAX_LENGTH=2 MAX_RESTARTS=2 HOSTS
+check_model violation MAX_LENGTH=2 MAX_RESTARTS=1 HOSTS MUTATION_ONE_HOST
 
 model=rejoin.pml
 # CANDIDATES is the number of nodes that campaign. DAMAGEABLE is the bit set of
