@@ -71,6 +71,8 @@ func (s *Store) RecordLoss(shardCount int, unixMs int64) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// One store that reports this is enough. One of an earlier release knows of no recovery.
+	s.coverage.DiscardedBeforeMs = max(s.coverage.DiscardedBeforeMs, unixMs)
 	for shardIndex := range shardCount {
 		shard := s.editShard(shardIndex)
 		shard.LostBeforeMs = max(shard.LostBeforeMs, unixMs)
