@@ -108,6 +108,8 @@ func ConfigureLogging(levelName string) error {
 	if err := level.UnmarshalText([]byte(levelName)); err != nil {
 		return fmt.Errorf("log-level %q: expected debug, info, warn or error", levelName)
 	}
-	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
+	writer := newLogWriter()
+	go writer.copyRecords(os.Stderr)
+	slog.SetDefault(slog.New(slog.NewJSONHandler(writer, &slog.HandlerOptions{Level: level})))
 	return nil
 }
