@@ -98,7 +98,7 @@ func isCorrupt(err error) bool {
 func openWritableOrReadOnly(filesystem vfs.FS, path string, logger *slog.Logger) (*database, error) {
 	opened, err := openDatabase(filesystem, path, logger, nil)
 	if err != nil && !isCorrupt(err) {
-		if readOnly, readErr := openDatabase(filesystem, path, logger, err); readErr == nil {
+		if readOnly, readErr := openDatabase(readOnlyFS{filesystem}, path, logger, err); readErr == nil {
 			return readOnly, nil
 		}
 	}
@@ -114,7 +114,9 @@ func openDatabase(filesystem vfs.FS, path string, logger *slog.Logger, writeErr 
 		return nil, err
 	}
 	lock, err := pebble.LockDirectory(path, filesystem)
-	if err != nil {
+	if errors.Is(err, syscall.EROFS) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", errLocked, err)
 	}
 	if err := lock.Close(); err != nil {
