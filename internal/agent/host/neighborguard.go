@@ -9,7 +9,7 @@ import (
 )
 
 // sharedNeighborGuard is the underlay.NeighborGuard of a real host, whose steps send concurrently.
-// A nil *sharedNeighborGuard diverts nothing, which saves a simulated host three sockets.
+// A nil *sharedNeighborGuard diverts nothing, which saves a simulated host four sockets.
 type sharedNeighborGuard struct {
 	mutex sync.Mutex
 	guard *underlay.NeighborGuard

@@ -2,6 +2,7 @@ package underlay
 
 import (
 	"errors"
+	"maps"
 	"net/netip"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	guardDuration = 5 * time.Second
 	// neighborCacheLifetime bounds the time for which a state is used without asking the kernel.
 	neighborCacheLifetime = 100 * time.Millisecond
+	// resolutionTimeout is the time after which an unresolved neighbor is taken for a dead one.
+	resolutionTimeout = 2 * neighborCacheLifetime
 )
 
 // NeighborGuard keeps hosts on the link that do not answer ARP or neighbor discovery from filling a Socket's send
@@ -26,27 +29,34 @@ const (
 type NeighborGuard struct {
 	socket    *Socket
 	neighbors *neighborTable
-	// retrying gets the datagrams that start a new resolution, and resolving those that wait for one. They are
-	// separate so that a host that has recovered is asked again while resolving is full.
-	retrying, resolving *Socket
+	// retrying gets the datagrams that start a new resolution. Those that wait for one use starting, and resolving after
+	// resolutionTimeout. They are separate so that dead hosts keep only resolving full.
+	starting, retrying, resolving *Socket
 
 	queueLimitBytes int
 	uncheckedBytes  int
 	activeUntil     time.Time
 	// isResolving caches, until cacheExpiresAt, whether the kernel is resolving an address.
-	isResolving    map[netip.Addr]bool
-	cacheExpiresAt time.Time
+	isResolving       map[netip.Addr]bool
+	cacheExpiresAt    time.Time
+	unresolvedPeriods map[netip.Addr]unresolvedPeriod
+}
+
+// unresolvedPeriod is the time from the first to the last datagram that found a neighbor unresolved.
+type unresolvedPeriod struct {
+	start, end time.Time
 }
 
 // NewNeighborGuard returns a guard for the interface that has the address of socket.
 func NewNeighborGuard(socket *Socket) (*NeighborGuard, error) {
-	guard := &NeighborGuard{socket: socket, isResolving: map[netip.Addr]bool{}}
+	guard := &NeighborGuard{socket: socket, isResolving: map[netip.Addr]bool{}, unresolvedPeriods: map[netip.Addr]unresolvedPeriod{}}
 	anyPort := netip.AddrPortFrom(socket.Address().Addr(), 0)
-	var errs [4]error
+	var errs [5]error
 	guard.queueLimitBytes, errs[0] = unix.GetsockoptInt(socket.fd, unix.SOL_SOCKET, unix.SO_SNDBUF)
 	guard.neighbors, errs[1] = openNeighborTable(anyPort.Addr())
 	guard.retrying, errs[2] = Listen(anyPort, Options{})
 	guard.resolving, errs[3] = Listen(anyPort, Options{})
+	guard.starting, errs[4] = Listen(anyPort, Options{})
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, errors.Join(err, guard.Close())
 	}
@@ -88,6 +98,9 @@ func (guard *NeighborGuard) checkSendQueue(now time.Time) {
 func (guard *NeighborGuard) selectSocket(now time.Time, address netip.Addr) *Socket {
 	if now.After(guard.cacheExpiresAt) {
 		clear(guard.isResolving)
+		maps.DeleteFunc(guard.unresolvedPeriods, func(_ netip.Addr, period unresolvedPeriod) bool {
+			return now.Sub(period.end) > guardDuration
+		})
 		guard.cacheExpiresAt = now.Add(neighborCacheLifetime)
 	}
 	isResolving, isCached := guard.isResolving[address]
@@ -104,14 +117,28 @@ func (guard *NeighborGuard) selectSocket(now time.Time, address netip.Addr) *Soc
 		guard.isResolving[address] = isResolving
 	}
 	if isResolving {
-		return guard.resolving
+		return guard.selectByAge(now, address)
 	}
 	return nil
 }
 
+// selectByAge returns the socket for an address that the kernel is resolving.
+func (guard *NeighborGuard) selectByAge(now time.Time, address netip.Addr) *Socket {
+	period, isKnown := guard.unresolvedPeriods[address]
+	if !isKnown {
+		period.start = now
+	}
+	period.end = now
+	guard.unresolvedPeriods[address] = period
+	if now.Sub(period.start) < resolutionTimeout {
+		return guard.starting
+	}
+	return guard.resolving
+}
+
 // CountDrops returns the number of diverted datagrams that the kernel refused.
 func (guard *NeighborGuard) CountDrops() uint64 {
-	return guard.retrying.sendErrorCount.Load() + guard.resolving.sendErrorCount.Load()
+	return guard.starting.sendErrorCount.Load() + guard.retrying.sendErrorCount.Load() + guard.resolving.sendErrorCount.Load()
 }
 
 // Close releases the guard's own sockets.
@@ -119,7 +146,7 @@ func (guard *NeighborGuard) Close() (err error) {
 	if guard.neighbors != nil {
 		err = unix.Close(guard.neighbors.fd)
 	}
-	for _, socket := range []*Socket{guard.retrying, guard.resolving} {
+	for _, socket := range []*Socket{guard.starting, guard.retrying, guard.resolving} {
 		if socket != nil {
 			err = errors.Join(err, socket.Close())
 		}

@@ -148,16 +148,22 @@ type Statistics struct {
 
 // ReadStatistics returns the current statistics. It costs one system call.
 func (socket *Socket) ReadStatistics() (Statistics, error) {
+	statistics, err := ReadQueueStatistics(socket.fd)
+	statistics.SendErrorCount = socket.sendErrorCount.Load()
+	return statistics, err
+}
+
+// ReadQueueStatistics returns the statistics of the receive queue of any socket's descriptor.
+func ReadQueueStatistics(descriptor int) (Statistics, error) {
 	var values [unix.SK_MEMINFO_VARS]uint32
 	length := uint32(unsafe.Sizeof(values))
-	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(socket.fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
 		uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&length)), 0)
 	if errno != 0 {
 		return Statistics{}, os.NewSyscallError("get SO_MEMINFO", errno)
 	}
 	return Statistics{
 		OverflowCount:   values[unix.SK_MEMINFO_DROPS],
-		SendErrorCount:  socket.sendErrorCount.Load(),
 		QueuedBytes:     int(values[unix.SK_MEMINFO_RMEM_ALLOC]),
 		QueueLimitBytes: int(values[unix.SK_MEMINFO_RCVBUF]),
 	}, nil
