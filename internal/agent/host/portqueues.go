@@ -43,25 +43,43 @@ type portQueue struct {
 	workers  *worker.Queue[receivedBatch]
 
 	// portID is 0 while the queue is unused.
-	portID    atomic.Uint64
-	isFlooded atomic.Bool
+	portID  atomic.Uint64
+	backlog backlog
 
-	// Only ReadBatch uses the remaining fields.
-	overflowCount       uint32
-	queuedBytes         int
-	growthBytes         int
-	hasGrown            bool
-	discardedBatchCount int
+	// readMutex guards the reads of socket, and the remaining fields.
+	readMutex     sync.Mutex
+	overflowCount uint32
+	// readBytes is what ReadBatch has read from socket since the last check of monitorSocket.
+	readBytes int
+	// isIdle is true if the last batch was empty.
+	isIdle, isMonitored, isClosed bool
 }
 
 // ReadBatch implements worker.Source.
 func (q *portQueue) ReadBatch(batch *receivedBatch) (byteCount int, isDrained bool) {
-	batch.datagrams, isDrained = q.instance.readDatagrams(batch.reader, q.socket)
-	for index := range batch.datagrams {
-		byteCount += len(batch.datagrams[index].Data)
+	q.readMutex.Lock()
+	defer q.readMutex.Unlock()
+	batch.datagrams = q.backlog.takeBatch()
+	if byteCount = countBytes(batch.datagrams); byteCount == 0 {
+		var datagrams []packet.Datagram
+		datagrams, isDrained = q.instance.readDatagrams(batch.reader, q.socket)
+		byteCount = countBytes(datagrams)
+		q.readBytes += byteCount
+		batch.datagrams = q.siblings.distributeDatagrams(datagrams, q)
+		q.limitSocketQueue(len(datagrams) > portBatchSize, isDrained)
+	} else {
+		q.limitSocketQueue(true, false)
 	}
-	batch.datagrams = q.discardExcess(batch.datagrams, q.measureBacklog(byteCount, isDrained))
+	q.isIdle = byteCount == 0
 	return byteCount, isDrained
+}
+
+func (q *portQueue) close() error {
+	err := q.workers.Close()
+	q.readMutex.Lock()
+	defer q.readMutex.Unlock()
+	q.isClosed = true
+	return errors.Join(err, q.socket.Close())
 }
 
 // ProcessBatch implements worker.Source.
@@ -77,6 +95,8 @@ type portQueues struct {
 	scheduler *worker.Scheduler
 	// queues only grows, because closing a socket would change the indexes of others.
 	queues atomic.Pointer[[]*portQueue]
+	// monitorMutex limits all calls of monitorSocket together to one core.
+	monitorMutex sync.Mutex
 }
 
 // listenOnUnderlay returns the main socket of a host.
@@ -188,7 +208,7 @@ func (s *portQueues) drain() {
 
 func (s *portQueues) close() (err error) {
 	for _, queue := range s.listQueues() {
-		err = errors.Join(err, queue.workers.Close(), queue.socket.Close())
+		err = errors.Join(err, queue.close())
 	}
 	return err
 }

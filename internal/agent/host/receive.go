@@ -32,6 +32,7 @@ func (i *instance) receiveCountedBatch(reader *underlay.Reader) (datagramCount i
 	}
 	datagrams, isDrained := i.readDatagrams(reader, i.socket)
 	datagramCount = len(datagrams)
+	datagrams = i.portQueues.distributeDatagrams(datagrams, nil)
 	for len(datagrams) > 0 {
 		index := slices.IndexFunc(datagrams, func(datagram packet.Datagram) bool { return isSessionDatagram(datagram.Data) })
 		if index < 0 {

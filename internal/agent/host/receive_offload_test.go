@@ -62,14 +62,14 @@ func TestCombinedMessagesOfAFloodedPortLoseNoPacketOfAnotherTenant(t *testing.T)
 			for _, delivery := range deliveries {
 				assert.True(t, bytes.Equal(expected, delivery.Packet))
 			}
-			for range replyCount {
+			for range max(replyCount, replyCount*len(deliveries)/floodedPerMessage) {
 				sendMessage()
 			}
 			count.Add(int32(len(deliveries)))
 		}))
 		require.NoError(t, err)
 	}
-	// Each delivery to the flooded port causes several messages, so its queue fills at any speed of the machine.
+	// Each message that the flooded port gets causes several more, so its queue fills at any speed of the machine.
 	attachCounter(server.ID, floodedPacket, &floodedCount, 4)
 	attachCounter(neighbor.ID, neighborPacket, &neighborCount, 0)
 	cluster.startHost(shared, server, neighbor)
@@ -100,4 +100,29 @@ func TestBurstThatFitsAPortsQueueIsDeliveredWhole(t *testing.T) {
 	cluster.startHost(receiver, server)
 	sendMessage(1)
 	require.Eventually(t, func() bool { return deliveredCount.Load() == 1+messageCount*datagramsPerMessage }, eventTimeout, time.Millisecond)
+}
+
+func TestBlockedGuestDelaysNoPacketThatIsCombinedWithItsOwn(t *testing.T) {
+	const messageCount, blockedPerMessage = 1000, 40 // That exceeds the queues of the kernel and of the agent.
+	neighborClient, neighbor := client, server
+	neighborClient.TenantID, neighbor.TenantID, neighbor.ID = tenantID+0x100, tenantID+0x100, server.ID+1
+	payload := client.BuildUDP(1, server, 53, 1200)
+	flood := slices.Repeat(agenttest.Seal(1, client.BuildDecidedHeader(server, 10), payload), blockedPerMessage)
+	neighborDatagram := agenttest.Seal(1, neighborClient.BuildDecidedHeader(neighbor, 10), payload)
+	cluster, shared := newHostWithPortQueues(t, len(neighborDatagram))
+	var neighborCount atomic.Int32
+	_, err := shared.Attach(server.ID, attachmentFunc(func([]core.Delivery) { <-t.Context().Done() }))
+	require.NoError(t, err)
+	_, err = shared.Attach(neighbor.ID, attachmentFunc(func(deliveries []core.Delivery) { neighborCount.Add(int32(len(deliveries))) }))
+	require.NoError(t, err)
+	cluster.startHost(shared, server, neighbor)
+	for sentCount := int32(1); sentCount <= messageCount; sentCount++ {
+		for _, message := range [][]byte{slices.Concat(neighborDatagram, flood), slices.Concat(flood, neighborDatagram)} {
+			_, err := cluster.gateway.WriteToUDPAddrPort(message, shared.UnderlayAddress())
+			require.NoError(t, err)
+		}
+		if sentCount%100 == 0 {
+			require.Eventually(t, func() bool { return neighborCount.Load() == 2*sentCount }, eventTimeout, time.Millisecond)
+		}
+	}
 }

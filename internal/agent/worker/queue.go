@@ -103,6 +103,9 @@ func NewQueue[Buffer any](
 // Run serves the queue until Close.
 func (q *Queue[Buffer]) Run() { q.watcher.run(q.serveUntilIdle) }
 
+// Wake makes Run read the source, which has a batch that is not in its socket.
+func (q *Queue[Buffer]) Wake() { q.watcher.wake() }
+
 // Close returns when Run has no batch in progress and will start none.
 func (q *Queue[Buffer]) Close() error {
 	q.isClosed.Store(true)

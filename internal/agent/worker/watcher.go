@@ -5,6 +5,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -45,7 +46,7 @@ func (w *watcher) setEvents(operation int, events uint32) error {
 func (w *watcher) run(serve func()) {
 	w.runMutex.Lock()
 	defer w.runMutex.Unlock()
-	_ = w.connection.Read(func(uintptr) (isDone bool) { // Its only error is the close.
+	serveEvent := func(uintptr) (isDone bool) {
 		serve()
 		for w.isSuspended {
 			w.isSuspended = false
@@ -54,8 +55,14 @@ func (w *watcher) run(serve func()) {
 			serve()
 		}
 		return false
-	})
+	}
+	for errors.Is(w.connection.Read(serveEvent), os.ErrDeadlineExceeded) { // Its only other error is the close.
+		_ = w.epoll.SetReadDeadline(time.Time{})
+	}
 }
+
+// wake makes run call serve again.
+func (w *watcher) wake() { _ = w.epoll.SetReadDeadline(time.Unix(1, 0)) } // It fails only after close.
 
 // suspend is called by serve when it expects to run for long.
 func (w *watcher) suspend() {
