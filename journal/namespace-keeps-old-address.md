@@ -16,3 +16,12 @@
 those are the first IPv4 address and the ones with the attributes that a2b6ac0 set (permanent, with a broadcast address or `nodad`).
 Nothing records more. A guest's own address with those attributes is then deleted too, and a further address that the port lost without getting another stays.
 The first version also deleted a guest's address of a family that its unchanged port lacked, as a model testing it showed (`TestUnchangedPortOfAnEarlierReleaseKeepsTheGuestsOtherFamily`).
+
+**That inference was a regression,** because a2b6ac0 deleted none of a guest's addresses. An unmarked address is now deleted only if no other can be the one that a2b6ac0 must have added:
+it is the interface's only one with those attributes, or the only one of a family that has that release's default route, on a port that does not forward.
+Any other candidate stays, with another mark, and stops being a source: an IPv6 address is deprecated, and an IPv4 address's subnet and default routes get copies with the port's address
+(`TestUnknownPortDeletesNoAddressOfTheGuest`).
+
+The cost is that an old address can stay until the guest deletes it, and hides its next owner from that guest; and that a guest's own candidate is demoted with it.
+One case cannot be decided: a guest that has replaced the agent's address by one with the same attributes, or has copied both those attributes and that route for a family that its port lacked,
+has exactly the interface of a guest whose port has changed.

@@ -19,4 +19,12 @@ A stream of 10,000 packets/s then still lost 4 in 71 growths: the wait for an ad
 (`TestWaitForALocalRouteIgnoresOtherInterfaces`).
 
 **Open.** The fault after a rollback remains for addresses that keep their length, until the agent is upgraded again (`TestKnownIssueOneOfSeveralIPv6AddressesKeepsItsPrefixLength`).
-While such an address is replaced, Linux prefers any other of the interface as the source, so each growth would lose packets.
+
+It has no fix that keeps the other promises. The released agent deletes by address and length, so the length itself would have to change.
+Linux ignores a new length in a replacement and refuses a second copy, so the address must leave the interface and return.
+
+- While it is away, Linux prefers any other address of the interface as the source. A guest's own is then dropped as spoofed, so each growth would lose packets, also without a rollback.
+- It returns as the newest address, which wins ties. Restoring the order needs the deletion of every newer address, and those may be the guest's.
+
+Deprecating the other addresses meanwhile only changes which destinations get a wrong source. Replacing the address when the agent stops would hide the loss, but not the new order.
+After a rollback, `ip address delete` in the namespace removes the old address.

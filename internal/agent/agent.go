@@ -92,6 +92,9 @@ func Run(ctx context.Context, config Config) (err error) {
 			PortRemoved: func(port core.Port) { a.table.setPort(port.ID, nil) },
 			SessionChanged: func(frontend string) {
 				a.frontend.Store(&frontend)
+				if frontend != "" {
+					a.table.confirmPorts()
+				}
 				slog.Info("session changed", "frontend", frontend)
 			},
 		},
@@ -110,6 +113,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go a.table.maintainAttachments(ctx)
+	go a.table.watchRoutes(ctx)
 	go renewal.Run(ctx, a.table.host.NewRenewer())
 	return serveAPI(ctx, listener, a)
 }

@@ -89,6 +89,7 @@ func (t *portTable) startHost() error {
 		}
 		attached, err := openAttachment(t.host, t.scheduler, guestDevice)
 		if err == nil {
+			attached.configurer.isPortSaved.Store(true)
 			err = t.addAttachment(attached)
 		}
 		if err != nil {
@@ -106,6 +107,15 @@ func (t *portTable) startHost() error {
 		go attached.forwardFrames()
 	}
 	return nil
+}
+
+// confirmPorts is called when a frontend has sent all ports of the host.
+func (t *portTable) confirmPorts() {
+	for _, attached := range t.listAttachments() {
+		if attached.configurer.isPortSaved.Swap(false) {
+			attached.configurer.scheduleConfiguration()
+		}
+	}
 }
 
 // addAttachment connects an open attachment to its port, or closes it.
@@ -323,6 +333,20 @@ func (t *portTable) maintainAttachments(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// watchRoutes records the layout of each namespace whose guest changes a default route, until ctx ends.
+func (t *portTable) watchRoutes(ctx context.Context) {
+	err := device.WatchDefaultRoutes(ctx, func(namespaceIDs map[int32]bool) {
+		for _, attached := range t.listAttachments() {
+			if namespaceIDs[attached.device.GetNamespaceID()] {
+				attached.configurer.scheduleLayoutRecord()
+			}
+		}
+	})
+	if err != nil {
+		slog.Warn("an interface that comes up gets the default routes of its last configuration", "error", err)
 	}
 }
 

@@ -15,12 +15,16 @@ import (
 	"fathom.example/fathom/internal/agent/worker"
 )
 
-func TestAttachmentsOfDeletedDevicesEndIndependently(t *testing.T) {
+func enterNewNamespace(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("network namespaces need root")
 	}
 	runtime.LockOSThread() // The thread and its namespace end with the test.
 	require.NoError(t, unix.Unshare(unix.CLONE_NEWNET))
+}
+
+func TestAttachmentsOfDeletedDevicesEndIndependently(t *testing.T) {
+	enterNewNamespace(t)
 	const owner, deviceCount = 1, 3
 	var links []netlink.Link
 	for portID := 1; portID <= deviceCount; portID++ {

@@ -128,7 +128,7 @@ func TestGrownSubnetKeepsTheGuestsSourceAddress(t *testing.T) {
 
 // downgradeAlias removes the fields that a2b6ac0 does not write.
 func downgradeAlias(t *testing.T, deviceName string) {
-	const expression = `s/,"(api|mac|addr|up)":[0-9]+//g; s/ *alias //p`
+	const expression = `s/,"(api|mac|addr|up)":[0-9]+|,"gw":[^]]*]|,"v6":"[^"]*"//g; s/ *alias //p`
 	namespace{t: t}.run(`ip link set %[1]s alias "$(ip link show %[1]s | sed -En '%[2]s')"`, deviceName, expression)
 }
 
@@ -137,7 +137,8 @@ func TestInactiveDeviceOfAnEarlierReleaseIsConfigured(t *testing.T) {
 	vm := c.hosts[0].startGuest(10)
 	name := vm.host.getStatus().Ports[0].Device
 	// That release marks no address.
-	vm.run("ip address flush dev eth0 scope global && ip address add 10.0.0.10/24 dev eth0 && ip address add fd00::10/64 dev eth0 nodad")
+	vm.run("ip address flush dev eth0 scope global && ip address add 10.0.0.10/24 brd + dev eth0 && ip route add default via 10.0.0.1")
+	vm.run("ip address add fd00::10/64 dev eth0 nodad")
 	vm.run("ip address add 10.0.0.99/24 dev eth0 && ip address add fd00::99/64 dev eth0")
 	c.runFathom("port move %s --tenant acme --unbind --wait", vm.name)
 	require.NoError(t, c.Stop(vm.host.Name))
@@ -149,4 +150,22 @@ func TestInactiveDeviceOfAnEarlierReleaseIsConfigured(t *testing.T) {
 	vm.waitForSuccess("! ip address | grep -E '10.0.0.10/|fd00::10/'")
 	require.Regexp(t, "(?s)10.0.0.99/.*fd00::99/", vm.run("ip address"))
 	require.Contains(t, vm.run("ip route get 10.0.0.20"), "src 10.0.0.11")
+}
+
+func TestOutdatedSavedPortIsNotApplied(t *testing.T) {
+	c := startCluster(t, "")
+	vm := c.hosts[0].startGuest(10)
+	machine, backupDirectory := namespace{t: t}, t.TempDir()
+	require.NoError(t, c.Stop(vm.host.Name))
+	machine.run("cp -a %s/state %s", vm.host.DataDirectory, backupDirectory)
+	c.startProcesses(vm.host.Name)
+	c.runFathom("port update %s --tenant acme --address 10.0.0.10,10.0.1.10 --wait", vm.name)
+	vm.attachNamespace()
+	vm.run("ip route add 172.16.0.0/12 via 10.0.1.1 src 10.0.1.10")
+	require.NoError(t, c.Stop(vm.host.Name))
+	machine.run("rm -r %[1]s/state && cp -a %[2]s/state %[1]s", vm.host.DataDirectory, backupDirectory)
+	c.startProcesses(vm.host.Name)
+	c.runFathom("port update %s --tenant acme --address 10.0.0.11,10.0.1.10 --wait", vm.name)
+	vm.waitForSuccess("ip address | grep 10.0.0.11/")
+	require.Contains(t, vm.run("ip route"), "172.16.0.0/12")
 }

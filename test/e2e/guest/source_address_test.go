@@ -71,3 +71,13 @@ func TestDefaultRouteReturnsToItsInterfaceAfterAllLinksWereDown(t *testing.T) {
 	vm.run("ip link set eth1 down && ip link set eth1 up")
 	vm.waitForSuccess("ip route | grep 'default via 10.0.1.1 dev eth1'")
 }
+
+func TestDefaultRouteReturnsToTheInterfaceThatTheGuestChose(t *testing.T) {
+	h := startCluster(t, "").hosts[0]
+	vm := h.startGuest(10)
+	h.runFathom("port attach %s --netns %s --interface eth1", h.createGuest("acme", 1, 10).portID, vm.name)
+	vm.run("ip link add docker0 type bridge && ip route add default via 10.0.1.1 metric 7776 && ip route delete default dev eth0")
+	namespace{t: t}.waitForSuccess(`ip link | grep -F '"gw":[7777,'`)
+	vm.run("ip route add unreachable default metric 9000 && ip link set eth1 down && ip link set eth1 up")
+	vm.waitForSuccess("ip route | grep 'default via 10.0.1.1 dev eth1 metric 7776'")
+}

@@ -148,9 +148,9 @@ type interfaceAddress struct {
 	prefix       netip.Prefix
 	flags        uint32
 	hasBroadcast bool
-	// isMarked is true if it has agentProtocol.
-	isMarked bool
-	message  []byte
+	// isMarked is true if it has agentProtocol, and isInherited if it has inheritedProtocol.
+	isMarked, isInherited bool
+	message               []byte
 }
 
 // isPrimary reports whether it is the IPv4 source address of its subnet.
@@ -209,6 +209,7 @@ func listAddresses(link netlink.Link) (addresses []interfaceAddress, err error) 
 			flags:        binary.NativeEndian.Uint32(attributes[unix.IFA_FLAGS].Value),
 			hasBroadcast: attributes[unix.IFA_BROADCAST].Value != nil,
 			isMarked:     slices.Equal(attributes[addressProtocolAttribute].Value, []byte{agentProtocol}),
+			isInherited:  slices.Equal(attributes[addressProtocolAttribute].Value, []byte{inheritedProtocol}),
 			message:      encoded,
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"fathom.example/fathom/internal/agent/core"
@@ -16,10 +17,24 @@ import (
 // UnknownPort stands for a port that the agent may have applied, and has no record of.
 var UnknownPort = new(core.Port)
 
-// assignment is an address of a guest's interface, with the next hop of its default route, if it gets one.
+// assignment is an address of a guest's interface, with the next hop of its default route.
 type assignment struct {
 	prefix netip.Prefix
 	router netip.Addr
+	// omitsRoute is true if replaceAssignments must not give the namespace a default route that it lacks.
+	omitsRoute bool
+}
+
+func (a assignment) getFamily() int { return nl.GetIPFamily(a.prefix.Addr().AsSlice()) }
+
+// findRouter returns the router of the first of assignments in family, or the zero value.
+func findRouter(assignments []assignment, family int) netip.Addr {
+	for _, a := range assignments {
+		if a.getFamily() == family {
+			return a.router
+		}
+	}
+	return netip.Addr{}
 }
 
 // listAssignments accepts a nil port.
@@ -29,7 +44,7 @@ func listAssignments(port *core.Port) (assignments []assignment) {
 	}
 	for index, address := range port.Addresses {
 		prefix := netip.PrefixFrom(address, port.Subnets[index].Bits())
-		assignments = append(assignments, assignment{prefix, guest.GetDefaultRouter(port, index)})
+		assignments = append(assignments, assignment{prefix: prefix, router: guest.GetDefaultRouter(port, index)})
 	}
 	return assignments
 }
@@ -48,9 +63,6 @@ func replaceAssignments(link netlink.Link, former *core.Port, assignments []assi
 		return err
 	}
 	formerAssignments := listAssignments(former)
-	if former == UnknownPort {
-		formerAssignments = inferUnmarkedAssignments(existing, assignments)
-	}
 	errs := []error{enableAddressPromotion(link), addAssignments(link, existing, assignments)}
 	var staleAssignments []assignment
 	resizedPrefixes := map[netip.Prefix]netip.Prefix{}
@@ -72,7 +84,7 @@ func replaceAssignments(link netlink.Link, former *core.Port, assignments []assi
 	for _, stale := range slices.Backward(staleAssignments) {
 		errs = append(errs, deleteStaleAddress(link, stale.prefix, assignments))
 	}
-	return errors.Join(errs...)
+	return errors.Join(append(errs, overrideInheritedSources(link, assignments))...)
 }
 
 // addAssignments adds or marks each address. A primary address gets its new prefix length first, and so stays primary.
@@ -87,7 +99,7 @@ func addAssignments(link netlink.Link, existing []interfaceAddress, assignments 
 	}
 	for _, added := range slices.Concat(primaries, others) {
 		var addErr error
-		if current := findAddress(existing, added.prefix); current == nil || current.flags&unix.IFA_F_PERMANENT == 0 {
+		if current := findAddress(existing, added.prefix); current == nil || current.isInherited || current.flags&unix.IFA_F_PERMANENT == 0 {
 			addErr = addAddress(link, added.prefix)
 		} else if !current.isMarked {
 			addErr = current.addAgain(buildMark())
@@ -141,31 +153,10 @@ func moveToEnd(link netlink.Link, secondary *interfaceAddress, addresses []inter
 	return errors.Join(deleteAddress(link, secondary.prefix), secondary.addAgain())
 }
 
-// inferUnmarkedAssignments returns those of addresses that an agent has probably added without a mark. If the port has a
-// new address, those have the attributes of the agent's or are the first of IPv4. Otherwise they must be both.
-func inferUnmarkedAssignments(addresses []interfaceAddress, assignments []assignment) (inferred []assignment) {
-	if slices.ContainsFunc(addresses, func(a interfaceAddress) bool { return a.isMarked }) {
-		return nil
-	}
-	isNew := func(a assignment) bool { return findAddress(addresses, a.prefix) == nil }
-	for index, address := range addresses {
-		isIPv4 := address.prefix.Addr().Is4()
-		family := slices.DeleteFunc(slices.Clone(assignments), func(a assignment) bool { return a.prefix.Addr().Is4() != isIPv4 })
-		hasChanged := slices.ContainsFunc(family, isNew) || len(family) == 0 && slices.ContainsFunc(assignments, isNew)
-		isFirst := isIPv4 && index == 0 && len(family) > 0 && address.flags == unix.IFA_F_PERMANENT
-		hasAttributes := address.flags == unix.IFA_F_PERMANENT|unix.IFA_F_NODAD ||
-			address.hasBroadcast && address.flags&^unix.IFA_F_SECONDARY == unix.IFA_F_PERMANENT
-		if !address.prefix.IsSingleIP() && (isFirst && hasAttributes || hasChanged && (isFirst || hasAttributes)) {
-			inferred = append(inferred, deriveAssignment(address.prefix))
-		}
-	}
-	return inferred
-}
-
 // deriveAssignment returns the assignment of an address whose port is no longer known.
 func deriveAssignment(prefix netip.Prefix) assignment {
 	if prefix.Addr().Is6() {
-		return assignment{prefix, guest.LinkLocalRouter}
+		return assignment{prefix: prefix, router: guest.LinkLocalRouter}
 	}
-	return assignment{prefix, prefix.Masked().Addr().Next()}
+	return assignment{prefix: prefix, router: prefix.Masked().Addr().Next()}
 }

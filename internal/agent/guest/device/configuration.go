@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/vishvananda/netlink"
-	"github.com/vishvananda/netlink/nl"
 
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/guest"
@@ -22,6 +20,14 @@ const unappliedHash = 2
 func computeHash(value any) uint32 { return uint32(xxhash.Sum64String(fmt.Sprint(value))) | 1 }
 
 func hashAddresses(port *core.Port) uint32 { return computeHash([]any{port.Addresses, port.Subnets}) }
+
+// HasOtherPort reports whether the guest's interface is known to have got another MAC or other addresses than those of port.
+func (d *Device) HasOtherPort(port *core.Port) bool {
+	isOther := func(appliedHash, hash uint32) bool {
+		return appliedHash != hash && appliedHash != 0 && appliedHash != unappliedHash
+	}
+	return isOther(d.MACHash, computeHash(port.MAC[:])) || isOther(d.AddressesHash, hashAddresses(port))
+}
 
 // MACReplacer runs change, which replaces the MAC of a guest's interface.
 type MACReplacer func(oldMAC, newMAC guest.MAC, change func() error) error
@@ -45,12 +51,7 @@ func (d *Device) Configure(port, former *core.Port, replaceMAC MACReplacer) erro
 	if d.MACHash == 0 && port.MTU > geneve.TenantMTU { // An earlier release never raised the MTU.
 		err = d.runOnGuestInterface(func(link netlink.Link) error { return raiseMTU(link, port.MTU) })
 	}
-	if d.AddressesHash == 0 && d.IsConfigured { // Nor did it record the default routes. A failure only leaves that so.
-		_ = d.runOnGuestInterface(func(link netlink.Link) error {
-			d.UnroutedFamilies = findUnroutedFamilies(link)
-			return nil
-		})
-	}
+	d.namespaceID.Store(int32(hostLink.Attrs().NetNsID))
 	if former != nil {
 		d.MACHash = cmp.Or(d.MACHash, computeHash(former.MAC[:]))
 		d.AddressesHash = cmp.Or(d.AddressesHash, hashAddresses(former))
@@ -59,11 +60,7 @@ func (d *Device) Configure(port, former *core.Port, replaceMAC MACReplacer) erro
 		return configureLink(link, port, replaceMAC)
 	}))
 	if d.IsConfigured {
-		err = errors.Join(err, d.applyChange(&d.AddressesHash, hashAddresses(port), func(link netlink.Link) error {
-			err := replaceAssignments(link, former, listAssignments(port))
-			d.UnroutedFamilies = findUnroutedFamilies(link)
-			return err
-		}), d.restoreAfterLinkDown(port, carrierUpCount))
+		err = errors.Join(err, d.configureAddresses(port, former, carrierUpCount))
 	}
 	if alias := d.encodeAlias(); alias != hostLink.Attrs().Alias {
 		err = errors.Join(err, netlink.LinkSetAlias(hostLink, alias))
@@ -84,34 +81,38 @@ func (d *Device) applyChange(appliedHash *uint32, expectedHash uint32, change fu
 	return nil
 }
 
-// restoreAfterLinkDown adds the IPv6 addresses and the routes that the kernel deleted if the guest has set its
-// interface down and up. A guest that has bridged the interface or deleted an IPv4 address configures it itself.
-func (d *Device) restoreAfterLinkDown(port *core.Port, carrierUpCount uint32) (err error) {
-	if d.CarrierUpCount != 0 && d.CarrierUpCount != carrierUpCount {
-		err = d.runOnGuestInterface(func(link netlink.Link) error {
-			addresses, err := listAddresses(link)
-			assignments := listAssignments(port)
-			isDeleted := func(a assignment) bool { return a.prefix.Addr().Is4() && findAddress(addresses, a.prefix) == nil }
-			if err != nil || link.Attrs().MasterIndex != 0 || slices.ContainsFunc(assignments, isDeleted) {
-				return err
-			}
-			if links, _ := netlink.LinkList(); !slices.ContainsFunc(links, func(other netlink.Link) bool {
-				return other.Attrs().Index != link.Attrs().Index && other.Attrs().EncapType == "ether"
-			}) {
-				d.UnroutedFamilies = 0 // The other interface is gone.
-			}
-			for index, restored := range assignments {
-				if d.UnroutedFamilies&familyBits[nl.GetIPFamily(restored.router.AsSlice())] != 0 {
-					assignments[index].router = netip.Addr{}
-				}
-			}
-			return replaceAssignments(link, nil, assignments)
-		})
+// configureAddresses applies the changed addresses of port, and restores what the kernel deleted if the guest has set its
+// interface down and up.
+func (d *Device) configureAddresses(port, former *core.Port, carrierUpCount uint32) error {
+	d.CarrierUpCount = cmp.Or(d.CarrierUpCount, carrierUpCount)
+	wasDown := d.CarrierUpCount != carrierUpCount
+	_ = d.updateLayout() // The previous layout stays after an error.
+	if !wasDown && d.AddressesHash == hashAddresses(port) {
+		return nil
 	}
-	if err == nil {
+	err := d.applyChange(&d.AddressesHash, hashAddresses(port), func(link netlink.Link) error {
+		return d.applyPort(link, former, port, wasDown)
+	})
+	if wasDown {
+		// A guest that has disabled IPv6 gets all that it can use in one attempt.
+		restoreErr := d.runOnGuestInterface(func(link netlink.Link) error { return d.restoreAfterLinkDown(link, port) })
+		if restoreErr != nil && !errors.Is(restoreErr, ErrUnusable) {
+			return errors.Join(err, restoreErr)
+		}
 		d.CarrierUpCount = carrierUpCount
 	}
+	_ = d.updateLayout()
 	return err
+}
+
+// restoreAfterLinkDown does nothing if the guest has bridged link or deleted an IPv4 address, and so configures it itself.
+func (d *Device) restoreAfterLinkDown(link netlink.Link, port *core.Port) error {
+	addresses, err := listAddresses(link)
+	isDeleted := func(a assignment) bool { return a.prefix.Addr().Is4() && findAddress(addresses, a.prefix) == nil }
+	if err != nil || link.Attrs().MasterIndex != 0 || slices.ContainsFunc(listAssignments(port), isDeleted) {
+		return err
+	}
+	return d.applyPort(link, nil, port, true)
 }
 
 // raiseMTU replaces the MTU of an interface that was created before its port was bound. Any other is the guest's choice.

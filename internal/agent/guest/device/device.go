@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"sync/atomic"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -57,8 +58,7 @@ type Record struct {
 	AddressesHash uint32 `json:"addr,omitempty"`
 	// CarrierUpCount is the kernel's counter when the addresses were last set, or 0 if that is unknown.
 	CarrierUpCount uint32 `json:"up,omitempty"`
-	// UnroutedFamilies has a bit for each address family whose default route then was another interface's.
-	UnroutedFamilies uint8 `json:"nogw,omitempty"`
+	Layout
 	// IsAdopted marks a TAP device that existed before the attachment, and outlives it.
 	IsAdopted bool `json:"adopted,omitempty"`
 }
@@ -66,7 +66,8 @@ type Record struct {
 // Device is the host's side of an attachment.
 type Device struct {
 	Record
-	link netlink.Link
+	link        netlink.Link
+	namespaceID atomic.Int32
 	// After a search for the guest's namespace has failed, the next is at searchedAt plus searchInterval.
 	searchedAt     time.Time
 	searchInterval time.Duration
@@ -117,6 +118,7 @@ func (d *Device) Reuse(target Target) error {
 	}
 	d.IsConfigured = true
 	d.AddressesHash = unappliedHash
+	d.UnroutedFamilies = 0
 	return netlink.LinkSetAlias(d.link, d.encodeAlias())
 }
 
@@ -124,13 +126,16 @@ func (d *Device) Reuse(target Target) error {
 func (d *Device) encodeAlias() string {
 	record := d.Record
 	alias, _ := json.Marshal(record) // A Record always encodes.
-	if len(alias) > maxAliasLength {
-		record.MACHash, record.AddressesHash, record.CarrierUpCount, record.UnroutedFamilies = 0, 0, 0, 0
-		alias, _ = json.Marshal(record)
-	}
-	if len(alias) > maxAliasLength {
-		record.SocketHash = 0
-		alias, _ = json.Marshal(record)
+	for _, omitFields := range []func(){
+		func() { record.IPv6Order = "" },
+		func() { record.DefaultRouteRanks = [2]uint32{} },
+		func() { record.MACHash, record.AddressesHash, record.CarrierUpCount, record.Layout = 0, 0, 0, Layout{} },
+		func() { record.SocketHash = 0 },
+	} {
+		if len(alias) > maxAliasLength {
+			omitFields()
+			alias, _ = json.Marshal(record)
+		}
 	}
 	return string(alias)
 }
@@ -184,6 +189,9 @@ func repeatInterruptedDump[Entry any](dump func() ([]Entry, error)) (entries []E
 
 // Name returns the device's name in the host's namespace.
 func (d *Device) Name() string { return d.link.Attrs().Name }
+
+// GetNamespaceID returns the ID that the guest's namespace had at the last Configure. It may be called concurrently.
+func (d *Device) GetNamespaceID() int32 { return d.namespaceID.Load() }
 
 // Remove ends the attachment. An adopted TAP device is left down and empty; any other device is deleted.
 func (d *Device) Remove() (err error) {

@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/vishvananda/netlink"
-	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
@@ -20,8 +19,12 @@ func listRoutes(family int, filter *netlink.Route, filterMask uint64) ([]netlink
 	})
 }
 
-// fallbackMetric is that of the default route from the agent's router advertisements, in a namespace that it configures.
-const fallbackMetric = math.MaxInt32
+const (
+	// fallbackMetric is that of the default route from the agent's router advertisements, in a namespace that it configures.
+	fallbackMetric = math.MaxInt32
+	// standbyMetric is that of a default route that stands in for another interface's, which may return.
+	standbyMetric = fallbackMetric - 1
+)
 
 // demoteAdvertisedRoute keeps that route from outranking a default route of the guest.
 func demoteAdvertisedRoute(link netlink.Link) {
@@ -29,10 +32,12 @@ func demoteAdvertisedRoute(link netlink.Link) {
 	_ = os.WriteFile(path, fmt.Append(nil, fallbackMetric), 0) // The setting is absent without IPv6, and before Linux 5.12.
 }
 
-// listDefaultRoutes omits those with fallbackMetric.
+// listDefaultRoutes omits those with fallbackMetric or standbyMetric.
 func listDefaultRoutes(family int) ([]netlink.Route, error) {
 	routes, err := listRoutes(family, &netlink.Route{}, netlink.RT_FILTER_DST)
-	return slices.DeleteFunc(routes, func(route netlink.Route) bool { return route.Priority == fallbackMetric }), err
+	return slices.DeleteFunc(routes, func(route netlink.Route) bool {
+		return route.Priority == fallbackMetric || route.Priority == standbyMetric
+	}), err
 }
 
 // replaceDefaultRoute gives the namespace a default route of family through the first of assignments, unless it has
@@ -50,17 +55,13 @@ func replaceDefaultRoute(link netlink.Link, family int, formerAssignments, assig
 			route.Protocol == unix.RTPROT_BOOT && !isCurrent && slices.ContainsFunc(formerAssignments, hasRouter)
 		return route.LinkIndex != link.Attrs().Index || !isStale
 	})
-	index := slices.IndexFunc(assignments, func(a assignment) bool {
-		return a.router.IsValid() && nl.GetIPFamily(a.router.AsSlice()) == family
-	})
+	index := slices.IndexFunc(assignments, func(a assignment) bool { return a.getFamily() == family })
 	if index >= 0 {
-		added := &netlink.Route{LinkIndex: link.Attrs().Index, Gw: assignments[index].router.AsSlice(), Protocol: unix.RTPROT_BOOT}
+		added := buildDefaultRoute(link, assignments[index].router, 0)
 		if family == netlink.FAMILY_V4 && len(staleRoutes) > 0 {
 			added.Priority = staleRoutes[0].Priority
-			if err = netlink.RouteAppend(added); errors.Is(err, unix.EEXIST) {
-				err = nil
-			}
-		} else if len(staleRoutes) == len(routes) {
+			err = ignoreExisting(netlink.RouteAppend(added))
+		} else if len(staleRoutes) == len(routes) && !assignments[index].omitsRoute {
 			err = netlink.RouteReplace(added)
 		}
 	}
@@ -70,18 +71,77 @@ func replaceDefaultRoute(link netlink.Link, family int, formerAssignments, assig
 	return err
 }
 
-// familyBits are those of Record.UnroutedFamilies.
-var familyBits = map[int]uint8{netlink.FAMILY_V4: 1, netlink.FAMILY_V6: 2}
+func buildDefaultRoute(link netlink.Link, router netip.Addr, metric int) *netlink.Route {
+	return &netlink.Route{LinkIndex: link.Attrs().Index, Gw: router.AsSlice(), Protocol: unix.RTPROT_BOOT, Priority: metric}
+}
 
-// findUnroutedFamilies returns the families in which the namespace has default routes, of which none is through link.
-func findUnroutedFamilies(link netlink.Link) (families uint8) {
-	for family, bit := range familyBits {
-		routes, _ := listDefaultRoutes(family) // After an error the family counts as routed.
-		if len(routes) > 0 && !slices.ContainsFunc(routes, func(route netlink.Route) bool { return route.LinkIndex == link.Attrs().Index }) {
-			families |= bit
+// findRouteOfLink returns the first of routes that leads through link, or nil.
+func findRouteOfLink(routes []netlink.Route, link netlink.Link) *netlink.Route {
+	if index := slices.IndexFunc(routes, func(route netlink.Route) bool { return route.LinkIndex == link.Attrs().Index }); index >= 0 {
+		return &routes[index]
+	}
+	return nil
+}
+
+// restoreDefaultRoute adds a default route through link, unless the guest has added one with that link or that metric.
+func restoreDefaultRoute(link netlink.Link, family int, router netip.Addr, metric int) error {
+	routes, err := listDefaultRoutes(family)
+	if err != nil || findRouteOfLink(routes, link) != nil {
+		return err
+	}
+	return ignoreExisting(netlink.RouteAdd(buildDefaultRoute(link, router, metric)))
+}
+
+// replaceStandbyRoute gives a namespace without a default route of family one with standbyMetric, unless router is
+// invalid. It deletes the obsolete ones.
+func replaceStandbyRoute(link netlink.Link, family int, router netip.Addr) error {
+	routes, err := listRoutes(family, &netlink.Route{}, netlink.RT_FILTER_DST)
+	isRouted := slices.ContainsFunc(routes, func(route netlink.Route) bool { return route.Priority < standbyMetric })
+	for _, route := range routes {
+		isStale := route.LinkIndex == link.Attrs().Index && !route.Gw.Equal(router.AsSlice())
+		if route.Priority == standbyMetric && (isRouted || isStale) {
+			err = errors.Join(err, deleteRoute(&route))
 		}
 	}
-	return families
+	if err != nil || isRouted || !router.IsValid() {
+		return err
+	}
+	return ignoreExisting(netlink.RouteAdd(buildDefaultRoute(link, router, standbyMetric)))
+}
+
+// sortSubnetRoutes orders equal on-link routes to the subnets of assignments by the age of their interfaces. The kernel
+// uses the first, and appends one that returns with its link or has grown.
+func sortSubnetRoutes(family int, assignments []assignment) error {
+	routes, err := listRoutes(family, &netlink.Route{}, 0)
+	groups := map[string][]netlink.Route{}
+	for _, route := range routes {
+		isAutomatic := route.Protocol == unix.RTPROT_KERNEL || route.Protocol == agentProtocol && family == netlink.FAMILY_V6
+		if isAutomatic && slices.ContainsFunc(assignments, func(a assignment) bool { return route.Dst.Contains(a.prefix.Addr().AsSlice()) }) {
+			route.Flags = 0 // The kernel refuses those that it has set.
+			key := fmt.Sprint(route.Dst, route.Priority)
+			groups[key] = append(groups[key], route)
+		}
+	}
+	compareIndexes := func(a, b netlink.Route) int { return a.LinkIndex - b.LinkIndex }
+	for _, group := range groups {
+		if slices.IsSortedFunc(group, compareIndexes) {
+			continue
+		}
+		slices.SortStableFunc(group, compareIndexes)
+		for _, route := range group[1:] {
+			if netlink.RouteDel(&route) == nil { // A route that the guest has deleted meanwhile must not return.
+				err = errors.Join(err, ignoreExisting(netlink.RouteAppend(&route)))
+			}
+		}
+	}
+	return err
+}
+
+func ignoreExisting(err error) error {
+	if errors.Is(err, unix.EEXIST) {
+		return nil
+	}
+	return err
 }
 
 // replaceOnLinkRoutes makes subnets the only IPv6 routes of link that have agentProtocol.
@@ -92,7 +152,7 @@ func replaceOnLinkRoutes(link netlink.Link, subnets []netip.Prefix) error {
 	routes, err := listRoutes(netlink.FAMILY_V6, &template, netlink.RT_FILTER_OIF|netlink.RT_FILTER_PROTOCOL)
 	for _, subnet := range subnets {
 		template.Dst = convertPrefix(subnet)
-		err = errors.Join(err, netlink.RouteReplace(&template))
+		err = errors.Join(err, ignoreExisting(netlink.RouteAppend(&template)))
 	}
 	for _, route := range routes {
 		if !slices.ContainsFunc(subnets, func(subnet netip.Prefix) bool { return subnet.String() == route.Dst.String() }) {

@@ -8,6 +8,8 @@ import (
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
+
+	"fathom.example/fathom/internal/network/underlay"
 )
 
 // KernelDrops counts the frames that the kernel dropped without an error from WriteFrames.
@@ -44,6 +46,18 @@ func (s *Socket) Poll() (drops KernelDrops, isDeleted bool) {
 		drops.UnreadCount = max(0, int(current.TxDropped-previous.TxDropped)-int(s.refusedCount.Swap(0)))
 	}
 	return drops, false
+}
+
+// InspectQueue reports whether no frame of the guest is queued, and how many the kernel has dropped in total.
+func (s *Socket) InspectQueue() (isEmpty bool, dropCount uint64) {
+	_ = s.connection.Control(func(descriptor uintptr) { // A closed socket counts as not empty.
+		statistics, err := underlay.ReadQueueStatistics(int(descriptor))
+		isEmpty, dropCount = err == nil && statistics.QueuedBytes == 0, uint64(statistics.OverflowCount)
+	})
+	if polled := s.statistics.Load(); polled != nil {
+		dropCount += polled.RxDropped
+	}
+	return isEmpty, dropCount
 }
 
 // TakeCarrierChange reports whether Poll has found since the last call that the link went down and came up again.

@@ -1,0 +1,42 @@
+package device
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestUnknownPortDeletesNoAddressOfTheGuest(t *testing.T) {
+	for name, test := range map[string]struct{ oldAddresses, guestAddresses, newAddresses string }{
+		"same subnet":  {"10.0.0.10/24 fd00::10/64", "10.0.0.99/24 fd00::99/64", "10.0.0.11/24 fd00::11/64"},
+		"other subnet": {"10.0.0.10/24 fd00::10/64", "192.168.7.5/24 fd77::5/64", "10.1.0.11/24 fd01::11/64"},
+		"new IPv6":     {"10.0.0.10/24", "fd77::5/64", "10.0.0.11/24 fd00::11/64"},
+		"new IPv4":     {"fd00::10/64", "192.168.7.5/24", "10.0.0.11/24 fd00::11/64"},
+		"only IPv6":    {"fd00::10/64", "192.168.7.5/24", "fd00::11/64"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newTestNamespace(t)
+			d := n.createInterface(buildPort()).device
+			for address := range strings.FieldsSeq(test.oldAddresses + " " + test.guestAddresses) {
+				attributes := map[bool]string{false: "brd +", true: "nodad"}[strings.Contains(address, ":")]
+				n.runCommand("ip address add %s dev %s %s", address, d.Interface, attributes)
+			}
+			for _, old := range listAssignments(buildPort(strings.Fields(test.oldAddresses)...)) {
+				n.runCommand("ip route add default via %s dev %s", old.router, d.Interface)
+			}
+			former := UnknownPort
+			for _, addresses := range []string{test.newAddresses, strings.ReplaceAll(test.newAddresses, "11/", "12/")} {
+				port := buildPort(strings.Fields(addresses)...)
+				require.NoError(t, d.Configure(port, former, nil))
+				former = port
+				require.Subset(t, strings.Fields(n.runCommand("ip address")), strings.Fields(addresses+" "+test.guestAddresses))
+				paths := n.getPaths()
+				require.Contains(t, paths, "2001:db8::1")
+				for destination, path := range paths {
+					require.Contains(t, addresses, strings.Fields(path)[1]+"/", "source for %s", destination)
+				}
+			}
+		})
+	}
+}
