@@ -78,7 +78,7 @@ silence would only have moved the hole, and would delay a peer that the rules no
 A model testing the packet path found that revoked flows resumed after an agent's restart or a late handoff, because the time in which the host saw no packet counted as silence.
 A host now changes no opener in its first second with a port (`TestTimeThatAHostDidNotObserveIsNoSilenceOfARevokedOpener`).
 Nor does a handoff's record replace an opener that is sending on the new host (`TestYieldOfAPausedHostDoesNotReplaceAnActiveOpener`).
-A pause of the agent still counts as silence; `test/knownissues/revoked-udp-flow-resumes-after-agent-pause` shows that. No fix was tried: the state machine would have to learn of the pause.
+[One rule](unobserved-silence.md) has since replaced the first of these guards.
 
 ## The file moved to a tmpfs
 

@@ -25,8 +25,16 @@ The source port must also own its address. A model testing the fourth version wi
 passed its own egress rules (`TestThirdPortCannotResumeAConnectionAgainstItsEgressRules`).
 
 The tests are `TestSilentOpenerReceivesDataAfterItsPeerLostTheEntry`, `TestNewOwnerOfAnAddressCannotResumeItsConnections` and those of test/firewall/recovery_test.go.
-The cost is two more hops for a marked packet that is denied. A destination of a2b6ac0 may count it as `misdirected`. A UDP flow that was never answered before the loss
-still needs the opener's next packet, because its host cannot tell the peer from a new owner of the address.
+The cost is two more hops for a marked packet that is denied. A destination of a2b6ac0 may count it as `misdirected`.
+
+## A flow that was never answered
+
+Its opener's host has not learned the peer's port. It now remembers the tenant version of the last request, and accepts a reply that was decided at that version, because the address
+cannot have changed its owner (`TestFirstUDPReplyPassesAfterItsEntryIsLost`). That costs 8 bytes per entry, in memory only.
+
+**Open.** After any change of the tenant, such as the move from a dead host, the first reply still needs another request (`TestKnownIssueFirstUDPReplyIsDroppedAfterALostEntryAndAChange`).
+The change may have given the address to a port that must inherit nothing (`TestNewOwnerOfAnAddressCannotAnswerItsUnansweredFlows`), and neither hosts nor gateways know since when a port has an address.
+A fix needs that version in every stored port, or a message to the opener's host for every new flow. Neither was built.
 
 ## If both entries are lost
 

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"time"
 
+	"fathom.example/fathom/internal/agent/conntrack"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/guest"
 	"fathom.example/fathom/internal/agent/guest/device"
@@ -15,8 +17,10 @@ import (
 
 // frameBatch is frames from a guest, with the memory for their packets.
 type frameBatch struct {
-	buffer  *device.ReadBuffer
-	decoded guest.Batch
+	buffer    *device.ReadBuffer
+	decoded   guest.Batch
+	readAt    time.Duration
+	isDrained bool
 }
 
 var frameBatchPool = sync.Pool{New: func() any { return &frameBatch{buffer: device.NewReadBuffer()} }}
@@ -34,6 +38,7 @@ type attachment struct {
 
 	// outbound serves the guest's frames.
 	outbound  *worker.Queue[frameBatch]
+	progress  readProgress
 	closeOnce sync.Once
 }
 
@@ -44,6 +49,7 @@ func openAttachment(host *host.Host, scheduler *worker.Scheduler, guestDevice *d
 		return nil, err
 	}
 	a := &attachment{device: guestDevice, socket: socket, host: host}
+	a.progress = readProgress{queue: socket, openedAt: time.Now()}
 	a.configurer = configurer{device: guestDevice, replaceMAC: a.writer.replaceMAC}
 	a.writer = guestWriter{neighbors: &a.link.Neighbors, socket: socket, countDrops: a.countDrops}
 	a.outbound, err = worker.NewQueue(scheduler, socket.Descriptor(), a, &frameBatchPool)
@@ -80,7 +86,12 @@ func (a *attachment) forwardFrames() { a.outbound.Run() }
 
 // ReadBatch implements worker.Source.
 func (a *attachment) ReadBatch(batch *frameBatch) (byteCount int, isDrained bool) {
-	return a.socket.ReadFrames(batch.buffer)
+	batch.readAt = a.progress.beginBatch()
+	byteCount, batch.isDrained = a.socket.ReadFrames(batch.buffer)
+	if byteCount == 0 && batch.isDrained {
+		a.progress.endBatch() // No call of ProcessBatch follows.
+	}
+	return byteCount, batch.isDrained
 }
 
 // ProcessBatch implements worker.Source.
@@ -98,8 +109,16 @@ func (a *attachment) ProcessBatch(batch *frameBatch, turn worker.Turn) {
 	if len(decoded.Packets) > 0 {
 		a.endpoint.SendBatch(host.Batch{Packets: decoded.Packets, HasValidChecksums: !decoded.HasGuestChecksums, Turn: turn})
 	}
+	if batch.isDrained {
+		turn.Wait()
+		a.progress.recordDrain(batch.readAt)
+	}
+	a.progress.endBatch()
 	a.writer.releasePackets()
 }
+
+// GetObservation implements host.QueuedAttachment.
+func (a *attachment) GetObservation() conntrack.Observation { return a.progress.getObservation() }
 
 // Deliver implements host.Attachment.
 func (a *attachment) Deliver(deliveries []core.Delivery) { a.writer.writeDeliveries(deliveries) }
@@ -113,6 +132,9 @@ func (a *attachment) countDrops(reason packet.DropReason, count int) {
 // pollDevice counts the frames that the kernel dropped, and reports whether the device has been deleted.
 func (a *attachment) pollDevice() (isDeleted bool) {
 	drops, isDeleted := a.socket.Poll()
+	if drops.OverflowCount > 0 {
+		a.progress.getObservation() // A later call would date the drops too late.
+	}
 	a.countDrops(packet.DropSocketOverflow, drops.OverflowCount)
 	a.countDrops(packet.DropUnsupported, drops.UnsupportedCount)
 	a.countDrops(packet.DropGuestQueue, drops.UnreadCount)

@@ -255,7 +255,8 @@ type host struct {
 	disk        agentcore.SavedState
 	connections conntrack.MemoryStorage
 	codec       geneve.Codec
-	resumedAt   agentcore.Time
+	// The host has not read its guests' packets from stalledAt until resumedAt, and lost one at overflowedAt.
+	stalledAt, resumedAt, overflowedAt agentcore.Time
 }
 
 func (h *host) start() {
@@ -267,9 +268,18 @@ func (h *host) restoreMachine() {
 	h.machine = agentcore.NewMachine(agentcore.Config{
 		ConnectionLimit:   connectionLimit,
 		ConnectionStorage: &h.connections,
-		GetResumeTime:     func(agentcore.Time) agentcore.Time { return h.resumedAt },
+		ObserveGuest:      h.observeGuest,
 	})
 	require.NoError(h.network.t, h.machine.Restore(h.network.now, h.disk))
+}
+
+func (h *host) observeGuest(uint64) conntrack.Observation {
+	now := h.network.now
+	observed := conntrack.Observation{StartAge: now - h.overflowedAt}
+	if now < h.resumedAt {
+		observed.EndAge = now - h.stalledAt
+	}
+	return observed
 }
 
 func (h *host) crash() { h.machine = nil }

@@ -73,12 +73,33 @@ func TestKnownIssueRevokedConnectionContinuesAfterBothEntriesAreLost(t *testing.
 	})
 }
 
-// The opener's host cannot tell this reply from one of a new owner of the address. See journal/lost-connection-entries.md.
-func TestKnownIssueFirstUDPReplyIsDroppedAfterItsEntryIsLost(t *testing.T) {
-	runInEachFamily(t, func(t *testing.T, n *network) {
+func TestFirstUDPReplyPassesAfterItsEntryIsLost(t *testing.T) {
+	runInEachFamily(t, func(_ *testing.T, n *network) {
 		client, server := n.pairAllowedUDPSockets()
 		n.requireDelivery(client.buildData())
 		n.server.host.restartWithEmptyDisk()
+		n.requireDelivery(server.buildData())
+	})
+}
+
+func TestNewOwnerOfAnAddressCannotAnswerItsUnansweredFlows(t *testing.T) {
+	runInEachFamily(t, func(_ *testing.T, n *network) {
+		client, server := n.pairAllowedUDPSockets()
+		n.requireDelivery(client.buildData())
+		description := *n.server
+		n.deletePort(n.server)
+		successor := n.createPort(description)
+		successor.host.restartWithEmptyDisk()
+		n.requireDrop(server.buildData().via(successor))
+	})
+}
+
+// No host or gateway can tell this reply from that of the previous test. See journal/lost-connection-entries.md.
+func TestKnownIssueFirstUDPReplyIsDroppedAfterALostEntryAndAChange(t *testing.T) {
+	runInEachFamily(t, func(t *testing.T, n *network) {
+		client, server := n.pairAllowedUDPSockets()
+		n.requireDelivery(client.buildData())
+		entryLosses["dead host"](n)
 		receivers := n.sendPackets(n.server, server.buildData().packets...)
 		knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, receivers) })
 	})

@@ -193,7 +193,7 @@ func TestPauseOfAHostIsNoSilenceOfARevokedOpener(t *testing.T) {
 		n.requireDelivery(client.buildData(), server.buildData())
 		n.setRules(rule{target: n.client})
 		n.advanceTime(2 * time.Second)
-		n.client.host.resumedAt = n.now
+		n.client.host.stalledAt, n.client.host.resumedAt = n.now-2*time.Second, n.now+time.Millisecond
 		n.requireDelivery(server.buildData())
 		n.requireDrop(client.buildData())
 		n.advanceTime(2 * time.Second)

@@ -6,6 +6,7 @@
 package conntrack
 
 import (
+	"cmp"
 	"time"
 
 	"fathom.example/fathom/internal/base/densemap"
@@ -33,12 +34,16 @@ type Marks struct {
 	OpenerPortID  uint64
 	// QueryPriority is not a header field. See AdmitQueries.
 	QueryPriority QueryPriority
+	// answeredOpenerID is the local port if it has opened the flow, which is not TCP, and has had an answer.
+	answeredOpenerID uint64
 }
 
 // MarkForwarded marks a packet whose source address is not the port's own. It may be a reply to a request that went
-// through another forwarding port, so a gateway needs the service of that request.
+// through another forwarding port, so a gateway needs the service of that request. The opener of an answered flow names
+// itself, to show that the packet is no such reply.
 func (m *Marks) MarkForwarded(info *packet.Info) {
 	m.Flags |= geneve.FlagForwarded
+	m.OpenerPortID = cmp.Or(m.OpenerPortID, m.answeredOpenerID)
 	if info.IsEchoReply() || !info.IsICMP() && !isInitialSYN(info) {
 		m.OpenerService = geneve.Service{Protocol: info.Protocol, Port: info.SourcePort | info.EchoID}
 	}
@@ -46,8 +51,8 @@ func (m *Marks) MarkForwarded(info *packet.Info) {
 
 // Table holds the connections of one port. It is not safe for concurrent use.
 type Table struct {
-	// ObservedSince is the time from which the host has seen every packet of the port.
-	ObservedSince time.Duration
+	// Observer is nil if each packet of the port reaches the table at once.
+	Observer Observer
 
 	owner   Owner
 	limit   int
@@ -60,6 +65,12 @@ type Table struct {
 	sweepIndex      int
 	queriedAt       time.Duration
 	queryDebtEndsAt time.Duration
+	// firstSendAt is 0 until the port sends a packet on this host. Before that, its guest may be running elsewhere.
+	firstSendAt time.Duration
+	// unrecordedSendAt is the latest time at which the port may have sent a packet that no entry shows.
+	unrecordedSendAt time.Duration
+	hasImported      bool
+	hasTransferred   bool
 }
 
 // NewTable returns an empty table for at most limit connections, which it mirrors in storage.
@@ -81,7 +92,11 @@ func (t *Table) TakeEvictionCount() uint64 {
 }
 
 // TrackOutbound records the packet in data, which the local port sends and which must have its transport header.
-func (t *Table) TrackOutbound(now time.Duration, info *packet.Info, data []byte) Marks {
+// version is the lowest tenant version at which the packet can be decided.
+func (t *Table) TrackOutbound(now time.Duration, version uint64, info *packet.Info, data []byte) Marks {
+	if t.firstSendAt == 0 {
+		t.firstSendAt = now
+	}
 	connection, isTracked := makeKey(info, sideLocal)
 	if !isTracked {
 		return t.markError(now, info, data)
@@ -98,9 +113,13 @@ func (t *Table) TrackOutbound(now time.Duration, info *packet.Info, data []byte)
 	}
 	previous, previouslySentAt := tracked.state, tracked.localSentAt
 	tracked.recordPacket(now, info, sideLocal)
+	tracked.sentVersion = version
 	t.commitChange(now, connection, tracked, previous)
 	marks := tracked.getMarks(info)
 	marks.QueryPriority = tracked.getQueryPriority(now, previouslySentAt, info)
+	if !connection.isTCP() && tracked.getOpener() == sideLocal && !tracked.isUnanswered() {
+		marks.answeredOpenerID = t.owner.PortID
+	}
 	return marks
 }
 
@@ -129,7 +148,6 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 		return
 	}
 	claim := readClaim(info, header, t.owner.PortID)
-	claim.isSilenceUnknown = now-t.ObservedSince < openerSilence
 	tracked := t.findLive(now, connection)
 	if tracked == nil || tracked.hasNewPeer(header) {
 		if info.TCPFlags&packet.TCPRst != 0 || info.IsEchoReply() {
@@ -145,7 +163,7 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 	}
 	previous := tracked.state
 	if !isInitialSYN(info) {
-		tracked.applyClaim(now, claim)
+		tracked.applyClaim(claim, func() bool { return t.hasObservedSilence(now, tracked) })
 	}
 	// An opener's port changes only with a packet that the rules permitted as that port's own.
 	if tracked.getOpener() == sideLocal || !claim.isReply || claim.isOpeningDenied {
@@ -175,7 +193,7 @@ func (t *Table) MeetsConditions(now time.Duration, info *packet.Info, data []byt
 		return false
 	}
 	if header.Flags&geneve.ConditionalFlags == geneve.FlagUnlessGuess {
-		return tracked.getOpener() == sideLocal && tracked.peerPortID == header.Source.PortID
+		return tracked.getOpener() == sideLocal && tracked.isPeer(header)
 	}
 	if tracked.getOpener() == sideLocal {
 		return header.Flags&geneve.FlagIfDestinationOpened != 0
@@ -235,18 +253,22 @@ func (t *Table) removeAt(index int) {
 	t.entries.DeleteAt(index)
 }
 
+// removeMatching also releases the memory of a table that has shrunk.
+func (t *Table) removeMatching(matches func(key, *entry) bool) {
+	t.entries.DeleteFunc(func(connection key, tracked *entry) bool {
+		isMatch := matches(connection, tracked)
+		if isMatch {
+			t.release(connection, tracked)
+		}
+		return isMatch
+	})
+}
+
 // RemoveExpired frees entries that have been idle for longer than their timeout. It examines a bounded number of
 // entries, and continues with the next ones in the next call.
 func (t *Table) RemoveExpired(now time.Duration) {
 	if t.entries.Len() <= maxSweptEntries {
-		// DeleteFunc also releases the memory of a table that has shrunk.
-		t.entries.DeleteFunc(func(connection key, tracked *entry) bool {
-			hasExpired := tracked.hasExpired(now, connection)
-			if hasExpired {
-				t.release(connection, tracked)
-			}
-			return hasExpired
-		})
+		t.removeMatching(func(connection key, tracked *entry) bool { return tracked.hasExpired(now, connection) })
 		return
 	}
 	for range maxSweptEntries {

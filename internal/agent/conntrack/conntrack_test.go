@@ -61,7 +61,7 @@ func (table *testTable) receive(data []byte, peerPortID uint64) {
 
 // send returns the zero opener if data is not a reply.
 func (table *testTable) send(data []byte) opener {
-	marks := table.TrackOutbound(table.now, table.parse(data), data)
+	marks := table.TrackOutbound(table.now, 1, table.parse(data), data)
 	if marks.Flags&geneve.FlagReply == 0 {
 		return opener{}
 	}

@@ -55,6 +55,9 @@ type state struct {
 	flags      entryFlags
 	// ends is indexed by side.
 	ends [2]endFlags
+	// isYieldPending is true until the local port sends with flagYielded. Until then records omit the change of opener,
+	// because the guest may have been sending to another host.
+	isYieldPending bool
 }
 
 type entry struct {
@@ -63,11 +66,15 @@ type entry struct {
 	localSentAt time.Duration
 	// peerSentAt is when the peer's last packet was delivered.
 	peerSentAt time.Duration
+	// sentVersion is the tenant version of the local port's last packet, or 0 if that is unknown.
+	sentVersion uint64
 	// savedAt and slot are 0 until the entry is in the storage.
 	savedAt time.Duration
 	slot    Slot
 	// hasSeenSYN is true if this table has seen the start of the connection, so any earlier record is of another one.
 	hasSeenSYN bool
+	// isTransferred is true from Table.MarkTransferred until the next packet.
+	isTransferred bool
 	// nextSequences holds the TCP sequence number after the last one that each side has sent.
 	nextSequences [2]uint32
 }
@@ -81,6 +88,7 @@ func (s state) getOpener() side {
 
 func (s *state) setOpener(opener side) {
 	s.flags &^= flagPeerOpened | flagYielded
+	s.isYieldPending = false
 	if opener == sidePeer {
 		s.flags |= flagPeerOpened
 	}
@@ -128,8 +136,10 @@ func canOpenConnection(info *packet.Info) bool {
 
 func (e *entry) recordPacket(now time.Duration, info *packet.Info, sender side) {
 	e.activeAt = now
+	e.isTransferred = false
 	if sender == sideLocal {
 		e.localSentAt = now
+		e.isYieldPending = false
 	} else {
 		e.peerSentAt = now
 	}

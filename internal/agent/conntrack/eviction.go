@@ -95,6 +95,7 @@ func (t *Table) evictEntry(now time.Duration) {
 		}
 		index = t.evictor.drawIndex(len(entries))
 	}
+	t.unrecordedSendAt = max(t.unrecordedSendAt, entries[victimIndex].Value.localSentAt)
 	// The loss of the port's own unanswered attempt costs nothing, because the marks of the answer restore its entry.
 	if !entries[victimIndex].Value.isUnanswered() {
 		t.evictionCount++

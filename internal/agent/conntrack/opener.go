@@ -24,10 +24,8 @@ type claim struct {
 	isOpeningDenied bool
 	hasYielded      bool
 	isOpenerActive  bool
-	// isForwarded is true if the sender is a router, which need not have seen the local end's packets.
+	// isForwarded is true if the sender is a router that need not have seen the local end's packets.
 	isForwarded bool
-	// isSilenceUnknown is true if the local port may have sent packets within openerSilence that the host did not see.
-	isSilenceUnknown bool
 }
 
 func readClaim(info *packet.Info, header *geneve.Header, localPortID uint64) claim {
@@ -42,7 +40,7 @@ func readClaim(info *packet.Info, header *geneve.Header, localPortID uint64) cla
 		isOpeningDenied: flags&geneve.FlagOpeningDenied != 0,
 		isOpenerActive:  flags&geneve.FlagOpenerActive != 0,
 		hasYielded:      flags&geneve.FlagYielded != 0,
-		isForwarded:     flags&geneve.FlagForwarded != 0,
+		isForwarded:     flags&geneve.FlagForwarded != 0 && (isMarked || header.OpenerPortID != header.Source.PortID),
 	}
 	result.isGuess = result.isTCP && (flags&geneve.FlagGuess != 0 || isMarked != result.isReply)
 	return result
@@ -72,13 +70,20 @@ func (e *entry) hasNewPeer(header *geneve.Header) bool {
 	return e.peerPortID != 0 && e.peerPortID != header.Source.PortID && header.Flags&geneve.FlagForwarded == 0
 }
 
+// isPeer reports whether the source port of header, which owns the remote address at header.Version, is the one that
+// the local port has sent to. Before an answer only an equal version shows that, since any change may move the address.
+func (e *entry) isPeer(header *geneve.Header) bool {
+	return e.peerPortID == header.Source.PortID || e.peerPortID == 0 && e.sentVersion == header.Version
+}
+
 // isUnanswered reports whether the local port has only tried to open the connection. The rules may have denied that.
 func (e *entry) isUnanswered() bool {
 	return e.getOpener() == sideLocal && e.ends[sidePeer]&endSent == 0
 }
 
-// applyClaim changes the opener if an inbound packet shows that the entry is wrong or obsolete.
-func (e *entry) applyClaim(now time.Duration, c claim) {
+// applyClaim changes the opener if an inbound packet shows that the entry is wrong or obsolete. hasObservedSilence
+// is that of the Table, and may cost a system call.
+func (e *entry) applyClaim(c claim, hasObservedSilence func() bool) {
 	e.flags &^= flagPeerReplies
 	if c.isReply {
 		e.flags |= flagPeerReplies
@@ -98,9 +103,10 @@ func (e *entry) applyClaim(now time.Duration, c claim) {
 	case e.isUnanswered() && !c.isReply && (!hasSent || !c.isForwarded || c.isOpeningDenied):
 		// No packet of the local port has reached the peer.
 		e.setOpener(sidePeer)
-	case c.isOpeningDenied && !c.isSilenceUnknown && (!hasSent || now-e.localSentAt >= openerSilence && !c.isOpenerActive):
+	case c.isOpeningDenied && !c.isOpenerActive && hasObservedSilence():
 		e.setOpener(sidePeer)
 		e.flags |= flagYielded
+		e.isYieldPending = true
 	}
 }
 

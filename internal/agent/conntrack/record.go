@@ -31,6 +31,9 @@ const (
 func encodeRecord(now time.Duration, connection key, tracked *entry) (record Record) {
 	record[0] = recordVersion2
 	record[1] = byte(tracked.flags)
+	if tracked.isYieldPending {
+		record[1] &^= byte(flagPeerOpened | flagYielded)
+	}
 	record[2] = byte(tracked.ends[sidePeer]&savedEndFlags<<4 | tracked.ends[sideLocal]&savedEndFlags)
 	record[3] = byte(connection.protocol)
 	copy(record[4:], connection.localAddress[:])
@@ -107,6 +110,7 @@ func (t *Table) ImportRecords(now time.Duration, records []byte) error {
 			return fmt.Errorf("connection record has format version %d: expected at most %d", record[0], recordVersion2)
 		}
 	}
+	t.hasImported = true
 	for record := range slices.Chunk(records, RecordLength) {
 		connection, imported := (*Record)(record).decode(now)
 		if !imported.hasExpired(now, connection) {
@@ -124,7 +128,7 @@ func (t *Table) mergeEntry(now time.Duration, connection key, imported entry) en
 		imported.ends[sideLocal] |= endAcknowledged
 	}
 	existing := t.findLive(now, connection)
-	// The old host may have taken its own pause for the silence of a port that is sending here.
+	// An old host of an earlier release may have taken its own pause for the silence of a port that is sending here.
 	isYieldRefuted := existing != nil && imported.flags&flagYielded != 0 && existing.flags&flagPeerReplies != 0 &&
 		now-existing.localSentAt < openerSilence
 	if existing == nil || existing.activeAt < imported.activeAt && !isYieldRefuted {

@@ -35,24 +35,27 @@ type connectionTracker struct {
 }
 
 func (c *connectionTracker) newConnectionTable(owner conntrack.Owner) *conntrack.Table {
-	return conntrack.NewTable(owner, c.config.ConnectionLimit, c.config.ConnectionStorage)
+	table := conntrack.NewTable(owner, c.config.ConnectionLimit, c.config.ConnectionStorage)
+	table.Observer = c.config.ObserveGuest
+	return table
 }
 
 func (c *connectionTracker) getConnections(now Time, p *port) *conntrack.Table {
 	if p.connections == nil {
 		p.connections = c.newConnectionTable(p.getOwner())
 	}
-	p.connections.ObservedSince = p.learnedAt
-	if c.config.GetResumeTime != nil {
-		p.connections.ObservedSince = max(p.learnedAt, c.config.GetResumeTime(now))
-	}
 	c.scheduleSweep(now)
 	return p.connections
 }
 
+// recordUntracked is for a packet of p that is dropped, possibly before trackOutbound.
+func (c *connectionTracker) recordUntracked(now Time, p *port, info *packet.Info) {
+	c.getConnections(now, p).RecordUntracked(now, info)
+}
+
 // trackOutbound records and classifies a packet of p that has its transport header.
 func (c *connectionTracker) trackOutbound(now Time, p *port, data []byte, info *packet.Info) classification {
-	marks := c.getConnections(now, p).TrackOutbound(now, info, data)
+	marks := c.getConnections(now, p).TrackOutbound(now, c.getSendVersion(p), info, data)
 	c.countEvictions(now, p)
 	if !slices.Contains(p.Addresses, info.Source) {
 		marks.MarkForwarded(info)
@@ -90,7 +93,11 @@ func (c *connectionTracker) receiveConnections(
 	if p == nil {
 		return false
 	}
-	if c.getConnections(now, p).ImportRecords(now, records) != nil {
+	connections := c.getConnections(now, p)
+	if header.Version != recoveryChunkIndex {
+		connections.RemoveTransferred()
+	}
+	if connections.ImportRecords(now, records) != nil {
 		c.dropOnPort(now, p, packet.DropMalformed)
 		return true
 	}

@@ -51,9 +51,10 @@ type handoffs struct {
 
 // retain takes the table of a port that has left the host at version or earlier.
 func (s *handoffs) retain(now Time, table *conntrack.Table, version uint64) {
-	if table == nil || table.Len() == 0 {
+	if table == nil || table.IsUnused() {
 		return
 	}
+	table.RecordDeparture()
 	added := &handoff{table: table, version: version, departedAt: now, dueAt: now + minHandoffInterval}
 	s.byPortID.Set(table.Owner().PortID, added)
 	s.dueAt = getEarlier(s.dueAt, added.dueAt)
@@ -67,6 +68,7 @@ func (s *handoffs) reclaim(owner conntrack.Owner) *conntrack.Table {
 		return nil
 	}
 	s.byPortID.Delete(owner.PortID)
+	retained.table.SaveEntries()
 	return retained.table
 }
 
@@ -87,7 +89,7 @@ func (s *handoffs) setTarget(now Time, target geneve.Binding, address netip.Addr
 	h.version = version
 	h.target = target
 	h.targetAddress = address
-	h.isAcknowledged = make([]bool, (h.table.Len()+recordsPerChunk-1)/recordsPerChunk)
+	h.isAcknowledged = make([]bool, max(1, (h.table.Len()+recordsPerChunk-1)/recordsPerChunk))
 	h.nextChunkIndex = 0
 	h.sendChunks(now, handoffWindow, link)
 }
@@ -112,6 +114,9 @@ func (s *handoffs) receiveAcknowledgement(now Time, header *geneve.Header, link 
 		h.isAcknowledged[chunkIndex] = true
 		h.dueAt = max(h.dueAt, now+h.getInterval(now))
 		h.sendChunks(now, 1, link)
+		if h.nextChunkIndex == len(h.isAcknowledged) && h.isComplete() {
+			h.table.MarkTransferred()
+		}
 	}
 }
 

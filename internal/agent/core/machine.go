@@ -31,8 +31,8 @@ type Config struct {
 	FitsPathMTU func(destination netip.AddrPort, length int) bool
 	// SendMTUProbe, if not nil, sends a UDP payload unfragmented, whatever path MTU the kernel has learned.
 	SendMTUProbe func(destination netip.AddrPort, datagram []byte)
-	// GetResumeTime, if not nil, returns the end of the last pause of the process.
-	GetResumeTime func(now Time) Time
+	// ObserveGuest is nil if no packet of a guest is delayed or lost before SendPackets.
+	ObserveGuest conntrack.Observer
 	// KeyRings, if not nil, lets the hosts of one process share their expanded packet keys.
 	KeyRings *geneve.KeyRingCache
 }
@@ -150,7 +150,7 @@ func (m *Machine) sweep(now Time) {
 		if p.connections != nil {
 			p.connections.RemoveExpired(now)
 			remainingCount += p.connections.Len()
-			if p.connections.Len() == 0 {
+			if p.connections.IsUnused() {
 				p.connections = nil
 			}
 		}

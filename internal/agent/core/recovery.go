@@ -18,6 +18,9 @@ const (
 	recoveryTimeout        = time.Second
 )
 
+// recoveryChunkIndex is that of no chunk of a handoff, so its acknowledgement is ignored.
+const recoveryChunkIndex = math.MaxUint64
+
 // maxHeldQueryCount is the length of a tenant's hold queue up to which it takes packets that are probably denied.
 const maxHeldQueryCount = 256
 
@@ -111,8 +114,7 @@ func (c *connectionTracker) sendRecoveredEntries(now Time, answer *geneve.Header
 	if now >= pending.expiresAt || answer.Destination != answer.Source || !host.IsValid() {
 		return
 	}
-	// No handoff has a chunk of this index, so the acknowledgement is ignored.
-	header := geneve.Header{Control: controlConnections, TenantID: answer.TenantID, Destination: answer.Source, Version: math.MaxUint64}
+	header := geneve.Header{Control: controlConnections, TenantID: answer.TenantID, Destination: answer.Source, Version: recoveryChunkIndex}
 	for chunk := range slices.Chunk(pending.records, recordsPerChunk*conntrack.RecordLength) {
 		c.sendDatagram(host, &header, chunk, output)
 	}

@@ -42,8 +42,13 @@ func (s *sender) SendPackets(now Time, portID uint64, packets [][]byte, output O
 			admitted = s.applyRateLimit(now, p, run, &info)
 			s.countPortDrops(now, p, packet.DropRateLimit, len(run)-len(admitted))
 		}
+		reason := packet.DropRateLimit
 		if len(admitted) > 0 {
-			s.countPortDrops(now, p, s.sendRun(now, p, admitted, &info, output), len(admitted))
+			reason = s.sendRun(now, p, admitted, &info, output)
+			s.countPortDrops(now, p, reason, len(admitted))
+		}
+		if reason != packet.DropNone {
+			s.tracker.recordUntracked(now, p, &info)
 		}
 	}
 	return true
@@ -105,6 +110,11 @@ func (s *sender) fragmentAndTransmit(
 	return s.transmit(now, p, fragments, info, traffic, output)
 }
 
+// getSendVersion returns the lowest version at which a gateway may decide a packet of p.
+func (h *hostTables) getSendVersion(p *port) uint64 {
+	return max(h.tenants.Find(p.TenantID).version.applied, p.BoundVersion)
+}
+
 // transmit sends run by a confirmed direct rule if that permits it, and otherwise to a gateway.
 func (s *sender) transmit(
 	now Time, p *port, run [][]byte, info *packet.Info, traffic classification, output Output,
@@ -112,7 +122,7 @@ func (s *sender) transmit(
 	byteCount := countBytes(run)
 	header := geneve.Header{
 		TenantID:      p.TenantID,
-		Version:       max(s.tenants.Find(p.TenantID).version.applied, p.BoundVersion),
+		Version:       s.tracker.getSendVersion(p),
 		Source:        p.getBinding(),
 		Service:       traffic.service,
 		OpenerPortID:  traffic.OpenerPortID,

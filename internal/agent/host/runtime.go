@@ -2,7 +2,6 @@ package host
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -43,8 +42,6 @@ type Runtime struct {
 	pollers         []*poller
 	startedAt       time.Time
 	underlayLog     rate.Sometimes
-	pauses          pauseDetector
-	stopPauseChecks context.CancelFunc
 
 	mutex sync.Mutex
 	hosts map[uint64]*Host
@@ -85,9 +82,6 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 		connections: store.OpenConnectionFile(config.DataDirectory, config.Logger),
 		startedAt:   time.Now(), hosts: map[uint64]*Host{},
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	r.stopPauseChecks = cancel
-	go r.pauses.runChecks(ctx, r.getTime)
 	for range config.PollerCount {
 		started, err := startPoller(config.PollInterval, config.Logger)
 		if err != nil {
@@ -123,7 +117,6 @@ func (r *Runtime) NewHost(config Config) (*Host, error) {
 		config.Dial = newDefaultDial(config.UnderlayAddress.Addr())
 	}
 	config.Limits.HostID = hostID
-	config.Limits.GetResumeTime = r.pauses.getResumeTime
 	config.Limits.KeyRings = &r.keyRings
 	config.Limits.ConnectionStorage = r.connections.GetHost(hostID)
 	host := &Host{
@@ -131,6 +124,7 @@ func (r *Runtime) NewHost(config Config) (*Host, error) {
 		poller:   r.pollers[len(r.hosts)%len(r.pollers)],
 		endpoint: wire.NewEndpoint(config.Credentials, sessionProtocol, auth.RoleFrontend),
 	}
+	host.config.Limits.ObserveGuest = host.observeGuest
 	r.hosts[hostID] = host
 	return host, nil
 }
@@ -163,7 +157,6 @@ func (r *Runtime) CheckStore() error {
 
 // Close stops every host gracefully and closes the store.
 func (r *Runtime) Close() error {
-	r.stopPauseChecks()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// The hosts stop concurrently, so that their last saves share commits.

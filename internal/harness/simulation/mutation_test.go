@@ -94,7 +94,7 @@ var mutations = []mutation{
 	{"reply_unmarked", "agent/conntrack/opener.go", "marks.Flags |= geneve.FlagReply", skip, "delivery"},
 	{"guess_unmarked", "model/policy/connection.go", "header.Flags&geneve.FlagGuess != 0", makeFalse, "enforcement"},
 	{
-		"opener_changes_without_silence", "agent/conntrack/opener.go", "now-e.localSentAt >= openerSilence && !c.isOpenerActive", makeTrue,
+		"opener_changes_without_silence", "agent/conntrack/opener.go", "!c.isOpenerActive && hasObservedSilence()", makeTrue,
 		"enforcement",
 	},
 	{"restart_loses_connections", "agent/core/saved.go", "s.tracker.restoreConnections(now)", skip, "delivery"},

@@ -65,9 +65,9 @@ func (p *Path) JudgeConnection(traffic Traffic, quoted *Connection) (Decision, g
 	flags := geneve.FlagDecided
 	if traffic.needsOpeningVerdict() {
 		opening := p.decideDirection(reversedDirection, traffic.Opening)
-		if !opening.Allowed || !traffic.Reply && p.deniesOpeningByRoute(traffic.Opening) {
+		if (!opening.Allowed || !traffic.Reply) && !p.decideOpeningByRoute(traffic.Opening, opening).Allowed {
 			flags |= geneve.FlagOpeningDenied
-		} else if traffic.isReplyTo(p.Destination.ID()) && !traffic.Guessed {
+		} else if opening.Allowed && traffic.isReplyTo(p.Destination.ID()) && !traffic.Guessed {
 			return opening, flags
 		}
 	}
@@ -89,15 +89,17 @@ func (p *Path) JudgeConnection(traffic Traffic, quoted *Connection) (Decision, g
 	return decision, conditions
 }
 
-// deniesOpeningByRoute reports whether the rules deny a connection from the destination to a forwarded source address.
-// That address may be routed to another port than the source port.
-func (p *Path) deniesOpeningByRoute(opening Service) bool {
-	if p.isSourceInternal {
-		return false
+// decideOpeningByRoute judges a connection from the destination to the source address. A forwarded address may lead to
+// another port than the source port, for which the decision is toSourcePort.
+func (p *Path) decideOpeningByRoute(opening Service, toSourcePort Decision) Decision {
+	if !p.Source.IPForwarding() || p.Source.HasAddress(p.sourceAddress) {
+		return toSourcePort
 	}
 	outbound := Resolve(p.tenant, p.Destination.ID(), p.destinationAddress, p.sourceAddress)
-	return outbound.Destination.Exists() && outbound.Destination.ID() != p.Source.ID() &&
-		!outbound.decideDirection(ownDirection, opening).Allowed
+	if !outbound.Destination.Exists() || outbound.Destination.ID() == p.Source.ID() {
+		return toSourcePort
+	}
+	return outbound.decideDirection(ownDirection, opening)
 }
 
 // permitsReplyToNextHop is for a reply to a routed address whose connection came through another forwarding port.

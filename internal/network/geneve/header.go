@@ -161,7 +161,8 @@ type Header struct {
 	Source  Binding
 	// Destination is zero from a source host to a gateway.
 	Destination Binding
-	// OpenerPortID is the port that opened the connection. It is valid with FlagReply, and otherwise 0 or UnknownOpener.
+	// OpenerPortID is the port that opened the connection. It is valid with FlagReply. Otherwise it is 0, UnknownOpener
+	// or, with FlagForwarded, the source port of a flow that it has opened and that was answered through it.
 	OpenerPortID uint64
 	// Service is the packet's own; for a non-first fragment, that of its datagram.
 	Service Service

@@ -1,0 +1,36 @@
+package conntrack
+
+// A host keeps the table of a port that has left, for a move that is abandoned. Once another host has the entries, they
+// are only a fallback: that host sees their connections end. See journal/move-back-restores-closed-connections.md.
+
+// IsUnused reports whether the table has nothing to hand to another host. After an import even an empty one has: it tells
+// a former host that its copies are obsolete.
+func (t *Table) IsUnused() bool { return t.Len() == 0 && !t.hasImported }
+
+// RecordDeparture is called when the port leaves the host.
+func (t *Table) RecordDeparture() { t.firstSendAt = 0 }
+
+// MarkTransferred records that another host has acknowledged all entries. They leave the storage, so that no later
+// run of the agent sends them again.
+func (t *Table) MarkTransferred() {
+	t.hasTransferred = true
+	for _, tracked := range t.entries.All() {
+		t.storage.Delete(tracked.slot)
+		tracked.slot, tracked.savedAt, tracked.isTransferred = 0, 0, true
+	}
+}
+
+// SaveEntries writes to the storage the entries that MarkTransferred has deleted from it.
+func (t *Table) SaveEntries() {
+	for connection, tracked := range t.entries.All() {
+		t.commitChange(tracked.activeAt, connection, tracked, tracked.state)
+	}
+}
+
+// RemoveTransferred removes the entries that have had no packet since MarkTransferred.
+func (t *Table) RemoveTransferred() {
+	if t.hasTransferred {
+		t.hasTransferred = false
+		t.removeMatching(func(_ key, tracked *entry) bool { return tracked.isTransferred })
+	}
+}

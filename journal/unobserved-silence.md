@@ -1,0 +1,25 @@
+# Revoked UDP flows resumed whenever their host missed the opener's packets
+
+**Found by** a model reviewing the code, as a suspicion: restarts, handoffs and pauses each had their own guard. It repeated on real processes without any fault. With a rate limit
+of 10 packets/s on the opener's port, 10 of 40 revoked flows resumed. The state machines also showed it after an overflow of the guest's queue, an eviction,
+and a move that precedes or follows its VM.
+
+**Cause.** The peer may take over a flow after 1 s of the opener's silence. The host measured the time since the last packet that it had tracked.
+
+**Fix.** Silence counts only within a period for which the host has evidence that it saw every packet of the guest.
+
+| The period | Evidence |
+|---|---|
+| Ends now, or else at the last read that emptied the guest's queue | The packet socket is empty, and no batch is in progress. The cause of a delay does not matter. |
+| Starts after the last lost frame | The socket's and the device's drop counters |
+| Starts with the first packet that the port sends through this agent | Before that, its guest may be running elsewhere. |
+
+A packet that the host drops itself, and the last one of an evicted entry, count as sent. A change of opener is saved or handed off only once the guest has sent with it.
+The pause detector and the guard of a port's first second are gone. A handoff from an earlier release still needs its check.
+
+A guest that only answers, and whose requests or replies the underlay loses for a second, is really silent. Its peer may then open the flow, as documented.
+
+**Tests.** `TestOnlyObservedSilenceReplacesARevokedOpener`, `TestObservationExcludesUnreadAndDroppedFrames`.
+
+**Cost.** One clock reading per batch from a guest, and one system call per packet that would change an opener; neither was measured. No opener changes while the guest's queue stays
+full, or until 1 s after its first packet following a start or move. Its replies to the new opener are dropped meanwhile.
