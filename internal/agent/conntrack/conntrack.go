@@ -36,6 +36,8 @@ type Marks struct {
 	QueryPriority QueryPriority
 	// answeredOpenerID is the local port if it has opened the flow, which is not TCP, and has had an answer.
 	answeredOpenerID uint64
+	// hasSentHandshake is true if the local port has sent the SYN and an acknowledgement of its TCP connection.
+	hasSentHandshake bool
 }
 
 // MarkForwarded marks a packet whose source address is not the port's own. It may be a reply to a request that went
@@ -44,6 +46,9 @@ type Marks struct {
 func (m *Marks) MarkForwarded(info *packet.Info) {
 	m.Flags |= geneve.FlagForwarded
 	m.OpenerPortID = cmp.Or(m.OpenerPortID, m.answeredOpenerID)
+	if m.hasSentHandshake {
+		m.Flags &^= geneve.FlagGuess // The answers may go to another forwarding port.
+	}
 	if info.IsEchoReply() || !info.IsICMP() && !isInitialSYN(info) {
 		m.OpenerService = geneve.Service{Protocol: info.Protocol, Port: info.SourcePort | info.EchoID}
 	}
@@ -120,6 +125,7 @@ func (t *Table) TrackOutbound(now time.Duration, version uint64, info *packet.In
 	if !connection.isTCP() && tracked.getOpener() == sideLocal && !tracked.isUnanswered() {
 		marks.answeredOpenerID = t.owner.PortID
 	}
+	marks.hasSentHandshake = tracked.flags&(flagGuess|flagPeerOpened) == 0 && tracked.ends[sideLocal]&endAcknowledged != 0
 	return marks
 }
 
@@ -127,12 +133,15 @@ func (t *Table) TrackOutbound(now time.Duration, version uint64, info *packet.In
 // receiver's host recognizes all other errors; see MeetsConditions.
 func (t *Table) markError(now time.Duration, info *packet.Info, data []byte) Marks {
 	var quoted packet.Info
-	if !info.ParseQuote(data, &quoted) || quoted.Destination != info.Source {
+	if !info.ParseQuote(data, &quoted) {
 		return Marks{}
 	}
 	tracked := t.findByPacket(now, &quoted, sidePeer)
-	if tracked == nil || tracked.getOpener() != sidePeer {
+	if tracked == nil {
 		return Marks{}
+	}
+	if quoted.Destination != info.Source || tracked.getOpener() != sidePeer {
+		return Marks{OpenerPortID: tracked.otherRouterID}
 	}
 	return Marks{
 		Flags:         tracked.getMarks(&quoted).Flags,
@@ -168,6 +177,10 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 	// An opener's port changes only with a packet that the rules permitted as that port's own.
 	if tracked.getOpener() == sideLocal || !claim.isReply || claim.isOpeningDenied {
 		tracked.peerPortID = header.Source.PortID
+	}
+	tracked.otherRouterID = 0
+	if claim.isReply && header.Flags&geneve.FlagReply != 0 && header.OpenerPortID != t.owner.PortID {
+		tracked.otherRouterID = header.OpenerPortID
 	}
 	tracked.recordPacket(now, info, sidePeer)
 	t.commitChange(now, connection, tracked, previous)

@@ -68,6 +68,8 @@ type entry struct {
 	peerSentAt time.Duration
 	// sentVersion is the tenant version of the local port's last packet, or 0 if that is unknown.
 	sentVersion uint64
+	// otherRouterID is the opener that the peer's last reply named, if that is another forwarding port than the local one.
+	otherRouterID uint64
 	// savedAt and slot are 0 until the entry is in the storage.
 	savedAt time.Duration
 	slot    Slot

@@ -108,16 +108,32 @@ func (p *Path) permitsReplyToNextHop(traffic Traffic) bool {
 	if !traffic.Reply || traffic.Guessed || p.Route.ID == 0 {
 		return false
 	}
-	opening := Resolve(p.tenant, traffic.OpenerPortID, p.destinationAddress, p.sourceAddress)
-	return opening.Destination.Exists() && opening.Destination.ID() == p.Source.ID() &&
-		opening.decideDirection(ownDirection, traffic.Opening).Allowed &&
+	return p.decidePeerOpening(traffic.OpenerPortID, traffic.Opening).Allowed &&
 		p.decideSide(ownDirection, ingressSide, traffic.Service).Allowed
+}
+
+// decidePeerOpening judges a connection from the destination address to the source port that came through openerPortID.
+// If that port is gone or no longer forwards, the next hop of an outside address has succeeded it.
+func (p *Path) decidePeerOpening(openerPortID uint64, service Service) Decision {
+	opening := Resolve(p.tenant, openerPortID, p.destinationAddress, p.sourceAddress)
+	if opening.Destination.Exists() && opening.Destination.ID() == p.Source.ID() {
+		return opening.decideDirection(ownDirection, service)
+	}
+	if opening.Outcome == UnknownSource || opening.Outcome == SpoofedSource {
+		if _, isInternal := p.tenant.SubnetOf(p.destinationAddress); !isInternal {
+			return p.decideDirection(reversedDirection, service)
+		}
+	}
+	return Decision{}
 }
 
 // findErrorConditions judges an ICMP error as the connection that it quotes.
 func (p *Path) findErrorConditions(traffic Traffic, quoted *Connection) geneve.Flags {
 	outbound := Resolve(p.tenant, p.Destination.ID(), p.destinationAddress, quoted.RemoteAddress)
-	return p.findConditions(traffic, &outbound, quoted)
+	if traffic.Reply {
+		return p.findConditions(traffic, &outbound, quoted, 0)
+	}
+	return p.findConditions(traffic, &outbound, quoted, traffic.OpenerPortID)
 }
 
 // findForwardedReplyConditions judges a packet from a routed address as a reply whose request left through another
@@ -131,7 +147,7 @@ func (p *Path) findForwardedReplyConditions(traffic Traffic) geneve.Flags {
 		return 0
 	}
 	connection := Connection{p.sourceAddress, traffic.Service.Protocol, traffic.Service.Port, traffic.Opening.Port}
-	conditions := p.findConditions(traffic, &outbound, &connection)
+	conditions := p.findConditions(traffic, &outbound, &connection, 0)
 	if conditions&geneve.FlagIfDestinationOpened == 0 {
 		return 0
 	}
@@ -139,7 +155,8 @@ func (p *Path) findForwardedReplyConditions(traffic Traffic) geneve.Flags {
 }
 
 // findConditions returns which ends may have opened connection, whose packets leave the destination port on outbound.
-func (p *Path) findConditions(traffic Traffic, outbound *Path, connection *Connection) (conditions geneve.Flags) {
+// openerPortID is 0 unless the peer has opened it through another port than that of outbound.
+func (p *Path) findConditions(traffic Traffic, outbound *Path, connection *Connection, openerPortID uint64) (conditions geneve.Flags) {
 	if !outbound.Destination.Exists() {
 		return 0
 	}
@@ -149,7 +166,11 @@ func (p *Path) findConditions(traffic Traffic, outbound *Path, connection *Conne
 		return 0
 	}
 	byDestination := outbound.decideDirection(ownDirection, Service{connection.Protocol, connection.RemotePort})
-	byPeer := outbound.decideDirection(reversedDirection, Service{connection.Protocol, connection.LocalPort})
+	peerService := Service{connection.Protocol, connection.LocalPort}
+	byPeer := outbound.decideDirection(reversedDirection, peerService)
+	if openerPortID != 0 {
+		byPeer = outbound.decidePeerOpening(openerPortID, peerService)
+	}
 	if byDestination.Allowed {
 		conditions |= geneve.FlagIfDestinationOpened
 	}

@@ -162,7 +162,8 @@ type Header struct {
 	// Destination is zero from a source host to a gateway.
 	Destination Binding
 	// OpenerPortID is the port that opened the connection. It is valid with FlagReply. Otherwise it is 0, UnknownOpener
-	// or, with FlagForwarded, the source port of a flow that it has opened and that was answered through it.
+	// or, with FlagForwarded, the source port of a flow that it has opened and that was answered through it. An ICMP error
+	// names the other forwarding port through which its connection was opened.
 	OpenerPortID uint64
 	// Service is the packet's own; for a non-first fragment, that of its datagram.
 	Service Service
