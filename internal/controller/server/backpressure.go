@@ -19,7 +19,9 @@ const lagCheckInterval = 50 * time.Millisecond
 func (p *writePipeline) watchLoad(ctx context.Context) {
 	for notify.Sleep(ctx, lagCheckInterval) == nil {
 		// A gateway's replica has the same rule indexes as a frontend's.
-		p.replicaSize.recordSizes(p.members.hub.ListMembers(auth.RoleGateway))
+		if !p.replicaSize.recordSizes(p.members.hub.ListMembers(auth.RoleGateway)) && p.replicaSize.describeShortage() == "" {
+			p.replicaSize.recordSizes(p.members.hub.ListMembers(auth.RoleFrontend))
+		}
 		p.admission.UpdateLimit(admission.Load{
 			ReplicaLag:   p.getReplicaLag(),
 			NetworkDelay: p.shards.node.ShardStatus(model.SystemShard).ConfirmationDelay,

@@ -27,8 +27,8 @@ type replicaSizeLimit struct {
 	sizeMiB atomic.Int64
 }
 
-// recordSizes keeps the previous size while no member is responsive.
-func (l *replicaSizeLimit) recordSizes(members []link.Member) {
+// recordSizes keeps the previous size, and returns false, while no member is responsive.
+func (l *replicaSizeLimit) recordSizes(members []link.Member) bool {
 	var sizes []uint32
 	for _, member := range members {
 		if member.IsResponsive() {
@@ -38,6 +38,7 @@ func (l *replicaSizeLimit) recordSizes(members []link.Member) {
 	if len(sizes) > 0 {
 		l.sizeMiB.Store(int64(slices.Max(sizes)))
 	}
+	return len(sizes) > 0
 }
 
 // describeShortage returns "" unless some writes are refused.

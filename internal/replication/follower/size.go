@@ -7,20 +7,23 @@ const sizeStepCount = 30
 
 // sizeEstimator follows the memory of a replica, without holding its lock for long.
 type sizeEstimator struct {
-	// byteCounts is indexed by shard.
-	byteCounts []int
-	stepIndex  int
+	// byteCounts and measuredShards are indexed by shard.
+	byteCounts     []int
+	measuredShards []*model.Shard
+	stepIndex      int
 }
 
-// updateEstimate visits the next shards of state, and returns the size of all in MiB.
+// updateEstimate visits the next shards of state and those that a snapshot has loaded, and returns the size of all in MiB.
 func (e *sizeEstimator) updateEstimate(state *model.State) uint32 {
 	if len(e.byteCounts) != len(state.Shards) {
 		e.byteCounts = make([]int, len(state.Shards))
+		e.measuredShards = make([]*model.Shard, len(state.Shards))
 	}
 	e.stepIndex = (e.stepIndex + 1) % sizeStepCount
 	totalByteCount := 0
 	for index, shard := range state.Shards {
-		if shard != nil && index%sizeStepCount == e.stepIndex {
+		if shard != nil && (index%sizeStepCount == e.stepIndex || shard != e.measuredShards[index]) {
+			e.measuredShards[index] = shard
 			e.byteCounts[index] = shard.EstimateBytes()
 		}
 		totalByteCount += e.byteCounts[index]
