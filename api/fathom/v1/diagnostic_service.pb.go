@@ -764,7 +764,7 @@ type TraceResponse struct {
 	Verdict string `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// Why the verdict is not "deliver", such as "no_route" or "ingress_denied".
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	// "direct" if a direct rule covers a delivered packet, otherwise "gateway".
+	// "direct" if a direct rule covers a delivered packet, "local" if the source's agent answers it, otherwise "gateway".
 	Path string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	// The tenant version that was evaluated.
 	Version     uint64         `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`

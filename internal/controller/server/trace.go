@@ -51,11 +51,14 @@ func (s *diagnosticService) Trace(ctx context.Context, request *fathomv1.TraceRe
 	source := s.describeTraceHost(ctx, packet.tenantID, packet.sourceHostID, packet.sourcePortID, response.GetSource())
 	destination := s.describeTraceHost(ctx, packet.tenantID, packet.destinationHostID, packet.destinationPortID,
 		response.GetDestination())
-	if response.GetReason() == "" && slices.ContainsFunc(source.response.GetHost().GetFlows(), packet.matchesFlow) {
+	isLocal := response.Path == localPath
+	if !isLocal && response.GetReason() == "" && slices.ContainsFunc(source.response.GetHost().GetFlows(), packet.matchesFlow) {
 		response.Path = "direct"
 	}
 	limitVerdictToHost(response, "source", packet.sourcePortID, source.response.GetHost())
-	limitVerdictToHost(response, "destination", packet.destinationPortID, destination.response.GetHost())
+	if !isLocal {
+		limitVerdictToHost(response, "destination", packet.destinationPortID, destination.response.GetHost())
+	}
 	response.StalenessMs = s.shards.getStalenessMs(source, destination)
 	return response, nil
 }
@@ -141,7 +144,7 @@ func (p *tracedPacket) parseService(request *fathomv1.TraceRequest) error {
 	return nil
 }
 
-// evaluate describes what a gateway does with the packet.
+// evaluate describes what the source's agent or a gateway does with the packet.
 func (p *tracedPacket) evaluate(state *catalog.Shard, tenant *model.Tenant) *fathomv1.TraceResponse {
 	path := policy.Resolve(tenant, p.sourcePortID, p.sourceAddress, p.destinationAddress)
 	explanation := path.Explain(policy.Traffic{Service: p.service})
@@ -155,6 +158,9 @@ func (p *tracedPacket) evaluate(state *catalog.Shard, tenant *model.Tenant) *fat
 		Port:        uint32(p.service.Port),
 	}
 	p.sourceHostID = path.Source.HostID()
+	if p.sourceHostID != 0 && p.evaluateAtSource(tenant, path.Source, response) {
+		return response
+	}
 	if route := path.Route; route.ID != 0 {
 		response.Route = state.RouteName(p.tenantID, route)
 		response.RoutePrefix = route.Prefix.String()

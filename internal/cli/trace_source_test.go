@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestTraceShowsWhatTheAgentOfTheSourceAnswersOrDrops(t *testing.T) {
+	startCluster(t)
+	requireSuccess(t, "tenant create acme --subnet 10.0.0.0/24,10.0.1.0/24,fd00::/64", "{}")
+	requireSuccess(t, "port create web -t acme --host host-1 --address 10.0.0.5,fd00::5", "{}")
+	requireSuccess(t, "port create nat -t acme --host host-1 --address 10.0.0.6,fd00::6 --ip-forwarding", "{}")
+	requireSuccess(t, "route create default -t acme --prefix 0.0.0.0/0 --next-hop nat", "{}")
+	for destination, expected := range map[string]string{
+		"10.0.0.1": "local",
+		"fd00::1":  "local",
+		"fe80::1":  "local",
+		"255.255.255.255 --protocol udp --port 67": "local",
+		"10.0.0.1 --protocol tcp --port 80":        "no_port",
+		"10.0.1.1":                                 "no_port",
+		"239.1.1.1":                                "unsupported",
+		"255.255.255.255":                          "unsupported",
+		"ff05::99":                                 "unsupported",
+	} {
+		var trace struct{ Path, Reason string }
+		require.NoError(t, json.Unmarshal([]byte(runCommand(t, "trace -o json -t acme --from web --to "+destination, "").stdout), &trace))
+		assert.Contains(t, []string{trace.Path, trace.Reason}, expected, destination)
+	}
+}
