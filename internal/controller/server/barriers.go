@@ -24,7 +24,7 @@ func (w *pendingWrite) setAuthenticationIndex(systemIndex uint64) {
 		w.command.AuthenticationIndex = &systemIndex
 	case len(w.command.HostIds) > 0 && !hasPlaceholder:
 	case w.resubmissionCount > 0 && w.pipeline.shards.hasEarlierController():
-		// That controller does not call delayBarrier, so its cordons could overtake every attempt.
+		// That controller does not call delayBarrier, so its cordons could overtake every attempt. See revokedWriteRefuser.
 		w.command.HostIds = nil
 	default:
 		w.command.HostIds, w.command.RegistryIndex = placeholderHostIDs, systemIndex

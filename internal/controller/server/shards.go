@@ -60,7 +60,7 @@ func (s *Shards) Open(config raftnode.Config, publisher machine.Publisher) (node
 	config.StateMachines = []raftnode.StateMachine{deletions}
 	for index := 1; index < shardCount; index++ {
 		tenants := machine.NewTenants(index, shardCount, publisher)
-		config.StateMachines = append(config.StateMachines, tenants)
+		config.StateMachines = append(config.StateMachines, revokedWriteRefuser{tenants, s})
 		s.tenantShards[index] = &tenantShard{Tenants: tenants, index: index}
 	}
 	config.HandleCall = s.handleCall
