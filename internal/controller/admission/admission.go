@@ -59,6 +59,16 @@ var (
 	ErrOverloaded    = errors.New("the cluster is overloaded, and the tenant exceeds an equal share; retry later")
 )
 
+// Priority selects one of a tenant's accounts for writes. A write also counts against those of lower priorities.
+type Priority uint8
+
+// A tenant's own writes refuse none of an operator, and no other write refuses the change of a quota.
+const (
+	TenantPriority Priority = iota
+	OperatorPriority
+	QuotaPriority
+)
+
 // Request describes one call.
 type Request struct {
 	Tenant string
@@ -67,6 +77,7 @@ type Request struct {
 	Cost time.Duration
 	// WritesPerSecond is the tenant's quota if Class is Write, and otherwise 0.
 	WritesPerSecond int
+	Priority        Priority
 }
 
 // GetWeight returns the number of shares that the tenant's quota gives it.
@@ -75,8 +86,9 @@ func (r Request) GetWeight() float64 {
 }
 
 type accountKey struct {
-	tenant string
-	class  Class
+	tenant   string
+	class    Class
+	priority Priority
 }
 
 // account holds costs in seconds. Sums that decay with a time constant of one second estimate rates per second.
@@ -158,6 +170,10 @@ func (c *Controller) Admit(request Request, now time.Time) (Ticket, error) {
 		}
 	}
 	account.pending += request.Cost
+	for lower := request; lower.Priority > TenantPriority; {
+		lower.Priority--
+		c.chargeAccount(lower, now)
+	}
 	return Ticket{c, account, request, now}, nil
 }
 
@@ -206,8 +222,15 @@ func (t Ticket) release(cost time.Duration, now time.Time, hasResult bool) {
 func (c *Controller) Charge(request Request, now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for priority := range request.Priority + 1 {
+		request.Priority = priority
+		c.chargeAccount(request, now)
+	}
+}
+
+func (c *Controller) chargeAccount(request Request, now time.Time) {
 	isNegligible := request.Cost < maxSmallWriteCost && request.WritesPerSecond >= catalog.DefaultWriteRate
-	if isNegligible && c.accounts[accountKey{request.Tenant, Write}] == nil {
+	if isNegligible && c.accounts[accountKey{request.Tenant, Write, request.Priority}] == nil {
 		return
 	}
 	account := c.getAccount(request, now)
@@ -243,7 +266,7 @@ func (c *Controller) GetWriteShare() time.Duration {
 }
 
 func (c *Controller) getAccount(request Request, now time.Time) *account {
-	key := accountKey{request.Tenant, request.Class}
+	key := accountKey{request.Tenant, request.Class, request.Priority}
 	found := c.accounts[key]
 	if found == nil {
 		if c.accounts == nil {

@@ -139,7 +139,12 @@ func (p *proposer) submit(write *pendingWrite) error {
 	if write.admitted.Cost >= minSeparateCost || write.runDry != nil {
 		queue = &p.separateWrites
 	}
-	queue.Push(write.admitted.Tenant, int(float64(getScheduledCost(write))/write.admitted.GetWeight()), write)
+	// An operator's write must not expire behind the tenant's backlog. No tenant's name has this suffix.
+	flow := write.admitted.Tenant
+	if write.admitted.Priority != admission.TenantPriority {
+		flow += "/operator"
+	}
+	queue.Push(flow, int(float64(getScheduledCost(write))/write.admitted.GetWeight()), write)
 	p.hasWork.Broadcast()
 	return nil
 }

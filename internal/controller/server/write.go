@@ -73,8 +73,20 @@ func (p *writePipeline) chargeAppliedWrite(write machine.AppliedWrite) {
 	}
 	p.usage.Charge(write.Summary.ID, write.Work.ApplyDuration, write.Work.ByteCount)
 	if !write.IsLocal {
-		p.admission.Charge(newAdmissionRequest(write.Tenant, write.Summary, write.Work), time.Now())
+		request := newAdmissionRequest(write.Tenant, write.Summary, write.Work)
+		request.Priority = getWritePriority(write.IsByOperator, nil)
+		p.admission.Charge(request, time.Now())
 	}
+}
+
+func getWritePriority(isByOperator bool, operations []*fathomv1.Operation) admission.Priority {
+	switch {
+	case !isByOperator:
+		return admission.TenantPriority
+	case len(operations) == 1 && operations[0].GetUpdateTenant() != nil:
+		return admission.QuotaPriority
+	}
+	return admission.OperatorPriority
 }
 
 func newAdmissionRequest(tenant string, summary machine.TenantSummary, work admission.WriteWork) admission.Request {
@@ -288,6 +300,7 @@ func (p *writePipeline) admitWrite(
 	}
 	write.operationCount = len(request.GetOperations())
 	write.admitted = newAdmissionRequest(request.GetTenant(), summary, estimateWork(request, len(encoded)))
+	write.admitted.Priority = getWritePriority(caller.isOperator(), request.GetOperations())
 	write.ticket, err = p.admission.Admit(write.admitted, write.receiptTime)
 	if err != nil {
 		return connect.NewError(connect.CodeResourceExhausted, err)
