@@ -25,9 +25,10 @@ type recording struct {
 	*history.Writer
 	directory  string
 	lastFlowID atomic.Uint64
-	// firstEpochEndTime is 0 without a restore or recovery. The checker does not model discarded versions, so after
-	// that time only its verdict on isolation counts.
+	// firstEpochEndTime is 0 without a restore or recovery. After that time only the checker's verdict on isolation
+	// counts, unless the history has restore.
 	firstEpochEndTime int64
+	restore           *simv1.Restore
 
 	// mutex guards the simulators' files in directory, and the fields below.
 	mutex        sync.Mutex
@@ -84,7 +85,8 @@ func (c *cluster) judgeRecording() {
 	c.t.Logf("checker: %+v, exemptions %v", result.Counts, result.Exemptions)
 	for _, violation := range result.Violations {
 		endTime := c.recording.firstEpochEndTime
-		if endTime == 0 || violation.Time < endTime-int64(maxTransitTime) || violation.Promise == checker.PromiseIsolation {
+		if endTime == 0 || c.recording.restore != nil || violation.Time < endTime-int64(maxTransitTime) ||
+			violation.Promise == checker.PromiseIsolation {
 			c.t.Errorf("violation of %s: %s", violation.Promise, violation.Description)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
@@ -16,6 +17,14 @@ import (
 )
 
 const backupFileName = "backup"
+
+// takeBackup lets the checker model the restore of this backup.
+func (c *cluster) takeBackup() {
+	c.t.Helper()
+	startTime := history.Now()
+	c.runCommand(0, "cluster", "backup", backupFileName)
+	c.recording.restore = &simv1.Restore{BackupStartTime: startTime, BackupEndTime: history.Now()}
+}
 
 func (c *cluster) restoreBackup() { c.restoreBackupOn(c.ListNames(inventory.Controller)...) }
 
@@ -32,9 +41,15 @@ func (c *cluster) restoreBackupOn(controllers ...string) {
 	require.Error(c.t, err)
 	require.Contains(c.t, string(output), "--accept-lost-revocations")
 	if os.Rename(directory, directory+".old") == nil {
-		c.runCommand(0, append(arguments, "--revocations-from", directory+".old")...)
+		arguments = append(arguments, "--revocations-from", directory+".old")
 	} else {
-		c.runCommand(0, append(arguments, "--accept-lost-revocations")...)
+		arguments = append(arguments, "--accept-lost-revocations")
+	}
+	printed := c.runCommand(0, arguments...)
+	if restore := c.recording.restore; restore != nil {
+		restore.Time = history.Now()
+		restore.Epoch = uint64(printed["epoch"].(float64))
+		c.recording.AddEvent(&simv1.Event{Event: &simv1.Event_Restore{Restore: restore.CloneVT()}})
 	}
 	restart()
 }
@@ -53,7 +68,7 @@ func TestHostsConvergeAfterARestore(t *testing.T) {
 	for _, n := range l.tenants {
 		n.writeUntilVersion(100)
 	}
-	l.runCommand(0, "cluster", "backup", backupFileName)
+	l.takeBackup()
 
 	discardedTenant := l.createTenant("discarded", l.tenants[1].placement)
 	discardedTenantFlow := discardedTenant.openConnection(80)
@@ -112,7 +127,7 @@ func TestRestoreUndoesMovesAndDeletions(t *testing.T) {
 	l := startCluster(t, devcluster.Size{}).startTraffic()
 	deleted := l.createTenant("deleted", l.tenants[1].placement)
 	deletedConnection := deleted.openConnection(80)
-	l.runCommand(0, "cluster", "backup", backupFileName)
+	l.takeBackup()
 	deleted.enforce(newTenantDeletion())
 	for _, n := range l.tenants {
 		n.enforce(newPortMove("server", n.spareHost), newPortDeletion("client"))
@@ -130,7 +145,7 @@ func TestRestoreUndoesMovesAndDeletions(t *testing.T) {
 
 func TestTrafficResumesAfterARestoreFromBeforeAKeyRotation(t *testing.T) {
 	l := startCluster(t, devcluster.Size{}).startTraffic()
-	l.runCommand(0, "cluster", "backup", backupFileName)
+	l.takeBackup()
 	l.rotateKey()
 	l.restoreBackup()
 	l.requireProgress()
@@ -148,7 +163,7 @@ func TestRestoreDefaultsToTheMembersOfTheBackup(t *testing.T) {
 	l.startProcesses(added.Name)
 	members := []string{"controller-1", "controller-2", added.Name}
 	l.waitForBalancedVoters(members...)
-	l.runCommand(0, "cluster", "backup", backupFileName)
+	l.takeBackup()
 
 	l.kill(members...)
 	for _, name := range members {

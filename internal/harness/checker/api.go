@@ -14,6 +14,7 @@ import (
 func (c *checker) verifyAPIHistory() error {
 	tenants := c.listTenants()
 	err := runParallel(c, tenants, func(t *tenant, findings *tally) error {
+		t.addRestores(c.restores)
 		slices.SortStableFunc(t.savedWrites, func(a, b *simv1.Write) int { return cmp.Compare(a.Version, b.Version) })
 		if err := t.replayWrites(c.sources.featureVersion, findings); err != nil {
 			return err
@@ -49,6 +50,7 @@ func (c *checker) verifyAPIHistory() error {
 func (t *tenant) replayWrites(featureVersion uint32, findings *tally) error {
 	model := newReplayer(t, featureVersion)
 	var earliestTime int64
+	t.unknownTime = endless
 	for _, write := range t.savedWrites {
 		if len(write.Results) != len(write.Operations) {
 			return fmt.Errorf("write %q of tenant %d: %d results for %d operations", write.RequestId, t.id,
@@ -56,6 +58,14 @@ func (t *tenant) replayWrites(featureVersion uint32, findings *tally) error {
 		}
 		if write.Version != uint64(len(t.commits))+1 {
 			break
+		}
+		if restore := t.findRestore(write.Version); restore != nil {
+			restoredVersion, found := t.findRestoredVersion(restore, findings)
+			if !found {
+				t.unknownTime = restore.Time
+				break
+			}
+			model.applyRestore(write.Version, restoredVersion)
 		}
 		if err := model.applyWrite(write); err != nil {
 			findings.addViolation(PromiseDurability, write.ReturnTime, func() string {
@@ -72,7 +82,6 @@ func (t *tenant) replayWrites(featureVersion uint32, findings *tally) error {
 		})
 	}
 
-	t.unknownTime = endless
 	for _, invokeTime := range t.unknownInvokeTimes {
 		t.unknownTime = min(t.unknownTime, invokeTime)
 	}
@@ -95,11 +104,21 @@ func (t *tenant) verifyRead(read *simv1.Read, findings *tally) {
 		findings.addExemptions(ExemptUnknownState, 1)
 		return
 	}
+	if difference := t.compareRead(read, read.Version); difference != "" {
+		findings.addViolation(PromiseDurability, read.ReturnTime, func() string {
+			return fmt.Sprintf("tenant %d: the read of version %d at %s %s", t.id, read.Version,
+				formatTime(read.InvokeTime), difference)
+		})
+	}
+}
+
+// compareRead returns how the resources of read differ from those of version, or "".
+func (t *tenant) compareRead(read *simv1.Read, version uint64) string {
 	ports := map[string]string{}
 	rules := map[string]string{}
 	routes := map[string]string{}
 	addPort := func(portID uint64) {
-		if port := findPort(t.ports[portID], read.Version, new(uint64)); port != nil {
+		if port := findPort(t.ports[portID], version, new(uint64)); port != nil {
 			ports[port.name] = port.describe()
 		}
 	}
@@ -113,30 +132,24 @@ func (t *tenant) verifyRead(read *simv1.Read, findings *tally) {
 	}
 	if read.AllRules || len(read.Rules) > 0 {
 		for _, rule := range t.rules {
-			if rule.contains(read.Version) {
+			if rule.contains(version) {
 				rules[rule.name] = rule.describe()
 			}
 		}
 	}
 	if read.AllRoutes || len(read.Routes) > 0 {
 		for _, route := range t.routes {
-			if route.contains(read.Version) {
-				routes[route.name] = t.describeRoute(route, read.Version)
+			if route.contains(version) {
+				routes[route.name] = t.describeRoute(route, version)
 			}
 		}
 	}
-	difference := cmp.Or(
+	return cmp.Or(
 		findDifference("port", ports, read.Ports, read.AllPorts, describeReadPort),
 		findDifference("rule", rules, read.Rules, read.AllRules, describeReadRule),
 		findDifference("route", routes, read.Routes, read.AllRoutes, func(route *fathomv1.Route) string {
 			return route.Prefix + " " + route.NextHop
 		}))
-	if difference != "" {
-		findings.addViolation(PromiseDurability, read.ReturnTime, func() string {
-			return fmt.Sprintf("tenant %d: the read of version %d at %s %s", t.id, read.Version,
-				formatTime(read.InvokeTime), difference)
-		})
-	}
 }
 
 // findDifference compares the descriptions of the resources in a read with the expected ones by name.

@@ -32,6 +32,7 @@ type checker struct {
 	flows       map[uint64]*flowDefinition
 	// openerFlowIDs maps the ID of each flow that is the server's side of a TCP connection to that of its opener.
 	openerFlowIDs map[uint64]uint64
+	restores      []*simv1.Restore
 	// topology is nil if the history does not state it.
 	topology *simv1.Topology
 
@@ -118,6 +119,8 @@ func (c *checker) addEvent(event *simv1.Event, origin *source) error {
 		owner.portRemovals = append(owner.portRemovals, record.PortRemoval)
 	case *simv1.Event_ClockSample:
 		c.sources.addClockSample(record.ClockSample)
+	case *simv1.Event_Restore:
+		c.restores = append(c.restores, record.Restore)
 	case *simv1.Event_Topology:
 		c.topology = record.Topology
 	case *simv1.Event_Fault:

@@ -49,6 +49,7 @@ type portState struct {
 
 type subnetState struct {
 	lifetime
+	name   string
 	prefix netip.Prefix
 }
 
@@ -78,6 +79,8 @@ type tenant struct {
 	reads              []*simv1.Read
 	waits              []*simv1.Wait
 	portRemovals       []*simv1.PortRemoval
+	// restores is ordered by epoch.
+	restores []tenantRestore
 	// versionsInForce holds the times at which WaitForVersion returned with in_force.
 	versionsInForce reportTimeline
 

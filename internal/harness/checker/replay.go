@@ -148,9 +148,9 @@ func (r *replayer) addSubnet(name, prefixText string) error {
 	if err != nil {
 		return err
 	}
-	subnet := &subnetState{prefix: prefix}
+	subnet := &subnetState{name: strings.TrimSpace(name), prefix: prefix}
 	r.tenant.subnets = append(r.tenant.subnets, subnet)
-	return addResource(r.subnets, strings.TrimSpace(name), subnet, r.version)
+	return addResource(r.subnets, subnet.name, subnet, r.version)
 }
 
 func (r *replayer) updateSubnet(request *fathomv1.UpdateSubnet) error {

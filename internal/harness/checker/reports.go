@@ -97,6 +97,9 @@ func (c *checker) readReports(origin *source, findings *tally) error {
 				origin.reports[tenantID] = timelines
 			}
 		}
+		if t != nil {
+			next.version = t.renumberVersion(next.version)
+		}
 		timeline := timelines[record.Host]
 		if timeline == nil {
 			timeline = &reportTimeline{}

@@ -410,6 +410,7 @@ type Event struct {
 	//	*Event_ClockSample
 	//	*Event_Wait
 	//	*Event_Topology
+	//	*Event_Restore
 	//	*Event_Fault
 	//	*Event_Flow
 	//	*Event_PortRemoval
@@ -500,6 +501,15 @@ func (x *Event) GetTopology() *Topology {
 	return nil
 }
 
+func (x *Event) GetRestore() *Restore {
+	if x != nil {
+		if x, ok := x.Event.(*Event_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetFault() *Fault {
 	if x != nil {
 		if x, ok := x.Event.(*Event_Fault); ok {
@@ -552,6 +562,10 @@ type Event_Topology struct {
 	Topology *Topology `protobuf:"bytes,7,opt,name=topology,proto3,oneof"`
 }
 
+type Event_Restore struct {
+	Restore *Restore `protobuf:"bytes,9,opt,name=restore,proto3,oneof"`
+}
+
 type Event_Fault struct {
 	// Written by the driver for processes, and by a simulator for its hosts.
 	Fault *Fault `protobuf:"bytes,4,opt,name=fault,proto3,oneof"`
@@ -577,11 +591,85 @@ func (*Event_Wait) isEvent_Event() {}
 
 func (*Event_Topology) isEvent_Event() {}
 
+func (*Event_Restore) isEvent_Event() {}
+
 func (*Event_Fault) isEvent_Event() {}
 
 func (*Event_Flow) isEvent_Event() {}
 
 func (*Event_PortRemoval) isEvent_Event() {}
+
+// Restore is a restore or a recovery. The outage of the controllers is a separate Fault.
+type Restore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As the command prints it.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// A time at which all controllers are stopped.
+	Time int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	// The backup was taken between these times. A recovery has 0 and time, unless more is known.
+	BackupStartTime int64 `protobuf:"varint,3,opt,name=backup_start_time,json=backupStartTime,proto3" json:"backup_start_time,omitempty"`
+	BackupEndTime   int64 `protobuf:"varint,4,opt,name=backup_end_time,json=backupEndTime,proto3" json:"backup_end_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Restore) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Restore) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Restore) GetBackupStartTime() int64 {
+	if x != nil {
+		return x.BackupStartTime
+	}
+	return 0
+}
+
+func (x *Restore) GetBackupEndTime() int64 {
+	if x != nil {
+		return x.BackupEndTime
+	}
+	return 0
+}
 
 // PortRemoval describes the time for which a host ran a binding.
 type PortRemoval struct {
@@ -597,7 +685,7 @@ type PortRemoval struct {
 
 func (x *PortRemoval) Reset() {
 	*x = PortRemoval{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[3]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +697,7 @@ func (x *PortRemoval) String() string {
 func (*PortRemoval) ProtoMessage() {}
 
 func (x *PortRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[3]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +710,7 @@ func (x *PortRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortRemoval.ProtoReflect.Descriptor instead.
 func (*PortRemoval) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{3}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PortRemoval) GetTenantId() uint64 {
@@ -686,7 +774,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[4]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +786,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[4]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +799,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{4}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Write) GetRequestId() string {
@@ -798,7 +886,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +898,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +911,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{5}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Read) GetInvokeTime() int64 {
@@ -913,7 +1001,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1013,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1026,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{6}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Wait) GetInvokeTime() int64 {
@@ -1007,7 +1095,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1107,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1120,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{7}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClockSample) GetSource() string {
@@ -1078,7 +1166,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1178,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1191,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{8}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Topology) GetControllerCount() uint32 {
@@ -1162,7 +1250,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1262,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1275,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{9}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fault) GetKind() FaultKind {
@@ -1276,17 +1364,23 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\x0ffeature_version\x18\x05 \x01(\rR\x0efeatureVersion\":\n" +
 	"\n" +
 	"EventBatch\x12,\n" +
-	"\x06events\x18\x01 \x03(\v2\x14.fathom.sim.v1.EventR\x06events\"\xa6\x03\n" +
+	"\x06events\x18\x01 \x03(\v2\x14.fathom.sim.v1.EventR\x06events\"\xda\x03\n" +
 	"\x05Event\x12,\n" +
 	"\x05write\x18\x01 \x01(\v2\x14.fathom.sim.v1.WriteH\x00R\x05write\x12)\n" +
 	"\x04read\x18\x02 \x01(\v2\x13.fathom.sim.v1.ReadH\x00R\x04read\x12?\n" +
 	"\fclock_sample\x18\x03 \x01(\v2\x1a.fathom.sim.v1.ClockSampleH\x00R\vclockSample\x12)\n" +
 	"\x04wait\x18\x06 \x01(\v2\x13.fathom.sim.v1.WaitH\x00R\x04wait\x125\n" +
-	"\btopology\x18\a \x01(\v2\x17.fathom.sim.v1.TopologyH\x00R\btopology\x12,\n" +
+	"\btopology\x18\a \x01(\v2\x17.fathom.sim.v1.TopologyH\x00R\btopology\x122\n" +
+	"\arestore\x18\t \x01(\v2\x16.fathom.sim.v1.RestoreH\x00R\arestore\x12,\n" +
 	"\x05fault\x18\x04 \x01(\v2\x14.fathom.sim.v1.FaultH\x00R\x05fault\x12)\n" +
 	"\x04flow\x18\x05 \x01(\v2\x13.fathom.sim.v1.FlowH\x00R\x04flow\x12?\n" +
 	"\fport_removal\x18\b \x01(\v2\x1a.fathom.sim.v1.PortRemovalH\x00R\vportRemovalB\a\n" +
-	"\x05event\"\x9d\x01\n" +
+	"\x05event\"\x87\x01\n" +
+	"\aRestore\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12*\n" +
+	"\x11backup_start_time\x18\x03 \x01(\x03R\x0fbackupStartTime\x12&\n" +
+	"\x0fbackup_end_time\x18\x04 \x01(\x03R\rbackupEndTime\"\x9d\x01\n" +
 	"\vPortRemoval\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\rR\x04host\x12#\n" +
@@ -1409,7 +1503,7 @@ func file_fathom_sim_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_sim_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_fathom_sim_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fathom_sim_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fathom_sim_v1_history_proto_goTypes = []any{
 	(Outcome)(0),               // 0: fathom.sim.v1.Outcome
 	(Role)(0),                  // 1: fathom.sim.v1.Role
@@ -1418,47 +1512,49 @@ var file_fathom_sim_v1_history_proto_goTypes = []any{
 	(*Header)(nil),             // 4: fathom.sim.v1.Header
 	(*EventBatch)(nil),         // 5: fathom.sim.v1.EventBatch
 	(*Event)(nil),              // 6: fathom.sim.v1.Event
-	(*PortRemoval)(nil),        // 7: fathom.sim.v1.PortRemoval
-	(*Write)(nil),              // 8: fathom.sim.v1.Write
-	(*Read)(nil),               // 9: fathom.sim.v1.Read
-	(*Wait)(nil),               // 10: fathom.sim.v1.Wait
-	(*ClockSample)(nil),        // 11: fathom.sim.v1.ClockSample
-	(*Topology)(nil),           // 12: fathom.sim.v1.Topology
-	(*Fault)(nil),              // 13: fathom.sim.v1.Fault
-	nil,                        // 14: fathom.sim.v1.Topology.ControllerZonesEntry
-	(*Flow)(nil),               // 15: fathom.sim.v1.Flow
-	(*v1.Operation)(nil),       // 16: fathom.v1.Operation
-	(*v1.OperationResult)(nil), // 17: fathom.v1.OperationResult
-	(*v1.Port)(nil),            // 18: fathom.v1.Port
-	(*v1.FirewallRule)(nil),    // 19: fathom.v1.FirewallRule
-	(*v1.Route)(nil),           // 20: fathom.v1.Route
+	(*Restore)(nil),            // 7: fathom.sim.v1.Restore
+	(*PortRemoval)(nil),        // 8: fathom.sim.v1.PortRemoval
+	(*Write)(nil),              // 9: fathom.sim.v1.Write
+	(*Read)(nil),               // 10: fathom.sim.v1.Read
+	(*Wait)(nil),               // 11: fathom.sim.v1.Wait
+	(*ClockSample)(nil),        // 12: fathom.sim.v1.ClockSample
+	(*Topology)(nil),           // 13: fathom.sim.v1.Topology
+	(*Fault)(nil),              // 14: fathom.sim.v1.Fault
+	nil,                        // 15: fathom.sim.v1.Topology.ControllerZonesEntry
+	(*Flow)(nil),               // 16: fathom.sim.v1.Flow
+	(*v1.Operation)(nil),       // 17: fathom.v1.Operation
+	(*v1.OperationResult)(nil), // 18: fathom.v1.OperationResult
+	(*v1.Port)(nil),            // 19: fathom.v1.Port
+	(*v1.FirewallRule)(nil),    // 20: fathom.v1.FirewallRule
+	(*v1.Route)(nil),           // 21: fathom.v1.Route
 }
 var file_fathom_sim_v1_history_proto_depIdxs = []int32{
 	6,  // 0: fathom.sim.v1.EventBatch.events:type_name -> fathom.sim.v1.Event
-	8,  // 1: fathom.sim.v1.Event.write:type_name -> fathom.sim.v1.Write
-	9,  // 2: fathom.sim.v1.Event.read:type_name -> fathom.sim.v1.Read
-	11, // 3: fathom.sim.v1.Event.clock_sample:type_name -> fathom.sim.v1.ClockSample
-	10, // 4: fathom.sim.v1.Event.wait:type_name -> fathom.sim.v1.Wait
-	12, // 5: fathom.sim.v1.Event.topology:type_name -> fathom.sim.v1.Topology
-	13, // 6: fathom.sim.v1.Event.fault:type_name -> fathom.sim.v1.Fault
-	15, // 7: fathom.sim.v1.Event.flow:type_name -> fathom.sim.v1.Flow
-	7,  // 8: fathom.sim.v1.Event.port_removal:type_name -> fathom.sim.v1.PortRemoval
-	0,  // 9: fathom.sim.v1.Write.outcome:type_name -> fathom.sim.v1.Outcome
-	16, // 10: fathom.sim.v1.Write.operations:type_name -> fathom.v1.Operation
-	17, // 11: fathom.sim.v1.Write.results:type_name -> fathom.v1.OperationResult
-	18, // 12: fathom.sim.v1.Read.ports:type_name -> fathom.v1.Port
-	19, // 13: fathom.sim.v1.Read.rules:type_name -> fathom.v1.FirewallRule
-	20, // 14: fathom.sim.v1.Read.routes:type_name -> fathom.v1.Route
-	14, // 15: fathom.sim.v1.Topology.controller_zones:type_name -> fathom.sim.v1.Topology.ControllerZonesEntry
-	2,  // 16: fathom.sim.v1.Fault.kind:type_name -> fathom.sim.v1.FaultKind
-	1,  // 17: fathom.sim.v1.Fault.role:type_name -> fathom.sim.v1.Role
-	3,  // 18: fathom.sim.v1.Fault.plane:type_name -> fathom.sim.v1.Plane
-	1,  // 19: fathom.sim.v1.Fault.peer_roles:type_name -> fathom.sim.v1.Role
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	9,  // 1: fathom.sim.v1.Event.write:type_name -> fathom.sim.v1.Write
+	10, // 2: fathom.sim.v1.Event.read:type_name -> fathom.sim.v1.Read
+	12, // 3: fathom.sim.v1.Event.clock_sample:type_name -> fathom.sim.v1.ClockSample
+	11, // 4: fathom.sim.v1.Event.wait:type_name -> fathom.sim.v1.Wait
+	13, // 5: fathom.sim.v1.Event.topology:type_name -> fathom.sim.v1.Topology
+	7,  // 6: fathom.sim.v1.Event.restore:type_name -> fathom.sim.v1.Restore
+	14, // 7: fathom.sim.v1.Event.fault:type_name -> fathom.sim.v1.Fault
+	16, // 8: fathom.sim.v1.Event.flow:type_name -> fathom.sim.v1.Flow
+	8,  // 9: fathom.sim.v1.Event.port_removal:type_name -> fathom.sim.v1.PortRemoval
+	0,  // 10: fathom.sim.v1.Write.outcome:type_name -> fathom.sim.v1.Outcome
+	17, // 11: fathom.sim.v1.Write.operations:type_name -> fathom.v1.Operation
+	18, // 12: fathom.sim.v1.Write.results:type_name -> fathom.v1.OperationResult
+	19, // 13: fathom.sim.v1.Read.ports:type_name -> fathom.v1.Port
+	20, // 14: fathom.sim.v1.Read.rules:type_name -> fathom.v1.FirewallRule
+	21, // 15: fathom.sim.v1.Read.routes:type_name -> fathom.v1.Route
+	15, // 16: fathom.sim.v1.Topology.controller_zones:type_name -> fathom.sim.v1.Topology.ControllerZonesEntry
+	2,  // 17: fathom.sim.v1.Fault.kind:type_name -> fathom.sim.v1.FaultKind
+	1,  // 18: fathom.sim.v1.Fault.role:type_name -> fathom.sim.v1.Role
+	3,  // 19: fathom.sim.v1.Fault.plane:type_name -> fathom.sim.v1.Plane
+	1,  // 20: fathom.sim.v1.Fault.peer_roles:type_name -> fathom.sim.v1.Role
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_fathom_sim_v1_history_proto_init() }
@@ -1473,6 +1569,7 @@ func file_fathom_sim_v1_history_proto_init() {
 		(*Event_ClockSample)(nil),
 		(*Event_Wait)(nil),
 		(*Event_Topology)(nil),
+		(*Event_Restore)(nil),
 		(*Event_Fault)(nil),
 		(*Event_Flow)(nil),
 		(*Event_PortRemoval)(nil),
@@ -1483,7 +1580,7 @@ func file_fathom_sim_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_sim_v1_history_proto_rawDesc), len(file_fathom_sim_v1_history_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
