@@ -65,6 +65,9 @@ func (c *checker) verifyReports() error {
 		for _, interval := range residences {
 			c.verifyFinalReport(t, interval, findings)
 		}
+		for _, removal := range t.portRemovals {
+			c.verifyRemoval(t, removal, findings)
+		}
 		c.verifyWaits(t, residences, findings)
 		if c.options.VisitVersion != nil {
 			c.measureReportLatencies(t, residences)

@@ -80,6 +80,9 @@ func (c *checker) listDepartures(t *tenant, residences []residence) (departures 
 		}
 	}
 	for _, removal := range t.portRemovals {
+		if removal.HasOtherPorts {
+			continue
+		}
 		origin := c.sources.findSource(removal.Host)
 		startTime, endTime := origin.convertTime(removal.StartTime), origin.convertTime(removal.EndTime)
 		for _, interval := range byHost[removal.Host] {

@@ -99,11 +99,12 @@ func (h *simulatedHost) removePort(port core.Port) {
 	h.vms.Delete(port.ID)
 	tenant := h.tenants.Find(port.TenantID)
 	tenant.vmCount--
+	h.simulator.recorder.recordPortRemoval(&simv1.PortRemoval{
+		TenantId: port.TenantID, Host: h.number, BoundVersion: port.BoundVersion, StartTime: guest.startTime, EndTime: history.Now(),
+		PortId: port.ID, HasOtherPorts: tenant.vmCount > 0,
+	})
 	if tenant.vmCount == 0 {
 		h.tenants.Delete(port.TenantID)
-		h.simulator.recorder.recordPortRemoval(&simv1.PortRemoval{
-			TenantId: port.TenantID, Host: h.number, BoundVersion: port.BoundVersion, StartTime: guest.startTime, EndTime: history.Now(),
-		})
 	}
 }
 

@@ -577,7 +577,7 @@ type Event_Flow struct {
 }
 
 type Event_PortRemoval struct {
-	// Written by a simulator when a host removes the last port of a tenant.
+	// Written by a simulator when a host removes a port.
 	PortRemoval *PortRemoval `protobuf:"bytes,8,opt,name=port_removal,json=portRemoval,proto3,oneof"`
 }
 
@@ -673,12 +673,15 @@ func (x *Restore) GetBackupEndTime() int64 {
 
 // PortRemoval describes the time for which a host ran a binding.
 type PortRemoval struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
-	Host          uint32                 `protobuf:"varint,2,opt,name=host,proto3" json:"host,omitempty"`
-	BoundVersion  uint64                 `protobuf:"varint,3,opt,name=bound_version,json=boundVersion,proto3" json:"bound_version,omitempty"`
-	StartTime     int64                  `protobuf:"varint,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
-	EndTime       int64                  `protobuf:"varint,5,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	TenantId     uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Host         uint32                 `protobuf:"varint,2,opt,name=host,proto3" json:"host,omitempty"`
+	BoundVersion uint64                 `protobuf:"varint,3,opt,name=bound_version,json=boundVersion,proto3" json:"bound_version,omitempty"`
+	StartTime    int64                  `protobuf:"varint,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime      int64                  `protobuf:"varint,5,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	PortId       uint64                 `protobuf:"varint,6,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
+	// Set if the host still has a port of the tenant.
+	HasOtherPorts bool `protobuf:"varint,7,opt,name=has_other_ports,json=hasOtherPorts,proto3" json:"has_other_ports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +749,20 @@ func (x *PortRemoval) GetEndTime() int64 {
 		return x.EndTime
 	}
 	return 0
+}
+
+func (x *PortRemoval) GetPortId() uint64 {
+	if x != nil {
+		return x.PortId
+	}
+	return 0
+}
+
+func (x *PortRemoval) GetHasOtherPorts() bool {
+	if x != nil {
+		return x.HasOtherPorts
+	}
+	return false
 }
 
 // Write is one request ID that creates, changes or deletes a tenant, from its
@@ -1380,14 +1397,16 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12*\n" +
 	"\x11backup_start_time\x18\x03 \x01(\x03R\x0fbackupStartTime\x12&\n" +
-	"\x0fbackup_end_time\x18\x04 \x01(\x03R\rbackupEndTime\"\x9d\x01\n" +
+	"\x0fbackup_end_time\x18\x04 \x01(\x03R\rbackupEndTime\"\xde\x01\n" +
 	"\vPortRemoval\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\rR\x04host\x12#\n" +
 	"\rbound_version\x18\x03 \x01(\x04R\fboundVersion\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x04 \x01(\x03R\tstartTime\x12\x19\n" +
-	"\bend_time\x18\x05 \x01(\x03R\aendTime\"\xd8\x02\n" +
+	"\bend_time\x18\x05 \x01(\x03R\aendTime\x12\x17\n" +
+	"\aport_id\x18\x06 \x01(\x04R\x06portId\x12&\n" +
+	"\x0fhas_other_ports\x18\a \x01(\bR\rhasOtherPorts\"\xd8\x02\n" +
 	"\x05Write\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +

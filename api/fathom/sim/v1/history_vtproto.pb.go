@@ -194,6 +194,8 @@ func (m *PortRemoval) CloneVT() *PortRemoval {
 	r.BoundVersion = m.BoundVersion
 	r.StartTime = m.StartTime
 	r.EndTime = m.EndTime
+	r.PortId = m.PortId
+	r.HasOtherPorts = m.HasOtherPorts
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -779,6 +781,12 @@ func (this *PortRemoval) EqualVT(that *PortRemoval) bool {
 		return false
 	}
 	if this.EndTime != that.EndTime {
+		return false
+	}
+	if this.PortId != that.PortId {
+		return false
+	}
+	if this.HasOtherPorts != that.HasOtherPorts {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1580,6 +1588,21 @@ func (m *PortRemoval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasOtherPorts {
+		i--
+		if m.HasOtherPorts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.PortId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PortId))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.EndTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndTime))
@@ -2433,6 +2456,12 @@ func (m *PortRemoval) SizeVT() (n int) {
 	}
 	if m.EndTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndTime))
+	}
+	if m.PortId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PortId))
+	}
+	if m.HasOtherPorts {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3652,6 +3681,45 @@ func (m *PortRemoval) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PortId", wireType)
+			}
+			m.PortId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PortId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOtherPorts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOtherPorts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
