@@ -7,6 +7,7 @@ import (
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/witness"
 )
 
@@ -23,14 +24,18 @@ func (v *witnessView) updateWitnesses(membership *shardv1.Membership) {
 		}
 		return
 	}
-	if slices.ContainsFunc(v.listMissing(names, nil), func(name string) bool { return !v.isLost(name) }) {
-		return
+	missing := v.listMissing(names, nil)
+	lost := slices.DeleteFunc(slices.Clone(missing), func(name string) bool {
+		return !v.isLost(name) && !isRetiredWitness(membership, name)
+	})
+	if len(missing) > 0 && len(lost) == 0 {
+		return // They may be restarting.
 	}
 	chosen := chooseWitnesses(v.holders)
 	var candidates [][]string
 	if len(names) > len(chosen) {
 		// A lost witness is removed first.
-		for _, name := range slices.Concat(v.listMissing(names, nil), names) {
+		for _, name := range slices.Concat(lost, names) {
 			if !slices.Contains(chosen, name) {
 				candidates = append(candidates, slices.DeleteFunc(slices.Clone(names), func(other string) bool {
 					return other == name
@@ -47,6 +52,13 @@ func (v *witnessView) updateWitnesses(membership *shardv1.Membership) {
 	if len(candidates) > 0 && len(candidates[0]) > 0 && v.hasMajority(candidates[0], nil) {
 		witnesses.Names = candidates[0]
 	}
+}
+
+// isRetiredWitness reports whether membership records servers, but not this one, whose certificate is then revoked.
+func isRetiredWitness(membership *shardv1.Membership, name string) bool {
+	return len(membership.Servers) > 0 && !slices.ContainsFunc(membership.Servers, func(server *shardv1.Server) bool {
+		return auth.Identity{Role: auth.Role(server.Role), Name: server.Name}.String() == name
+	})
 }
 
 // chooseWitnesses returns the names of an odd number of holders, or of none. It spreads them over zones.

@@ -8,7 +8,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
+	"fathom.example/fathom/internal/replication/witness"
 )
 
 func TestOperatorReplacesWitnessesThatCannotWrite(t *testing.T) {
@@ -46,4 +51,30 @@ func TestOutdatedViewLosesNoWitness(t *testing.T) {
 		time.Sleep(2 * lossTimeout)
 		require.False(t, view.isLost("gateway"))
 	})
+}
+
+func TestWitnessIsReplacedDuringARollingReplacement(t *testing.T) {
+	for name, test := range map[string]struct {
+		serverNames, lostNames, expectedNames []string
+	}{
+		"both may be restarting": {[]string{"a", "b"}, nil, []string{"/a", "/b", "/c", "/d", "/e"}},
+		"one is revoked":         {[]string{"a"}, nil, []string{"/a", "/c", "/d", "/e", "/f"}},
+		"one is lost":            {[]string{"a", "b"}, []string{"/b"}, []string{"/a", "/c", "/d", "/e", "/f"}},
+	} {
+		membership := &shardv1.Membership{Witnesses: &shardv1.Witnesses{Names: []string{"/a", "/b", "/c", "/d", "/e"}}}
+		for _, serverName := range test.serverNames {
+			membership.Servers = append(membership.Servers, &shardv1.Server{Name: serverName})
+		}
+		view := &witnessView{pollTime: time.Now(), contactTimes: map[string]time.Time{}}
+		for _, lostName := range test.lostNames {
+			view.contactTimes[lostName] = view.pollTime.Add(-2 * lossTimeout)
+		}
+		for _, holderName := range []string{"/c", "/d", "/e", "/f", "/g"} {
+			view.holders = append(view.holders, witness.Witness{Name: holderName, State: &witnessv1.State{Record: &witnessv1.Record{}}})
+		}
+		for range 5 {
+			view.updateWitnesses(membership)
+		}
+		assert.Equal(t, test.expectedNames, membership.Witnesses.Names, name)
+	}
 }
