@@ -21,3 +21,14 @@ func TestFailedReplacementKeepsThePort(t *testing.T) {
 	_, err := w.tryCommand("bin/fathom port get db -t acme")
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }
+
+// See journal/terraform-plan-validation.md.
+func TestKnownIssuePlanWithoutItsRecordEmptiesATenantThatItCannotDelete(t *testing.T) {
+	t.Parallel()
+	w := newWorkspace(t)
+	w.applyConfiguration(formatNetwork("acme", 3))
+	w.writeFile("main.tf", formatNetwork("new", 3))
+	w.runCommand("bin/fathom port create unmanaged -t acme && tofu plan -out saved.tfplan && rm -r .terraform && ! tofu apply saved.tfplan")
+	_, err := w.tryCommand("bin/fathom port get acme-vm-0 -t acme")
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}

@@ -29,7 +29,7 @@ func validatePlan(ctx context.Context, fathom *client.Client, entries []recordEn
 	if err := validateHosts(ctx, fathom, entries, tenantName); err != nil {
 		return err
 	}
-	inferTenants(entries)
+	createdNames := inferTenants(entries)
 	entriesByTenant := map[string][]recordEntry{}
 	hasUnknownSubnet := false
 	for _, entry := range entries {
@@ -45,6 +45,7 @@ func validatePlan(ctx context.Context, fathom *client.Client, entries []recordEn
 			continue
 		}
 		plan := tenantPlan{name: name, current: current, entries: entriesByTenant[name], hasUnknownSubnet: hasUnknownSubnet}
+		plan.hasAmbiguousPorts = len(createdNames) > 1 && slices.Contains(createdNames, name)
 		if err == nil && plan.validateResult(actionKeep) != nil {
 			err = plan.validateResult(actionDelete)
 		}
@@ -70,9 +71,9 @@ func selectFinalEntries(entries []recordEntry) (final []recordEntry) {
 }
 
 // inferTenants takes an unknown tenant for the successor of the replaced resource's tenant, or else for the only tenant
-// that the plan creates.
-func inferTenants(entries []recordEntry) {
-	successors, createdNames := map[string]string{}, []string{}
+// that the plan creates. It returns the names of all created tenants.
+func inferTenants(entries []recordEntry) (createdNames []string) {
+	successors := map[string]string{}
 	for _, entry := range entries {
 		if entry.Kind == tenantKind.name && entry.Creation != nil && entry.Action != actionKeep {
 			successors[cmp.Or(entry.Prior.Name, entry.Planned.Name)] = entry.Planned.Name
@@ -88,6 +89,7 @@ func inferTenants(entries []recordEntry) {
 			entries[index].Planned.Tenant = cmp.Or(entry.Planned.Tenant, successors[entry.Prior.Tenant], onlyName)
 		}
 	}
+	return createdNames
 }
 
 // validateHosts returns the refusal of a new port's host. The cluster checks a write's hosts before its operations.

@@ -92,3 +92,26 @@ func TestReplacementUsesASubnetOfAnotherAlias(t *testing.T) {
 	w.applyConfiguration(fmt.Sprintf(configuration, "a", "b", 1))
 	w.applyConfiguration(fmt.Sprintf(configuration, "c", "d", 2))
 }
+
+func TestPortMovesBetweenTwoReplacedTenants(t *testing.T) {
+	t.Parallel()
+	w := newWorkspace(t)
+	const tenants = "resource \"fathom_tenant\" \"all\" {\ncount = 2\nname = \"%s-${count.index}\"\n}"
+	network := strings.NewReplacer(`tenant = "acme"`, "tenant = fathom_tenant.all[count.index].id",
+		`"acme"`, "fathom_subnet.net[0].tenant").Replace(fmt.Sprintf(twoSubnets, "a", "b", 1))
+	w.applyConfiguration(fmt.Sprintf(tenants, "old") + network)
+	w.applyConfiguration(fmt.Sprintf(tenants, "new") + strings.ReplaceAll(network, "net[0]", "net[1]"))
+}
+
+func TestRouteThatLeavesANewPrefixTooLateDeletesNothing(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	const route = `
+	resource "fathom_route" "peer" {
+		tenant   = "acme"
+		name     = "peer"
+		prefix   = "10.%d.0.0/25"
+		next_hop = fathom_port.vm[0].id
+	}`
+	w.applyConfiguration(fmt.Sprintf(twoSubnets+route, "a", "b", 1, 2))
+	w.requireRefusal(`provider "fathom" { wait_timeout = "1s" }`+fmt.Sprintf(twoSubnets+route, "c", "d", 2, 3), `still contains route "peer"`)
+}

@@ -19,6 +19,8 @@ type tenantPlan struct {
 	entries []recordEntry
 	// hasUnknownSubnet is set if the plan may create a subnet that entries lacks.
 	hasUnknownSubnet bool
+	// hasAmbiguousPorts is set if a port whose subnet is missing may belong to another new tenant.
+	hasAmbiguousPorts bool
 }
 
 // validateResult returns an error if the plan cannot delete what it should, or its result is invalid. loadedAction
@@ -58,19 +60,35 @@ func (p tenantPlan) validateResult(loadedAction recordAction) error {
 			return err
 		}
 	}
-	if err := p.validateResources(p.appendCreations(remaining)); err != nil {
+	planned := p.appendCreations(remaining)
+	if err := p.validateResources(planned); err != nil {
 		return err
 	}
+	return checkPendingUpdates(outdated, emptied, planned)
+}
+
+// checkPendingUpdates refuses an outdated port in an emptied subnet, and an outdated route in a planned subnet.
+func checkPendingUpdates(outdated, emptied, planned []tenantResource) error {
 	for _, resource := range emptied {
 		if name := resource.findContainedPort(outdated); name != "" {
 			return fmt.Errorf("subnet %q: still has port %q: %w", resource.name, name, errPendingUpdate)
 		}
 	}
+	for _, resource := range planned {
+		if subnetPrefix := resource.getSubnetPrefix(); subnetPrefix.IsValid() {
+			for _, route := range outdated {
+				prefix, _ := netip.ParsePrefix(route.getOperation().GetCreateRoute().GetPrefix())
+				if subnetPrefix.Contains(prefix.Addr()) && prefix.Bits() >= subnetPrefix.Bits() {
+					return fmt.Errorf("subnet %q: still contains route %q: %w", resource.name, route.name, errPendingUpdate)
+				}
+			}
+		}
+	}
 	return nil
 }
 
-// errPendingUpdate is the only error of validateResult that the apply's own progress can resolve. Terraform updates a
-// port that depends on a subnet only after that subnet's deletion or update.
+// errPendingUpdate is the only error of validateResult that the apply's own progress can resolve. An update that depends
+// on a subnet, directly or through a port, runs only after that subnet's change.
 var errPendingUpdate = errors.New("its update has not preceded the replacements; first apply it with -target, or replace it with -replace")
 
 func (e recordEntry) buildResource(id uint64) tenantResource {
@@ -184,6 +202,8 @@ func (p tenantPlan) validateResources(resources []tenantResource) error {
 			return nil
 		case isUnknown:
 			p.hasUnknownSubnet = p.hasUnknownSubnet || resource.kindName == subnetKind.name
+		case isRefusal && p.hasAmbiguousPorts && resource.kindName == portKind.name &&
+			(refusal.Code == input.NotFound || refusal.Code == input.FailedPrecondition):
 		case err != nil:
 			return fmt.Errorf("%s %q: %w", resource.kindName, resource.name, removeOperationIndex(refusal))
 		case resource.kindName == tenantKind.name:
