@@ -224,5 +224,8 @@ func IsWithoutGaps(query *commandv1.AuditQuery, page *commandv1.AuditPage, curre
 		}
 		expectedVersion--
 	}
-	return expectedVersion == 0 || len(page.GetEntries()) == int(query.GetLimit())
+	// A page also ends with the entry that fills maxPageBytes.
+	entries := page.GetEntries()
+	return expectedVersion == 0 || len(entries) == int(query.GetLimit()) ||
+		len(entries) > 0 && bytes.Equal(page.NextCursor, getKey(entries[len(entries)-1]))
 }
