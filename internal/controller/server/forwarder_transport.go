@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -20,8 +19,6 @@ import (
 // forwardedAgeHeader marks a forwarded call, which is not forwarded again. Its value is the time in milliseconds by which
 // the client's connection is older than the forwarder's, which adds to the time that the request may have been delayed.
 const forwardedAgeHeader = "Fathom-Forwarded-Age-Ms"
-
-const forwarderDialTimeout = 2 * time.Second
 
 // forwardingProtocol is the API as HTTP/2 on the Raft port, the only one that controllers must reach.
 var forwardingProtocol = wire.Protocol{Name: "fathom-api/1"}
@@ -79,20 +76,6 @@ func newForwarderTransport(credentials *auth.Credentials) *forwarderTransport {
 		return dialer.DialContext(ctx, "tcp", address)
 	})
 	return &forwarderTransport{map[string]*http.Transport{"https": apiPool, "http": peerPool}}
-}
-
-func newDialFunc(
-	dial func(context.Context, string) (net.Conn, error),
-) func(context.Context, string, string) (net.Conn, error) {
-	return func(ctx context.Context, _, address string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, forwarderDialTimeout)
-		defer cancel()
-		socket, err := dial(ctx, address)
-		if err != nil {
-			return nil, fmt.Errorf("%w to %s: %s", errNotConnected, address, err.Error())
-		}
-		return socket, nil
-	}
 }
 
 // Do sets forwardedAgeHeader once the connection is known.

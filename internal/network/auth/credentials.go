@@ -18,6 +18,9 @@ import (
 // reloadInterval is the minimum time between two reads of a credentials directory.
 const reloadInterval = time.Second
 
+// reloadTimeout bounds the wait for such a read, so that a stalled disk stops no handshake.
+const reloadTimeout = 250 * time.Millisecond
+
 // Credentials are the certificate and key of one process, with its cluster's trust.
 // Credentials loaded from a directory pick up a renewed certificate at the next handshake.
 type Credentials struct {
@@ -28,9 +31,10 @@ type Credentials struct {
 	savedPolicyVersion atomic.Uint64
 	minPolicyVersion   uint64
 
-	mutex      sync.Mutex
-	current    *tls.Certificate
-	reloadedAt time.Time
+	mutex       sync.Mutex
+	current     *tls.Certificate
+	reloadedAt  time.Time
+	isReloading bool
 }
 
 // NewCredentials combines a DER certificate with its PKCS #8 key.
@@ -161,10 +165,26 @@ func (c *Credentials) Certificate() *x509.Certificate { return c.getCertificate(
 func (c *Credentials) getCertificate() *tls.Certificate {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.directory == "" || time.Since(c.reloadedAt) < reloadInterval {
+	if c.directory == "" || c.isReloading || time.Since(c.reloadedAt) < reloadInterval {
 		return c.current
 	}
-	c.reloadedAt = time.Now()
+	c.reloadedAt, c.isReloading = time.Now(), true
+	previous, done := c.current, make(chan struct{})
+	c.mutex.Unlock()
+	go func() {
+		defer close(done)
+		c.reloadDirectory(previous)
+	}()
+	select {
+	case <-done:
+	case <-time.After(reloadTimeout):
+	}
+	c.mutex.Lock()
+	return c.current
+}
+
+// reloadDirectory adopts the policy in the directory, and its certificate unless a renewal has replaced previous meanwhile.
+func (c *Credentials) reloadDirectory(previous *tls.Certificate) {
 	reloaded, err := LoadCredentials(c.directory, c.identity.Role)
 	if err == nil && reloaded.identity != c.identity {
 		err = fmt.Errorf("certificate names %s: expected %s", reloaded.identity, c.identity)
@@ -172,12 +192,16 @@ func (c *Credentials) getCertificate() *tls.Certificate {
 	if err == nil {
 		err = c.trust.adoptPolicy(reloaded.trust.GetPolicy())
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isReloading = false
 	if err != nil {
 		slog.Warn("keeping the loaded certificate", "directory", c.directory, "error", err)
-		return c.current
+		return
 	}
 	// New credentials in the directory have no policy, so SavePolicy must write it again.
 	c.savedPolicyVersion.Store(reloaded.getSavedPolicyVersion())
-	c.current = reloaded.current
-	return c.current
+	if c.current == previous {
+		c.current = reloaded.current
+	}
 }
