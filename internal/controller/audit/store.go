@@ -65,6 +65,8 @@ type Store struct {
 	isCoverageEnabled, isCoverageChanged, isInherited bool
 	// hasDroppedEntry is set for a shard if Append has dropped an entry of the log entry that is being applied.
 	hasDroppedEntry [model.MaxTenantShardCount + 1]bool
+	// unconfirmedTails has an element for a shard during TrackUnconfirmed.
+	unconfirmedTails [model.MaxTenantShardCount + 1]*unconfirmedTail
 	// discardCount is the number of corrupt databases that were moved aside.
 	discardCount int
 }
@@ -95,11 +97,14 @@ func (s *Store) Close() error { return errors.Join(s.Sync(), s.closeDatabase()) 
 
 // Append adds a copy of entry without waiting for the disk. Repeating it, as a replay of the log does, has no effect.
 func (s *Store) Append(entry *commandv1.AuditEntry) {
-	if s != nil && !s.appendEntry(entry) {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.hasDroppedEntry[model.ShardOfID(entry.GetTenantId())] = true
+	if s == nil {
+		return
 	}
+	shardIndex, isAppended := model.ShardOfID(entry.GetTenantId()), s.appendEntry(entry)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hasDroppedEntry[shardIndex] = s.hasDroppedEntry[shardIndex] || !isAppended
+	s.trackEntry(shardIndex, entry)
 }
 
 // appendEntry returns false, and does nothing, while maxUnsyncedSize bytes wait for the disk.

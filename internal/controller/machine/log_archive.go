@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/raftnode"
 )
 
@@ -19,6 +20,11 @@ func (t *Tenants) ArchiveLog(last raftnode.Position, replay func(raftnode.StateM
 	offline := NewTenants(t.shardIndex, t.shardCount, discardingPublisher{})
 	offline.Audit = t.Audit
 	return t.saveAuditEntries(last, func() error { return replay(offline) })
+}
+
+// TrackUnconfirmed implements raftnode.ArchiveRetractor.
+func (b *base) TrackUnconfirmed(committed raftnode.Position, archive func() error) (retract func() error, _ error) {
+	return b.Audit.TrackUnconfirmed(audit.Progress{ShardIndex: b.shardIndex, Epoch: committed.Epoch, Index: committed.Index}, archive)
 }
 
 // saveAuditEntries calls replay if a crash has lost the audit entries of the log's end.
