@@ -149,7 +149,8 @@ func (c *collector) visitFlow(trace *checker.FlowTrace) {
 	var roundTrips []stats.Sample
 	var excludedCounts map[string]int
 	if index, ok := c.probeIndexes[trace.Flow.Id]; ok {
-		c.probeResults[index] = measureProbe(c.run.Probes[index], trace)
+		probe := c.run.Probes[index]
+		c.probeResults[index] = measureProbe(probe, trimStalledPackets(probe, trace, c.exclusions))
 		c.probePackets[index] = summarizeProbePackets(trace)
 	} else if class := plan.GetFlowClass(trace.Flow.Id); class >= 0 && class < len(c.run.Classes) {
 		c.traffic.addFlow(class, trace)

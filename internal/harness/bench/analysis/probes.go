@@ -38,6 +38,29 @@ func measureProbe(probe record.Probe, trace *checker.FlowTrace) probeResult {
 	}
 }
 
+// trimStalledPackets ends a revocation's trace at the first packet that a fault of its hosts delayed beyond the flow's end.
+// The plan may permit the flow again by then. The checker still judges such a delivery.
+func trimStalledPackets(probe record.Probe, trace *checker.FlowTrace, e *exclusions) *checker.FlowTrace {
+	if probeFigures[probe.Kind] != FigureRevocation || len(trace.Sends) == 0 {
+		return trace
+	}
+	lastSendTime := trace.Sends[len(trace.Sends)-1].Time
+	endTime := lastSendTime + 1
+	trimmed := *trace
+	trimmed.Deliveries = slices.DeleteFunc(slices.Clone(trace.Deliveries), func(delivery history.Delivery) bool {
+		transit := stats.Sample{
+			Due: time.Duration(delivery.Send.Time - e.run.StartTime), Latency: time.Duration(delivery.Time - delivery.Send.Time),
+		}
+		isStalled := delivery.Time > lastSendTime && e.findHostReason(transit, probe.Hosts[:]) != ""
+		if isStalled {
+			endTime = min(endTime, delivery.Send.Time)
+		}
+		return isStalled
+	})
+	trimmed.Sends = slices.DeleteFunc(slices.Clone(trace.Sends), func(send history.Send) bool { return send.Time >= endTime })
+	return &trimmed
+}
+
 // probePackets summarizes the packets of one probe.
 type probePackets struct {
 	sent, delivered int
