@@ -136,7 +136,7 @@ func (s *sender) transmit(
 	} else {
 		rule.sentBytes += uint64(byteCount)
 		// A routed packet whose TTL runs out is left to a gateway, which counts it.
-		if !s.isReportedFenced && s.checkCoverage(now, rule, judged) &&
+		if s.checkCoverage(now, rule, judged) &&
 			rule.outbound != nil && rule.outbound.Permits(judged, rule.peer.PortID) && (!rule.isRouted || info.TTL > 1) &&
 			s.selector.checkDirectPath(now, p, rule, &header, run, hashFlow(info), output) {
 			s.transmitDirect(p, rule, &header, run, output)
