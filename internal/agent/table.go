@@ -340,7 +340,7 @@ func (t *portTable) maintainAttachments(ctx context.Context) {
 func (t *portTable) watchRoutes(ctx context.Context) {
 	err := device.WatchDefaultRoutes(ctx, func(namespaceIDs map[int32]bool) {
 		for _, attached := range t.listAttachments() {
-			if namespaceIDs[attached.device.GetNamespaceID()] {
+			if namespaceIDs[attached.socket.GetNamespaceID()] {
 				attached.configurer.scheduleLayoutRecord()
 			}
 		}

@@ -51,7 +51,6 @@ func (d *Device) Configure(port, former *core.Port, replaceMAC MACReplacer) erro
 	if d.MACHash == 0 && port.MTU > geneve.TenantMTU { // An earlier release never raised the MTU.
 		err = d.runOnGuestInterface(func(link netlink.Link) error { return raiseMTU(link, port.MTU) })
 	}
-	d.namespaceID.Store(int32(hostLink.Attrs().NetNsID))
 	if former != nil {
 		d.MACHash = cmp.Or(d.MACHash, computeHash(former.MAC[:]))
 		d.AddressesHash = cmp.Or(d.AddressesHash, hashAddresses(former))

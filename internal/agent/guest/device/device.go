@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"sync/atomic"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -66,8 +65,7 @@ type Record struct {
 // Device is the host's side of an attachment.
 type Device struct {
 	Record
-	link        netlink.Link
-	namespaceID atomic.Int32
+	link netlink.Link
 	// After a search for the guest's namespace has failed, the next is at searchedAt plus searchInterval.
 	searchedAt     time.Time
 	searchInterval time.Duration
@@ -189,9 +187,6 @@ func repeatInterruptedDump[Entry any](dump func() ([]Entry, error)) (entries []E
 
 // Name returns the device's name in the host's namespace.
 func (d *Device) Name() string { return d.link.Attrs().Name }
-
-// GetNamespaceID returns the ID that the guest's namespace had at the last Configure. It may be called concurrently.
-func (d *Device) GetNamespaceID() int32 { return d.namespaceID.Load() }
 
 // Remove ends the attachment. An adopted TAP device is left down and empty; any other device is deleted.
 func (d *Device) Remove() (err error) {

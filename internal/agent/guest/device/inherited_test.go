@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/test/knownissues"
 )
 
 func TestUnknownPortDeletesNoAddressOfTheGuest(t *testing.T) {
@@ -39,4 +41,14 @@ func TestUnknownPortDeletesNoAddressOfTheGuest(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The interface equals that of a port whose address has changed. See journal/namespace-keeps-old-address.md.
+func TestKnownIssueUnknownPortDeletesAnAddressThatReplacedTheAgents(t *testing.T) {
+	n := newTestNamespace(t)
+	d := n.createInterface(buildPort()).device
+	n.runCommand("ip address add 192.168.7.5/24 brd + dev %s", d.Interface)
+	require.NoError(t, d.Configure(buildPort("10.0.0.10/24"), UnknownPort, nil))
+	addresses := n.runCommand("ip address")
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, addresses, "192.168.7.5") })
 }

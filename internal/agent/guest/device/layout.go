@@ -81,7 +81,7 @@ func (l Layout) applyPort(link netlink.Link, former, port *core.Port, wasDown bo
 		if rank := l.DefaultRouteRanks[index]; wasDown && rank != 0 && router.IsValid() {
 			err = errors.Join(err, restoreDefaultRoute(link, family, router, int(rank-1)))
 		}
-		err = errors.Join(err, replaceStandbyRoute(link, family, router), sortSubnetRoutes(family, retained))
+		err = errors.Join(err, replaceStandbyRoute(link, family, router), sortSubnetRoutes(link, family, retained))
 	}
 	return err
 }

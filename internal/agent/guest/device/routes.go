@@ -111,7 +111,7 @@ func replaceStandbyRoute(link netlink.Link, family int, router netip.Addr) error
 
 // sortSubnetRoutes orders equal on-link routes to the subnets of assignments by the age of their interfaces. The kernel
 // uses the first, and appends one that returns with its link or has grown.
-func sortSubnetRoutes(family int, assignments []assignment) error {
+func sortSubnetRoutes(link netlink.Link, family int, assignments []assignment) error {
 	routes, err := listRoutes(family, &netlink.Route{}, 0)
 	groups := map[string][]netlink.Route{}
 	for _, route := range routes {
@@ -124,7 +124,7 @@ func sortSubnetRoutes(family int, assignments []assignment) error {
 	}
 	compareIndexes := func(a, b netlink.Route) int { return a.LinkIndex - b.LinkIndex }
 	for _, group := range groups {
-		if slices.IsSortedFunc(group, compareIndexes) {
+		if findRouteOfLink(group, link) == nil || slices.IsSortedFunc(group, compareIndexes) {
 			continue
 		}
 		slices.SortStableFunc(group, compareIndexes)

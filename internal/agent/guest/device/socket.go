@@ -95,6 +95,7 @@ type Socket struct {
 	statistics         atomic.Pointer[netlink.LinkStatistics]
 	carrierUpCount     atomic.Uint32
 	hasRegainedCarrier atomic.Bool
+	namespaceID        atomic.Int32
 }
 
 // OpenSocket returns a socket on which the guest's frames queue from now on.

@@ -38,6 +38,7 @@ func (s *Socket) Poll() (drops KernelDrops, isDeleted bool) {
 	if previousCount := s.carrierUpCount.Swap(carrierUpCount); previousCount != 0 && previousCount != carrierUpCount {
 		s.hasRegainedCarrier.Store(true)
 	}
+	s.namespaceID.Store(int32(link.Attrs().NetNsID))
 	current := link.Attrs().Statistics
 	previous := s.statistics.Swap(current)
 	if previous != nil {
@@ -59,6 +60,9 @@ func (s *Socket) InspectQueue() (isEmpty bool, dropCount uint64) {
 	}
 	return isEmpty, dropCount
 }
+
+// GetNamespaceID returns the ID that the guest's namespace had at the last Poll. It is negative for a TAP device.
+func (s *Socket) GetNamespaceID() int32 { return s.namespaceID.Load() }
 
 // TakeCarrierChange reports whether Poll has found since the last call that the link went down and came up again.
 func (s *Socket) TakeCarrierChange() bool { return s.hasRegainedCarrier.Swap(false) }
