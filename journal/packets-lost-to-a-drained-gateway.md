@@ -17,4 +17,7 @@ The first guess, a partition of the destination host, was wrong. A build that lo
 
 The command then passed three of three runs.
 
+Seed 561318821 showed a fourth cause in two of three runs. A restarting gateway left the pool, and took the host's copies of its unconfirmed packets with it. They are now sent again
+(`TestKeptPacketIsResentAfterItsGatewayLeavesThePool`).
+
 **Cost.** An idle host's first packet through a draining gateway may arrive twice. Ticks are up to 10 bytes longer for each gateway that has just left.

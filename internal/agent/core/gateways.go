@@ -60,6 +60,8 @@ type gatewaySelector struct {
 	reportAt Time
 	// resendAt is 0 unless a gateway has just gone out of use with unconfirmed packets.
 	resendAt Time
+	// removed has the unconfirmed packets of the gateways that have left pool.
+	removed gateway
 }
 
 // replacePool installs a new preference order. addresses are those of message. Gateways that stay keep their state, so
@@ -73,6 +75,7 @@ func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, mess
 			pool[index] = *previous
 		}
 	}
+	s.keepPacketsOfRemovedGateways(now, addresses)
 	s.pool = pool
 	s.replacedAt = now
 	s.preferredCount = int(message.PreferredCount)

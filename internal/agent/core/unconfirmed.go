@@ -2,6 +2,7 @@ package core
 
 import (
 	"bytes"
+	"net/netip"
 	"slices"
 
 	"fathom.example/fathom/internal/network/geneve"
@@ -57,22 +58,36 @@ func (g *gateway) getResendTime() Time {
 func (ps *pathSelector) resendUnconfirmed(now Time, output Output) {
 	s := &ps.gateways
 	for index := range s.pool {
-		failed := &s.pool[index]
-		if s.isInUse(index) {
-			continue
+		if !s.isInUse(index) {
+			ps.resendPackets(now, &s.pool[index], output)
 		}
-		if resendAt := failed.getResendTime(); resendAt > now {
-			s.resendAt = getEarlier(s.resendAt, resendAt)
-			continue
+	}
+	ps.resendPackets(now, &s.removed, output)
+}
+
+func (ps *pathSelector) resendPackets(now Time, failed *gateway, output Output) {
+	s := &ps.gateways
+	if resendAt := failed.getResendTime(); resendAt > now {
+		s.resendAt = getEarlier(s.resendAt, resendAt)
+		return
+	}
+	useful := slices.DeleteFunc(failed.unconfirmed, func(kept unconfirmedPacket) bool {
+		return now-kept.sentAt >= maxUnconfirmedAge || s.selectGateway(kept.flowHash).state == gatewayFailed
+	})
+	if len(useful) > 0 && s.budget.takeProbe() {
+		for _, kept := range useful {
+			ps.sendToGateway(now, &kept.header, [][]byte{kept.payload}, kept.flowHash, output)
 		}
-		useful := slices.DeleteFunc(failed.unconfirmed, func(kept unconfirmedPacket) bool {
-			return now-kept.sentAt >= maxUnconfirmedAge || s.selectGateway(kept.flowHash).state == gatewayFailed
-		})
-		if len(useful) > 0 && s.budget.takeProbe() {
-			for _, kept := range useful {
-				ps.sendToGateway(now, &kept.header, [][]byte{kept.payload}, kept.flowHash, output)
-			}
+	}
+	failed.unconfirmed = nil
+}
+
+// keepPacketsOfRemovedGateways is called before the pool is replaced by one with addresses.
+func (s *gatewaySelector) keepPacketsOfRemovedGateways(now Time, addresses []netip.AddrPort) {
+	for index := range s.pool {
+		if g := &s.pool[index]; len(g.unconfirmed) > 0 && !slices.Contains(addresses, g.address) {
+			s.removed.unconfirmed = append(s.removed.unconfirmed, g.unconfirmed...)
+			s.resendAt = getEarlier(s.resendAt, max(now, s.removed.getResendTime()))
 		}
-		failed.unconfirmed = nil
 	}
 }

@@ -119,3 +119,18 @@ func TestIdleHostLosesNothingToADrainedGatewayThatWasItsOnlyOne(t *testing.T) {
 	u.runFlows(3*time.Second, time.Second, 1)
 	require.Equal(t, forwardedCount+3, u.countForwardedPackets())
 }
+
+func TestKeptPacketIsResentAfterItsGatewayLeavesThePool(t *testing.T) {
+	u := newTestUnderlay(t)
+	u.isLost = func(datagram transit) bool { return datagram.destination == gateways[0] }
+	pool := agenttest.BuildGatewayPool(gateways[:3]...)
+	pool.PreferredCount = 1
+	u.clientHost.apply(&sessionv1.Update{Gateways: pool})
+	u.clientHost.HandleFrontendSilence(u.clientHost.now)
+	u.runFlows(10*time.Millisecond, 10*time.Millisecond, 1)
+	require.Len(t, u.lostData, 1)
+
+	u.clientHost.apply(&sessionv1.Update{Gateways: agenttest.BuildGatewayPool(gateways[1:3]...)})
+	u.runFlows(time.Second, 10*time.Millisecond, 0)
+	require.Equal(t, 1, u.countForwardedPackets())
+}
