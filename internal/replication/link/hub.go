@@ -58,18 +58,18 @@ type HubConfig struct {
 // Hub is a controller's end of the links. Its methods are safe for concurrent use.
 type Hub struct {
 	config HubConfig
-	// enforced is what every responsive gateway has acknowledged. Waits read it without the mutex.
+	// enforced is what each of awaitedGateways has acknowledged. Waits read it without the mutex.
 	enforced        atomic.Pointer[model.Positions]
 	enforcedChanged notify.Signal
 	status          atomic.Pointer[hubStatus]
 	statusUpdatedAt atomic.Pointer[time.Time]
 
-	mutex              sync.Mutex
-	members            map[auth.Identity]*memberRecord
-	linkedServers      map[auth.Identity]LinkedServer
-	responsiveGateways []*memberRecord
-	tracker            stableTracker
-	isWarm             bool
+	mutex           sync.Mutex
+	members         map[auth.Identity]*memberRecord
+	linkedServers   map[auth.Identity]LinkedServer
+	awaitedGateways []*memberRecord
+	tracker         stableTracker
+	isWarm          bool
 	// frontendsKnownSince is the start of the hub, or the last contact with a frontend that it has forgotten.
 	frontendsKnownSince time.Time
 }
@@ -262,7 +262,7 @@ func (h *Hub) GetHead() model.Positions {
 	return h.tracker.getHead()
 }
 
-// WaitForGateways returns when at least one gateway is responsive and every responsive gateway
+// WaitForGateways returns when at least one gateway is responsive and each of selectAwaitedGateways
 // has acknowledged index of shard in epoch; the error is that of ctx otherwise. It names the
 // gateways that have not acknowledged, unresponsive ones included.
 func (h *Hub) WaitForGateways(ctx context.Context, shard int, epoch, index uint64) (pendingNames []string, err error) {

@@ -96,7 +96,7 @@ func (h *Hub) updateStates(now time.Time, head model.Positions) (hasStateChanged
 			gateways = append(gateways, record)
 		}
 	}
-	h.responsiveGateways = gateways
+	h.awaitedGateways = selectAwaitedGateways(gateways)
 	h.tracker.gateways = selectGateways(now, gateways, poolSize)
 	for _, record := range h.members {
 		hasStateChanged = hasStateChanged || record.State != record.previousState
@@ -125,7 +125,7 @@ func (h *Hub) advanceStable() {
 }
 
 func (h *Hub) updateEnforced() {
-	minimum := computeMinAcknowledged(h.responsiveGateways)
+	minimum := computeMinAcknowledged(h.awaitedGateways)
 	previous := h.enforced.Load()
 	if h.isWarm && (minimum.Epoch != previous.Epoch || !slices.Equal(minimum.Indexes, previous.Indexes)) {
 		h.enforced.Store(&minimum)

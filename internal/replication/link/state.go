@@ -78,6 +78,16 @@ func (r *memberRecord) recordLag(now time.Time, isBehind bool) bool {
 	return isServing && now.Before(r.laggingUntil)
 }
 
+// selectAwaitedGateways returns those of the responsive gateways that a wait needs. One that reports but lags by over
+// gatewaySilenceTimeout is left out like a silent one, unless all are that far behind.
+func selectAwaitedGateways(gateways []*memberRecord) []*memberRecord {
+	current := slices.DeleteFunc(slices.Clone(gateways), func(gateway *memberRecord) bool { return gateway.Lag > gatewaySilenceTimeout })
+	if len(current) == 0 {
+		return gateways
+	}
+	return current
+}
+
 // selectGateways returns those of the responsive gateways that the stable positions wait for. It marks the others as
 // lagging, the slowest first, as far as the rest of the pool can carry their traffic. poolSize includes the unresponsive ones.
 func selectGateways(now time.Time, gateways []*memberRecord, poolSize int) (selected []*memberRecord) {
