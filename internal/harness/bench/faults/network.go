@@ -38,7 +38,8 @@ type impairment struct {
 	loss, duplication           float64
 	delay                       time.Duration
 	// peers, unless it is nil, restricts the impairment to the packets from and to these addresses.
-	peers map[netip.Addr]bool
+	peers     map[netip.Addr]bool
+	isTCPOnly bool
 }
 
 func getImpairment(fault plan.Fault) impairment {
@@ -217,7 +218,7 @@ func (n *Network) forwardPackets() {
 		}
 		source := netip.AddrFrom4([4]byte(buffer[12:]))
 		destination := netip.AddrFrom4([4]byte(buffer[16:]))
-		copyCount, delay := n.decideDelivery(source, destination)
+		copyCount, delay := n.decideDelivery(source, destination, buffer[9] == unix.IPPROTO_TCP)
 		for range copyCount {
 			n.writePacket(buffer[:size], delay)
 		}
@@ -225,19 +226,19 @@ func (n *Network) forwardPackets() {
 }
 
 // findImpairment returns what the fault of address does to its traffic with peer. The caller holds the mutex.
-func (n *Network) findImpairment(address, peer netip.Addr) impairment {
+func (n *Network) findImpairment(address, peer netip.Addr, isTCP bool) impairment {
 	found := n.impairments[address]
-	if found.peers != nil && !found.peers[peer] {
+	if found.peers != nil && !found.peers[peer] || found.isTCPOnly && !isTCP {
 		return impairment{}
 	}
 	return found
 }
 
 // decideDelivery returns how many copies of a packet arrive, and after what delay.
-func (n *Network) decideDelivery(source, destination netip.Addr) (copyCount int, delay time.Duration) {
+func (n *Network) decideDelivery(source, destination netip.Addr, isTCP bool) (copyCount int, delay time.Duration) {
 	n.mutex.Lock()
-	sender := n.findImpairment(source, destination)
-	receiver := n.findImpairment(destination, source)
+	sender := n.findImpairment(source, destination, isTCP)
+	receiver := n.findImpairment(destination, source, isTCP)
 	n.mutex.Unlock()
 	switch {
 	case source == destination:

@@ -104,6 +104,7 @@ func (i *Injector) injectFault(fault plan.Fault, names []string) error {
 	default:
 		settings := getImpairment(fault)
 		settings.peers = i.listPeerAddresses(fault.Peers)
+		settings.isTCPOnly = fault.TCPOnly
 		return i.forEachProcess(names, func(process inventory.Process) error {
 			return i.Network.impair(process.IP, settings)
 		})

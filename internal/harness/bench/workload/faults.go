@@ -80,6 +80,8 @@ type FaultParameters struct {
 	CPUShare float64 `yaml:"cpu_share"`
 	// Peers restricts a fault of a process's packets to its traffic with these roles.
 	Peers []Keyword `yaml:"peers"`
+	// TCPOnly further restricts it to TCP, so gateways still exchange datagrams.
+	TCPOnly bool `yaml:"tcp_only"`
 	// ReuseAddress, for role host, targets the source host of an active heavy flow. During the fault
 	// the flow's destination is deleted, and its address goes to a new port of the same tenant on another
 	// host and to a port of another tenant on the same host.
@@ -201,6 +203,7 @@ func (v *validator) checkFaultParameters(field string, parameters FaultParameter
 	if slices.Contains(kinds, FaultSlowCPU) {
 		checkRange(v, field+".cpu_share", parameters.CPUShare, 0.01, 0.99)
 	}
+	v.require(!parameters.TCPOnly || len(parameters.Peers) > 0, field+".tcp_only", parameters.TCPOnly, "requires peers")
 	for _, peer := range parameters.Peers {
 		v.checkKeyword(field+".peers", peer, FaultRoles...)
 	}
