@@ -101,6 +101,7 @@ func (s *Store) recordProgress(progress Progress, isSkipped bool) {
 		raiseEpochEnd(shard, shard.Last)
 	}
 	if isSkipped {
+		s.gapCounts[progress.ShardIndex]++
 		isInherited := s.isInherited && shard.Last == nil || shard.Gap.GetIsInherited()
 		shard.Gap = &commandv1.AuditGap{
 			After: getCoveredPosition(shard), Through: position, IsInherited: isInherited, Held: listHeldRanges(shard),

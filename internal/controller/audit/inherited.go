@@ -4,6 +4,8 @@ package audit
 // account for the current state.
 
 import (
+	"cmp"
+	"context"
 	"maps"
 	"slices"
 
@@ -35,21 +37,21 @@ type SystemChange struct {
 }
 
 // lacksEntries reports whether the store is known to lack an entry of the shard, whose inherited gap is gap.
-func (s *Store) lacksEntries(shardIndex int, gap *commandv1.AuditGap) (bool, error) {
+func (s *Store) lacksEntries(ctx context.Context, shardIndex int, gap *commandv1.AuditGap) (bool, error) {
 	switch {
 	case shardIndex == model.SystemShard && s.ListSystemChanges != nil:
-		return s.lacksSystemChanges(gap)
+		return s.lacksSystemChanges(ctx, gap)
 	case shardIndex != model.SystemShard && s.ListTenantVersions != nil:
-		return s.lacksVersions(shardIndex, gap)
+		return s.lacksVersions(ctx, shardIndex, gap)
 	}
 	return false, nil
 }
 
-func (s *Store) visitEntries(shardIndex int, visit func(*commandv1.AuditEntry)) error {
+func (s *Store) visitEntries(ctx context.Context, shardIndex int, visit func(*commandv1.AuditEntry)) error {
 	query := &commandv1.AuditQuery{ShardIndex: new(uint32(shardIndex)), Cursor: coverageKey, Limit: copyPageLimit}
 	for len(query.Cursor) > 0 {
 		page, err := s.ReadPage(query)
-		if err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		for _, entry := range page.Entries {
@@ -72,7 +74,7 @@ type tenantEntries struct {
 	requiresDeletion, isDeleted bool
 }
 
-func (s *Store) lacksVersions(shardIndex int, gap *commandv1.AuditGap) (bool, error) {
+func (s *Store) lacksVersions(ctx context.Context, shardIndex int, gap *commandv1.AuditGap) (bool, error) {
 	epoch := findShard(s.GetCoverage(), shardIndex).GetLast().GetEpoch()
 	currentVersions := s.ListTenantVersions(shardIndex)
 	tenants := map[uint64]tenantEntries{}
@@ -82,7 +84,7 @@ func (s *Store) lacksVersions(shardIndex int, gap *commandv1.AuditGap) (bool, er
 		}
 		tenants[tenantID] = tenantEntries{lastVersion: version}
 	}
-	err := s.visitEntries(shardIndex, func(entry *commandv1.AuditEntry) {
+	err := s.visitEntries(ctx, shardIndex, func(entry *commandv1.AuditEntry) {
 		tenant := tenants[entry.TenantId]
 		if entry.Version < minJumpedVersion {
 			tenant.count++
@@ -110,7 +112,7 @@ func IsTenantDeletion(entry *commandv1.AuditEntry) bool {
 		request.UnmarshalVT(entry.GetContent()) == nil && slices.ContainsFunc(request.Operations, isDeletion)
 }
 
-func (s *Store) lacksSystemChanges(gap *commandv1.AuditGap) (bool, error) {
+func (s *Store) lacksSystemChanges(ctx context.Context, gap *commandv1.AuditGap) (bool, error) {
 	epoch := findShard(s.GetCoverage(), model.SystemShard).GetLast().GetEpoch()
 	expected := s.ListSystemChanges()
 	counts := map[SystemChange]int{}
@@ -120,7 +122,7 @@ func (s *Store) lacksSystemChanges(gap *commandv1.AuditGap) (bool, error) {
 		return SystemChange{kind, name}
 	}
 	mustExist := map[SystemChange]bool{}
-	err := s.visitEntries(model.SystemShard, func(entry *commandv1.AuditEntry) {
+	err := s.visitEntries(ctx, model.SystemShard, func(entry *commandv1.AuditEntry) {
 		command := &commandv1.SystemCommand{}
 		_ = command.UnmarshalVT(entry.GetContent()) // An undecodable entry counts as missing.
 		switch kind := command.GetKind().(type) {

@@ -48,12 +48,14 @@ func TestKnownIssueInheritedLossOfAWholeTenantIsNotReported(t *testing.T) {
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, isReported) })
 }
 
-func TestKnownIssueLossThatThePreviousReleaseHasMergedIsNotReported(t *testing.T) {
-	merged := openStore(t, vfs.NewMem())
-	merged.ListTenantVersions = func(int) map[uint64]uint64 { return map[uint64]uint64{testTenantID: 10} }
-	appendVersions(merged, testTenantID, 5, 10)
-	merged.RecordApplied(newProgress(10, feature.Version3))
-	require.NoError(t, repairFrom(t, merged))
-	missingBefore := getMissingBefore(t, merged)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, missingBefore) })
+func TestLossThatThePreviousReleaseHasMergedIsReported(t *testing.T) {
+	for firstVersion, expected := range map[uint64]bool{1: false, 5: true} {
+		merged := openStore(t, vfs.NewMem())
+		merged.ListTenantVersions = func(int) map[uint64]uint64 { return map[uint64]uint64{testTenantID: 10} }
+		merged.IsShardCurrent = func(int) bool { return true }
+		appendVersions(merged, testTenantID, firstVersion, 10)
+		merged.RecordApplied(newProgress(10, feature.Version3))
+		merged.verifyShards(t.Context(), func() []Peer { return nil })
+		require.Equal(t, expected, getMissingBefore(t, merged) != 0)
+	}
 }

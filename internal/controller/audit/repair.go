@@ -48,6 +48,9 @@ func (p Peer) readPageWithRetries(ctx context.Context, query *commandv1.AuditQue
 
 // RepairGaps copies from the peers the entries that the store lacks, until ctx ends.
 func (s *Store) RepairGaps(ctx context.Context, listPeers func() []Peer) {
+	var verifier sync.WaitGroup
+	defer verifier.Wait()
+	verifier.Go(func() { s.verifyPeriodically(ctx, listPeers) })
 	for elapsed := time.Duration(0); notify.Sleep(ctx, repairInterval) == nil; elapsed += repairInterval {
 		s.countSurvivingStores(ctx, listPeers)
 		var sources []copySource
@@ -137,7 +140,7 @@ func (s *Store) repairGap(ctx context.Context, shardIndex int, sources []copySou
 	isLost := !isInherited
 	if isInherited {
 		var err error
-		if isLost, err = s.lacksEntries(shardIndex, r.gap); err != nil {
+		if isLost, err = s.lacksEntries(ctx, shardIndex, r.gap); err != nil {
 			return err
 		}
 	}

@@ -36,6 +36,8 @@ type Store struct {
 	ListTenantVersions func(shardIndex int) map[uint64]uint64
 	// ListSystemChanges, if set before RepairGaps, returns the changes whose effects the system shard shows.
 	ListSystemChanges func() []SystemChange
+	// IsShardCurrent, if set before RepairGaps, reports whether those two functions see a serving replica of the shard.
+	IsShardCurrent func(shardIndex int) bool
 
 	fileSystem vfs.FS
 	directory  string
@@ -67,6 +69,8 @@ type Store struct {
 	hasDroppedEntry [model.MaxTenantShardCount + 1]bool
 	// unconfirmedTails has an element for a shard during TrackUnconfirmed.
 	unconfirmedTails [model.MaxTenantShardCount + 1]*unconfirmedTail
+	// gapCounts has the number of times that each shard has skipped entries.
+	gapCounts [model.MaxTenantShardCount + 1]int
 	// discardCount is the number of corrupt databases that were moved aside.
 	discardCount int
 }

@@ -28,6 +28,7 @@ func (s *Shards) SetAuditStore(store *audit.Store) {
 	s.system.Audit = store
 	store.ListTenantVersions = s.listTenantVersions
 	store.ListSystemChanges = s.system.ListVisibleChanges
+	store.IsShardCurrent = func(shardIndex int) bool { return s.checkQuorumContact(shardIndex) == nil }
 	for _, tenants := range s.tenantShards[1:] {
 		tenants.Audit = store
 	}

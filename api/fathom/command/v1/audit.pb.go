@@ -398,7 +398,9 @@ type ShardCoverage struct {
 	// The last log entry whose time is far before that of its predecessor.
 	ClockRewind *AuditPosition `protobuf:"bytes,4,opt,name=clock_rewind,json=clockRewind,proto3" json:"clock_rewind,omitempty"`
 	// The last position that the store has reached in each earlier epoch, in ascending order.
-	EpochEnds     []*AuditPosition `protobuf:"bytes,5,rep,name=epoch_ends,json=epochEnds,proto3" json:"epoch_ends,omitempty"`
+	EpochEnds []*AuditPosition `protobuf:"bytes,5,rep,name=epoch_ends,json=epochEnds,proto3" json:"epoch_ends,omitempty"`
+	// Set once the entries need no comparison with the shard's state.
+	IsVerified    bool `protobuf:"varint,6,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +468,13 @@ func (x *ShardCoverage) GetEpochEnds() []*AuditPosition {
 		return x.EpochEnds
 	}
 	return nil
+}
+
+func (x *ShardCoverage) GetIsVerified() bool {
+	if x != nil {
+		return x.IsVerified
+	}
+	return false
 }
 
 // AuditGap is a range of log entries whose audit entries a store has yet to copy from the others.
@@ -693,14 +702,16 @@ const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"firstEpoch\x12#\n" +
 	"\rcounted_epoch\x18\x04 \x01(\x04R\fcountedEpoch\x12.\n" +
 	"\x13discarded_before_ms\x18\x05 \x01(\x03R\x11discardedBeforeMs\x12)\n" +
-	"\x10controller_count\x18\x06 \x01(\rR\x0fcontrollerCount\"\xa0\x02\n" +
+	"\x10controller_count\x18\x06 \x01(\rR\x0fcontrollerCount\"\xc1\x02\n" +
 	"\rShardCoverage\x124\n" +
 	"\x04last\x18\x01 \x01(\v2 .fathom.command.v1.AuditPositionR\x04last\x12-\n" +
 	"\x03gap\x18\x02 \x01(\v2\x1b.fathom.command.v1.AuditGapR\x03gap\x12$\n" +
 	"\x0elost_before_ms\x18\x03 \x01(\x03R\flostBeforeMs\x12C\n" +
 	"\fclock_rewind\x18\x04 \x01(\v2 .fathom.command.v1.AuditPositionR\vclockRewind\x12?\n" +
 	"\n" +
-	"epoch_ends\x18\x05 \x03(\v2 .fathom.command.v1.AuditPositionR\tepochEnds\"\xd4\x01\n" +
+	"epoch_ends\x18\x05 \x03(\v2 .fathom.command.v1.AuditPositionR\tepochEnds\x12\x1f\n" +
+	"\vis_verified\x18\x06 \x01(\bR\n" +
+	"isVerified\"\xd4\x01\n" +
 	"\bAuditGap\x126\n" +
 	"\x05after\x18\x01 \x01(\v2 .fathom.command.v1.AuditPositionR\x05after\x12:\n" +
 	"\athrough\x18\x02 \x01(\v2 .fathom.command.v1.AuditPositionR\athrough\x12!\n" +

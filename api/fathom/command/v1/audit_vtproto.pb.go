@@ -156,6 +156,7 @@ func (m *ShardCoverage) CloneVT() *ShardCoverage {
 	r.Gap = m.Gap.CloneVT()
 	r.LostBeforeMs = m.LostBeforeMs
 	r.ClockRewind = m.ClockRewind.CloneVT()
+	r.IsVerified = m.IsVerified
 	if rhs := m.EpochEnds; rhs != nil {
 		tmpContainer := make([]*AuditPosition, len(rhs))
 		for k, v := range rhs {
@@ -450,6 +451,9 @@ func (this *ShardCoverage) EqualVT(that *ShardCoverage) bool {
 				return false
 			}
 		}
+	}
+	if this.IsVerified != that.IsVerified {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -899,6 +903,16 @@ func (m *ShardCoverage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsVerified {
+		i--
+		if m.IsVerified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.EpochEnds) > 0 {
 		for iNdEx := len(m.EpochEnds) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.EpochEnds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1285,6 +1299,9 @@ func (m *ShardCoverage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsVerified {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2486,6 +2503,26 @@ func (m *ShardCoverage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsVerified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsVerified = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
