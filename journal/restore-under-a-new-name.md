@@ -19,11 +19,14 @@ That still lost the writes if their holders restarted before their first contact
 records the last terms of the backup, of its credentials directory and of each directory in `--revocations-from`, and a controller refuses if it has a command of a higher one.
 Comparing indexes too would have refused every restore whose named directory had stopped a moment before the others.
 
-Reading the code for twins gave three:
+Reading the code for twins gave four:
 
 - A kept controller took part in the election, but missed the write. If the restore replaces a quorum, any entry of a higher term now makes it refuse.
 - The prepared member has a known name at another address, so the old one answers for it. It now counts as unknown.
 - The restored cluster can serve before it reaches a holder that is a non-voter, or is added later. That discarded its logs. It now does so only if it has joined the epoch before.
+- The operator abandons a restore under a known name, or does not stop the others, and starts its directory later. The others now refuse if both terms and clocks show a later write. Terms alone would
+  refuse the documented procedure whenever the leader changed during the stop, so here a fast clock still hides the writes of that interval:
+  `TestKnownIssueAbandonedRestoreOfAFastClockDiscardsLaterWrites`.
 
 **What cannot be fixed.** Let the restore keep no controller that has an entry of the later term. In run A the replaced machines are destroyed before the preparation. In run B they serve
 after it, and are unreachable when the restored controllers start. Those have the same files and receive the same messages in both runs: frontends and gateways need not know their

@@ -11,21 +11,23 @@ import (
 )
 
 // describeLaterWrites returns "" unless next continues a restore, and the members of previous may have saved a command
-// after its preparation, because they could not know that they had to wait for the prepared one.
+// after its preparation.
 func (h logHistory) describeLaterWrites(previous, next *shardv1.Cluster) string {
 	restoreEpoch, name := listEpochs(next)[0], next.RestoredMemberName
 	known, prepared := findMemberByName(previous.Membership, name), findMemberByName(next.InitialMembership, name)
 	isAwaited := isAwaitedAtColdStart(known) && (prepared == nil || prepared.PeerAddress == known.PeerAddress)
-	if h.epoch >= restoreEpoch || name == "" || isAwaited {
+	if h.epoch >= restoreEpoch || name == "" {
 		return ""
-	}
-	if h.hasRecentCommand || h.lastCommandTimeUs > restoreEpoch {
-		return "it has saved writes since the restore was prepared on " + name
 	}
 	// Logs from before the first epoch of previous are those of a backup, or have been given up already.
 	discarded := witness.MergeProgress(next.ReplacedProgress, witness.NewProgress(listEpochs(previous)[0], nil))
 	hasLaterCommand, hasLaterEntry := h.compareTerms(witness.MergeProgress(discarded, next.ReplacedLogEnds))
+	isLaterByClock := h.lastCommandTimeUs > restoreEpoch
 	switch {
+	case isAwaited && (!isLaterByClock || !hasLaterCommand):
+		// They serve without the prepared directory only if the operator abandons it, so terms and clocks must both show that.
+	case h.hasRecentCommand || isLaterByClock:
+		return "it has saved writes since the restore was prepared on " + name
 	case hasLaterCommand:
 		return "it has saved writes that may be later than the restore that was prepared on " + name
 	case hasLaterEntry && replacesQuorum(previous, next):

@@ -119,3 +119,47 @@ func TestKnownIssueRestoreThatKeepsNoControllerMissesLaterWrites(t *testing.T) {
 		require.Equal(t, acknowledged, prepared.getProcess().stateMachines[tenantShard].getValues())
 	})
 }
+
+// startAbandonedRestore starts a directory that was prepared after knownEpoch, once its members have saved a write without it.
+func startAbandonedRestore(t *testing.T, knownEpoch uint64) (c *testCluster, kept, prepared *testNode) {
+	c = startTestCluster(t, clusterOptions{memberCount: 2})
+	kept, prepared = c.nodes[0], c.nodes[1]
+	c.waitUntilPlacementsRecorded(kept)
+	require.Eventually(t, func() bool { return len(kept.getProcess().Members()[1].Metadata) > 0 }, testTimeout, testPollInterval)
+	backup := c.takeBackup(kept)
+	c.stop(c.nodes...)
+	originalDisk := prepared.disk
+	prepared.wipeDisk()
+	config := prepared.newRestoreConfig()
+	config.KnownEpoch = knownEpoch
+	_, err := Restore(config, backup)
+	require.NoError(t, err)
+	abandonedDisk := prepared.disk
+	prepared.disk = originalDisk
+	c.start(c.nodes...)
+	c.write(kept, 1)
+	c.stop(prepared)
+	prepared.disk = abandonedDisk
+	c.start(prepared)
+	return c, kept, prepared
+}
+
+func TestAbandonedRestoreDiscardsNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	c, kept, prepared := startAbandonedRestore(t, 0)
+	c.waitForReason(kept, "it has saved writes")
+	c.stop(prepared)
+	c.waitForEpoch(c.recover(kept, kept), kept)
+	c.verify(kept)
+}
+
+// See journal/restore-under-a-new-name.md.
+func TestKnownIssueAbandonedRestoreOfAFastClockDiscardsLaterWrites(t *testing.T) {
+	t.Parallel()
+	c, kept, prepared := startAbandonedRestore(t, uint64(time.Now().Add(time.Hour).UnixMicro()))
+	c.waitUntilServing(prepared)
+	c.waitForEpoch(prepared.getProcess().Status().Epoch, kept)
+	knownissues.ExpectFailure(t, func(t require.TestingT) {
+		require.NotEmpty(t, kept.getProcess().stateMachines[tenantShard].getValues())
+	})
+}
