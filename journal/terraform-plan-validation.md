@@ -14,7 +14,7 @@
 - Before the first deletion of a replacement, the apply builds the resulting tenants in an in-memory catalog, which is the code that controllers run. That replaces the checks of capacity, duplicate addresses and subnet conflicts.
 - Each replacement keeps its dry run. A missing subnet or a cordoned host fails the plan, before Terraform destroys anything that depends on the port. A used name or address is a warning, because a later part of the plan may release it.
 - If an update takes a port out of a subnet that must become empty, the first deletion waits for it for up to `wait_timeout`.
-- Without the file, the apply warns and has only the dry runs.
+- Without the file, the apply warns and has only the dry runs. So has a token that cannot list the tenant; at first its conflicts passed (`TestConflictIsRefusedWithARestrictedToken`). That test also showed that a host token could no longer plan a port with `subnets`, because it cannot read them.
 - Once a replacement has begun, a write that meets a used name, address or quota is repeated for up to `wait_timeout`, because Terraform does not order independent deletions before it.
 - A subnet that is renamed and renumbered is replaced, as at a2b6ac0, so `create_before_destroy` works for it.
 

@@ -17,15 +17,16 @@ import (
 
 // planValidation is the result of the one validatePlan of an apply.
 type planValidation struct {
-	once      sync.Once
-	hasRecord bool
-	err       error
+	once sync.Once
+	// isTenantValid lacks the tenants that the token cannot list, and all if the plan's record is missing.
+	isTenantValid map[string]bool
+	err           error
 }
 
 // validatePlan returns an error if the plan with entries fails in every order of its changes, some of which may already
 // be applied. tenantName is a tenant to which the token may write.
-func validatePlan(ctx context.Context, fathom *client.Client, entries []recordEntry, tenantName string) error {
-	entries = selectFinalEntries(entries)
+func (v *planValidation) validatePlan(ctx context.Context, fathom *client.Client, entries []recordEntry, tenantName string) error {
+	entries, v.isTenantValid = selectFinalEntries(entries), map[string]bool{}
 	if err := validateHosts(ctx, fathom, entries, tenantName); err != nil {
 		return err
 	}
@@ -44,14 +45,16 @@ func validatePlan(ctx context.Context, fathom *client.Client, entries []recordEn
 		if connect.CodeOf(err) == connect.CodePermissionDenied {
 			continue
 		}
-		plan := tenantPlan{name: name, current: current, entries: entriesByTenant[name], hasUnknownSubnet: hasUnknownSubnet}
-		plan.hasAmbiguousPorts = len(createdNames) > 1 && slices.Contains(createdNames, name)
+		plan := tenantPlan{name: name, current: current, entries: entriesByTenant[name]}
+		// A port may be moving to another new tenant than the inferred one.
+		plan.hasUnknownSubnet = hasUnknownSubnet || len(createdNames) > 1 && slices.Contains(createdNames, name)
 		if err == nil && plan.validateResult(actionKeep) != nil {
 			err = plan.validateResult(actionDelete)
 		}
 		if err != nil {
 			return fmt.Errorf("tenant %q: %w", name, err)
 		}
+		v.isTenantValid[name] = true
 	}
 	return nil
 }

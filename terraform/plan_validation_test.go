@@ -115,3 +115,16 @@ func TestRouteThatLeavesANewPrefixTooLateDeletesNothing(t *testing.T) {
 	w.applyConfiguration(fmt.Sprintf(twoSubnets+route, "a", "b", 1, 2))
 	w.requireRefusal(`provider "fathom" { wait_timeout = "1s" }`+fmt.Sprintf(twoSubnets+route, "c", "d", 2, 3), `still contains route "peer"`)
 }
+
+func TestConflictIsRefusedWithARestrictedToken(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	w.applyConfiguration(dualStackPort)
+	w.runCommand("bin/fathom port create used -t acme")
+	for name, flags := range map[string]string{"scheduler": "--scheduler", "host": "--host host-1 --tenant acme"} {
+		w.runCommand(fmt.Sprintf("bin/fathom token create %[1]s --write-config %[1]s.yaml %s", name, flags))
+		provider := fmt.Sprintf("provider \"fathom\" {\nconfig = \"%s.yaml\"\nwait_timeout = \"1s\"\n}", name)
+		w.requireRefusal(provider+strings.Replace(dualStackPort, `= "db"`, `= "used"`, 1), "already exists")
+		w.writeFile("main.tf", provider+strings.Replace(dualStackPort, `= "db"`, `= "`+name+`"`, 1))
+		w.runCommand("tofu apply -auto-approve")
+	}
+}

@@ -70,7 +70,7 @@ func planAllocatedAddresses(ctx context.Context, fathom *client.Client, plan *re
 	tenant := parseReference(plan.prior.getString("tenant")).name
 	for _, name := range plan.planned.getStrings("subnets") {
 		subnet, err := fathom.GetSubnet(ctx, &fathomv1.GetRequest{Tenant: tenant, Name: name})
-		isAbsent := connect.CodeOf(err) == connect.CodeNotFound
+		isAbsent := connect.CodeOf(err) == connect.CodeNotFound || connect.CodeOf(err) == connect.CodePermissionDenied
 		if err != nil && !isAbsent {
 			return nil, err
 		}
@@ -78,7 +78,7 @@ func planAllocatedAddresses(ctx context.Context, fathom *client.Client, plan *re
 		needsAllocation := !slices.ContainsFunc(parseAddresses(requested), prefix.Contains) ||
 			slices.ContainsFunc(plan.removedAddresses, prefix.Contains)
 		switch index := slices.IndexFunc(unrequested, prefix.Contains); {
-		case isAbsent && !plan.prior["subnets"].IsNull(): // Another writer has renamed it.
+		case isAbsent && !plan.prior["subnets"].IsNull(): // Another writer has renamed it, or a host token cannot read it.
 		case index >= 0 && (needsAllocation || plan.prior["subnets"].IsNull()):
 			if address := unrequested[index].String(); !slices.Contains(allocated, address) {
 				allocated = append(allocated, address)

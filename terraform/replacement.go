@@ -165,9 +165,9 @@ func (r *managedResource) checkReplacement(ctx context.Context, replaced resourc
 	validation := &r.provider.validation
 	validation.once.Do(func() {
 		entries, _, err := r.provider.record.readEntries(check.RecordName, 0)
-		if validation.hasRecord = err == nil; validation.hasRecord {
+		if err == nil {
 			validation.err = retryWhile(ctx, func(err error) bool { return errors.Is(err, errPendingUpdate) }, r.provider.waitTimeout,
-				func() error { return validatePlan(ctx, r.provider.client, entries, replaced.Tenant) })
+				func() error { return validation.validatePlan(ctx, r.provider.client, entries, replaced.Tenant) })
 		} else {
 			result.diagnostics.AddWarning("Replacements are validated only one at a time", fmt.Sprintf(
 				"to validate the whole plan before its first deletion, copy %s with a saved plan: %s", getRecordPath(""), err))
@@ -183,7 +183,7 @@ func (r *managedResource) checkReplacement(ctx context.Context, replaced resourc
 	err := sendDryRun()
 	switch {
 	case !isConflict(err), check.HasPassed && connect.CodeOf(err) == connect.CodeAlreadyExists:
-	case validation.hasRecord, r.kind == subnetKind: // The ports of a subnet are already deleted.
+	case validation.isTenantValid[check.DryRun.Tenant], r.kind == subnetKind: // The ports of a subnet are already deleted.
 		err = nil
 	default:
 		err = retryWhile(ctx, isConflict, r.provider.waitTimeout, sendDryRun)

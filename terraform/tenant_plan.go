@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/catalog"
@@ -17,10 +18,8 @@ type tenantPlan struct {
 	name    string
 	current []tenantResource
 	entries []recordEntry
-	// hasUnknownSubnet is set if the plan may create a subnet that entries lacks.
+	// hasUnknownSubnet is set if a port may use a planned subnet that entries lacks.
 	hasUnknownSubnet bool
-	// hasAmbiguousPorts is set if a port whose subnet is missing may belong to another new tenant.
-	hasAmbiguousPorts bool
 }
 
 // validateResult returns an error if the plan cannot delete what it should, or its result is invalid. loadedAction
@@ -186,9 +185,6 @@ func (p tenantPlan) validateResources(resources []tenantResource) error {
 	shard := catalog.NewShard(1)
 	var plannedQuota *fathomv1.Quota
 	for _, resource := range resources {
-		if resource.kindName == portKind.name && p.hasUnknownSubnet {
-			break
-		}
 		var result catalog.Result
 		var err error
 		if resource.creation != nil {
@@ -202,8 +198,8 @@ func (p tenantPlan) validateResources(resources []tenantResource) error {
 			return nil
 		case isUnknown:
 			p.hasUnknownSubnet = p.hasUnknownSubnet || resource.kindName == subnetKind.name
-		case isRefusal && p.hasAmbiguousPorts && resource.kindName == portKind.name &&
-			(refusal.Code == input.NotFound || refusal.Code == input.FailedPrecondition):
+		case isRefusal && p.hasUnknownSubnet && resource.kindName == portKind.name &&
+			refusal.Code != input.AlreadyExists && !strings.HasSuffix(refusal.Field, "name"):
 		case err != nil:
 			return fmt.Errorf("%s %q: %w", resource.kindName, resource.name, removeOperationIndex(refusal))
 		case resource.kindName == tenantKind.name:
