@@ -14,6 +14,11 @@ func OrderByVersion(query *commandv1.AuditQuery) {
 	query.OrdersByVersion = len(query.Cursor) == 0 || decodeVersion(query.Cursor) != math.MaxUint64
 }
 
+// NewCreationQuery returns the query for version 1 of a tenant. An earlier release answers with the newest version.
+func NewCreationQuery(tenantID uint64) *commandv1.AuditQuery {
+	return &commandv1.AuditQuery{TenantId: tenantID, Cursor: encodeKey(math.MaxUint32, tenantID, 2), Limit: 1, OrdersByVersion: true}
+}
+
 // readTenantByVersion merges the tenant's hours, each of which is sorted by version.
 func (r *pageReader) readTenantByVersion() error {
 	tenantID := r.query.GetTenantId()

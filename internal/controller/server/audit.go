@@ -73,6 +73,7 @@ func (s *networkService) ListAuditRecords(
 	response, err := s.shards.describeAuditPage(ctx, omitLaterDeletion(page, version), time.Time{})
 	if err == nil && !audit.IsWithoutGaps(query, page, version) {
 		markIncomplete(response, pages, []int{model.ShardOfID(query.TenantId)}, time.Time{})
+		response.Incomplete = response.Incomplete || s.shards.lacksCreationRecord(ctx, query.TenantId)
 	}
 	return response, err
 }
@@ -112,6 +113,9 @@ func (s *clusterService) ListAllAuditRecords(
 		shardIndexes = append(shardIndexes, shardIndex)
 	}
 	markIncomplete(response, pages, shardIndexes, startTime)
+	if request.GetPageToken() == "" && !response.Incomplete {
+		s.shards.markLossBeforeEpoch(ctx, response, startTime)
+	}
 	return response, nil
 }
 
@@ -131,9 +135,13 @@ func markIncomplete(
 		missingBeforeMs = max(missingBeforeMs, unixMs)
 	}
 	if missingBeforeMs > max(0, startTime.UnixMilli()) {
-		response.Incomplete = true
-		response.MissingBeforeTime = time.UnixMilli(missingBeforeMs).UTC().Format(time.RFC3339Nano)
+		setMissingBefore(response, missingBeforeMs)
 	}
+}
+
+func setMissingBefore(response *fathomv1.ListAuditRecordsResponse, unixMs int64) {
+	response.Incomplete = true
+	response.MissingBeforeTime = time.UnixMilli(unixMs).UTC().Format(time.RFC3339Nano)
 }
 
 // readAuditPage answers query from the local store, and says of which shards that follows a current replica.
