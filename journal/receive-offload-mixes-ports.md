@@ -20,5 +20,6 @@ A full backlog drops only its own port's datagrams, and counts each.
 
 `TestBlockedGuestDelaysNoPacketThatIsCombinedWithItsOwn` shows it with a guest that never returns. On real processes with 100,000 packets/s for a slow guest, the light tenant lost none of 20,000 in each of three runs.
 
-**Cost.** One copy of each datagram that is combined with another port's or waits for over 10 ms, up to 32 MiB per flooded port, and up to one core per host outside the tenants' shares. Throughput was not measured.
+**Cost.** One copy of each datagram that is combined with another port's or waits for over 10 ms, up to 32 MiB per flooded port, and up to one core per host outside the tenants' shares. In two pairs of `BenchmarkIperf` on 4 cores of a busy machine,
+four direct streams fell from 8.1 and 8.2 to 7.1 and 7.4 Gbit/s. One stream had 7.9 and 6.9 before, and 6.8 and 7.5 after.
 Combined packets are still lost with a flood that exceeds what that core can read.

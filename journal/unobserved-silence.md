@@ -12,14 +12,17 @@ and a move that precedes or follows its VM.
 |---|---|
 | Ends now, or else at the last read that emptied the guest's queue | The packet socket is empty, and no batch is in progress. The cause of a delay does not matter. |
 | Starts after the last lost frame | The socket's and the device's drop counters |
-| Starts with the first packet that the port sends through this agent | Before that, its guest may be running elsewhere. |
+| Starts with the guest's first frame after the attachment became active | Before that, the guest may be running elsewhere. The agent asks an idle one with ARP. |
 
 A packet that the host drops itself, and the last one of an evicted entry, count as sent. A change of opener is saved or handed off only once the guest has sent with it.
-The pause detector and the guard of a port's first second are gone. A handoff from an earlier release still needs its check.
+The pause detector is gone. A handoff from an earlier release still needs its check.
 
 A guest that only answers, and whose requests or replies the underlay loses for a second, is really silent. Its peer may then open the flow, as documented.
+
+**The first version** waited for the guest's first IP packet. A model testing it showed that a guest that only answers then never counted as silent after a restart or move
+(`TestIdleOpenerIsReplacedAfterARestartOrMove`).
 
 **Tests.** `TestOnlyObservedSilenceReplacesARevokedOpener`, `TestObservationExcludesUnreadAndDroppedFrames`.
 
 **Cost.** One clock reading per batch from a guest, and one system call per packet that would change an opener; neither was measured. No opener changes while the guest's queue stays
-full, or until 1 s after its first packet following a start or move. Its replies to the new opener are dropped meanwhile.
+full, or until 1 s after its first frame following a start, move or attachment. Its replies to the new opener are dropped meanwhile.

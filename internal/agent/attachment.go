@@ -70,9 +70,14 @@ func (a *attachment) setPort(port *core.Port) {
 	if port != nil {
 		a.outbound.TenantID.Store(port.TenantID)
 	}
+	wasInactive := a.configurer.port.Load() == nil
 	a.link.SetPort(port)
 	a.configurer.setPort(port)
 	a.sendAnnouncements()
+	if wasInactive {
+		a.progress.firstFrameAt.Store(0) // The guest may have left with its port.
+		a.socket.WriteFrames(a.link.Neighbors.BuildProbes())
+	}
 	go a.writer.releasePackets() // The caller applies the updates of all tenants.
 }
 
@@ -90,6 +95,8 @@ func (a *attachment) ReadBatch(batch *frameBatch) (byteCount int, isDrained bool
 	byteCount, batch.isDrained = a.socket.ReadFrames(batch.buffer)
 	if byteCount == 0 && batch.isDrained {
 		a.progress.endBatch() // No call of ProcessBatch follows.
+	} else {
+		a.progress.recordFrames(batch.readAt)
 	}
 	return byteCount, batch.isDrained
 }

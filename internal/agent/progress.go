@@ -21,6 +21,8 @@ type readProgress struct {
 	dropCount  atomic.Uint64
 	// No frame was dropped after droppedAt, and all that preceded drainedAt have been processed. Both are relative to openedAt.
 	droppedAt, drainedAt atomic.Int64
+	// firstFrameAt is relative to openedAt too, and 0 while the guest may still be running on another host.
+	firstFrameAt atomic.Int64
 }
 
 // beginBatch precedes a read, and returns its time.
@@ -31,6 +33,13 @@ func (p *readProgress) beginBatch() time.Duration {
 
 // endBatch follows the processing of the frames of a read.
 func (p *readProgress) endBatch() { p.batchCount.Add(-1) }
+
+// recordFrames is for a read at readAt that returned frames.
+func (p *readProgress) recordFrames(readAt time.Duration) {
+	if p.firstFrameAt.Load() == 0 {
+		p.firstFrameAt.Store(int64(readAt))
+	}
+}
 
 // recordDrain is for a read at readAt that emptied the queue, once its batch and all earlier ones have been processed.
 func (p *readProgress) recordDrain(readAt time.Duration) { p.drainedAt.Store(int64(readAt)) }
@@ -44,7 +53,11 @@ func (p *readProgress) getObservation() conntrack.Observation {
 		p.droppedAt.Store(int64(now))
 		p.dropCount.Store(dropCount)
 	}
-	observed := conntrack.Observation{StartAge: now - time.Duration(p.droppedAt.Load())}
+	firstFrameAt := p.firstFrameAt.Load()
+	if firstFrameAt == 0 {
+		return conntrack.Observation{}
+	}
+	observed := conntrack.Observation{StartAge: now - time.Duration(max(firstFrameAt, p.droppedAt.Load()))}
 	if !isIdle {
 		observed.EndAge = now - time.Duration(p.drainedAt.Load())
 	}

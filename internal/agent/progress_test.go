@@ -26,6 +26,8 @@ func TestObservationExcludesUnreadAndDroppedFrames(t *testing.T) {
 	}
 	sendFrame := func() { sockets[1].WriteFrames([]guest.Frame{{make([]byte, 10), make([]byte, 1400)}}) }
 	progress := readProgress{queue: sockets[0], openedAt: time.Now().Add(-time.Hour)}
+	require.Zero(t, progress.getObservation().StartAge, "the guest has sent no frame")
+	progress.recordFrames(1)
 	require.Zero(t, progress.getObservation().EndAge)
 
 	for deadline := time.Now().Add(time.Minute); progress.getObservation().EndAge == 0; sendFrame() {

@@ -39,10 +39,6 @@ func TestOnlyObservedSilenceReplacesARevokedOpener(t *testing.T) {
 				n.isLost = nil
 			}
 		},
-		"guest that still runs on its old host": func(n *network, _ *socket) {
-			n.bindPort(n.client, n.hosts[3])
-			n.advanceTime(duration)
-		},
 		"old host that learns of the move late": func(n *network, client *socket) {
 			n.advanceTime(duration)
 			n.requireDelivery(client.peer.buildData())
@@ -62,6 +58,22 @@ func TestOnlyObservedSilenceReplacesARevokedOpener(t *testing.T) {
 				n.advanceTime(duration)
 				n.requireDelivery(server.buildData(), client.buildData())
 			})
+		})
+	}
+}
+
+func TestIdleOpenerIsReplacedAfterARestartOrMove(t *testing.T) {
+	for _, interrupt := range []func(*network){
+		func(n *network) { n.client.host.start() },
+		func(n *network) { n.bindPort(n.client, n.hosts[3]) },
+	} {
+		runInEachFamily(t, func(_ *testing.T, n *network) {
+			client, server := n.pairAllowedUDPSockets()
+			n.requireDelivery(client.buildData(), server.buildData())
+			interrupt(n)
+			n.setRules(rule{target: n.client})
+			n.advanceTime(2 * time.Second)
+			n.requireDelivery(server.buildData(), client.buildData())
 		})
 	}
 }

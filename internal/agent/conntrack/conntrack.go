@@ -56,6 +56,8 @@ func (m *Marks) MarkForwarded(info *packet.Info) {
 
 // Table holds the connections of one port. It is not safe for concurrent use.
 type Table struct {
+	// ObservedSince is the time from which the host has had the port.
+	ObservedSince time.Duration
 	// Observer is nil if each packet of the port reaches the table at once.
 	Observer Observer
 
@@ -70,8 +72,6 @@ type Table struct {
 	sweepIndex      int
 	queriedAt       time.Duration
 	queryDebtEndsAt time.Duration
-	// firstSendAt is 0 until the port sends a packet on this host. Before that, its guest may be running elsewhere.
-	firstSendAt time.Duration
 	// unrecordedSendAt is the latest time at which the port may have sent a packet that no entry shows.
 	unrecordedSendAt time.Duration
 	hasImported      bool
@@ -99,9 +99,6 @@ func (t *Table) TakeEvictionCount() uint64 {
 // TrackOutbound records the packet in data, which the local port sends and which must have its transport header.
 // version is the lowest tenant version at which the packet can be decided.
 func (t *Table) TrackOutbound(now time.Duration, version uint64, info *packet.Info, data []byte) Marks {
-	if t.firstSendAt == 0 {
-		t.firstSendAt = now
-	}
 	connection, isTracked := makeKey(info, sideLocal)
 	if !isTracked {
 		return t.markError(now, info, data)

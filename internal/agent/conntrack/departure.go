@@ -7,9 +7,6 @@ package conntrack
 // a former host that its copies are obsolete.
 func (t *Table) IsUnused() bool { return t.Len() == 0 && !t.hasImported }
 
-// RecordDeparture is called when the port leaves the host.
-func (t *Table) RecordDeparture() { t.firstSendAt = 0 }
-
 // MarkTransferred records that another host has acknowledged all entries. They leave the storage, so that no later
 // run of the agent sends them again.
 func (t *Table) MarkTransferred() {

@@ -29,11 +29,11 @@ func (t *Table) RecordUntracked(now time.Duration, info *packet.Info) {
 // hasObservedSilence reports whether the local port sent no packet of tracked in a recent period of openerSilence for
 // which the table has all of the port's packets. Elapsed time alone does not show that.
 func (t *Table) hasObservedSilence(now time.Duration, tracked *entry) bool {
-	silentSince := max(t.firstSendAt, tracked.localSentAt)
+	silentSince := max(t.ObservedSince, tracked.localSentAt)
 	if tracked.ends[sideLocal]&endSent == 0 {
 		silentSince = max(silentSince, t.unrecordedSendAt)
 	}
-	if t.firstSendAt == 0 || now-silentSince < openerSilence {
+	if now-silentSince < openerSilence {
 		return false
 	}
 	if t.Observer == nil {

@@ -44,6 +44,7 @@ func (c *connectionTracker) getConnections(now Time, p *port) *conntrack.Table {
 	if p.connections == nil {
 		p.connections = c.newConnectionTable(p.getOwner())
 	}
+	p.connections.ObservedSince = p.learnedAt
 	c.scheduleSweep(now)
 	return p.connections
 }

@@ -54,7 +54,6 @@ func (s *handoffs) retain(now Time, table *conntrack.Table, version uint64) {
 	if table == nil || table.IsUnused() {
 		return
 	}
-	table.RecordDeparture()
 	added := &handoff{table: table, version: version, departedAt: now, dueAt: now + minHandoffInterval}
 	s.byPortID.Set(table.Owner().PortID, added)
 	s.dueAt = getEarlier(s.dueAt, added.dueAt)

@@ -167,6 +167,16 @@ func (t *NeighborTable) BuildQueries() (frames []Frame) {
 	return frames
 }
 
+// BuildProbes returns a query for each address, to which even an idle guest answers if it is running.
+func (t *NeighborTable) BuildProbes() (frames []Frame) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := range t.neighbors {
+		frames = append(frames, t.buildQuery(index))
+	}
+	return frames
+}
+
 // BuildRefreshQueries returns a query for each address that has received packets and sent none since the previous
 // call. The answer corrects the entry of an address that has moved to another MAC unannounced.
 func (t *NeighborTable) BuildRefreshQueries() (frames []Frame) {
