@@ -20,6 +20,8 @@ import (
 type Layout struct {
 	// DefaultRouteRanks has, for each of families, 1 plus the metric of the interface's default route, or 0 for none.
 	DefaultRouteRanks [2]uint32 `json:"gw,omitzero"`
+	// HasIPv4Backup is true if its IPv4 default route preceded another with the same metric.
+	HasIPv4Backup bool `json:"backup,omitempty"`
 	// UnroutedFamilies has a bit for each of families whose last default route was another interface's.
 	UnroutedFamilies uint8 `json:"nogw,omitempty"`
 	// IPv6Order has the hashAddress and the prefix length (two hexadecimal digits) of each IPv6 address of the agent,
@@ -52,6 +54,10 @@ func (l Layout) readLayout(link netlink.Link) (Layout, error) {
 		err = errors.Join(err, listErr)
 		l.DefaultRouteRanks[index] = 0
 		if own := findRouteOfLink(routes, link); own != nil {
+			if family == netlink.FAMILY_V4 {
+				equals := slices.DeleteFunc(slices.Clone(routes), func(route netlink.Route) bool { return route.Priority != own.Priority })
+				l.HasIPv4Backup = len(equals) > 1 && equals[0].LinkIndex == own.LinkIndex
+			}
 			l.DefaultRouteRanks[index] = 1 + uint32(own.Priority)
 			l.UnroutedFamilies &^= 1 << index
 		} else if len(routes) > 0 {
@@ -79,7 +85,7 @@ func (l Layout) applyPort(link netlink.Link, former, port *core.Port, wasDown bo
 	for index, family := range families {
 		router := findRouter(assignments, family)
 		if rank := l.DefaultRouteRanks[index]; wasDown && rank != 0 && router.IsValid() {
-			err = errors.Join(err, restoreDefaultRoute(link, family, router, int(rank-1)))
+			err = errors.Join(err, restoreDefaultRoute(link, family, router, int(rank-1), l.HasIPv4Backup && family == netlink.FAMILY_V4))
 		}
 		err = errors.Join(err, replaceStandbyRoute(link, family, router), sortSubnetRoutes(link, family, retained))
 	}

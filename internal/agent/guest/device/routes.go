@@ -84,12 +84,17 @@ func findRouteOfLink(routes []netlink.Route, link netlink.Link) *netlink.Route {
 }
 
 // restoreDefaultRoute adds a default route through link, unless the guest has added one with that link or that metric.
-func restoreDefaultRoute(link netlink.Link, family int, router netip.Addr, metric int) error {
+// With hasBackup it precedes the IPv4 routes of that metric.
+func restoreDefaultRoute(link netlink.Link, family int, router netip.Addr, metric int, hasBackup bool) error {
 	routes, err := listDefaultRoutes(family)
 	if err != nil || findRouteOfLink(routes, link) != nil {
 		return err
 	}
-	return ignoreExisting(netlink.RouteAdd(buildDefaultRoute(link, router, metric)))
+	addRoute := netlink.RouteAdd
+	if hasBackup {
+		addRoute = netlink.RouteAddEcmp
+	}
+	return ignoreExisting(addRoute(buildDefaultRoute(link, router, metric)))
 }
 
 // replaceStandbyRoute gives a namespace without a default route of family one with standbyMetric, unless router is
