@@ -9,3 +9,9 @@
 **Test.** `TestRecoveryReportsTheLossOfAuditRecords`.
 
 **Cost.** After a recovery, an export needs `--since` to exit with 0, also if nothing was lost.
+
+**Why that cost cannot be removed.** A recovery follows the loss or rollback of a quorum. Take two runs with the same survivors. In one, the lost controllers were idle. In the other, they acknowledged one more write
+just before they failed, and no survivor, frontend or gateway received it; an acknowledgement waits for none of those. Every remaining disk is the same in both runs, so the export must give the same answer, and in the second run
+exit code 0 would break the promise that it fails if records may be missing. A directory in `--revocations-from` proves nothing either, because it may be an old copy. a2b6ac0 exited with 0 in both runs.
+
+I considered reporting a loss only if a frontend or gateway knows a later index than the survivors. That hides exactly the last writes before a failure under load.

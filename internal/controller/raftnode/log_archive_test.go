@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/test/knownissues"
 )
 
 // retractingArchiver stores the index up to which it has archived.
@@ -24,9 +26,21 @@ func (a retractingArchiver) TrackUnconfirmed(committed Position, archive func() 
 	return func() error { return a.ArchiveLog(committed, nil) }, archive()
 }
 
-// Neither the backup nor the prepared member knows the later term, and the deposed leader starts before the one that does.
 func TestArchivedEntriesAreRetractedOnceAMemberShowsALaterTerm(t *testing.T) {
 	t.Parallel()
+	require.False(t, keepsEntryOfDeposedLeader(t, false))
+}
+
+// See journal/restore-audits-refused-writes.md.
+func TestKnownIssueRestoreWithoutADiskOfTheLaterTermArchivesDiscardedEntries(t *testing.T) {
+	t.Parallel()
+	isKept := keepsEntryOfDeposedLeader(t, true)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.False(t, isKept) })
+}
+
+// keepsEntryOfDeposedLeader restores a backup from before the later term on a member that does not know that term.
+// The deposed leader starts before the third member.
+func keepsEntryOfDeposedLeader(t *testing.T, losesThirdDisk bool) bool {
 	c := startTestCluster(t, clusterOptions{})
 	deposed, prepared, current := c.nodes[0], c.nodes[1], c.nodes[2]
 	c.write(deposed, 1)
@@ -55,7 +69,10 @@ func TestArchivedEntriesAreRetractedOnceAMemberShowsALaterTerm(t *testing.T) {
 		}
 		return nil
 	})
+	if losesThirdDisk {
+		current.wipeDisk()
+	}
 	c.start(current)
 	c.waitForEpoch(epoch, c.nodes...)
-	require.Less(t, archivedIndex.Load(), uncommittedIndex)
+	return archivedIndex.Load() == uncommittedIndex
 }

@@ -11,6 +11,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/test/knownissues"
 )
 
 func TestBarriersStarveNoQueuedWriteBeforeFinalization(t *testing.T) {
@@ -82,4 +83,14 @@ func TestSystemCommandThatARevocationOvertakesIsNotSavedBeforeFinalization(t *te
 		return err
 	})
 	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(lateErr))
+}
+
+// See journal/leader-refuses-revoked-writes.md. No barrier applies to a write without a host, and a leader of a2b6ac0 does not check it.
+func TestKnownIssueResubmittedWriteIgnoresRevocationsBesideAnEarlierRelease(t *testing.T) {
+	write := &pendingWrite{
+		pipeline: newTestPipeline(startControllerAtVersion(t, feature.Version3)),
+		command:  &commandv1.Write{}, featureVersion: feature.Version3, resubmissionCount: 1,
+	}
+	write.setAuthenticationIndex(1)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, write.command.HostIds) })
 }
