@@ -21,8 +21,8 @@ An interface that had no default route, in a namespace that now has none, gets o
 `TestRandomStepsKeepTheGuestsPathsAndSettings` mixes flaps, restarts, growth, up to three interfaces and the guest's own settings. The earlier code failed 15 of its 16 seeds, and this passed 100.
 It refuted a bit for "this interface's subnet route was first", and showed that two interfaces replaced each other's route to a grown subnet. `TestDefaultRouteReturnsToTheInterfaceThatTheGuestChose` covers the notifications.
 
-A model testing that fix found that a backup route with the same metric kept the interface's own from returning (`TestDefaultRouteReturnsAheadOfABackupWithItsMetric`).
-It also expected the guest's own next hop and further default routes to return, as a first wording of the manual implied. Like all routes of the guest, they do not.
+A model testing that fix found four more cases, now in `link_flap_test.go`: a backup route with the same metric kept the interface's own from returning, the router was not recorded, nor was the order of
+an earlier release's addresses, and the route that stands in outranked a default route in another table. Further default routes of an interface do not return, like all other routes of the guest.
 
 **Rejected.** A poll would start a thread per namespace and second. A netlink socket inside a namespace would keep it alive.
 

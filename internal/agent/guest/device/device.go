@@ -126,7 +126,7 @@ func (d *Device) encodeAlias() string {
 	alias, _ := json.Marshal(record) // A Record always encodes.
 	for _, omitFields := range []func(){
 		func() { record.IPv6Order = "" },
-		func() { record.DefaultRouteRanks, record.HasIPv4Backup = [2]uint32{}, false },
+		func() { record.Layout = Layout{UnroutedFamilies: record.UnroutedFamilies} },
 		func() { record.MACHash, record.AddressesHash, record.CarrierUpCount, record.Layout = 0, 0, 0, Layout{} },
 		func() { record.SocketHash = 0 },
 	} {

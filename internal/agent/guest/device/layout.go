@@ -20,6 +20,8 @@ import (
 type Layout struct {
 	// DefaultRouteRanks has, for each of families, 1 plus the metric of the interface's default route, or 0 for none.
 	DefaultRouteRanks [2]uint32 `json:"gw,omitzero"`
+	// IPv4Router is the next hop of its IPv4 default route, unless each of its addresses implies that.
+	IPv4Router netip.Addr `json:"via,omitzero"`
 	// HasIPv4Backup is true if its IPv4 default route preceded another with the same metric.
 	HasIPv4Backup bool `json:"backup,omitempty"`
 	// UnroutedFamilies has a bit for each of families whose last default route was another interface's.
@@ -36,16 +38,24 @@ func hashAddress(address netip.Addr) string {
 	return base64.RawStdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, computeHash(address)))[:3]
 }
 
+// encodeIPv6Order returns Layout.IPv6Order. If no address is marked, an earlier release may have added any.
+func encodeIPv6Order(addresses []interfaceAddress) (order string) {
+	if !hasSeveralIPv6Addresses() {
+		return ""
+	}
+	hasMarks := slices.ContainsFunc(addresses, func(a interfaceAddress) bool { return a.isMarked })
+	for _, address := range slices.Backward(addresses) {
+		if address.prefix.Addr().Is6() && (address.isMarked || !hasMarks && address.hasAgentAttributes()) && len(order) < maxAliasLength {
+			order += fmt.Sprintf("%s%02x", hashAddress(address.prefix.Addr()), address.prefix.Bits())
+		}
+	}
+	return order
+}
+
 // readLayout returns the layout that link has now.
 func (l Layout) readLayout(link netlink.Link) (Layout, error) {
 	addresses, err := listAddresses(link)
-	l.IPv6Order = ""
-	hasOrder := hasSeveralIPv6Addresses()
-	for _, address := range slices.Backward(addresses) {
-		if hasOrder && address.isMarked && address.prefix.Addr().Is6() {
-			l.IPv6Order += fmt.Sprintf("%s%02x", hashAddress(address.prefix.Addr()), address.prefix.Bits())
-		}
-	}
+	l.IPv6Order = encodeIPv6Order(addresses)
 	for index, family := range families {
 		routes, listErr := listRoutes(family, &netlink.Route{}, netlink.RT_FILTER_DST)
 		routes = slices.DeleteFunc(routes, func(route netlink.Route) bool {
@@ -57,6 +67,12 @@ func (l Layout) readLayout(link netlink.Link) (Layout, error) {
 			if family == netlink.FAMILY_V4 {
 				equals := slices.DeleteFunc(slices.Clone(routes), func(route netlink.Route) bool { return route.Priority != own.Priority })
 				l.HasIPv4Backup = len(equals) > 1 && equals[0].LinkIndex == own.LinkIndex
+				l.IPv4Router, _ = netip.AddrFromSlice(own.Gw)
+				if !slices.ContainsFunc(addresses, func(a interfaceAddress) bool {
+					return a.prefix.Addr().Is4() && deriveAssignment(a.prefix).router != l.IPv4Router
+				}) {
+					l.IPv4Router = netip.Addr{}
+				}
 			}
 			l.DefaultRouteRanks[index] = 1 + uint32(own.Priority)
 			l.UnroutedFamilies &^= 1 << index
@@ -72,7 +88,8 @@ func (l Layout) applyPort(link netlink.Link, former, port *core.Port, wasDown bo
 	assignments := listAssignments(port)
 	for position, a := range assignments {
 		index := slices.Index(families[:], a.getFamily())
-		assignments[position].omitsRoute = l.UnroutedFamilies&(1<<index) != 0 || wasDown && l.DefaultRouteRanks[index] != 0
+		assignments[position].omitsRoute = l.UnroutedFamilies&(1<<index) != 0 ||
+			wasDown && (l.DefaultRouteRanks[index] != 0 || hasDefaultRoute(families[index]))
 	}
 	existing, err := listAddresses(link)
 	if former == UnknownPort {
@@ -84,6 +101,9 @@ func (l Layout) applyPort(link netlink.Link, former, port *core.Port, wasDown bo
 	})
 	for index, family := range families {
 		router := findRouter(assignments, family)
+		if family == netlink.FAMILY_V4 && slices.ContainsFunc(assignments, func(a assignment) bool { return a.prefix.Contains(l.IPv4Router) }) {
+			router = l.IPv4Router
+		}
 		if rank := l.DefaultRouteRanks[index]; wasDown && rank != 0 && router.IsValid() {
 			err = errors.Join(err, restoreDefaultRoute(link, family, router, int(rank-1), l.HasIPv4Backup && family == netlink.FAMILY_V4))
 		}
@@ -113,13 +133,19 @@ func (d *Device) RecordLayout() {
 	}
 }
 
-// updateLayout changes nothing while the guest's interface is down, or has been since the last Configure.
+// updateLayout also deletes obsolete standby routes. It keeps the layout while the guest's interface is down,
+// or has been since the last Configure.
 func (d *Device) updateLayout() error {
 	if !d.IsConfigured {
 		return nil
 	}
 	var observed Layout
 	err := d.runOnGuestInterface(func(link netlink.Link) (err error) {
+		for index, family := range families {
+			if d.UnroutedFamilies&(1<<index) != 0 && hasDefaultRoute(family) {
+				_ = replaceStandbyRoute(link, family, netip.Addr{}) // The next call repeats it.
+			}
+		}
 		observed, err = d.readLayout(link)
 		return err
 	})

@@ -275,13 +275,3 @@ func TestRandomStepsKeepTheGuestsPathsAndSettings(t *testing.T) {
 		})
 	}
 }
-
-func TestDefaultRouteReturnsAheadOfABackupWithItsMetric(t *testing.T) {
-	n := newTestNamespace(t)
-	i := n.createInterface(buildPort("10.0.0.10/24"))
-	for _, command := range []string{"true %s", "true %s; ip route append default dev uplink", "ip link set %[1]s down; ip link set %[1]s up"} {
-		n.runCommand(command, i.device.Interface)
-		require.NoError(t, i.device.Configure(i.port, i.port, nil))
-		require.Contains(t, n.runCommand("ip route get 198.51.100.1"), "via 10.0.0.1")
-	}
-}

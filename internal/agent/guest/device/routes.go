@@ -97,11 +97,19 @@ func restoreDefaultRoute(link netlink.Link, family int, router netip.Addr, metri
 	return ignoreExisting(addRoute(buildDefaultRoute(link, router, metric)))
 }
 
+// hasDefaultRoute reports whether any table has a default route of family whose metric is below standbyMetric.
+func hasDefaultRoute(family int) bool {
+	routes, _ := listRoutes(family, &netlink.Route{}, netlink.RT_FILTER_DST|netlink.RT_FILTER_TABLE) // An error counts as no route.
+	return slices.ContainsFunc(routes, func(route netlink.Route) bool {
+		return route.Priority < standbyMetric && (route.Table == unix.RT_TABLE_MAIN || route.Type == unix.RTN_UNICAST)
+	})
+}
+
 // replaceStandbyRoute gives a namespace without a default route of family one with standbyMetric, unless router is
 // invalid. It deletes the obsolete ones.
 func replaceStandbyRoute(link netlink.Link, family int, router netip.Addr) error {
 	routes, err := listRoutes(family, &netlink.Route{}, netlink.RT_FILTER_DST)
-	isRouted := slices.ContainsFunc(routes, func(route netlink.Route) bool { return route.Priority < standbyMetric })
+	isRouted := hasDefaultRoute(family)
 	for _, route := range routes {
 		isStale := route.LinkIndex == link.Attrs().Index && !route.Gw.Equal(router.AsSlice())
 		if route.Priority == standbyMetric && (isRouted || isStale) {
