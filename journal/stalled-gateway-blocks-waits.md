@@ -4,7 +4,9 @@
 
 **Cause.** Waits needed each gateway that still sent reports, at any lag. A gateway that was cut off entirely blocked nothing.
 
-**Fix.** A gateway that lags by over 1 s is listed but not awaited, like a silent one, unless all lag that much. Hosts refuse the outdated verdicts of both. A key rotation still needs every gateway.
+**Fix.** A gateway that lags by over 1 s is listed but not awaited, like a silent one, if hosts have been told to avoid it. Hosts refuse the outdated verdicts of both. A key rotation still needs every gateway.
+
+The first version left out every gateway that lagged, unless all did. A model reviewing it showed that hosts keep using some of those, so that a new VM could be unreachable after its wait.
 
 **Test.** `TestGatewayThatReportsWithoutApplyingBlocksNoWait`.
 

@@ -96,8 +96,8 @@ func (h *Hub) updateStates(now time.Time, head model.Positions) (hasStateChanged
 			gateways = append(gateways, record)
 		}
 	}
-	h.awaitedGateways = selectAwaitedGateways(gateways)
 	h.tracker.gateways = selectGateways(now, gateways, poolSize)
+	h.awaitedGateways = selectAwaitedGateways(gateways)
 	for _, record := range h.members {
 		hasStateChanged = hasStateChanged || record.State != record.previousState
 		record.previousState = record.State

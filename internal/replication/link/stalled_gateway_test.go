@@ -41,4 +41,6 @@ func TestGatewayThatReportsWithoutApplyingBlocksNoWait(t *testing.T) {
 	require.Error(t, err, "a short lag")
 	_, err = waitAfter(2*time.Second, map[string]uint64{"stalled": 8, "also-stalled": 8})
 	require.Error(t, err, "no gateway has the index")
+	_, err = waitAfter(2*time.Second, map[string]uint64{"current": 9, "stalled": 8, "also-stalled": 8})
+	require.Error(t, err, "hosts still use one of the stalled gateways")
 }

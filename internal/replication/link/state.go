@@ -78,10 +78,12 @@ func (r *memberRecord) recordLag(now time.Time, isBehind bool) bool {
 	return isServing && now.Before(r.laggingUntil)
 }
 
-// selectAwaitedGateways returns those of the responsive gateways that a wait needs. One that reports but lags by over
-// gatewaySilenceTimeout is left out like a silent one, unless all are that far behind.
+// selectAwaitedGateways is called after selectGateways, and returns those of the responsive gateways that a wait needs. One that
+// hosts avoid and that lags by over gatewaySilenceTimeout is left out like a silent one, unless no other remains.
 func selectAwaitedGateways(gateways []*memberRecord) []*memberRecord {
-	current := slices.DeleteFunc(slices.Clone(gateways), func(gateway *memberRecord) bool { return gateway.Lag > gatewaySilenceTimeout })
+	current := slices.DeleteFunc(slices.Clone(gateways), func(gateway *memberRecord) bool {
+		return gateway.State == feedv1.MemberState_MEMBER_STATE_LAGGING && gateway.Lag > gatewaySilenceTimeout
+	})
 	if len(current) == 0 {
 		return gateways
 	}
