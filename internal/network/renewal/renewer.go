@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,7 +50,14 @@ func Run(ctx context.Context, renewers ...*Renewer) {
 		r.jitter = rand.Float64()
 		r.policyVersion = r.Credentials.Trust().GetPolicy().Version
 	}
+	// Saving a policy and renewing a certificate can block, which must not delay a later revocation.
+	lateChecks := time.NewTicker(2 * CheckInterval)
+	defer lateChecks.Stop()
+	var adopter sync.WaitGroup
+	defer adopter.Wait()
+	adopter.Go(func() { adoptPolicies(ctx, lateChecks.C, renewers) })
 	for {
+		lateChecks.Reset(2 * CheckInterval)
 		var group errgroup.Group
 		group.SetLimit(maxConcurrentRenewals)
 		for _, r := range renewers {
@@ -64,6 +72,21 @@ func Run(ctx context.Context, renewers ...*Renewer) {
 		_ = group.Wait()
 		if notify.Sleep(ctx, CheckInterval) != nil {
 			return
+		}
+	}
+}
+
+// adoptPolicies enforces the newest policies at each of ticks, without saving them.
+func adoptPolicies(ctx context.Context, ticks <-chan time.Time, renewers []*Renewer) {
+	for {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		for _, r := range renewers {
+			// applyPolicy logs a failure.
+			_ = r.Credentials.UpdatePolicy(r.GetPolicy())
 		}
 	}
 }
