@@ -4,7 +4,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -139,9 +138,7 @@ func Run(ctx context.Context, config Config) error {
 		Usage:         config.Monitor.Usage,
 		MaxReplicaMiB: config.MaxReplicaMiB,
 	})
-	config.Monitor.SetReadinessCheck(func() error {
-		return cmp.Or(shards.CheckReadiness(), shards.CheckAuditRecords(), node.CheckVoterCounts())
-	})
+	config.Monitor.SetReadinessCheck(shards.CheckController)
 
 	group, ctx := errgroup.WithContext(ctx)
 	// The node stops after the API, so that the writes in progress get their results.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -27,6 +28,11 @@ var serviceNames = []string{
 	fathomv1connect.DiagnosticServiceName,
 }
 
+// CheckController is the readiness check of /readyz.
+func (s *Shards) CheckController() error {
+	return cmp.Or(s.CheckReadiness(), s.CheckAuditRecords(), s.node.CheckVoterCounts())
+}
+
 // healthChecker gives the gRPC health service the answer of /readyz.
 type healthChecker struct {
 	shards *Shards
@@ -38,7 +44,7 @@ func (h healthChecker) Check(_ context.Context, request *grpchealth.CheckRequest
 		return nil, newError(connect.CodeNotFound, "service %.100q: no such service", request.Service)
 	}
 	status := grpchealth.StatusServing
-	if h.shards.CheckReadiness() != nil {
+	if h.shards.CheckController() != nil {
 		status = grpchealth.StatusNotServing
 	}
 	return &grpchealth.CheckResponse{Status: status}, nil
