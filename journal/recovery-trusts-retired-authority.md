@@ -9,4 +9,5 @@ Frontends and gateways refused those policies, so no later revocation reached th
 
 **Tests.** `TestRecoveryKeepsTheRetirementOfAnAuthorityThatOnlyServersHave` and `TestRecoveryKeepsTheRetirementOfAnAuthorityFromALowerPolicyVersion`.
 
-**Cost.** None. If `activate` is lost too, the servers refuse the controllers, which need current credentials as before.
+**Cost.** If the clock at `ca add` was before the creation of the previous CA, `--revocations-from` prefers the older policy, until a controller's credentials directory or a server supplies the newer one.
+If `activate` is lost too, the servers refuse the controllers, which need current credentials as before.

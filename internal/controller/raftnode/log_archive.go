@@ -3,6 +3,7 @@ package raftnode
 import (
 	"io"
 	"math"
+	"slices"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
@@ -53,13 +54,18 @@ func (n *Node) archiveLog(directory *storage.Directory, shardIndex int, log stor
 	epoch := findLastEpoch(log, math.MaxUint64)
 	index := findLastArchivedIndex(log, witness.MergeShardProgress(
 		witness.GetShardProgress(next.ReplacedProgress, epoch, shardIndex), witness.GetShardProgress(next.ArchivedProgress, epoch, shardIndex)))
+	// After a rollback, a later term does not have the entries that were saved before it.
+	hasForked := slices.ContainsFunc(n.cluster.Load().Rollbacks, (&shardv1.Rollback{Epoch: epoch, ShardIndex: uint32(shardIndex)}).EqualVT)
+	if hasForked {
+		index = findLastArchivedIndex(log, nil)
+	}
 	archive := func() error {
 		last := Position{Epoch: findLastEpoch(log, index), Index: index}
 		return archiver.ArchiveLog(last, func(empty StateMachine) error { return replayShard(directory, shardIndex, index, empty) })
 	}
 	retractor, isRetractor := archiver.(ArchiveRetractor)
 	committed := findLastCommitted(log)
-	if !isRetractor || index <= committed.Index {
+	if !isRetractor || hasForked || index <= committed.Index {
 		return archive()
 	}
 	retract, err := retractor.TrackUnconfirmed(Position{Epoch: committed.Epoch, Index: committed.Index}, archive)
