@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -188,7 +189,7 @@ func newClusterRemoveCommand() *cobra.Command {
 	return command
 }
 
-// removeController outlasts the default timeout of one call while the controller's shards are moving.
+// removeController outlasts the timeout of one call while the controller's shards are moving.
 func (s *session) removeController(ctx context.Context, name string) error {
 	findController := func() (*fathomv1.Controller, error) {
 		status, err := s.client.GetStatus(ctx, &fathomv1.GetStatusRequest{})
@@ -199,10 +200,17 @@ func (s *session) removeController(ctx context.Context, name string) error {
 		}
 		return nil, err
 	}
+	startTime := time.Now()
 	// If the cluster is unavailable, the removal says so.
 	initial, _ := findController()
 	for {
-		_, err := s.client.RemoveController(ctx, &fathomv1.RemoveControllerRequest{Name: name})
+		timeout := client.MaxTimeout
+		if s.flags.Changed("timeout") && s.timeout > timeout {
+			timeout = s.timeout - time.Since(startTime)
+		}
+		callContext, cancel := context.WithTimeout(ctx, timeout)
+		_, err := s.client.RemoveController(callContext, &fathomv1.RemoveControllerRequest{Name: name})
+		cancel()
 		if err == nil || initial == nil {
 			return err
 		}
@@ -210,7 +218,7 @@ func (s *session) removeController(ctx context.Context, name string) error {
 		if current == nil && statusErr == nil {
 			return nil
 		}
-		if !current.GetLeaving() || errors.Is(err, client.ErrNotSaved) || s.flags.Changed("timeout") {
+		if !current.GetLeaving() || errors.Is(err, client.ErrNotSaved) || s.flags.Changed("timeout") && time.Since(startTime) >= s.timeout {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/pflag"
 
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/controller/machine"
@@ -61,13 +62,16 @@ func (r *revocationImport) buildPayload(
 	if r.credentials == nil {
 		recoveryTime = time.Now()
 	}
-	if len(r.directories) == 0 {
+	if len(r.directories) == 0 && r.credentials == nil {
 		return machine.EncodeEpochPayload(nil, recoveryTime)
 	}
 	initial := machine.NewOfflineSystem()
 	replaced := raftnode.ReadReplacedHistory(nil, addNestedDataDirectories(r.directories))
 	if err := loadInitial(comparedHistory{initial, replaced}); err != nil {
 		return nil, err
+	}
+	if len(r.directories) == 0 {
+		return nil, r.checkCredentials(initial, nil)
 	}
 	discarded, err := r.loadDirectories(clusterID, initial, replaced)
 	if err != nil {
@@ -83,9 +87,26 @@ func (r *revocationImport) buildPayload(
 		return nil, fmt.Errorf("--revocations-from %q: %w; start the cluster from that state, "+
 			"create another operator token, and repeat the command", r.directories, err)
 	}
+	if err := r.checkCredentials(initial, revocations.PacketKeys); err != nil {
+		return nil, err
+	}
 	r.fencedHostCount, r.revokedTokenCount = initial.CountRevoked(revocations)
 	r.replacesKeys = revocations.PacketKeys != nil
 	return machine.EncodeEpochPayload(revocations, recoveryTime)
+}
+
+// checkCredentials refuses a restore whose controller could not adopt the epoch's certificate policy. That is the one in
+// importedKeys, or in initial if importedKeys is nil.
+func (r *revocationImport) checkCredentials(initial *machine.History, importedKeys *statev1.PacketKeySet) (err error) {
+	initial.Read(func(state machine.SystemState) {
+		policy := cmp.Or(importedKeys, state.Registry.Replica().PacketKeys()).GetCertificatePolicy()
+		if r.credentials != nil && policy.GetVersion() > r.credentials.Trust().GetPolicy().Version &&
+			r.credentials.Trust().VerifyPolicy(policy) != nil {
+			err = fmt.Errorf("--credentials %q: the cluster has since replaced its CA; "+
+				"use a controller's credentials directory from after that", r.credentials.Directory())
+		}
+	})
+	return err
 }
 
 func (r *revocationImport) loadDirectories(
