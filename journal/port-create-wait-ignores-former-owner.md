@@ -14,4 +14,5 @@ Found by a model reviewing the code. It printed `in_force` while a sender's host
 
 **Alternatives.** Waiting for the whole tenant would let any dead host fail every boot of its tenants. CNI `ADD` keeps its wait for the same reason: allocation reuses a dead host's address at once, and so would each retry. It promises reachability through the gateways, and does not report `in_force`.
 
-**Cost.** 72 bytes per pending release. Reusing the address of a dead host's port exits with 5 until that host is fenced or has no port of the tenant. So does any address, if that host's departure was loaded from a snapshot of a2b6ac0 or it has over 1,024 pending releases.
+**Cost.** 72 bytes per pending release. Reusing the address of a dead host's port exits with 5 until that host is fenced or has no port of the tenant. So does any address, if that host's departure was loaded from a snapshot of a2b6ac0 or it has over 1,024 pending releases in a shard with over 131,072.
+At first 1,024 sufficed, which the drain of one dead host exceeds; a model testing the core noticed that.

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// maxHostReleaseCount bounds the releases of one tenant, host and kind. One release of every address replaces the others.
-	maxHostReleaseCount = 1024
+	// Beyond maxExactReleaseCount releases in a shard, one tenant keeps maxHostReleaseCount per host and kind. One release of
+	// every address replaces its others.
+	maxExactReleaseCount = 1 << 17
+	maxHostReleaseCount  = 1024
 	// maxUnprunedReleaseCount bounds the releases between two calls of Prune, for users of a Shard that make none.
 	maxUnprunedReleaseCount = 1 << 20
 )
@@ -85,21 +87,29 @@ func (r *AddressReleases) LimitIndexes(maxIndex uint64) {
 
 // Prune removes the releases up to maxIndex for which isSettled returns true. It does not block writes meanwhile.
 func (r *AddressReleases) Prune(maxIndex uint64, isSettled func(AddressRelease) bool) {
-	r.rewriteList(maxIndex, func(releases []AddressRelease) (remaining []AddressRelease) {
-		counts := map[AddressRelease]int{}
-		for _, release := range slices.Backward(releases) {
-			key := AddressRelease{TenantID: release.TenantID, HostID: release.HostID, IsDeparture: release.IsDeparture}
-			if counts[key] > maxHostReleaseCount || isSettled(release) {
-				continue
-			}
-			if counts[key]++; counts[key] > maxHostReleaseCount {
-				release.Address = netip.Addr{}
-			}
-			remaining = append(remaining, release)
+	r.rewriteList(maxIndex, func(releases []AddressRelease) []AddressRelease {
+		releases = slices.DeleteFunc(slices.Clone(releases), isSettled)
+		if len(releases) > maxExactReleaseCount {
+			return mergeExcessReleases(releases)
 		}
-		slices.Reverse(remaining)
-		return remaining
+		return releases
 	})
+}
+
+func mergeExcessReleases(releases []AddressRelease) (remaining []AddressRelease) {
+	counts := map[AddressRelease]int{}
+	for _, release := range slices.Backward(releases) {
+		key := AddressRelease{TenantID: release.TenantID, HostID: release.HostID, IsDeparture: release.IsDeparture}
+		if counts[key] > maxHostReleaseCount {
+			continue
+		}
+		if counts[key]++; counts[key] > maxHostReleaseCount {
+			release.Address = netip.Addr{}
+		}
+		remaining = append(remaining, release)
+	}
+	slices.Reverse(remaining)
+	return remaining
 }
 
 // rewriteList replaces the releases up to maxIndex with the result of rewrite, which must not modify them.

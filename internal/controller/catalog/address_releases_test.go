@@ -1,11 +1,19 @@
 package catalog
 
 import (
+	"math"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
+
+// exceedExactReleaseCount repeats the last release, and prunes.
+func exceedExactReleaseCount(releases *AddressReleases) {
+	captured := releases.Capture()
+	releases.Load(slices.Repeat(captured[len(captured)-1:], maxExactReleaseCount))
+	releases.Prune(math.MaxUint64, func(AddressRelease) bool { return false })
+}
 
 func TestAddressReleaseLastsUntilItsHostHasSettled(t *testing.T) {
 	shard := newTestShard(t, "10.0.0.0/24")
@@ -18,6 +26,8 @@ func TestAddressReleaseLastsUntilItsHostHasSettled(t *testing.T) {
 	releases.AssignIndex(7)
 	releases.Prune(6, func(AddressRelease) bool { return true })
 	releases.Prune(7, func(AddressRelease) bool { return false })
+	require.Len(t, releases.Capture(), 5001, "none stands for every address")
+	exceedExactReleaseCount(releases)
 	require.Len(t, releases.Capture(), maxHostReleaseCount+2)
 	require.True(t, slices.ContainsFunc(releases.Capture(), func(release AddressRelease) bool {
 		return release.HostID == testHostIDs["host-2"] && !release.Address.IsValid()
@@ -39,7 +49,7 @@ func TestSnapshotKeepsAddressReleases(t *testing.T) {
 	}
 	releases := shard.GetAddressReleases()
 	releases.AssignIndex(7)
-	releases.Prune(7, func(AddressRelease) bool { return false })
+	exceedExactReleaseCount(releases)
 	require.Len(t, releases.Capture(), maxHostReleaseCount+2)
 	require.Equal(t, releases.Capture(), loadChunks(t, shard.Capture().Chunks(), NewLoader(1)).GetAddressReleases().Capture())
 }

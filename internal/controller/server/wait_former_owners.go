@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -21,11 +22,11 @@ type formerOwners struct {
 }
 
 func findFormerOwners(state machine.TenantState, target versionTarget, portNames []string) formerOwners {
-	portIDs := map[string]uint64{}
+	portIDs := map[netip.Addr]uint64{}
 	for _, name := range portNames {
 		port, _ := state.Catalog.GetPort(state.Catalog.TenantName(target.tenantID), name) // It may have been deleted since.
 		for _, address := range port.GetAddresses() {
-			portIDs[address] = port.GetId()
+			portIDs[netip.MustParseAddr(address)] = port.GetId()
 		}
 	}
 	owners := formerOwners{hostSet{}, map[uint64]versionTarget{}}
@@ -33,7 +34,7 @@ func findFormerOwners(state machine.TenantState, target versionTarget, portNames
 		if release.TenantID != target.tenantID {
 			continue
 		}
-		portID := portIDs[release.Address.String()]
+		portID := portIDs[release.Address]
 		isRelated := (portID != 0 && portID != release.PortID || !release.Address.IsValid()) && release.Version <= target.version
 		switch {
 		case release.IsDeparture && isRelated:
