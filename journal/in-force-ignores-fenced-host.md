@@ -47,11 +47,12 @@ So a wait either counts both for ever, or neither once the operator has said tha
 
 A model testing the fix found that its queries were no longer authentic, so it kept its direct rules.
 
-**Fix.** The query carries its own answer, which the host has sealed. A gateway authenticates neither, and sends that body back if the host is fenced. Keeping retired
+**Fix.** While no gateway answers its probes, a host seals the answer itself and adds it to the query. A gateway authenticates neither, and sends that body back if the host is fenced. Keeping retired
 keys in the gateways was rejected, because a restarted gateway has none. The answer is half as long as the query and is never a query, so it amplifies nothing and
 cannot loop.
 
-**Tests.** `TestHostWithARetiredKeyLearnsOfItsFence`, `TestFenceQueryReturnsNothingButAnAnswer`.
+**Tests.** `TestHostWithARetiredKeyLearnsOfItsFence`, `TestFenceQueryReturnsNothingButAnAnswer`. The first version added the answer to every query, so that a reader of the
+underlay could end any offload in an outage of the frontends. A model reviewing it objected (`TestHostWithAWorkingGatewayNeitherSendsNorAcceptsItsOwnFenceAnswer`).
 
-**Cost.** Anyone in the underlay can ask whether a host ID is fenced. Anyone who can read a host's query can answer it, which sends that host's packets through the
-gateways until it has a frontend again.
+**Cost.** Anyone in the underlay can ask whether a host ID is fenced. While a host reaches no frontend and no gateway, anyone who can read its query can answer it, which
+ends its direct flows until it has a frontend again.

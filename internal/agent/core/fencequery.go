@@ -1,6 +1,10 @@
 package core
 
-import "fathom.example/fathom/internal/network/geneve"
+import (
+	"slices"
+
+	"fathom.example/fathom/internal/network/geneve"
+)
 
 // queryFence asks the active gateways whether the host is fenced, if no current frontend would say so. It is called once
 // per flow report interval while the host has direct rules.
@@ -11,20 +15,30 @@ func (ps *pathSelector) queryFence(now Time, output Output) {
 	}
 	for _, index := range s.active {
 		target := &s.pool[index]
-		header := geneve.Header{Control: geneve.ControlFenceAnswer, Version: ps.config.HostID}
+		query := geneve.Header{Control: geneve.ControlFenceQuery, Version: ps.config.HostID}
 		// The subpath varies, so that a failed one only delays the answer.
-		header.SubpathIndex = uint8(mixToken(makeRequestToken(now, target.address)) % uint32(target.liveness.subpathCount))
-		answer := make([]byte, geneve.HeaderLength)
-		ps.fenceCodec.Seal(ps.keyRing, &header, answer)
-		header.Control = geneve.ControlFenceQuery
-		ps.sendDatagram(target.address, &header, answer, output)
+		query.SubpathIndex = uint8(mixToken(makeRequestToken(now, target.address)) % uint32(target.liveness.subpathCount))
+		var body []byte
+		if s.mayHaveRetiredKeys() {
+			answer := query
+			answer.Control, answer.Flags = geneve.ControlFenceAnswer, geneve.FlagReturned
+			body = make([]byte, geneve.HeaderLength)
+			ps.fenceCodec.Seal(ps.keyRing, &answer, body)
+		}
+		ps.sendDatagram(target.address, &query, body, output)
 	}
 }
 
+// mayHaveRetiredKeys reports whether authenticated probes have failed, and no gateway answers them.
+func (s *gatewaySelector) mayHaveRetiredKeys() bool {
+	return s.isDegraded && !slices.ContainsFunc(s.pool, func(candidate gateway) bool { return candidate.state == gatewayUp })
+}
+
 // receiveFenceAnswer leaves every packet to the gateways until a current frontend is heard. It removes no port, because
-// anyone who has the packet key or has seen a query can send the answer.
+// any holder of the packet key can send the answer, and anyone who has read a query can send its body.
 func (ps *pathSelector) receiveFenceAnswer(now Time, header *geneve.Header) {
-	if now >= ps.gateways.currentUntil && header.Version == ps.config.HostID {
+	isTrusted := header.Flags&geneve.FlagReturned == 0 || ps.gateways.mayHaveRetiredKeys()
+	if isTrusted && now >= ps.gateways.currentUntil && header.Version == ps.config.HostID {
 		ps.isReportedFenced = true
 	}
 }

@@ -24,7 +24,7 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 	case geneve.ControlPortQuery:
 		f.answerPortQuery(header, datagram)
 	case geneve.ControlFenceQuery:
-		f.answerFenceQuery(datagram)
+		f.answerFenceQuery(header, datagram)
 	case geneve.ControlHostReply:
 		f.gateway.hosts.recordAnswer(now, datagram.Source, header.GatewayToken)
 	case geneve.ControlDetour:
@@ -52,22 +52,24 @@ func (f *Forwarder) answerPortQuery(header *geneve.Header, datagram *packet.Data
 	}
 }
 
-// answerFenceQuery sends back the answer in the body, if its host is fenced or deleted. The query is not authenticated, so
-// no other body may be sent: it could be a query for the next gateway.
-func (f *Forwarder) answerFenceQuery(datagram *packet.Datagram) {
-	var answer geneve.Header
-	body := datagram.Data[geneve.HeaderLength:]
-	if len(body) != geneve.HeaderLength || answer.Decode(body) != nil || answer.Control != geneve.ControlFenceAnswer {
-		f.drops.add(0, packet.DropMalformed)
-		return
-	}
+// answerFenceQuery answers only a host that is fenced or deleted. A query with a body is not authenticated, so only an
+// answer may be sent back: any other body could be a query for the next gateway.
+func (f *Forwarder) answerFenceQuery(header *geneve.Header, datagram *packet.Datagram) {
+	hostID := header.Version
 	f.gateway.config.StateReadLock.Lock()
 	registry := f.gateway.config.State.Registry
-	isFenced := registry.IsFenced(answer.Version) || registry.IsDeleted(answer.Version)
+	isFenced := registry.IsFenced(hostID) || registry.IsDeleted(hostID)
 	f.gateway.config.StateReadLock.Unlock()
-	if isFenced && f.gateway.isServing.Load() {
+	var answer geneve.Header
+	switch body := datagram.Data[geneve.HeaderLength:]; {
+	case !isFenced || !f.gateway.isServing.Load():
+	case len(body) == 0:
+		f.sendAnswer(*header, geneve.ControlFenceAnswer, datagram.Source, nil)
+	case len(body) == geneve.HeaderLength && answer.Decode(body) == nil && answer.Control == geneve.ControlFenceAnswer:
 		f.output.Send(datagram.Source, body)
 		f.Counters.Answered.Add(1)
+	default:
+		f.drops.add(0, packet.DropMalformed)
 	}
 }
 

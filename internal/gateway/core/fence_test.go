@@ -12,7 +12,7 @@ import (
 
 func newFenceQuery(hostID uint64) message {
 	return message{
-		address: clientHost.UnderlayAddress, header: geneve.Header{Control: geneve.ControlFenceQuery},
+		address: clientHost.UnderlayAddress, header: geneve.Header{Control: geneve.ControlFenceQuery, Version: hostID},
 		payload: gatewaytest.SealPacket(testRing, geneve.Header{Control: geneve.ControlFenceAnswer, Version: hostID}, nil),
 	}
 }
@@ -44,7 +44,7 @@ func TestFenceQueryReturnsNothingButAnAnswer(t *testing.T) {
 	f := newFixtureWithFencedClient(t)
 	query := newFenceQuery(clientHost.ID)
 	for _, query.payload = range [][]byte{
-		nil, make([]byte, geneve.HeaderLength), append(query.payload, 0),
+		make([]byte, geneve.HeaderLength), append(query.payload, 0),
 		gatewaytest.SealPacket(testRing, geneve.Header{Control: geneve.ControlFenceQuery, Version: clientHost.ID}, nil),
 	} {
 		require.Empty(t, f.receive(query))
@@ -58,4 +58,13 @@ func TestGatewayForwardsNothingFromOrToAFencedHost(t *testing.T) {
 	require.Equal(t, map[packet.DropKey]uint64{
 		{TenantID: tenantID, Reason: packet.DropSourceBinding}: 1, {TenantID: tenantID, Reason: packet.DropDestinationUnbound}: 1,
 	}, f.getDropCounts())
+}
+
+func TestFenceQueryWithoutABodyIsAuthenticated(t *testing.T) {
+	f := newFixtureWithFencedClient(t)
+	fenced, healthy := newFenceQuery(clientHost.ID), newFenceQuery(serverHost.ID)
+	fenced.payload, healthy.payload = nil, nil
+	require.Equal(t, geneve.Header{Control: geneve.ControlFenceAnswer, Version: clientHost.ID}, f.requireOne(f.receive(fenced, healthy)).header)
+	f.SetKeys(2)
+	require.Empty(t, f.receive(fenced))
 }

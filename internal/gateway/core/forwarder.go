@@ -167,7 +167,7 @@ func (f *Forwarder) authenticate(header *geneve.Header, digest *geneve.TailDiges
 		reason = packet.DropMalformed
 	case f.ring == nil:
 		reason = packet.DropNotReady
-	case header.Control == geneve.ControlFenceQuery: // A fenced host may have only retired keys.
+	case header.Control == geneve.ControlFenceQuery && len(datagram) > geneve.HeaderLength: // A fenced host may have only retired keys.
 	case f.HasBacklog() && header.Control == geneve.ControlNone && header.Flags&geneve.FlagConfirm == 0 &&
 		f.backlog.refuseIfFull(header.TenantID):
 		// The packet is dropped whatever its tag is, so a flood costs no authentication.
