@@ -20,12 +20,12 @@
 
 **Tests.** `TestTaintedResourcesAreRenamed`, `TestInvalidNewTenantDeletesNothing`, `TestSavedPlanIsAppliedWithoutItsRecord`, `TestPortLeavesAReplacedSubnetInPlace`, `TestReplacedPortsTakeEachOthersNames`, `TestSubnetsExchangeTheirNames`, `TestReplacementUsesASubnetOfAnotherAlias`.
 
-300 random edits were then applied with this provider, and the failing ones with that of a2b6ac0 too. One was refused only here (`TestPortMovesBetweenTwoReplacedTenants`). With the file, one lost ports, because a route left a subnet's new prefix too late (`TestRouteThatLeavesANewPrefixTooLateDeletesNothing`). Both are fixed.
+300 random edits were then applied with this provider, and the failing ones with that of a2b6ac0 too. One was refused only here (`TestPortMovesBetweenTwoReplacedTenants`). With the file, one lost ports, because a route left a subnet's new prefix too late (`TestRouteThatLeavesANewPrefixTooLateDeletesNothing`). Both are fixed. Of 800 further edits, none was refused only here. 47 lost ports without the file, and two with it, through `create_before_destroy`.
 
 **Alternatives.** Removing the file would again empty a tenant that has one unmanaged rule. A resource's private state cannot replace it: it holds only what was planned before, and no call marks the end of a plan.
 
 **What a provider cannot know.** A new tenant's ID is unknown in the plan. If a plan creates several tenants, only replaced resources are attributed to them, through their former tenant. A tainted tenant or subnet looks like one in a `removed` block, so a plan passes if either reading is valid. An attribute that is unknown until apply cannot be validated, so a replaced port may have none; a2b6ac0 accepted that, and deleted the port first. Nor are dependencies and `create_before_destroy` visible. So an update that has not left its subnet in time refuses the replacements, although at a2b6ac0 it could succeed later if only the subnet had that setting. At first such an update counted as done, and ports were deleted before the subnet's deletion failed.
 
-**Open.** A saved plan without the file can fail after its deletions, as at a2b6ac0 (`TestKnownIssuePlanWithoutItsRecordEmptiesATenantThatItCannotDelete`). At its first deletion, a port that the plan deletes later looks like an unmanaged one. Refusing both was tried, and broke valid plans.
+**Open.** A saved plan without the file can fail after its deletions, as at a2b6ac0 (`TestKnownIssuePlanWithoutItsRecordEmptiesATenantThatItCannotDelete`). At its first deletion, a port that the plan deletes later looks like an unmanaged one. Refusing both was tried, and broke valid plans. So can a plan in which `create_before_destroy` makes a tenant or subnet collide with its predecessor (`TestKnownIssueCreateBeforeDestroyFailsAfterThePortsAreDeleted`). Up to the ports' deletion, the provider gets the same calls as without that setting.
 
 **Cost.** One read for each planned creation, and one listing of each changed tenant in an apply with a replacement. A conflict with an unmanaged resource is refused at the port's deletion and not in the plan, so other providers' resources that depend on the port may already be destroyed. A failing write may take `wait_timeout`.

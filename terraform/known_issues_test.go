@@ -32,3 +32,14 @@ func TestKnownIssuePlanWithoutItsRecordEmptiesATenantThatItCannotDelete(t *testi
 	_, err := w.tryCommand("bin/fathom port get acme-vm-0 -t acme")
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }
+
+// See journal/terraform-plan-validation.md.
+func TestKnownIssueCreateBeforeDestroyFailsAfterThePortsAreDeleted(t *testing.T) {
+	t.Parallel()
+	w := newWorkspace(t)
+	w.applyConfiguration(`provider "fathom" { wait_timeout = "5s" }` + "\n" +
+		strings.Replace(formatNetwork("acme", 2), "}", "lifecycle { create_before_destroy = true }\n}", 1))
+	require.Contains(t, w.runCommand("! tofu apply -auto-approve -replace fathom_tenant.main"), "already exists")
+	_, err := w.tryCommand("bin/fathom port get acme-vm-0 -t acme")
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}
