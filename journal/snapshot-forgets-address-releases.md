@@ -15,7 +15,7 @@ its exact log index, and ends with its logged departure. And a new epoch kept th
 **Tests.** `TestSnapshotKeepsAddressReleases`, `TestSnapshotAndEpochKeepTheReleasedAddresses`, `TestDepartureInAnOldSnapshotReleasesEveryAddress`,
 `TestLoggedSettlementEndsAddressReleasesWithoutAClaim`, `TestClaimPrunesOnlyTheAddressReleasesThatItCovers`.
 
-**Impossible: a snapshot that a2b6ac0 wrote.** It is the same whether or not `port update` changed an address before it. So a wait either counts every host that has been
+**Open, by choice: a snapshot that a2b6ac0 wrote.** It is the same whether or not `port update` changed an address before it. So a wait either counts every host that has been
 away since, for every address, or none. It counts none, since one dead host would otherwise fail every boot of its tenants
 (`TestKnownIssueOldSnapshotLacksTheAddressThatAnUpdateReleased`).
 
