@@ -8,4 +8,7 @@
 
 **Test.** `TestBlockedLogDelaysOneRecordAndReportsItsLoss`.
 
-**Cost.** A log that is blocked for more than 4,096 records loses the later ones, and then says how many. A process that exits while it is blocked loses all that wait.
+A model testing the fix showed that a graceful stop during a brief stall lost the queued records, with a controller's audit lines. A daemon now waits for them for up to 20 s
+(`TestFlushWaitsForABlockedLogUntilItsTimeout`).
+
+**Cost.** A log that is blocked for more than 4,096 records loses the later ones, and then says how many. A process that is killed meanwhile, or whose stop outlasts that wait, loses all that wait.

@@ -109,6 +109,7 @@ func ConfigureLogging(levelName string) error {
 		return fmt.Errorf("log-level %q: expected debug, info, warn or error", levelName)
 	}
 	writer := newLogWriter()
+	defaultLogWriter.Store(writer)
 	go writer.copyRecords(os.Stderr)
 	slog.SetDefault(slog.New(slog.NewJSONHandler(writer, &slog.HandlerOptions{Level: level})))
 	return nil

@@ -30,3 +30,20 @@ func TestBlockedLogDelaysOneRecordAndReportsItsLoss(t *testing.T) {
 		require.Contains(t, string(content), `"record_count":7`)
 	})
 }
+
+func TestFlushWaitsForABlockedLogUntilItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, output := io.Pipe()
+		writer, startedAt := newLogWriter(), time.Now()
+		go writer.copyRecords(output)
+		defer close(writer.records)
+		const blockedDuration = logFlushTimeout + time.Second
+		time.AfterFunc(blockedDuration, func() { reader.Close() })
+		_, err := writer.Write([]byte("line\n"))
+		require.NoError(t, err)
+		for _, expected := range []time.Duration{logWriteTimeout + logFlushTimeout, blockedDuration} {
+			writer.flushRecords()
+			require.Equal(t, expected, time.Since(startedAt))
+		}
+	})
+}

@@ -61,6 +61,7 @@ func newDaemonCommand(name, summary string, role auth.Role, run func(context.Con
 			if err != nil {
 				return err
 			}
+			defer daemon.FlushLog()
 			shared.Monitor = daemon.NewMonitor()
 			if role != "" {
 				shared.Credentials, err = auth.LoadCredentials(shared.CredentialsDirectory, role)
