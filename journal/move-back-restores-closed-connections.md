@@ -12,4 +12,4 @@ sends a handoff even without any. If that host is dead, nobody knows that the co
 
 **Rejected.** Deleting the table at the acknowledgement loses the connections of two ports that move together to a host that then dies.
 
-**Cost.** That case loses them if the former host has restarted too.
+**Cost.** That case loses them if the former host has restarted too. A host that dies in the middle of its handoff takes the unsent entries along, as in any other move.

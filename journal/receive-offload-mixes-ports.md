@@ -22,4 +22,4 @@ A full backlog drops only its own port's datagrams, and counts each.
 
 **Cost.** One copy of each datagram that is combined with another port's or waits for over 10 ms, up to 32 MiB per flooded port, and up to one core per host outside the tenants' shares. In two pairs of `BenchmarkIperf` on 4 cores of a busy machine,
 four direct streams fell from 8.1 and 8.2 to 7.1 and 7.4 Gbit/s. One stream had 7.9 and 6.9 before, and 6.8 and 7.5 after.
-Combined packets are still lost with a flood that exceeds what that core can read.
+Combined packets are still lost with a flood that exceeds what that core can read. Ports beyond a host's first 256 have no backlog, so a slow one still delays others.

@@ -17,12 +17,13 @@ type Observer func(portID uint64) Observation
 
 // RecordUntracked records a packet that the local port sent, and that the host may have dropped before TrackOutbound.
 func (t *Table) RecordUntracked(now time.Duration, info *packet.Info) {
-	t.unrecordedSendAt = now
 	if !info.HasTransportHeader() {
 		return
 	}
 	if tracked := t.findByPacket(now, info, sideLocal); tracked != nil {
 		tracked.localSentAt = now
+	} else {
+		t.unrecordedSendAt = now
 	}
 }
 

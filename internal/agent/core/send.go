@@ -47,7 +47,7 @@ func (s *sender) SendPackets(now Time, portID uint64, packets [][]byte, output O
 			reason = s.sendRun(now, p, admitted, &info, output)
 			s.countPortDrops(now, p, reason, len(admitted))
 		}
-		if reason != packet.DropNone {
+		if reason != packet.DropNone && reason != packet.DropUnsupported && reason != packet.DropSpoofedSource { // Those are of no flow.
 			s.tracker.recordUntracked(now, p, &info)
 		}
 	}

@@ -21,12 +21,29 @@ func computeHash(value any) uint32 { return uint32(xxhash.Sum64String(fmt.Sprint
 
 func hashAddresses(port *core.Port) uint32 { return computeHash([]any{port.Addresses, port.Subnets}) }
 
-// HasOtherPort reports whether the guest's interface is known to have got another MAC or other addresses than those of port.
-func (d *Device) HasOtherPort(port *core.Port) bool {
+// HasOtherPort reports whether the agent has given the guest's interface a MAC or an address that port would replace.
+func (d *Device) HasOtherPort(port *core.Port) (hasOther bool) {
 	isOther := func(appliedHash, hash uint32) bool {
 		return appliedHash != hash && appliedHash != 0 && appliedHash != unappliedHash
 	}
-	return isOther(d.MACHash, computeHash(port.MAC[:])) || isOther(d.AddressesHash, hashAddresses(port))
+	isOtherMAC, isOtherAddress := isOther(d.MACHash, computeHash(port.MAC[:])), isOther(d.AddressesHash, hashAddresses(port))
+	if isOtherMAC || !isOtherAddress {
+		return isOtherMAC
+	}
+	// An earlier release changes addresses without the record.
+	err := d.runOnGuestInterface(func(link netlink.Link) error {
+		addresses, err := listAddresses(link)
+		assignments := listAssignments(port)
+		hasOther = slices.ContainsFunc(addresses, func(address interfaceAddress) bool {
+			return address.isMarked && !slices.ContainsFunc(assignments, func(a assignment) bool { return address.matches(a.prefix) })
+		}) || lacksIPv4Address(addresses, assignments)
+		return err
+	})
+	return hasOther || err != nil
+}
+
+func lacksIPv4Address(addresses []interfaceAddress, assignments []assignment) bool {
+	return slices.ContainsFunc(assignments, func(a assignment) bool { return a.prefix.Addr().Is4() && findAddress(addresses, a.prefix) == nil })
 }
 
 // MACReplacer runs change, which replaces the MAC of a guest's interface.
@@ -107,8 +124,7 @@ func (d *Device) configureAddresses(port, former *core.Port, carrierUpCount uint
 // restoreAfterLinkDown does nothing if the guest has bridged link or deleted an IPv4 address, and so configures it itself.
 func (d *Device) restoreAfterLinkDown(link netlink.Link, port *core.Port) error {
 	addresses, err := listAddresses(link)
-	isDeleted := func(a assignment) bool { return a.prefix.Addr().Is4() && findAddress(addresses, a.prefix) == nil }
-	if err != nil || link.Attrs().MasterIndex != 0 || slices.ContainsFunc(listAssignments(port), isDeleted) {
+	if err != nil || link.Attrs().MasterIndex != 0 || lacksIPv4Address(addresses, listAssignments(port)) {
 		return err
 	}
 	return d.applyPort(link, nil, port, true)

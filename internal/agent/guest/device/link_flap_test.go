@@ -56,3 +56,13 @@ func TestStandbyRouteYieldsToADefaultRouteOfAnotherTable(t *testing.T) {
 		require.Contains(t, n.runCommand("ip route get 198.51.100.1"), "dev uplink")
 	}
 }
+
+func TestOutdatedRecordAloneIsNoOtherPort(t *testing.T) {
+	n := newTestNamespace(t)
+	i := n.createInterface(buildPort("10.0.0.10/24"))
+	n.configureAfter(i, "true")
+	saved := buildPort("10.0.0.11/24")
+	require.True(t, i.device.HasOtherPort(saved))
+	n.runCommand("ip -4 address flush dev %[1]s; ip address add 10.0.0.11/24 brd + dev %[1]s", i.device.Interface)
+	require.False(t, i.device.HasOtherPort(saved))
+}
