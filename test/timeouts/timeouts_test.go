@@ -57,7 +57,7 @@ var relations = []struct{ shorter, longer, reason string }{
 		"a failed path is detected before a guest's first TCP retransmission"},
 	{"network/renewal.CheckInterval", "network/renewal.minHostDelay",
 		"frontends change their authority before hosts reconnect to them"},
-	{"network/auth.CertificateLifetime", "controller/server.revocationRetention",
+	{"network/auth.CertificateLifetime", "network/auth.revocationRetention",
 		"a revocation outlasts the certificates that it covers"},
 }
 
