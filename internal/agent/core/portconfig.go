@@ -35,6 +35,12 @@ type Port struct {
 // Equal returns true if p and other describe the same binding with the same settings.
 func (p *Port) Equal(other *Port) bool { return p.Message.EqualVT(other.Message) }
 
+func (p *Port) copyExportedFields() Port {
+	exported := *p
+	exported.digest = sessioncodec.PortDigest{}
+	return exported
+}
+
 // DecodePort validates message and retains it.
 func DecodePort(message *sessionv1.Port) (*Port, error) {
 	// A port with one address is one allocation, which a packet reads without further cache misses.

@@ -79,7 +79,7 @@ func (m *Machine) Status() Status {
 	}
 	for _, entry := range m.ports.Entries() {
 		p := entry.Value
-		portStatus := PortStatus{Port: *p.Port, Attached: p.isAttached, Counters: new(Counters)}
+		portStatus := PortStatus{Port: p.copyExportedFields(), Attached: p.isAttached, Counters: new(Counters)}
 		portStatus.Counters.Add(&p.counters)
 		if p.connections != nil {
 			portStatus.ConnectionCount = p.connections.Len()
