@@ -24,7 +24,8 @@ Reading the code for twins gave four:
 - A kept controller took part in the election, but missed the write. If the restore replaces a quorum, any entry of a higher term now makes it refuse.
 - The prepared member has a known name at another address, so the old one answers for it. It now counts as unknown.
 - The restored cluster can serve before it reaches a holder that is a non-voter, or is added later. That discarded its logs. It now does so only if it has joined the epoch before.
-- The operator abandons a restore under a known name, or does not stop the others, and starts its directory later. The others now refuse if both terms and clocks show a later write. Terms alone would
+- The operator abandons a restore under a known name, or does not stop the others, and starts its directory later. The others now refuse if the clocks show a later write, and they have a later term or have served since their start. (A model testing the fix found the second condition missing.)
+  Terms alone would
   refuse the documented procedure whenever the leader changed during the stop, so here a fast clock still hides the writes of that interval:
   `TestKnownIssueAbandonedRestoreOfAFastClockDiscardsLaterWrites`.
 

@@ -24,8 +24,8 @@ func (h logHistory) describeLaterWrites(previous, next *shardv1.Cluster) string 
 	hasLaterCommand, hasLaterEntry := h.compareTerms(witness.MergeProgress(discarded, next.ReplacedLogEnds))
 	isLaterByClock := h.lastCommandTimeUs > restoreEpoch
 	switch {
-	case isAwaited && (!isLaterByClock || !hasLaterCommand):
-		// They serve without the prepared directory only if the operator abandons it, so terms and clocks must both show that.
+	case isAwaited && (!isLaterByClock || !hasLaterCommand && !h.hasRecentCommand):
+		// They serve without the prepared directory only if the operator abandons it or does not stop them, so a clock is not enough.
 	case h.hasRecentCommand || isLaterByClock:
 		return "it has saved writes since the restore was prepared on " + name
 	case hasLaterCommand:

@@ -163,3 +163,22 @@ func TestKnownIssueAbandonedRestoreOfAFastClockDiscardsLaterWrites(t *testing.T)
 		require.NotEmpty(t, kept.getProcess().stateMachines[tenantShard].getValues())
 	})
 }
+
+func TestLeaderThatWasNeverStoppedKeepsItsWritesAfterARestore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{})
+	c.waitUntilPlacementsRecorded(c.nodes[0])
+	leader := c.waitForCommonLeader(c.nodes...)
+	prepared := c.getOtherNodes(leader)[0]
+	backup := c.takeBackup(leader)
+	c.stop(prepared)
+	prepared.wipeDisk()
+	_, err := Restore(prepared.newRestoreConfig(), backup)
+	require.NoError(t, err)
+	c.write(leader, 1)
+	c.start(prepared)
+	c.waitForReason(leader, "it has saved writes")
+	c.stop(c.nodes...)
+	c.waitForEpoch(c.recover(leader, leader), leader)
+	c.verify(leader)
+}
