@@ -5,6 +5,8 @@ package raftnode
 // preparation without a clock. See journal/restore-under-a-new-name.md.
 
 import (
+	"slices"
+
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
 	"fathom.example/fathom/internal/replication/witness"
@@ -24,6 +26,9 @@ func (h logHistory) describeLaterWrites(previous, next *shardv1.Cluster) string 
 	hasLaterCommand, hasLaterEntry := h.compareTerms(witness.MergeProgress(discarded, next.ReplacedLogEnds))
 	isLaterByClock := h.lastCommandTimeUs > restoreEpoch
 	switch {
+	case h.hasRecentCommand && !isLaterByClock && hasPartialMembers(previous):
+		// If the replicas of those refuse, their recovery needs this member's shards too.
+		return "it kept running, and other shards may have saved writes since the restore was prepared on " + name
 	case isAwaited && (!isLaterByClock || !hasLaterCommand && !h.hasRecentCommand):
 		// They serve without the prepared directory only if the operator abandons it or does not stop them, so a clock is not enough.
 	case h.hasRecentCommand || isLaterByClock:
@@ -34,6 +39,13 @@ func (h logHistory) describeLaterWrites(previous, next *shardv1.Cluster) string 
 		return "the controllers that are replaced may have saved writes after the restore was prepared on " + name
 	}
 	return ""
+}
+
+// hasPartialMembers reports whether some member lacks a replica of a shard.
+func hasPartialMembers(cluster *shardv1.Cluster) bool {
+	return slices.ContainsFunc(cluster.Membership.Placements, func(placement *shardv1.Placement) bool {
+		return len(placement.ReplicaIds) < len(cluster.Membership.Members)
+	})
 }
 
 // compareTerms reports whether a log has a command, and any entry, of a later term than known.

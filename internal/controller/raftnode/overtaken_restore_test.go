@@ -2,6 +2,7 @@ package raftnode
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -181,4 +182,22 @@ func TestLeaderThatWasNeverStoppedKeepsItsWritesAfterARestore(t *testing.T) {
 	c.stop(c.nodes...)
 	c.waitForEpoch(c.recover(leader, leader), leader)
 	c.verify(leader)
+}
+
+func TestRunningMemberWithoutTheWrittenShardKeepsItsLogs(t *testing.T) {
+	t.Parallel()
+	c := startPlacedCluster(t, clusterOptions{memberCount: 4})
+	c.waitUntilPlacementsRecorded(c.nodes[0])
+	idle := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool {
+		return n.getProcess().ShardStatus(tenantShard).Placement == NotPlaced
+	})]
+	prepared := c.getOtherNodes(idle)[0]
+	c.waitUntil(func() error { return c.ledger.propose(t.Context(), idle.getProcess(), systemShard) })
+	backup := c.takeBackup(prepared)
+	c.stop(prepared)
+	prepared.wipeDisk()
+	_, err := Restore(prepared.newRestoreConfig(), backup)
+	require.NoError(t, err)
+	c.start(prepared)
+	c.waitForReason(idle, "other shards may have saved writes")
 }

@@ -49,6 +49,7 @@ func isMajorityOfReplicas(names []string, status raftnode.Status, shardIndex int
 // compareStates publishes the state hash of each replica until ctx ends. It returns an
 // error if a majority of a shard's replicas differ from this one, which must then not serve.
 func (s *Shards) compareStates(ctx context.Context, reportInterval time.Duration) error {
+	s.reportStart(ctx)
 	for {
 		if err := notify.Sleep(ctx, reportInterval); err != nil {
 			return err
@@ -65,6 +66,19 @@ func (s *Shards) compareStates(ctx context.Context, reportInterval time.Duration
 			}
 			s.proposeStateReport(shardIndex)
 		}
+	}
+}
+
+// reportStart puts a command into shard 0 as soon as it serves. Members that lack a written shard have no other evidence
+// that the cluster has served since a restore was prepared.
+func (s *Shards) reportStart(ctx context.Context) {
+	for s.checkQuorumContact(model.SystemShard) != nil {
+		if notify.Sleep(ctx, quorumCheckInterval) != nil {
+			return
+		}
+	}
+	if len(s.node.Members()) > raftnode.DefaultReplicaCount {
+		s.proposeStateReport(model.SystemShard)
 	}
 }
 

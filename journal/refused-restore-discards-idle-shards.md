@@ -1,0 +1,13 @@
+# A refused restore still discarded the idle shards
+
+**Found by** a model testing [the fix for an abandoned restore](restore-under-a-new-name.md), on ten controllers. Only the replicas of the written shard refused. The other five moved their logs aside,
+so the advised recovery needed the backup for their shards.
+
+**Cause.** Each member decides from its own logs. Shard 0, which all have, got a command only every 10 s.
+
+**Fix.** With more than five controllers, one that has served since its start refuses whatever its logs hold, and each start puts a state report into shard 0, which remains after a restart.
+Undoing an adoption would cover more, but would have to move logs and audit records back.
+
+**Test.** `TestRunningMemberWithoutTheWrittenShardKeepsItsLogs`. The report at the start has no test of its own; it was checked on processes.
+
+**Cost.** In such a cluster, a controller that was not stopped for a restore needs an operator, also if nothing was written.
