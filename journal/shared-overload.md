@@ -67,10 +67,10 @@ it must leave at once.
 
 ## A third attempt
 
-`test/knownissues/starved-frontends-move-hosts`, which is expected to fail, gives two frontends 1% of a core each. Their 200 hosts moved 108, 117 and 54 times.
+`test/knownissues/starved-frontends-move-hosts`, which is expected to fail, gives two frontends 1% of a core each. Their 200 hosts moved 108, 117 and 54 times, and in later runs 72, 0, 25 and 0 times.
 
 A slow standby suggests a shared overload. So one build gave a silent frontend eight times as long as the standby had taken to answer, at most 2 s. It had 0, 0 and
 37 moves, the last in an invalid run with 15 failed boots. No host left for a standby that looked fresh; redirects and the last resort after 2.25 s remained.
 
-It was not kept. It misses the goal, and a standby is also slow when a failed zone's hosts all arrive, so it would multiply the delay of a real failover, which a
+It was not kept. Its gain is within that variation, it misses the goal, and a standby is also slow when a failed zone's hosts all arrive, so it would multiply the delay of a real failover, which a
 promise covers. That cost was not measured.
