@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -42,4 +43,26 @@ func TestKnownIssueCreateBeforeDestroyFailsAfterThePortsAreDeleted(t *testing.T)
 	require.Contains(t, w.runCommand("! tofu apply -auto-approve -replace fathom_tenant.main"), "already exists")
 	_, err := w.tryCommand("bin/fathom port get acme-vm-0 -t acme")
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// See journal/terraform-plan-validation.md.
+func TestKnownIssueUpdateLeavesASubnetAfterItsPortsAreDeleted(t *testing.T) {
+	for expectedMessage, dependent := range map[string]string{
+		"ports still use": strings.Replace(dualStackPort, `"10.0.0.10"`, "cidrhost(fathom_subnet.net[0].prefix, 9%d)", 1),
+		"contains route": `
+		resource "fathom_route" "peer" {
+			tenant   = "acme"
+			name     = "peer"
+			prefix   = "10.%d.0.0/25"
+			next_hop = fathom_port.vm[0].id
+		}`,
+	} {
+		t.Run(expectedMessage, func(t *testing.T) {
+			w := newDualStackWorkspace(t)
+			w.applyConfiguration(fmt.Sprintf(twoSubnets+dependent, "a", "b", 1, 2))
+			w.requireFailure(`provider "fathom" { wait_timeout = "1s" }`+fmt.Sprintf(twoSubnets+dependent, "c", "d", 2, 3), expectedMessage)
+			_, err := w.tryCommand("bin/fathom port get vm-0 -t acme")
+			knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+		})
+	}
 }

@@ -50,6 +50,7 @@ func (r *managedResource) ModifyPlan(
 	}
 	if len(plan.prior) > 0 {
 		r.planIdentity(ctx, plan)
+		result.savePrivate(ctx, replacedKey, r.getIdentity(plan.prior))
 	}
 	if result.isAbsent(ctx) {
 		planRecreation(ctx, plan)
@@ -62,7 +63,6 @@ func (r *managedResource) ModifyPlan(
 		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.validateAttributes(plan.planned))
 	}
 	if len(plan.prior) > 0 {
-		result.savePrivate(ctx, replacedKey, r.getIdentity(plan.prior))
 		r.recordUpdate(plan)
 	} else if !response.Diagnostics.HasError() {
 		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.planCreation(ctx, plan, result))

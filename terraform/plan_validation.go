@@ -1,12 +1,11 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
-	"sync"
 
 	"connectrpc.com/connect"
 
@@ -15,22 +14,21 @@ import (
 	"fathom.example/fathom/internal/model/input"
 )
 
-// planValidation is the result of the one validatePlan of an apply.
+// planValidation is the result of validatePlan. It is empty if the plan's record is missing.
 type planValidation struct {
-	once sync.Once
-	// isTenantValid lacks the tenants that the token cannot list, and all if the plan's record is missing.
-	isTenantValid map[string]bool
-	err           error
+	// requestedAddresses has the addresses that the plan gives to ports, by tenant. It lacks the tenants that the token
+	// cannot list.
+	requestedAddresses map[string]map[netip.Addr]bool
 }
 
 // validatePlan returns an error if the plan with entries fails in every order of its changes, some of which may already
 // be applied. tenantName is a tenant to which the token may write.
-func (v *planValidation) validatePlan(ctx context.Context, fathom *client.Client, entries []recordEntry, tenantName string) error {
-	entries, v.isTenantValid = selectFinalEntries(entries), map[string]bool{}
+func validatePlan(ctx context.Context, fathom *client.Client, entries []recordEntry, tenantName string) (*planValidation, error) {
+	entries = selectFinalEntries(entries)
 	if err := validateHosts(ctx, fathom, entries, tenantName); err != nil {
-		return err
+		return nil, err
 	}
-	createdNames := inferTenants(entries)
+	validation := &planValidation{requestedAddresses: map[string]map[netip.Addr]bool{}}
 	entriesByTenant := map[string][]recordEntry{}
 	hasUnknownSubnet := false
 	for _, entry := range entries {
@@ -45,24 +43,24 @@ func (v *planValidation) validatePlan(ctx context.Context, fathom *client.Client
 		if connect.CodeOf(err) == connect.CodePermissionDenied {
 			continue
 		}
-		plan := tenantPlan{name: name, current: current, entries: entriesByTenant[name]}
-		// A port may be moving to another new tenant than the inferred one.
-		plan.hasUnknownSubnet = hasUnknownSubnet || len(createdNames) > 1 && slices.Contains(createdNames, name)
-		if err == nil && plan.validateResult(actionKeep) != nil {
-			err = plan.validateResult(actionDelete)
-		}
 		if err != nil {
-			return fmt.Errorf("tenant %q: %w", name, err)
+			return nil, err
 		}
-		v.isTenantValid[name] = true
+		plan := tenantPlan{name: name, current: current, entries: entriesByTenant[name], hasUnknownSubnet: hasUnknownSubnet}
+		if err := plan.validateResult(actionDelete); err != nil && plan.validateResult(actionKeep) != nil {
+			return nil, fmt.Errorf("tenant %q: %w", name, err)
+		}
+		validation.requestedAddresses[name] = plan.collectRequestedAddresses()
 	}
-	return nil
+	return validation, nil
 }
 
-// selectFinalEntries omits superseded entries, and those that change nothing.
+// selectFinalEntries omits superseded entries, and those that change nothing. A resource is not tainted if the plan
+// has no creation that could replace it.
 func selectFinalEntries(entries []recordEntry) (final []recordEntry) {
-	indexes := map[[3]string]int{}
+	indexes, mayHaveTaint := map[[3]string]int{}, map[string]bool{}
 	for _, entry := range entries {
+		mayHaveTaint[entry.Kind] = mayHaveTaint[entry.Kind] || entry.Action == ""
 		key := [3]string{entry.Kind, entry.Prior.Tenant, entry.Prior.Name}
 		if index, found := indexes[key]; !found || entry.Action == "" {
 			indexes[key], final = len(final), append(final, entry)
@@ -70,29 +68,9 @@ func selectFinalEntries(entries []recordEntry) (final []recordEntry) {
 			final[index] = entry
 		}
 	}
-	return slices.DeleteFunc(final, func(entry recordEntry) bool { return entry.Action == actionKeep && entry.Creation == nil })
-}
-
-// inferTenants takes an unknown tenant for the successor of the replaced resource's tenant, or else for the only tenant
-// that the plan creates. It returns the names of all created tenants.
-func inferTenants(entries []recordEntry) (createdNames []string) {
-	successors := map[string]string{}
-	for _, entry := range entries {
-		if entry.Kind == tenantKind.name && entry.Creation != nil && entry.Action != actionKeep {
-			successors[cmp.Or(entry.Prior.Name, entry.Planned.Name)] = entry.Planned.Name
-			createdNames = append(createdNames, entry.Planned.Name)
-		}
-	}
-	var onlyName string
-	if createdNames = slices.Compact(createdNames); len(createdNames) == 1 {
-		onlyName = createdNames[0]
-	}
-	for index, entry := range entries {
-		if entry.Kind != tenantKind.name && entry.Creation != nil {
-			entries[index].Planned.Tenant = cmp.Or(entry.Planned.Tenant, successors[entry.Prior.Tenant], onlyName)
-		}
-	}
-	return createdNames
+	return slices.DeleteFunc(final, func(entry recordEntry) bool {
+		return entry.Action == actionKeep && entry.Creation == nil || entry.Action == actionLoad && !mayHaveTaint[entry.Kind]
+	})
 }
 
 // validateHosts returns the refusal of a new port's host. The cluster checks a write's hosts before its operations.

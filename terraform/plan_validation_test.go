@@ -65,9 +65,8 @@ func TestPortLeavesAReplacedSubnetInPlace(t *testing.T) {
 	t.Log("the update depends on the subnet, so it needs create_before_destroy")
 	const address = "cidrhost(fathom_subnet.net[0].prefix, 99)"
 	w.applyConfiguration(configure("b", 2, address))
-	w.requireRefusal(`provider "fathom" { wait_timeout = "1s" }`+configure("c", 3, address), `still has port "db"`)
-	w.applyConfiguration(strings.NewReplacer("count   = 2", "count = 2\nlifecycle { create_before_destroy = true }", "vm-", "new-").
-		Replace(configure("c", 3, address)))
+	w.requireRefusal(strings.Replace(configure("b", 3, address), "vm-", "new-", 1), `has port "db"`)
+	w.applyConfiguration(strings.Replace(configure("c", 3, address), "count  = 2", "count = 2\nlifecycle { create_before_destroy = true }", 1))
 }
 
 func TestReplacedPortsTakeEachOthersNames(t *testing.T) {
@@ -101,19 +100,6 @@ func TestPortMovesBetweenTwoReplacedTenants(t *testing.T) {
 		`"acme"`, "fathom_subnet.net[0].tenant").Replace(fmt.Sprintf(twoSubnets, "a", "b", 1))
 	w.applyConfiguration(fmt.Sprintf(tenants, "old") + network)
 	w.applyConfiguration(fmt.Sprintf(tenants, "new") + strings.ReplaceAll(network, "net[0]", "net[1]"))
-}
-
-func TestRouteThatLeavesANewPrefixTooLateDeletesNothing(t *testing.T) {
-	w := newDualStackWorkspace(t)
-	const route = `
-	resource "fathom_route" "peer" {
-		tenant   = "acme"
-		name     = "peer"
-		prefix   = "10.%d.0.0/25"
-		next_hop = fathom_port.vm[0].id
-	}`
-	w.applyConfiguration(fmt.Sprintf(twoSubnets+route, "a", "b", 1, 2))
-	w.requireRefusal(`provider "fathom" { wait_timeout = "1s" }`+fmt.Sprintf(twoSubnets+route, "c", "d", 2, 3), `still contains route "peer"`)
 }
 
 func TestConflictIsRefusedWithARestrictedToken(t *testing.T) {

@@ -58,7 +58,7 @@ func (p *providedValues) buildDryRun(entry recordEntry) replacementDryRun {
 	creation, tenant := entry.Creation[0].CloneVT(), entry.Planned.Tenant
 	creation.ExpectedNextHopId = 0
 	dryRun := replacementDryRun{Creation: operationList{creation}}
-	if !p.names[tenantKind.name+"/"+tenant] {
+	if !entry.hasNewTenant && !p.names[tenantKind.name+"/"+tenant] {
 		dryRun.Tenant = tenant
 	}
 	// The refusal for a quota also has the field name.
@@ -68,7 +68,7 @@ func (p *providedValues) buildDryRun(entry recordEntry) replacementDryRun {
 	if route := creation.GetCreateRoute(); route != nil && p.hasName(portKind, route.NextHop) {
 		route.NextHop = input.DropNextHop
 	}
-	if port := creation.GetCreatePort(); len(port.GetSubnets())+len(port.GetAddresses()) > 0 {
+	if port := creation.GetCreatePort(); port != nil && len(port.Subnets)+len(port.Addresses)+len(p.prefixes) > 0 {
 		port.Subnets = slices.DeleteFunc(port.Subnets, func(name string) bool { return p.hasName(subnetKind, name) })
 		port.Addresses = slices.DeleteFunc(port.Addresses, func(text string) bool { return p.hasAddress(tenant, text) })
 		if len(port.Subnets)+len(port.Addresses) == 0 {

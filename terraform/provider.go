@@ -30,10 +30,10 @@ type fathomProvider struct {
 	// tenantWaits maps a tenant's name to a function that returns the result of its one waitForTenant.
 	tenantWaits sync.Map
 	record      planRecord
-	validation  planValidation
-	// isReplacing is set once the apply has begun a replacement with its deletion.
-	isReplacing atomic.Bool
-	// allocationMutex is held from selectFreeAddresses until its addresses are saved.
+	validation  sharedValidation
+	// passedValidation is set once the apply has begun a replacement with its deletion.
+	passedValidation atomic.Pointer[planValidation]
+	// allocationMutex is held from the selection of free addresses until they are saved.
 	allocationMutex sync.Mutex
 }
 

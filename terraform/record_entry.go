@@ -4,9 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
-	"strings"
-
-	"github.com/hashicorp/terraform-plugin-go/tfprotov6"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model/input"
@@ -49,6 +46,8 @@ type recordEntry struct {
 	// Creation would create the planned resource. It is nil if an update changes none of constrainedAttributes.
 	Creation         operationList `json:"creation,omitzero"`
 	HasUnknownValues bool          `json:"has_unknown_values,omitzero"`
+	// hasNewTenant is set if the attribute tenant is the id of a planned tenant.
+	hasNewTenant bool
 }
 
 // constrainedAttributes are those on which the validity of other resources depends.
@@ -118,6 +117,9 @@ func (r *managedResource) recordCreation(ctx context.Context, plan *resourcePlan
 			entry.Planned.ID = getMessageID(namesake)
 		}
 	}
+	if name, found := ctx.Value(newTenantKey{}).(string); found {
+		entry.Planned.Tenant, entry.hasNewTenant = name, true
+	}
 	r.provider.record.addEntry(entry)
 	return entry
 }
@@ -131,26 +133,4 @@ func (r *managedResource) newPlannedEntry(plan *resourcePlan) recordEntry {
 			return plan.configured[name] != nil && !plan.configured.isKnown(name)
 		}),
 	}
-}
-
-// recordingServer records each resource that Terraform loads from the state.
-type recordingServer struct {
-	tfprotov6.ProviderServer
-	record *planRecord
-}
-
-// UpgradeResourceState is the only call that has the state of a tainted resource in a plan without a refresh.
-func (s recordingServer) UpgradeResourceState(
-	ctx context.Context, request *tfprotov6.UpgradeResourceStateRequest,
-) (*tfprotov6.UpgradeResourceStateResponse, error) {
-	var state struct{ Tenant, Name, ID string }
-	if request.RawState != nil && json.Unmarshal(request.RawState.JSON, &state) == nil {
-		_, kindName, _ := strings.Cut(request.TypeName, "_")
-		if kindName == tenantKind.name {
-			state.Tenant = state.Name
-		}
-		prior := resourceIdentity{parseReference(state.Tenant).name, input.Trim(state.Name), parseReference(state.ID).id}
-		s.record.addEntry(recordEntry{Kind: kindName, Action: actionLoad, Prior: prior})
-	}
-	return s.ProviderServer.UpgradeResourceState(ctx, request)
 }

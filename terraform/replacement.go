@@ -109,6 +109,9 @@ func (r *managedResource) planCreation(ctx context.Context, plan *resourcePlan, 
 	var replaced resourceIdentity
 	result.loadPrivate(ctx, replacedKey, &replaced)
 	entry := r.recordCreation(ctx, plan, replaced)
+	if result.isAbsent(ctx) {
+		replaced = resourceIdentity{}
+	}
 	if replaced.Name == "" && entry.Planned.ID != 0 {
 		replaced = entry.Planned // The creation fails unless the plan deletes this resource, which may be tainted.
 	}
@@ -156,40 +159,55 @@ func (r *managedResource) planDryRun(ctx context.Context, check *replacementChec
 	return err
 }
 
+// sharedValidation is a planValidation that all deletions of an apply share.
+type sharedValidation struct {
+	once   sync.Once
+	result *planValidation
+	err    error
+}
+
+// getValidation validates the plan of check once.
+func (p *fathomProvider) getValidation(
+	ctx context.Context, check replacementCheck, tenant string, result outcome,
+) (*planValidation, error) {
+	shared := &p.validation
+	shared.once.Do(func() {
+		entries, _, err := p.record.readEntries(check.RecordName, 0)
+		if err != nil {
+			shared.result = &planValidation{}
+			result.diagnostics.AddWarning("Replacements are validated only one at a time", fmt.Sprintf(
+				"to validate the whole plan before its first deletion, copy %s with a saved plan: %s", getRecordPath(""), err))
+			return
+		}
+		shared.result, shared.err = validatePlan(ctx, p.client, entries, tenant)
+	})
+	return shared.result, shared.err
+}
+
 // checkReplacement returns an error if the deletion of replaced is part of a replacement that would fail.
 func (r *managedResource) checkReplacement(ctx context.Context, replaced resourceIdentity, result outcome) error {
 	var check replacementCheck
 	if result.loadPrivate(ctx, replacementKey, &check); check.RecordName == "" {
 		return nil
 	}
-	validation := &r.provider.validation
-	validation.once.Do(func() {
-		entries, _, err := r.provider.record.readEntries(check.RecordName, 0)
-		if err == nil {
-			validation.err = retryWhile(ctx, func(err error) bool { return errors.Is(err, errPendingUpdate) }, r.provider.waitTimeout,
-				func() error { return validation.validatePlan(ctx, r.provider.client, entries, replaced.Tenant) })
-		} else {
-			result.diagnostics.AddWarning("Replacements are validated only one at a time", fmt.Sprintf(
-				"to validate the whole plan before its first deletion, copy %s with a saved plan: %s", getRecordPath(""), err))
-		}
-	})
-	if validation.err != nil {
-		return validation.err
+	validation, err := r.provider.getValidation(ctx, check, replaced.Tenant, result)
+	if err != nil {
+		return err
 	}
 	sendDryRun := func() error {
 		_, err := r.sendDryRun(ctx, check.DryRun, replaced)
 		return err
 	}
-	err := sendDryRun()
+	err = sendDryRun()
 	switch {
 	case !isConflict(err), check.HasPassed && connect.CodeOf(err) == connect.CodeAlreadyExists:
-	case validation.isTenantValid[check.DryRun.Tenant], r.kind == subnetKind: // The ports of a subnet are already deleted.
+	case validation.requestedAddresses[check.DryRun.Tenant] != nil, r.kind == subnetKind: // The ports of a subnet are already deleted.
 		err = nil
 	default:
 		err = retryWhile(ctx, isConflict, r.provider.waitTimeout, sendDryRun)
 	}
 	if err == nil {
-		r.provider.isReplacing.Store(true)
+		r.provider.passedValidation.Store(validation)
 	}
 	return err
 }

@@ -207,12 +207,12 @@ type change struct {
 func (r *managedResource) applyChange(ctx context.Context, applied change, result outcome) {
 	values := maps.Clone(applied.planned)
 	var conflictTimeout time.Duration
-	if r.provider.isReplacing.Load() {
+	if r.provider.passedValidation.Load() != nil {
 		conflictTimeout = r.provider.waitTimeout
 	}
 	var write *fathomv1.WriteResponse
 	err := retryWhile(ctx, isConflict, conflictTimeout, func() (err error) {
-		write, err = r.provider.sendWrite(ctx, r.newWriteRequest(values, applied.operations...).CloneVT())
+		write, err = r.provider.sendWriteAvoidingAddresses(ctx, r.newWriteRequest(values, applied.operations...).CloneVT())
 		return err
 	})
 	if applied.prior == nil && errors.Is(err, client.ErrOutcomeUnknown) {

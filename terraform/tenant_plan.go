@@ -34,7 +34,7 @@ func (p tenantPlan) validateResult(loadedAction recordAction) error {
 			changes[fmt.Sprint(entry.Kind, "/", entry.Prior.Name, "/", entry.Prior.ID)] = entry
 		}
 	}
-	// outdated has the current state of the updated resources.
+	// outdated has the current state of each element of updated.
 	var unchanged, outdated, updated, emptied []tenantResource
 	for _, resource := range p.current {
 		entry, found := changes[fmt.Sprint(resource.kindName, "/", resource.name, "/", resource.id)]
@@ -48,7 +48,7 @@ func (p tenantPlan) validateResult(loadedAction recordAction) error {
 			emptied = append(emptied, resource)
 		default:
 			outdated, updated = append(outdated, resource), append(updated, planned)
-			if prefix := planned.getSubnetPrefix(); prefix.IsValid() && !keepsAddresses(resource.getSubnetPrefix(), prefix) {
+			if isRenumbered(resource, planned) {
 				emptied = append(emptied, resource)
 			}
 		}
@@ -59,36 +59,40 @@ func (p tenantPlan) validateResult(loadedAction recordAction) error {
 			return err
 		}
 	}
-	planned := p.appendCreations(remaining)
-	if err := p.validateResources(planned); err != nil {
-		return err
-	}
-	return checkPendingUpdates(outdated, emptied, planned)
+	return cmp.Or(checkRenumberedPorts(outdated, updated), p.validateResources(p.appendCreations(remaining)))
 }
 
-// checkPendingUpdates refuses an outdated port in an emptied subnet, and an outdated route in a planned subnet.
-func checkPendingUpdates(outdated, emptied, planned []tenantResource) error {
-	for _, resource := range emptied {
-		if name := resource.findContainedPort(outdated); name != "" {
-			return fmt.Errorf("subnet %q: still has port %q: %w", resource.name, name, errPendingUpdate)
+func isRenumbered(current, planned tenantResource) bool {
+	prefix := planned.getSubnetPrefix()
+	return prefix.IsValid() && !keepsAddresses(current.getSubnetPrefix(), prefix)
+}
+
+// checkRenumberedPorts refuses a port that would follow its subnet's new prefix by an update. Each needs the other first.
+func checkRenumberedPorts(outdated, updated []tenantResource) error {
+	for subnetIndex, subnet := range outdated {
+		if !isRenumbered(subnet, updated[subnetIndex]) {
+			continue
 		}
-	}
-	for _, resource := range planned {
-		if subnetPrefix := resource.getSubnetPrefix(); subnetPrefix.IsValid() {
-			for _, route := range outdated {
-				prefix, _ := netip.ParsePrefix(route.getOperation().GetCreateRoute().GetPrefix())
-				if subnetPrefix.Contains(prefix.Addr()) && prefix.Bits() >= subnetPrefix.Bits() {
-					return fmt.Errorf("subnet %q: still contains route %q: %w", resource.name, route.name, errPendingUpdate)
-				}
+		for portIndex, port := range outdated {
+			if port.hasAddressIn(subnet.getSubnetPrefix()) && updated[portIndex].hasAddressIn(updated[subnetIndex].getSubnetPrefix()) {
+				return fmt.Errorf("subnet %q: has port %q, so it can only grow; replace that port with -replace", subnet.name, port.name)
 			}
 		}
 	}
 	return nil
 }
 
-// errPendingUpdate is the only error of validateResult that the apply's own progress can resolve. An update that depends
-// on a subnet, directly or through a port, runs only after that subnet's change.
-var errPendingUpdate = errors.New("its update has not preceded the replacements; first apply it with -target, or replace it with -replace")
+func (p tenantPlan) collectRequestedAddresses() map[netip.Addr]bool {
+	isRequested := map[netip.Addr]bool{}
+	for _, entry := range p.entries {
+		if entry.Planned.Tenant == p.name && entry.Kind == portKind.name {
+			for _, address := range parseAddresses(entry.Creation[0].GetCreatePort().GetAddresses()) {
+				isRequested[address] = true
+			}
+		}
+	}
+	return isRequested
+}
 
 func (e recordEntry) buildResource(id uint64) tenantResource {
 	if e.HasUnknownValues {
@@ -123,22 +127,19 @@ func requireEmptyResource(resource tenantResource, remaining, unchanged []tenant
 	if resource.kindName == tenantKind.name && len(remaining) > 0 {
 		return fmt.Errorf(format, "has resources", remaining[0].kindName, remaining[0].name)
 	}
-	if name := resource.findContainedPort(unchanged); name != "" {
-		return fmt.Errorf(format, fmt.Sprintf("subnet %q: has ports", resource.name), portKind.name, name)
+	if prefix := resource.getSubnetPrefix(); prefix.IsValid() {
+		for _, port := range unchanged {
+			if port.hasAddressIn(prefix) {
+				return fmt.Errorf(format, fmt.Sprintf("subnet %q: has ports", resource.name), portKind.name, port.name)
+			}
+		}
 	}
 	return nil
 }
 
-// findContainedPort returns the name of a port among resources that has an address in r, or "".
-func (r tenantResource) findContainedPort(resources []tenantResource) string {
-	if prefix := r.getSubnetPrefix(); prefix.IsValid() {
-		for _, other := range resources {
-			if slices.ContainsFunc(parseAddresses(other.getOperation().GetCreatePort().GetAddresses()), prefix.Contains) {
-				return other.name
-			}
-		}
-	}
-	return ""
+// hasAddressIn is false unless the resource is a port.
+func (r tenantResource) hasAddressIn(prefix netip.Prefix) bool {
+	return slices.ContainsFunc(parseAddresses(r.getOperation().GetCreatePort().GetAddresses()), prefix.Contains)
 }
 
 // appendCreations omits the creations that the apply has already made, and those that it has recorded again.

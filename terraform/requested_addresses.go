@@ -1,0 +1,65 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model"
+)
+
+// sendWriteAvoidingAddresses is sendWrite, but a new port allocates no address that a validated plan requests for
+// another one. Terraform creates independent ports in any order.
+func (p *fathomProvider) sendWriteAvoidingAddresses(ctx context.Context, request *fathomv1.WriteRequest) (*fathomv1.WriteResponse, error) {
+	port, validation := request.Operations[0].GetCreatePort(), p.passedValidation.Load()
+	if port != nil && (len(port.Addresses) == 0 || len(port.Subnets) > 0) && validation != nil &&
+		len(validation.requestedAddresses[request.Tenant]) > 0 {
+		p.allocationMutex.Lock()
+		defer p.allocationMutex.Unlock()
+		if addresses := p.selectOtherAddresses(ctx, request, validation.requestedAddresses[request.Tenant]); addresses != nil {
+			port.Addresses, port.Subnets = addresses, nil
+		}
+	}
+	return p.sendWrite(ctx, request)
+}
+
+// selectOtherAddresses returns the addresses that creation would get if those in isRequested were in use. It returns
+// nil if that makes no difference, or a dry run fails.
+func (p *fathomProvider) selectOtherAddresses(
+	ctx context.Context, creation *fathomv1.WriteRequest, isRequested map[netip.Addr]bool,
+) []string {
+	ownAddresses := parseAddresses(creation.Operations[0].GetCreatePort().Addresses)
+	var avoided []string
+	for restartCount := 0; restartCount <= len(isRequested); {
+		request := &fathomv1.WriteRequest{Tenant: creation.Tenant, DryRun: true}
+		for addresses := range slices.Chunk(avoided, model.MaxAddressesPerPort) {
+			placeholder := &fathomv1.CreatePort{Name: fmt.Sprint("terraform-placeholder-", len(request.Operations)), Addresses: addresses}
+			request.Operations = append(request.Operations, &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: placeholder}})
+		}
+		request.Operations = append(request.Operations, creation.Operations[0])
+		response, err := p.client.Write(ctx, request)
+		if connect.CodeOf(err) == connect.CodeAlreadyExists && avoided != nil {
+			avoided, restartCount = nil, restartCount+1 // The port that requests one of them now exists.
+			continue
+		}
+		if err != nil || len(response.Results) == 0 {
+			return nil
+		}
+		addresses, avoidedCount := response.Results[len(response.Results)-1].GetPort().GetAddresses(), len(avoided)
+		for _, address := range parseAddresses(addresses) {
+			if isRequested[address] && !slices.Contains(ownAddresses, address) {
+				avoided = append(avoided, address.String())
+			}
+		}
+		if avoided == nil {
+			return nil
+		} else if len(avoided) == avoidedCount {
+			return addresses
+		}
+	}
+	return nil
+}
