@@ -66,3 +66,14 @@ func TestKnownIssueUpdateLeavesASubnetAfterItsPortsAreDeleted(t *testing.T) {
 		})
 	}
 }
+
+// See journal/terraform-plan-validation.md.
+func TestKnownIssueUpdateReleasesAnAddressAfterTheReplacementNeedsIt(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	other := strings.NewReplacer("db", "web", "0.0.10", "0.0.%d", "}", "depends_on = [fathom_port.db]\n}").Replace(dualStackPort)
+	w.applyConfiguration(dualStackPort + fmt.Sprintf(other, 20))
+	w.requireFailure(`provider "fathom" { wait_timeout = "1s" }`+fmt.Sprintf(other, 21)+
+		strings.NewReplacer(`= "db"`, `= "sql"`, "0.0.10", "0.0.20").Replace(dualStackPort), "is in use")
+	_, err := w.tryCommand("bin/fathom port get db -t acme")
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}

@@ -74,3 +74,26 @@ func TestAbsentPortIsReplacedWhileItsDeletionIsPending(t *testing.T) {
 	w.runCommand("bin/fathom port create web -t acme --host host-2 --wait && bin/fathom dev kill --dir cluster simhost-1")
 	w.runCommand("bin/fathom port delete db -t acme && tofu apply -auto-approve && bin/fathom port get sql -t acme")
 }
+
+func TestPortIsReplacedInAnUnknownExistingTenant(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	w.applyConfiguration(dualStackPort)
+	w.applyConfiguration(`resource "terraform_data" "source" { input = "acme" }` +
+		strings.Replace(dualStackPort, `"acme"`, "terraform_data.source.output", 1))
+}
+
+func TestTwoAliasesCannotGiveOneNameToTwoPorts(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	const ports = `provider "fathom" { alias = "second" }
+	resource "fathom_port" "first" {
+		tenant = "acme"
+		name   = %q
+	}
+	resource "fathom_port" "second" {
+		provider = fathom.second
+		tenant   = "acme"
+		name     = %q
+	}`
+	w.applyConfiguration(fmt.Sprintf(ports, "a", "b"))
+	w.requireRefusal(fmt.Sprintf(ports, "c", "c"), "already exists")
+}

@@ -35,22 +35,30 @@ func (s recordingServer) PlanResourceChange(
 	ctx context.Context, request *tfprotov6.PlanResourceChangeRequest,
 ) (*tfprotov6.PlanResourceChangeResponse, error) {
 	_, tenant, _ := cutAttribute(request.Config, "tenant")
-	if name, isID := strings.CutSuffix(decodeUnknownPrefix(tenant), "/"); isID {
+	name, hasNewTenant := strings.CutSuffix(decodeUnknownPrefix(tenant), "/")
+	if hasNewTenant {
 		ctx = context.WithValue(ctx, newTenantKey{}, name)
 	}
 	response, err := s.ProviderServer.PlanResourceChange(ctx, request)
-	if err != nil || !strings.HasSuffix(request.TypeName, "_"+tenantKind.name) {
-		return response, err
+	if err != nil {
+		return nil, err
 	}
-	var name string
+	if hasNewTenant {
+		refineTenantID(response.PlannedState, "tenant", name)
+	}
 	_, encodedName, _ := cutAttribute(response.PlannedState, "name")
-	before, id, after := cutAttribute(response.PlannedState, idAttribute)
-	if len(id) > 0 && msgpcode.IsExt(id[0]) && msgpack.Unmarshal(encodedName, &name) == nil {
-		if name, err := input.NormalizeName("name", name); err == nil {
-			response.PlannedState.MsgPack = slices.Concat(before, encodeUnknownPrefix(name+"/"), after)
-		}
+	if strings.HasSuffix(request.TypeName, "_"+tenantKind.name) && msgpack.Unmarshal(encodedName, &name) == nil {
+		refineTenantID(response.PlannedState, idAttribute, name)
 	}
 	return response, nil
+}
+
+// refineTenantID does nothing if the attribute is known, or tenantName is invalid.
+func refineTenantID(object *tfprotov6.DynamicValue, attributeName, tenantName string) {
+	before, id, after := cutAttribute(object, attributeName)
+	if name, err := input.NormalizeName("name", tenantName); err == nil && len(id) > 0 && msgpcode.IsExt(id[0]) {
+		object.MsgPack = slices.Concat(before, encodeUnknownPrefix(name+"/"), after)
+	}
 }
 
 // cutAttribute splits the encoding of object around the value of one attribute. All results are nil if it has none.

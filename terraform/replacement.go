@@ -145,13 +145,14 @@ func (r *managedResource) planCreation(ctx context.Context, plan *resourcePlan, 
 // planDryRun sets the dry run of check, and sends it unless replaced is zero.
 func (r *managedResource) planDryRun(ctx context.Context, check *replacementCheck, entry recordEntry, replaced resourceIdentity) error {
 	r.provider.record.readProvidedValues(func(provided *providedValues) { check.DryRun = provided.buildDryRun(entry) })
-	const reason = "the tenant is new or unknown, and the plan has no such subnet"
+	const reason = "the tenant is new, and the plan has no such subnet"
+	isTenantNew := check.DryRun.Tenant != entry.Planned.Tenant
 	switch port := check.DryRun.Creation[0].GetCreatePort(); {
 	case replaced.Name == "":
 		return nil
-	case check.DryRun.Tenant == "" && len(port.GetSubnets()) > 0:
+	case isTenantNew && len(port.GetSubnets()) > 0:
 		return input.NewError(input.NotFound, "subnets", port.Subnets[0], reason)
-	case check.DryRun.Tenant == "" && len(port.GetAddresses()) > 0:
+	case isTenantNew && len(port.GetAddresses()) > 0:
 		return input.NewError(input.FailedPrecondition, "addresses", port.Addresses[0], reason)
 	}
 	hasPassed, err := r.sendDryRun(ctx, check.DryRun, replaced)

@@ -164,7 +164,7 @@ func (p tenantPlan) appendCreations(resources []tenantResource) []tenantResource
 		if entry.Planned.Name == "" && entry.Kind != subnetKind.name {
 			continue
 		}
-		if !isCreated && processIDs[key] == entry.ProcessID {
+		if !isCreated && (entry.Action == actionDelete || processIDs[key] == entry.ProcessID) {
 			resources = append(resources, entry.buildResource(0))
 		}
 	}
