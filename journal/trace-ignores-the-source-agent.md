@@ -6,6 +6,8 @@
 
 **Fix.** It first checks for an echo to the port's router and for DHCP, which get the path `local`, and then for multicast and broadcast, which get the reason `unsupported`.
 
+A model testing the fixes then found that a fenced host gave `unknown`, although gateways drop its packets. That is now `drop`, with `source_host_fenced` or `destination_host_fenced`.
+
 **Test.** `TestTraceShowsWhatTheAgentOfTheSourceAnswersOrDrops`.
 
 **Cost.** `path` has a third value.

@@ -29,4 +29,9 @@ func TestTraceShowsWhatTheAgentOfTheSourceAnswersOrDrops(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(runCommand(t, "trace -o json -t acme --from web --to "+destination, "").stdout), &trace))
 		assert.Contains(t, []string{trace.Path, trace.Reason}, expected, destination)
 	}
+
+	requireSuccess(t, "port create db -t acme --host host-2", "{}")
+	requireSuccess(t, "host fence host-2", "{}")
+	assert.Contains(t, runCommand(t, "trace -t acme --from web --to db", "").stdout, "destination_host_fenced")
+	assert.Contains(t, runCommand(t, "trace -t acme --from db --to web", "").stdout, "source_host_fenced")
 }

@@ -52,6 +52,8 @@ func (s *diagnosticService) Trace(ctx context.Context, request *fathomv1.TraceRe
 	destination := s.describeTraceHost(ctx, packet.tenantID, packet.destinationHostID, packet.destinationPortID,
 		response.GetDestination())
 	isLocal := response.Path == localPath
+	s.limitVerdictToFence(response, "source", packet.sourceHostID)
+	s.limitVerdictToFence(response, "destination", packet.destinationHostID)
 	if !isLocal && response.GetReason() == "" && slices.ContainsFunc(source.response.GetHost().GetFlows(), packet.matchesFlow) {
 		response.Path = "direct"
 	}
@@ -198,6 +200,13 @@ func (p *tracedPacket) evaluate(state *catalog.Shard, tenant *model.Tenant) *fat
 		response.Reason = "ingress_denied"
 	}
 	return response
+}
+
+// limitVerdictToFence drops a permitted packet if the host at that end is fenced, as gateways do.
+func (s *diagnosticService) limitVerdictToFence(response *fathomv1.TraceResponse, end string, hostID uint64) {
+	if response.Verdict != "drop" && s.shards.findHostByID(hostID).Fenced {
+		response.Verdict, response.Reason = "drop", end+"_host_fenced"
+	}
 }
 
 // limitVerdictToHost keeps the verdict "deliver" only if the host at that end is healthy, and has a VM on the port.
