@@ -1,10 +1,32 @@
 package core
 
 import (
+	"net/netip"
 	"slices"
+	"time"
 
 	"fathom.example/fathom/internal/network/geneve"
 )
+
+// fenceQueryInterval separates the queries of a host without direct rules, whose packets only an outdated gateway forwards.
+const fenceQueryInterval = 5 * time.Second
+
+// queryFenceIfDue is called for a packet from a gateway.
+func (ps *pathSelector) queryFenceIfDue(now Time, output Output) {
+	if now >= ps.gateways.currentUntil && now-ps.fenceQueriedAt >= fenceQueryInterval {
+		ps.queryFence(now, output)
+	}
+}
+
+// selectDecidingGateway is selectGateway, unless a gateway has reported the host's fence.
+func (ps *pathSelector) selectDecidingGateway(flowHash uint32) *gateway {
+	if ps.isReportedFenced {
+		if reporter := ps.gateways.findGateway(ps.fenceReporter); reporter != nil {
+			return reporter
+		}
+	}
+	return ps.gateways.selectGateway(flowHash)
+}
 
 // queryFence asks the active gateways whether the host is fenced, if no current frontend would say so. It is called once
 // per flow report interval while the host has direct rules.
@@ -13,6 +35,7 @@ func (ps *pathSelector) queryFence(now Time, output Output) {
 	if now < s.currentUntil || ps.isReportedFenced || ps.config.HostID == 0 || ps.keyRing == nil {
 		return
 	}
+	ps.fenceQueriedAt = now
 	for _, index := range s.active {
 		target := &s.pool[index]
 		query := geneve.Header{Control: geneve.ControlFenceQuery, Version: ps.config.HostID}
@@ -21,7 +44,7 @@ func (ps *pathSelector) queryFence(now Time, output Output) {
 		var body []byte
 		if s.mayHaveRetiredKeys() {
 			answer := query
-			answer.Control, answer.Flags = geneve.ControlFenceAnswer, geneve.FlagReturned
+			answer.Control, answer.Flags, answer.ReplyPort = geneve.ControlFenceAnswer, geneve.FlagReturned, target.address.Port()
 			body = make([]byte, geneve.HeaderLength)
 			ps.fenceCodec.Seal(ps.keyRing, &answer, body)
 		}
@@ -36,9 +59,9 @@ func (s *gatewaySelector) mayHaveRetiredKeys() bool {
 
 // receiveFenceAnswer leaves every packet to the gateways until a current frontend is heard. It removes no port, because
 // any holder of the packet key can send the answer, and anyone who has read a query can send its body.
-func (ps *pathSelector) receiveFenceAnswer(now Time, header *geneve.Header) {
+func (ps *pathSelector) receiveFenceAnswer(now Time, source netip.AddrPort, header *geneve.Header) {
 	isTrusted := header.Flags&geneve.FlagReturned == 0 || ps.gateways.mayHaveRetiredKeys()
 	if isTrusted && now >= ps.gateways.currentUntil && header.Version == ps.config.HostID {
-		ps.isReportedFenced = true
+		ps.isReportedFenced, ps.fenceReporter = true, source
 	}
 }

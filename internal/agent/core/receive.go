@@ -119,7 +119,7 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 	}
 	switch header.Control {
 	case geneve.ControlFenceAnswer:
-		r.selector.receiveFenceAnswer(now, &header)
+		r.selector.receiveFenceAnswer(now, source, &header)
 	case geneve.ControlGatewayReply:
 		r.checker.recordGatewayReply()
 		r.selector.receiveGatewayReply(now, source, &header, output)
@@ -178,7 +178,8 @@ func (r *receiver) receiveFromGateway(now Time, header *geneve.Header, payload [
 		return false
 	}
 	wasReturned := r.returns.redeem(now, header)
-	if header.Version < r.tenants.Find(p.TenantID).version.applied && !wasReturned {
+	r.selector.queryFenceIfDue(now, output)
+	if (header.Version < r.tenants.Find(p.TenantID).version.applied || r.isReportedFenced) && !wasReturned {
 		r.returnPacket(now, header, payload, output)
 		return true
 	}

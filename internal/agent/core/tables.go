@@ -21,6 +21,9 @@ type hostTables struct {
 	settings   *sessionv1.Settings
 	// isReportedFenced is true from a gateway's ControlFenceAnswer until a current frontend is heard.
 	isReportedFenced bool
+	// fenceReporter is that gateway. It then decides all of the host's packets, because another may lack the fence.
+	fenceReporter  netip.AddrPort
+	fenceQueriedAt Time
 	// fenceCodec seals the answer that a ControlFenceQuery carries.
 	fenceCodec geneve.Codec
 
