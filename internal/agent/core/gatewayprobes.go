@@ -21,7 +21,7 @@ func (ps *pathSelector) sendToGateway(now Time, header *geneve.Header, run [][]b
 	if len(s.active) == 0 {
 		return false
 	}
-	selected := s.selectGateway(flowHash)
+	selected := ps.selectDecidingGateway(flowHash)
 	isFirstKept := s.keepUnconfirmed(now, selected, header, run, flowHash)
 	l := &selected.liveness
 	// A relayed message means that a direct path is silent, which is evidence of failed subpaths.

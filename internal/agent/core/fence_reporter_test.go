@@ -1,0 +1,45 @@
+package core_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/agent/agenttest"
+	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
+)
+
+func TestFencedHostUsesOnlyTheGatewayThatKnowsItsFence(t *testing.T) {
+	host := newHost(t, serverHostAddress)
+	host.Machine = core.NewMachine(core.Config{HostID: 1 << 8})
+	host.startSession(agenttest.BuildSlice(startVersion, gateways, client, server))
+	host.SetAttached(host.now, server.ID, true, host)
+	host.advance(time.Minute)
+	host.send(client, request)
+	decided := host.takeDatagram().header
+	decided.Flags, decided.Destination = geneve.FlagDecided, geneve.Binding{PortID: server.ID, Generation: uint64(server.Generation)}
+	host.receive(decided, request)
+	require.Len(t, host.takeDeliveries(), 1)
+	queries := host.takeDatagrams()
+	require.Len(t, queries, 2, "a host without direct rules asks too")
+
+	answer := queries[1].header
+	answer.Control = geneve.ControlFenceAnswer
+	host.ReceiveDatagram(host.now, packet.Datagram{Data: agenttest.Seal(1, answer, nil), Source: queries[1].destination}, host)
+	host.receive(decided, request)
+	require.Empty(t, host.takeDeliveries())
+	for sourcePort := range uint16(16) {
+		host.send(client, client.BuildUDP(1000+sourcePort, server, 53, 0))
+	}
+	packetCounts := map[netip.AddrPort]int{}
+	for _, sent := range host.takeDatagrams() {
+		if sent.header.Control == geneve.ControlNone {
+			packetCounts[sent.destination]++
+		}
+	}
+	require.Equal(t, map[netip.AddrPort]int{queries[1].destination: 1 + 16}, packetCounts)
+}
