@@ -67,7 +67,8 @@ func (r *revocationImport) buildPayload(
 	}
 	initial := machine.NewOfflineSystem()
 	replaced := raftnode.ReadReplacedHistory(nil, addNestedDataDirectories(r.directories))
-	if err := loadInitial(comparedHistory{initial, replaced}); err != nil {
+	// The epoch starts from the whole log, so only the second load, which adds its terms to replaced, may omit entries.
+	if err := cmp.Or(loadInitial(initial), loadInitial(comparedHistory{machine.NewOfflineSystem(), replaced})); err != nil {
 		return nil, err
 	}
 	if len(r.directories) == 0 {

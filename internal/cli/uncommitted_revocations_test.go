@@ -75,3 +75,17 @@ func TestKnownIssueRestoreFromADeposedLeaderAloneImportsItsDiscardedRevocation(t
 	require.Zero(t, result.exitCode)
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Regexp(t, `"revoked_token_count": *0`, result.stdout) })
 }
+
+func TestRecoveryReadsTheSurvivorsLogBeyondItsCommitIndex(t *testing.T) {
+	cluster := startCluster(t)
+	t.Chdir(cluster.Directory)
+	requireSuccess(t, "token create first --operator", `{}`)
+	restartController(t, cluster, func() { require.NoError(t, os.CopyFS("survivor", os.DirFS(restoredDirectory))) })
+	requireSuccess(t, "token revoke first", `{}`)
+	require.NoError(t, cluster.Stop(restoredController))
+	editSystemLog(t, "survivor", func(uint64, *shardv1.Cluster) storage.Update {
+		return storage.Update{HardState: &raftpb.HardState{Commit: new(uint64(1))}}
+	})
+	requireSuccess(t, "cluster recover --data-dir survivor --survivors controller-1 --revocations-from "+restoredDirectory,
+		`{"revoked_token_count": 1}`)
+}
