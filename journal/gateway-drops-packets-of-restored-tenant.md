@@ -1,10 +1,12 @@
-# A restored tenant's first packets can be lost
+# A restored tenant's first packets could be lost
 
 **Found by** the [checker's model of restores](checks-that-missed-bugs.md), in one of six runs of `TestRestoreUndoesMovesAndDeletions`. A restore brought back a deleted tenant. Its flow lost four packets
 in the 20 ms after its host had reported the new epoch.
 
-**Probable cause.** A gateway that is still in the previous epoch knows the tenant as deleted, and drops its packets instead of holding them.
-`TestKnownIssueGatewayOfThePreviousEpochDropsPacketsOfARestoredTenant` shows that decision, and is expected to fail. The drop counters of the run were not read.
+**Cause,** from the code; the run's drop counters were not read. A gateway that was still in the previous epoch knew the tenant as deleted at every version, and dropped its packets instead of holding them.
 
-**Open; no fix was built.** A packet states a version but no epoch, and a gateway does not keep a deleted tenant's last version, so it could only guess from the version's size.
-Until that is fixed, the end-to-end test does not declare its restore, and only the verdict on isolation counts after it.
+**Fix.** A packet states no epoch, but a restore raises each version to the new one. A gateway holds a deleted tenant's packet whose version could be that of an epoch one second after its own, or later.
+
+**Test.** `TestGatewayOfThePreviousEpochHoldsPacketsOfARestoredTenant`.
+
+**Cost.** If a tenant has a million changes after a restore and is then deleted, its last packets are held for 2 s and count as `hold_timeout`.

@@ -127,8 +127,7 @@ func TestRestoreUndoesMovesAndDeletions(t *testing.T) {
 	l := startCluster(t, devcluster.Size{}).startTraffic()
 	deleted := l.createTenant("deleted", l.tenants[1].placement)
 	deletedConnection := deleted.openConnection(80)
-	// The checker does not judge this restore; see journal/gateway-drops-packets-of-restored-tenant.md.
-	l.runCommand(0, "cluster", "backup", backupFileName)
+	l.takeBackup()
 	deleted.enforce(newTenantDeletion())
 	for _, n := range l.tenants {
 		n.enforce(newPortMove("server", n.spareHost), newPortDeletion("client"))

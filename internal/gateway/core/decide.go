@@ -55,7 +55,7 @@ func (r *request) set(header *geneve.Header, info *packet.Info, payload []byte) 
 // decide returns the verdict of state, all at one tenant version.
 func decide(state *model.State, r *request) verdict {
 	tenant := state.GetTenant(r.tenantID)
-	if tenant == nil && state.IsTenantDeleted(r.tenantID) {
+	if tenant == nil && state.IsTenantDeleted(r.tenantID) && r.version <= getDeletedTenantVersion(state) {
 		return verdict{dropReason: packet.DropTenantDeleted}
 	}
 	if tenant == nil || tenant.Version() < r.version {

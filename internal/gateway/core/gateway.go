@@ -8,7 +8,6 @@
 package core
 
 import (
-	"math"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -92,8 +91,12 @@ func (g *Gateway) NotifyStateChange() bool { return g.hold.requestScan() }
 // GetHeldCount returns the number of packets that wait for a newer version.
 func (g *Gateway) GetHeldCount() int { return g.hold.getPacketCount() }
 
-// deletedTenantVersion is the version of a deleted tenant: no packet needs a later one.
-const deletedTenantVersion = math.MaxUint64
+// getDeletedTenantVersion returns the version that a deleted tenant counts as. A packet with a later one may be from a restore
+// that brings the tenant back: that raises its version to the new epoch, a Unix time in microseconds.
+func getDeletedTenantVersion(state *model.State) uint64 {
+	const minEpoch, minEpochDistance = 1 << 40, 1_000_000
+	return max(state.Positions.Epoch, minEpoch) + minEpochDistance
+}
 
 // getTenantVersion returns 0 for a tenant that state does not have yet.
 func getTenantVersion(state *model.State, tenantID uint64) uint64 {
@@ -101,7 +104,7 @@ func getTenantVersion(state *model.State, tenantID uint64) uint64 {
 		return tenant.Version()
 	}
 	if state.IsTenantDeleted(tenantID) {
-		return deletedTenantVersion
+		return getDeletedTenantVersion(state)
 	}
 	return 0
 }

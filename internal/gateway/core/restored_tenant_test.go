@@ -6,16 +6,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/test/knownissues"
+	"fathom.example/fathom/internal/network/packet"
 )
 
-// See journal/gateway-drops-packets-of-restored-tenant.md.
-func TestKnownIssueGatewayOfThePreviousEpochDropsPacketsOfARestoredTenant(t *testing.T) {
-	const laterEpoch = 1_800_000_000_000_000
-	state := model.NewState(2, model.Options{})
-	state.Shards[1].AdvanceCounter(func(uint64) uint64 { return 10 })
-	tenantID := model.MakeID(5, 1)
-	require.True(t, state.IsTenantDeleted(tenantID))
-	decided := decide(state, &request{tenantID: tenantID, version: laterEpoch})
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, decided.isStateTooOld) })
+func TestGatewayOfThePreviousEpochHoldsPacketsOfARestoredTenant(t *testing.T) {
+	const laterEpoch uint64 = 1_800_000_000_000_000
+	for _, epoch := range []uint64{0, laterEpoch - 2_000_000} {
+		state := model.NewState(2, model.Options{})
+		state.Positions.Epoch = epoch
+		state.Shards[1].AdvanceCounter(func(uint64) uint64 { return 10 })
+		tenantID := model.MakeID(5, 1)
+		require.Equal(t, packet.DropTenantDeleted, decide(state, &request{tenantID: tenantID, version: epoch + 1000}).dropReason)
+		require.True(t, decide(state, &request{tenantID: tenantID, version: laterEpoch}).isStateTooOld)
+		require.Less(t, getTenantVersion(state, tenantID), laterEpoch, "a higher version would release the held packet")
+	}
 }
