@@ -66,8 +66,8 @@ var mutations = []mutation{
 	{"destination_ignores_tenant", "agent/core/tables.go", "p.TenantID != header.TenantID", makeFalse, "isolation"},
 	{"destination_ignores_generation", "agent/core/tables.go", "p.getBinding() != header.Destination", makeFalse, "enforcement"},
 	{
-		"destination_ignores_version", "agent/core/receive.go", "if header.Version <",
-		"if !MUTATED && header.Version <", "enforcement",
+		"destination_ignores_version", "agent/core/receive.go", "if (header.Version <",
+		"if (!MUTATED && header.Version <", "enforcement",
 	},
 	{"destination_ignores_returned_flag", "agent/core/receive.go", "!wasReturned", makeTrue, "delivery"},
 	{"destination_ignores_direct_source", "agent/core/rules.go", "r.peer == source", makeTrue, "enforcement"},
