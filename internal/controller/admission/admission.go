@@ -281,7 +281,13 @@ func (c *Controller) getAccount(request Request, now time.Time) *account {
 	}
 	quota := rate.Limit(request.WritesPerSecond)
 	if request.Class == Write && (found.writes == nil || found.writes.Limit() != quota) {
+		previous := found.writes
 		found.writes = rate.NewLimiter(quota, burstSeconds*request.WritesPerSecond)
+		if previous != nil {
+			// The used part of the burst stays used, but a debt ends with the quota under which it arose.
+			usedCount := previous.Burst() - max(0, int(previous.TokensAt(now)))
+			found.writes.AllowN(now, min(usedCount, usedCount*found.writes.Burst()/max(1, previous.Burst())))
+		}
 	}
 	found.decay(now)
 	return found
