@@ -22,7 +22,7 @@ An interface that had no default route, in a namespace that now has none, gets o
 It refuted a bit for "this interface's subnet route was first", and showed that two interfaces replaced each other's route to a grown subnet. `TestDefaultRouteReturnsToTheInterfaceThatTheGuestChose` covers the notifications.
 
 A model testing that fix found four more cases, now in `link_flap_test.go`: a backup route with the same metric kept the interface's own from returning, the router was not recorded, nor was the order of
-an earlier release's addresses, and the route that stands in outranked a default route in another table. Further default routes of an interface do not return, like all other routes of the guest.
+an earlier release's addresses, and the route that stands in outranked a default route in another table. A next hop that the guest had removed then returned, as another tester found (`TestRemovedRouterDoesNotReturn`). IPv6 next hops and further default routes of an interface do not return, like all other routes of the guest.
 
 **Rejected.** A poll would start a thread per namespace and second. A netlink socket inside a namespace would keep it alive.
 

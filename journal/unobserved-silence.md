@@ -22,6 +22,10 @@ A guest that only answers, and whose requests or replies the underlay loses for 
 **The first version** waited for the guest's first IP packet. A model testing it showed that a guest that only answers then never counted as silent after a restart or move
 (`TestIdleOpenerIsReplacedAfterARestartOrMove`).
 
+**Open.** If the new opener's first request comes within 1 s of a restart or move, the idle opener's reply counts as its own packet. Replies are then dropped until it has paused for 1 s
+(`TestKnownIssueIdleOpenerIsNotReplacedRightAfterARestart`). a2b6ac0 delivers them, and for the same reason resumes revoked flows: the host has not seen that second, and both cases have the same packets.
+The drop was preferred.
+
 **Tests.** `TestOnlyObservedSilenceReplacesARevokedOpener`, `TestObservationExcludesUnreadAndDroppedFrames`.
 
 **Cost.** One clock reading per batch from a guest, and one system call per packet that would change an opener; neither was measured. No opener changes while the guest's queue stays

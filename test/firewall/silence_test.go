@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/test/knownissues"
 )
 
 // In each case the client keeps sending for 2 s, and no entry of its current host shows that.
@@ -76,4 +79,18 @@ func TestIdleOpenerIsReplacedAfterARestartOrMove(t *testing.T) {
 			n.requireDelivery(server.buildData(), client.buildData())
 		})
 	}
+}
+
+// The host cannot tell this reply from a request of an opener that never paused. See journal/unobserved-silence.md.
+func TestKnownIssueIdleOpenerIsNotReplacedRightAfterARestart(t *testing.T) {
+	runInEachFamily(t, func(t *testing.T, n *network) {
+		client, server := n.pairAllowedUDPSockets()
+		n.requireDelivery(client.buildData(), server.buildData())
+		n.setRules(rule{target: n.client})
+		n.advanceTime(4 * time.Second)
+		n.client.host.start()
+		n.requireDelivery(server.buildData())
+		receivers := n.sendPackets(n.client, client.buildData().packets...)
+		knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, receivers) })
+	})
 }

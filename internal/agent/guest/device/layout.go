@@ -55,14 +55,13 @@ func encodeIPv6Order(addresses []interfaceAddress) (order string) {
 // readLayout returns the layout that link has now.
 func (l Layout) readLayout(link netlink.Link) (Layout, error) {
 	addresses, err := listAddresses(link)
-	l.IPv6Order = encodeIPv6Order(addresses)
+	l = Layout{UnroutedFamilies: l.UnroutedFamilies, IPv6Order: encodeIPv6Order(addresses)}
 	for index, family := range families {
 		routes, listErr := listRoutes(family, &netlink.Route{}, netlink.RT_FILTER_DST)
 		routes = slices.DeleteFunc(routes, func(route netlink.Route) bool {
 			return route.Priority == fallbackMetric || route.Priority == standbyMetric && route.LinkIndex == link.Attrs().Index
 		})
 		err = errors.Join(err, listErr)
-		l.DefaultRouteRanks[index] = 0
 		if own := findRouteOfLink(routes, link); own != nil {
 			if family == netlink.FAMILY_V4 {
 				equals := slices.DeleteFunc(slices.Clone(routes), func(route netlink.Route) bool { return route.Priority != own.Priority })

@@ -66,3 +66,12 @@ func TestOutdatedRecordAloneIsNoOtherPort(t *testing.T) {
 	n.runCommand("ip -4 address flush dev %[1]s; ip address add 10.0.0.11/24 brd + dev %[1]s", i.device.Interface)
 	require.False(t, i.device.HasOtherPort(saved))
 }
+
+func TestRemovedRouterDoesNotReturn(t *testing.T) {
+	n := newTestNamespace(t)
+	i := n.createInterface(buildPort("10.0.0.10/24"))
+	for _, command := range []string{"true", "ip route replace default via 10.0.0.200", "ip route delete default", flapCommand} {
+		n.configureAfter(i, command)
+	}
+	require.Contains(t, n.runCommand("ip route get 198.51.100.1"), "via 10.0.0.1 ")
+}
