@@ -70,7 +70,9 @@ func TestOutdatedRecordAloneIsNoOtherPort(t *testing.T) {
 func TestRemovedRouterDoesNotReturn(t *testing.T) {
 	n := newTestNamespace(t)
 	i := n.createInterface(buildPort("10.0.0.10/24"))
-	for _, command := range []string{"true", "ip route replace default via 10.0.0.200", "ip route delete default", flapCommand} {
+	for _, command := range []string{
+		"true", "ip route replace default via 10.0.0.200", "ip route replace default dev uplink", "ip route delete default; " + flapCommand,
+	} {
 		n.configureAfter(i, command)
 	}
 	require.Contains(t, n.runCommand("ip route get 198.51.100.1"), "via 10.0.0.1 ")
