@@ -44,6 +44,8 @@ type logHistory struct {
 	lastCommandTimeUs uint64
 	// hasRecentCommand needs no clock: all members are stopped for a restore, and this one has served a command since its start.
 	hasRecentCommand bool
+	// hasLaterQuorum is set if the clocks show that the system shard had a quorum after the restore was prepared.
+	hasLaterQuorum bool
 	// ends is indexed by shard.
 	ends []logEnd
 }
@@ -101,6 +103,8 @@ func (n *Node) adoptCluster(directory *storage.Directory, manifest *shardv1.Mani
 	id := findMemberByName(next.Membership, n.name).GetId()
 	restoreEpoch := listEpochs(next)[0]
 	history.hasRecentCommand = n.hasServedCommand.Load() || manifest.OvertakenRestoreEpoch == restoreEpoch
+	history.hasLaterQuorum = uint64(n.replicas[systemShard].finalQuorumContactUs) > restoreEpoch ||
+		manifest.OvertakenRestoreEpoch == restoreEpoch
 	isContinued, refusalReason := history.isContinuedBy(previous, next, n.name)
 	if refusalReason != "" {
 		refusal := &epochRefusal{epoch: next.Membership.Epoch, memberName: n.name, reason: refusalReason}

@@ -25,6 +25,9 @@ type replica struct {
 	// needsRestore is set if the state machine's content must not be used.
 	needsRestore bool
 
+	// finalQuorumContactUs is the latest LastQuorumContact of a stopped engine, in Unix microseconds. Only Run uses it.
+	finalQuorumContactUs int64
+
 	pendingProposalCount atomic.Int64
 	pendingProposalBytes atomic.Int64
 

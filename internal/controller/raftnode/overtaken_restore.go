@@ -26,7 +26,7 @@ func (h logHistory) describeLaterWrites(previous, next *shardv1.Cluster) string 
 	hasLaterCommand, hasLaterEntry := h.compareTerms(witness.MergeProgress(discarded, next.ReplacedLogEnds))
 	isLaterByClock := h.lastCommandTimeUs > restoreEpoch
 	switch {
-	case h.hasRecentCommand && !isLaterByClock && hasPartialMembers(previous):
+	case h.hasRecentCommand && h.hasLaterQuorum && !isLaterByClock && hasPartialMembers(previous):
 		// If the replicas of those refuse, their recovery needs this member's shards too.
 		return "it kept running, and other shards may have saved writes since the restore was prepared on " + name
 	case isAwaited && (!isLaterByClock || !hasLaterCommand && !h.hasRecentCommand):

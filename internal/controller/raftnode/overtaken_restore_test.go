@@ -198,6 +198,26 @@ func TestRunningMemberWithoutTheWrittenShardKeepsItsLogs(t *testing.T) {
 	prepared.wipeDisk()
 	_, err := Restore(prepared.newRestoreConfig(), backup)
 	require.NoError(t, err)
+	preparationTime := time.Now()
+	require.Eventually(t, func() bool {
+		return idle.getProcess().ShardStatus(systemShard).LastQuorumContact.After(preparationTime)
+	},
+		testTimeout, testPollInterval)
 	c.start(prepared)
 	c.waitForReason(idle, "other shards may have saved writes")
+}
+
+func TestRunningMemberWithoutAQuorumAdoptsARestore(t *testing.T) {
+	t.Parallel()
+	c := startPlacedCluster(t, clusterOptions{memberCount: 4})
+	running, stopped := c.nodes[0], c.nodes[1:]
+	c.waitUntilPlacementsRecorded(running)
+	require.Eventually(t, func() bool { return len(running.getProcess().Members()[1].Metadata) > 0 }, testTimeout, testPollInterval)
+	c.waitUntil(func() error { return c.ledger.propose(t.Context(), running.getProcess(), systemShard) })
+	backup := c.takeBackup(running)
+	c.crash(stopped...)
+	epoch := c.restore(stopped[0], backup)
+	c.start(stopped...)
+	require.Eventually(t, func() bool { return running.getProcess().ShardStatus(systemShard).Applied.Epoch == epoch },
+		testTimeout, testPollInterval)
 }

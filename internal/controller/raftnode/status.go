@@ -185,7 +185,9 @@ func (n *Node) IsMember() bool { return findMemberByName(n.cluster.Load().Member
 func (n *Node) publishStopped(reason string) {
 	n.view.Store(&clusterView{shards: make([]shardView, len(n.replicas))})
 	for _, replica := range n.replicas {
-		replica.setStatus(ReplicaStatus{WaitReason: reason, Applied: replica.getStatus().Applied})
+		status := replica.getStatus()
+		replica.finalQuorumContactUs = max(replica.finalQuorumContactUs, status.LastQuorumContact.UnixMicro())
+		replica.setStatus(ReplicaStatus{WaitReason: reason, Applied: status.Applied})
 	}
 }
 
