@@ -29,8 +29,9 @@
 - It guessed a resource's new tenant from its former one, which was wrong for a split and too weak for two new tenants (`TestResourcesOfTwoNewTenantsAreToldApart`).
 - It waited for updates that take a port or route out of a subnet. The waiting deletions used up Terraform's parallelism, or the update depended on them. That wait is removed (`TestPendingUpdateDelaysNoUnrelatedReplacement`).
 - The others: `TestPortIsReplacedInAnUnknownExistingTenant`, `TestTwoAliasesCannotGiveOneNameToTwoPorts`, `TestAbsentPortIsReplacedWhileItsDeletionIsPending`, `TestPortMovesToATenantWithItsFirstSubnet`, `TestForgottenPortKeepsItsTenant`, and an allocation that took another port's requested address. After a replacement, dry runs now select another one (`TestReplacementAllocatesNoRequestedAddress`).
+- Another model found that those dry runs started again for each port, which took minutes for hundreds of ports, and that the validation let a port with `addresses` and `subnets` allocate too early (`TestPortsWithAddressesAndSubnetsAreReplaced`).
 
-**What a provider cannot know.** A tenant that is unknown without that refinement, as through another provider's output, is not validated. A tainted resource looks like one in a `removed` block beside a new one, so a plan passes if either reading is valid. The exception to the rule: a replaced port may have no other attribute that is unknown until apply. a2b6ac0 accepted that, and deleted the port first.
+**What a provider cannot know.** A tenant that is unknown without that refinement, as through another provider's output, is not validated. A tainted resource looks like one in a `removed` block beside a new one, so a plan passes if either reading is valid (`TestKnownIssueForgottenPortBesideANewOneCountsAsTainted`). The exception to the rule: a replaced port may have no other attribute that is unknown until apply. a2b6ac0 accepted that, and deleted the port first.
 
 **Open.** A saved plan without the file can fail after its deletions, as at a2b6ac0 (`TestKnownIssuePlanWithoutItsRecordEmptiesATenantThatItCannotDelete`). At its first deletion, a port that the plan deletes later looks like an unmanaged one. Refusing both was tried, and broke valid plans. So can a plan in which `create_before_destroy` makes a tenant or subnet collide with its predecessor (`TestKnownIssueCreateBeforeDestroyFailsAfterThePortsAreDeleted`). Up to the ports' deletion, the provider gets the same calls as without that setting. Nor does it see dependencies, so an update may leave a subnet too late (`TestKnownIssueUpdateLeavesASubnetAfterItsPortsAreDeleted`), or release an address too late (`TestKnownIssueUpdateReleasesAnAddressAfterTheReplacementNeedsIt`).
 

@@ -77,3 +77,14 @@ func TestKnownIssueUpdateReleasesAnAddressAfterTheReplacementNeedsIt(t *testing.
 	_, err := w.tryCommand("bin/fathom port get db -t acme")
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }
+
+// See journal/terraform-plan-validation.md.
+func TestKnownIssueForgottenPortBesideANewOneCountsAsTainted(t *testing.T) {
+	t.Parallel()
+	w := newWorkspace(t)
+	const port = "\nresource \"fathom_port\" %[1]q {\ntenant = fathom_subnet.net[0].tenant\nname = %[1]q\n}"
+	w.applyConfiguration(formatNetwork("acme", 3) + fmt.Sprintf(port, "db"))
+	w.requireFailure(formatNetwork("new", 3)+fmt.Sprintf(port, "web")+"\nremoved { from = fathom_port.db }", "ports still use")
+	_, err := w.tryCommand("bin/fathom port get acme-vm-0 -t acme")
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}

@@ -97,3 +97,18 @@ func TestTwoAliasesCannotGiveOneNameToTwoPorts(t *testing.T) {
 	w.applyConfiguration(fmt.Sprintf(ports, "a", "b"))
 	w.requireRefusal(fmt.Sprintf(ports, "c", "c"), "already exists")
 }
+
+func TestPortsWithAddressesAndSubnetsAreReplaced(t *testing.T) {
+	t.Parallel()
+	w := newWorkspace(t)
+	const ports = `
+	resource "fathom_port" "dual" {
+		count     = 2
+		tenant    = fathom_tenant.main.id
+		name      = "dual-${count.index}"
+		addresses = ["10.1.${count.index}.%d"]
+		subnets   = [fathom_subnet.net[1 - count.index].name]
+	}`
+	w.applyConfiguration(formatNetwork("acme", 4) + fmt.Sprintf(ports, 99))
+	w.applyConfiguration(formatNetwork("new", 4) + fmt.Sprintf(ports, 2))
+}

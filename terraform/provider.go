@@ -35,6 +35,8 @@ type fathomProvider struct {
 	passedValidation atomic.Pointer[planValidation]
 	// allocationMutex is held from the selection of free addresses until they are saved.
 	allocationMutex sync.Mutex
+	// avoidedAddresses has the requested addresses that selectOtherAddresses has found free, by tenant.
+	avoidedAddresses map[string][]string
 }
 
 func (p *fathomProvider) Metadata(_ context.Context, _ provider.MetadataRequest, response *provider.MetadataResponse) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -12,12 +13,16 @@ import (
 	"fathom.example/fathom/internal/model"
 )
 
+// allocatesAddresses is false for nil.
+func allocatesAddresses(port *fathomv1.CreatePort) bool {
+	return port != nil && (len(port.Addresses) == 0 || len(port.Subnets) > 0)
+}
+
 // sendWriteAvoidingAddresses is sendWrite, but a new port allocates no address that a validated plan requests for
 // another one. Terraform creates independent ports in any order.
 func (p *fathomProvider) sendWriteAvoidingAddresses(ctx context.Context, request *fathomv1.WriteRequest) (*fathomv1.WriteResponse, error) {
 	port, validation := request.Operations[0].GetCreatePort(), p.passedValidation.Load()
-	if port != nil && (len(port.Addresses) == 0 || len(port.Subnets) > 0) && validation != nil &&
-		len(validation.requestedAddresses[request.Tenant]) > 0 {
+	if allocatesAddresses(port) && validation != nil && len(validation.requestedAddresses[request.Tenant]) > 0 {
 		p.allocationMutex.Lock()
 		defer p.allocationMutex.Unlock()
 		if addresses := p.selectOtherAddresses(ctx, request, validation.requestedAddresses[request.Tenant]); addresses != nil {
@@ -28,13 +33,19 @@ func (p *fathomProvider) sendWriteAvoidingAddresses(ctx context.Context, request
 }
 
 // selectOtherAddresses returns the addresses that creation would get if those in isRequested were in use. It returns
-// nil if that makes no difference, or a dry run fails.
+// nil if that makes no difference, or a dry run fails. It requires allocationMutex.
 func (p *fathomProvider) selectOtherAddresses(
 	ctx context.Context, creation *fathomv1.WriteRequest, isRequested map[netip.Addr]bool,
 ) []string {
 	ownAddresses := parseAddresses(creation.Operations[0].GetCreatePort().Addresses)
-	var avoided []string
-	for restartCount := 0; restartCount <= len(isRequested); {
+	if p.avoidedAddresses == nil {
+		p.avoidedAddresses = map[string][]string{}
+	}
+	avoided := p.avoidedAddresses[creation.Tenant]
+	defer func() { p.avoidedAddresses[creation.Tenant] = avoided }()
+	avoided = slices.DeleteFunc(avoided, func(text string) bool { return slices.Contains(ownAddresses, netip.MustParseAddr(text)) })
+	// Each requested address is added and removed once.
+	for range 2*len(isRequested) + 1 {
 		request := &fathomv1.WriteRequest{Tenant: creation.Tenant, DryRun: true}
 		for addresses := range slices.Chunk(avoided, model.MaxAddressesPerPort) {
 			placeholder := &fathomv1.CreatePort{Name: fmt.Sprint("terraform-placeholder-", len(request.Operations)), Addresses: addresses}
@@ -42,9 +53,12 @@ func (p *fathomProvider) selectOtherAddresses(
 		}
 		request.Operations = append(request.Operations, creation.Operations[0])
 		response, err := p.client.Write(ctx, request)
-		if connect.CodeOf(err) == connect.CodeAlreadyExists && avoided != nil {
-			avoided, restartCount = nil, restartCount+1 // The port that requests one of them now exists.
-			continue
+		if connect.CodeOf(err) == connect.CodeAlreadyExists {
+			// The port that requests one of them may now exist.
+			if index := slices.IndexFunc(avoided, func(text string) bool { return strings.Contains(err.Error(), `"`+text+`"`) }); index >= 0 {
+				avoided = slices.Delete(avoided, index, index+1)
+				continue
+			}
 		}
 		if err != nil || len(response.Results) == 0 {
 			return nil
@@ -55,7 +69,7 @@ func (p *fathomProvider) selectOtherAddresses(
 				avoided = append(avoided, address.String())
 			}
 		}
-		if avoided == nil {
+		if len(avoided) == 0 {
 			return nil
 		} else if len(avoided) == avoidedCount {
 			return addresses

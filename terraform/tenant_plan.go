@@ -98,7 +98,7 @@ func (e recordEntry) buildResource(id uint64) tenantResource {
 	if e.HasUnknownValues {
 		e.Creation = nil
 	}
-	return tenantResource{e.Kind, e.Planned.Name, id, e.Creation}
+	return tenantResource{kindName: e.Kind, name: e.Planned.Name, id: id, creation: e.Creation}
 }
 
 // getOperation returns nil if the resource has unknown values.
@@ -174,20 +174,38 @@ func (p tenantPlan) appendCreations(resources []tenantResource) []tenantResource
 // getCreationRank orders resources after those that they need, and ports by their freedom to select addresses.
 func (r tenantResource) getCreationRank() int {
 	rank := slices.Index([]string{tenantKind.name, subnetKind.name, ruleKind.name, routeKind.name, portKind.name}, r.kindName)
-	if port := r.getOperation().GetCreatePort(); port != nil && len(port.Addresses) == 0 {
+	if port := r.getOperation().GetCreatePort(); allocatesAddresses(port) {
 		return rank + 2 - min(len(port.Subnets), 1)
 	}
 	return rank
 }
 
+// splitAllocations precedes each port that has addresses and subnets with one that only claims those addresses.
+func splitAllocations(resources []tenantResource) (split []tenantResource) {
+	for _, resource := range resources {
+		if port := resource.getOperation().GetCreatePort(); len(port.GetAddresses()) > 0 && len(port.GetSubnets()) > 0 {
+			claim := resource
+			claim.creation = operationList{resource.creation[0].CloneVT()}
+			claim.creation[0].GetCreatePort().Subnets = nil
+			split, resource.replacesClaim = append(split, claim), true
+		}
+		split = append(split, resource)
+	}
+	return split
+}
+
 // validateResources creates resources in an in-memory catalog.
 func (p tenantPlan) validateResources(resources []tenantResource) error {
+	resources = splitAllocations(resources)
 	slices.SortStableFunc(resources, func(a, b tenantResource) int { return a.getCreationRank() - b.getCreationRank() })
 	shard := catalog.NewShard(1)
 	var plannedQuota *fathomv1.Quota
 	for _, resource := range resources {
 		var result catalog.Result
 		var err error
+		if _, err := shard.GetPort(p.name, resource.name); resource.replacesClaim && err != nil {
+			continue // The refusal of its claim was inconclusive.
+		}
 		if resource.creation != nil {
 			result, err = shard.Write(catalog.Request{Tenant: p.name, Operations: resource.buildCatalogOperations(plannedQuota)})
 		}
@@ -222,6 +240,9 @@ func (r tenantResource) buildCatalogOperations(quota *fathomv1.Quota) operationL
 	}
 	if route := creation.GetCreateRoute(); route != nil {
 		route.NextHop, creation.ExpectedNextHopId = input.DropNextHop, 0
+	}
+	if r.replacesClaim {
+		return operationList{portKind.buildDeletion(r.name), creation}
 	}
 	if r.id != 0 {
 		quota = &fathomv1.Quota{

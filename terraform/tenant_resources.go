@@ -19,13 +19,15 @@ type tenantResource struct {
 	id uint64
 	// creation has at least the constrainedAttributes, or is nil if one of them is unknown.
 	creation operationList
+	// replacesClaim is set by splitAllocations.
+	replacesClaim bool
 }
 
 // listTenantResources returns none for an absent tenant.
 func listTenantResources(ctx context.Context, fathom *client.Client, name string) (resources []tenantResource, _ error) {
 	tenant, err := fathom.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: name})
 	addResource := func(kind *resourceKind, name string, id uint64, creation *fathomv1.Operation) {
-		resources = append(resources, tenantResource{kind.name, name, id, operationList{creation}})
+		resources = append(resources, tenantResource{kindName: kind.name, name: name, id: id, creation: operationList{creation}})
 	}
 	addRoute := func(route *fathomv1.Route) {
 		created := &fathomv1.Route{Name: route.Name, Prefix: route.Prefix}
@@ -59,7 +61,9 @@ func listTenantResources(ctx context.Context, fathom *client.Client, name string
 		return nil, nil
 	}
 	creation := operationList{{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Quota: tenant.GetQuota()}}}}
-	return append(resources, tenantResource{tenantKind.name, name, tenant.GetId(), slices.Concat(creation, defaultRuleDeletion)}), err
+	return append(resources, tenantResource{
+		kindName: tenantKind.name, name: name, id: tenant.GetId(), creation: slices.Concat(creation, defaultRuleDeletion),
+	}), err
 }
 
 func visitResources[Page interface{ GetNextPageToken() string }, Resource any](
