@@ -28,3 +28,5 @@ an earlier release's addresses, and the route that stands in outranked a default
 
 **Cost.** About 20 bytes of the alias, and 5 for each of several IPv6 addresses. The notifications need `CAP_NET_BROADCAST`. If a guest changes a default route and sets the link down before the agent has seen
 the change, the earlier route returns. After a flap or growth the oldest interface serves a shared subnet, even if it joined that subnet last.
+
+**Open; no fix was tried.** The layout records a guest's own next hop only for IPv4. After a flap, its IPv6 default route uses the virtual router (`link-flap-replaces-ipv6-router`).
