@@ -399,7 +399,7 @@ func (r *managedResource) Delete(
 		if addError(&response.Diagnostics, "The replacement would fail", r.checkReplacement(ctx, r.getIdentity(values), planned)) {
 			return
 		}
-		write, err = r.provider.client.Write(ctx, deletion)
+		write, err = r.provider.sendDeletion(ctx, deletion)
 	}
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		r.reportAbsentResource(ctx, values, planned)
