@@ -105,7 +105,7 @@ func TestConfiguredNamespaceFollowsItsPort(t *testing.T) {
 	peer := c.hosts[0].startGuest(10)
 	vm := c.hosts[1].startGuest(11)
 	c.runFathom("port update %s --tenant acme --address 10.0.1.11", vm.name)
-	vm.waitForSuccess("ip route | grep 'default via 10.0.1.1'")
+	vm.waitForSuccess("ip route | grep 'default via 10.0.1.1' && ! ip address | grep -E '10.0.0.11|fd00::11'")
 	require.NotRegexp(t, "10.0.0.11|fd00::11", vm.run("ip address"))
 	require.NotContains(t, vm.run("ip -6 route"), "default")
 	vm.requirePing(peer.ipv4)
@@ -113,7 +113,7 @@ func TestConfiguredNamespaceFollowsItsPort(t *testing.T) {
 	require.NoError(t, c.Stop(vm.host.Name))
 	c.runFathom("port update %s --tenant acme --address 10.0.1.12,fd00:1::12", vm.name)
 	c.startProcesses(vm.host.Name)
-	vm.waitForSuccess("ip address | grep fd00:1::12/64 && ip -6 route show proto boot | grep default")
+	vm.waitForSuccess("ip address | grep fd00:1::12/64 && ip -6 route show proto boot | grep default && ! ip address | grep 10.0.1.11")
 	require.NotContains(t, vm.run("ip address"), "10.0.1.11")
 	for _, address := range peer.listAddresses() {
 		vm.requirePing(address)
