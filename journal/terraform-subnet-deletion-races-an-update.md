@@ -8,4 +8,7 @@
 
 **Test.** `TestSubnetDeletionOutlastsAConcurrentPortUpdate`.
 
+That fix was incomplete, and the first test failed again. The dry run of the replacement was refused for its deletion. A second one, of the deletion alone, passed because the port had left
+in between, so the provider blamed the creation. It now reads the operation from the first refusal (`TestDryRunOfASubnetsReplacementIgnoresAPortThatIsLeaving`).
+
 **Cost.** The deletion of a subnet that stays in use fails 5 s later.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -94,6 +95,11 @@ func (r *managedResource) sendDryRun(ctx context.Context, dryRun replacementDryR
 		return err == nil, nil
 	}
 	// A refused deletion depends on other deletions of the plan, or will delete nothing.
+	// A second dry run could not show that it was refused, if the cause has ended meanwhile.
+	if refusal, isConnectError := errors.AsType[*connect.Error](err); isConnectError && errors.Is(err, client.ErrRefused) &&
+		request.Tenant == replaced.Tenant && strings.HasPrefix(refusal.Message(), "operations[0].") {
+		return false, nil
+	}
 	if _, deletionErr := r.provider.client.Write(ctx, deletion); errors.Is(deletionErr, client.ErrRefused) {
 		return false, nil
 	}
