@@ -12,11 +12,11 @@ returns direct packets to a gateway. No packet passed once `host fence` had retu
 **Tests.** `TestGatewayForwardsNothingFromOrToAFencedHost`, `TestHostThatAGatewayReportsAsFencedDeliversNoDirectPacket`.
 
 A model testing the fix cut one of the host's gateways from the feed, and 6 of 16 flows between deleted ports passed through it. The host now sends and returns every packet
-to the gateway that reported the fence. Without direct rules it asks every 5 s while it receives packets, so those may pass for that long, and packets that it only
+to the gateway that reported the fence. Without direct rules it asks [every 2 s](fence-query-outlasts-wait.md) while it receives packets, and packets that it only
 sends pass until the receiver has the version that deletes their port (`TestFencedHostUsesOnlyTheGatewayThatKnowsItsFence`).
 
 **Limits.** A host that [reaches no server](in-force-ignores-fenced-host.md) keeps its direct flows among its own VMs and with hosts that have no frontend. A compromised one
 can name another host's port until the key is rotated.
 
 **Cost.** While any host is fenced, one lookup in a small map for each decision. Not measured.
-Without a current frontend, a host that receives packets sends two more datagrams in 5 s.
+Without a current frontend, a host that receives packets sends two more datagrams in 2 s.

@@ -11,3 +11,7 @@ The first version left out every gateway that lagged, unless all did. A model re
 **Test.** `TestGatewayThatReportsWithoutApplyingBlocksNoWait`.
 
 **Cost.** `in_force` can come with a lagging gateway in `pending_gateways`.
+
+**Can that make `in_force` false?** A second model read the paths. Every awaited host stamps its version on what it sends, which a lagging gateway holds, and returns
+what was decided below its version. So a packet with one awaited end follows the version, whichever gateway it takes. That leaves packets between
+[fenced hosts](fence-query-outlasts-wait.md), as beside a silent gateway.

@@ -3,17 +3,13 @@ package core
 import (
 	"net/netip"
 	"slices"
-	"time"
 
 	"fathom.example/fathom/internal/network/geneve"
 )
 
-// fenceQueryInterval separates the queries of a host without direct rules, whose packets only an outdated gateway forwards.
-const fenceQueryInterval = 5 * time.Second
-
 // queryFenceIfDue is called for a packet from a gateway.
 func (ps *pathSelector) queryFenceIfDue(now Time, output Output) {
-	if now >= ps.gateways.currentUntil && now-ps.fenceQueriedAt >= fenceQueryInterval {
+	if now >= ps.gateways.currentUntil && now-ps.fenceQueriedAt >= geneve.FenceQueryInterval {
 		ps.queryFence(now, output)
 	}
 }

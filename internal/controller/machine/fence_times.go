@@ -4,11 +4,9 @@ import (
 	"maps"
 	"sync"
 	"time"
-)
 
-// fenceNoticeDelay is the time after a fence by which a running host has learned of it, from a frontend or a gateway. It
-// covers the host's silence timeout of 1.75 s, and the 1 s between its queries to the gateways.
-const fenceNoticeDelay = 3 * time.Second
+	"fathom.example/fathom/internal/network/geneve"
+)
 
 // FenceTimes holds when this replica applied the recent fences. It never affects the result of a command, and is safe
 // for concurrent use.
@@ -25,7 +23,7 @@ func (f *FenceTimes) RecordFence(hostID uint64) {
 		f.byHostID = map[uint64]time.Time{}
 	}
 	now := time.Now()
-	maps.DeleteFunc(f.byHostID, func(_ uint64, fencedAt time.Time) bool { return now.Sub(fencedAt) >= fenceNoticeDelay })
+	maps.DeleteFunc(f.byHostID, func(_ uint64, fencedAt time.Time) bool { return now.Sub(fencedAt) >= geneve.FenceNoticeDelay })
 	f.byHostID[hostID] = now
 }
 
@@ -33,5 +31,5 @@ func (f *FenceTimes) RecordFence(hostID uint64) {
 func (f *FenceTimes) GetNoticeDelay(hostID uint64) time.Duration {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return max(0, time.Until(f.byHostID[hostID].Add(fenceNoticeDelay)))
+	return max(0, time.Until(f.byHostID[hostID].Add(geneve.FenceNoticeDelay)))
 }
