@@ -10,13 +10,26 @@ was rejected, because `host fence` returns only after that time.
 
 **Test.** `TestFencedHostRefusesAnOutdatedGatewayBeforeWaitsStopCountingIt` puts the fence at every phase of the queries. It fails with 5 s.
 
-**Cost.** Without a current frontend, a host that receives packets through gateways sends two datagrams in 2 s instead of 5 s.
+**Cost.** Without a current frontend, a host that receives packets through gateways sends a round of queries every 2 s instead of 5 s.
+
+## Both active gateways without a feed
+
+A model testing the packet path cut the feeds of the host's two gateways. The host asked only those, so 16 of 16 flows between deleted ports still passed 30 s after
+`in_force`, although it reached a current third one.
+
+**Fix.** Each round also asks one inactive gateway, in turn (`TestFencedHostWithOutdatedActiveGatewaysAsksTheOthersInTurn`). On processes, the last packet then passed
+2.6 s before `in_force`. Asking the whole pool was rejected, because the cost would grow with the product of hosts and gateways.
+
+**Cost.** A round has three datagrams instead of two.
+
+**Limit.** Each further outdated gateway can add a round. A host that reaches only outdated ones, as in the partition of a zone, is like one that
+[reaches no server](in-force-ignores-fenced-host.md): the controllers cannot tell that zone from a dead one.
 
 ## Still open: an idle host
 
 A received packet starts the query, so after a pause the packets of one round trip are delivered before the answer.
 `TestKnownIssueIdleFencedHostAcceptsAFirstPacketFromAnOutdatedGateway` is expected to fail. Two fixes were considered and not built:
 
-- A query timer on every host without a frontend would send the gateways 200,000 datagrams a second in an outage of the reference fleet's frontends, when they
+- A query timer on every host without a frontend would send the gateways 300,000 datagrams a second in an outage of the reference fleet's frontends, when they
   also carry all new flows.
 - Holding the packet for the answer needs a negative answer, which no gateway sends, and would make forwarding without a frontend depend on it.

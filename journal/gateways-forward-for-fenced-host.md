@@ -19,4 +19,4 @@ sends pass until the receiver has the version that deletes their port (`TestFenc
 can name another host's port until the key is rotated.
 
 **Cost.** While any host is fenced, one lookup in a small map for each decision. Not measured.
-Without a current frontend, a host that receives packets sends two more datagrams in 2 s.
+Without a current frontend, a host that receives packets sends three more datagrams in 2 s.

@@ -34,7 +34,7 @@ Sending all traffic through the gateways whenever a host lacks a frontend was re
 
 **Test.** `TestHostWithoutFrontendForwardsForNoDeletedPortAfterItsFence`.
 
-**Cost.** Fencing a host with ports takes 3 s. Without a current frontend, each host with direct rules sends two datagrams a second, which a gateway of a2b6ac0
+**Cost.** Fencing a host with ports takes 3 s. Without a current frontend, each host with direct rules sends three datagrams a second, which a gateway of a2b6ac0
 counts as `misdirected`; no supplied alert uses that reason. No wait knows a discarded host, so that one stops up to a second after its gateways have the restored state.
 
 ## Impossible: a host that reaches no server

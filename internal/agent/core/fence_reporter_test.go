@@ -25,7 +25,7 @@ func TestFencedHostUsesOnlyTheGatewayThatKnowsItsFence(t *testing.T) {
 	host.receive(decided, request)
 	require.Len(t, host.takeDeliveries(), 1)
 	queries := host.takeDatagrams()
-	require.Len(t, queries, 2, "a host without direct rules asks too")
+	require.Len(t, queries, 3, "a host without direct rules asks too")
 
 	answer := queries[1].header
 	answer.Control = geneve.ControlFenceAnswer

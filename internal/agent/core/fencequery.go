@@ -24,15 +24,15 @@ func (ps *pathSelector) selectDecidingGateway(flowHash uint32) *gateway {
 	return ps.gateways.selectGateway(flowHash)
 }
 
-// queryFence asks the active gateways whether the host is fenced, if no current frontend would say so. It is called once
-// per flow report interval while the host has direct rules.
+// queryFence asks the active gateways and one other whether the host is fenced, if no current frontend would say so. It is
+// called once per flow report interval while the host has direct rules.
 func (ps *pathSelector) queryFence(now Time, output Output) {
 	s := &ps.gateways
 	if now < s.currentUntil || ps.isReportedFenced || ps.config.HostID == 0 || ps.keyRing == nil {
 		return
 	}
 	ps.fenceQueriedAt = now
-	for _, index := range s.active {
+	for _, index := range ps.selectFenceQueryTargets() {
 		target := &s.pool[index]
 		query := geneve.Header{Control: geneve.ControlFenceQuery, Version: ps.config.HostID}
 		// The subpath varies, so that a failed one only delays the answer.
@@ -46,6 +46,19 @@ func (ps *pathSelector) queryFence(now Time, output Output) {
 		}
 		ps.sendDatagram(target.address, &query, body, output)
 	}
+}
+
+// selectFenceQueryTargets returns the pool indexes of the active gateways, which may all have lost their feeds, and of the
+// next inactive one in turn.
+func (ps *pathSelector) selectFenceQueryTargets() []int {
+	s := &ps.gateways
+	for range s.pool {
+		ps.lastFenceTargetIndex = (ps.lastFenceTargetIndex + 1) % len(s.pool)
+		if !slices.Contains(s.active, ps.lastFenceTargetIndex) {
+			return append(slices.Clone(s.active), ps.lastFenceTargetIndex)
+		}
+	}
+	return s.active
 }
 
 // mayHaveRetiredKeys reports whether authenticated probes have failed, and no gateway answers them.

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 type cutOffHost struct {
 	*testHost
 	decided geneve.Header
+	// currentGateway is the only one with a feed.
+	currentGateway netip.AddrPort
 }
 
 func newCutOffHost(t *testing.T) cutOffHost {
@@ -30,15 +33,15 @@ func newCutOffHost(t *testing.T) cutOffHost {
 	host.receiveGatewayReply(sent)
 	decided := sent.header
 	decided.Flags, decided.Destination = geneve.FlagDecided, geneve.Binding{PortID: server.ID, Generation: uint64(server.Generation)}
-	return cutOffHost{host, decided}
+	return cutOffHost{host, decided, gateways[1]}
 }
 
-// receivePacket reports whether a packet from the first gateway is delivered. If isFenced, the second gateway then answers
+// receivePacket reports whether a packet from the first gateway is delivered. If isFenced, currentGateway then answers
 // the host's fence query.
 func (h cutOffHost) receivePacket(isFenced bool) bool {
 	h.receive(h.decided, request)
 	for _, sent := range h.takeDatagrams() {
-		if isFenced && sent.header.Control == geneve.ControlFenceQuery && sent.destination == gateways[1] {
+		if isFenced && sent.header.Control == geneve.ControlFenceQuery && sent.destination == h.currentGateway {
 			sent.header.Control = geneve.ControlFenceAnswer
 			h.ReceiveDatagram(h.now, packet.Datagram{Data: agenttest.Seal(1, sent.header, nil), Source: sent.destination}, h)
 		}
@@ -57,6 +60,21 @@ func TestFencedHostRefusesAnOutdatedGatewayBeforeWaitsStopCountingIt(t *testing.
 			require.True(t, host.receivePacket(isKnown) || isKnown, "a packet before the fence, at phase %v", phase)
 		}
 		require.False(t, host.receivePacket(true), "phase %v", phase)
+	}
+}
+
+func TestFencedHostWithOutdatedActiveGatewaysAsksTheOthersInTurn(t *testing.T) {
+	inactiveGateways := gateways[2:]
+	for _, currentGateway := range inactiveGateways {
+		host := newCutOffHost(t)
+		host.currentGateway = currentGateway
+		for range inactiveGateways {
+			host.advance(geneve.FenceQueryInterval)
+			host.receivePacket(true)
+		}
+		require.False(t, host.receivePacket(true), currentGateway)
+		host.send(client, request)
+		require.Equal(t, currentGateway, host.takeDatagram().destination)
 	}
 }
 

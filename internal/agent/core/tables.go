@@ -24,6 +24,8 @@ type hostTables struct {
 	// fenceReporter is that gateway. It then decides all of the host's packets, because another may lack the fence.
 	fenceReporter  netip.AddrPort
 	fenceQueriedAt Time
+	// lastFenceTargetIndex is the pool index of the inactive gateway that was queried last.
+	lastFenceTargetIndex int
 	// fenceCodec seals the answer that a ControlFenceQuery carries.
 	fenceCodec geneve.Codec
 
