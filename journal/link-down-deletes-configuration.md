@@ -22,11 +22,9 @@ An interface that had no default route, in a namespace that now has none, gets o
 It refuted a bit for "this interface's subnet route was first", and showed that two interfaces replaced each other's route to a grown subnet. `TestDefaultRouteReturnsToTheInterfaceThatTheGuestChose` covers the notifications.
 
 A model testing that fix found four more cases, now in `link_flap_test.go`: a backup route with the same metric kept the interface's own from returning, the router was not recorded, nor was the order of
-an earlier release's addresses, and the route that stands in outranked a default route in another table. A next hop that the guest had removed then returned, as another tester found (`TestRemovedRouterDoesNotReturn`). IPv6 next hops and further default routes of an interface do not return, like all other routes of the guest.
+an earlier release's addresses, and the route that stands in outranked a default route in another table. A next hop that the guest had removed then returned, as another tester found (`TestRemovedRouterDoesNotReturn`). [A later fix](link-flap-replaces-default-routes.md) covers the guest's own default routes.
 
 **Rejected.** A poll would start a thread per namespace and second. A netlink socket inside a namespace would keep it alive.
 
 **Cost.** About 20 bytes of the alias, and 5 for each of several IPv6 addresses. The notifications need `CAP_NET_BROADCAST`. If a guest changes a default route and sets the link down before the agent has seen
 the change, the earlier route returns. After a flap or growth the oldest interface serves a shared subnet, even if it joined that subnet last.
-
-**Open; no fix was tried.** The layout records a guest's own next hop only for IPv4. After a flap, its IPv6 default route uses the virtual router (`link-flap-replaces-ipv6-router`).

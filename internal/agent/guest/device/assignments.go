@@ -84,7 +84,7 @@ func replaceAssignments(link netlink.Link, former *core.Port, assignments []assi
 	for _, stale := range slices.Backward(staleAssignments) {
 		errs = append(errs, deleteStaleAddress(link, stale.prefix, assignments))
 	}
-	return errors.Join(append(errs, overrideInheritedSources(link, assignments))...)
+	return errors.Join(errs...)
 }
 
 // addAssignments adds or marks each address. A primary address gets its new prefix length first, and so stays primary.

@@ -66,6 +66,8 @@ type Record struct {
 type Device struct {
 	Record
 	link netlink.Link
+	// defaultRoutes has, for each of families, all default routes of the guest's interface at the time of Layout.
+	defaultRoutes [2][]defaultRoute
 	// After a search for the guest's namespace has failed, the next is at searchedAt plus searchInterval.
 	searchedAt     time.Time
 	searchInterval time.Duration
@@ -126,7 +128,9 @@ func (d *Device) encodeAlias() string {
 	alias, _ := json.Marshal(record) // A Record always encodes.
 	for _, omitFields := range []func(){
 		func() { record.IPv6Order = "" },
-		func() { record.Layout = Layout{UnroutedFamilies: record.UnroutedFamilies} },
+		func() {
+			record.Layout = Layout{GuestFamilies: record.GuestFamilies, UnroutedFamilies: record.UnroutedFamilies}
+		},
 		func() { record.MACHash, record.AddressesHash, record.CarrierUpCount, record.Layout = 0, 0, 0, Layout{} },
 		func() { record.SocketHash = 0 },
 	} {

@@ -43,6 +43,18 @@ func TestUnknownPortDeletesNoAddressOfTheGuest(t *testing.T) {
 	}
 }
 
+func TestInheritedAddressIsNoSourceAfterAFlap(t *testing.T) {
+	n := newTestNamespace(t)
+	i := n.createInterface(buildPort())
+	n.runCommand("for number in 10 99; do ip address add 10.0.0.$number/24 brd + dev %s; done", i.device.Interface)
+	i.port = buildPort("10.0.0.11/24")
+	require.NoError(t, i.device.Configure(i.port, UnknownPort, nil))
+	for _, command := range []string{"true", flapCommand} {
+		n.configureAfter(i, command)
+		require.Contains(t, n.runCommand("ip route get 198.51.100.1"), "src 10.0.0.11")
+	}
+}
+
 // The interface equals that of a port whose address has changed. See journal/namespace-keeps-old-address.md.
 func TestKnownIssueUnknownPortDeletesAnAddressThatReplacedTheAgents(t *testing.T) {
 	n := newTestNamespace(t)

@@ -18,12 +18,15 @@ import (
 // Layout is how a guest's interface ranked in its namespace while it was last up. The kernel deletes that with the
 // link, and the port does not determine it. See journal/link-down-deletes-configuration.md.
 type Layout struct {
-	// DefaultRouteRanks has, for each of families, 1 plus the metric of the interface's default route, or 0 for none.
+	// DefaultRouteRanks has, for each of families, 1 plus the metric of the interface's first default route. It is 0 if there is
+	// none, or if that route has attributes for which the alias has no room.
 	DefaultRouteRanks [2]uint32 `json:"gw,omitzero"`
-	// IPv4Router is the next hop of its IPv4 default route, unless each of its addresses implies that.
-	IPv4Router netip.Addr `json:"via,omitzero"`
-	// HasIPv4Backup is true if its IPv4 default route preceded another with the same metric.
+	// Routers has the next hop of each of those routes, unless it is the interface's only virtual router.
+	Routers [2]netip.Addr `json:"via,omitzero"`
+	// HasIPv4Backup is true if the IPv4 route preceded another interface's with the same metric.
 	HasIPv4Backup bool `json:"backup,omitempty"`
+	// GuestFamilies has a bit for each of families in which that route was the guest's. The agent adds none in its place.
+	GuestFamilies uint8 `json:"own,omitempty"`
 	// UnroutedFamilies has a bit for each of families whose last default route was another interface's.
 	UnroutedFamilies uint8 `json:"nogw,omitempty"`
 	// IPv6Order has the hashAddress and the prefix length (two hexadecimal digits) of each IPv6 address of the agent,
@@ -38,77 +41,114 @@ func hashAddress(address netip.Addr) string {
 	return base64.RawStdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, computeHash(address)))[:3]
 }
 
-// encodeIPv6Order returns Layout.IPv6Order. If no address is marked, an earlier release may have added any.
+// selectAgentAddresses returns those of addresses that are marked. If none is, an earlier release may have added any.
+func selectAgentAddresses(addresses []interfaceAddress) []interfaceAddress {
+	hasMarks := slices.ContainsFunc(addresses, func(a interfaceAddress) bool { return a.isMarked })
+	return slices.DeleteFunc(slices.Clone(addresses), func(a interfaceAddress) bool {
+		return !a.isMarked && (hasMarks || !a.hasAgentAttributes())
+	})
+}
+
+// encodeIPv6Order returns Layout.IPv6Order.
 func encodeIPv6Order(addresses []interfaceAddress) (order string) {
 	if !hasSeveralIPv6Addresses() {
 		return ""
 	}
-	hasMarks := slices.ContainsFunc(addresses, func(a interfaceAddress) bool { return a.isMarked })
-	for _, address := range slices.Backward(addresses) {
-		if address.prefix.Addr().Is6() && (address.isMarked || !hasMarks && address.hasAgentAttributes()) && len(order) < maxAliasLength {
+	for _, address := range slices.Backward(selectAgentAddresses(addresses)) {
+		if address.prefix.Addr().Is6() && len(order) < maxAliasLength {
 			order += fmt.Sprintf("%s%02x", hashAddress(address.prefix.Addr()), address.prefix.Bits())
 		}
 	}
 	return order
 }
 
-// readLayout returns the layout that link has now.
-func (l Layout) readLayout(link netlink.Link) (Layout, error) {
+// listVirtualRouters returns the router of each of addresses in family that the agent may have added.
+func listVirtualRouters(addresses []interfaceAddress, family int) (routers []netip.Addr) {
+	for _, address := range selectAgentAddresses(addresses) {
+		if a := deriveAssignment(address.prefix); a.getFamily() == family {
+			routers = append(routers, a.router)
+		}
+	}
+	return slices.Compact(routers)
+}
+
+// readLayout returns the layout that link has now, and its default routes in each of families.
+func (l Layout) readLayout(link netlink.Link) (_ Layout, linkRoutes [2][]defaultRoute, err error) {
 	addresses, err := listAddresses(link)
-	l = Layout{UnroutedFamilies: l.UnroutedFamilies, IPv6Order: encodeIPv6Order(addresses)}
+	l = Layout{GuestFamilies: l.GuestFamilies, UnroutedFamilies: l.UnroutedFamilies, IPv6Order: encodeIPv6Order(addresses)}
 	for index, family := range families {
-		routes, listErr := listRoutes(family, &netlink.Route{}, netlink.RT_FILTER_DST)
-		routes = slices.DeleteFunc(routes, func(route netlink.Route) bool {
-			return route.Priority == fallbackMetric || route.Priority == standbyMetric && route.LinkIndex == link.Attrs().Index
-		})
+		routes, listErr := readDefaultRoutes(family)
 		err = errors.Join(err, listErr)
-		if own := findRouteOfLink(routes, link); own != nil {
-			if family == netlink.FAMILY_V4 {
-				equals := slices.DeleteFunc(slices.Clone(routes), func(route netlink.Route) bool { return route.Priority != own.Priority })
-				l.HasIPv4Backup = len(equals) > 1 && equals[0].LinkIndex == own.LinkIndex
-				l.IPv4Router, _ = netip.AddrFromSlice(own.Gw)
-				if !slices.ContainsFunc(addresses, func(a interfaceAddress) bool {
-					return a.prefix.Addr().Is4() && deriveAssignment(a.prefix).router != l.IPv4Router
-				}) {
-					l.IPv4Router = netip.Addr{}
-				}
-			}
-			l.DefaultRouteRanks[index] = 1 + uint32(own.Priority)
-			l.UnroutedFamilies &^= 1 << index
-		} else if len(routes) > 0 {
+		routers := listVirtualRouters(addresses, family)
+		linkRoutes[index] = selectRoutesOfLink(routes, link, family, routers)
+		if len(routes) > 0 {
+			l.GuestFamilies &^= 1 << index
+		}
+		if len(linkRoutes[index]) > 0 {
+			l.recordFirstRoute(index, linkRoutes[index][0], len(routers))
+		} else if slices.ContainsFunc(routes, func(route defaultRoute) bool { return !route.usesLink(link) }) {
 			l.UnroutedFamilies |= 1 << index
 		}
 	}
-	return l, err
+	return l, linkRoutes, err
+}
+
+// recordFirstRoute records route for the element of families at index, in which the interface has routerCount virtual routers.
+func (l *Layout) recordFirstRoute(index int, route defaultRoute, routerCount int) {
+	l.UnroutedFamilies &^= 1 << index
+	if !route.isAgents {
+		l.GuestFamilies |= 1 << index
+	}
+	if !route.router.IsValid() {
+		return
+	}
+	l.DefaultRouteRanks[index] = 1 + route.metric
+	l.HasIPv4Backup = l.HasIPv4Backup || route.isShared && route.isPreferred
+	if !route.isAgents || routerCount > 1 {
+		l.Routers[index] = route.router
+	}
+}
+
+// getSavedRoutes returns the interface's default routes in the element of families at index. After a restart, only the
+// one in Layout is known until the interface has been read.
+func (d *Device) getSavedRoutes(index int) []defaultRoute {
+	if len(d.defaultRoutes[index]) > 0 || d.DefaultRouteRanks[index] == 0 {
+		return d.defaultRoutes[index]
+	}
+	hasBackup := d.HasIPv4Backup && families[index] == netlink.FAMILY_V4
+	return []defaultRoute{{
+		metric: d.DefaultRouteRanks[index] - 1, router: d.Routers[index], isAgents: d.GuestFamilies&(1<<index) == 0,
+		isShared: hasBackup, isPreferred: hasBackup,
+	}}
 }
 
 // applyPort is replaceAssignments for port, and keeps the layout. wasDown is true if the kernel has deleted that.
-func (l Layout) applyPort(link netlink.Link, former, port *core.Port, wasDown bool) error {
+func (d *Device) applyPort(link netlink.Link, former, port *core.Port, wasDown bool) error {
 	assignments := listAssignments(port)
 	for position, a := range assignments {
 		index := slices.Index(families[:], a.getFamily())
-		assignments[position].omitsRoute = l.UnroutedFamilies&(1<<index) != 0 ||
-			wasDown && (l.DefaultRouteRanks[index] != 0 || hasDefaultRoute(families[index]))
+		assignments[position].omitsRoute = d.UnroutedFamilies&(1<<index) != 0 ||
+			wasDown && (d.DefaultRouteRanks[index] != 0 || d.GuestFamilies&(1<<index) != 0 || hasDefaultRoute(families[index]))
 	}
 	existing, err := listAddresses(link)
 	if former == UnknownPort {
 		err = errors.Join(err, adoptUnmarkedAddresses(link, existing, port))
 	}
-	err = errors.Join(err, l.restoreIPv6Addresses(link, existing, assignments), replaceAssignments(link, former, assignments))
+	err = errors.Join(err, d.restoreIPv6Addresses(link, existing, assignments), replaceAssignments(link, former, assignments))
 	retained := slices.DeleteFunc(slices.Clone(assignments), func(a assignment) bool {
 		return !wasDown && !slices.ContainsFunc(existing, func(e interfaceAddress) bool { return e.prefix.Addr() == a.prefix.Addr() })
 	})
 	for index, family := range families {
-		router := findRouter(assignments, family)
-		if family == netlink.FAMILY_V4 && slices.ContainsFunc(assignments, func(a assignment) bool { return a.prefix.Contains(l.IPv4Router) }) {
-			router = l.IPv4Router
+		if wasDown {
+			err = errors.Join(err, restoreDefaultRoutes(link, family, d.getSavedRoutes(index), assignments))
 		}
-		if rank := l.DefaultRouteRanks[index]; wasDown && rank != 0 && router.IsValid() {
-			err = errors.Join(err, restoreDefaultRoute(link, family, router, int(rank-1), l.HasIPv4Backup && family == netlink.FAMILY_V4))
+		standbyRouter := findRouter(assignments, family)
+		if wasDown && d.GuestFamilies&(1<<index) != 0 {
+			standbyRouter = netip.Addr{}
 		}
-		err = errors.Join(err, replaceStandbyRoute(link, family, router), sortSubnetRoutes(link, family, retained))
+		err = errors.Join(err, replaceStandbyRoute(link, family, standbyRouter), sortSubnetRoutes(link, family, retained))
 	}
-	return err
+	return errors.Join(err, overrideInheritedSources(link, assignments))
 }
 
 // restoreIPv6Addresses adds the addresses of assignments that are in IPv6Order and not in existing.
@@ -139,13 +179,14 @@ func (d *Device) updateLayout() error {
 		return nil
 	}
 	var observed Layout
+	var routes [2][]defaultRoute
 	err := d.runOnGuestInterface(func(link netlink.Link) (err error) {
 		for index, family := range families {
 			if d.UnroutedFamilies&(1<<index) != 0 && hasDefaultRoute(family) {
 				_ = replaceStandbyRoute(link, family, netip.Addr{}) // The next call repeats it.
 			}
 		}
-		observed, err = d.readLayout(link)
+		observed, routes, err = d.readLayout(link)
 		return err
 	})
 	if err != nil {
@@ -154,7 +195,7 @@ func (d *Device) updateLayout() error {
 	// The carrier is lost before the kernel deletes anything, so it is read last.
 	hostLink, carrierUpCount, err := readLink(d.link.Attrs().Index)
 	if err == nil && hostLink.Attrs().RawFlags&unix.IFF_LOWER_UP != 0 && carrierUpCount == d.CarrierUpCount {
-		d.Layout = observed
+		d.Layout, d.defaultRoutes = observed, routes
 	}
 	return err
 }

@@ -83,20 +83,6 @@ func findRouteOfLink(routes []netlink.Route, link netlink.Link) *netlink.Route {
 	return nil
 }
 
-// restoreDefaultRoute adds a default route through link, unless the guest has added one with that link or that metric.
-// With hasBackup it precedes the IPv4 routes of that metric.
-func restoreDefaultRoute(link netlink.Link, family int, router netip.Addr, metric int, hasBackup bool) error {
-	routes, err := listDefaultRoutes(family)
-	if err != nil || findRouteOfLink(routes, link) != nil {
-		return err
-	}
-	addRoute := netlink.RouteAdd
-	if hasBackup {
-		addRoute = netlink.RouteAddEcmp
-	}
-	return ignoreExisting(addRoute(buildDefaultRoute(link, router, metric)))
-}
-
 // hasDefaultRoute reports whether any table has a default route of family whose metric is below standbyMetric.
 func hasDefaultRoute(family int) bool {
 	routes, _ := listRoutes(family, &netlink.Route{}, netlink.RT_FILTER_DST|netlink.RT_FILTER_TABLE) // An error counts as no route.
