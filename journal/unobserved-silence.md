@@ -24,7 +24,14 @@ A guest that only answers, and whose requests or replies the underlay loses for 
 
 **Open.** If the new opener's first request comes within 1 s of a restart or move, the idle opener's reply counts as its own packet. Replies are then dropped until it has paused for 1 s
 (`TestKnownIssueIdleOpenerIsNotReplacedRightAfterARestart`). a2b6ac0 delivers them, and for the same reason resumes revoked flows: the host has not seen that second, and both cases have the same packets.
-The drop was preferred.
+The drop was preferred. Two fixes were built and discarded, because each resumed a revoked flow:
+
+| Attempt | Result |
+|---|---|
+| Count the silence from the entry's saved time | An opener that sent while the agent was down is replaced (`TestTimeThatAHostDidNotObserveIsNoSilenceOfARevokedOpener`). |
+| Hold the peer's packets of an idle entry until the host has observed 1 s | The hold itself silences an opener that only answers a stream (`TestRevokedOpenerThatOnlyAnswersStaysRevokedAfterARestart`). It also delays permitted packets. |
+
+The device's frame counter could vouch for the agent's downtime, but only for a guest that sent no frame at all, after a graceful stop that saves it, and not for a move.
 
 **Tests.** `TestOnlyObservedSilenceReplacesARevokedOpener`, `TestObservationExcludesUnreadAndDroppedFrames`.
 

@@ -42,6 +42,11 @@ func TestOnlyObservedSilenceReplacesARevokedOpener(t *testing.T) {
 				n.isLost = nil
 			}
 		},
+		"guest that still runs on its old host": func(n *network, _ *socket) {
+			n.bindPort(n.client, n.hosts[3])
+			n.advanceTime(duration)
+			n.client.host.overflowedAt = n.now // The observation is as empty as before a first frame.
+		},
 		"old host that learns of the move late": func(n *network, client *socket) {
 			n.advanceTime(duration)
 			n.requireDelivery(client.peer.buildData())
@@ -79,6 +84,27 @@ func TestIdleOpenerIsReplacedAfterARestartOrMove(t *testing.T) {
 			n.requireDelivery(server.buildData(), client.buildData())
 		})
 	}
+}
+
+// The client answers each packet of the server's stream, so it is silent only because its agent is down.
+func TestRevokedOpenerThatOnlyAnswersStaysRevokedAfterARestart(t *testing.T) {
+	runInEachFamily(t, func(_ *testing.T, n *network) {
+		client, server := n.pairAllowedUDPSockets()
+		n.requireDelivery(client.buildData(), server.buildData())
+		n.setRules(rule{target: n.client})
+		n.client.host.crash()
+		n.advanceTime(3 * time.Second)
+		n.client.host.start()
+		answerCount := 0
+		for range 10 {
+			if len(n.sendPackets(n.server, server.buildData().packets...)) > 0 {
+				n.requireDrop(client.buildData())
+				answerCount++
+			}
+			n.advanceTime(300 * time.Millisecond)
+		}
+		require.Equal(n.t, 10, answerCount)
+	})
 }
 
 // The host cannot tell this reply from a request of an opener that never paused. See journal/unobserved-silence.md.
