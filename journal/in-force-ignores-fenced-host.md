@@ -55,4 +55,4 @@ cannot loop.
 underlay could end any offload in an outage of the frontends. A model reviewing it objected (`TestHostWithAWorkingGatewayNeitherSendsNorAcceptsItsOwnFenceAnswer`).
 
 **Cost.** Anyone in the underlay can ask whether a host ID is fenced. While a host reaches no frontend and no gateway, anyone who can read its query can answer it, which
-ends its direct flows until it has a frontend again.
+ends its direct flows until it has a frontend again. With a gateway's source address, it also keeps the host on that gateway. It removes no port, and only a frontend ends that state.

@@ -23,5 +23,8 @@ Any other candidate stays, with another mark, and stops being a source: an IPv6 
 (`TestUnknownPortDeletesNoAddressOfTheGuest`).
 
 The cost is that an old address can stay until the guest deletes it, and hides its next owner from that guest; and that a guest's own candidate is demoted with it.
-One case cannot be decided: a guest that has replaced the agent's address by one with the same attributes, or has copied both those attributes and that route for a family that its port lacked,
-has exactly the interface of a guest whose port has changed.
+
+A guest that had replaced the agent's address by one with the same attributes still lost it. The only candidate is now deleted only if it could carry no traffic: it is in a subnet of the port, or has that default route
+on a port that does not forward (`TestUnknownPortKeepsTheGuestsOnlyAddressOutsideItsSubnets`). So an address of another subnet stays on an interface without a default route.
+What remains cannot be decided, because that guest has exactly the interface of one whose port has changed (`TestKnownIssueUnknownPortDeletesAnAddressThatReplacedTheAgents`).
+Deleting nothing was rejected: allocation reuses an address at once, so every guest whose port had changed would be cut from a peer.

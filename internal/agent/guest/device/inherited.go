@@ -57,7 +57,9 @@ func adoptUnmarkedAddresses(link netlink.Link, addresses []interfaceAddress, por
 		isAmbiguous := slices.ContainsFunc(addresses, func(a interfaceAddress) bool {
 			return a.prefix != inferred.prefix && a.hasAgentAttributes() && (!isRouted || a.prefix.Addr().Is4() == inferred.prefix.Addr().Is4())
 		})
-		if !isAmbiguous || findAssignment(assignments, inferred.prefix.Addr()) >= 0 {
+		// A guest may have replaced that address. It carries no traffic in a subnet of the port, or on a port that does not forward.
+		isUnusable := isRouted || slices.ContainsFunc(assignments, func(a assignment) bool { return a.prefix.Contains(inferred.prefix.Addr()) })
+		if !isAmbiguous && isUnusable || findAssignment(assignments, inferred.prefix.Addr()) >= 0 {
 			err = errors.Join(err, findAddress(addresses, inferred.prefix).addAgain(buildMark()))
 		} else if hasFamily {
 			err = errors.Join(err, markInherited(findAddress(addresses, inferred.prefix)))

@@ -55,12 +55,22 @@ func TestInheritedAddressIsNoSourceAfterAFlap(t *testing.T) {
 	}
 }
 
+func TestUnknownPortKeepsTheGuestsOnlyAddressOutsideItsSubnets(t *testing.T) {
+	for address, attributes := range map[string]string{"192.168.7.5/24": "brd +", "fd77::5/64": "nodad"} {
+		n := newTestNamespace(t)
+		d := n.createInterface(buildPort()).device
+		n.runCommand("ip address add %s dev %s %s", address, d.Interface, attributes)
+		require.NoError(t, d.Configure(buildPort("10.0.0.10/24", "fd00::10/64"), UnknownPort, nil))
+		require.Subset(t, strings.Fields(n.runCommand("ip address")), []string{address, "10.0.0.10/24", "fd00::10/64"})
+	}
+}
+
 // The interface equals that of a port whose address has changed. See journal/namespace-keeps-old-address.md.
 func TestKnownIssueUnknownPortDeletesAnAddressThatReplacedTheAgents(t *testing.T) {
 	n := newTestNamespace(t)
 	d := n.createInterface(buildPort()).device
-	n.runCommand("ip address add 192.168.7.5/24 brd + dev %s", d.Interface)
+	n.runCommand("ip address add 10.0.0.99/24 brd + dev %s", d.Interface)
 	require.NoError(t, d.Configure(buildPort("10.0.0.10/24"), UnknownPort, nil))
 	addresses := n.runCommand("ip address")
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, addresses, "192.168.7.5") })
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, addresses, "10.0.0.99") })
 }
