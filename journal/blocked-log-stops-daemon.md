@@ -11,4 +11,4 @@
 A model testing the fix showed that a graceful stop during a brief stall lost the queued records, with a controller's audit lines. A daemon now waits for them for up to 20 s
 (`TestFlushWaitsForABlockedLogUntilItsTimeout`).
 
-**Cost.** A log that is blocked for more than 4,096 records loses the later ones, and then says how many. A process that is killed meanwhile, or whose stop outlasts that wait, loses all that wait.
+**Cost.** A log that is blocked for more than 4,096 records loses the later ones, [except audit records](blocked-log-drops-audit-records.md), and then says how many. A process that is killed meanwhile, or whose stop outlasts that wait, loses all that wait.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -13,7 +14,12 @@ const (
 	logWriteTimeout      = 100 * time.Millisecond
 	maxQueuedRecordCount = 4096
 	logFlushTimeout      = 20 * time.Second
+	// maxAuditOverflowBytes holds about 400,000 audit records.
+	maxAuditOverflowBytes = 64 << 20
 )
+
+// AuditMessage is the message of the records that a full queue does not drop, because some have no other copy.
+const AuditMessage = "audit"
 
 var defaultLogWriter atomic.Pointer[logWriter]
 
@@ -23,9 +29,13 @@ func FlushLog() { defaultLogWriter.Load().flushRecords() }
 // logWriter keeps a hanging disk or pipe from stopping the process. While the output works, Write returns after it, so
 // that the last records before an exit are not lost. It is safe for concurrent use.
 type logWriter struct {
-	records      chan logRecord
-	isBlocked    atomic.Bool
-	droppedCount atomic.Uint64
+	records   chan logRecord
+	isBlocked atomic.Bool
+
+	mutex        sync.Mutex
+	droppedCount uint64
+	// auditOverflow has the records with AuditMessage that did not fit into records.
+	auditOverflow []byte
 }
 
 type logRecord struct {
@@ -37,13 +47,13 @@ func newLogWriter() *logWriter {
 	return &logWriter{records: make(chan logRecord, maxQueuedRecordCount)}
 }
 
-// Write drops content if maxQueuedRecordCount records are waiting.
+// Write drops content if maxQueuedRecordCount records are waiting, unless it has AuditMessage.
 func (w *logWriter) Write(content []byte) (int, error) {
 	record := logRecord{bytes.Clone(content), make(chan struct{})}
 	select {
 	case w.records <- record:
 	default:
-		w.droppedCount.Add(1)
+		w.addOverflow(content)
 		return len(content), nil
 	}
 	if !w.isBlocked.Load() {
@@ -54,6 +64,30 @@ func (w *logWriter) Write(content []byte) (int, error) {
 		}
 	}
 	return len(content), nil
+}
+
+func (w *logWriter) addOverflow(content []byte) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if bytes.Contains(content, []byte(`"msg":"`+AuditMessage+`"`)) && len(w.auditOverflow) < maxAuditOverflowBytes {
+		w.auditOverflow = append(w.auditOverflow, content...)
+	} else {
+		w.droppedCount++
+	}
+}
+
+// writeOverflow writes the audit records that did not fit into the queue, and the number of dropped records.
+func (w *logWriter) writeOverflow(output io.Writer) {
+	w.mutex.Lock()
+	auditRecords, droppedCount := w.auditOverflow, w.droppedCount
+	w.auditOverflow, w.droppedCount = nil, 0
+	w.mutex.Unlock()
+	for record := range bytes.Lines(auditRecords) {
+		_, _ = output.Write(record)
+	}
+	if droppedCount > 0 {
+		slog.New(slog.NewJSONHandler(output, nil)).Error("records were dropped while the log was blocked", "record_count", droppedCount)
+	}
 }
 
 func (w *logWriter) flushRecords() {
@@ -71,14 +105,17 @@ func (w *logWriter) flushRecords() {
 
 // copyRecords writes to output until records is closed.
 func (w *logWriter) copyRecords(output io.Writer) {
+	recordCount := 0
 	for record := range w.records {
-		if len(record.content) > 0 {
+		isFlush := len(record.content) == 0
+		if !isFlush {
 			_, _ = output.Write(record.content) // A failure cannot be logged.
 		}
+		// The queue of a slow output may never become empty.
+		if recordCount++; isFlush || len(w.records) == 0 || recordCount%maxQueuedRecordCount == 0 {
+			w.writeOverflow(output)
+		}
 		if len(w.records) == 0 {
-			if count := w.droppedCount.Swap(0); count > 0 {
-				slog.New(slog.NewJSONHandler(output, nil)).Error("records were dropped while the log was blocked", "record_count", count)
-			}
 			w.isBlocked.Store(false)
 		}
 		close(record.written)

@@ -1,7 +1,9 @@
 package daemon
 
 import (
+	"bufio"
 	"io"
+	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -45,5 +47,69 @@ func TestFlushWaitsForABlockedLogUntilItsTimeout(t *testing.T) {
 			writer.flushRecords()
 			require.Equal(t, expected, time.Since(startedAt))
 		}
+	})
+}
+
+func TestBlockedLogDropsNoAuditRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, output := io.Pipe()
+		writer := newLogWriter()
+		go func() {
+			writer.copyRecords(output)
+			output.Close()
+		}()
+		logger := slog.New(slog.NewJSONHandler(writer, nil))
+		for range 1 + maxQueuedRecordCount {
+			logger.Info("queued")
+		}
+		logger.Info(AuditMessage, "action", "BackupRequest")
+		logger.Info("dropped", "name", `"msg":"audit"`)
+		close(writer.records)
+		content, err := io.ReadAll(reader)
+		require.NoError(t, err)
+		require.Equal(t, 1, strings.Count(string(content), `"msg":"audit","action":"BackupRequest"}`+"\n"))
+		require.Equal(t, 1, strings.Count(string(content), `"record_count":1}`))
+	})
+}
+
+func TestSlowLogReportsItsLossBeforeTheQueueIsEmpty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, output := io.Pipe()
+		writer := newLogWriter()
+		go writer.copyRecords(output)
+		defer close(writer.records)
+		defer reader.Close()
+		logger, lines := slog.New(slog.NewJSONHandler(writer, nil)), bufio.NewScanner(reader)
+		for lineCount := 0; !strings.Contains(lines.Text(), "record_count"); lineCount++ {
+			require.Less(t, lineCount, 3*maxQueuedRecordCount)
+			for range 3 {
+				logger.Info("line")
+			}
+			require.True(t, lines.Scan())
+		}
+	})
+}
+
+func TestResumedLogHasItsRecordsAndDelaysTheCallerAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, output := io.Pipe()
+		writer, startedAt := newLogWriter(), time.Now()
+		go writer.copyRecords(output)
+		defer close(writer.records)
+		defer reader.Close()
+		buffer := make([]byte, 1)
+		for _, line := range []string{"a", "b"} {
+			copy(buffer, line) // A handler reuses its buffer.
+			_, err := writer.Write(buffer)
+			require.NoError(t, err)
+		}
+		content := make([]byte, 2)
+		_, err := io.ReadFull(reader, content)
+		require.NoError(t, err)
+		require.Equal(t, "ab", string(content))
+		synctest.Wait()
+		_, err = writer.Write(buffer)
+		require.NoError(t, err)
+		require.Equal(t, 2*logWriteTimeout, time.Since(startedAt))
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
@@ -73,7 +74,7 @@ func (p *writePipeline) writeSystem(
 // logAuditEvent logs who made request. attributes are alternating keys and values.
 func logAuditEvent(ctx context.Context, request proto.Message, attributes ...any) {
 	action := string(request.ProtoReflect().Descriptor().Name())
-	slog.With("action", action).With(attributes...).Info("audit", "token", getCaller(ctx).GetName())
+	slog.With("action", action).With(attributes...).Info(daemon.AuditMessage, "token", getCaller(ctx).GetName())
 }
 
 func (p *writePipeline) proposeToSystem(ctx context.Context, command *commandv1.SystemCommand) (raftnode.Result, error) {
