@@ -64,3 +64,22 @@ func TestFullReplicaRefusesWideRulesFirstAndNeverDeletions(t *testing.T) {
 	c.mustWrite(t, "large", newTenantDeletion())
 	waitUntil(t, func(collect *assert.CollectT) { require.NoError(collect, runDry(wideRule)) })
 }
+
+func TestReplicaLimitHoldsWithoutAGateway(t *testing.T) {
+	c := startSizedCluster(t, devcluster.Size{
+		Controllers: 1, Frontends: 1, Gateways: 1, Hosts: 1,
+		ExtraArguments: map[inventory.Role][]string{inventory.Controller: {"--max-replica-mib", "1"}},
+	})
+	require.NoError(t, c.Stop(c.ListNames(inventory.Gateway)...))
+	c.mustWrite(t, "large", newTenantCreation("10.0.0.0/16"))
+	portCount := 0
+	waitUntil(t, func(collect *assert.CollectT) {
+		creations := []*fathomv1.Operation{newPortCreation(formatPortName(portCount), "")}
+		// 9,000 ports take over 1 MiB.
+		for portCount++; portCount < 9000 && len(creations) < 1000; portCount++ {
+			creations = append(creations, newPortCreation(formatPortName(portCount), ""))
+		}
+		_, err := c.client.Write(t.Context(), newWrite("large", creations...))
+		require.ErrorContains(collect, err, "the tenants take 1 MiB")
+	})
+}

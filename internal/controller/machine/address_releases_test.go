@@ -73,6 +73,13 @@ func TestLoggedSettlementEndsAddressReleasesWithoutAClaim(t *testing.T) {
 	require.Equal(t, []string{"10.0.0.11", "10.0.0.12"}, m.pruneAndListReleases(false))
 }
 
+func TestEveryUnsettledDepartureFromAHostKeepsItsRelease(t *testing.T) {
+	m := newTestTenants(t)
+	m.releaseByDeletion("10.0.0.10")
+	m.releaseByDeletion("10.0.0.11")
+	require.Equal(t, []string{"10.0.0.10", "10.0.0.11"}, m.pruneAndListReleases(false))
+}
+
 func TestDepartureInAnOldSnapshotReleasesEveryAddress(t *testing.T) {
 	m := newTestTenants(t)
 	m.releaseByDeletion("10.0.0.10")

@@ -46,11 +46,15 @@ func newTestProposer(t *testing.T) *testProposer {
 
 // submitWrite returns the results that the write has received so far.
 func (p *testProposer) submitWrite(tenant string, cost time.Duration, receiptTime time.Time) *[]*commandv1.Result {
+	return p.submitRequest(admission.Request{Tenant: tenant, Cost: cost, WritesPerSecond: 1}, receiptTime)
+}
+
+func (p *testProposer) submitRequest(request admission.Request, receiptTime time.Time) *[]*commandv1.Result {
 	results := new([]*commandv1.Result)
 	done := func(result *commandv1.Result) { *results = append(*results, result) }
 	pipeline := &writePipeline{metrics: newMetrics(prometheus.NewRegistry(), &Shards{tenantShards: []*tenantShard{nil}})}
 	write := &pendingWrite{pipeline: pipeline, receiptTime: receiptTime, done: done, command: &commandv1.Write{}}
-	write.admitted = admission.Request{Tenant: tenant, Cost: cost, WritesPerSecond: 1}
+	write.admitted = request
 	var err error
 	write.ticket, err = pipeline.admission.Admit(write.admitted, receiptTime)
 	require.NoError(p.t, err)
@@ -80,6 +84,21 @@ func TestLargeWriteSharesNoEntryAndDelaysOnlyItsTenant(t *testing.T) {
 	p.separateWrites.lastRoundTime = time.Time{}
 	p.sendProposals()
 	require.Equal(t, []int{2, 1, 1}, p.writeCounts)
+}
+
+func TestOperatorsWriteOvertakesItsTenantsBacklog(t *testing.T) {
+	p := newTestProposer(t)
+	for range 3 {
+		p.submitWrite("acme", time.Second, futureTime)
+	}
+	request := admission.Request{Tenant: "acme", Cost: time.Second, WritesPerSecond: 1, Priority: admission.OperatorPriority}
+	results := p.submitRequest(request, futureTime)
+	for index := range 2 {
+		p.separateWrites.lastRoundTime = time.Time{}
+		p.sendProposals()
+		p.commits[index]()
+	}
+	require.Len(t, *results, 1)
 }
 
 func TestDelayedWriteIsRefusedInsteadOfProposed(t *testing.T) {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -41,4 +42,16 @@ func TestLeaderRefusesARevokedWriteThatNoBarrierCovers(t *testing.T) {
 	})
 	require.EqualValues(t, connect.CodeUnauthenticated, applied.Writes[0].GetError().GetCode())
 	require.Nil(t, applied.Writes[1].GetError())
+}
+
+func TestLeaderWithoutATokenLeaseExposesAWriteToBarriers(t *testing.T) {
+	var shards *Shards
+	t.Run("the controller stops with this subtest", func(t *testing.T) { shards = startControllerAtVersion(t, feature.Version3) })
+	require.Eventually(t, func() bool { return !shards.hasTokenLease() }, clusterTimeout, time.Millisecond)
+	command := &commandv1.TenantCommand{Writes: []*commandv1.Write{{Header: &commandv1.Header{TokenId: token.InitialID}}}}
+	rewritten := new(commandv1.TenantCommand)
+	require.NoError(t, rewritten.UnmarshalVT(revokedWriteRefuser{shards: shards}.RewriteCommand(mustMarshal(command))))
+	require.Len(t, rewritten.Writes, 1)
+	require.Equal(t, placeholderHostIDs, rewritten.Writes[0].HostIds)
+	require.NotZero(t, rewritten.Writes[0].RegistryIndex)
 }
