@@ -1,6 +1,8 @@
 # A crowded host's new session delayed its other tenants
 
-**Found** by a model reviewing the code. A new session and a frontend's snapshot repeated all of a host's ports in one update.
+**Found by** a model reviewing the code. After a frontend's failure, another tenant's boot on a host with 100,000 ports took over a second.
+
+**Cause.** A new session and a frontend's snapshot repeated all of a host's ports in one update, and later changes waited behind it.
 
 **Fix.** The frontend leaves out what the host holds. From 4,096 ports on, Hello has digests of the ports in 4,096 buckets, and a replace names the buckets that
 stay. Within a session the frontend knows each port's digest. Each digest has a part without the subnets' settings. If only those differ for over 8,192 ports of a

@@ -1,6 +1,8 @@
 # Beside a controller of a2b6ac0, a revoked token's write could be saved
 
-**Found by** a model reviewing the code. A revocation's barrier fails only writes that name a host. Those that a2b6ac0 accepts have no [placeholder host](revoked-write-before-finalization.md),
+**Found by** a model reviewing the code. In the test, a write that entered the log after its token's revocation was saved.
+
+**Cause.** A revocation's barrier fails only writes that name a host. Those that a2b6ac0 accepts have no [placeholder host](revoked-write-before-finalization.md),
 and a [resubmitted one](cordons-starve-writes.md) loses it.
 
 **Fix.** Until finalization, a tenant shard's leader checks each write as it appends it, and adds a refusal if its token is revoked. Every release applies such a refusal.
@@ -15,6 +17,6 @@ If it only leads, a resubmitted write must either be exposed to every barrier or
 retains a refusal as the request's final result. I tried to mark the attempt as expired instead, which is not retained, but that has an effect only once the request log is full.
 `TestKnownIssueLaggingLeaderAppendsARevokedCommandBeforeFinalization` is expected to fail.
 
-**Test.** `TestLeaderRefusesARevokedWriteThatNoBarrierCovers`.
+**Tests.** `TestLeaderRefusesARevokedWriteThatNoBarrierCovers`, `TestLeaderWithoutATokenLeaseExposesAWriteToBarriers`.
 
 **Cost.** Until finalization, a leader decodes each entry once more.

@@ -6,4 +6,4 @@
 
 **Fix.** The new bucket starts with the used tokens of the old one, in proportion if it is smaller, and without a debt.
 
-**Test.** `TestChangeOfAQuotaDoesNotRefillItsBurst`. The fix has no cost.
+**Tests.** `TestChangeOfAQuotaDoesNotRefillItsBurst`, `TestLowerQuotaKeepsTheUsedShareOfItsBurst`. The fix has no cost.

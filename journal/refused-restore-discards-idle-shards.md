@@ -9,6 +9,6 @@ so the advised recovery needed the backup for their shards.
 My first version refused on every controller that was not stopped. A model testing it found that one suspended machine then blocked the restore.
 Undoing an adoption would cover more, but would have to move logs and audit records back.
 
-**Tests.** `TestRunningMemberWithoutTheWrittenShardKeepsItsLogs`, `TestRunningMemberWithoutAQuorumAdoptsARestore`. The report at the start has no test of its own; it was checked on processes.
+**Tests.** `TestRunningMemberWithoutTheWrittenShardKeepsItsLogs`, `TestRunningMemberWithoutAQuorumAdoptsARestore`, `TestControllerOfALargeClusterReportsItsStateAtItsStart`.
 
 **Cost.** In such a cluster, a quorum that was not stopped for a restore needs an operator, also if nothing was written.

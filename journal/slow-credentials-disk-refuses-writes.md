@@ -9,4 +9,4 @@ writes that enter through that controller.
 
 **Tests.** `TestSlowCredentialsDiskLetsTheNextSaveAskPeersAtOnce`, `TestPeerSavesAnAcknowledgementIfTheCredentialsDiskDoesNot`.
 
-**Cost.** That of those saves.
+**Cost.** While that disk is slow, a write takes one more round trip, and each other voter makes one more synchronous write per batch.

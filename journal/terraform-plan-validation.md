@@ -29,7 +29,7 @@
 - It guessed a resource's new tenant from its former one, which was wrong for a split and too weak for two new tenants (`TestResourcesOfTwoNewTenantsAreToldApart`).
 - It waited for updates that take a port or route out of a subnet. The waiting deletions used up Terraform's parallelism, or the update depended on them. That wait is removed (`TestPendingUpdateDelaysNoUnrelatedReplacement`).
 - The others: `TestPortIsReplacedInAnUnknownExistingTenant`, `TestTwoAliasesCannotGiveOneNameToTwoPorts`, `TestAbsentPortIsReplacedWhileItsDeletionIsPending`, `TestPortMovesToATenantWithItsFirstSubnet`, `TestForgottenPortKeepsItsTenant`, and an allocation that took another port's requested address. After a replacement, dry runs now select another one (`TestReplacementAllocatesNoRequestedAddress`).
-- Another model found that those dry runs started again for each port, which took minutes for hundreds of ports, and that the validation let a port with `addresses` and `subnets` allocate too early (`TestPortsWithAddressesAndSubnetsAreReplaced`).
+- Another model found that those dry runs started again for each port, which took minutes for hundreds of ports (`TestAllocationRepeatsNoDryRunOfAnEarlierOne`), and that the validation let a port with `addresses` and `subnets` allocate too early (`TestPortsWithAddressesAndSubnetsAreReplaced`).
 
 **What a provider cannot know.** A tenant that is unknown without that refinement, as through another provider's output, is not validated. A tainted resource looks like one in a `removed` block beside a new one, so a plan passes if either reading is valid (`TestKnownIssueForgottenPortBesideANewOneCountsAsTainted`). The exception to the rule: a replaced port may have no other attribute that is unknown until apply. a2b6ac0 accepted that, and deleted the port first.
 

@@ -10,6 +10,6 @@ Operator tokens have their own flow in the queue.
 
 **Rejected.** Exempting operator tokens would end the quota wherever an orchestrator writes for the tenants.
 
-**Test.** `TestTenantAboveItsWriteQuotaBlocksNoOperator`.
+**Tests.** `TestTenantAboveItsWriteQuotaBlocksNoOperator`, `TestOperatorsWriteOvertakesItsTenantsBacklog`, `TestWriteThroughAnotherControllerCountsAgainstItsOwnAndLowerPriorities`.
 
 **Cost.** A tenant and an operator together can have twice the burst, but not twice the rate. Under overload, each has its own share.
