@@ -19,3 +19,17 @@ restarts with an epoch and would not show a difference from its payload. Catalog
 One store's report of a recovery is now enough. The test is `TestLossInARecoveryIsReportedBesideAStoreOfAnEarlierRelease`, and the fix costs nothing.
 
 **What is left.** A controller that runs a2b6ac0 during the recovery has that release's bugs. If it takes a snapshot before its upgrade, no replay gives it the first three fields.
+
+## A second check, of all changes since a2b6ac0
+
+It found no divergence, and nothing changed.
+
+| Check | Extent | Compared |
+|---|---|---|
+| Both releases' state machines applied the same random log, at feature versions 2 and 3, with epochs. Each also continued from the other's snapshots. | 336,000 entries, of which 49,000 were saved writes; 960 snapshots each way | Each result, the state hash and the request log's bytes |
+| Three controllers were upgraded, emptied, restored and rolled back twice under load, with leaders of each release, and then finalized. Each request was repeated on a second controller. | 12,000 saved and 39,000 refused requests; 16 snapshots sent between controllers | Both answers, the state reports, and all lists after each step |
+
+The first check ignored two intended differences that leave the state equal: the outcome of a reused request ID, and what a host token is told.
+
+`address_releases` and `deleted_tenants` are read only by waits, `is_verified` by one audit store, and `replaced_log_ends` and `archived_progress` by a controller that adopts a restore.
+a2b6ac0 skips or keeps each of them, and no entry's result depends on one.
