@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ecdsa"
 	"crypto/x509"
@@ -37,7 +38,20 @@ func (s *System) setCertificatePolicy(
 // comparePolicies orders policies by their oldest authority, and then by version. The higher version can be from a
 // later epoch that has lost the retirement of an authority.
 func comparePolicies(a, b *certificatev1.Policy) int {
+	// The NotBefore of an authority that a2b6ac0 created can precede its predecessor's.
+	switch {
+	case hasRetiredAuthorityOf(a, b):
+		return 1
+	case hasRetiredAuthorityOf(b, a):
+		return -1
+	}
 	return cmp.Or(getOldestAuthorityTime(a).Compare(getOldestAuthorityTime(b)), cmp.Compare(a.GetVersion(), b.GetVersion()))
+}
+
+// hasRetiredAuthorityOf reports whether the oldest authority of policy is the successor of that of other.
+func hasRetiredAuthorityOf(policy, other *certificatev1.Policy) bool {
+	return len(policy.GetAuthorities()) > 0 && len(other.GetAuthorities()) > 1 &&
+		bytes.Equal(policy.Authorities[0], other.Authorities[1])
 }
 
 // getOldestAuthorityTime returns the zero time if policy has no valid authority.

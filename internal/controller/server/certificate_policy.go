@@ -155,14 +155,14 @@ func (s *clusterService) advanceAuthority(
 		)
 	case step == machine.KeyStepAdd:
 		var certificate []byte
-		certificate, change.AuthorityKey, err = auth.GenerateAuthority(s.issuer.Authority.ClusterID())
+		certificate, change.AuthorityKey, err = s.issuer.Authority.GenerateNextAuthority()
 		policy.Authorities = append(policy.Authorities, certificate)
 	case step == machine.KeyStepActivate:
 		if err := s.issuer.Authority.CheckNewestKey(); err != nil {
 			return newError(connect.CodeFailedPrecondition, "authority_step %q: %w", step, err)
 		}
-		// A controller of the previous release lacks a key that a recovery has imported.
-		s.shards.system.Read(func(state machine.SystemState) { change.AuthorityKey = state.AuthorityKey })
+		// A controller of the previous release lacks a key that a recovery has imported, and a restore can lose the shard's copy.
+		change.AuthorityKey = s.issuer.Authority.FindAddedKey(policy)
 		policy.SigningIndex = 1
 		policy.HostRenewalWindowSeconds = uint32(s.shards.countHosts() / hostRenewalsPerSecond)
 	default:

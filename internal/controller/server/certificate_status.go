@@ -134,7 +134,9 @@ func (i *certificateInspector) restoreLocalPolicy(ctx context.Context) {
 		return
 	}
 	// A failure is retried at the next call.
-	_ = i.issuer.proposePolicy(ctx, &commandv1.SetCertificatePolicy{Policy: local, BaseVersion: replicated.GetVersion()})
+	_ = i.issuer.proposePolicy(ctx, &commandv1.SetCertificatePolicy{
+		Policy: local, BaseVersion: replicated.GetVersion(), AuthorityKey: i.issuer.Authority.FindAddedKey(local),
+	})
 }
 
 // addToStatus adds the result of the last inspection to response.

@@ -1,10 +1,15 @@
 package server
 
 import (
+	"errors"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth/authtest"
 )
 
@@ -19,4 +24,21 @@ func TestPolicyThatIsNewerThanARestoredShardIsSaved(t *testing.T) {
 
 	(&certificateInspector{issuer: issuer}).restoreLocalPolicy(t.Context())
 	require.EqualValues(t, 7, issuer.adoptPolicy().GetVersion())
+}
+
+func TestPolicyThatIsNewerThanARestoredShardIsSavedWithTheAddedKey(t *testing.T) {
+	shards := startControllerAtVersion(t, feature.Latest)
+	issuer := &Issuer{Shards: shards, Authority: authtest.NewAuthority(t)}
+	policy := issuer.Authority.GetPolicy().CloneVT()
+	require.Nil(t, issuer.Authority.FindAddedKey(policy), "a backup must not get the key of the first authority")
+	certificate, key, err := issuer.Authority.GenerateNextAuthority()
+	require.NoError(t, err)
+	policy.Version, policy.Authorities = 7, append(policy.Authorities, certificate)
+	require.NoError(t, errors.Join(issuer.Authority.SignPolicy(policy), issuer.Authority.AddKey(key), issuer.Authority.UpdatePolicy(policy)))
+
+	require.Eventually(t, func() bool {
+		(&certificateInspector{issuer: issuer}).restoreLocalPolicy(t.Context())
+		return issuer.adoptPolicy().GetVersion() == policy.Version
+	}, clusterTimeout, time.Millisecond)
+	shards.system.Read(func(state machine.SystemState) { assert.Equal(t, key, state.AuthorityKey) })
 }

@@ -74,6 +74,18 @@ func NewAuthority() (*Authority, error) {
 
 // GenerateAuthority returns a self-signed CA certificate for the cluster, and its key in PKCS #8 form.
 func GenerateAuthority(clusterID string) (certificateDER, keyDER []byte, err error) {
+	return generateAuthority(clusterID, time.Time{})
+}
+
+// GenerateNextAuthority is GenerateAuthority for the successor of the newest trusted authority. Its NotBefore is later
+// than that authority's even if the clock is not, so NotBefore orders the authorities of a history.
+func (t *Trust) GenerateNextAuthority() (certificateDER, keyDER []byte, err error) {
+	authorities := t.current.Load().authorities
+	// X.509 times have a resolution of one second.
+	return generateAuthority(t.ClusterID(), authorities[len(authorities)-1].NotBefore.Add(time.Second))
+}
+
+func generateAuthority(clusterID string, minNotBefore time.Time) (certificateDER, keyDER []byte, err error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, nil, err
@@ -87,6 +99,9 @@ func GenerateAuthority(clusterID string) (certificateDER, keyDER []byte, err err
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		MaxPathLenZero:        true,
+	}
+	if template.NotBefore.Before(minNotBefore) {
+		template.NotBefore = minNotBefore
 	}
 	certificateDER, certificateErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(key)
@@ -146,6 +161,21 @@ func (a *Authority) CheckNewestKey() error {
 	authorities := a.current.Load().authorities
 	_, err := a.findKey(authorities[len(authorities)-1])
 	return err
+}
+
+// FindAddedKey returns the private key, in PKCS #8 form, of the authority that replaces the first one of policy.
+// It returns nil if no replacement is in progress, or a lacks that key.
+func (a *Authority) FindAddedKey(policy *certificatev1.Policy) []byte {
+	parsed, err := parsePolicy(policy)
+	if err != nil || len(parsed.authorities) < 2 {
+		return nil
+	}
+	key, err := a.findKey(parsed.authorities[1])
+	if err != nil {
+		return nil
+	}
+	keyDER, _ := x509.MarshalPKCS8PrivateKey(key) // The key was parsed from that form.
+	return keyDER
 }
 
 // findKey returns the private key of issuer.
