@@ -26,7 +26,7 @@ Reading the code for twins gave four:
 - The restored cluster can serve before it reaches a holder that is a non-voter, or is added later. That discarded its logs. It now does so only if it has joined the epoch before.
 - The operator abandons a restore under a known name, or does not stop the others, and starts its directory later. The others now refuse if the clocks show a later write, and they have a later term or have served since their start. (A model testing the fix found the second condition missing.)
   Terms alone would
-  refuse the documented procedure whenever the leader changed during the stop, so here a fast clock still hides the writes of that interval:
+  refuse the documented procedure whenever the leader changed during the stop, so here a fast clock still hides the writes of that interval, unless the rule below applies:
   `TestKnownIssueAbandonedRestoreOfAFastClockDiscardsLaterWrites`.
 
 **What cannot be fixed.** Let the restore keep no controller that has an entry of the later term. In run A the replaced machines are destroyed before the preparation. In run B they serve
@@ -34,6 +34,14 @@ after it, and are unreachable when the restored controllers start. Those have th
 addresses yet, or may be lost too. A is what a restore is for, and must serve, so B does. The holders keep their logs, and `cluster recover` on them brings the writes back.
 Dialing the backup's members would cover the reachable ones, but a trial restore beside a running cluster would then stop one of the two.
 `TestKnownIssueRestoreThatKeepsNoControllerMissesLaterWrites` shows this.
+
+**Checked** by a model that did not write these arguments.
+
+- The two runs are equal only while the holders are unreachable, and the argument holds for that. For reachable ones, the prepared controller could dial them and stop only itself. That would end
+  trial restores beside a running cluster, and needs a query that changes no epoch. It was not tried.
+- The abandoned restore had a safe refusal left. If the epoch is in a member's future, its clock cannot order anything. It now refuses if it has served a command since its start, which the documented
+  procedure rules out (`TestRunningMemberRefusesAnAbandonedRestoreThatIsAheadOfItsClock`). So a controller that was not stopped needs an operator after a restore from a fast clock.
+  Members that have restarted, or whose clocks have passed the epoch, still discard the writes. Recording the terms of cold starts could tell the former from a leader change during the stop, and was not tried.
 
 **Tests.** Those of `overtaken_restore_test.go`, `TestRestoreOfAFastClockDiscardsNoLaterWrite`, `TestRestoreUnderANewNameDiscardsNoLaterWrite`, `TestControllerThatARestoreReplacesKeepsItsLaterWrites`.
 

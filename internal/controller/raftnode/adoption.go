@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -46,6 +47,9 @@ type logHistory struct {
 	hasRecentCommand bool
 	// hasLaterQuorum is set if the clocks show that the system shard had a quorum after the restore was prepared.
 	hasLaterQuorum bool
+	// isRestoreAheadOfClock is set if the restore's epoch was in this member's future when it first refused or saw it.
+	// No command can then be later by the clock.
+	isRestoreAheadOfClock bool
 	// ends is indexed by shard.
 	ends []logEnd
 }
@@ -102,9 +106,10 @@ func (n *Node) adoptCluster(directory *storage.Directory, manifest *shardv1.Mani
 	}
 	id := findMemberByName(next.Membership, n.name).GetId()
 	restoreEpoch := listEpochs(next)[0]
-	history.hasRecentCommand = n.hasServedCommand.Load() || manifest.OvertakenRestoreEpoch == restoreEpoch
-	history.hasLaterQuorum = uint64(n.replicas[systemShard].finalQuorumContactUs) > restoreEpoch ||
-		manifest.OvertakenRestoreEpoch == restoreEpoch
+	hasRefused := manifest.OvertakenRestoreEpoch == restoreEpoch
+	history.hasRecentCommand = hasRefused || n.hasServedCommand.Load()
+	history.hasLaterQuorum = hasRefused || uint64(n.replicas[systemShard].finalQuorumContactUs) > restoreEpoch
+	history.isRestoreAheadOfClock = hasRefused || restoreEpoch > uint64(time.Now().UnixMicro())
 	isContinued, refusalReason := history.isContinuedBy(previous, next, n.name)
 	if refusalReason != "" {
 		refusal := &epochRefusal{epoch: next.Membership.Epoch, memberName: n.name, reason: refusalReason}

@@ -29,6 +29,8 @@ func (h logHistory) describeLaterWrites(previous, next *shardv1.Cluster) string 
 	case h.hasRecentCommand && h.hasLaterQuorum && !isLaterByClock && hasPartialMembers(previous):
 		// If the replicas of those refuse, their recovery needs this member's shards too.
 		return "it kept running, and other shards may have saved writes since the restore was prepared on " + name
+	case isAwaited && h.hasRecentCommand && h.isRestoreAheadOfClock && !isLaterByClock:
+		return "it kept running, and has saved writes that may be later than the restore that was prepared on " + name
 	case isAwaited && (!isLaterByClock || !hasLaterCommand && !h.hasRecentCommand):
 		// They serve without the prepared directory only if the operator abandons it or does not stop them, so a clock is not enough.
 	case h.hasRecentCommand || isLaterByClock:

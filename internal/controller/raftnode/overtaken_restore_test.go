@@ -121,8 +121,9 @@ func TestKnownIssueRestoreThatKeepsNoControllerMissesLaterWrites(t *testing.T) {
 	})
 }
 
-// startAbandonedRestore starts a directory that was prepared after knownEpoch, once its members have saved a write without it.
-func startAbandonedRestore(t *testing.T, knownEpoch uint64) (c *testCluster, kept, prepared *testNode) {
+// abandonRestore gives a stopped member a directory that was prepared after knownEpoch, once its members have saved a
+// write without it.
+func abandonRestore(t *testing.T, knownEpoch uint64) (c *testCluster, kept, prepared *testNode) {
 	c = startTestCluster(t, clusterOptions{memberCount: 2})
 	kept, prepared = c.nodes[0], c.nodes[1]
 	c.waitUntilPlacementsRecorded(kept)
@@ -141,14 +142,27 @@ func startAbandonedRestore(t *testing.T, knownEpoch uint64) (c *testCluster, kep
 	c.write(kept, 1)
 	c.stop(prepared)
 	prepared.disk = abandonedDisk
-	c.start(prepared)
 	return c, kept, prepared
 }
 
 func TestAbandonedRestoreDiscardsNoLaterWrite(t *testing.T) {
 	t.Parallel()
-	c, kept, prepared := startAbandonedRestore(t, 0)
+	c, kept, prepared := abandonRestore(t, 0)
+	c.start(prepared)
 	c.waitForReason(kept, "it has saved writes")
+	c.stop(prepared)
+	c.waitForEpoch(c.recover(kept, kept), kept)
+	c.verify(kept)
+}
+
+func TestRunningMemberRefusesAnAbandonedRestoreThatIsAheadOfItsClock(t *testing.T) {
+	t.Parallel()
+	c, kept, prepared := abandonRestore(t, uint64(time.Now().Add(time.Hour).UnixMicro()))
+	c.start(prepared)
+	c.waitForReason(kept, "it kept running, and has saved writes that may be later")
+	c.crash(kept)
+	c.start(kept)
+	c.waitForReason(kept, "it kept running, and has saved writes that may be later")
 	c.stop(prepared)
 	c.waitForEpoch(c.recover(kept, kept), kept)
 	c.verify(kept)
@@ -157,7 +171,9 @@ func TestAbandonedRestoreDiscardsNoLaterWrite(t *testing.T) {
 // See journal/restore-under-a-new-name.md.
 func TestKnownIssueAbandonedRestoreOfAFastClockDiscardsLaterWrites(t *testing.T) {
 	t.Parallel()
-	c, kept, prepared := startAbandonedRestore(t, uint64(time.Now().Add(time.Hour).UnixMicro()))
+	c, kept, prepared := abandonRestore(t, uint64(time.Now().Add(time.Hour).UnixMicro()))
+	c.stop(kept)
+	c.start(prepared, kept)
 	c.waitUntilServing(prepared)
 	c.waitForEpoch(prepared.getProcess().Status().Epoch, kept)
 	knownissues.ExpectFailure(t, func(t require.TestingT) {
