@@ -246,6 +246,8 @@ type Load struct {
 	ReplicaLag time.Duration
 	// NetworkDelay is the part of a write's latency that the distance between the controllers causes.
 	NetworkDelay time.Duration
+	// SaveDelay is the part that the save of its acknowledgement in the credentials directory causes.
+	SaveDelay time.Duration
 }
 
 // UpdateLimit recomputes the limit on all tenants' writes. Call it about every 50 ms, with increasing times.

@@ -17,8 +17,8 @@ type simulatedCluster struct {
 	now        time.Time
 	random     *rand.Rand
 	// minLatency and minReplicaLag are delays that do not depend on the load.
-	minLatency, minReplicaLag, networkDelay time.Duration
-	controllerCapacity, replicaCapacity     int
+	minLatency, minReplicaLag, networkDelay, saveDelay time.Duration
+	controllerCapacity, replicaCapacity                int
 	// pending and saved are the queues. A ticket in saved has the time of its result.
 	pending, saved []Ticket
 	// controllerCredit and replicaCredit are the work that the stages have done on their first writes.
@@ -89,7 +89,7 @@ func (c *simulatedCluster) runPhase(duration time.Duration, loads ...offeredLoad
 		c.replicaCredit += time.Duration(c.replicaCapacity) * bootCost
 		c.dequeueWrites(&c.saved, &c.replicaCredit, c.minReplicaLag)
 		if c.now.Sub(startTime)%updateInterval == 0 {
-			load := Load{NetworkDelay: c.networkDelay}
+			load := Load{NetworkDelay: c.networkDelay, SaveDelay: c.saveDelay}
 			if len(c.saved) > 0 {
 				load.ReplicaLag = c.now.Sub(c.saved[0].startTime)
 			}
@@ -140,6 +140,15 @@ func TestNothingIsRefusedBelowTheTargets(t *testing.T) {
 	cluster.minReplicaLag = targetReplicaLag * 9 / 10
 	cluster.runPhase(2*time.Second, lightLoad)
 	require.Empty(t, cluster.runPhase(5*time.Second, offeredLoad{"heavy", 39_000, 10, bootCost}).refusalCounts)
+}
+
+func TestSlowCredentialsDiskIsNoOverload(t *testing.T) {
+	cluster := newSimulatedCluster(40, 40)
+	cluster.saveDelay = 200 * time.Millisecond
+	// A result waits for the running save, and then for its own.
+	cluster.minLatency = 2 * cluster.saveDelay
+	cluster.runPhase(2*time.Second, lightLoad)
+	require.Empty(t, cluster.runPhase(5*time.Second, offeredLoad{"heavy", 1500, 10, bootCost}).refusalCounts)
 }
 
 func TestStallDuringAnOverloadRefusesNoLightTenantAndBoundsTheBacklog(t *testing.T) {

@@ -6,6 +6,7 @@ package raftnode
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fathom.example/fathom/internal/replication/witness"
@@ -28,6 +29,8 @@ type acknowledger struct {
 	// saver and saveEntries are nil if the node has nowhere to save.
 	saver       *progressSaver
 	saveEntries func(map[int]witness.AcknowledgedEntry)
+	// saveDelay is the result of Node.GetSaveDelay.
+	saveDelay atomic.Int64
 
 	// Only run uses the following fields.
 	unsaved map[int]witness.AcknowledgedEntry
@@ -47,6 +50,10 @@ func newAcknowledger(store *witness.AcknowledgedStore) *acknowledger {
 	}
 	return a
 }
+
+// GetSaveDelay returns the duration of the shorter of the last two saves, but at most saveTimeoutMargin. All results
+// share a save, so fewer writes would not shorten it.
+func (n *Node) GetSaveDelay() time.Duration { return time.Duration(n.acknowledger.saveDelay.Load()) }
 
 // acknowledge does not block. Any goroutine may call it.
 func (a *acknowledger) acknowledge(applied acknowledgement) {
@@ -120,5 +127,6 @@ func (a *acknowledger) startSave() {
 func (a *acknowledger) finishSave(duration time.Duration) {
 	a.runningSave = nil
 	a.saveDurations = [2]time.Duration{duration, a.saveDurations[0]}
+	a.saveDelay.Store(int64(min(a.saveDurations[0], a.saveDurations[1], saveTimeoutMargin)))
 	a.startSave()
 }

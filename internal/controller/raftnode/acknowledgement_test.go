@@ -70,3 +70,13 @@ func TestResultWaitsForItsSaveUnlessTheDiskIsSlow(t *testing.T) {
 		})
 	}
 }
+
+func TestSaveDelayIgnoresOneSlowSaveAndIsBounded(t *testing.T) {
+	n := &Node{acknowledger: newAcknowledger(nil)}
+	var delays []time.Duration
+	for _, duration := range []time.Duration{time.Millisecond, 200 * time.Millisecond, time.Hour, time.Hour, time.Millisecond} {
+		n.acknowledger.finishSave(duration)
+		delays = append(delays, n.GetSaveDelay())
+	}
+	require.Equal(t, []time.Duration{0, time.Millisecond, 200 * time.Millisecond, saveTimeoutMargin, time.Millisecond}, delays)
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
 	"fathom.example/fathom/internal/replication/witness"
 	"fathom.example/fathom/test/knownissues"
@@ -97,6 +98,25 @@ func TestSlowCredentialsDiskLetsTheNextSaveAskPeersAtOnce(t *testing.T) {
 			save, recentDuration := saver.requestLocalSave(nil)
 			require.Equal(t, expected, recentDuration)
 			<-save.done
+		}
+	})
+}
+
+func TestPeersAreAskedWithoutADelayAfterASlowSave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		saver := &progressSaver{saveProgress: func(*witnessv1.Progress) bool {
+			time.Sleep(4 * peerSaveDelay)
+			return true
+		}}
+		e := &engine{ctx: t.Context(), node: &Node{}}
+		e.node.cluster.Store(&shardv1.Cluster{Membership: &shardv1.Membership{}})
+		saver.engine.Store(e)
+		for _, expected := range []time.Duration{peerSaveDelay, 0} {
+			startTime := time.Now()
+			// An entry of index 0 needs no peer, so the call returns when it would ask them.
+			saver.saveEntries(map[int]witness.AcknowledgedEntry{systemShard: {}})
+			require.Equal(t, expected, time.Since(startTime))
+			saver.writers.Wait()
 		}
 	})
 }

@@ -25,6 +25,7 @@ func (p *writePipeline) watchLoad(ctx context.Context) {
 		p.admission.UpdateLimit(admission.Load{
 			ReplicaLag:   p.getReplicaLag(),
 			NetworkDelay: p.shards.node.ShardStatus(model.SystemShard).ConfirmationDelay,
+			SaveDelay:    p.shards.node.GetSaveDelay(),
 		}, time.Now())
 	}
 }
