@@ -17,7 +17,13 @@ import (
 	"fathom.example/fathom/internal/base/durable/pebblefs"
 )
 
-const memTableSize = 16 << 20
+// Pebble keeps up to five write-ahead logs, each larger than a memtable. One part in memTableDivisor of the store's
+// size limit leaves most of that to the entries.
+const (
+	minMemTableSize = 1 << 20
+	maxMemTableSize = 16 << 20
+	memTableDivisor = 16
+)
 
 // classifyReadError marks err as a corruption unless the operating system caused it. A missing file is a corruption.
 func classifyReadError(err error) error {
@@ -90,7 +96,7 @@ func (s *Store) reopenDatabase(cause error) (err error) {
 	s.database, err = pebble.Open(s.directory, &pebble.Options{
 		FS:           failStop,
 		Logger:       pebblefs.NewLogger(slog.Default()),
-		MemTableSize: memTableSize,
+		MemTableSize: min(max(s.getSizeLimit()/memTableDivisor, minMemTableSize), maxMemTableSize),
 		// The store is seldom read, so it rewrites its tables less often than the default.
 		L0CompactionThreshold: 16,
 		L0StopWritesThreshold: 1000,

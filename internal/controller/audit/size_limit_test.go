@@ -35,3 +35,14 @@ func TestRunningStoreShrinksToAQuarterOfItsDisk(t *testing.T) {
 	require.Eventually(t, func() bool { return len(listVersions(t, 1, store))*entryBytes < 10<<20 }, time.Minute, 50*time.Millisecond)
 	require.Contains(t, listVersions(t, 1, store), uint64(hourCount))
 }
+
+func TestWriteAheadLogsStayBelowTheSizeLimitOfASmallDisk(t *testing.T) {
+	store := openStore(t, smallDisk{vfs.NewMem()})
+	content := make([]byte, 64<<10)
+	for version := range uint64(800) {
+		store.Append(&commandv1.AuditEntry{TenantId: 1, Version: version + 1, Content: content})
+		require.NoError(t, store.Sync())
+	}
+	isBelowLimit := func() bool { return store.database.Metrics().DiskSpaceUsage() < store.getSizeLimit() }
+	require.Eventually(t, isBelowLimit, time.Minute, 10*time.Millisecond)
+}
