@@ -1,8 +1,11 @@
 package audit
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
@@ -58,4 +61,15 @@ func TestLossThatThePreviousReleaseHasMergedIsReported(t *testing.T) {
 		merged.verifyShards(t.Context(), func() []Peer { return nil })
 		require.Equal(t, expected, getMissingBefore(t, merged) != 0)
 	}
+}
+
+func TestRepairGapsVerifiesTheShards(t *testing.T) {
+	store := openStoreWithVersions(t, 1, 10)
+	store.IsShardCurrent = func(int) bool { return true }
+	var repairer sync.WaitGroup
+	defer repairer.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	repairer.Go(func() { store.RepairGaps(ctx, func() []Peer { return nil }) })
+	require.Eventually(t, func() bool { return findShard(store.GetCoverage(), testShard).GetIsVerified() }, time.Minute, 10*time.Millisecond)
 }

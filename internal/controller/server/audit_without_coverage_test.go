@@ -3,10 +3,15 @@ package server
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/audit"
+	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/network/auth/authtest"
 )
 
 func TestMissingCreationRecordShowsALossWithoutCoverage(t *testing.T) {
@@ -16,4 +21,29 @@ func TestMissingCreationRecordShowsALossWithoutCoverage(t *testing.T) {
 	require.True(t, shards.lacksCreationRecord(t.Context(), 257))
 	shards.system.Audit.Append(&commandv1.AuditEntry{TenantId: 257, Version: 1})
 	require.False(t, shards.lacksCreationRecord(t.Context(), 257))
+}
+
+func TestExportReportsALossBeforeAnEpochWithoutCoverage(t *testing.T) {
+	runAfterRecovery(t, authtest.NewAuthority(t), feature.Version2, nil, func(shards *Shards) {
+		listRecords := func(startTime string) (response *fathomv1.ListAuditRecordsResponse) {
+			retryCall(t, func() (err error) {
+				request := &fathomv1.ListAllAuditRecordsRequest{StartTime: startTime}
+				response, err = (&clusterService{shards: shards}).ListAllAuditRecords(newCallContext(t.Context(), token.InitialID), request)
+				return err
+			})
+			return response
+		}
+		newCreationFunc(t, shards)("acme", "creation")
+		require.Empty(t, listRecords("").MissingBeforeTime)
+
+		// The tenant has no record in an empty store, as after the restore of its backup on a new disk.
+		emptyStore, err := audit.Open(vfs.NewMem(), "/audit")
+		require.NoError(t, err)
+		defer emptyStore.Close()
+		shards.SetAuditStore(emptyStore)
+		response := listRecords("")
+		require.True(t, response.Incomplete)
+		require.NotEmpty(t, response.MissingBeforeTime)
+		require.False(t, listRecords(response.MissingBeforeTime).Incomplete)
+	})
 }

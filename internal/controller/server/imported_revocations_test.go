@@ -13,16 +13,18 @@ import (
 
 	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/auth/authtest"
 	"fathom.example/fathom/internal/replication/feed"
 )
 
-func TestPacketKeysAreNotServedBeforeCertificatePoliciesAreMerged(t *testing.T) {
+// runAfterRecovery calls use with a controller of this feature version that a recovery with payload has started.
+func runAfterRecovery(t *testing.T, authority *auth.Authority, version feature.Version, payload *commandv1.Revocations, use func(*Shards)) {
 	const name = "controller"
-	authority := authtest.NewAuthority(t)
 	config := raftnode.Config{
 		Credentials:   authtest.IssueCredentials(t, authority, auth.RoleController, name),
 		DataDirectory: "/data",
@@ -38,24 +40,36 @@ func TestPacketKeysAreNotServedBeforeCertificatePoliciesAreMerged(t *testing.T) 
 		shards := &Shards{}
 		node, err := shards.Open(config, feed.NewSource(feed.SourceConfig{}))
 		require.NoError(t, err)
+		store, err := audit.Open(vfs.NewMem(), "/audit")
+		require.NoError(t, err)
+		defer store.Close()
+		shards.SetAuditStore(store)
 		var running errgroup.Group
 		defer func() { assert.NoError(t, running.Wait()) }()
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		running.Go(func() error { return node.Run(ctx) })
-		commitFirstEntry(t, shards)
+		raiseFeatureVersion(t, shards, version)
+		go func() { _ = shards.RepairBindings(ctx) }()
+		retryCall(t, func() error { return shards.checkQuorumContact(1) })
 		use(shards)
 	}
 	runController(func(*Shards) {})
-	revocation := &certificatev1.Revocation{Identity: "gateway/revoked", Version: 2, Time: time.Now().Unix()}
 	_, err := raftnode.Recover(raftnode.RecoverConfig{
 		DataDirectory: config.DataDirectory, FS: config.FS, MemberNames: []string{name},
 		BuildEpochPayload: func(string, func(raftnode.StateMachine) error) ([]byte, error) {
-			return (&commandv1.Revocations{Certificates: []*certificatev1.Revocation{revocation}}).MarshalVT()
+			return payload.MarshalVT()
 		},
 	})
 	require.NoError(t, err)
-	runController(func(shards *Shards) {
+	runController(use)
+}
+
+func TestPacketKeysAreNotServedBeforeCertificatePoliciesAreMerged(t *testing.T) {
+	authority := authtest.NewAuthority(t)
+	revocation := &certificatev1.Revocation{Identity: "gateway/revoked", Version: 2, Time: time.Now().Unix()}
+	payload := &commandv1.Revocations{Certificates: []*certificatev1.Revocation{revocation}}
+	runAfterRecovery(t, authority, feature.Latest, payload, func(shards *Shards) {
 		checkServing := shards.NewSourceConfig().CheckServing
 		require.ErrorContains(t, checkServing(model.SystemShard), "certificate policy")
 		issuer := &Issuer{Shards: shards, Authority: authority}
