@@ -15,3 +15,7 @@ revoked is exempt. Hosts and tokens from a snapshot of 4feb2a7 never had records
 On the usual upgrade path, a2b6ac0 has already merged the stores, and its coverage shows no gap. Each store therefore makes the same comparison once for every shard that it serves, in the background,
 unless a peer has found the shard complete, or an expiry or a known loss would explain a missing record. The export then names the time of the shard's last write before that comparison.
 The test is `TestLossThatThePreviousReleaseHasMergedIsReported`. Versions after a restore are not compared.
+
+**Checked** by a model that did not write this. "Cannot be detected" is too strong. c72763b issued each shard's IDs consecutively, so a lost tenant or host leaves a hole below any later ID of that release.
+Finding it means counting every creation in the records, including the implicit ones, and a miscount would fail every full export. It was not tried. The argument holds for the last IDs
+before the upgrade, because the counters then jump to the clock, and for a change that was undone.

@@ -19,6 +19,8 @@ restarts with an epoch and would not show a difference from its payload. Catalog
 One store's report of a recovery is now enough. The test is `TestLossInARecoveryIsReportedBesideAStoreOfAnEarlierRelease`, and the fix costs nothing.
 
 **What is left.** A controller that runs a2b6ac0 during the recovery has that release's bugs. If it takes a snapshot before its upgrade, no replay gives it the first three fields.
+`TestKnownIssueSnapshotOfAnEarlierReleaseLacksTheRevocationsOfARecovery` shows a later restore that names only such a directory, and revives a deleted host. The CA's key returns with `ca activate`.
+Proposing the ledger again at finalization would repair the others, but needs a new command and was not tried.
 
 ## A second check, of all changes since a2b6ac0
 

@@ -15,3 +15,6 @@ just before they failed, and no survivor, frontend or gateway received it; an ac
 exit code 0 would break the promise that it fails if records may be missing. A directory in `--revocations-from` proves nothing either, because it may be an old copy. a2b6ac0 exited with 0 in both runs.
 
 I considered reporting a loss only if a frontend or gateway knows a later index than the survivors. That hides exactly the last writes before a failure under load.
+
+**Checked** by a model that did not write the argument. It holds also if every member survives: their disks may all be old images, with or without the credentials directories.
+`TestKnownIssueAuditExportFailsAfterARecoveryThatLostNothing` shows the cost.

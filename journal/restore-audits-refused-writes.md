@@ -13,7 +13,8 @@ replayed a log of an earlier term deletes the records after its commit index aga
 I rejected skipping the end of a leader's own log, because a follower can acknowledge a write before the leader has saved its commit index.
 
 **What is left.** If no member with the later term returns, the disks are the same as after a crash just after those writes were acknowledged, so their records stay.
-They also stay if the member restarts between its replay and the first such hello.
+They also stay if the member restarts between its replay and the first such hello, because the keys of those records are only in memory:
+`TestKnownIssueDeposedLeaderThatRestartsDuringARestoreKeepsDiscardedEntries`.
 
 **Tests.** `TestRestoreArchivesNoEntryThatALaterTermHasDiscarded`, `TestArchivedEntriesAreRetractedOnceAMemberShowsALaterTerm` and `TestRetractionDeletesOnlyEntriesThatWereNeverKnownToBeCommitted`.
 

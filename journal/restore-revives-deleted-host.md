@@ -17,3 +17,7 @@ later epoch than the backup's and that result had expired, the restored host was
 **Tests.** `TestRestoreFindsADeletionInTheAuditStore`, `TestRestoreInfersADeletionFromALaterHost`.
 
 **Cost.** The command reads shard 0's audit records, with one seek for each hour of the store. An unreadable store gives a warning.
+
+**Checked** by a model that did not write the argument. It holds for any automatic rule. The command could still refuse, without `--accept-lost-revocations`, when a host of the backup is absent from a
+later epoch and nothing explains that. But restoring a newer backup after an older one gives the same state, is far more common, and works in a2b6ac0. A refusal only where the directory's audit store
+has a gap or an expiry would spare that sequence. It was not tried.

@@ -21,6 +21,12 @@ A shard keeps its last 65,536 deletions, where earlier releases skip them, so th
 **What cannot be fixed.** While an earlier epoch is ahead of the clock, a restore on machines that do not know it has to be repeated, as `/readyz` says. In run A, a restore is prepared and
 abandoned, a second one serves, and the first directory is then started by mistake. In run B, the second one comes first, from a fast clock. The prepared controller has the same files in both, and
 meets the same later epoch. Raising its own would discard acknowledged writes in A, so it must not in B. The repeated command knows that epoch, and is the operator's decision.
+`TestKnownIssueRestoreOnNewMachinesMustBeRepeatedAfterAFastClock` shows it. If another controller still has a disk of the later epoch, the prepared one follows that, and only its log and
+the epoch in `fathom status` show that the restore had no effect: `TestKnownIssueEpochOfAFastClockReplacesARestoreOnANewMachine`.
+
+**What is left.** A gateway takes an absent host for deleted only if its ID is below the registry's counter. After a restore with a slow clock, a discarded host's ID can be above that, and the gateway
+does not answer its fence query: `TestKnownIssueHostThatARestoreWithASlowClockDiscardsIsNotDeleted`. Answering for every unknown host would let a lagging gateway end a new host's offload.
+The query could carry the host's epoch, which changes the packet format and was not tried.
 
 **Tests.** `TestEpochFollowsTheCommandsOfAFasterClock`, `TestWaitFindsNoDiscardedTenantAfterARestoreWithASlowClock`.
 

@@ -17,3 +17,5 @@ Each process that can answer has the same state in both runs, so it acts the sam
 **Tests.** `TestKnownIssueRollbackThatNoProcessRemembersIsSilent`, `TestProgressHasWhatTwoHostsHaveApplied`, `TestProgressOfALaterEpochStopsTheCluster`.
 
 **Cost.** Two compromised hosts can force a recovery.
+
+**Checked** by a model that did not write the argument. It holds: the only other holder of the fact is the client, and no request has to name an earlier version. No fix is left to try.

@@ -20,3 +20,9 @@ stop clusters whose credentials directories are all read-only, which earlier rel
 **Test.** `TestPeerSavesAnAcknowledgementIfTheCredentialsDiskDoesNot`.
 
 **Cost.** While that disk is slow, writes through its controller take one more round trip, and each other voter makes one more synchronous write per batch.
+
+**Checked** by a model that did not write this. What is left is a choice of availability, not an impossibility. Three options remain, and none is small and safe:
+
+- Answering with an unknown outcome closes the gap, but stops all writes on read-only credentials directories, which a2b6ac0 serves.
+- Asking the witnesses to save the entries needs a new call on their links, and leaves the case in which their disks fail too.
+- Requiring `cluster confirm` at a cold start on an unwritable directory misses a fault that has ended by then.

@@ -14,6 +14,7 @@ import (
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/test/knownissues"
 )
 
 const soleSurvivorCommand = "cluster recover --data-dir " + restoredDirectory + " --survivors " + restoredController
@@ -46,6 +47,19 @@ func TestRecoveryReportsTheLossOfAuditRecords(t *testing.T) {
 	startTime := time.Now().UTC().Format(time.RFC3339Nano)
 	require.Equal(t, ExitFailure, runCommand(t, "audit export", "").exitCode)
 	require.Zero(t, runCommand(t, "audit export --since "+startTime, "").exitCode)
+}
+
+// See journal/recovery-hides-audit-loss.md.
+func TestKnownIssueAuditExportFailsAfterARecoveryThatLostNothing(t *testing.T) {
+	cluster := startCluster(t)
+	t.Chdir(cluster.Directory)
+	requireSuccess(t, "tenant create acme", `{}`)
+	original := runCommand(t, "audit export", "")
+	require.Zero(t, original.exitCode, original.stderr)
+	restartController(t, cluster, func() { requireSuccess(t, soleSurvivorCommand, `{}`) })
+	recovered := runCommand(t, "audit export", "")
+	require.Equal(t, original.stdout, recovered.stdout)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, recovered.exitCode, recovered.stderr) })
 }
 
 func TestRecoveryRepeatsNoPortGenerationOfALostDisk(t *testing.T) {

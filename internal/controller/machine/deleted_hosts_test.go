@@ -3,6 +3,7 @@ package machine
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,4 +63,32 @@ func TestKnownIssueRestoreRevivesAHostWhoseDeletionLeftNoRecord(t *testing.T) {
 	hostID := backup.enrollHost(1)
 	fencedIDs := backup.prepareRestore(deleteInLaterEpoch(backup, hostID, nil)).listFencedHosts()
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []uint64{hostID}, fencedIDs) })
+}
+
+// See journal/epoch-fields-in-a-mixed-cluster.md.
+func TestKnownIssueSnapshotOfAnEarlierReleaseLacksTheRevocationsOfARecovery(t *testing.T) {
+	lost := newTestSystem(t, feature.Version3)
+	survivor := lost.clone()
+	hostID := lost.enrollHost(1)
+	backup := lost.clone()
+	lost.deleteHost(hostID)
+	survivor.prepareRecovery(lost.History)
+	survivor.startPendingEpoch()
+	require.Equal(t, []uint64{hostID}, backup.prepareRestore(survivor.clone().History).listFencedHosts())
+
+	fencedIDs := backup.prepareRestore(survivor.cloneWithoutLedger().History).listFencedHosts()
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []uint64{hostID}, fencedIDs) })
+}
+
+// A gateway answers the fence query of a host for which IsDeleted is true. See journal/restore-with-a-slow-clock.md.
+func TestKnownIssueHostThatARestoreWithASlowClockDiscardsIsNotDeleted(t *testing.T) {
+	s := newTestSystem(t, feature.Latest)
+	backup := s.clone()
+	*s.clock = s.clock.Add(time.Hour)
+	hostID := s.enrollHost(1)
+	require.True(t, backup.prepareRestore().startPendingEpoch().registry.Replica().IsDeleted(hostID))
+
+	*s.clock = s.clock.Add(-time.Minute)
+	isDeleted := backup.prepareRestore().startPendingEpoch().registry.Replica().IsDeleted(hostID)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, isDeleted) })
 }

@@ -28,19 +28,29 @@ func (a retractingArchiver) TrackUnconfirmed(committed Position, archive func() 
 
 func TestArchivedEntriesAreRetractedOnceAMemberShowsALaterTerm(t *testing.T) {
 	t.Parallel()
-	require.False(t, keepsEntryOfDeposedLeader(t, false))
+	require.False(t, keepsEntryOfDeposedLeader(t, func(_, _ *testNode) {}))
 }
 
 // See journal/restore-audits-refused-writes.md.
 func TestKnownIssueRestoreWithoutADiskOfTheLaterTermArchivesDiscardedEntries(t *testing.T) {
 	t.Parallel()
-	isKept := keepsEntryOfDeposedLeader(t, true)
+	isKept := keepsEntryOfDeposedLeader(t, func(_, current *testNode) { current.wipeDisk() })
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.False(t, isKept) })
+}
+
+// See journal/restore-audits-refused-writes.md.
+func TestKnownIssueDeposedLeaderThatRestartsDuringARestoreKeepsDiscardedEntries(t *testing.T) {
+	t.Parallel()
+	isKept := keepsEntryOfDeposedLeader(t, func(deposed, _ *testNode) {
+		deposed.cluster.stop(deposed)
+		deposed.cluster.start(deposed)
+	})
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.False(t, isKept) })
 }
 
 // keepsEntryOfDeposedLeader restores a backup from before the later term on a member that does not know that term.
-// The deposed leader starts before the third member.
-func keepsEntryOfDeposedLeader(t *testing.T, losesThirdDisk bool) bool {
+// The deposed leader starts before the third member, current, and injectFault runs between the two.
+func keepsEntryOfDeposedLeader(t *testing.T, injectFault func(deposed, current *testNode)) bool {
 	c := startTestCluster(t, clusterOptions{})
 	deposed, prepared, current := c.nodes[0], c.nodes[1], c.nodes[2]
 	c.write(deposed, 1)
@@ -69,9 +79,7 @@ func keepsEntryOfDeposedLeader(t *testing.T, losesThirdDisk bool) bool {
 		}
 		return nil
 	})
-	if losesThirdDisk {
-		current.wipeDisk()
-	}
+	injectFault(deposed, current)
 	c.start(current)
 	c.waitForEpoch(epoch, c.nodes...)
 	return archivedIndex.Load() == uncommittedIndex

@@ -56,6 +56,37 @@ func TestTenantShardOnOldDisksWaitsForTheCurrentOnes(t *testing.T) {
 	c.verify(c.nodes...)
 }
 
+// See journal/current-disks-refused-after-rollback.md.
+func TestKnownIssueCurrentDisksAreRefusedAfterTheSystemShardServedFromOldOnes(t *testing.T) {
+	c := startWitnessedCluster(t, 1)
+	n := c.nodes[0]
+	c.waitUntilPlacementsRecorded(n)
+	c.waitForWitnesses(n)
+	loadOldDisks := copyDisks(c.nodes)
+	c.writeWitnessed(n)
+	c.crash(n)
+	loadCurrentDisks := copyDisks(c.nodes)
+	loadOldDisks()
+	c.start(n)
+	c.waitForReason(n, reasonOldDisks)
+	c.waitUntil(func() error {
+		status := n.getProcess().ShardStatus(systemShard)
+		for _, candidate := range c.witnesses.listReachable() {
+			if !status.IsServing || witness.GetShardProgress(candidate.Progress, 0, systemShard).GetTerm() < status.Term {
+				return fmt.Errorf("%s has not reached the term of %+v", candidate.Name, status)
+			}
+		}
+		return nil
+	})
+
+	c.stop(n)
+	loadCurrentDisks()
+	c.start(n)
+	c.waitForReason(n, reasonOldDisks)
+	waitReason := n.getProcess().ShardStatus(systemShard).WaitReason
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, waitReason) })
+}
+
 func TestLateWitnessStopsAShardThatStartedFromOldDisks(t *testing.T) {
 	for name, newCount := range map[string]int{"shorter log": 1, "longer log": 20} {
 		t.Run(name, func(t *testing.T) {
