@@ -58,16 +58,16 @@ func TestTenantShardOnOldDisksWaitsForTheCurrentOnes(t *testing.T) {
 
 // See journal/current-disks-refused-after-rollback.md.
 func TestKnownIssueCurrentDisksAreRefusedAfterTheSystemShardServedFromOldOnes(t *testing.T) {
-	c := startWitnessedCluster(t, 1)
+	c := startWitnessedCluster(t, 3)
 	n := c.nodes[0]
 	c.waitUntilPlacementsRecorded(n)
-	c.waitForWitnesses(n)
+	c.waitForWitnesses(c.nodes...)
 	loadOldDisks := copyDisks(c.nodes)
 	c.writeWitnessed(n)
-	c.crash(n)
+	c.crash(c.nodes...)
 	loadCurrentDisks := copyDisks(c.nodes)
 	loadOldDisks()
-	c.start(n)
+	c.start(c.nodes...)
 	c.waitForReason(n, reasonOldDisks)
 	c.waitUntil(func() error {
 		status := n.getProcess().ShardStatus(systemShard)
@@ -79,12 +79,15 @@ func TestKnownIssueCurrentDisksAreRefusedAfterTheSystemShardServedFromOldOnes(t 
 		return nil
 	})
 
-	c.stop(n)
+	c.stop(c.nodes...)
 	loadCurrentDisks()
-	c.start(n)
-	c.waitForReason(n, reasonOldDisks)
-	waitReason := n.getProcess().ShardStatus(systemShard).WaitReason
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, waitReason) })
+	c.start(c.nodes...)
+	var status ReplicaStatus
+	require.Eventually(t, func() bool {
+		status = n.getProcess().ShardStatus(systemShard)
+		return status.IsServing || status.WaitReason == oldDisksReason
+	}, testTimeout, testPollInterval)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, status.IsServing, status.WaitReason) })
 }
 
 func TestLateWitnessStopsAShardThatStartedFromOldDisks(t *testing.T) {
