@@ -39,3 +39,14 @@ func TestTicksNameAGatewayThatLeavesWhileAnotherServes(t *testing.T) {
 		require.Empty(t, m.listTickSuspicions(), "no gateway serves")
 	}
 }
+
+func TestHostsTicksNameADrainingGateway(t *testing.T) {
+	c := newTickedCluster(t, 1)
+	c.setMembership(&feedv1.Membership{Gateways: newServingMembers("gateway", 3)})
+	encoded := c.frontend.membership.gateways[0].address
+	gateways := newServingMembers("gateway", 3)
+	gateways[0].State = feedv1.MemberState_MEMBER_STATE_DRAINING
+	c.setMembership(&feedv1.Membership{Gateways: gateways})
+	c.advanceTime(sessioncodec.SuspicionLifetime / 2)
+	require.Equal(t, []uint64{sessioncodec.HashGateway(encoded)}, c.hosts[0].suspectedGateways)
+}

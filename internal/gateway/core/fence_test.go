@@ -33,6 +33,12 @@ func TestOnlyAFencedHostsQueryIsAnswered(t *testing.T) {
 	require.Equal(t, clientHost.ID, answer.header.Version)
 }
 
+func TestDeletedHostsQueryIsAnswered(t *testing.T) {
+	f := newFixture(t, 0)
+	f.DeleteHost(clientHost.ID)
+	require.Equal(t, geneve.ControlFenceAnswer, f.requireOne(f.receive(newFenceQuery(clientHost.ID))).header.Control)
+}
+
 func TestHostWithARetiredKeyLearnsOfItsFence(t *testing.T) {
 	f := newFixtureWithFencedClient(t)
 	f.SetKeys(2)

@@ -51,6 +51,11 @@ func (n *Network) PutHost(host model.Host) {
 	n.applyRegistryChange(&statev1.RegistryChange{PutHosts: []*statev1.Host{host.Encode()}})
 }
 
+// DeleteHost deletes a host.
+func (n *Network) DeleteHost(id uint64) {
+	n.applyRegistryChange(&statev1.RegistryChange{DeleteHostIds: []uint64{id}})
+}
+
 func (n *Network) applyRegistryChange(change *statev1.RegistryChange) {
 	n.Lock()
 	defer n.Unlock()

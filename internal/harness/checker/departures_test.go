@@ -29,3 +29,14 @@ func TestWaitMustNameHostThatStillRunsADepartedPort(t *testing.T) {
 		require.Len(t, b.check().Violations, test.expectedViolationCount, name)
 	}
 }
+
+func TestRemovalOfAnotherPortThanTheLastIsNoDepartureOfItsHost(t *testing.T) {
+	b := newBuilder(t)
+	b.write(acme, 100, deletePort("db"))
+	b.report(1, 150, 2)
+	b.wait(300, 2)
+	b.hosts[2].AddEvent(&simv1.Event{Event: &simv1.Event_PortRemoval{PortRemoval: &simv1.PortRemoval{
+		TenantId: acme, Host: 2, BoundVersion: 1, StartTime: toTime(0), EndTime: toTime(400), HasOtherPorts: true,
+	}}})
+	require.Empty(t, b.check().Violations)
+}

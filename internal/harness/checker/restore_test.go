@@ -68,6 +68,17 @@ func TestCheckerModelsARestore(t *testing.T) {
 			b.report(2, 2600, 4)
 			b.restore(testEpoch, 3000, 1500, 1600)
 		}},
+		"a host reports a discarded write whose retry is saved after the restore": {record: func(b *builder) {
+			b.report(2, 2600, 4)
+			b.restore(testEpoch, 3000, 1500, 1600)
+			retried := buildWrite(acme, testEpoch+1, 2500, deleteRule("deny-db"))
+			retried.ReturnTime = toTime(4000)
+			b.driver.AddWrite(retried)
+		}},
+		"a host reports a version that the previous epoch never had": {func(b *builder) {
+			b.restore(testEpoch, 3000, 1500, 1600)
+			b.report(2, 4000, 4) // The host's final report is then a lower one.
+		}, []Promise{PromiseReports, PromiseReports}},
 		"a wait ignores a host of the previous epoch": {func(b *builder) {
 			b.report(2, 2500, 3)
 			b.restore(testEpoch, 3000, 1500, 1600)

@@ -44,3 +44,11 @@ func TestGatewayThatReportsWithoutApplyingBlocksNoWait(t *testing.T) {
 	_, err = waitAfter(2*time.Second, map[string]uint64{"current": 9, "stalled": 8, "also-stalled": 8})
 	require.Error(t, err, "hosts still use one of the stalled gateways")
 }
+
+func TestAvoidedGatewayIsAwaitedWhileItsLagIsShort(t *testing.T) {
+	gateways := []*memberRecord{
+		{Member: Member{State: feedv1.MemberState_MEMBER_STATE_SERVING}},
+		{Member: Member{State: feedv1.MemberState_MEMBER_STATE_LAGGING, Lag: gatewaySilenceTimeout}},
+	}
+	require.Equal(t, gateways, selectAwaitedGateways(gateways))
+}
