@@ -196,13 +196,14 @@ func (s *server) HandleRegistryChange(*statev1.RegistryChange) {}
 
 // HandleStatus implements model.Observer. Peers in every state are kept, because the membership
 // of a gateway that needs them is out of date, and only one that is serving answers.
-func (s *server) HandleStatus(status model.FeedStatus) {
-	if status.Membership == s.membership {
+func (s *server) HandleStatus(model.FeedStatus) {
+	membership := s.follower.GetGatewayMembership()
+	if membership == s.membership {
 		return
 	}
-	s.membership = status.Membership
+	s.membership = membership
 	var peers, currentPeers []netip.AddrPort
-	for _, member := range status.Membership.GetGateways() {
+	for _, member := range membership.GetGateways() {
 		if address, err := netip.ParseAddrPort(member.GetInfo().GetAddress()); err == nil && address != s.datapath.Address() {
 			peers = append(peers, address)
 			if member.State == feedv1.MemberState_MEMBER_STATE_SERVING {

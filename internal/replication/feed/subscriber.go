@@ -38,9 +38,9 @@ type Subscriber struct {
 	startTime time.Time
 	changed   notify.Signal
 	status    atomic.Pointer[model.FeedStatus]
-	// relayedMembership is from another member, and has only the controllers.
-	relayedMembership atomic.Pointer[feedv1.Membership]
-	lastBarrierID     atomic.Uint64
+	// relayedControllers and relayedGateways are memberships from other members, which have only those roles.
+	relayedControllers, relayedGateways atomic.Pointer[feedv1.Membership]
+	lastBarrierID                       atomic.Uint64
 
 	// mutex is held during calls of the sink.
 	mutex sync.Mutex
@@ -139,8 +139,8 @@ func (s *Subscriber) HandleFrames(upstream *Upstream, frames ...*feedv1.Frame) {
 	for _, frame := range frames {
 		upstream.recordFrame(s.clock, frame)
 		byteCount += s.selector.receiveFrame(s.clock, upstream, frame)
-		if addresses := frame.Membership.GetControllerFeedAddresses(); len(addresses) > 0 && !upstream.IsController {
-			s.relayedMembership.Store(frame.Membership)
+		if !upstream.IsController {
+			s.receiveRelayedMembership(frame.Membership)
 		}
 		if frame.Heartbeat != nil {
 			heartbeatSentAt = s.getSendTime(frame, receivedAt)
@@ -162,6 +162,17 @@ func (s *Subscriber) HandleFrames(upstream *Upstream, frames ...*feedv1.Frame) {
 		s.recordFreshness(upstream, heartbeatSentAt)
 	}
 	s.sinkTime += time.Since(startedAt)
+}
+
+// receiveRelayedMembership takes that of another member's frame, or nil. An earlier release relays no gateways.
+func (s *Subscriber) receiveRelayedMembership(membership *feedv1.Membership) {
+	if len(membership.GetControllerFeedAddresses()) > 0 {
+		s.relayedControllers.Store(membership)
+	}
+	if len(membership.GetGateways()) > 0 && s.GetGatewayMembership() == nil {
+		s.relayedGateways.Store(membership)
+		s.statusTracker.isChanged = true
+	}
 }
 
 // receiveStatus takes the status and the barrier results from a controller's frame.
@@ -213,7 +224,13 @@ func (s *Subscriber) GetStatus() model.FeedStatus { return *s.status.Load() }
 
 // ListControllers returns the controllers' feed addresses, as a controller or, until then, another member named them.
 func (s *Subscriber) ListControllers() []string {
-	return cmp.Or(s.GetStatus().Membership, s.relayedMembership.Load()).GetControllerFeedAddresses()
+	return cmp.Or(s.GetStatus().Membership, s.relayedControllers.Load()).GetControllerFeedAddresses()
+}
+
+// GetGatewayMembership returns a controller's membership or, until then, the first relayed one that has gateways, or nil.
+// The sink's ApplyStatus follows each change of the result.
+func (s *Subscriber) GetGatewayMembership() *feedv1.Membership {
+	return cmp.Or(s.GetStatus().Membership, s.relayedGateways.Load())
 }
 
 // WaitUntilReady returns when CheckReadiness returns nil or ctx ends.

@@ -53,7 +53,8 @@ type Config struct {
 
 // Follower keeps a State current from the feed, and links its process to the controllers.
 // The embedded lock guards State, whose address never changes. It may be held during calls of
-// Acknowledge, PublishSettlement, GetStatus, CheckReadiness and the methods that return a staleness, but of no other method.
+// Acknowledge, PublishSettlement, GetStatus, GetGatewayMembership, CheckReadiness and the methods that return a staleness,
+// but of no other method.
 type Follower struct {
 	sync.RWMutex
 	State *model.State

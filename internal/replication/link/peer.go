@@ -89,10 +89,12 @@ func (c *Client) ServePeers(ctx context.Context, listener net.Listener, source *
 }
 
 // newPeerDownlink returns a link whose first frame names the controllers, because all that the peer is configured
-// with may have been replaced.
+// with may have been replaced. It names the gateways too, which a gateway that restarts without a controller needs for detours.
 func (c *Client) newPeerDownlink(conn *wire.Conn) *downlink {
-	addresses := c.config.Subscriber.ListControllers()
-	unsent := &feedv1.Membership{ControllerFeedAddresses: addresses}
+	subscriber := c.config.Subscriber
+	unsent := &feedv1.Membership{
+		ControllerFeedAddresses: subscriber.ListControllers(), Gateways: subscriber.GetGatewayMembership().GetGateways(),
+	}
 	added := newDownlink(conn)
 	added.completeFrame = func(frame *feedv1.Frame) {
 		frame.Membership = unsent
