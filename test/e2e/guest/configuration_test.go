@@ -107,7 +107,8 @@ func TestConfiguredNamespaceFollowsItsPort(t *testing.T) {
 	c.runFathom("port update %s --tenant acme --address 10.0.1.11", vm.name)
 	vm.waitForSuccess("ip route | grep 'default via 10.0.1.1' && ! ip address | grep -E '10.0.0.11|fd00::11'")
 	require.NotRegexp(t, "10.0.0.11|fd00::11", vm.run("ip address"))
-	require.NotContains(t, vm.run("ip -6 route"), "default")
+	require.NotContains(t, vm.run("ip -6 route show proto boot"), "default")
+	vm.waitForSuccess("! ip -6 route | grep default") // A router advertisement withdraws its own route.
 	vm.requirePing(peer.ipv4)
 
 	require.NoError(t, c.Stop(vm.host.Name))
