@@ -16,6 +16,7 @@ import (
 
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/test/knownissues"
 )
 
 func TestARP(t *testing.T) {
@@ -189,6 +190,14 @@ func TestDHCPv4(t *testing.T) {
 	}
 	require.Nil(t, getReply(t, buildDHCPv4Frame(dhcpv4.MessageTypeRelease)))
 	require.Nil(t, getReply(t, buildDHCPv4Frame(dhcpv4.MessageTypeRequest, dhcpv4.WithOption(dhcpv4.OptServerIdentifier(other)))))
+}
+
+// BusyBox ignores the renewal time, and renews after half of the lease. See journal/udhcpc-ignores-renewal-time.md.
+func TestKnownIssueBusyBoxRenewsItsLeaseLate(t *testing.T) {
+	request := buildDHCPv4Frame(dhcpv4.MessageTypeDiscover, dhcpv4.WithOption(dhcpv4.OptClassIdentifier("udhcp 1.35.0")))
+	reply, err := dhcpv4.FromBytes(getReply(t, request).TransportLayer().LayerPayload())
+	require.NoError(t, err)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, reply.IPAddressLeaseTime(0)/2, renewalTime) })
 }
 
 func TestDHCPv4ReplyFitsTheClientsLimit(t *testing.T) {
