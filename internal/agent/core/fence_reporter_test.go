@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/agenttest"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/geneve"
@@ -42,4 +43,30 @@ func TestFencedHostUsesOnlyTheGatewayThatKnowsItsFence(t *testing.T) {
 		}
 	}
 	require.Equal(t, map[netip.AddrPort]int{queries[1].destination: 1 + 16}, packetCounts)
+}
+
+// receiveFenceAnswer passes the second gateway's answer that hostID is fenced.
+func (h cutOffHost) receiveFenceAnswer(hostID uint64) {
+	answer := geneve.Header{Control: geneve.ControlFenceAnswer, Version: hostID}
+	h.ReceiveDatagram(h.now, packet.Datagram{Data: agenttest.Seal(1, answer, nil), Source: gateways[1]}, h)
+}
+
+func TestOnlyAnAuthenticAnswerFencesAHostUntilItHasAFrontend(t *testing.T) {
+	const hostID = 1 << 8
+	host := newCutOffHost(t)
+	host.receiveFenceAnswer(2 * hostID)
+	require.True(t, host.receivePacket(false), "the answer names another host")
+
+	forged := agenttest.Seal(1, geneve.Header{Control: geneve.ControlFenceAnswer, Version: hostID}, nil)
+	forged[len(forged)-1]++
+	host.ReceiveDatagram(host.now, packet.Datagram{Data: forged, Source: gateways[1]}, host)
+	require.True(t, host.receivePacket(false), "the answer has an invalid tag")
+
+	host.receiveFenceAnswer(hostID)
+	require.False(t, host.receivePacket(false))
+
+	host.apply(&sessionv1.Update{Settings: &sessionv1.Settings{SilenceTimeoutMs: 1000}})
+	require.True(t, host.receivePacket(false), "a current frontend has not refused the host")
+	host.receiveFenceAnswer(hostID)
+	require.True(t, host.receivePacket(false), "a current frontend outranks a gateway")
 }

@@ -1,9 +1,11 @@
 package device
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/vishvananda/netlink"
 
 	"fathom.example/fathom/test/knownissues"
 )
@@ -73,6 +75,21 @@ func TestNextHopsReturnAfterAFlapDuringARestart(t *testing.T) {
 	n.reloadDevice(i)
 	n.configureAfter(i, flapCommand)
 	require.Regexp(t, "^default via 10.0.0.200 .*\ndefault via fd00::200 .*\n$", n.runCommand(listDefaultRoutesCommand))
+}
+
+func TestMultipathRouteReturnsAfterAllOfItsLinksWereDown(t *testing.T) {
+	n, i := createDualStackInterface(t, "ip route replace default nexthop via 10.0.0.200 nexthop dev uplink")
+	n.configureAfter(i, "ip link set uplink down")
+	n.configureAfter(i, flapCommand+"; ip link set $link down; ip link set uplink up; ip link set $link up")
+	require.Regexp(t, "nexthop via 10.0.0.200 .*\n.*nexthop dev uplink", n.runCommand("ip route show default"))
+}
+
+func TestShortenedAliasStillMarksTheGuestsRoutes(t *testing.T) {
+	d := Device{Record: Record{Layout: Layout{DefaultRouteRanks: [2]uint32{1, 1025}, GuestFamilies: 3}}}
+	d.Namespace = "/"
+	d.Namespace += strings.Repeat("a", maxAliasLength+1-len(d.encodeAlias()))
+	record := parseAlias(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Alias: d.encodeAlias()}})
+	require.Equal(t, Layout{GuestFamilies: 3}, record.Layout)
 }
 
 func TestNoRouteReplacesOneThatCannotReturn(t *testing.T) {

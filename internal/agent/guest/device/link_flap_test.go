@@ -21,6 +21,9 @@ func TestDefaultRouteReturnsAheadOfABackupWithItsMetric(t *testing.T) {
 		n.configureAfter(i, command)
 		require.Contains(t, n.runCommand("ip route get 198.51.100.1"), "via 10.0.0.1")
 	}
+	n.reloadDevice(i)
+	n.configureAfter(i, flapCommand)
+	require.Contains(t, n.runCommand("ip route get 198.51.100.1"), "via 10.0.0.1")
 }
 
 func TestDefaultRouteReturnsWithItsRouter(t *testing.T) {
@@ -32,6 +35,9 @@ func TestDefaultRouteReturnsWithItsRouter(t *testing.T) {
 		n.configureAfter(i, command)
 		require.Contains(t, n.runCommand("ip route get 198.51.100.1"), "src 10.0.0.10")
 	}
+	n.reloadDevice(i)
+	n.configureAfter(i, flapCommand)
+	require.Contains(t, n.runCommand("ip route get 198.51.100.1"), "src 10.0.0.10")
 }
 
 func TestIPv6AddressesOfAnEarlierReleaseReturnInTheirOrder(t *testing.T) {
