@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -87,22 +89,28 @@ func newAuthorityStepCommand(step, summary string) *cobra.Command {
 
 func (s *session) advanceAuthority(ctx context.Context, step string) error {
 	deadline := time.Now().Add(s.timeout)
-	status, err := s.refreshAuthorities(ctx)
-	for err == nil && status.NextStep == step && status.BlockingCount > 0 && time.Now().Before(deadline) {
+	change := &fathomv1.UpdateCertificatePolicyRequest_AuthorityStep{AuthorityStep: step}
+	for {
+		status, err := s.refreshAuthorities(ctx)
+		if err != nil {
+			return err
+		}
+		canWait := status.NextStep == step && time.Now().Before(deadline)
+		if !canWait || status.BlockingCount == 0 {
+			_, err = s.client.UpdateCertificatePolicy(ctx, &fathomv1.UpdateCertificatePolicyRequest{RequestId: s.requestID, Change: change})
+			if err == nil {
+				return s.printResponse(output.Table{Columns: "version next_step"})(s.refreshAuthorities(ctx))
+			}
+			// A process that has reconnected since status can block the step. The refusal of a --request-id is final.
+			isBlocked := errors.Is(err, client.ErrRefused) && connect.CodeOf(err) == connect.CodeFailedPrecondition
+			if !canWait || !isBlocked || s.requestID != "" {
+				return err
+			}
+		}
 		if err := notify.Sleep(ctx, keyPollInterval); err != nil {
 			return err
 		}
-		status, err = s.refreshAuthorities(ctx)
 	}
-	if err != nil {
-		return err
-	}
-	change := &fathomv1.UpdateCertificatePolicyRequest_AuthorityStep{AuthorityStep: step}
-	request := &fathomv1.UpdateCertificatePolicyRequest{RequestId: s.requestID, Change: change}
-	if _, err := s.client.UpdateCertificatePolicy(ctx, request); err != nil {
-		return err
-	}
-	return s.printResponse(output.Table{Columns: "version next_step"})(s.refreshAuthorities(ctx))
 }
 
 // refreshAuthorities returns the certificate status. If the cluster's authorities differ from
