@@ -141,6 +141,25 @@ func TestRecoveryKeepsTheRetirementOfAnAuthorityThatOnlyServersHave(t *testing.T
 	}
 }
 
+func TestRecoveryKeepsTheActivationOfAnAuthorityThatOnlyServersHave(t *testing.T) {
+	cluster := startCluster(t)
+	t.Chdir(cluster.Directory)
+	requireSuccess(t, "certificate ca add", `{}`)
+	waitForSavedPolicy(t, restoredController, func(policy *certificatev1.Policy) bool { return len(policy.Authorities) == 2 })
+	restartController(t, cluster, func() { require.NoError(t, os.CopyFS("credentials", os.DirFS(restoredController))) })
+	isActivated := func(policy *certificatev1.Policy) bool { return policy.SigningIndex == 1 }
+	recoverWithoutWrites(t, cluster, "", func() {
+		requireSuccess(t, "certificate ca activate --timeout 2m", `{}`)
+		waitForSavedPolicy(t, "frontend-1", isActivated)
+	}, func() {
+		require.NoError(t, os.RemoveAll(restoredController))
+		require.NoError(t, os.Rename("credentials", restoredController))
+	})
+
+	waitForSavedPolicy(t, restoredController, isActivated)
+	requireSuccess(t, "certificate ca retire --timeout 2m", `{}`)
+}
+
 func waitForSavedPolicy(t *testing.T, directory string, isExpected func(*certificatev1.Policy) bool) {
 	t.Helper()
 	require.EventuallyWithT(t, func(t *assert.CollectT) {

@@ -1,14 +1,19 @@
 package controller_test
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 // policyChangeRecorder collects the changes of the certificate policy in a log.
@@ -40,4 +45,34 @@ func TestActivationOfAnAuthorityRepeatsItsKey(t *testing.T) {
 	require.EqualValues(t, 1, activation.Policy.SigningIndex)
 	require.NotEmpty(t, activation.AuthorityKey)
 	require.Equal(t, addition.AuthorityKey, activation.AuthorityKey)
+}
+
+func TestRestoreAfterAnActivationReachesControllersThatLackTheAuthority(t *testing.T) {
+	c := startCluster(t, 2, 0)
+	t.Chdir(c.Directory)
+	names := []string{"controller-1", "controller-2"}
+	require.NoError(t, c.Stop(names...))
+	for _, name := range names {
+		require.NoError(t, os.CopyFS(filepath.Join("original", name), os.DirFS(name)))
+	}
+	c.startAll(t)
+	for _, step := range []string{"add", "activate"} {
+		c.mustRunCommand(t, "certificate", "ca", step, "--timeout", testTimeout.String())
+	}
+	c.mustRunCommand(t, "cluster", "backup", "backup")
+	require.NoError(t, c.Kill(names...))
+	for _, name := range names {
+		require.NoError(t, errors.Join(os.RemoveAll(c.getDataDirectory(t, name)), os.RemoveAll(name), os.Rename(filepath.Join("original", name), name)))
+	}
+	c.mustRunCommand(t, "cluster", "restore", "backup", "--credentials", names[0], "--data-dir", c.getDataDirectory(t, names[0]),
+		"--accept-lost-revocations")
+
+	require.NoError(t, c.Start(names[0]))
+	waitUntil(t, func(collect *assert.CollectT) {
+		trust, err := auth.LoadTrust(names[0])
+		require.NoError(collect, err)
+		require.EqualValues(collect, 1, trust.GetPolicy().SigningIndex)
+	})
+	c.startAll(t)
+	c.mustRunCommand(t, "certificate", "ca", "retire", "--timeout", testTimeout.String())
 }

@@ -54,6 +54,8 @@ func (i *Issuer) maintainOwnCertificate(ctx context.Context) {
 		Renew: func(_ context.Context, current *x509.Certificate) ([]byte, error) {
 			return i.Authority.RenewCertificate(current)
 		},
+		// After a restore, the other controllers may learn of a new authority only from this one.
+		MayPeersLackPolicy: func() bool { return i.Shards.checkServing(model.SystemShard) != nil },
 	})
 }
 

@@ -1,7 +1,7 @@
 package server
 
 // After a restore or recovery, frontends and gateways can have a certificate policy that shard 0 has lost. Its
-// revocations, and its retirement of an authority, are added to the current policy.
+// revocations, and its activation or retirement of an authority, are added to the current policy.
 
 import (
 	"bytes"
@@ -27,7 +27,7 @@ type policyComparison struct {
 	identity string
 }
 
-// mergeServerPolicies saves a policy of this epoch with the revocations and the retirement that only servers have, if
+// mergeServerPolicies saves a policy of this epoch with the revocations and the authority's step that only servers have, if
 // there are any. It asks each server once, and again if it gave no policy and retriesFailures is set.
 func (i *certificateInspector) mergeServerPolicies(ctx context.Context, retriesFailures bool) error {
 	epoch := i.getEpoch()
@@ -64,7 +64,7 @@ func (i *certificateInspector) scheduleMerge(identity string, answer *certificat
 	}
 }
 
-// listUnmergedPolicies returns the validly signed policies in answer that refuse a certificate that current accepts.
+// listUnmergedPolicies returns the validly signed policies in answer that would change current in mergePolicies.
 func (i *Issuer) listUnmergedPolicies(current *certificatev1.Policy, answer *certificatev1.Inspection) []*certificatev1.Policy {
 	policies := append([]*certificatev1.Policy{answer.GetPolicy()}, answer.GetReplacedPolicies()...)
 	return slices.DeleteFunc(policies, func(policy *certificatev1.Policy) bool {
@@ -92,19 +92,25 @@ func (i *Issuer) saveMergedPolicy(ctx context.Context, policies []*certificatev1
 		"%d attempts to add the revocations of a discarded history to the certificate policy had no effect", maxPolicyMergeAttempts)
 }
 
-// mergePolicies adds the revocations of others to target, and retires the authority that one of them has retired.
+// mergePolicies adds the revocations of others to target, and the next step of a replacement that one of them has made.
 func (i *Issuer) mergePolicies(target *certificatev1.Policy, others ...*certificatev1.Policy) (isChanged bool) {
 	var revocations []*certificatev1.Revocation
-	isRetired := false
+	isAdvanced := false
 	for _, other := range others {
 		revocations = append(revocations, other.Revocations...)
 		if target.SigningIndex == 1 && len(other.Authorities) > 0 && bytes.Equal(other.Authorities[0], target.Authorities[1]) {
 			retireAuthority(target)
-			isRetired = true
+			isAdvanced = true
+		}
+		// A host with the activation would ask for a certificate of the new authority indefinitely, and block that step.
+		if target.SigningIndex < other.SigningIndex && slices.EqualFunc(target.Authorities, other.Authorities, bytes.Equal) &&
+			i.Authority.FindAddedKey(target) != nil {
+			target.SigningIndex, target.HostRenewalWindowSeconds = other.SigningIndex, other.HostRenewalWindowSeconds
+			isAdvanced = true
 		}
 	}
 	target.Revocations, isChanged = machine.MergeCertificateRevocations(target.Revocations, i.filterRevocations(revocations))
-	return isChanged || isRetired
+	return isChanged || isAdvanced
 }
 
 // fetchServerPolicies returns the answers, by ROLE/NAME, of the servers that mergeServerPolicies has yet to compare.

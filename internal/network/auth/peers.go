@@ -96,7 +96,7 @@ func (c *Credentials) Inspect() *certificatev1.Inspection {
 	now := time.Now()
 	addCertificate := func(certificate *summary) {
 		inspection.ExpireTime = min(inspection.ExpireTime, certificate.expireTime.Unix())
-		if policy.findIssuer(certificate.issuerKeyID) != int(policy.SigningIndex) {
+		if policy.findIssuer(certificate.issuerKeyID) < int(policy.SigningIndex) {
 			inspection.Outdated = append(inspection.Outdated, certificate.identity.String())
 		}
 		if now.After(certificate.overdueTime) {

@@ -84,3 +84,24 @@ func TestAuthorityNoticesThatItLacksTheNewestKey(t *testing.T) {
 	require.NoError(t, authority.AddKey(keyDER))
 	require.NoError(t, authority.CheckNewestKey())
 }
+
+func TestCertificateOfTheAddedAuthorityIsNotOutdatedAfterALostActivation(t *testing.T) {
+	authority := authtest.NewAuthority(t)
+	certificate, keyDER, err := authority.GenerateNextAuthority()
+	require.NoError(t, err)
+	require.NoError(t, authority.AddKey(keyDER))
+	authorities := [][]byte{authority.GetPolicy().Authorities[0], certificate}
+	setSigningIndex := func(signingIndex uint32) {
+		policy := authority.GetPolicy().CloneVT()
+		policy.Version, policy.Authorities, policy.SigningIndex = policy.Version+1, authorities, signingIndex
+		require.NoError(t, authority.SignPolicy(policy))
+		require.NoError(t, authority.UpdatePolicy(policy))
+	}
+	previous := authtest.IssueCredentials(t, authority, auth.RoleGateway, "previous")
+	setSigningIndex(1)
+	require.NotEmpty(t, previous.Inspect().Outdated)
+	renewed := authtest.IssueCredentials(t, authority, auth.RoleGateway, "renewed")
+	setSigningIndex(0)
+	require.False(t, renewed.IsOutdated())
+	require.Empty(t, renewed.Inspect().Outdated)
+}

@@ -34,6 +34,8 @@ type Renewer struct {
 	// GetPolicy returns the newest certificate policy that the process has received, or nil.
 	GetPolicy func() *certificatev1.Policy
 	Renew     RenewFunc
+	// MayPeersLackPolicy, if set, postpones a renewal that only the policy asks for, while the certificate is valid.
+	MayPeersLackPolicy func() bool
 
 	// jitter is from 0 to 1, and is this process's position in each renewal window.
 	jitter float64
@@ -121,7 +123,11 @@ func (r *Renewer) isRenewalDue(now time.Time) bool {
 	share := earliestRenewalShare + r.jitter*(latestRenewalShare-earliestRenewalShare)
 	certificate := r.Credentials.Certificate()
 	return now.Before(certificate.NotBefore) || now.After(auth.GetLifetimePoint(certificate, share)) ||
-		now.Sub(r.policyTime) >= delay && r.Credentials.IsOutdated()
+		now.Sub(r.policyTime) >= delay && r.Credentials.IsOutdated() && !r.isRenewalPostponed()
+}
+
+func (r *Renewer) isRenewalPostponed() bool {
+	return r.MayPeersLackPolicy != nil && r.MayPeersLackPolicy() && r.Credentials.CheckValidity() == nil
 }
 
 func (r *Renewer) renewCertificate(ctx context.Context) error {
