@@ -48,6 +48,16 @@ func TestRepeatedRestoreCommandsKeepRevocations(t *testing.T) {
 	requireSuccess(t, restoreCommand+"old", `{"revoked_token_count": 2}`)
 }
 
+func TestRestoreSaysThatADirectoryHasNoLogs(t *testing.T) {
+	cluster := startCluster(t)
+	t.Chdir(cluster.Directory)
+	requireSuccess(t, "cluster backup backup", `{}`)
+	require.NoError(t, cluster.Stop(restoredController))
+	require.NoError(t, os.Rename(restoredDirectory, "old"))
+	require.NoError(t, os.Rename("old/data", "old/discarded"))
+	requireFailure(t, restoreCommand+"old", ExitFailure, "has no logs")
+}
+
 func TestRestoreRepeatsNoPortGeneration(t *testing.T) {
 	cluster := startCluster(t)
 	t.Chdir(cluster.Directory)

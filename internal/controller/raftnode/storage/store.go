@@ -93,6 +93,10 @@ func (d *Directory) OpenStore(logger *slog.Logger, onFailure func(error)) (*Stor
 
 // ReadLog returns one shard's log without modifying the directory. It calls readSnapshot if the log has a snapshot.
 func (d *Directory) ReadLog(shardIndex int, readSnapshot func(*shardv1.Snapshot, io.Reader) error) (Log, error) {
+	if _, err := d.fs.Stat(d.joinPath(dataName, "log")); errors.Is(err, fs.ErrNotExist) {
+		return Log{}, errors.New("the directory has no logs, as just after its controller has discarded them; " +
+			"use another controller's directory instead")
+	}
 	options := &pebble.Options{FS: d.fs, ReadOnly: true, Logger: pebblefs.NewLogger(slog.Default())}
 	// The default listener panics, although the read returns the error.
 	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
