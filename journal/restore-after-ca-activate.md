@@ -7,7 +7,7 @@
 | After `activate` | The cluster never served. | The prepared controller renewed under the new CA at once. The others could learn of that CA only from it, and refused its certificate. |
 | Before `activate` | `ca activate` was refused indefinitely. | Hosts kept the lost activation, and got certificates of the old CA. After a later policy, the certificates of the new CA counted as outdated, although nothing renewed them. |
 
-**Fix.** A controller whose certificate is valid follows a policy's new issuer only while shard 0 serves on it. The merge of the servers' policies includes an activation, if the controller has the new key.
+**Fix.** A controller whose replica of shard 0 has an activation, and whose certificate is valid, renews only once that replica serves. The merge of the servers' policies includes an activation, if the controller has the new key.
 A certificate of the added CA is never outdated.
 
 Refusing such a restore was rejected, because the original credentials may be the only ones left.
@@ -15,4 +15,4 @@ Refusing such a restore was rejected, because the original credentials may be th
 **Tests.** `TestRestoreAfterAnActivationReachesControllersThatLackTheAuthority`, `TestRecoveryKeepsTheActivationOfAnAuthorityThatOnlyServersHave`,
 `TestCertificateOfTheAddedAuthorityIsNotOutdatedAfterALostActivation`.
 
-**Cost.** A restarted controller renews for a new CA or new DNS names only after it has rejoined. A restore does not undo an activation that a server remembers.
+**Cost.** Between the two steps, a restarted controller renews for the new CA or new DNS names only after it has rejoined. A restore does not undo an activation that a server remembers.

@@ -54,9 +54,14 @@ func (i *Issuer) maintainOwnCertificate(ctx context.Context) {
 		Renew: func(_ context.Context, current *x509.Certificate) ([]byte, error) {
 			return i.Authority.RenewCertificate(current)
 		},
-		// After a restore, the other controllers may learn of a new authority only from this one.
-		MayPeersLackPolicy: func() bool { return i.Shards.checkServing(model.SystemShard) != nil },
+		MayPeersLackPolicy: i.mayPeersLackPolicy,
 	})
+}
+
+// mayPeersLackPolicy reports whether an authority's activation is in a replica that has not served. After a restore,
+// the other controllers may learn of that authority only from this one.
+func (i *Issuer) mayPeersLackPolicy() bool {
+	return i.Shards.getCertificatePolicy().GetSigningIndex() > 0 && i.Shards.checkServing(model.SystemShard) != nil
 }
 
 // RenewCertificate is the renewal.RenewFunc for other processes.
