@@ -19,17 +19,30 @@ type workspace struct {
 	directory string
 }
 
+// binaryDirectory has the provider and the fathom command.
+var binaryDirectory string
+
+func TestMain(m *testing.M) {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "fathom-terraform"); err != nil {
+		panic(err)
+	}
+	defer func() { _ = os.RemoveAll(binaryDirectory) }()
+	for source, name := range map[string]string{".": "terraform-provider-fathom", "../cmd/fathom": "fathom"} {
+		output, err := exec.Command("go", "build", "-C", source, "-o", filepath.Join(binaryDirectory, name)).CombinedOutput()
+		if err != nil {
+			panic(fmt.Sprintf("go build %s: %v: %s", source, err, output))
+		}
+	}
+	m.Run()
+}
+
 func newWorkspace(t testing.TB) *workspace {
 	if _, err := exec.LookPath("tofu"); err != nil {
 		t.Skip("these tests need OpenTofu: ", err)
 	}
 	w := &workspace{t, t.TempDir()}
-	for _, source := range []string{".", "../cmd/fathom"} {
-		output, err := exec.Command("go", "build", "-C", source, "-o",
-			filepath.Join(w.directory, "bin")+"/").CombinedOutput()
-		require.NoError(t, err, "%s", output)
-	}
-	w.runCommand("mv bin/terraform bin/terraform-provider-fathom")
+	require.NoError(t, os.Symlink(binaryDirectory, filepath.Join(w.directory, "bin")))
 	w.writeFile("tofurc", fmt.Sprintf("provider_installation {\n dev_overrides { %q = %q }\n}", providerAddress,
 		w.directory+"/bin"))
 	w.writeFile("provider.tf", fmt.Sprintf("terraform {\n required_providers { fathom = { source = %q } }\n}",
