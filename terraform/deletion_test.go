@@ -10,17 +10,19 @@ import (
 	"fathom.example/fathom/client"
 )
 
-func TestSubnetDeletionOutlastsAConcurrentPortUpdate(t *testing.T) {
-	w := newDualStackWorkspace(t)
-	const subnet = `resource "fathom_subnet" "old" {
+// oldSubnet takes the second octet of its prefix.
+const oldSubnet = `
+	resource "fathom_subnet" "old" {
 		tenant = "acme"
 		name   = "old"
-		prefix = "10.1.0.0/24"
+		prefix = "10.%d.0.0/24"
 	}`
-	const port = `
+
+// delayedPort takes the port's address, and a command that precedes each change of that address.
+const delayedPort = `
 	resource "terraform_data" "delay" {
 		triggers_replace = %[1]q
-		provisioner "local-exec" { command = "sleep 1" }
+		provisioner "local-exec" { command = %[2]q }
 	}
 	resource "fathom_port" "db" {
 		tenant     = "acme"
@@ -28,9 +30,20 @@ func TestSubnetDeletionOutlastsAConcurrentPortUpdate(t *testing.T) {
 		addresses  = [%[1]q]
 		depends_on = [terraform_data.delay]
 	}`
-	w.applyConfiguration(subnet)
-	w.applyConfiguration(subnet + fmt.Sprintf(port, "10.1.0.99"))
-	require.Contains(t, w.applyConfiguration(fmt.Sprintf(port, "10.0.0.10")), "1 added, 1 changed, 2 destroyed")
+
+func TestSubnetChangeOutlastsAConcurrentPortUpdate(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ subnet, delay, expectedSummary string }{
+		"deletion":   {"", "sleep 7", "1 added, 1 changed, 2 destroyed"},
+		"new prefix": {fmt.Sprintf(oldSubnet, 2), "sleep 1", "1 added, 2 changed, 1 destroyed"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newDualStackWorkspace(t)
+			w.applyConfiguration(fmt.Sprintf(oldSubnet, 1))
+			w.applyConfiguration(fmt.Sprintf(oldSubnet, 1) + fmt.Sprintf(delayedPort, "10.1.0.99", "true"))
+			require.Contains(t, w.applyConfiguration(test.subnet+fmt.Sprintf(delayedPort, "10.0.0.10", test.delay)), test.expectedSummary)
+		})
+	}
 }
 
 func TestDryRunOfASubnetsReplacementIgnoresAPortThatIsLeaving(t *testing.T) {

@@ -28,7 +28,7 @@ func TestKnownIssuePlanWithoutItsRecordEmptiesATenantThatItCannotDelete(t *testi
 	t.Parallel()
 	w := newWorkspace(t)
 	w.applyConfiguration(formatNetwork("acme", 3))
-	w.writeFile("main.tf", formatNetwork("new", 3))
+	w.writeFile("main.tf", `provider "fathom" { wait_timeout = "1s" }`+"\n"+formatNetwork("new", 3))
 	w.runCommand("bin/fathom port create unmanaged -t acme && tofu plan -out saved.tfplan && rm -r .terraform && ! tofu apply saved.tfplan")
 	_, err := w.tryCommand("bin/fathom port get acme-vm-0 -t acme")
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
@@ -84,7 +84,41 @@ func TestKnownIssueForgottenPortBesideANewOneCountsAsTainted(t *testing.T) {
 	w := newWorkspace(t)
 	const port = "\nresource \"fathom_port\" %[1]q {\ntenant = fathom_subnet.net[0].tenant\nname = %[1]q\n}"
 	w.applyConfiguration(formatNetwork("acme", 3) + fmt.Sprintf(port, "db"))
-	w.requireFailure(formatNetwork("new", 3)+fmt.Sprintf(port, "web")+"\nremoved { from = fathom_port.db }", "ports still use")
+	w.requireFailure(`provider "fathom" { wait_timeout = "1s" }`+"\n"+formatNetwork("new", 3)+fmt.Sprintf(port, "web")+
+		"\nremoved { from = fathom_port.db }", "ports still use")
 	_, err := w.tryCommand("bin/fathom port get acme-vm-0 -t acme")
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// See journal/terraform-subnet-deletion-races-an-update.md.
+func TestKnownIssueSubnetIsDeletedBeforeAnUpdateMovesItsPort(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	const port = "\nresource \"fathom_port\" \"db\" {\ntenant = \"acme\"\nname = \"db\"\naddresses = [%s]\n}"
+	w.applyConfiguration(fmt.Sprintf(oldSubnet, 1) + fmt.Sprintf(port, "cidrhost(fathom_subnet.old.prefix, 99)"))
+	t.Log("the port's former dependency orders its update after the deletion")
+	w.writeFile("main.tf", `provider "fathom" { wait_timeout = "1s" }`+fmt.Sprintf(port, `"10.0.0.10"`))
+	output, err := w.tryCommand("tofu apply -auto-approve")
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.Contains(t, output, "ports still use")
+	w.runCommand("tofu apply -auto-approve -target fathom_port.db")
+	w.applyConfiguration(fmt.Sprintf(port, `"10.0.0.10"`))
+}
+
+// See journal/terraform-new-label.md.
+func TestKnownIssuePortWithANewLabelIsCreatedBeforeItsDeletion(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	const guest = `resource "terraform_data" "guest" {
+		triggers_replace = %s
+		provisioner "local-exec" {
+			when    = destroy
+			command = "timeout 120 sh -c 'until grep -qE \"port.sql: Creation (errored|complete)\" apply.json; do sleep 0.1; done'"
+		}
+	}`
+	w.applyConfiguration(dualStackPort + fmt.Sprintf(guest, "fathom_port.db.id"))
+	t.Log("the port's deletion follows that of its guest, which waits for the creation's result")
+	w.writeFile("main.tf", strings.Replace(dualStackPort, `"db" {`, `"sql" {`, 1)+fmt.Sprintf(guest, "null"))
+	require.Contains(t, w.runCommand("! tofu apply -auto-approve -json > apply.json && cat apply.json"), "already exists")
+	_, err := w.tryCommand("bin/fathom port get db -t acme")
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	w.runCommand("tofu apply -auto-approve && bin/fathom port get db -t acme")
 }

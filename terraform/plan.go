@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
 
@@ -40,6 +41,7 @@ func (r *managedResource) ModifyPlan(
 	response.Diagnostics.Append(response.Private.SetKey(ctx, replacementKey, nil)...)
 	if request.Plan.Raw.IsNull() {
 		r.recordDeletion(getAttributes(ctx, request.State.Get, &response.Diagnostics))
+		result.savePrivate(ctx, replacementKey, replacementCheck{RecordName: getRecordName(), RemovalProcessID: os.Getpid()})
 		return
 	}
 	plan := &resourcePlan{

@@ -31,6 +31,7 @@ type fathomProvider struct {
 	tenantWaits sync.Map
 	record      planRecord
 	validation  sharedValidation
+	creations   plannedCreations
 	// passedValidation is set once the apply has begun a replacement with its deletion.
 	passedValidation atomic.Pointer[planValidation]
 	// allocationMutex is held from the selection of free addresses until they are saved.

@@ -35,6 +35,8 @@ type replacementCheck struct {
 	DryRun     replacementDryRun `json:"dry_run"`
 	// HasPassed is set if the cluster accepted DryRun in the plan. A later conflict is then with a new resource.
 	HasPassed bool `json:"has_passed"`
+	// RemovalProcessID is the provider process that planned a deletion which Terraform does not pair with a creation.
+	RemovalProcessID int `json:"removal_process_id,omitzero"`
 }
 
 // replacementDryRun tests one creation on the cluster. The zero value tests nothing.
@@ -63,6 +65,11 @@ func isConflict(err error) bool {
 	field, code := getRefusedField(err), connect.CodeOf(err)
 	return field != "" && (code == connect.CodeAlreadyExists || code == connect.CodeResourceExhausted) ||
 		field == "prefix" && code == connect.CodeFailedPrecondition
+}
+
+// isSubnetInUse reports whether err refuses a subnet's deletion or new prefix because of a port or route.
+func (r *managedResource) isSubnetInUse(err error) bool {
+	return r.kind == subnetKind && getRefusedField(err) != "" && connect.CodeOf(err) == connect.CodeFailedPrecondition
 }
 
 // retryWhile repeats attempt for up to timeout while its error satisfies isTransient. Terraform does not order the
@@ -196,6 +203,9 @@ func (r *managedResource) checkReplacement(ctx context.Context, replaced resourc
 	var check replacementCheck
 	if result.loadPrivate(ctx, replacementKey, &check); check.RecordName == "" {
 		return nil
+	}
+	if check.RemovalProcessID != 0 {
+		return r.checkRemoval(ctx, check, replaced, result)
 	}
 	validation, err := r.provider.getValidation(ctx, check, replaced.Tenant, result)
 	if err != nil {

@@ -206,12 +206,11 @@ type change struct {
 // would delete it.
 func (r *managedResource) applyChange(ctx context.Context, applied change, result outcome) {
 	values := maps.Clone(applied.planned)
-	var conflictTimeout time.Duration
-	if r.provider.passedValidation.Load() != nil {
-		conflictTimeout = r.provider.waitTimeout
+	isTransient := func(err error) bool {
+		return applied.prior != nil && r.isSubnetInUse(err) || r.provider.passedValidation.Load() != nil && isConflict(err)
 	}
 	var write *fathomv1.WriteResponse
-	err := retryWhile(ctx, isConflict, conflictTimeout, func() (err error) {
+	err := retryWhile(ctx, isTransient, r.provider.waitTimeout, func() (err error) {
 		write, err = r.provider.sendWriteAvoidingAddresses(ctx, r.newWriteRequest(values, applied.operations...).CloneVT())
 		return err
 	})
@@ -399,7 +398,10 @@ func (r *managedResource) Delete(
 		if addError(&response.Diagnostics, "The replacement would fail", r.checkReplacement(ctx, r.getIdentity(values), planned)) {
 			return
 		}
-		write, err = r.provider.sendDeletion(ctx, deletion)
+		err = retryWhile(ctx, r.isSubnetInUse, r.provider.waitTimeout, func() (err error) {
+			write, err = r.provider.client.Write(ctx, deletion.CloneVT())
+			return err
+		})
 	}
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		r.reportAbsentResource(ctx, values, planned)

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// labeledPorts takes the resource's label and the expression of its addresses' last octet.
+const labeledPorts = `
+	resource "fathom_port" %q {
+		count     = 2
+		tenant    = "acme"
+		name      = "vm-${count.index}"
+		addresses = ["10.0.0.${%s}"]
+	}`
+
+func TestPortWithANewLabelIsValidatedBeforeItsDeletion(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	w.applyConfiguration(fmt.Sprintf(labeledPorts, "old", "10 + count.index"))
+	w.requireRefusal(fmt.Sprintf(labeledPorts, "new", "99"), `"10.0.0.99": is in use`)
+
+	t.Log("an invalid creation with another name blocks no deletion")
+	w.requireFailure(strings.Replace(fmt.Sprintf(labeledPorts, "new", "255"), "vm-", "other-", 1), "10.0.0.255")
+	require.NotContains(t, w.runCommand("bin/fathom port list -t acme"), "vm-")
+}
+
+func TestDestroyIgnoresTheCreationsOfItsConfiguration(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	w.applyConfiguration(fmt.Sprintf(labeledPorts, "old", "10 + count.index"))
+	w.writeFile("main.tf", fmt.Sprintf(labeledPorts, "new", "99"))
+	w.runCommand("tofu destroy -auto-approve")
+	w.applyConfiguration(fmt.Sprintf(twoSubnets, "a", "b", 1))
+	w.runCommand("tofu taint 'fathom_port.vm[0]' && tofu destroy -auto-approve")
+}
