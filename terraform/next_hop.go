@@ -20,7 +20,7 @@ const maxConflictAttemptCount = 100
 func (p *fathomProvider) sendWrite(ctx context.Context, request *fathomv1.WriteRequest) (*fathomv1.WriteResponse, error) {
 	operation := request.Operations[len(request.Operations)-1]
 	expectedID := operation.ExpectedNextHopId
-	response, writeErr := p.client.Write(ctx, request)
+	response, writeErr := retryThrottledWrite(ctx, p.client, request)
 	if expectedID == 0 || !conditional.IsUnsupportedField(writeErr) {
 		return response, writeErr
 	}
@@ -39,7 +39,7 @@ func (p *fathomProvider) sendWrite(ctx context.Context, request *fathomv1.WriteR
 			return nil, fmt.Errorf("next_hop %q: the name belongs to a port with another ID than %d", name, expectedID)
 		}
 		request.ExpectedVersion = &tenant.Version
-		response, writeErr = p.client.Write(ctx, request)
+		response, writeErr = retryThrottledWrite(ctx, p.client, request)
 		if !errors.Is(writeErr, client.ErrNotSaved) || connect.CodeOf(writeErr) != connect.CodeAborted {
 			break
 		}

@@ -27,6 +27,8 @@ type resourcePlan struct {
 	configured attributes
 	// removedAddresses is the private state of removedAddressesKey.
 	removedAddresses []netip.Addr
+	// record has the changes that are planned before this one.
+	record *planRecord
 	// replacingPaths lists the attributes whose change replaces the resource.
 	replacingPaths path.Paths
 }
@@ -49,6 +51,7 @@ func (r *managedResource) ModifyPlan(
 		planned:          getAttributes(ctx, request.Plan.Get, &response.Diagnostics),
 		configured:       getAttributes(ctx, request.Config.Get, &response.Diagnostics),
 		removedAddresses: result.loadRemovedAddresses(ctx),
+		record:           &r.provider.record,
 	}
 	if len(plan.prior) > 0 {
 		r.planIdentity(ctx, plan)

@@ -25,6 +25,7 @@ type planValidation struct {
 // be applied. tenantName is a tenant to which the token may write.
 func validatePlan(ctx context.Context, fathom *client.Client, entries []recordEntry, tenantName string) (*planValidation, error) {
 	entries = selectFinalEntries(entries)
+	markAdditionalPorts(entries)
 	if err := validateHosts(ctx, fathom, entries, tenantName); err != nil {
 		return nil, err
 	}
@@ -73,17 +74,34 @@ func selectFinalEntries(entries []recordEntry) (final []recordEntry) {
 	})
 }
 
-// validateHosts returns the refusal of a new port's host. The cluster checks a write's hosts before its operations.
+// markAdditionalPorts marks the creations of ports that cannot replace another. They matter only if they conflict with
+// other resources: something else in the apply may create their host or subnet.
+func markAdditionalPorts(entries []recordEntry) {
+	isDeleted := map[string]bool{}
+	for _, entry := range entries {
+		if entry.Kind == portKind.name && entry.Action == actionLoad {
+			return // Any creation may replace this tainted port.
+		}
+		if entry.Kind == portKind.name && entry.Action == actionDelete {
+			isDeleted[entry.Prior.Name] = true
+		}
+	}
+	for index, entry := range entries {
+		entries[index].isAdditionalPort = entry.Kind == portKind.name && entry.Action == "" && !isDeleted[entry.Planned.Name]
+	}
+}
+
+// validateHosts returns the refusal of a replacement's host. The cluster checks a write's hosts before its operations.
 func validateHosts(ctx context.Context, fathom *client.Client, entries []recordEntry, tenantName string) error {
 	creations := map[string]*fathomv1.Operation{}
 	for _, entry := range entries {
-		for _, operation := range entry.Creation {
-			creations[operation.GetCreatePort().GetHost()] = operation
+		if entry.Creation != nil && !entry.isAdditionalPort {
+			creations[entry.Creation[0].GetCreatePort().GetHost()] = entry.Creation[0]
 		}
 	}
 	delete(creations, "")
 	for operations := range slices.Chunk(slices.Collect(maps.Values(creations)), input.MaxOperationsPerWrite) {
-		_, err := fathom.Write(ctx, &fathomv1.WriteRequest{Tenant: tenantName, DryRun: true, Operations: operations})
+		_, err := retryThrottledWrite(ctx, fathom, &fathomv1.WriteRequest{Tenant: tenantName, DryRun: true, Operations: operations})
 		if getRefusedField(err) == "host" && connect.CodeOf(err) != connect.CodePermissionDenied {
 			return err
 		}

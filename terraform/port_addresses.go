@@ -75,6 +75,12 @@ func planAllocatedAddresses(ctx context.Context, fathom *client.Client, plan *re
 			return nil, err
 		}
 		prefix, _ := netip.ParsePrefix(subnet.GetPrefix()) // That of an absent subnet contains no address.
+		// Terraform plans the port again after its subnet has grown, and requires the same result.
+		plan.record.readProvidedValues(func(provided *providedValues) {
+			if planned := provided.updatedPrefixes[tenant+"/"+subnet.GetName()]; keepsAddresses(prefix, planned) {
+				prefix = planned
+			}
+		})
 		needsAllocation := !slices.ContainsFunc(parseAddresses(requested), prefix.Contains) ||
 			slices.ContainsFunc(plan.removedAddresses, prefix.Contains)
 		switch index := slices.IndexFunc(unrequested, prefix.Contains); {
@@ -101,7 +107,7 @@ func selectFreeAddresses(ctx context.Context, fathom *client.Client, plan *resou
 	port := &fathomv1.CreatePort{
 		Name: plan.prior.getString("name"), Addresses: listAllAddresses(plan.planned), Subnets: missingSubnets,
 	}
-	response, err := fathom.Write(ctx, &fathomv1.WriteRequest{
+	response, err := retryThrottledWrite(ctx, fathom, &fathomv1.WriteRequest{
 		Tenant: parseReference(plan.prior.getString("tenant")).name,
 		DryRun: true,
 		Operations: []*fathomv1.Operation{

@@ -17,11 +17,13 @@ type providedValues struct {
 	hasUnknownSubnet bool
 	// released has the keys "KIND/TENANT/NAME" and "TENANT/ADDRESS".
 	released map[string]bool
+	// updatedPrefixes has the planned prefixes of updated subnets, with the keys "TENANT/NAME".
+	updatedPrefixes map[string]netip.Prefix
 }
 
 func (p *providedValues) addEntry(entry recordEntry) {
 	if p.names == nil {
-		p.names, p.released = map[string]bool{}, map[string]bool{}
+		p.names, p.released, p.updatedPrefixes = map[string]bool{}, map[string]bool{}, map[string]netip.Prefix{}
 	}
 	if entry.Action == actionDelete {
 		p.released[entry.Kind+"/"+entry.Prior.Tenant+"/"+entry.Prior.Name] = true
@@ -37,6 +39,9 @@ func (p *providedValues) addEntry(entry recordEntry) {
 	if subnet := entry.Creation[0].GetCreateSubnet(); subnet != nil {
 		prefix, _ := input.ParsePrefix("prefix", subnet.Prefix) // An invalid prefix contains no address.
 		p.prefixes, p.hasUnknownSubnet = append(p.prefixes, prefix), p.hasUnknownSubnet || entry.HasUnknownValues
+		if entry.Action == actionKeep && prefix.IsValid() {
+			p.updatedPrefixes[entry.Prior.Tenant+"/"+entry.Prior.Name] = prefix
+		}
 	}
 }
 

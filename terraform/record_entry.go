@@ -48,6 +48,8 @@ type recordEntry struct {
 	HasUnknownValues bool          `json:"has_unknown_values,omitzero"`
 	// hasNewTenant is set if the attribute tenant is the id of a planned tenant.
 	hasNewTenant bool
+	// isAdditionalPort is set by markAdditionalPorts.
+	isAdditionalPort bool
 }
 
 // constrainedAttributes are those on which the validity of other resources depends.

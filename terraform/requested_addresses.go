@@ -52,7 +52,7 @@ func (p *fathomProvider) selectOtherAddresses(
 			request.Operations = append(request.Operations, &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: placeholder}})
 		}
 		request.Operations = append(request.Operations, creation.Operations[0])
-		response, err := p.client.Write(ctx, request)
+		response, err := retryThrottledWrite(ctx, p.client, request)
 		if connect.CodeOf(err) == connect.CodeAlreadyExists {
 			// The port that requests one of them may now exist.
 			if index := slices.IndexFunc(avoided, func(text string) bool { return strings.Contains(err.Error(), `"`+text+`"`) }); index >= 0 {

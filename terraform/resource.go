@@ -170,7 +170,7 @@ func (r *managedResource) Update(
 	if r.kind == portKind && planned[allocatedAttribute].IsUnknown() {
 		r.provider.allocationMutex.Lock()
 		defer r.provider.allocationMutex.Unlock()
-		plan := &resourcePlan{prior: prior, planned: planned, removedAddresses: result.loadRemovedAddresses(ctx)}
+		plan := &resourcePlan{prior: prior, planned: planned, removedAddresses: result.loadRemovedAddresses(ctx), record: &r.provider.record}
 		if addError(&response.Diagnostics, "The allocation failed", selectFreeAddresses(ctx, r.provider.client, plan)) {
 			return
 		}
@@ -399,7 +399,7 @@ func (r *managedResource) Delete(
 			return
 		}
 		err = retryWhile(ctx, r.isSubnetInUse, r.provider.waitTimeout, func() (err error) {
-			write, err = r.provider.client.Write(ctx, deletion.CloneVT())
+			write, err = retryThrottledWrite(ctx, r.provider.client, deletion)
 			return err
 		})
 	}

@@ -98,7 +98,7 @@ func (e recordEntry) buildResource(id uint64) tenantResource {
 	if e.HasUnknownValues {
 		e.Creation = nil
 	}
-	return tenantResource{kindName: e.Kind, name: e.Planned.Name, id: id, creation: e.Creation}
+	return tenantResource{kindName: e.Kind, name: e.Planned.Name, id: id, creation: e.Creation, isAdditionalPort: e.isAdditionalPort}
 }
 
 // getOperation returns nil if the resource has unknown values.
@@ -219,6 +219,7 @@ func (p tenantPlan) validateResources(resources []tenantResource) error {
 			p.hasUnknownSubnet = p.hasUnknownSubnet || resource.kindName == subnetKind.name
 		case isRefusal && p.hasUnknownSubnet && resource.kindName == portKind.name &&
 			refusal.Code != input.AlreadyExists && !strings.HasSuffix(refusal.Field, "name"):
+		case isRefusal && resource.isAdditionalPort && (refusal.Code == input.NotFound || refusal.Code == input.FailedPrecondition):
 		case err != nil:
 			return fmt.Errorf("%s %q: %w", resource.kindName, resource.name, removeOperationIndex(refusal))
 		case resource.kindName == tenantKind.name:

@@ -21,6 +21,8 @@ type tenantResource struct {
 	creation operationList
 	// replacesClaim is set by splitAllocations.
 	replacesClaim bool
+	// isAdditionalPort is that of the resource's recordEntry.
+	isAdditionalPort bool
 }
 
 // listTenantResources returns none for an absent tenant.
