@@ -43,6 +43,7 @@ func (p tenantPlan) validateResult(loadedAction recordAction) error {
 		}
 		switch planned := entry.buildResource(resource.id); {
 		case !found, entry.Action == actionKeep && entry.Creation == nil:
+			resource.isUnchanged = true
 			unchanged = append(unchanged, resource)
 		case entry.Action != actionKeep:
 			emptied = append(emptied, resource)
@@ -219,6 +220,8 @@ func (p tenantPlan) validateResources(resources []tenantResource) error {
 			p.hasUnknownSubnet = p.hasUnknownSubnet || resource.kindName == subnetKind.name
 		case isRefusal && p.hasUnknownSubnet && resource.kindName == portKind.name &&
 			refusal.Code != input.AlreadyExists && !strings.HasSuffix(refusal.Field, "name"):
+		case isRefusal && resource.isUnchanged && (resource.kindName != routeKind.name || refusal.Code == input.AlreadyExists):
+			// The pages of a listing have different versions. Only a route can be refused because of a planned subnet.
 		case isRefusal && resource.isAdditionalPort && (refusal.Code == input.NotFound || refusal.Code == input.FailedPrecondition):
 		case err != nil:
 			return fmt.Errorf("%s %q: %w", resource.kindName, resource.name, removeOperationIndex(refusal))

@@ -23,6 +23,8 @@ type tenantResource struct {
 	replacesClaim bool
 	// isAdditionalPort is that of the resource's recordEntry.
 	isAdditionalPort bool
+	// isUnchanged is set if the plan keeps the resource as it is listed.
+	isUnchanged bool
 }
 
 // listTenantResources returns none for an absent tenant.
