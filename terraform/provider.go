@@ -33,7 +33,7 @@ type fathomProvider struct {
 	validation  sharedValidation
 	creations   plannedCreations
 	// passedValidation is set once the apply has begun a replacement with its deletion.
-	passedValidation atomic.Pointer[planValidation]
+	passedValidation atomic.Bool
 	// allocationMutex is held from the selection of free addresses until they are saved.
 	allocationMutex sync.Mutex
 	// avoidedAddresses has the requested addresses that selectOtherAddresses has found free, by tenant.

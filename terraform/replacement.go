@@ -175,7 +175,9 @@ func (r *managedResource) planDryRun(ctx context.Context, check *replacementChec
 
 // sharedValidation is a planValidation that all deletions of an apply share.
 type sharedValidation struct {
-	once   sync.Once
+	once sync.Once
+	// mutex makes each allocation of a new port either visible to the validation, or subject to its result.
+	mutex  sync.RWMutex
 	result *planValidation
 	err    error
 }
@@ -186,6 +188,8 @@ func (p *fathomProvider) getValidation(
 ) (*planValidation, error) {
 	shared := &p.validation
 	shared.once.Do(func() {
+		shared.mutex.Lock()
+		defer shared.mutex.Unlock()
 		if isTestCommand() {
 			shared.result = &planValidation{}
 			return
@@ -228,7 +232,7 @@ func (r *managedResource) checkReplacement(ctx context.Context, replaced resourc
 		err = retryWhile(ctx, isConflict, r.provider.waitTimeout, sendDryRun)
 	}
 	if err == nil {
-		r.provider.passedValidation.Store(validation)
+		r.provider.passedValidation.Store(true)
 	}
 	return err
 }

@@ -21,19 +21,35 @@ func allocatesAddresses(port *fathomv1.CreatePort) bool {
 // sendWriteAvoidingAddresses is sendWrite, but a new port allocates no address that a validated plan requests for
 // another one. Terraform creates independent ports in any order.
 func (p *fathomProvider) sendWriteAvoidingAddresses(ctx context.Context, request *fathomv1.WriteRequest) (*fathomv1.WriteResponse, error) {
-	port, validation := request.Operations[0].GetCreatePort(), p.passedValidation.Load()
-	if allocatesAddresses(port) && validation != nil && len(validation.requestedAddresses[request.Tenant]) > 0 {
-		p.allocationMutex.Lock()
-		defer p.allocationMutex.Unlock()
-		if addresses := p.selectOtherAddresses(ctx, request, validation.requestedAddresses[request.Tenant]); addresses != nil {
-			port.Addresses, port.Subnets = addresses, nil
+	if !allocatesAddresses(request.Operations[0].GetCreatePort()) {
+		return p.sendWrite(ctx, request)
+	}
+	p.validation.mutex.RLock()
+	defer p.validation.mutex.RUnlock()
+	validation := p.validation.result
+	if validation == nil || len(validation.requestedAddresses[request.Tenant]) == 0 {
+		return p.sendWrite(ctx, request)
+	}
+	p.allocationMutex.Lock()
+	defer p.allocationMutex.Unlock()
+	// Another writer may take the selected addresses.
+	for range maxConflictAttemptCount {
+		addresses := p.selectOtherAddresses(ctx, request, validation.requestedAddresses[request.Tenant])
+		if addresses == nil {
+			break
+		}
+		selected := request.CloneVT()
+		port := selected.Operations[0].GetCreatePort()
+		port.Addresses, port.Subnets = addresses, nil
+		if response, err := p.sendWrite(ctx, selected); getRefusedField(err) != "addresses" {
+			return response, err
 		}
 	}
 	return p.sendWrite(ctx, request)
 }
 
 // selectOtherAddresses returns the addresses that creation would get if those in isRequested were in use. It returns
-// nil if that makes no difference, or a dry run fails. It requires allocationMutex.
+// nil if a dry run fails. It requires allocationMutex.
 func (p *fathomProvider) selectOtherAddresses(
 	ctx context.Context, creation *fathomv1.WriteRequest, isRequested map[netip.Addr]bool,
 ) []string {
@@ -69,9 +85,7 @@ func (p *fathomProvider) selectOtherAddresses(
 				avoided = append(avoided, address.String())
 			}
 		}
-		if len(avoided) == 0 {
-			return nil
-		} else if len(avoided) == avoidedCount {
+		if len(avoided) == avoidedCount {
 			return addresses
 		}
 	}

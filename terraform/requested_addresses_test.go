@@ -46,7 +46,7 @@ func TestAllocationRepeatsNoDryRunOfAnEarlierOne(t *testing.T) {
 		isRequested[netip.AddrFrom4([4]byte{10, 0, 0, byte(2 + index)})] = true
 	}
 	provider := &fathomProvider{client: fathom}
-	provider.passedValidation.Store(&planValidation{requestedAddresses: map[string]map[netip.Addr]bool{"acme": isRequested}})
+	provider.validation.result = &planValidation{requestedAddresses: map[string]map[netip.Addr]bool{"acme": isRequested}}
 	for index := range portCount {
 		creation := &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{Name: fmt.Sprint("vm-", index)}}
 		request := &fathomv1.WriteRequest{Tenant: "acme", Operations: []*fathomv1.Operation{{Kind: creation}}}
@@ -57,4 +57,35 @@ func TestAllocationRepeatsNoDryRunOfAnEarlierOne(t *testing.T) {
 	writeCount := w.countSuccessfulWrites()
 	require.Greater(t, writeCount, requestedCount)
 	require.Less(t, writeCount, requestedCount*portCount/2)
+}
+
+func TestAllocationAvoidsARequestedAddressThatIsReleasedMeanwhile(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	fathom, err := client.Open(w.directory + "/cluster/client.yaml")
+	require.NoError(t, err)
+	defer fathom.Close()
+	provider := &fathomProvider{client: fathom}
+	provider.validation.result = &planValidation{
+		requestedAddresses: map[string]map[netip.Addr]bool{"acme": {netip.MustParseAddr("10.0.0.2"): true}},
+	}
+	newCreation := func(name string, addresses ...string) *fathomv1.WriteRequest {
+		creation := &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{Name: name, Addresses: addresses}}
+		return &fathomv1.WriteRequest{Tenant: "acme", Operations: operationList{{Kind: creation}}}
+	}
+	for index := range 50 {
+		_, err := fathom.Write(t.Context(), newCreation("replaced", "10.0.0.2"))
+		require.NoError(t, err)
+		// The concurrent write also takes the address that the dry run may have selected.
+		concurrent := newCreation(fmt.Sprint("other-", index))
+		concurrent.Operations = append(concurrent.Operations, portKind.buildDeletion("replaced"))
+		concurrentResult := make(chan error, 1)
+		go func() {
+			_, err := fathom.Write(t.Context(), concurrent)
+			concurrentResult <- err
+		}()
+		response, err := provider.sendWriteAvoidingAddresses(t.Context(), newCreation(fmt.Sprint("vm-", index)))
+		require.NoError(t, <-concurrentResult)
+		require.NoError(t, err)
+		require.NotContains(t, response.Results[0].GetPort().Addresses, "10.0.0.2")
+	}
 }

@@ -207,7 +207,7 @@ type change struct {
 func (r *managedResource) applyChange(ctx context.Context, applied change, result outcome) {
 	values := maps.Clone(applied.planned)
 	isTransient := func(err error) bool {
-		return applied.prior != nil && r.isSubnetInUse(err) || r.provider.passedValidation.Load() != nil && isConflict(err)
+		return applied.prior != nil && r.isSubnetInUse(err) || r.provider.passedValidation.Load() && isConflict(err)
 	}
 	var write *fathomv1.WriteResponse
 	err := retryWhile(ctx, isTransient, r.provider.waitTimeout, func() (err error) {
