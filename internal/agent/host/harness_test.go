@@ -194,9 +194,18 @@ func (s *testSession) sendUpdate(update *sessionv1.Update) {
 
 // applyUpdate sends update and returns the report that acknowledges it.
 func (s *testSession) applyUpdate(update *sessionv1.Update) *sessionv1.Report {
+	s.sendNumberedUpdate(update)
+	return s.readAcknowledgement()
+}
+
+func (s *testSession) sendNumberedUpdate(update *sessionv1.Update) {
 	s.sequence++
 	update.Sequence = s.sequence
 	s.sendUpdate(update)
+}
+
+// readAcknowledgement returns the report that acknowledges the last numbered update.
+func (s *testSession) readAcknowledgement() *sessionv1.Report {
 	require.NoError(s.t, s.SetReadDeadline(time.Now().Add(eventTimeout)))
 	for {
 		var message sessionv1.HostMessage

@@ -108,10 +108,14 @@ func TestAllHostsReconnectAndSpreadOverFrontends(t *testing.T) {
 		byHost := map[string]*testSession{}
 		for len(byHost) < hostCount {
 			session := receiveEvent(t, cluster.sessions)
-			session.applyUpdate(cluster.buildSlice(10, client))
+			// A host leaves a frontend that is silent while it waits for the disks of other hosts.
+			session.sendNumberedUpdate(cluster.buildSlice(10, client))
 			byHost[session.Peer.Name] = session
 		}
 		sessionCounts := map[string]int{}
+		for _, session := range byHost {
+			session.readAcknowledgement()
+		}
 		for _, session := range byHost {
 			sessionCounts[session.frontend.address]++
 			session.Close()
