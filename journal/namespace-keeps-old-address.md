@@ -24,7 +24,9 @@ Any other candidate stays, with another mark, and stops being a source: an IPv6 
 
 The cost is that an old address can stay until the guest deletes it, and hides its next owner from that guest; and that a guest's own candidate is demoted with it.
 
-A guest that had replaced the agent's address by one with the same attributes still lost it. The only candidate is now deleted only if it could carry no traffic: it is in a subnet of the port, or has that default route
-on a port that does not forward (`TestUnknownPortKeepsTheGuestsOnlyAddressOutsideItsSubnets`). So an address of another subnet stays on an interface without a default route.
+A guest that had replaced the agent's address by one with the same attributes still lost it. The only candidate is now deleted only if it is in a subnet of the port, or has that default route
+(`TestUnknownPortKeepsTheGuestsOnlyAddressOutsideItsSubnets`). So an address of another subnet stays on an interface without a default route.
+The first version kept it on every forwarding port. A model testing that found that a kept address also kept the old route, which then counted as the guest's and did not return after a flap.
+On a port that does not forward, that route now follows the port (`TestDefaultRouteOfAnEarlierReleaseFollowsAnUnknownPort`).
 What remains cannot be decided, because that guest has exactly the interface of one whose port has changed (`TestKnownIssueUnknownPortDeletesAnAddressThatReplacedTheAgents`).
 Deleting nothing was rejected: allocation reuses an address at once, so every guest whose port had changed would be cut from a peer.

@@ -42,8 +42,8 @@ func (a *interfaceAddress) hasAgentAttributes() bool {
 }
 
 // adoptUnmarkedAddresses gives agentProtocol to the results of inferUnmarkedAssignments that the agent has added, and
-// inheritedProtocol to the others.
-func adoptUnmarkedAddresses(link netlink.Link, addresses []interfaceAddress, port *core.Port) (err error) {
+// inheritedProtocol to the others. It returns those of the others whose IPv4 default route the agent has added.
+func adoptUnmarkedAddresses(link netlink.Link, addresses []interfaceAddress, port *core.Port) (routed []assignment, err error) {
 	assignments := listAssignments(port)
 	for _, inferred := range inferUnmarkedAssignments(addresses, assignments) {
 		routes, listErr := listDefaultRoutes(inferred.getFamily())
@@ -52,20 +52,23 @@ func adoptUnmarkedAddresses(link netlink.Link, addresses []interfaceAddress, por
 		// therefore its own if no other could be the one. Only a guest that forwards has a use for such a route of its own.
 		route := findRouteOfLink(routes, link)
 		hasFamily := findRouter(assignments, inferred.getFamily()).IsValid()
-		isRouted := !port.Message.GetIpForwarding() && route != nil &&
-			route.Protocol == unix.RTPROT_BOOT && route.Gw.Equal(inferred.router.AsSlice())
+		hasRoute := route != nil && route.Protocol == unix.RTPROT_BOOT && route.Gw.Equal(inferred.router.AsSlice())
+		isRouted := hasRoute && !port.Message.GetIpForwarding()
 		isAmbiguous := slices.ContainsFunc(addresses, func(a interfaceAddress) bool {
 			return a.prefix != inferred.prefix && a.hasAgentAttributes() && (!isRouted || a.prefix.Addr().Is4() == inferred.prefix.Addr().Is4())
 		})
-		// A guest may have replaced that address. It carries no traffic in a subnet of the port, or on a port that does not forward.
-		isUnusable := isRouted || slices.ContainsFunc(assignments, func(a assignment) bool { return a.prefix.Contains(inferred.prefix.Addr()) })
-		if !isAmbiguous && isUnusable || findAssignment(assignments, inferred.prefix.Addr()) >= 0 {
+		// A guest may have replaced that address, so it also needs that route or a subnet of the port.
+		isPlausible := hasRoute || slices.ContainsFunc(assignments, func(a assignment) bool { return a.prefix.Contains(inferred.prefix.Addr()) })
+		if !isAmbiguous && isPlausible || findAssignment(assignments, inferred.prefix.Addr()) >= 0 {
 			err = errors.Join(err, findAddress(addresses, inferred.prefix).addAgain(buildMark()))
 		} else if hasFamily {
 			err = errors.Join(err, markInherited(findAddress(addresses, inferred.prefix)))
+			if isRouted && inferred.prefix.Addr().Is4() {
+				routed = append(routed, inferred)
+			}
 		}
 	}
-	return err
+	return routed, err
 }
 
 // markInherited also deprecates an IPv6 address, which then is a source only for sockets that are bound to it.

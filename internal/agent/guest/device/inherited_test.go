@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/test/knownissues"
 )
 
@@ -62,6 +63,27 @@ func TestUnknownPortKeepsTheGuestsOnlyAddressOutsideItsSubnets(t *testing.T) {
 		n.runCommand("ip address add %s dev %s %s", address, d.Interface, attributes)
 		require.NoError(t, d.Configure(buildPort("10.0.0.10/24", "fd00::10/64"), UnknownPort, nil))
 		require.Subset(t, strings.Fields(n.runCommand("ip address")), []string{address, "10.0.0.10/24", "fd00::10/64"})
+	}
+}
+
+func TestDefaultRouteOfAnEarlierReleaseFollowsAnUnknownPort(t *testing.T) {
+	for name, test := range map[string]struct {
+		isForwarding bool
+		addresses    string
+	}{"forwarding port": {true, "10.0.0.5"}, "two candidates": {false, "10.0.0.5 192.168.7.5"}} {
+		t.Run(name, func(t *testing.T) {
+			n := newTestNamespace(t)
+			i := n.createInterface(buildPort())
+			n.runCommand("for address in %s; do ip address add $address/24 brd + dev %s; done; ip route add default via 10.0.0.1",
+				test.addresses, i.device.Interface)
+			i.port = buildPort("10.1.0.5/24")
+			i.port.Message = &sessionv1.Port{IpForwarding: test.isForwarding}
+			require.NoError(t, i.device.Configure(i.port, UnknownPort, nil))
+			for _, command := range []string{"true", "ip address flush dev $link to 10.0.0.5", flapCommand} {
+				n.configureAfter(i, command)
+				require.Regexp(t, "via 10.1.0.1 .*src 10.1.0.5", n.runCommand("ip route get 198.51.100.1"))
+			}
+		})
 	}
 }
 

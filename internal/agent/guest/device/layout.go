@@ -131,10 +131,14 @@ func (d *Device) applyPort(link netlink.Link, former, port *core.Port, wasDown b
 			wasDown && (d.DefaultRouteRanks[index] != 0 || d.GuestFamilies&(1<<index) != 0 || hasDefaultRoute(families[index]))
 	}
 	existing, err := listAddresses(link)
-	if former == UnknownPort {
-		err = errors.Join(err, adoptUnmarkedAddresses(link, existing, port))
+	var inherited []assignment
+	if former == UnknownPort && err == nil {
+		inherited, err = adoptUnmarkedAddresses(link, existing, port)
 	}
 	err = errors.Join(err, d.restoreIPv6Addresses(link, existing, assignments), replaceAssignments(link, former, assignments))
+	if len(inherited) > 0 {
+		err = errors.Join(err, replaceDefaultRoute(link, netlink.FAMILY_V4, inherited, assignments))
+	}
 	retained := slices.DeleteFunc(slices.Clone(assignments), func(a assignment) bool {
 		return !wasDown && !slices.ContainsFunc(existing, func(e interfaceAddress) bool { return e.prefix.Addr() == a.prefix.Addr() })
 	})
