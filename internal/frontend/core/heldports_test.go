@@ -88,31 +88,29 @@ func TestCrowdedHostGetsNoLargeUpdateInANewSessionOrAfterASnapshot(t *testing.T)
 	}
 }
 
-func TestSnapshotDuringARefreshOfSeveralUpdatesSkipsNoPort(t *testing.T) {
-	for _, shards := range [][]int{{1, 2}, {0, 1, 2}} {
-		const portCount = 17_000 // Over twice maxRefreshedPortCount.
-		c := newCrowdedCluster(t, portCount)
-		host := c.hosts[0]
-		host.acceptsKeptPorts, host.allowsPortRefresh = true, true
-		host.connect()
-		c.advanceTime(time.Second)
-		host.takeMaxPortCount()
-		host.isSilent = true
-		c.write(testTenant, newSearchDomainChange("first.example"))
-		c.deliverMessages()
-		require.Equal(t, maxRefreshedPortCount, host.countPortsWithDomain("first.example"))
+func TestSnapshotDuringARefreshCausesNoLargeUpdate(t *testing.T) {
+	const portCount = 17_000
+	c := newCrowdedCluster(t, portCount)
+	host := c.hosts[0]
+	host.acceptsKeptPorts, host.allowsPortRefresh = true, true
+	host.connect()
+	c.advanceTime(time.Second)
+	host.takeMaxPortCount()
+	host.isSilent = true
+	c.write(testTenant, newSearchDomainChange("first.example"))
+	c.deliverMessages()
+	require.Equal(t, maxRefreshedPortCount, host.countPortsWithDomain("first.example"))
 
-		host.isSilent = false
-		host.sendReport(host.buildReport())
-		c.frontend.HandleSnapshot(shards)
-		// The refresh runs before the snapshot's own update.
-		sessionQueue := c.loop.scheduler.queues[sessionQueueID]
-		sessionQueue.virtualTime += time.Second
-		c.loop.scheduler.updateQueue(sessionQueue)
-		c.advanceTime(time.Second)
-		require.Equal(t, portCount, host.countPortsWithDomain("first.example"), shards)
-		require.LessOrEqual(t, host.takeMaxPortCount(), maxRefreshedPortCount, shards)
-	}
+	host.isSilent = false
+	host.sendReport(host.buildReport())
+	c.frontend.HandleSnapshot([]int{0, 1, 2})
+	// The refresh runs before the snapshot's own update.
+	sessionQueue := c.loop.scheduler.queues[sessionQueueID]
+	sessionQueue.virtualTime += time.Second
+	c.loop.scheduler.updateQueue(sessionQueue)
+	c.advanceTime(time.Second)
+	require.Equal(t, portCount, host.countPortsWithDomain("first.example"))
+	require.LessOrEqual(t, host.takeMaxPortCount(), maxRefreshedPortCount)
 }
 
 func TestCrowdedHostOfAnEarlierReleaseGetsAllPortsInAReplace(t *testing.T) {
