@@ -12,6 +12,9 @@ revoked is exempt. Hosts and tokens from a snapshot of 4feb2a7 never had records
 **What cannot be detected.** If every record of a deleted tenant or host was lost, or that of a change which was undone, the state and the stores are those of a cluster without the loss.
 `TestKnownIssueInheritedLossOfAWholeTenantIsNotReported` shows it.
 
+A second model read this argument, and found it too strong. c72763b issued consecutive IDs, so a lost tenant or host leaves IDs that no remaining record has created. Counting those
+might show the loss in a store without an expiry, a restore or a record of 4feb2a7. That was not tried. For an undone change, the argument holds.
+
 On the usual upgrade path, a2b6ac0 has already merged the stores, and its coverage shows no gap. Each store therefore makes the same comparison once for every shard that it serves, in the background,
 unless a peer has found the shard complete, or an expiry or a known loss would explain a missing record. The export then names the time of the shard's last write before that comparison.
 The test is `TestLossThatThePreviousReleaseHasMergedIsReported`. Versions after a restore are not compared.

@@ -11,6 +11,8 @@ a copy of that same disk. In both it then reaches only a gateway and hosts that 
 The first history requires it to forward at 10, because a host keeps forwarding without a controller after its restart. The second forbids that. Only a counter
 that no disk image includes could tell them apart, and Fathom requires no such hardware.
 
+A second model checked this argument. It needs the source host to be behind too, as the histories assume, because a gateway holds a packet of a later version.
+
 Forwarding nothing until a frontend has answered would end it, but would stop every VM whose agent restarts during an outage of the control plane.
 
 **Test.** `TestHostOnAnOldDiskEnforcesItsLastReport` is expected to fail.

@@ -43,6 +43,8 @@ It must keep forwarding without a time limit, so it can hold no lease. The serve
 So a wait either counts both for ever, or neither once the operator has said that the host is gone. Only its direct flows are affected, and only with hosts that have no frontend either.
 `TestKnownIssueIsolatedHostRunsADeletedPortAfterItsFence` is expected to fail.
 
+A second model checked this argument. It shows that no wait can both end for a dead host and be right for an isolated one. For a discarded host, the controllers do not even know whom to count.
+
 ## A host that first reaches a gateway after a key rotation
 
 A model testing the fix found that its queries were no longer authentic, so it kept its direct rules.

@@ -10,6 +10,8 @@
 same bytes later, and a finished rotation must refuse those. The rotation could wait for the packet, but the underlay bounds no delay, and a lost packet looks like a delayed one. So any wait that
 ends drops some packet, and a longer one leaves a compromised host its access for longer.
 
+A second model checked this argument.
+
 **Tests.** `TestRetirementOfAKeyWaitsForQueuedPackets`.
 
 **Cost.** A rotation takes 2 s longer.

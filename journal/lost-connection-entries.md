@@ -47,3 +47,5 @@ Gateways keep no flows, and guests are not trusted, so nothing then records who 
 
 Delivering in the first row would let any guest pass the firewall by omitting the SYN. Dropping in the second would end every permitted connection whose two ends share a host
 that loses its disk, and would prevent nothing: B may open that connection at any time. A third copy of each entry would only move the limit to three losses.
+
+A second model checked both rows. The second rests on the promise to pick up a permitted connection without its handshake.

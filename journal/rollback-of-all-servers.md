@@ -14,6 +14,8 @@ Waiting for all hosts would let one dead host prevent every cold start.
 No protocol can close that. Run A stops all servers at time t and starts them. Run B acknowledges a write after t, and then returns every file of every process that learned of it to t.
 Each process that can answer has the same state in both runs, so it acts the same. A must serve without an operator, and therefore B does. Only storage that cannot be rolled back differs.
 
+A second model checked this argument. It holds as long as a cold start may wait for no host, and it covers the emergency token too.
+
 **Tests.** `TestKnownIssueRollbackThatNoProcessRemembersIsSilent`, `TestProgressHasWhatTwoHostsHaveApplied`, `TestProgressOfALaterEpochStopsTheCluster`.
 
 **Cost.** Two compromised hosts can force a recovery.
