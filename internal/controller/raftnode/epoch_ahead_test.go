@@ -33,10 +33,9 @@ func TestKnownIssueRestoreOnNewMachinesMustBeRepeatedAfterAFastClock(t *testing.
 	backup, fastEpoch := c.stopInEpochOfAFastClock()
 	n.recordFile = c.newRecordFile()
 	c.restore(n, backup)
-	c.start(n)
-	c.waitUntilServing(n)
-	// A frontend or gateway that has followed fastEpoch connects.
+	// A frontend or gateway has followed fastEpoch.
 	c.witnesses.listReachable()[0].SendProgress(witness.NewProgress(fastEpoch, []uint64{1, 1}))
+	c.start(n)
 	c.waitForReason(n, reasonOldDisks)
 	waitReason := n.getProcess().Status().WaitReason
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, waitReason) })

@@ -3,12 +3,10 @@ package server
 import (
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth/authtest"
@@ -34,16 +32,13 @@ func TestExportReportsALossBeforeAnEpochWithoutCoverage(t *testing.T) {
 			return response
 		}
 		newCreationFunc(t, shards)("acme", "creation")
-		require.Empty(t, listRecords("").MissingBeforeTime)
-
-		// The tenant has no record in an empty store, as after the restore of its backup on a new disk.
-		emptyStore, err := audit.Open(vfs.NewMem(), "/audit")
-		require.NoError(t, err)
-		defer emptyStore.Close()
-		shards.SetAuditStore(emptyStore)
 		response := listRecords("")
 		require.True(t, response.Incomplete)
 		require.NotEmpty(t, response.MissingBeforeTime)
 		require.False(t, listRecords(response.MissingBeforeTime).Incomplete)
+
+		summary, _ := shards.tenantShards[1].FindSummary("acme")
+		shards.system.Audit.Append(&commandv1.AuditEntry{TenantId: summary.ID, Version: 1, OperationField: 1})
+		require.False(t, listRecords("").Incomplete)
 	})
 }

@@ -23,6 +23,7 @@ import (
 )
 
 // runAfterRecovery calls use with a controller of this feature version that a recovery with payload has started.
+// Its tenant shard has no audit store, and so loses its records.
 func runAfterRecovery(t *testing.T, authority *auth.Authority, version feature.Version, payload *commandv1.Revocations, use func(*Shards)) {
 	const name = "controller"
 	config := raftnode.Config{
@@ -43,7 +44,7 @@ func runAfterRecovery(t *testing.T, authority *auth.Authority, version feature.V
 		store, err := audit.Open(vfs.NewMem(), "/audit")
 		require.NoError(t, err)
 		defer store.Close()
-		shards.SetAuditStore(store)
+		shards.system.Audit = store
 		var running errgroup.Group
 		defer func() { assert.NoError(t, running.Wait()) }()
 		ctx, cancel := context.WithCancel(t.Context())
