@@ -10,9 +10,14 @@
 **Fix.** A controller whose replica of shard 0 has an activation, and whose certificate is valid, renews only once that replica serves. The merge of the servers' policies includes an activation, if the controller has the new key.
 A certificate of the added CA is never outdated.
 
+A model testing that fix found a regression: peers that had retired the old CA refused the waiting controller. The wait now ends when a controller presents a certificate of the new CA.
+
 Refusing such a restore was rejected, because the original credentials may be the only ones left.
 
-**Tests.** `TestRestoreAfterAnActivationReachesControllersThatLackTheAuthority`, `TestRecoveryKeepsTheActivationOfAnAuthorityThatOnlyServersHave`,
+**What is left.** A member with its original credentials refuses peers that have already renewed, so the restore waits for it: `TestKnownIssueRestoreWaitsForAControllerThatLacksTheActivatedAuthority`.
+Copying a peer's `ca.crt` to it repairs that. A fix would have to send the policy before the authentication.
+
+**Tests.** `TestRestoreAfterAnActivationReachesControllersThatHaveRetiredTheAuthority`, `TestRestoreAfterAnActivationReachesControllersThatLackTheAuthority`, `TestRecoveryKeepsTheActivationOfAnAuthorityThatOnlyServersHave`,
 `TestCertificateOfTheAddedAuthorityIsNotOutdatedAfterALostActivation`.
 
 **Cost.** Between the two steps, a restarted controller renews for the new CA or new DNS names only after it has rejoined. A restore does not undo an activation that a server remembers.

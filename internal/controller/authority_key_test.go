@@ -1,19 +1,24 @@
 package controller_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/test/knownissues"
 )
 
 // policyChangeRecorder collects the changes of the certificate policy in a log.
@@ -47,32 +52,73 @@ func TestActivationOfAnAuthorityRepeatsItsKey(t *testing.T) {
 	require.Equal(t, addition.AuthorityKey, activation.AuthorityKey)
 }
 
-func TestRestoreAfterAnActivationReachesControllersThatLackTheAuthority(t *testing.T) {
+// restoreActivation restores a backup from between 'ca activate' and laterSteps on controller-1 of two. It leaves both
+// stopped, and rebuiltNames with their original credentials.
+func restoreActivation(t *testing.T, laterSteps []string, rebuiltNames ...string) *testCluster {
 	c := startCluster(t, 2, 0)
 	t.Chdir(c.Directory)
-	names := []string{"controller-1", "controller-2"}
+	names := c.ListNames(inventory.Controller)
 	require.NoError(t, c.Stop(names...))
-	for _, name := range names {
+	for _, name := range rebuiltNames {
 		require.NoError(t, os.CopyFS(filepath.Join("original", name), os.DirFS(name)))
 	}
 	c.startAll(t)
-	for _, step := range []string{"add", "activate"} {
-		c.mustRunCommand(t, "certificate", "ca", step, "--timeout", testTimeout.String())
+	runSteps := func(steps ...string) {
+		for _, step := range steps {
+			c.mustRunCommand(t, "certificate", "ca", step, "--timeout", testTimeout.String())
+		}
 	}
+	runSteps("add", "activate")
 	c.mustRunCommand(t, "cluster", "backup", "backup")
+	c.client = c.newClient(t, func(*client.Config) {}) // The steps have added the new authority to the configuration.
+	waitUntil(t, func(collect *assert.CollectT) {
+		status, err := c.client.GetCertificateStatus(t.Context(), &fathomv1.GetCertificateStatusRequest{})
+		require.NoError(collect, err)
+		require.Empty(collect, status.Blocking)
+	})
+	runSteps(laterSteps...)
 	require.NoError(t, c.Kill(names...))
-	for _, name := range names {
+	require.NoError(t, os.RemoveAll(c.getDataDirectory(t, names[0])))
+	for _, name := range rebuiltNames {
 		require.NoError(t, errors.Join(os.RemoveAll(c.getDataDirectory(t, name)), os.RemoveAll(name), os.Rename(filepath.Join("original", name), name)))
 	}
 	c.mustRunCommand(t, "cluster", "restore", "backup", "--credentials", names[0], "--data-dir", c.getDataDirectory(t, names[0]),
 		"--accept-lost-revocations")
+	return c
+}
 
-	require.NoError(t, c.Start(names[0]))
+func TestRestoreAfterAnActivationReachesControllersThatLackTheAuthority(t *testing.T) {
+	c := restoreActivation(t, nil, "controller-1", "controller-2")
+	require.NoError(t, c.Start("controller-1"))
 	waitUntil(t, func(collect *assert.CollectT) {
-		trust, err := auth.LoadTrust(names[0])
+		trust, err := auth.LoadTrust("controller-1")
 		require.NoError(collect, err)
 		require.EqualValues(collect, 1, trust.GetPolicy().SigningIndex)
 	})
 	c.startAll(t)
 	c.mustRunCommand(t, "certificate", "ca", "retire", "--timeout", testTimeout.String())
+}
+
+func TestRestoreAfterAnActivationReachesControllersThatHaveRetiredTheAuthority(t *testing.T) {
+	c := restoreActivation(t, []string{"retire"}, "controller-1")
+	c.startAll(t)
+	waitUntil(t, func(collect *assert.CollectT) {
+		trust, err := auth.LoadTrust("controller-1")
+		require.NoError(collect, err)
+		require.Len(collect, trust.GetPolicy().Authorities, 1)
+	})
+}
+
+// See journal/restore-after-ca-activate.md.
+func TestKnownIssueRestoreWaitsForAControllerThatLacksTheActivatedAuthority(t *testing.T) {
+	c := restoreActivation(t, nil, "controller-2")
+	require.NoError(t, os.Truncate(c.GetLogPath("controller-2"), 0))
+	require.NoError(t, c.Start("controller-1", "controller-2"))
+	waitUntil(t, func(collect *assert.CollectT) {
+		log, _ := os.ReadFile(c.GetLogPath("controller-2"))
+		require.Contains(collect, string(log), "refused a peer's certificate")
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, c.WaitUntilReady(ctx, "controller-2")) })
 }

@@ -59,9 +59,11 @@ func (i *Issuer) maintainOwnCertificate(ctx context.Context) {
 }
 
 // mayPeersLackPolicy reports whether an authority's activation is in a replica that has not served. After a restore,
-// the other controllers may learn of that authority only from this one.
+// the other controllers may learn of that authority only from this one. But one that has renewed may have retired the
+// previous authority, and then refuses this controller's certificate.
 func (i *Issuer) mayPeersLackPolicy() bool {
-	return i.Shards.getCertificatePolicy().GetSigningIndex() > 0 && i.Shards.checkServing(model.SystemShard) != nil
+	return i.Shards.getCertificatePolicy().GetSigningIndex() > 0 && i.Shards.checkServing(model.SystemShard) != nil &&
+		!i.Credentials.Trust().HasSeenRenewedController()
 }
 
 // RenewCertificate is the renewal.RenewFunc for other processes.

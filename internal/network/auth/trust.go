@@ -23,6 +23,8 @@ var ErrRevoked = errors.New("revoked")
 // certificate policy, and is safe for concurrent use.
 type Trust struct {
 	current atomic.Pointer[parsedPolicy]
+	// addedIssuerKeyID is that of the last verified controller certificate whose issuer was the second authority.
+	addedIssuerKeyID atomic.Pointer[[]byte]
 	// mutex serializes updates, and guards peers.
 	mutex sync.Mutex
 	peers map[*Peer]struct{}
@@ -223,7 +225,16 @@ func (t *Trust) VerifyCertificateAt(
 	case policy.isRevoked(identity, getPolicyVersion(certificate)):
 		return Identity{}, fmt.Errorf("the certificate of %s is %w", identity, ErrRevoked)
 	}
+	if identity.Role == RoleController && policy.findIssuer(certificate.AuthorityKeyId) > 0 {
+		t.addedIssuerKeyID.Store(&certificate.AuthorityKeyId)
+	}
 	return identity, nil
+}
+
+// HasSeenRenewedController reports whether t has verified a controller's certificate of the policy's second authority.
+func (t *Trust) HasSeenRenewedController() bool {
+	keyID := t.addedIssuerKeyID.Load()
+	return keyID != nil && t.current.Load().findIssuer(*keyID) > 0
 }
 
 // getPolicyVersion returns the version of the policy under which certificate, or the one that it renews, was issued.
