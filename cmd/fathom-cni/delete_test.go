@@ -87,6 +87,19 @@ func TestDeletion(t *testing.T) {
 		require.EqualValues(t, expected, tenant.PortCount)
 	}
 
+	t.Run("StalePortIsReplacedAtTheQuota", func(t *testing.T) {
+		p, _ := startInvocation(t, cluster, "quota")
+		update := &fathomv1.UpdateTenant{Quota: &fathomv1.Quota{MaxPorts: 1}}
+		_, err := p.writeOperations(t.Context(), &fathomv1.Operation{Kind: &fathomv1.Operation_UpdateTenant{UpdateTenant: update}})
+		require.NoError(t, err)
+		recreatePort(t, *p)
+		p.config.Subnets = []string{"subnet-1"}
+		write, err := p.createPort(t.Context(), addressRequest{IPs: []string{"10.0.0.9/24"}})
+		require.NoError(t, err)
+		require.Equal(t, []string{"10.0.0.9"}, write.Results[1].GetPort().Addresses)
+		requirePortCount(t, p, 1)
+	})
+
 	t.Run("DelayedWriteKeepsTheNextPort", func(t *testing.T) {
 		p, _ := startInvocation(t, cluster, "delayed-write")
 		recreatePort(t, *p)

@@ -21,14 +21,10 @@ var fullSubnetPattern = regexp.MustCompile(`: subnet (\S+)/\d+ has no free addre
 func (p *plugin) probeSubnets(ctx context.Context) error {
 	for _, subnet := range p.config.Subnets {
 		probe := &fathomv1.CreatePort{Name: p.portName + "-probe", Host: p.config.Host, Subnets: []string{subnet}}
-		response, err := p.cluster.Write(ctx, &fathomv1.WriteRequest{
-			Tenant:     p.config.Tenant,
-			DryRun:     true,
-			Operations: []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreatePort{CreatePort: probe}}},
-		})
+		response, err := p.sendProbe(ctx, probe)
 		var address string
 		if err == nil {
-			address = response.Results[0].GetPort().Addresses[0]
+			address = response.Results[len(response.Results)-1].GetPort().Addresses[0]
 		} else if match := fullSubnetPattern.FindStringSubmatch(err.Error()); match != nil {
 			address = match[1]
 		} else {
@@ -37,6 +33,22 @@ func (p *plugin) probeSubnets(ctx context.Context) error {
 		p.subnetAddresses = append(p.subnetAddresses, netip.MustParseAddr(address))
 	}
 	return nil
+}
+
+// sendProbe creates probe in a dry run. At the tenant's quota, probe takes the place of the container's stale port.
+func (p *plugin) sendProbe(ctx context.Context, probe *fathomv1.CreatePort) (*fathomv1.WriteResponse, error) {
+	creation := &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: probe}}
+	request := &fathomv1.WriteRequest{Tenant: p.config.Tenant, DryRun: true, Operations: []*fathomv1.Operation{creation}}
+	response, err := p.cluster.Write(ctx, request)
+	if connect.CodeOf(err) != connect.CodeResourceExhausted {
+		return response, err
+	}
+	if _, readErr := p.getPort(ctx, p.portName); readErr != nil {
+		return nil, err
+	}
+	deletion := &fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: p.portName}}}
+	request.Operations = []*fathomv1.Operation{deletion, creation}
+	return p.cluster.Write(ctx, request)
 }
 
 // listSubnetsOfOtherFamily returns the configured subnets whose address family none of requested has.
