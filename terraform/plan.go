@@ -69,7 +69,7 @@ func (r *managedResource) ModifyPlan(
 	}
 	if len(plan.prior) > 0 {
 		r.recordUpdate(plan)
-	} else if !response.Diagnostics.HasError() {
+	} else if !response.Diagnostics.HasError() && getCommand() != "destroy" { // A destroy plans creations only to refresh.
 		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.planCreation(ctx, plan, result))
 	}
 	if hasChanged || plan.prior[inForceAttribute].Equal(types.BoolValue(false)) {

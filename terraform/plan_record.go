@@ -49,18 +49,6 @@ var getRecordName = sync.OnceValue(func() string {
 	return name
 })
 
-// isTestCommand reports whether the Terraform process runs "test". All its plans share one record, in which nothing
-// separates them.
-func isTestCommand() bool {
-	commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", os.Getppid()))
-	for _, argument := range strings.Split(string(commandLine), "\x00")[1:] {
-		if !strings.HasPrefix(argument, "-") {
-			return argument == "test"
-		}
-	}
-	return false
-}
-
 // removeExpiredRecords ignores errors, because the next plan tries again.
 func removeExpiredRecords() {
 	files, _ := os.ReadDir(getRecordPath(""))

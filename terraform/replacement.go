@@ -190,7 +190,7 @@ func (p *fathomProvider) getValidation(
 	shared.once.Do(func() {
 		shared.mutex.Lock()
 		defer shared.mutex.Unlock()
-		if isTestCommand() {
+		if getCommand() == "test" { // All its plans share one record, in which nothing separates them.
 			shared.result = &planValidation{}
 			return
 		}
