@@ -11,6 +11,10 @@ is not sent back, because nothing would withdraw it. The alias has the first rou
 
 The restored default route also had an inherited address as its source, because the copy with the port's address was made before the route returned.
 
+A model testing the fix found two regressions. In a namespace that a2b6ac0 had configured, the advertised IPv6 route has the metric of the others, and returned as a permanent next hop of a multipath route. Advertised
+routes are no longer saved, and no IPv6 route returns beside another interface's with its metric (`TestAdvertisedRouteIsNotRestored`). A restarted agent did not read the routes of an inactive namespace
+(`TestRestartedAgentReadsTheRoutesOfAnInactiveNamespace`).
+
 **Rejected.** Restoring only the agent's route is simpler, but the advertised IPv6 route returns by itself and would bypass every appliance. Routes of other tables or to other destinations are not restored:
 a script that adds them after `ip link set up` would fail whenever the agent came first.
 
@@ -18,5 +22,5 @@ a script that adds them after `ip link set up` would fail whenever the agent cam
 
 **Cost.** A guest whose route cannot return has no IPv4 default route after a flap, as with a2b6ac0. About 200 bytes of memory for each default route.
 
-**Open.** The messages are in memory, because the alias has 255 bytes (`TestKnownIssueRouteWithAttributesIsLostInAFlapDuringARestart`). The agent reads the routes some milliseconds after a notification, so a
+**Open.** The messages are in memory, because the alias has 255 bytes, which with a container runtime's path leaves no room for a guest's next hop either (`TestKnownIssueRouteWithAttributesIsLostInAFlapDuringARestart`). The agent reads the routes some milliseconds after a notification, so a
 route that is replaced just before the link goes down returns as it was (`TestKnownIssueRouteThatChangesRightBeforeAFlapReturnsAsItWas`).

@@ -104,6 +104,7 @@ func (t *portTable) startHost() error {
 	for _, attached := range restored {
 		// Without a saved port, the first one that arrives is not the one for which the device was configured.
 		attached.configurer.formerPort.CompareAndSwap(nil, device.UnknownPort)
+		attached.configurer.scheduleLayoutRecord() // An inactive device is not configured.
 		go attached.forwardFrames()
 	}
 	return nil

@@ -81,3 +81,16 @@ func TestDefaultRouteReturnsToTheInterfaceThatTheGuestChose(t *testing.T) {
 	vm.run("ip route add unreachable default metric 9000 && ip link set eth1 down && ip link set eth1 up")
 	vm.waitForSuccess("ip route | grep 'default via 10.0.1.1 dev eth1 metric 7776'")
 }
+
+func TestRestartedAgentReadsTheRoutesOfAnInactiveNamespace(t *testing.T) {
+	c := startCluster(t, "")
+	vm := c.hosts[0].startGuest(10)
+	c.runFathom("port move %s --tenant acme --unbind --wait", vm.name)
+	require.NoError(t, c.Stop(vm.host.Name))
+	vm.run("ip route change default via 10.0.0.1 initcwnd 20")
+	c.startProcesses(vm.host.Name)
+	namespace{t: t}.waitForSuccess(`ip link show %s | grep -F '"own":1'`, vm.host.getStatus().Ports[0].Device)
+	vm.run("ip link set eth0 down && ip link set eth0 up")
+	c.runFathom("port move %s --tenant acme --host %s", vm.name, vm.host.Name)
+	vm.waitForSuccess("ip route | grep 'default via 10.0.0.1 dev eth0 initcwnd 20'")
+}

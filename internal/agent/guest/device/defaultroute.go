@@ -23,7 +23,10 @@ type defaultRoute struct {
 	isAgents bool
 	// message is the request that adds a route without router. It is nil if the route expires or belongs to a daemon.
 	message []byte
-	// isShared is true if another interface has a route with metric, and isPreferred if no such route precedes this IPv4 route.
+	// isAdvertised is true for the route of a router advertisement, which returns by itself.
+	isAdvertised bool
+	// isShared is true if another interface has a route with metric, and isPreferred if no such route precedes this one. Both
+	// are false for IPv6, in which the kernel would merge the routes.
 	isShared, isPreferred bool
 }
 
@@ -62,7 +65,8 @@ func parseDefaultRoute(message []byte, family int) (route defaultRoute, isDefaul
 			isPlain = false
 		}
 	}
-	if (!isPlain || !isPermanent) && header.Protocol != unix.RTPROT_RA {
+	route.isAdvertised = header.Protocol == unix.RTPROT_RA
+	if !isPlain || !isPermanent {
 		route.router = netip.Addr{}
 	}
 	if isPermanent && (header.Protocol == unix.RTPROT_BOOT || header.Protocol == unix.RTPROT_STATIC) {
@@ -90,13 +94,14 @@ func (r defaultRoute) usesLink(link netlink.Link) bool {
 	return slices.Contains(r.linkIndexes, link.Attrs().Index)
 }
 
-// selectRoutesOfLink returns those of routes that use link, except a standby route. routers are the virtual routers of link.
+// selectRoutesOfLink returns those of routes that use link, except standby and advertised routes. routers are the virtual
+// routers of link.
 func selectRoutesOfLink(routes []defaultRoute, link netlink.Link, family int, routers []netip.Addr) (selected []defaultRoute) {
 	otherMetrics := map[uint32]bool{}
 	for _, route := range routes {
 		if !route.usesLink(link) {
-			otherMetrics[route.metric] = true
-		} else if route.metric != standbyMetric {
+			otherMetrics[route.metric] = family == netlink.FAMILY_V4
+		} else if route.metric != standbyMetric && !route.isAdvertised {
 			route.isAgents = slices.Contains(routers, route.router)
 			route.isPreferred = family == netlink.FAMILY_V4 && !otherMetrics[route.metric]
 			selected = append(selected, route)

@@ -1,12 +1,16 @@
 package device
 
 import (
+	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/vishvananda/netlink"
 
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/agent/guest"
 	"fathom.example/fathom/test/knownissues"
 )
 
@@ -84,12 +88,40 @@ func TestMultipathRouteReturnsAfterAllOfItsLinksWereDown(t *testing.T) {
 	require.Regexp(t, "nexthop via 10.0.0.200 .*\n.*nexthop dev uplink", n.runCommand("ip route show default"))
 }
 
+// In a namespace that a2b6ac0 configured, such a route has the metric of the other default routes.
+func TestAdvertisedRouteIsNotRestored(t *testing.T) {
+	for _, command := range []string{"ip route replace default via fd00::200", "ip route replace default via fe80::1 dev uplink"} {
+		n, i := createDualStackInterface(t, command)
+		n.waitForCarriers()
+		expected := n.runCommand("ip -6 route show default")
+		n.runCommand("echo 1024 >/proc/sys/net/ipv6/conf/%s/ra_defrtr_metric", i.device.Interface)
+		socket, err := i.device.OpenSocket()
+		require.NoError(t, err)
+		defer socket.Close()
+		var link guest.Link
+		i.port.Message = &sessionv1.Port{Addresses: []*sessionv1.PortAddress{{}, {}}}
+		link.SetPort(i.port)
+		for deadline := time.Now().Add(time.Minute); !strings.Contains(n.runCommand("ip -6 route"), "proto ra metric 1024"); {
+			require.Less(t, time.Now(), deadline, "the guest accepts no advertisement")
+			socket.WriteFrames(link.BuildAnnouncements())
+		}
+		n.configureAfter(i, "true")
+		n.configureAfter(i, flapCommand)
+		n.waitForCarriers()
+		require.Equal(t, expected, n.runCommand("ip -6 route show default"))
+	}
+}
+
 func TestShortenedAliasStillMarksTheGuestsRoutes(t *testing.T) {
-	d := Device{Record: Record{Layout: Layout{DefaultRouteRanks: [2]uint32{1, 1025}, GuestFamilies: 3}}}
+	routers := [2]netip.Addr{netip.MustParseAddr("10.0.0.200"), netip.MustParseAddr("fd00::200")}
+	d := Device{Record: Record{Layout: Layout{DefaultRouteRanks: [2]uint32{1, 1025}, Routers: routers, GuestFamilies: 3}}}
 	d.Namespace = "/"
-	d.Namespace += strings.Repeat("a", maxAliasLength+1-len(d.encodeAlias()))
-	record := parseAlias(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Alias: d.encodeAlias()}})
-	require.Equal(t, Layout{GuestFamilies: 3}, record.Layout)
+	for _, expected := range []Layout{
+		{DefaultRouteRanks: [2]uint32{1, 0}, Routers: [2]netip.Addr{routers[0]}, GuestFamilies: 3}, {GuestFamilies: 3},
+	} {
+		d.Namespace += strings.Repeat("a", maxAliasLength+1-len(d.encodeAlias()))
+		require.Equal(t, expected, parseAlias(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Alias: d.encodeAlias()}}).Layout)
+	}
 }
 
 func TestNoRouteReplacesOneThatCannotReturn(t *testing.T) {

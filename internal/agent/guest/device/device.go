@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/netip"
 	"regexp"
 	"time"
 
@@ -128,6 +129,11 @@ func (d *Device) encodeAlias() string {
 	alias, _ := json.Marshal(record) // A Record always encodes.
 	for _, omitFields := range []func(){
 		func() { record.IPv6Order = "" },
+		func() {
+			if record.Routers[1].IsValid() {
+				record.DefaultRouteRanks[1], record.Routers[1] = 0, netip.Addr{}
+			}
+		},
 		func() {
 			record.Layout = Layout{GuestFamilies: record.GuestFamilies, UnroutedFamilies: record.UnroutedFamilies}
 		},
