@@ -25,6 +25,10 @@ A model testing the packet path cut the feeds of the host's two gateways. The ho
 **Limit.** Each further outdated gateway can add a round. A host that reaches only outdated ones, as in the partition of a zone, is like one that
 [reaches no server](in-force-ignores-fenced-host.md): the controllers cannot tell that zone from a dead one.
 
+**An undone fence.** A model testing this fix restored a backup with `--accept-lost-revocations`. An inactive gateway without a feed still had the fence, and reported it to a host
+without a frontend, which then lost 8 of 16 flows. Before, only an active gateway could do that. The fix was kept, because this case loses packets, while the other was a wrong answer.
+A cure needs the epoch in the answer, and a negative answer from the current gateways. `TestKnownIssueOutdatedGatewayReportsAFenceThatARestoreHasUndone` is expected to fail.
+
 ## Still open: an idle host
 
 A received packet starts the query, so after a pause the packets of one round trip are delivered before the answer.

@@ -14,12 +14,12 @@ import (
 	"fathom.example/fathom/test/knownissues"
 )
 
-// cutOffHost has no frontend and no direct rule. Its first gateway has no feed, and permits every packet.
+// cutOffHost has no frontend and no direct rule. Its first gateway permits every packet.
 type cutOffHost struct {
 	*testHost
 	decided geneve.Header
-	// currentGateway is the only one with a feed.
-	currentGateway netip.AddrPort
+	// answeringGateway is the only one whose state has the fence.
+	answeringGateway netip.AddrPort
 }
 
 func newCutOffHost(t *testing.T) cutOffHost {
@@ -36,12 +36,12 @@ func newCutOffHost(t *testing.T) cutOffHost {
 	return cutOffHost{host, decided, gateways[1]}
 }
 
-// receivePacket reports whether a packet from the first gateway is delivered. If isFenced, currentGateway then answers
+// receivePacket reports whether a packet from the first gateway is delivered. If isFenced, answeringGateway then answers
 // the host's fence query.
 func (h cutOffHost) receivePacket(isFenced bool) bool {
 	h.receive(h.decided, request)
 	for _, sent := range h.takeDatagrams() {
-		if isFenced && sent.header.Control == geneve.ControlFenceQuery && sent.destination == h.currentGateway {
+		if isFenced && sent.header.Control == geneve.ControlFenceQuery && sent.destination == h.answeringGateway {
 			sent.header.Control = geneve.ControlFenceAnswer
 			h.ReceiveDatagram(h.now, packet.Datagram{Data: agenttest.Seal(1, sent.header, nil), Source: sent.destination}, h)
 		}
@@ -67,7 +67,7 @@ func TestFencedHostWithOutdatedActiveGatewaysAsksTheOthersInTurn(t *testing.T) {
 	inactiveGateways := gateways[2:]
 	for _, currentGateway := range inactiveGateways {
 		host := newCutOffHost(t)
-		host.currentGateway = currentGateway
+		host.answeringGateway = currentGateway
 		for range inactiveGateways {
 			host.advance(geneve.FenceQueryInterval)
 			host.receivePacket(true)
@@ -85,4 +85,14 @@ func TestKnownIssueIdleFencedHostAcceptsAFirstPacketFromAnOutdatedGateway(t *tes
 	isFirstDelivered := host.receivePacket(true)
 	require.False(t, host.receivePacket(true), "the second packet")
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.False(t, isFirstDelivered) })
+}
+
+func TestKnownIssueOutdatedGatewayReportsAFenceThatARestoreHasUndone(t *testing.T) {
+	const restoredVersion = 1_800_000_000_000_000
+	host := newCutOffHost(t)
+	host.decided.Version = restoredVersion
+	host.answeringGateway = gateways[2] // It alone is still in the epoch before the restore.
+	require.True(t, host.receivePacket(true))
+	isDelivered := host.receivePacket(true)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, isDelivered) })
 }
