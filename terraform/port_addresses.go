@@ -12,6 +12,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // removedAddressesKey names the private state that lists the allocated addresses that other writers have removed.
@@ -54,10 +55,23 @@ func completePortPlan(ctx context.Context, fathom *client.Client, plan *resource
 	if len(missingSubnets) > 0 && hasOtherSubnets {
 		plan.replacingPaths.Append(path.Root("subnets"))
 	}
-	if len(missingSubnets) > 0 || !plan.planned.isKnown("addresses") {
+	if len(missingSubnets) > 0 || !plan.planned.isKnown("addresses") ||
+		!plan.planned["addresses"].Equal(plan.prior["addresses"]) && hasUnknownPrefix(plan) {
 		plan.planned[allocatedAttribute] = types.ListUnknown(types.StringType)
 	}
 	return err
+}
+
+// hasUnknownPrefix reports whether one of the port's subnets gets a prefix that is unknown until apply.
+func hasUnknownPrefix(plan *resourcePlan) (isUnknown bool) {
+	tenant := parseReference(plan.prior.getString("tenant")).name
+	plan.record.readProvidedValues(func(provided *providedValues) {
+		isUnknown = slices.ContainsFunc(plan.planned.getStrings("subnets"), func(name string) bool {
+			prefix, isUpdated := provided.updatedPrefixes[tenant+"/"+input.Trim(name)]
+			return isUpdated && !prefix.IsValid()
+		})
+	})
+	return isUnknown
 }
 
 // planAllocatedAddresses plans the allocated addresses that the port already has, and returns the planned subnets in
@@ -77,7 +91,7 @@ func planAllocatedAddresses(ctx context.Context, fathom *client.Client, plan *re
 		prefix, _ := netip.ParsePrefix(subnet.GetPrefix()) // That of an absent subnet contains no address.
 		// Terraform plans the port again after its subnet has grown, and requires the same result.
 		plan.record.readProvidedValues(func(provided *providedValues) {
-			if planned := provided.updatedPrefixes[tenant+"/"+subnet.GetName()]; keepsAddresses(prefix, planned) {
+			if planned := provided.updatedPrefixes[tenant+"/"+subnet.GetName()]; planned.IsValid() && keepsAddresses(prefix, planned) {
 				prefix = planned
 			}
 		})

@@ -2,6 +2,7 @@ package main
 
 import (
 	"net/netip"
+	"os"
 	"slices"
 
 	"fathom.example/fathom/internal/controller/catalog"
@@ -17,7 +18,7 @@ type providedValues struct {
 	hasUnknownSubnet bool
 	// released has the keys "KIND/TENANT/NAME" and "TENANT/ADDRESS".
 	released map[string]bool
-	// updatedPrefixes has the planned prefixes of updated subnets, with the keys "TENANT/NAME".
+	// updatedPrefixes has the planned prefixes of updated subnets, with the keys "TENANT/NAME". An unknown one is zero.
 	updatedPrefixes map[string]netip.Prefix
 }
 
@@ -39,7 +40,8 @@ func (p *providedValues) addEntry(entry recordEntry) {
 	if subnet := entry.Creation[0].GetCreateSubnet(); subnet != nil {
 		prefix, _ := input.ParsePrefix("prefix", subnet.Prefix) // An invalid prefix contains no address.
 		p.prefixes, p.hasUnknownSubnet = append(p.prefixes, prefix), p.hasUnknownSubnet || entry.HasUnknownValues
-		if entry.Action == actionKeep && prefix.IsValid() {
+		// An apply reads the entries of its plan too, whose unknown prefixes are outdated.
+		if entry.Action == actionKeep && (prefix.IsValid() || entry.ProcessID == os.Getpid()) {
 			p.updatedPrefixes[entry.Prior.Tenant+"/"+entry.Prior.Name] = prefix
 		}
 	}

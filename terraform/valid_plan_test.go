@@ -57,4 +57,11 @@ func TestPortRequestsAnAddressThatItsSubnetGains(t *testing.T) {
 	w.writeFile("main.tf", fmt.Sprintf(network, 22, `["10.4.2.10"]`))
 	w.runCommand("tofu plan -out saved.tfplan && tofu apply saved.tfplan && tofu plan -detailed-exitcode")
 	require.Contains(t, w.runCommand("bin/fathom port get db -t acme -o json"), `"addresses": [ "10.4.2.10" ]`)
+
+	t.Log("the prefix is unknown until apply")
+	w.writeFile("main.tf", fmt.Sprintf(network, 22, "null"))
+	w.runCommand("tofu apply -auto-approve -replace fathom_port.db")
+	w.applyConfiguration(`resource "terraform_data" "length" { input = 21 }` +
+		strings.Replace(fmt.Sprintf(network, 21, `["10.4.4.10"]`), "/21", "/${terraform_data.length.output}", 1))
+	require.Contains(t, w.runCommand("bin/fathom port get db -t acme -o json"), `"addresses": [ "10.4.4.10" ]`)
 }
