@@ -32,6 +32,8 @@ type fathomProvider struct {
 	record      planRecord
 	validation  sharedValidation
 	creations   plannedCreations
+	// startedRemovals has the keys of getRemovalKey for the deletions that checkRemoval has begun and not refused.
+	startedRemovals sync.Map
 	// passedValidation is set once the apply has begun a replacement with its deletion.
 	passedValidation atomic.Bool
 	// allocationMutex is held from the selection of free addresses until they are saved.

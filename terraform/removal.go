@@ -17,9 +17,15 @@ type plannedCreations struct {
 	isPlanned map[creationKey]bool
 }
 
+func (r *managedResource) getRemovalKey(identity resourceIdentity) [3]string {
+	return [3]string{r.kind.name, identity.Tenant, identity.Name}
+}
+
 // checkRemoval validates the plan if it creates removed again at another resource address, as after a change of its
 // label or index.
 func (r *managedResource) checkRemoval(ctx context.Context, check replacementCheck, removed resourceIdentity, result outcome) error {
+	// The creation may run concurrently, and has to outlast the validation.
+	r.provider.startedRemovals.Store(r.getRemovalKey(removed), true)
 	creations := &r.provider.creations
 	creations.once.Do(func() {
 		creations.isPlanned = map[creationKey]bool{}
@@ -34,5 +40,8 @@ func (r *managedResource) checkRemoval(ctx context.Context, check replacementChe
 		return nil
 	}
 	_, err := r.provider.getValidation(ctx, check, removed.Tenant, result)
+	if err != nil {
+		r.provider.startedRemovals.Delete(r.getRemovalKey(removed))
+	}
 	return err
 }

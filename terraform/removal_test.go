@@ -4,8 +4,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/hashicorp/terraform-plugin-framework/types"
 	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/client"
 )
 
 // labeledPorts takes the resource's label and the expression of its addresses' last octet.
@@ -25,6 +29,25 @@ func TestPortWithANewLabelIsValidatedBeforeItsDeletion(t *testing.T) {
 	t.Log("an invalid creation with another name blocks no deletion")
 	w.requireFailure(strings.Replace(fmt.Sprintf(labeledPorts, "new", "255"), "vm-", "other-", 1), "10.0.0.255")
 	require.NotContains(t, w.runCommand("bin/fathom port list -t acme"), "vm-")
+}
+
+func TestCreationOutlastsTheValidationOfItsNamesakesDeletion(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	w.runCommand("bin/fathom port create db -t acme")
+	fathom, err := client.Open(w.directory + "/cluster/client.yaml")
+	require.NoError(t, err)
+	defer fathom.Close()
+	port := &managedResource{kind: portKind, provider: &fathomProvider{client: fathom, waitTimeout: time.Minute}}
+	planned := attributes{"tenant": types.StringValue("acme"), "name": types.StringValue("db")}
+	check := replacementCheck{RecordName: "absent", RemovalProcessID: 1}
+	require.NoError(t, port.checkRemoval(t.Context(), check, port.getIdentity(planned), outcome{}))
+	creationResult := make(chan error, 1)
+	go func() {
+		_, err := port.sendChange(t.Context(), change{planned: planned, operations: portKind.buildCreation(planned)})
+		creationResult <- err
+	}()
+	w.runCommand("sleep 0.5 && bin/fathom port delete db -t acme")
+	require.NoError(t, <-creationResult)
 }
 
 func TestDestroyIgnoresTheCreationsOfItsConfiguration(t *testing.T) {

@@ -202,18 +202,24 @@ type change struct {
 	operations []*fathomv1.Operation
 }
 
+// sendChange retries the write of applied while another change of the apply may resolve its refusal.
+func (r *managedResource) sendChange(ctx context.Context, applied change) (write *fathomv1.WriteResponse, err error) {
+	isTransient := func(err error) bool {
+		_, hasRemoval := r.provider.startedRemovals.Load(r.getRemovalKey(r.getIdentity(applied.planned)))
+		return applied.prior != nil && r.isSubnetInUse(err) || (hasRemoval || r.provider.passedValidation.Load()) && isConflict(err)
+	}
+	err = retryWhile(ctx, isTransient, r.provider.waitTimeout, func() (err error) {
+		write, err = r.provider.sendWriteAvoidingAddresses(ctx, r.newWriteRequest(applied.planned, applied.operations...).CloneVT())
+		return err
+	})
+	return write, err
+}
+
 // applyChange reports no error once the write is saved. Terraform would taint a created resource, and the next apply
 // would delete it.
 func (r *managedResource) applyChange(ctx context.Context, applied change, result outcome) {
 	values := maps.Clone(applied.planned)
-	isTransient := func(err error) bool {
-		return applied.prior != nil && r.isSubnetInUse(err) || r.provider.passedValidation.Load() && isConflict(err)
-	}
-	var write *fathomv1.WriteResponse
-	err := retryWhile(ctx, isTransient, r.provider.waitTimeout, func() (err error) {
-		write, err = r.provider.sendWriteAvoidingAddresses(ctx, r.newWriteRequest(values, applied.operations...).CloneVT())
-		return err
-	})
+	write, err := r.sendChange(ctx, applied)
 	if applied.prior == nil && errors.Is(err, client.ErrOutcomeUnknown) {
 		err = fmt.Errorf("%w; if the next apply finds that it exists, import %q", err, values.formatImportID())
 	} else if errors.Is(err, client.ErrOutcomeUnknown) {
