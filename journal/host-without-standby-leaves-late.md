@@ -37,6 +37,8 @@ and TCP flows.
 
 ecbe169 passed `silent-zone` five times of five with seed 15927854, and once each with 529311800, 904377836, 886628270, 67548847 and 222612773.
 
+348eff0e passed two of two runs each of `faults-correlated --scale 0.004` with seed 500290226 and `faults --scale 0.02 --duration 120s` with seed 217436853, which had failed earlier.
+
 With 400 hosts on four busy cores, in one run each, one-way cuts from two of three frontends delayed `in_force` by over 5 s before and 1.8 s after. With two
 frontends, one restarted and the other cut 15 s later, it was 2.2 and 0.7 s.
 
