@@ -90,7 +90,10 @@ func TestTunnelSegmentationOffload(t *testing.T) {
 			g.enableBigTCP(fmt.Sprint("tunnel", family))
 		}
 		address := netip.MustParseAddr(fmt.Sprintf("192.168.%d.2", family))
-		startTransfer(guests[0], guests[1], address).requireProgress("the start")
+		guests[0].waitForNeighbor(address)
+		download := startTransfer(guests[0], guests[1], address)
+		download.requireProgress("the start")
+		download.isPaused.Store(true) // On a busy machine it would take the CPU time of the later transfers.
 		runIperf(guests[0], guests[1], address, "--bytes 64M --length 1M --reverse")
 	}
 	guests[1].requireNoInvalidFrames()
