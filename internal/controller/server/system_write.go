@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -71,10 +72,12 @@ func (p *writePipeline) writeSystem(
 	return result, nil
 }
 
-// logAuditEvent logs who made request. attributes are alternating keys and values.
+// logAuditEvent logs who made request, whatever --log-level is. attributes are alternating keys and values.
 func logAuditEvent(ctx context.Context, request proto.Message, attributes ...any) {
 	action := string(request.ProtoReflect().Descriptor().Name())
-	slog.With("action", action).With(attributes...).Info(daemon.AuditMessage, "token", getCaller(ctx).GetName())
+	handler := slog.With("action", action).With(attributes...).With("token", getCaller(ctx).GetName()).Handler()
+	// Handle does not check the level. Its failure cannot be logged.
+	_ = handler.Handle(ctx, slog.NewRecord(time.Now(), slog.LevelInfo, daemon.AuditMessage, 0))
 }
 
 func (p *writePipeline) proposeToSystem(ctx context.Context, command *commandv1.SystemCommand) (raftnode.Result, error) {
