@@ -122,3 +122,13 @@ func TestKnownIssuePortWithANewLabelIsCreatedBeforeItsDeletion(t *testing.T) {
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 	w.runCommand("tofu apply -auto-approve && bin/fathom port get db -t acme")
 }
+
+// See journal/terraform-added-subnets-keep-a-former-address.md.
+func TestKnownIssuePortThatGainsSubnetsKeepsItsFormerAddress(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	w.applyConfiguration(strings.Replace(dualStackPort, `["subnet-2"]`, "null", 1))
+	w.applyConfiguration(strings.NewReplacer("subnet-2", "subnet-1", "10.0.0.10", "10.0.0.11").Replace(dualStackPort))
+	port := w.runCommand("bin/fathom port get db -t acme")
+	require.Contains(t, port, "10.0.0.11")
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, port, "10.0.0.10") })
+}
