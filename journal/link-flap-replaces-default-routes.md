@@ -24,3 +24,10 @@ a script that adds them after `ip link set up` would fail whenever the agent cam
 
 **Open.** The messages are in memory, because the alias has 255 bytes, which with a container runtime's path leaves no room for a guest's next hop either (`TestKnownIssueRouteWithAttributesIsLostInAFlapDuringARestart`). The agent reads the routes some milliseconds after a notification, so a
 route that is replaced just before the link goes down returns as it was (`TestKnownIssueRouteThatChangesRightBeforeAFlapReturnsAsItWas`).
+
+The same tester found three older bugs, for which no fix was tried:
+
+- An upgrade configures no namespace whose port is unchanged, so its advertised routes keep metric 1,024. One of a second interface then keeps the first's route from returning
+  (`TestKnownIssueAdvertisedRouteOfAnEarlierReleaseDisplacesAFlappedInterface`). Demoting them at the upgrade should fix it.
+- For the same reason, a growth that a2b6ac0 saved and did not apply stays unapplied. After a flap the old prefix length counts as the guest's own configuration (`TestKnownIssueGrowthThatAnEarlierReleaseMissedIsNotApplied`).
+- An interface adds a standby route only when it is configured, not when another's port loses its family (`TestKnownIssueSecondInterfaceDoesNotTakeOverALostDefaultRoute`).

@@ -88,23 +88,27 @@ func TestMultipathRouteReturnsAfterAllOfItsLinksWereDown(t *testing.T) {
 	require.Regexp(t, "nexthop via 10.0.0.200 .*\n.*nexthop dev uplink", n.runCommand("ip route show default"))
 }
 
-// In a namespace that a2b6ac0 configured, such a route has the metric of the other default routes.
+// addEarlierAdvertisedRoute gives i the advertised route of a namespace that a2b6ac0 configured, which has the default metric.
+func (n *testNamespace) addEarlierAdvertisedRoute(i *testInterface) {
+	n.runCommand("echo 1024 >/proc/sys/net/ipv6/conf/%s/ra_defrtr_metric", i.device.Interface)
+	socket, err := i.device.OpenSocket()
+	require.NoError(n.t, err)
+	defer socket.Close()
+	var link guest.Link
+	i.port.Message = &sessionv1.Port{Addresses: []*sessionv1.PortAddress{{}, {}}}
+	link.SetPort(i.port)
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(n.runCommand("ip -6 route"), "proto ra metric 1024"); {
+		require.Less(n.t, time.Now(), deadline, "the guest accepts no advertisement")
+		socket.WriteFrames(link.BuildAnnouncements())
+	}
+}
+
 func TestAdvertisedRouteIsNotRestored(t *testing.T) {
 	for _, command := range []string{"ip route replace default via fd00::200", "ip route replace default via fe80::1 dev uplink"} {
 		n, i := createDualStackInterface(t, command)
 		n.waitForCarriers()
 		expected := n.runCommand("ip -6 route show default")
-		n.runCommand("echo 1024 >/proc/sys/net/ipv6/conf/%s/ra_defrtr_metric", i.device.Interface)
-		socket, err := i.device.OpenSocket()
-		require.NoError(t, err)
-		defer socket.Close()
-		var link guest.Link
-		i.port.Message = &sessionv1.Port{Addresses: []*sessionv1.PortAddress{{}, {}}}
-		link.SetPort(i.port)
-		for deadline := time.Now().Add(time.Minute); !strings.Contains(n.runCommand("ip -6 route"), "proto ra metric 1024"); {
-			require.Less(t, time.Now(), deadline, "the guest accepts no advertisement")
-			socket.WriteFrames(link.BuildAnnouncements())
-		}
+		n.addEarlierAdvertisedRoute(i)
 		n.configureAfter(i, "true")
 		n.configureAfter(i, flapCommand)
 		n.waitForCarriers()
@@ -176,4 +180,36 @@ func TestKnownIssueRouteThatChangesRightBeforeAFlapReturnsAsItWas(t *testing.T) 
 	n, i := createDualStackInterface(t, applianceCommand+"; "+flapCommand)
 	routes := n.runCommand("ip route show default dev %s", i.device.Interface)
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, routes, "via 10.0.0.1 ") })
+}
+
+// See journal/link-flap-replaces-default-routes.md for this test and the next two.
+func TestKnownIssueAdvertisedRouteOfAnEarlierReleaseDisplacesAFlappedInterface(t *testing.T) {
+	n, first := createDualStackInterface(t, "true")
+	second := n.createInterface(buildPort("10.1.0.10/24", "fd01::10/64"))
+	n.configureAfter(second, "true")
+	n.addEarlierAdvertisedRoute(second)
+	n.configureAfter(first, flapCommand)
+	route := n.runCommand("ip route get 2001:db8::1")
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, route, first.device.Interface) })
+}
+
+func TestKnownIssueSecondInterfaceDoesNotTakeOverALostDefaultRoute(t *testing.T) {
+	n, first := createDualStackInterface(t, "true")
+	second := n.createInterface(buildPort("10.1.0.10/24"))
+	n.configureAfter(second, "true")
+	first.port = buildPort("fd00::10/64")
+	n.configureAfter(first, "true")
+	n.configureAfter(second, "true")
+	routes := n.runCommand("ip route show default")
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, routes, "via 10.1.0.1") })
+}
+
+func TestKnownIssueGrowthThatAnEarlierReleaseMissedIsNotApplied(t *testing.T) {
+	n := newTestNamespace(t)
+	i := n.createInterface(buildPort("10.0.0.10/23"))
+	i.device.AddressesHash = 0
+	n.configureAfter(i, "ip address add 10.0.0.10/24 brd + dev $link; ip route add default via 10.0.0.1")
+	n.configureAfter(i, flapCommand)
+	state := n.runCommand("ip address; ip route")
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Regexp(t, "(?s)10.0.0.10/23.*default via", state) })
 }
