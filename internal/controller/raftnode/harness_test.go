@@ -81,12 +81,26 @@ type testProcess struct {
 	done          chan error
 }
 
+const testSubnetCount = 254 * 256
+
+// firstSubnetIndex is random, so that concurrent test processes seldom share a subnet.
+var (
+	firstSubnetIndex     = rand.Uint32N(testSubnetCount)
+	allocatedSubnetCount atomic.Uint32
+)
+
+// allocateSubnet returns the second and third byte of a loopback subnet that no other cluster of this process has.
+func allocateSubnet() [2]byte {
+	index := (firstSubnetIndex + allocatedSubnetCount.Add(1)) % testSubnetCount
+	return [2]byte{byte(1 + index/256), byte(index)}
+}
+
 func newTestCluster(t testing.TB, options clusterOptions) *testCluster {
 	authority, err := auth.NewAuthority()
 	require.NoError(t, err)
 	c := &testCluster{
 		t: t, options: options, authority: authority, network: newTestNetwork(), ledger: newLedger(t),
-		subnet:    [2]byte{byte(1 + rand.N(254)), byte(rand.N(256))},
+		subnet:    allocateSubnet(),
 		bootstrap: Bootstrap{ClusterID: authority.ClusterID(), ShardCount: cmp.Or(options.shardCount, 2)},
 	}
 	for range cmp.Or(options.memberCount, 3) {
