@@ -196,7 +196,9 @@ func (g *group) balanceLeadership(now time.Time) {
 	}
 	view := g.engine.node.view.Load()
 	memberID := getMemberID(id)
-	if g.canLead(id) && !view.members[memberID].isImpaired && view.compareLeaders(memberID, g.engine.selfID) > 0 {
+	// view is one poll old, and may be from before that member's restart.
+	if g.canLead(id) && len(g.engine.peers[memberID].health.report.GetLedShards()) > 0 &&
+		!view.members[memberID].isImpaired && view.compareLeaders(memberID, g.engine.selfID) > 0 {
 		g.transferLeadership(id, now)
 	}
 }

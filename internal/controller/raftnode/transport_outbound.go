@@ -121,6 +121,9 @@ func (e *engine) setStream(p *peer, stream *outboundStream, err error) {
 	p.stream = stream
 	p.lastError = err
 	p.readyTime = time.Time{}
+	if wasConnected && p.health.report != nil {
+		p.health.report.LedShards = nil // The peer may restart before its next report.
+	}
 	if stream != nil {
 		e.node.logger.Info("connected to peer", "peer", p.member.Name)
 		for g := range e.listGroups() {
