@@ -4,7 +4,7 @@
 
 **Cause.** A destroy first refreshes by planning the configuration, and that plan's dry run failed.
 
-**Fix.** The provider reads the command line of the Terraform process, because the plugin protocol does not name the mode. A destroy sends no dry runs.
+**Fix.** The provider reads the command line of the Terraform process, because the plugin protocol does not name the mode. A destroy sends no dry runs. Nor does `refresh`, which another model found to be refused in the same way.
 
 **Test.** `TestDestroyIgnoresAReplacementThatWouldFail`.
 

@@ -69,7 +69,8 @@ func (r *managedResource) ModifyPlan(
 	}
 	if len(plan.prior) > 0 {
 		r.recordUpdate(plan)
-	} else if !response.Diagnostics.HasError() && getCommand() != "destroy" { // A destroy plans creations only to refresh.
+	} else if !response.Diagnostics.HasError() && getCommand() != "destroy" && getCommand() != "refresh" {
+		// Those two commands plan creations that they never apply.
 		addError(&response.Diagnostics, "Invalid "+r.kind.name, r.planCreation(ctx, plan, result))
 	}
 	if hasChanged || plan.prior[inForceAttribute].Equal(types.BoolValue(false)) {

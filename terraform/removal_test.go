@@ -64,6 +64,6 @@ func TestDestroyIgnoresAReplacementThatWouldFail(t *testing.T) {
 	w.applyConfiguration(dualStackPort)
 	w.runCommand("tofu taint fathom_port.db && bin/fathom host cordon host-1")
 	require.Contains(t, w.runCommand("! tofu plan -out destroy"), "is cordoned")
-	w.runCommand("tofu plan -destroy && TF_CLI_ARGS_plan=-destroy tofu plan && tofu destroy -auto-approve")
+	w.runCommand("tofu refresh && tofu plan -destroy && TF_CLI_ARGS_plan=-destroy tofu plan && tofu destroy -auto-approve")
 	require.NotContains(t, w.runCommand("bin/fathom port list -t acme"), "db")
 }
