@@ -10,4 +10,6 @@
 
 **Alternatives.** A marker that an apply appends to the record would not end a run with `command = plan`. The provider's process ID cannot separate plans, because each alias has its own.
 
+**Open.** An unknown prefix counts only within one provider alias, because an apply could not tell another alias's entries from the outdated ones of its plan (`TestKnownIssueUnknownPrefixOfAnotherAliasMakesAPlanInconsistent`).
+
 **Cost.** `test` does not show the refusals of the whole plan's validation. An additional port with an absent host or subnet fails after the plan's replacements, and no longer before them.

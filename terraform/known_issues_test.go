@@ -132,3 +132,27 @@ func TestKnownIssuePortThatGainsSubnetsKeepsItsFormerAddress(t *testing.T) {
 	require.Contains(t, port, "10.0.0.11")
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, port, "10.0.0.10") })
 }
+
+// See journal/terraform-refuses-valid-plans.md.
+func TestKnownIssueUnknownPrefixOfAnotherAliasMakesAPlanInconsistent(t *testing.T) {
+	w := newDualStackWorkspace(t)
+	const network = `provider "fathom" { alias = "second" }
+	resource "terraform_data" "length" { input = %d }
+	resource "fathom_subnet" "main" {
+		provider = fathom.second
+		tenant   = "acme"
+		name     = "main"
+		prefix   = "10.4.0.0/${terraform_data.length.output}"
+	}
+	resource "fathom_port" "db" {
+		tenant    = "acme"
+		name      = "db"
+		subnets   = [fathom_subnet.main.name]
+		addresses = %s
+	}`
+	w.applyConfiguration(fmt.Sprintf(network, 24, "null"))
+	w.writeFile("main.tf", fmt.Sprintf(network, 23, `["10.4.1.10"]`))
+	output, _ := w.tryCommand("tofu apply -auto-approve")
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, output, "inconsistent final plan") })
+	w.runCommand("tofu apply -auto-approve")
+}
