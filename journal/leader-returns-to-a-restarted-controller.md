@@ -8,6 +8,6 @@
 
 **Fix.** The end of a connection clears the shards in the peer's last report, and a transfer for balance needs a report that has some.
 
-**Test.** That one, unchanged. It shows the bug only by chance.
+**Tests.** That one, unchanged, shows the bug by chance. `TestReportFromBeforeAReconnectionCountsNoLedShard` always shows the stale report.
 
 **Cost.** After a reconnection, a transfer for balance waits for the peer's next report.
