@@ -84,9 +84,7 @@ func TestTunnelInsideGuest(t *testing.T) {
 	for index, g := range guests {
 		g.run("ip link add tunnel up type vxlan id 1 dstport 4789 remote %s dev eth0 && ip address add 192.168.0.%d/24 dev tunnel", guests[1-index].ipv4, index+1)
 	}
-	address := netip.MustParseAddr("192.168.0.2")
-	guests[0].waitForNeighbor(address)
-	startTransfer(guests[0], guests[1], address).requireProgress("the start")
+	startTransfer(guests[0], guests[1], netip.MustParseAddr("192.168.0.2")).requireProgress("the start")
 	require.Zero(t, guests[1].getCounter("dropped_malformed"))
 	require.Less(t, guests[1].getCounter("dropped_unsupported"), uint64(20),
 		"only multicast listener reports are unsupported")

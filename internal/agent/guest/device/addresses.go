@@ -84,6 +84,13 @@ func waitForLocalRoute(link netlink.Link, address netip.Addr) error {
 		if err != nil || len(routes) > 0 {
 			return err
 		}
+		addresses, err := listAddresses(link)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(addresses, func(current interfaceAddress) bool { return current.prefix.Addr() == address }) {
+			return errors.New("the address was deleted before the kernel added its local route")
+		}
 		time.Sleep(interval)
 	}
 	return fmt.Errorf("the kernel added no local route within %s", maxLocalRoutePollInterval)

@@ -74,24 +74,36 @@ func TestSearchesForAnAbsentNamespaceBackOff(t *testing.T) {
 
 func TestWaitForALocalRouteIgnoresOtherInterfaces(t *testing.T) {
 	link := createGuestInterface(t)
-	loopback, err := netlink.LinkByName("lo")
-	require.NoError(t, err)
+	// An address has no local route until its link is up, and duplicate address detection has ended.
+	second := &netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: "second"}, PeerName: "second-host"}
+	require.NoError(t, netlink.LinkAdd(second))
+	require.NoError(t, netlink.LinkSetUp(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: second.PeerName}}))
 	prefix := netip.MustParsePrefix("fd00::10/128")
 	require.NoError(t, addAddress(link, prefix))
+	require.NoError(t, netlink.AddrAdd(second, &netlink.Addr{IPNet: convertPrefix(prefix)}))
 	result := make(chan error)
 	namespace, err := netns.Get()
 	require.NoError(t, err)
 	defer namespace.Close()
 	go func() {
-		result <- runInNamespace(namespace, func() error { return waitForLocalRoute(loopback, prefix.Addr()) })
+		result <- runInNamespace(namespace, func() error { return waitForLocalRoute(second, prefix.Addr()) })
 	}()
 	select {
 	case err := <-result:
 		require.Fail(t, "the route of the other interface ended the wait", err)
 	case <-time.After(100 * time.Millisecond):
 	}
-	require.NoError(t, addAddress(loopback, prefix))
+	require.NoError(t, netlink.LinkSetUp(second))
 	require.NoError(t, <-result)
+}
+
+func TestWaitForALocalRouteEndsWhenAFlapDeletesTheAddress(t *testing.T) {
+	link := createGuestInterface(t)
+	prefix := netip.MustParsePrefix("fd00::10/64")
+	require.NoError(t, addAddress(link, prefix))
+	require.NoError(t, netlink.LinkSetDown(link))
+	require.NoError(t, netlink.LinkSetUp(link))
+	require.ErrorContains(t, waitForLocalRoute(link, prefix.Addr()), "was deleted")
 }
 
 func TestUnchangedPortOfAnEarlierReleaseKeepsTheGuestsOtherFamily(t *testing.T) {
