@@ -130,9 +130,6 @@ func (g *guest) requirePing(pingArguments ...any) {
 	require.Contains(g.t, g.run("ping -n -i 0.01 -c 3 -w 30 %s", fmt.Sprintln(pingArguments...)), "icmp_seq=1 ttl=")
 }
 
-// waitForNeighbor resolves an address behind a tunnel. Otherwise a connection fails after the 3 s of ARP, whatever its timeout is.
-func (g *guest) waitForNeighbor(address netip.Addr) { g.waitForSuccess("ping -c 1 -W 3 %s", address) }
-
 // requireNoPingReply sends three echo requests.
 func (g *guest) requireNoPingReply(pingArguments ...any) {
 	g.t.Helper()

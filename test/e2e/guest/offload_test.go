@@ -90,7 +90,6 @@ func TestTunnelSegmentationOffload(t *testing.T) {
 			g.enableBigTCP(fmt.Sprint("tunnel", family))
 		}
 		address := netip.MustParseAddr(fmt.Sprintf("192.168.%d.2", family))
-		guests[0].waitForNeighbor(address)
 		download := startTransfer(guests[0], guests[1], address)
 		download.requireProgress("the start")
 		download.isPaused.Store(true) // On a busy machine it would take the CPU time of the later transfers.
