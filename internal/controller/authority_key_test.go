@@ -122,3 +122,41 @@ func TestKnownIssueRestoreWaitsForAControllerThatLacksTheActivatedAuthority(t *t
 	defer cancel()
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, c.WaitUntilReady(ctx, "controller-2")) })
 }
+
+// See journal/gateway-of-a-lost-authority.md.
+func TestKnownIssueStatusOmitsAGatewayThatRenewedUnderALostAuthority(t *testing.T) {
+	const name = "controller-1"
+	c := startCluster(t, 1, 0)
+	t.Chdir(c.Directory)
+	require.NoError(t, c.Stop(name))
+	require.NoError(t, os.CopyFS("original", os.DirFS(name)))
+	c.startAll(t)
+	c.mustRunCommand(t, "cluster", "backup", "backup")
+	for _, step := range []string{"add", "activate"} {
+		c.mustRunCommand(t, "certificate", "ca", step, "--timeout", testTimeout.String())
+	}
+	c.client = c.newClient(t, func(*client.Config) {})
+	waitUntil(t, func(collect *assert.CollectT) {
+		status, err := c.client.GetCertificateStatus(t.Context(), &fathomv1.GetCertificateStatusRequest{})
+		require.NoError(collect, err)
+		require.Empty(collect, status.Blocking)
+	})
+	require.NoError(t, c.Kill(name))
+	require.NoError(t, errors.Join(os.RemoveAll(c.getDataDirectory(t, name)), os.RemoveAll(name), os.Rename("original", name)))
+	c.mustRunCommand(t, "cluster", "restore", "backup", "--credentials", name, "--data-dir", c.getDataDirectory(t, name), "--accept-lost-revocations")
+	require.NoError(t, os.Truncate(c.GetLogPath(name), 0))
+	require.NoError(t, c.Start(name))
+	waitUntil(t, func(collect *assert.CollectT) {
+		log, err := os.ReadFile(c.GetLogPath(name))
+		require.NoError(collect, err)
+		require.Contains(collect, string(log), "refused a peer's certificate")
+	})
+	c.mustWrite(t, "acme", newTenantCreation("10.0.0.0/24"))
+	knownissues.ExpectFailure(t, func(expectation require.TestingT) {
+		require.EventuallyWithT(expectation, func(collect *assert.CollectT) {
+			status, err := c.client.GetStatus(t.Context(), &fathomv1.GetStatusRequest{})
+			require.NoError(collect, err)
+			require.Contains(collect, status.String(), "gateway-1")
+		}, 3*time.Second, 100*time.Millisecond)
+	})
+}
