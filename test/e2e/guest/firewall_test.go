@@ -167,7 +167,7 @@ func connectRouter(router *guest, outside namespace, number int) {
 		ip -n %[2]s link set link%[1]d up
 		ip route add 198.51.100.0/24 via 172.16.%[1]d.2 mtu lock 1280; ip route add 2001:db8::/64 via fc00:%[1]d::2 mtu lock 1280
 		echo 1 | tee /proc/sys/net/ipv4/ip_forward /proc/sys/net/ipv6/conf/all/forwarding`, number, outside.name)
-	outside.run(`set -e; ip address replace 198.51.100.7 dev lo; ip address replace 2001:db8::7 dev lo
+	outside.run(`set -e; ip address replace 198.51.100.7 dev lo; ip address replace 2001:db8::7 dev lo nodad
 		ip address add 172.16.%[1]d.2/24 dev link%[1]d; ip address add fc00:%[1]d::2/64 dev link%[1]d nodad
 		echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter
 		ip route replace default via 172.16.%[1]d.1 src 198.51.100.7; ip -6 route replace default via fc00:%[1]d::1 src 2001:db8::7`, number)
