@@ -7,6 +7,7 @@
 **Fix.** Above 8 MiB it follows the hello in chunks, and only until the epoch has started. A batch of entries may have 1 GiB. Host tokens are no longer carried over at all.
 The other messages are bounded: commands by 8 MiB, and snapshots, backups and the feed by their chunks. [Answers to calls](remote-answer-exceeds-its-limit.md) were not.
 
-**Test.** `TestEpochStartsWithPayloadsAboveTheFrameLimit`.
+**Test.** `TestEpochStartsWithPayloadsAboveTheFrameLimit`. It takes about 10 s, but 49 to 57 s when eight copies run under the race detector, and once missed its 30 s limit there.
+That limit now applies only without the detector.
 
 **Cost.** A controller of an earlier release cannot take part in a start with over 8 MiB of revocations.

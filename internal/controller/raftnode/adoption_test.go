@@ -2,6 +2,7 @@ package raftnode
 
 import (
 	"bytes"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -93,6 +94,9 @@ func TestRecoveryOnEachSurvivorKeepsAllLogsAndPayloads(t *testing.T) {
 func TestEpochStartsWithPayloadsAboveTheFrameLimit(t *testing.T) {
 	// Each election would copy the payload again, which takes seconds under the race detector.
 	c, listPayloadSizes := startClusterWithPayloads(t, 3*time.Second)
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		c.extraTimeout = 5 * time.Minute // The detector's work on the payload's copies can exceed testTimeout.
+	}
 	c.stop(c.nodes...)
 	size := peerProtocol.MaxFrameSize + 1<<20
 	epoch := c.prepareRecovery(c.nodes[1], make([]byte, size), c.nodes[:2]...)

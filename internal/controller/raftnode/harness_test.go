@@ -49,6 +49,9 @@ type clusterOptions struct {
 // testCluster runs nodes in this process, each on its own loopback address and
 // crashable file system. Only the test's goroutine may start and stop them.
 type testCluster struct {
+	// extraTimeout is added to testTimeout in waitUntil.
+	extraTimeout time.Duration
+
 	t         testing.TB
 	options   clusterOptions
 	authority *auth.Authority
@@ -269,7 +272,8 @@ func (n *testNode) getProcess() *testProcess { return n.process.Load() }
 // waitUntil polls check until it returns nil.
 func (c *testCluster) waitUntil(check func() error) {
 	c.t.Helper()
-	deadline := time.Now().Add(testTimeout)
+	timeout := testTimeout + c.extraTimeout
+	deadline := time.Now().Add(timeout)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
 			for _, n := range c.nodes {
@@ -277,7 +281,7 @@ func (c *testCluster) waitUntil(check func() error) {
 					c.t.Logf("%s: %+v", n.member.Name, process.Status())
 				}
 			}
-			c.t.Fatalf("timeout after %s: %v", testTimeout, err)
+			c.t.Fatalf("timeout after %s: %v", timeout, err)
 		}
 		time.Sleep(testPollInterval)
 	}
