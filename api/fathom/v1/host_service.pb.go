@@ -260,8 +260,10 @@ type UpdateHostRequest struct {
 	Fence bool `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Empty keeps the current address.
 	UnderlayAddress string `protobuf:"bytes,5,opt,name=underlay_address,json=underlayAddress,proto3" json:"underlay_address,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The operator's statement that the host is shut down, so that waits need no confirmation from it. It needs fence.
+	Stopped       bool `protobuf:"varint,6,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateHostRequest) Reset() {
@@ -327,6 +329,13 @@ func (x *UpdateHostRequest) GetUnderlayAddress() string {
 		return x.UnderlayAddress
 	}
 	return ""
+}
+
+func (x *UpdateHostRequest) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
 }
 
 type DeleteHostRequest struct {
@@ -900,14 +909,15 @@ const file_fathom_v1_host_service_proto_rawDesc = "" +
 	"\fEnrolledHost\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xb5\x01\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\xcf\x01\n" +
 	"\x11UpdateHostRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
 	"\bcordoned\x18\x03 \x01(\bH\x00R\bcordoned\x88\x01\x01\x12\x14\n" +
 	"\x05fence\x18\x04 \x01(\bR\x05fence\x12)\n" +
-	"\x10underlay_address\x18\x05 \x01(\tR\x0funderlayAddressB\v\n" +
+	"\x10underlay_address\x18\x05 \x01(\tR\x0funderlayAddress\x12\x18\n" +
+	"\astopped\x18\x06 \x01(\bR\astoppedB\v\n" +
 	"\t_cordoned\"F\n" +
 	"\x11DeleteHostRequest\x12\x1d\n" +
 	"\n" +

@@ -122,6 +122,7 @@ func (m *UpdateHostRequest) CloneVT() *UpdateHostRequest {
 	r.Name = m.Name
 	r.Fence = m.Fence
 	r.UnderlayAddress = m.UnderlayAddress
+	r.Stopped = m.Stopped
 	if rhs := m.Cordoned; rhs != nil {
 		tmpVal := *rhs
 		r.Cordoned = &tmpVal
@@ -482,6 +483,9 @@ func (this *UpdateHostRequest) EqualVT(that *UpdateHostRequest) bool {
 		return false
 	}
 	if this.UnderlayAddress != that.UnderlayAddress {
+		return false
+	}
+	if this.Stopped != that.Stopped {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1026,6 +1030,16 @@ func (m *UpdateHostRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stopped {
+		i--
+		if m.Stopped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.UnderlayAddress) > 0 {
 		i -= len(m.UnderlayAddress)
@@ -1679,6 +1693,9 @@ func (m *UpdateHostRequest) SizeVT() (n int) {
 	l = len(m.UnderlayAddress)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Stopped {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2593,6 +2610,26 @@ func (m *UpdateHostRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.UnderlayAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stopped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

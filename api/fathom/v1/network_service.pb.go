@@ -1219,7 +1219,9 @@ type AuditRecord struct {
 	// The JSON form of each operation. Empty for a record that the first release made.
 	Changes []string `protobuf:"bytes,10,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The beginning of changes, for display.
-	Summary       string `protobuf:"bytes,11,opt,name=summary,proto3" json:"summary,omitempty"`
+	Summary string `protobuf:"bytes,11,opt,name=summary,proto3" json:"summary,omitempty"`
+	// A restore found the write in a log, but no stored data shows whether it was saved.
+	Unconfirmed   bool `protobuf:"varint,12,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1329,6 +1331,13 @@ func (x *AuditRecord) GetSummary() string {
 		return x.Summary
 	}
 	return ""
+}
+
+func (x *AuditRecord) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 type ListAuditRecordsResponse struct {
@@ -1487,7 +1496,7 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"\x12ListRoutesResponse\x12(\n" +
 	"\x06routes\x18\x01 \x03(\v2\x10.fathom.v1.RouteR\x06routes\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xc4\x02\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xe6\x02\n" +
 	"\vAuditRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\tR\x04time\x12\x19\n" +
@@ -1502,7 +1511,8 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"request_id\x18\t \x01(\tR\trequestId\x12\x18\n" +
 	"\achanges\x18\n" +
 	" \x03(\tR\achanges\x12\x18\n" +
-	"\asummary\x18\v \x01(\tR\asummary\"\xc4\x01\n" +
+	"\asummary\x18\v \x01(\tR\asummary\x12 \n" +
+	"\vunconfirmed\x18\f \x01(\bR\vunconfirmed\"\xc4\x01\n" +
 	"\x18ListAuditRecordsResponse\x120\n" +
 	"\arecords\x18\x01 \x03(\v2\x16.fathom.v1.AuditRecordR\arecords\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1e\n" +

@@ -686,9 +686,12 @@ type Host struct {
 	// Why the agent cannot save its state. Such a host forwards packets, but reports no version.
 	DiskError string `protobuf:"bytes,7,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	// The agent's release; empty if the host is not connected, or its frontend runs c72763b.
-	Release       string `protobuf:"bytes,8,opt,name=release,proto3" json:"release,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Release string `protobuf:"bytes,8,opt,name=release,proto3" json:"release,omitempty"`
+	// The host is fenced, but may still forward packets, so waits count it. This ends when the host confirms that it
+	// has removed its ports, or when the operator states that it is shut down.
+	FenceUnconfirmed bool `protobuf:"varint,9,opt,name=fence_unconfirmed,json=fenceUnconfirmed,proto3" json:"fence_unconfirmed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Host) Reset() {
@@ -775,6 +778,13 @@ func (x *Host) GetRelease() string {
 		return x.Release
 	}
 	return ""
+}
+
+func (x *Host) GetFenceUnconfirmed() bool {
+	if x != nil {
+		return x.FenceUnconfirmed
+	}
+	return false
 }
 
 // One step of a write. A write holds up to 1,000 operations on one tenant. They
@@ -1506,8 +1516,10 @@ type UpdatePort struct {
 	// A tenant token cannot set the rate limits.
 	MaxBitsPerSecond    uint64 `protobuf:"varint,7,opt,name=max_bits_per_second,json=maxBitsPerSecond,proto3" json:"max_bits_per_second,omitempty"`
 	MaxPacketsPerSecond uint64 `protobuf:"varint,8,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Renames the port, which keeps its ID and its attachment.
+	NewName       string `protobuf:"bytes,9,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdatePort) Reset() {
@@ -1596,6 +1608,13 @@ func (x *UpdatePort) GetMaxPacketsPerSecond() uint64 {
 	return 0
 }
 
+func (x *UpdatePort) GetNewName() string {
+	if x != nil {
+		return x.NewName
+	}
+	return ""
+}
+
 // Binds a port to another host and increments its generation. Naming the
 // current host changes nothing. It needs an operator or scheduler token.
 type MovePort struct {
@@ -1605,9 +1624,11 @@ type MovePort struct {
 	Host               string  `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	ExpectedGeneration *uint32 `protobuf:"varint,3,opt,name=expected_generation,json=expectedGeneration,proto3,oneof" json:"expected_generation,omitempty"`
 	// Removes the binding.
-	Unbind        bool `protobuf:"varint,4,opt,name=unbind,proto3" json:"unbind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unbind bool `protobuf:"varint,4,opt,name=unbind,proto3" json:"unbind,omitempty"`
+	// The move fails unless this is the port's bound_version. Unlike a generation, that never repeats.
+	ExpectedBoundVersion *uint64 `protobuf:"varint,5,opt,name=expected_bound_version,json=expectedBoundVersion,proto3,oneof" json:"expected_bound_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MovePort) Reset() {
@@ -1668,12 +1689,21 @@ func (x *MovePort) GetUnbind() bool {
 	return false
 }
 
+func (x *MovePort) GetExpectedBoundVersion() uint64 {
+	if x != nil && x.ExpectedBoundVersion != nil {
+		return *x.ExpectedBoundVersion
+	}
+	return 0
+}
+
 type DeletePort struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Name               string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	ExpectedGeneration *uint32                `protobuf:"varint,2,opt,name=expected_generation,json=expectedGeneration,proto3,oneof" json:"expected_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The deletion fails unless this is the port's bound_version.
+	ExpectedBoundVersion *uint64 `protobuf:"varint,3,opt,name=expected_bound_version,json=expectedBoundVersion,proto3,oneof" json:"expected_bound_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *DeletePort) Reset() {
@@ -1716,6 +1746,13 @@ func (x *DeletePort) GetName() string {
 func (x *DeletePort) GetExpectedGeneration() uint32 {
 	if x != nil && x.ExpectedGeneration != nil {
 		return *x.ExpectedGeneration
+	}
+	return 0
+}
+
+func (x *DeletePort) GetExpectedBoundVersion() uint64 {
+	if x != nil && x.ExpectedBoundVersion != nil {
+		return *x.ExpectedBoundVersion
 	}
 	return 0
 }
@@ -2048,7 +2085,7 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x19\n" +
 	"\bnext_hop\x18\x04 \x01(\tR\anextHop\x12(\n" +
-	"\x10next_hop_deleted\x18\x05 \x01(\bR\x0enextHopDeleted\"\xd8\x01\n" +
+	"\x10next_hop_deleted\x18\x05 \x01(\bR\x0enextHopDeleted\"\x85\x02\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -2058,7 +2095,8 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x05state\x18\x06 \x01(\tR\x05state\x12\x1d\n" +
 	"\n" +
 	"disk_error\x18\a \x01(\tR\tdiskError\x12\x18\n" +
-	"\arelease\x18\b \x01(\tR\arelease\"\xab\b\n" +
+	"\arelease\x18\b \x01(\tR\arelease\x12+\n" +
+	"\x11fence_unconfirmed\x18\t \x01(\bR\x10fenceUnconfirmed\"\xab\b\n" +
 	"\tOperation\x12>\n" +
 	"\rcreate_tenant\x18\x01 \x01(\v2\x17.fathom.v1.CreateTenantH\x00R\fcreateTenant\x12>\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x17.fathom.v1.UpdateTenantH\x00R\fupdateTenant\x12>\n" +
@@ -2114,7 +2152,7 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x04tags\x18\x06 \x03(\tR\x04tags\x12#\n" +
 	"\rip_forwarding\x18\a \x01(\bR\fipForwarding\x12-\n" +
 	"\x13max_bits_per_second\x18\b \x01(\x04R\x10maxBitsPerSecond\x123\n" +
-	"\x16max_packets_per_second\x18\t \x01(\x04R\x13maxPacketsPerSecond\"\x92\x02\n" +
+	"\x16max_packets_per_second\x18\t \x01(\x04R\x13maxPacketsPerSecond\"\xad\x02\n" +
 	"\n" +
 	"UpdatePort\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -2124,18 +2162,23 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\rip_forwarding\x18\x05 \x01(\bR\fipForwarding\x12#\n" +
 	"\rupdate_fields\x18\x06 \x03(\tR\fupdateFields\x12-\n" +
 	"\x13max_bits_per_second\x18\a \x01(\x04R\x10maxBitsPerSecond\x123\n" +
-	"\x16max_packets_per_second\x18\b \x01(\x04R\x13maxPacketsPerSecond\"\x98\x01\n" +
+	"\x16max_packets_per_second\x18\b \x01(\x04R\x13maxPacketsPerSecond\x12\x19\n" +
+	"\bnew_name\x18\t \x01(\tR\anewName\"\xee\x01\n" +
 	"\bMovePort\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x124\n" +
 	"\x13expected_generation\x18\x03 \x01(\rH\x00R\x12expectedGeneration\x88\x01\x01\x12\x16\n" +
-	"\x06unbind\x18\x04 \x01(\bR\x06unbindB\x16\n" +
-	"\x14_expected_generation\"n\n" +
+	"\x06unbind\x18\x04 \x01(\bR\x06unbind\x129\n" +
+	"\x16expected_bound_version\x18\x05 \x01(\x04H\x01R\x14expectedBoundVersion\x88\x01\x01B\x16\n" +
+	"\x14_expected_generationB\x19\n" +
+	"\x17_expected_bound_version\"\xc4\x01\n" +
 	"\n" +
 	"DeletePort\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
-	"\x13expected_generation\x18\x02 \x01(\rH\x00R\x12expectedGeneration\x88\x01\x01B\x16\n" +
-	"\x14_expected_generation\"\x86\x01\n" +
+	"\x13expected_generation\x18\x02 \x01(\rH\x00R\x12expectedGeneration\x88\x01\x01\x129\n" +
+	"\x16expected_bound_version\x18\x03 \x01(\x04H\x01R\x14expectedBoundVersion\x88\x01\x01B\x16\n" +
+	"\x14_expected_generationB\x19\n" +
+	"\x17_expected_bound_version\"\x86\x01\n" +
 	"\n" +
 	"UpdateRule\x12+\n" +
 	"\x04rule\x18\x01 \x01(\v2\x17.fathom.v1.FirewallRuleR\x04rule\x12#\n" +

@@ -208,6 +208,7 @@ func (m *Host) CloneVT() *Host {
 	r.State = m.State
 	r.DiskError = m.DiskError
 	r.Release = m.Release
+	r.FenceUnconfirmed = m.FenceUnconfirmed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -534,6 +535,7 @@ func (m *UpdatePort) CloneVT() *UpdatePort {
 	r.IpForwarding = m.IpForwarding
 	r.MaxBitsPerSecond = m.MaxBitsPerSecond
 	r.MaxPacketsPerSecond = m.MaxPacketsPerSecond
+	r.NewName = m.NewName
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -572,6 +574,10 @@ func (m *MovePort) CloneVT() *MovePort {
 		tmpVal := *rhs
 		r.ExpectedGeneration = &tmpVal
 	}
+	if rhs := m.ExpectedBoundVersion; rhs != nil {
+		tmpVal := *rhs
+		r.ExpectedBoundVersion = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -592,6 +598,10 @@ func (m *DeletePort) CloneVT() *DeletePort {
 	if rhs := m.ExpectedGeneration; rhs != nil {
 		tmpVal := *rhs
 		r.ExpectedGeneration = &tmpVal
+	}
+	if rhs := m.ExpectedBoundVersion; rhs != nil {
+		tmpVal := *rhs
+		r.ExpectedBoundVersion = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1025,6 +1035,9 @@ func (this *Host) EqualVT(that *Host) bool {
 		return false
 	}
 	if this.Release != that.Release {
+		return false
+	}
+	if this.FenceUnconfirmed != that.FenceUnconfirmed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1709,6 +1722,9 @@ func (this *UpdatePort) EqualVT(that *UpdatePort) bool {
 	if this.MaxPacketsPerSecond != that.MaxPacketsPerSecond {
 		return false
 	}
+	if this.NewName != that.NewName {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1737,6 +1753,9 @@ func (this *MovePort) EqualVT(that *MovePort) bool {
 	if this.Unbind != that.Unbind {
 		return false
 	}
+	if p, q := this.ExpectedBoundVersion, that.ExpectedBoundVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1757,6 +1776,9 @@ func (this *DeletePort) EqualVT(that *DeletePort) bool {
 		return false
 	}
 	if p, q := this.ExpectedGeneration, that.ExpectedGeneration; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.ExpectedBoundVersion, that.ExpectedBoundVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2525,6 +2547,16 @@ func (m *Host) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FenceUnconfirmed {
+		i--
+		if m.FenceUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Release) > 0 {
 		i -= len(m.Release)
@@ -3405,6 +3437,13 @@ func (m *UpdatePort) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NewName) > 0 {
+		i -= len(m.NewName)
+		copy(dAtA[i:], m.NewName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NewName)))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.MaxPacketsPerSecond != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxPacketsPerSecond))
 		i--
@@ -3499,6 +3538,11 @@ func (m *MovePort) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectedBoundVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpectedBoundVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Unbind {
 		i--
 		if m.Unbind {
@@ -3560,6 +3604,11 @@ func (m *DeletePort) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpectedBoundVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpectedBoundVersion))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.ExpectedGeneration != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpectedGeneration))
@@ -4129,6 +4178,9 @@ func (m *Host) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FenceUnconfirmed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4565,6 +4617,10 @@ func (m *UpdatePort) SizeVT() (n int) {
 	if m.MaxPacketsPerSecond != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxPacketsPerSecond))
 	}
+	l = len(m.NewName)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4589,6 +4645,9 @@ func (m *MovePort) SizeVT() (n int) {
 	if m.Unbind {
 		n += 2
 	}
+	if m.ExpectedBoundVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ExpectedBoundVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4605,6 +4664,9 @@ func (m *DeletePort) SizeVT() (n int) {
 	}
 	if m.ExpectedGeneration != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ExpectedGeneration))
+	}
+	if m.ExpectedBoundVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ExpectedBoundVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6598,6 +6660,26 @@ func (m *Host) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Release = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FenceUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8580,6 +8662,38 @@ func (m *UpdatePort) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NewName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8743,6 +8857,26 @@ func (m *MovePort) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Unbind = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedBoundVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectedBoundVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8854,6 +8988,26 @@ func (m *DeletePort) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.ExpectedGeneration = &v
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedBoundVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectedBoundVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

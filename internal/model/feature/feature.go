@@ -16,6 +16,8 @@ const (
 	Version3 Version = 3
 	// Version4 has the commands, fields and validation rules that the fourth release added.
 	Version4 Version = 4
+	// Version5 has every field that released_fields.txt does not list, and the rules that need those fields.
+	Version5 Version = 5
 	// Latest is the highest version that this build supports. A new cluster starts with it.
-	Latest = Version4
+	Latest = Version5
 )

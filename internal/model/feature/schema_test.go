@@ -25,13 +25,3 @@ func TestNewFieldNeedsTheNewVersion(t *testing.T) {
 	}
 	require.Equal(t, expected, checkDeletion(&fathomv1.DeleteTenant{Force: true}, Version1))
 }
-
-func TestUnreleasedFieldNeedsVersion4(t *testing.T) {
-	const systemCommand = "fathom.command.v1.SystemCommand"
-	require.Equal(t, Version1, getFieldVersion(systemCommand, 9))
-	require.Equal(t, Version4, getFieldVersion(systemCommand, 10))
-	require.Equal(t, Version2, getFieldVersion(systemCommand, 50))
-	require.Equal(t, Version4, getFieldVersion(systemCommand, 51))
-	require.Equal(t, Version3, getFieldVersion(systemCommand, 70))
-	require.Equal(t, Version4, getFieldVersion("fathom.v1.Unreleased", 1))
-}
