@@ -66,12 +66,12 @@ type Table struct {
 	storage Storage
 	entries densemap.Map[key, entry]
 	// evictor is nil until the table has been full.
-	evictor         *evictor
-	evictionCount   uint64
-	evictedAt       time.Duration
-	sweepIndex      int
-	queriedAt       time.Duration
-	queryDebtEndsAt time.Duration
+	evictor          *evictor
+	evictionCount    uint64
+	evictedAt        time.Duration
+	sweepIndex       int
+	queriedAt        time.Duration
+	queryBurstEndsAt time.Duration
 	// unrecordedSendAt is the latest time at which the port may have sent a packet that no entry shows.
 	unrecordedSendAt time.Duration
 	hasImported      bool

@@ -12,8 +12,8 @@ import (
 const (
 	// queryCost limits a port to 5,000 packets per second.
 	queryCost = 200 * time.Microsecond
-	// maxQueryDebt is the burst. Half of it is reserved for each connection's first packet in a queryInterval.
-	maxQueryDebt  = time.Second
+	// maxQueryBurst bounds the queries that are sent at once. Half of it is reserved for each connection's first packet in a queryInterval.
+	maxQueryBurst = time.Second
 	queryInterval = 200 * time.Millisecond
 )
 
@@ -41,13 +41,13 @@ func (e *entry) getQueryPriority(now, previouslySentAt time.Duration, info *pack
 // AdmitQueries reports whether packetCount packets may be sent as queries, and charges the port for them. The
 // rest of a batch, which has one value of now, follows an admitted packet however it is divided into runs.
 func (t *Table) AdmitQueries(now time.Duration, priority QueryPriority, packetCount int) bool {
-	debt := max(0, t.queryDebtEndsAt-now)
-	isExhausted := debt >= maxQueryDebt || priority == repeatedQuery && debt >= maxQueryDebt/2
+	usedBurst := max(0, t.queryBurstEndsAt-now)
+	isExhausted := usedBurst >= maxQueryBurst || priority == repeatedQuery && usedBurst >= maxQueryBurst/2
 	if isExhausted && now != t.queriedAt {
 		return false
 	}
 	t.queriedAt = now
-	t.queryDebtEndsAt = now + debt + time.Duration(packetCount)*queryCost
+	t.queryBurstEndsAt = now + usedBurst + time.Duration(packetCount)*queryCost
 	return true
 }
 

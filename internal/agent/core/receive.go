@@ -58,7 +58,7 @@ func (r *receiver) ReceiveAuthenticated(now Time, datagrams []packet.Datagram, o
 		r.lastDelivered = deliveredPacket{}
 		r.processDatagram(now, header, datagrams[0], output)
 		count := 1
-		// Each returned packet has a token of its own to redeem.
+		// Each returned packet has a token of its own to consumeReturnToken.
 		if len(datagrams) > 1 && r.lastDelivered.port != nil && header.Flags&geneve.FlagReturned == 0 {
 			count = r.deliverRestOfRun(now, &header, datagrams, output)
 		}
@@ -177,7 +177,7 @@ func (r *receiver) receiveFromGateway(now Time, header *geneve.Header, payload [
 	if p.isAboutToAttach(now) {
 		return false
 	}
-	wasReturned := r.returns.redeem(now, header)
+	wasReturned := r.returns.consumeReturnToken(now, header)
 	r.selector.queryFenceIfDue(now, output)
 	if (header.Version < r.tenants.Find(p.TenantID).version.applied || r.isReportedFenced) && !wasReturned {
 		r.returnPacket(now, header, payload, output)

@@ -54,9 +54,9 @@ func (r *returnTracker) admit(now Time, header *geneve.Header) bool {
 	return true
 }
 
-// redeem reports whether a gateway decided header after the host returned it. It is true at most once for each return,
+// consumeReturnToken reports whether a gateway decided header after the host returned it. It is true at most once for each return,
 // so a replayed copy is judged by its version like any other packet.
-func (r *returnTracker) redeem(now Time, header *geneve.Header) bool {
+func (r *returnTracker) consumeReturnToken(now Time, header *geneve.Header) bool {
 	index := header.Token - r.firstToken
 	if header.Flags&geneve.FlagReturned == 0 || index >= uint32(len(r.pending)) {
 		return false

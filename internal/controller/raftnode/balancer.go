@@ -35,7 +35,7 @@ func compareMoves(a, b move) int {
 func (b balancer) updatePlacements() {
 	for shardIndex, placement := range b.membership.Placements {
 		reported := b.view.shards[shardIndex].report.GetConfiguration()
-		if isRealizedBy(placement, reported) {
+		if matchesConfiguration(placement, reported) {
 			placement.Configuration = reported
 			placement.LeavingIds = nil
 		}
@@ -75,7 +75,7 @@ func (b balancer) cancelStalledMove(placement *shardv1.Placement) {
 // startRequiredMove empties a leaving member, or corrects the number of replicas.
 func (b balancer) startRequiredMove(shardIndex int) {
 	placement := b.membership.Placements[shardIndex]
-	if !isRealizedBy(placement, placement.Configuration) {
+	if !matchesConfiguration(placement, placement.Configuration) {
 		return
 	}
 	activeCount := 0
@@ -92,7 +92,7 @@ func (b balancer) startRequiredMove(shardIndex int) {
 	switch {
 	case len(sourceIDs) == len(placement.ReplicaIds):
 		// No member that stays has the data yet.
-	case len(sourceIDs) > 0 && (excessCount > 0 || !b.hasRunningOutsider(placement)):
+	case len(sourceIDs) > 0 && (excessCount > 0 || !b.hasCandidateMember(placement)):
 		sourceIDs = slices.DeleteFunc(sourceIDs, func(id uint64) bool {
 			return !b.hasRunningQuorum(removeID(placement.ReplicaIds, id))
 		})
@@ -116,8 +116,8 @@ func (b balancer) hasRunningQuorum(replicaIDs []uint64) bool {
 	return len(runningIDs) >= getQuorumSize(len(replicaIDs))
 }
 
-// hasRunningOutsider reports whether a member could receive a replica of the shard, now or soon.
-func (b balancer) hasRunningOutsider(placement *shardv1.Placement) bool {
+// hasCandidateMember reports whether a member could receive a replica of the shard, now or soon.
+func (b balancer) hasCandidateMember(placement *shardv1.Placement) bool {
 	return slices.ContainsFunc(b.membership.Members, func(member *shardv1.Member) bool {
 		return !member.IsLeaving && b.view.members[member.Id].isRunning() &&
 			findReplicaID(placement.ReplicaIds, member.Id) == 0
@@ -130,7 +130,7 @@ func (b balancer) findBestMove() (best move, found bool) {
 	counts := b.countReplicas()
 	joiningCounts := b.countJoiningReplicas()
 	for shardIndex, placement := range b.membership.Placements {
-		if !isRealizedBy(placement, placement.Configuration) || !b.areAllAvailable(placement) {
+		if !matchesConfiguration(placement, placement.Configuration) || !b.areAllAvailable(placement) {
 			continue
 		}
 		targetIDs := b.listTargets(placement, joiningCounts)

@@ -91,7 +91,7 @@ func (g *group) chooseConfigurationChange() *raftpb.ConfChange {
 		}
 	}
 	if current.MembershipVersion < g.placement.Version {
-		// This changes only the recorded membership version. See isRealizedBy.
+		// This changes only the recorded membership version. See matchesConfiguration.
 		return newConfChange(raftpb.ConfChangeUpdateNode, 0)
 	}
 	return nil

@@ -36,7 +36,7 @@ func (c *testCluster) waitUntilPlacementsRecorded(n *testNode) {
 	c.waitUntil(func() error {
 		placements := n.getProcess().cluster.Load().Membership.Placements
 		if len(placements) == 0 || slices.ContainsFunc(placements, func(placement *shardv1.Placement) bool {
-			return !isRealizedBy(placement, placement.Configuration)
+			return !matchesConfiguration(placement, placement.Configuration)
 		}) {
 			return errors.New("a placement has no recorded configuration")
 		}

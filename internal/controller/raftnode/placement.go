@@ -84,9 +84,9 @@ func placeInitially(membership *shardv1.Membership, shardCount, replicaCount int
 	}
 }
 
-// isRealizedBy reports whether configuration has exactly the voters of placement. The version excludes that a leader
+// matchesConfiguration reports whether configuration has exactly the voters of placement. The version excludes that a leader
 // with an earlier membership adds a leaving replica afterwards.
-func isRealizedBy(placement *shardv1.Placement, configuration *shardv1.Configuration) bool {
+func matchesConfiguration(placement *shardv1.Placement, configuration *shardv1.Configuration) bool {
 	if configuration.GetMembershipVersion() < placement.Version ||
 		len(configuration.GetVoterIds()) != len(placement.ReplicaIds) {
 		return false

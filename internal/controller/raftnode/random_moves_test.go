@@ -27,7 +27,7 @@ func (f *faultInjector) startRandomMoves() {
 		for shardIndex, placement := range membership.Placements {
 			sourceID := placement.ReplicaIds[random.IntN(len(placement.ReplicaIds))]
 			targetID := membership.Members[random.IntN(len(membership.Members))].Id
-			if isRealizedBy(placement, placement.Configuration) && findReplicaID(placement.ReplicaIds, targetID) == 0 {
+			if matchesConfiguration(placement, placement.Configuration) && findReplicaID(placement.ReplicaIds, targetID) == 0 {
 				balancer{membership: membership}.startMove(move{
 					shardIndex: shardIndex,
 					sourceID:   sourceID,

@@ -64,7 +64,7 @@ func (e *engine) reportShards() (led []*shardv1.ShardReport, loading []uint32) {
 			CommitIndex: g.hardState.GetCommit(),
 		}
 		// A recorded configuration proves that a quorum had entries. See hasHistory.
-		if g.isServing() && !isRealizedBy(g.placement, g.placement.Configuration) {
+		if g.isServing() && !matchesConfiguration(g.placement, g.placement.Configuration) {
 			report.Configuration = g.durableConfiguration
 		}
 		led = append(led, report)

@@ -124,7 +124,7 @@ func (b *backlog) push(tenantID uint64, datagram *packet.Datagram, digest *genev
 	tenant := b.tenants[tenantID]
 	if tenant == nil && b.hasCapacity(&packetQueue{}) {
 		tenant = backlogTenantPool.Get().(*backlogTenant)
-		*tenant = backlogTenant{id: tenantID, packetCost: turnDuration / packetAllowance}
+		*tenant = backlogTenant{id: tenantID, packetCost: turnDuration / packetQuota}
 		b.tenants[tenantID] = tenant
 		b.appendTenant(tenant)
 	}

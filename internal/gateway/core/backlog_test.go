@@ -47,7 +47,7 @@ func TestBacklogIsBoundedAndServesALightTenantFirst(t *testing.T) {
 	f.createTenant(otherTenantID)
 	flood.payload = append(flood.payload, make([]byte, 1200)...)
 	const floodCount = BacklogLimitBytes / 1200
-	f.receiveLate(slices.Repeat([]message{flood}, packetAllowance+floodCount)...)
+	f.receiveLate(slices.Repeat([]message{flood}, packetQuota+floodCount)...)
 	require.InDelta(t, BacklogLimitBytes/2, f.forwarder.backlog.memory.byteCount, 2*geneve.MaxDatagramLength)
 
 	flood.header.Flags = geneve.FlagConfirm
@@ -68,7 +68,7 @@ func TestBacklogKeepsOrderAndIsDecidedWhenServed(t *testing.T) {
 		requests = append(requests, newRequest(tenantID))
 		requests[index].payload = append(requests[index].payload, byte(index))
 	}
-	require.Len(t, f.receiveLate(requests[:packetAllowance]...), packetAllowance)
+	require.Len(t, f.receiveLate(requests[:packetQuota]...), packetQuota)
 	require.Empty(t, f.receiveLate(requests[:100]...))
 	version := f.Commit(tenantID)
 	sent := f.receive(requests[100:]...)
@@ -97,7 +97,7 @@ func TestOnlyTheLongestQueuesAreMarkedAsFloods(t *testing.T) {
 	f.receiveLate(requests...)
 	f.forwarder.MarkLongestQueuesAsFloods()
 	f.forwarder.Poll(f.now)
-	expected := Flood{TenantID: tenantID, OfferedCount: 2 * batchSize, ServedCount: packetAllowance}
+	expected := Flood{TenantID: tenantID, OfferedCount: 2 * batchSize, ServedCount: packetQuota}
 	require.Equal(t, []Flood{expected}, f.forwarder.SampleFloods())
 }
 

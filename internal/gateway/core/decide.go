@@ -20,7 +20,7 @@ type request struct {
 	quoted                            policy.Connection
 }
 
-// verdict is the result of decide. The fields after isStateTooOld are set if the packet is permitted.
+// verdict is the result of computeVerdict. The fields after isStateTooOld are set if the packet is permitted.
 type verdict struct {
 	dropReason packet.DropReason
 	// ruleID identifies the rule that denied the packet, or is 0.
@@ -52,8 +52,8 @@ func (r *request) set(header *geneve.Header, info *packet.Info, payload []byte) 
 	r.quoted = policy.ReadQuotedConnection(info, payload)
 }
 
-// decide returns the verdict of state, all at one tenant version.
-func decide(state *model.State, r *request) verdict {
+// computeVerdict returns the verdict of state, all at one tenant version.
+func computeVerdict(state *model.State, r *request) verdict {
 	tenant := state.GetTenant(r.tenantID)
 	if tenant == nil && state.IsTenantDeleted(r.tenantID) && r.version <= getDeletedTenantVersion(state) {
 		return verdict{dropReason: packet.DropTenantDeleted}

@@ -36,7 +36,7 @@ type Forwarder struct {
 	jobs       []job
 	prefetcher model.Prefetcher
 	backlog    backlog
-	allowances allowances
+	quotas     tenantPacketQuotas
 	// queueingDelay is the last argument of SetQueueingDelay.
 	queueingDelay time.Duration
 	// sampler selects the packet to whose tenant a mixed batch is charged.
@@ -72,11 +72,11 @@ func (g *Gateway) NewForwarder(output Output) *Forwarder {
 func (f *Forwarder) SetQueueingDelay(delay time.Duration) { f.queueingDelay = delay }
 
 // NotifyDrained reports that the caller's receive queue has been empty. A new round starts if every tenant of the
-// backlog has had its turn. Until then more and more tenants use up their allowance, which speeds up reading.
+// backlog has had its turn. Until then more and more tenants use up their quota, which speeds up reading.
 func (f *Forwarder) NotifyDrained() {
 	if f.backlog.remainingTurnCount <= 0 {
 		f.backlog.remainingTurnCount = len(f.backlog.tenants)
-		f.allowances.round++
+		f.quotas.round++
 	}
 }
 
@@ -120,7 +120,7 @@ func (f *Forwarder) Receive(now time.Time, datagrams []packet.Datagram) {
 			f.drops.add(header.TenantID, packet.DropCongestionMark)
 			continue
 		}
-		isLight := !isCongested || f.allowances.take(header.TenantID) && !f.backlog.hasQueue(header.TenantID)
+		isLight := !isCongested || f.quotas.take(header.TenantID) && !f.backlog.hasQueue(header.TenantID)
 		if isLight && admittedCount > 0 {
 			admittedCount--
 			f.addJob(now, &header, &digest, datagram.Source, datagram.Data)
@@ -244,7 +244,7 @@ func (f *Forwarder) decideBatch(now time.Time) {
 		if current.isRepeat {
 			current.verdict = f.jobs[index-1].verdict
 		} else {
-			current.verdict = decide(config.State, &current.request)
+			current.verdict = computeVerdict(config.State, &current.request)
 		}
 		if current.verdict.isStateTooOld {
 			current.verdict.nextHop, current.verdict.dropReason = f.gateway.hold.admit(

@@ -16,8 +16,8 @@ func TestGatewayOfThePreviousEpochHoldsPacketsOfARestoredTenant(t *testing.T) {
 		state.Positions.Epoch = epoch
 		state.Shards[1].AdvanceCounter(func(uint64) uint64 { return 10 })
 		tenantID := model.MakeID(5, 1)
-		require.Equal(t, packet.DropTenantDeleted, decide(state, &request{tenantID: tenantID, version: epoch + 1000}).dropReason)
-		require.True(t, decide(state, &request{tenantID: tenantID, version: laterEpoch}).isStateTooOld)
+		require.Equal(t, packet.DropTenantDeleted, computeVerdict(state, &request{tenantID: tenantID, version: epoch + 1000}).dropReason)
+		require.True(t, computeVerdict(state, &request{tenantID: tenantID, version: laterEpoch}).isStateTooOld)
 		require.Less(t, getTenantVersion(state, tenantID), laterEpoch, "a higher version would release the held packet")
 	}
 }

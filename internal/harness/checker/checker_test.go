@@ -286,7 +286,7 @@ func TestLegalHistoryPasses(t *testing.T) {
 			b.report(1, 200, 2)
 			b.deliver(b.reply(b.send(300), 301), web, gateway)
 		}},
-		{"loss with a denying version in play", "", func(b *builder) {
+		{"loss with a denying applicable version", "", func(b *builder) {
 			b.write(acme, 100, denyIngress("db"))
 			b.write(acme, 110, deleteRule("deny-db"))
 			b.send(99)

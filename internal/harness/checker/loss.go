@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxTransitTime is how long a packet may be queued or held. Versions invoked within it are in play.
+	// maxTransitTime is how long a packet may be queued or held. Versions invoked within it are applicable.
 	maxTransitTime = int64(time.Second)
 	// transitionWindow is the distance from a path change within which a loss counts as a transition loss.
 	transitionWindow = int64(100 * time.Millisecond)
@@ -28,7 +28,7 @@ func (f *flowVerifier) verifyLoss(send *history.Send, deliveryIndex int) {
 		f.findings.addExemptions(ExemptUnknownState, 1)
 		return
 	}
-	// The versions in play start at the source host's report: no component may decide by an older one.
+	// The applicable versions start at the source host's report: no component may decide by an older one.
 	senderReport, senderIsCurrent := f.findBindingReport(send.Sender.Host,
 		senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
 	clockError := senderSource.getClockError(send.Time)
@@ -83,11 +83,11 @@ func (f *flowVerifier) verifyLoss(send *history.Send, deliveryIndex int) {
 	}
 }
 
-// lostPacket is an undelivered packet that every version in play permits.
+// lostPacket is an undelivered packet that every applicable version permits.
 type lostPacket struct {
 	*history.Send
 	tenant *tenant
-	// receivers holds its destination in each version in play.
+	// receivers holds its destination in each applicable version.
 	receivers []*portState
 	// isSenderCurrent is false if the source host had lost its disk and not yet resynchronized.
 	isSenderCurrent bool

@@ -34,7 +34,7 @@ type FlowTrace struct {
 	Deliveries []history.Delivery
 	// PathChangeCount counts the switches of requests between gateway and direct delivery.
 	PathChangeCount int
-	// LostCount counts the undelivered packets that every version in play permits. An exemption covers
+	// LostCount counts the undelivered packets that every applicable version permits. An exemption covers
 	// ExcusedLossCount of them.
 	LostCount, ExcusedLossCount int
 }
@@ -92,7 +92,7 @@ type Counts struct {
 	FlowCount     int64 `json:"flow_count"`
 	SendCount     int64 `json:"send_count"`
 	DeliveryCount int64 `json:"delivery_count"`
-	// DeniedCount counts undelivered packets that some version in play denies.
+	// DeniedCount counts undelivered packets that some applicable version denies.
 	DeniedCount int64 `json:"denied_count"`
 	// PathChangeCount counts switches between gateway and direct delivery, in both directions of each flow.
 	PathChangeCount int64 `json:"path_change_count"`

@@ -77,7 +77,7 @@ func (g *gateway) poll() {
 	}
 	if g.core.GetHeldCount() == 0 {
 		for _, held := range g.heldPackets {
-			held.inPlayUntil = max(held.inPlayUntil, g.now)
+			held.lastDecisionTime = max(held.lastDecisionTime, g.now)
 		}
 		g.heldPackets = g.heldPackets[:0]
 	}

@@ -141,7 +141,7 @@ func (n *network) deliverDatagram(source, destination netip.AddrPort, datagram [
 		return false
 	}
 	if carried != nil {
-		carried.inPlayUntil = max(carried.inPlayUntil, n.now)
+		carried.lastDecisionTime = max(carried.lastDecisionTime, n.now)
 	}
 	receiver.receiveDatagram(source, datagram, carried)
 	return true

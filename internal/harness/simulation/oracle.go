@@ -81,7 +81,7 @@ func (o *oracle) recordWrite(tenantID uint64, operations []*fathomv1.Operation, 
 // recordStop exempts the packets that h may be holding.
 func (o *oracle) recordStop(h *host) {
 	for _, p := range o.packets {
-		p.isExempt = p.isExempt || slices.Contains(p.holders, h) && o.now-p.inPlayUntil <= maxHostHoldTime
+		p.isExempt = p.isExempt || slices.Contains(p.holders, h) && o.now-p.lastDecisionTime <= maxHostHoldTime
 	}
 }
 
@@ -157,7 +157,7 @@ func (o *oracle) verifyFinalReports() {
 func (o *oracle) recordSend(p *sentPacket) {
 	p.id = len(o.packets)
 	p.sentAt = o.now
-	p.inPlayUntil = o.now
+	p.lastDecisionTime = o.now
 	o.packets = append(o.packets, p)
 	o.statistics["packets"]++
 	o.tracef("%v", p)
@@ -249,19 +249,19 @@ func (o *oracle) verifyLosses() {
 		if !p.isExempt && o.isDeliveryRequired(p) {
 			o.statistics["deliveries_required"]++
 			if !p.isDelivered {
-				o.recordViolation("delivery", "%v was lost by %v, although every version in play permits it", p,
-					p.inPlayUntil)
+				o.recordViolation("delivery", "%v was lost by %v, although every applicable version permits it", p,
+					p.lastDecisionTime)
 			}
 		}
 	}
 }
 
-// isDeliveryRequired returns true if every version in play delivers p to a VM that can receive it.
-// In play are the versions from the source host's report or binding to the packet's last decision.
+// isDeliveryRequired returns true if every applicable version delivers p to a VM that can receive it.
+// Applicable are the versions from the source host's report or binding to the packet's last decision.
 func (o *oracle) isDeliveryRequired(p *sentPacket) bool {
-	if p.inPlayUntil-p.sentAt >= gatewaycore.HoldTimeout &&
+	if p.lastDecisionTime-p.sentAt >= gatewaycore.HoldTimeout &&
 		slices.ContainsFunc(o.poolFaults, func(fault interval) bool {
-			return fault.start <= p.inPlayUntil && p.sentAt <= fault.end
+			return fault.start <= p.lastDecisionTime && p.sentAt <= fault.end
 		}) {
 		return false
 	}
@@ -276,7 +276,7 @@ func (o *oracle) isDeliveryRequired(p *sentPacket) bool {
 	floor := max(o.getReportedVersion(p.sender.host.id, p.sender.tenantID, p.sentAt), p.boundVersion)
 	versions := o.tenants[p.sender.tenantID][floor:]
 	for _, version := range versions {
-		if version.committedAt > p.inPlayUntil {
+		if version.committedAt > p.lastDecisionTime {
 			break
 		}
 		receiver := version.findReceiver(p, openerPortIDs)
@@ -290,6 +290,6 @@ func (o *oracle) isDeliveryRequired(p *sentPacket) bool {
 
 // hasStarted returns true if the host of port knew its binding in time for p.
 func (o *oracle) hasStarted(port *referencePort, p *sentPacket) bool {
-	return o.getLowestVersion(port.HostId, port.TenantId, interval{p.sentAt, p.inPlayUntil}) >= port.BoundVersion ||
-		o.getLowestVersion(port.HostId, port.TenantId, interval{p.sentAt + bootTimeout, p.inPlayUntil}) >= port.BoundVersion
+	return o.getLowestVersion(port.HostId, port.TenantId, interval{p.sentAt, p.lastDecisionTime}) >= port.BoundVersion ||
+		o.getLowestVersion(port.HostId, port.TenantId, interval{p.sentAt + bootTimeout, p.lastDecisionTime}) >= port.BoundVersion
 }

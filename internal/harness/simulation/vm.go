@@ -68,8 +68,8 @@ type sentPacket struct {
 	tracked trackedConnection
 
 	sentAt time.Duration
-	// inPlayUntil is the last time at which a host or gateway may have decided the packet.
-	inPlayUntil time.Duration
+	// lastDecisionTime is the last time at which a host or gateway may have decided the packet.
+	lastDecisionTime time.Duration
 	// boundVersion is that of the source host's binding, or 0 if it had none.
 	boundVersion uint64
 	isDelivered  bool

@@ -43,7 +43,7 @@ type Figures struct {
 	RoundTrip stats.Summary `json:"round_trip_ms"`
 }
 
-// Losses counts the packets that every version in play permitted and that were not delivered.
+// Losses counts the packets that every applicable version permitted and that were not delivered.
 type Losses struct {
 	LostPacketCount int64 `json:"lost_packet_count"`
 	// ExcusedLossCount is the part of LostPacketCount that the checker exempted.
