@@ -1,5 +1,5 @@
 # One frontend with the 11,100 hosts that it has among 18, and all 12 gateways. Do not scale it. To give the gateways
-# their share of the fleet's capacity, limit their packet rate as in journal/gateway-congestion.md.
+# their share of the fleet's capacity, limit their packet rate as in journal/measurements/gateway-congestion.md.
 extends: reference.yaml
 name: many-gateways
 duration: 40s

@@ -1,4 +1,4 @@
-# The change rate in the OVN comparison (journal/ovn-comparison.md). Raise --change-rate until the run fails.
+# The change rate in the OVN comparison (journal/measurements/ovn-comparison.md). Raise --change-rate until the run fails.
 # Half of the changes are in the large tenant. There are enough ports for one to exist for 2 s on average
 # at 30,000 changes/s, so that a creation and its deletion do not cancel out before they reach a host.
 extends: ovn-50.yaml

@@ -1,4 +1,4 @@
-# Latency and memory in the OVN comparison (journal/ovn-comparison.md): 50 hosts of 10 ports. One tenant
+# Latency and memory in the OVN comparison (journal/measurements/ovn-comparison.md): 50 hosts of 10 ports. One tenant
 # has half of the ports and the others 25 each, all in 10.0.0.0/16 and with 10 rules. Boots and rule
 # changes are in the large tenant.
 format_version: 1

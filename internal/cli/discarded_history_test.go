@@ -49,7 +49,7 @@ func TestRecoveryReportsTheLossOfAuditRecords(t *testing.T) {
 	require.Zero(t, runCommand(t, "audit export --since "+startTime, "").exitCode)
 }
 
-// See journal/recovery-hides-audit-loss.md.
+// See journal/bugs/audit/recovery-hides-audit-loss.md.
 func TestKnownIssueAuditExportFailsAfterARecoveryThatLostNothing(t *testing.T) {
 	cluster := startCluster(t)
 	t.Chdir(cluster.Directory)

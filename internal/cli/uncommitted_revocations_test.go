@@ -68,7 +68,7 @@ func TestRestoreImportsNoRevocationThatALaterTermHasDiscarded(t *testing.T) {
 	requireSuccess(t, command, `{"revoked_token_count": 1}`)
 }
 
-// See journal/restore-applies-discarded-revocation.md.
+// See journal/bugs/restore/restore-applies-discarded-revocation.md.
 func TestKnownIssueRestoreFromADeposedLeaderAloneImportsItsDiscardedRevocation(t *testing.T) {
 	createDeposedDirectory(t)
 	result := runCommand(t, restoreCommand+"deposed -o json", "")

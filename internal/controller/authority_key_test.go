@@ -109,7 +109,7 @@ func TestRestoreAfterAnActivationReachesControllersThatHaveRetiredTheAuthority(t
 	})
 }
 
-// See journal/restore-after-ca-activate.md.
+// See journal/bugs/restore/restore-after-ca-activate.md.
 func TestKnownIssueRestoreWaitsForAControllerThatLacksTheActivatedAuthority(t *testing.T) {
 	c := restoreActivation(t, nil, "controller-2")
 	require.NoError(t, os.Truncate(c.GetLogPath("controller-2"), 0))
@@ -123,7 +123,7 @@ func TestKnownIssueRestoreWaitsForAControllerThatLacksTheActivatedAuthority(t *t
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, c.WaitUntilReady(ctx, "controller-2")) })
 }
 
-// See journal/gateway-of-a-lost-authority.md.
+// See journal/bugs/credentials/gateway-of-a-lost-authority.md.
 func TestKnownIssueStatusOmitsAGatewayThatRenewedUnderALostAuthority(t *testing.T) {
 	const name = "controller-1"
 	c := startCluster(t, 1, 0)

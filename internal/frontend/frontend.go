@@ -42,7 +42,7 @@ const (
 )
 
 // Transport selects how versions that leave a host's slice alone travel. Everything else
-// always uses the TLS connection. journal/group-ticks.md compares the two.
+// always uses the TLS connection. journal/decisions/group-ticks.md compares the two.
 type Transport string
 
 const (

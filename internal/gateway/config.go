@@ -37,7 +37,7 @@ type Config struct {
 	// dropped fairly between tenants, and the reported load is relative to it.
 	Capacity int
 	// XDPInterface, if set, is the network interface on which packets bypass the kernel's IP layer through
-	// AF_XDP. That about doubles the packets of light flows per core (journal/af-xdp.md). It is off by default
+	// AF_XDP. That about doubles the packets of light flows per core (journal/decisions/af-xdp.md). It is off by default
 	// because it needs privileges and IPv4, bypasses the machine's packet filter, and cannot use segmentation offload
 	// for heavy flows. Set it on a dedicated gateway machine whose CPU is limited by light flows.
 	XDPInterface string

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// moderationInterval separates the passes of a moderated worker; see journal/gateway-cpu.md.
+	// moderationInterval separates the passes of a moderated worker; see journal/measurements/gateway-cpu.md.
 	moderationInterval = 500 * time.Microsecond
 	// A worker is moderated after a senderWindow whose senders have set minSenderBitCount of 64 hashed bits.
 	// That takes about 44 senders, so more than one packet arrives per interval.

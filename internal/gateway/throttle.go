@@ -26,7 +26,7 @@ const (
 
 // throttle makes the kernel drop most of the excess of tenants whose queues are full. Reading a packet
 // only to drop it costs a fifth of forwarding it, so a large flood would otherwise take the worker's
-// whole time and overflow the socket for every tenant (journal/gateway-fair-queueing.md).
+// whole time and overflow the socket for every tenant (journal/decisions/gateway-fair-queueing.md).
 type throttle struct {
 	socket    *underlay.Socket
 	forwarder *core.Forwarder

@@ -117,7 +117,7 @@ func BenchmarkLoadFleet(b *testing.B) {
 			})
 		})
 	}
-	// The alternative of journal/replica-layout.md: decoded messages in Go maps.
+	// The alternative of journal/decisions/replica-layout.md: decoded messages in Go maps.
 	b.Run("maps_of_pointers", func(b *testing.B) {
 		type pointerTenant struct {
 			*statev1.Tenant

@@ -30,7 +30,7 @@ const (
 
 // Loader builds a Shard from the chunks of a snapshot. It decodes one port, rule
 // or route at a time into a reused message, because the garbage of decoding whole
-// chunks would stay resident; see journal/replica-layout.md.
+// chunks would stay resident; see journal/decisions/replica-layout.md.
 type Loader struct {
 	shard       *Shard
 	header      *statev1.SnapshotHeader

@@ -15,7 +15,7 @@ const (
 
 // Prefetcher loads into the CPU cache what the lookups for a batch of packets will read. One lookup
 // is a chain of about 20 cache misses; the Prefetcher advances all chains together, one link at a
-// time, so that the misses overlap (journal/gateway-packet-path.md). It affects no result. The zero
+// time, so that the misses overlap (journal/decisions/gateway-packet-path.md). It affects no result. The zero
 // value is ready for use, and needs the same locking as any reader.
 type Prefetcher struct {
 	lookups []prefetchLookup

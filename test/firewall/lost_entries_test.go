@@ -48,7 +48,7 @@ func TestNewOwnerOfAnAddressCannotResumeItsConnections(t *testing.T) {
 	})
 }
 
-// No host can tell this packet from one that belongs to no connection. See journal/lost-connection-entries.md.
+// No host can tell this packet from one that belongs to no connection. See journal/decisions/lost-connection-entries.md.
 func TestKnownIssueSilentOpenerReceivesNoDataAfterBothEntriesAreLost(t *testing.T) {
 	runInEachFamily(t, func(t *testing.T, n *network) {
 		_, server := n.connectWithAllowList()
@@ -59,7 +59,7 @@ func TestKnownIssueSilentOpenerReceivesNoDataAfterBothEntriesAreLost(t *testing.
 	})
 }
 
-// No host can tell this connection from one that the server has opened. See journal/lost-connection-entries.md.
+// No host can tell this connection from one that the server has opened. See journal/decisions/lost-connection-entries.md.
 func TestKnownIssueRevokedConnectionContinuesAfterBothEntriesAreLost(t *testing.T) {
 	runInEachFamily(t, func(t *testing.T, n *network) {
 		client, server := n.connectWithAllowList()
@@ -94,7 +94,7 @@ func TestNewOwnerOfAnAddressCannotAnswerItsUnansweredFlows(t *testing.T) {
 	})
 }
 
-// No host or gateway can tell this reply from that of the previous test. See journal/lost-connection-entries.md.
+// No host or gateway can tell this reply from that of the previous test. See journal/decisions/lost-connection-entries.md.
 func TestKnownIssueFirstUDPReplyIsDroppedAfterALostEntryAndAChange(t *testing.T) {
 	runInEachFamily(t, func(t *testing.T, n *network) {
 		client, server := n.pairAllowedUDPSockets()

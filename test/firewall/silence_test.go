@@ -107,7 +107,7 @@ func TestRevokedOpenerThatOnlyAnswersStaysRevokedAfterARestart(t *testing.T) {
 	})
 }
 
-// The host cannot tell this reply from a request of an opener that never paused. See journal/unobserved-silence.md.
+// The host cannot tell this reply from a request of an opener that never paused. See journal/bugs/packets/unobserved-silence.md.
 func TestKnownIssueIdleOpenerIsNotReplacedRightAfterARestart(t *testing.T) {
 	runInEachFamily(t, func(t *testing.T, n *network) {
 		client, server := n.pairAllowedUDPSockets()

@@ -1,7 +1,7 @@
 package conntrack
 
 // A host keeps the table of a port that has left, for a move that is abandoned. Once another host has the entries, they
-// are only a fallback: that host sees their connections end. See journal/move-back-restores-closed-connections.md.
+// are only a fallback: that host sees their connections end. See journal/bugs/packets/move-back-restores-closed-connections.md.
 
 // IsUnused reports whether the table has nothing to hand to another host. After an import even an empty one has: it tells
 // a former host that its copies are obsolete.

@@ -8,7 +8,7 @@ import (
 
 // A packet of a connection whose entry was lost looks like an opening. It can be sent as a query, with
 // geneve.UnknownOpener, which the peer's host then judges by its own entry. Denied queries reach that host, so their
-// rate is limited. See journal/lost-connection-entries.md.
+// rate is limited. See journal/decisions/lost-connection-entries.md.
 const (
 	// queryCost limits a port to 5,000 packets per second.
 	queryCost = 200 * time.Microsecond

@@ -2,7 +2,7 @@ package core
 
 // failureReport is a gateway's timeout of which the frontend has not been told. Reports make all hosts leave the gateway, so
 // one waits for as long as a sparse packet would: moving them from a gateway that is only delayed congests the others.
-// See journal/gateway-congestion.md.
+// See journal/measurements/gateway-congestion.md.
 type failureReport struct {
 	// dueAt is 0 if there is no such timeout.
 	dueAt Time

@@ -77,7 +77,7 @@ type probe struct {
 }
 
 // liveness checks the subpaths to one next hop. Data packets carry the requests, so an unused next hop costs nothing.
-// A flow leaves a subpath that times out while another one answers. See journal/liveness.md.
+// A flow leaves a subpath that times out while another one answers. See journal/decisions/liveness.md.
 type liveness struct {
 	subpathCount int
 	// usesOnlyConfirmed keeps flows off a subpath until it has answered, so that their move to this next hop is lossless.

@@ -8,7 +8,7 @@ const (
 )
 
 // probeBudget limits the probes that missing answers cause. All hosts share the gateways, so a delay that made each of
-// them send more would sustain itself. See journal/liveness.md. The zero value is full.
+// them send more would sustain itself. See journal/decisions/liveness.md. The zero value is full.
 type probeBudget struct {
 	// debt counts data packets.
 	debt int

@@ -192,7 +192,7 @@ func TestDHCPv4(t *testing.T) {
 	require.Nil(t, getReply(t, buildDHCPv4Frame(dhcpv4.MessageTypeRequest, dhcpv4.WithOption(dhcpv4.OptServerIdentifier(other)))))
 }
 
-// BusyBox ignores the renewal time, and renews after half of the lease. See journal/udhcpc-ignores-renewal-time.md.
+// BusyBox ignores the renewal time, and renews after half of the lease. See journal/bugs/guests/udhcpc-ignores-renewal-time.md.
 func TestKnownIssueBusyBoxRenewsItsLeaseLate(t *testing.T) {
 	request := buildDHCPv4Frame(dhcpv4.MessageTypeDiscover, dhcpv4.WithOption(dhcpv4.OptClassIdentifier("udhcp 1.35.0")))
 	reply, err := dhcpv4.FromBytes(getReply(t, request).TransportLayer().LayerPayload())

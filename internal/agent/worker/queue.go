@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// See journal/guest-throughput.md for what each of these gains.
+// See journal/measurements/guest-throughput.md for what each of these gains.
 const (
 	// maxHelperCount is the number of goroutines that join a queue's own during a backlog.
 	maxHelperCount = 2

@@ -10,7 +10,7 @@ import (
 
 // RequestHugePages makes the next length bytes of heap growth use transparent huge pages, which saves TLB misses in a
 // process that reads its heap at random. It is called at the start of a process: the runtime reuses the address
-// range of a freed object, and the range keeps its advice. See journal/agent-runtime.md.
+// range of a freed object, and the range keeps its advice. See journal/decisions/agent-runtime.md.
 func RequestHugePages(length int) {
 	region := make([]byte, length)
 	// MADV_DONTNEED frees the small pages that the runtime may have used to clear the region.

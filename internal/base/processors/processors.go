@@ -28,7 +28,7 @@ var MaxCount = runtime.GOMAXPROCS(0)
 
 // AdaptCount makes GOMAXPROCS follow the CPU load, from minCount to MaxCount, until ctx ends. While a
 // processor is idle, the runtime wakes a thread for it whenever a goroutine becomes runnable, which in a lightly loaded
-// process costs more than the work; see journal/scheduler-wake-ups.md. It returns at once if GOMAXPROCS is set.
+// process costs more than the work; see journal/decisions/scheduler-wake-ups.md. It returns at once if GOMAXPROCS is set.
 func AdaptCount(ctx context.Context, minCount int) {
 	if os.Getenv("GOMAXPROCS") != "" || minCount >= MaxCount {
 		return

@@ -3,7 +3,7 @@ package admission
 import "time"
 
 // A call's cost is the CPU time that it causes on a controller and on one subscriber
-// of its feed. See journal/admission-control.md for their origin.
+// of its feed. See journal/decisions/admission-control.md for their origin.
 const (
 	callCost      = 5 * time.Microsecond
 	operationCost = 5 * time.Microsecond

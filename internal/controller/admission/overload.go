@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// See journal/write-limit.md.
+// See journal/decisions/write-limit.md.
 const (
 	// Writes are limited while their latency, or the lag of frontends and gateways, exceeds its target.
 	targetLatency    = 250 * time.Millisecond

@@ -45,7 +45,7 @@ func TestInheritedLossOfADeletedTenantIsReported(t *testing.T) {
 	}
 }
 
-// See journal/audit-losses-before-upgrade.md.
+// See journal/bugs/audit/audit-losses-before-upgrade.md.
 func TestKnownIssueInheritedLossOfAWholeTenantIsNotReported(t *testing.T) {
 	isReported := reportsInheritedLoss(t, 1, 2, 3)
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, isReported) })

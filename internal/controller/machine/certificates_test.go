@@ -85,7 +85,7 @@ func TestRecoveryOrdersPoliciesThatShareAnAuthorityWithoutAClock(t *testing.T) {
 	require.Equal(t, current, recoverAuthorities(t, current, [][]byte{retired, current[0]}))
 }
 
-// See journal/recovery-trusts-retired-authority.md.
+// See journal/bugs/restore/recovery-trusts-retired-authority.md.
 func TestKnownIssueRecoveryRetiresAnAuthorityThatAnEarlierReleaseAddedWithASlowClock(t *testing.T) {
 	retired := generateAuthorityAfter(t, time.Hour, generateUnorderedAuthority)
 	current := [][]byte{generateAuthorityAfter(t, 0, generateUnorderedAuthority)}

@@ -46,7 +46,7 @@ func TestGenerationJumpsAlthoughTheIDCounterIsAheadOfTheEpoch(t *testing.T) {
 	require.EqualValues(t, 1, results[1].GetPort().Generation)
 }
 
-// See journal/restore-repeats-port-generations.md.
+// See journal/bugs/restore/restore-repeats-port-generations.md.
 func TestKnownIssueEpochRepeatsGenerationsThatOnlyLostDisksHeld(t *testing.T) {
 	m := newTestTenants(t)
 	require.Nil(t, m.applyWrite(m.newWrite("web", newPortCreation("web", ""))).Error)

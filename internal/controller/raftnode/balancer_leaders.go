@@ -6,7 +6,7 @@ import (
 )
 
 // placeLeaders prefers each shard's replica on the member that leads the most shards, because the shards of one leader
-// share its packets and fsyncs. Neither load nor a member's return moves a leader. See journal/stable-leaders.md.
+// share its packets and fsyncs. Neither load nor a member's return moves a leader. See journal/decisions/stable-leaders.md.
 func (b balancer) placeLeaders() {
 	for _, placement := range b.membership.Placements {
 		placement.LeaderId = slices.MaxFunc(placement.ReplicaIds, func(first, second uint64) int {

@@ -27,7 +27,7 @@ const (
 	MaxPendingProposalBytes = 32 << 20
 )
 
-// Defaults of Config. See journal/raft-elections.md and journal/raft-storage.md.
+// Defaults of Config. See journal/decisions/raft-elections.md and journal/decisions/raft-storage.md.
 const (
 	DefaultElectionTimeout   = 400 * time.Millisecond
 	DefaultSnapshotThreshold = 16 << 20

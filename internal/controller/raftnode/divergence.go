@@ -2,7 +2,7 @@ package raftnode
 
 // A learner is in no quorum, so it can hold committed entries that a rollback of the voters has lost. Raft never
 // replaces those. A start of a quorum therefore uses a new term, by which the learner recognizes the other history.
-// It stops the shard, and deletes its replica once a recovery has accepted the loss. See journal/witnesses.md.
+// It stops the shard, and deletes its replica once a recovery has accepted the loss. See journal/decisions/witnesses.md.
 
 import (
 	"fmt"

@@ -1,6 +1,6 @@
 package raftnode
 
-// The tests restore a backup while the cluster's epoch is ahead of the clock. See journal/restore-with-a-slow-clock.md.
+// The tests restore a backup while the cluster's epoch is ahead of the clock. See journal/bugs/restore/restore-with-a-slow-clock.md.
 
 import (
 	"bytes"

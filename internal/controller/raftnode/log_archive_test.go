@@ -31,14 +31,14 @@ func TestArchivedEntriesAreRetractedOnceAMemberShowsALaterTerm(t *testing.T) {
 	require.False(t, keepsEntryOfDeposedLeader(t, func(_, _ *testNode) {}))
 }
 
-// See journal/restore-audits-refused-writes.md.
+// See journal/bugs/audit/restore-audits-refused-writes.md.
 func TestKnownIssueRestoreWithoutADiskOfTheLaterTermArchivesDiscardedEntries(t *testing.T) {
 	t.Parallel()
 	isKept := keepsEntryOfDeposedLeader(t, func(_, current *testNode) { current.wipeDisk() })
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.False(t, isKept) })
 }
 
-// See journal/restore-audits-refused-writes.md.
+// See journal/bugs/audit/restore-audits-refused-writes.md.
 func TestKnownIssueDeposedLeaderThatRestartsDuringARestoreKeepsDiscardedEntries(t *testing.T) {
 	t.Parallel()
 	isKept := keepsEntryOfDeposedLeader(t, func(deposed, _ *testNode) {

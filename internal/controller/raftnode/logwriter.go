@@ -28,7 +28,7 @@ func (g *group) enqueueDeferredWrite(update storage.Update, onWritten func()) {
 }
 
 // runLogWriter commits, in one batch, all writes that arrived during the
-// previous commit. It adds no delay of its own. See journal/raft-storage.md.
+// previous commit. It adds no delay of its own. See journal/decisions/raft-storage.md.
 func (e *engine) runLogWriter() {
 	var writes []logWrite
 	var updates []storage.Update

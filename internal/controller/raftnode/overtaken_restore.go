@@ -2,7 +2,7 @@ package raftnode
 
 // A restore gives up the writes from before the operator stopped all controllers. Members that do not know the prepared
 // one cannot wait for it, and may serve again. That takes an election, so the terms order their writes and the
-// preparation without a clock. See journal/restore-under-a-new-name.md.
+// preparation without a clock. See journal/bugs/restore/restore-under-a-new-name.md.
 
 import (
 	"slices"

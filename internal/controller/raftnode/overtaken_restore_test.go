@@ -107,7 +107,7 @@ func TestMemberKeepsItsLaterWritesAfterTheRestoreHasServedWithoutIt(t *testing.T
 	c.verify(member)
 }
 
-// See journal/restore-under-a-new-name.md.
+// See journal/bugs/restore/restore-under-a-new-name.md.
 func TestKnownIssueRestoreThatKeepsNoControllerMissesLaterWrites(t *testing.T) {
 	t.Parallel()
 	c, member, prepared := overtakeRestoreOfAFastClock(t, false)
@@ -168,7 +168,7 @@ func TestRunningMemberRefusesAnAbandonedRestoreThatIsAheadOfItsClock(t *testing.
 	c.verify(kept)
 }
 
-// See journal/restore-under-a-new-name.md.
+// See journal/bugs/restore/restore-under-a-new-name.md.
 func TestKnownIssueAbandonedRestoreOfAFastClockDiscardsLaterWrites(t *testing.T) {
 	t.Parallel()
 	c, kept, prepared := abandonRestore(t, uint64(time.Now().Add(time.Hour).UnixMicro()))

@@ -2,7 +2,7 @@ package raftnode
 
 // If every replica that held an entry is rolled back, the voters' reports agree on a log without it. The evidence is
 // outside their data directories: every controller, frontend and gateway stores how far each shard has committed.
-// spec/progress.pml models these rules, and journal/majority-on-old-disks-loses-writes.md explains them:
+// spec/progress.pml models these rules, and journal/bugs/restore/majority-on-old-disks-loses-writes.md explains them:
 //
 //   - After a quorum has restarted, a start needs the answers of a majority of the witnesses, and must reach their
 //     progress and that of the voters. It can succeed later, when the current disks are back.

@@ -56,7 +56,7 @@ func TestTenantShardOnOldDisksWaitsForTheCurrentOnes(t *testing.T) {
 	c.verify(c.nodes...)
 }
 
-// See journal/current-disks-refused-after-rollback.md.
+// See journal/bugs/restore/current-disks-refused-after-rollback.md.
 func TestKnownIssueCurrentDisksAreRefusedAfterTheSystemShardServedFromOldOnes(t *testing.T) {
 	c := startWitnessedCluster(t, 3)
 	n := c.nodes[0]
@@ -144,7 +144,7 @@ func TestProgressOfALaterEpochStopsTheCluster(t *testing.T) {
 	c.waitForReason(c.nodes[0], reasonOldDisks)
 }
 
-// The node has no credentials directory, which equals one that is rolled back too. See journal/rollback-of-all-servers.md.
+// The node has no credentials directory, which equals one that is rolled back too. See journal/bugs/restore/rollback-of-all-servers.md.
 func TestKnownIssueRollbackThatNoProcessRemembersIsSilent(t *testing.T) {
 	c := startWitnessedCluster(t, 1)
 	n := c.nodes[0]

@@ -16,7 +16,7 @@ const readTimeout = 3 * time.Second
 
 // A read request is incarnation (8) | sequence (8). A probe is a request that no
 // call waits for. It has probeSuffix, and travels only in the packets of heartbeats
-// and other messages. See journal/raft-packets.md.
+// and other messages. See journal/decisions/raft-packets.md.
 const (
 	readRequestSize = 16
 	probeSuffix     = 1

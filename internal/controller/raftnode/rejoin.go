@@ -2,7 +2,7 @@ package raftnode
 
 // A replica cannot tell whether its disk was rolled back, so after every start it
 // assumes that it has forgotten votes and acknowledged entries. It passes through
-// three phases, which spec/rejoin.pml models and journal/rejoin.md explains:
+// three phases, which spec/rejoin.pml models and journal/decisions/rejoin.md explains:
 //
 //  1. Silent: it ignores Raft, and asks its peers for a floor, which is a term and
 //     a last log entry.

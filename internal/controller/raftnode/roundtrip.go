@@ -2,7 +2,7 @@ package raftnode
 
 // The election timeout bounds silence, which a delay does not lengthen: heartbeats arrive as often as before. But the
 // library also uses it for two round trips, those of a vote and of a leader's check of its quorum. Both follow the
-// measured round trip here. See journal/raft-elections.md.
+// measured round trip here. See journal/decisions/raft-elections.md.
 
 import (
 	"slices"

@@ -2,7 +2,7 @@ package raftnode
 
 // A rolled-back disk holds a rolled-back membership, so the voters of a former configuration of the system shard can
 // give each other all the reports that rejoin.go asks for. Witnesses supply the evidence that the disks lack.
-// spec/witnesses.pml and spec/placement.pml model these rules, and journal/witnesses.md explains them:
+// spec/witnesses.pml and spec/placement.pml model these rules, and journal/decisions/witnesses.md explains them:
 //
 //   - A record names the members that vote once the current move is complete, and the witnesses.
 //   - A learner is promoted, and one witness is added or removed, only after a majority of the current record's

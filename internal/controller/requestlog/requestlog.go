@@ -16,7 +16,7 @@ import (
 	"fathom.example/fathom/internal/model/feature"
 )
 
-// See journal/request-retention.md.
+// See journal/decisions/request-retention.md.
 const (
 	// RetryWindow is how long after its first attempt a client may send a request again.
 	RetryWindow = 60 * time.Second

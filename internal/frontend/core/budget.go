@@ -13,7 +13,7 @@ func (b *tokenBucket) charge(now, cost time.Duration) { b.fullAt = max(b.fullAt,
 // getReadyTime returns the time from which a bucket of size burst is not empty.
 func (b *tokenBucket) getReadyTime(burst time.Duration) time.Duration { return b.fullAt - burst }
 
-// The budgets of the loop. journal/frontend-loops.md has the measurements behind them.
+// The budgets of the loop. journal/decisions/frontend-loops.md has the measurements behind them.
 const (
 	// MaxStepDuration is the time after which a step starts no further unit of work.
 	MaxStepDuration = 300 * time.Microsecond

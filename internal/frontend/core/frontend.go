@@ -65,7 +65,7 @@ func DefaultConfig() Config {
 }
 
 // ComputeLoopCount returns Config.LoopCount for a machine. A loop's readers, writes and garbage need three times its own
-// CPU time, and each change visits every loop. journal/frontend-cost.md has the measurements.
+// CPU time, and each change visits every loop. journal/measurements/frontend-cost.md has the measurements.
 func ComputeLoopCount(processorCount int) int {
 	const processorsPerLoop, maxLoopCount = 4, 4
 	return min(max(1, processorCount/processorsPerLoop), maxLoopCount)

@@ -9,7 +9,7 @@ const (
 )
 
 // updateStandbyDelay turns standby connections off while the frontends lack the files for all of them. Frontends that
-// full also lack the processor time for their handshakes and probes; see journal/frontend-failover.md.
+// full also lack the processor time for their handshakes and probes; see journal/decisions/frontend-failover.md.
 func (f *Frontend) updateStandbyDelay() {
 	hostsPerFrontend := f.state.Registry.HostCount() / max(1, len(f.membership.frontendList.GetAddresses()))
 	delay := max(time.Duration(hostsPerFrontend)*standbyHandshakePeriod, minStandbyDelay)

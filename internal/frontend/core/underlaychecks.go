@@ -39,7 +39,7 @@ type memberUnderlay struct {
 
 // underlayScheduler decides which hosts check their underlay through a gateway. A fault of one host shows in the padded
 // tick of each round, which costs no datagram. A fault between a rack and the gateways shows in the routine check, which
-// the members of a group make in rotation. A request waits for the next tick or heartbeat. See journal/underlay-faults.md.
+// the members of a group make in rotation. A request waits for the next tick or heartbeat. See journal/decisions/underlay-faults.md.
 type underlayScheduler struct {
 	loop          *Loop
 	suspectBudget tokenBucket

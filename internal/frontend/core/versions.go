@@ -53,7 +53,7 @@ func (h *hostTenant) getEnforcedVersion() uint64 {
 }
 
 // versionScheduler selects the versions that go straight to a host: those of small tenants, and those that a wait names.
-// All others wait for the tick of the host's group. journal/group-ticks.md has the measurements.
+// All others wait for the tick of the host's group. journal/decisions/group-ticks.md has the measurements.
 type versionScheduler struct {
 	tenants   tenantTable
 	scheduler *scheduler

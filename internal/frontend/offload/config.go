@@ -22,7 +22,7 @@ const ReportInterval = time.Second
 const MaxRulesPerHostLimit = 4096
 
 // Policy selects how flows are offloaded and withdrawn.
-// journal/offload-policy.md compares the policies.
+// journal/decisions/offload-policy.md compares the policies.
 type Policy string
 
 const (

@@ -2,7 +2,7 @@ package core
 
 // A source host checks only its own hop to a gateway. A gateway that a destination host does not answer therefore
 // passes that host's packets to a peer, once the host has answered a probe through that peer. Silence alone changes
-// nothing, because the host may be dead, congested or of an older release. See journal/liveness.md.
+// nothing, because the host may be dead, congested or of an older release. See journal/decisions/liveness.md.
 
 import (
 	"cmp"

@@ -1,5 +1,5 @@
 // Package xdp receives and sends the UDP datagrams of one IPv4 address through AF_XDP, which bypasses
-// the kernel's IP and UDP layers (journal/af-xdp.md). It works beside a UDP socket on that address:
+// the kernel's IP and UDP layers (journal/decisions/af-xdp.md). It works beside a UDP socket on that address:
 // the socket receives what the XDP program passes, and sends to destinations whose next hop is unknown.
 package xdp
 

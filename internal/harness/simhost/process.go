@@ -9,7 +9,7 @@ import (
 
 const (
 	// GOMAXPROCS is limited to defaultProcessorCount, or to 1/machineShareDivisor of a large machine. More threads only add
-	// wake-ups, and let each garbage collection take every core from the other simulators. See journal/agent-runtime.md.
+	// wake-ups, and let each garbage collection take every core from the other simulators. See journal/decisions/agent-runtime.md.
 	defaultProcessorCount = 4
 	machineShareDivisor   = 5
 	// heapBytesPerHost is the usual peak of the heap and the goroutine stacks.

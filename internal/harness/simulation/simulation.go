@@ -4,7 +4,7 @@
 //
 // Everything runs on one goroutine in simulated time, so a seed determines the whole history.
 // The controller's catalog and the replicas are production code too. Raft, the feed, sockets and
-// disks are replaced by queues with random delays. journal/simulation.md has the results.
+// disks are replaced by queues with random delays. journal/decisions/simulation.md has the results.
 package simulation
 
 import (

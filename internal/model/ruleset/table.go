@@ -12,7 +12,7 @@ import (
 // maxRuleCount lets 16 bits hold an offset or a column. It is above the highest quota.
 const maxRuleCount = math.MaxUint16 - 1
 
-// A table within both limits is scanned and has no index; see journal/rule-lookup.md.
+// A table within both limits is scanned and has no index; see journal/decisions/rule-lookup.md.
 const (
 	maxScannedRuleCount = 64
 	maxScannedTermCount = 256

@@ -9,7 +9,7 @@ import (
 	"fathom.example/fathom/test/knownissues"
 )
 
-// See journal/key-retirement-drops-packets.md.
+// See journal/bugs/credentials/key-retirement-drops-packets.md.
 func TestKnownIssuePacketThatIsDelayedPastItsKeysRetirementIsDropped(t *testing.T) {
 	var codec Codec
 	sender := newTestRing(t, 1, firstKey, secondKey)

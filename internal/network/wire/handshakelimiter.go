@@ -16,7 +16,7 @@ const (
 	clientHelloGracePeriod = 500 * time.Millisecond
 )
 
-// handshakeLimiter keeps a fleet that reconnects from overloading a listener's process (journal/reconnect-storm.md).
+// handshakeLimiter keeps a fleet that reconnects from overloading a listener's process (journal/decisions/reconnect-storm.md).
 // It bounds the pending handshakes, and lets them compute on only half the processors. At the limit it evicts the
 // oldest connection that has sent no ClientHello, or whose source is stalled. It evicts no other, because that would
 // discard finished TLS work.

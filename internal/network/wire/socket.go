@@ -10,7 +10,7 @@ import (
 
 // Socket reads and writes a TCP connection without entering the Go scheduler. The descriptor is non-blocking, so no
 // call needs to release its processor. An ordinary system call of an idle process wakes the runtime's monitor thread,
-// which then polls every 20 µs; see journal/scheduler-wake-ups.md.
+// which then polls every 20 µs; see journal/decisions/scheduler-wake-ups.md.
 //
 // One read and one write may be in progress at a time, which a tls.Conn guarantees.
 type Socket struct {

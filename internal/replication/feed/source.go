@@ -16,10 +16,10 @@ const (
 	defaultRetainedBytes = 128 << 20
 	// retainedBytesPerShard bounds what one tenant adds to the memory of a controller.
 	retainedBytesPerShard = 16 << 20
-	// flushInterval is the minimum time between two frames of changes to one subscriber; see journal/feed.md.
+	// flushInterval is the minimum time between two frames of changes to one subscriber; see journal/decisions/feed.md.
 	flushInterval = 2 * time.Millisecond
 	// maxLeaderSendRate, in bytes per second, is the most that the main leader offers to send to all subscribers together.
-	// Above it they spread over the controllers, until the rate has fallen by a third. See journal/stable-leaders.md.
+	// Above it they spread over the controllers, until the rate has fallen by a third. See journal/decisions/stable-leaders.md.
 	maxLeaderSendRate = 64 << 20
 	// rateSmoothing is the number of heartbeats over which that rate is averaged.
 	rateSmoothing = 40

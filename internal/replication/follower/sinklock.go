@@ -13,7 +13,7 @@ const (
 )
 
 // sinkLock lets batches that arrived together share one acquisition of a lock. Each acquisition puts
-// busy readers to sleep, which costs more than applying a change (journal/gateway-packet-path.md).
+// busy readers to sleep, which costs more than applying a change (journal/decisions/gateway-packet-path.md).
 type sinkLock struct {
 	locker sync.Locker
 	// releaseAt is zero while locker is not held.

@@ -14,7 +14,7 @@ import (
 )
 
 // inheritedProtocol marks an address that either an earlier release or the guest has added. It is never deleted, but the
-// port's addresses outrank it as sources. See journal/namespace-keeps-old-address.md.
+// port's addresses outrank it as sources. See journal/bugs/guests/namespace-keeps-old-address.md.
 const inheritedProtocol = 0xfb
 
 // inferUnmarkedAssignments returns those of addresses that an agent may have added without a mark, and that the port has

@@ -16,7 +16,7 @@ import (
 )
 
 // Layout is how a guest's interface ranked in its namespace while it was last up. The kernel deletes that with the
-// link, and the port does not determine it. See journal/link-down-deletes-configuration.md.
+// link, and the port does not determine it. See journal/bugs/guests/link-down-deletes-configuration.md.
 type Layout struct {
 	// DefaultRouteRanks has, for each of families, 1 plus the metric of the interface's first default route. It is 0 if there is
 	// none, or if that route has attributes for which the alias has no room.
