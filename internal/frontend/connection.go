@@ -12,7 +12,6 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/frontend/core"
-	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/session/sessionfailure"
 	"fathom.example/fathom/internal/session/sessiontick"
@@ -34,36 +33,23 @@ type hostConnection struct {
 	hostID  uint64
 
 	// The remaining fields belong to the loop.
-	session             *core.Session
-	isRefused           bool
-	acceptsLargeUpdates bool
-	// ignoresFence is true for an agent before feature version 4, which keeps its ports after REASON_FENCED.
-	ignoresFence bool
-	sentSequence uint64
-	traced       tracedUpdate
+	session   *core.Session
+	isRefused bool
+	traced    tracedUpdate
 }
 
 // queueFrame adds message to the next write. A message that the host would not accept becomes a Refusal.
 func (c *hostConnection) queueFrame(message *sessionv1.FrontendMessage) {
-	maxSize := sessionv1.MaxFrameSize
-	if c.acceptsLargeUpdates {
-		maxSize = sessionv1.MaxUpdateSize
-	}
-	if size := message.SizeVT(); size > maxSize {
+	if size := message.SizeVT(); size > sessionv1.MaxUpdateSize {
 		message = &sessionv1.FrontendMessage{Refusal: &sessionv1.Refusal{
 			Reason: sessionv1.Refusal_REASON_OVERSIZED,
-			Detail: fmt.Sprintf("update of %d bytes: expected at most %d", size, maxSize),
+			Detail: fmt.Sprintf("update of %d bytes: expected at most %d", size, sessionv1.MaxUpdateSize),
 		}}
 	} else if size > sessionv1.MaxFrameSize {
 		c.conn.NetConn().(*admittedSocket).reserveBacklog(size)
 	}
 	if c.isRefused {
 		return
-	}
-	c.sentSequence = max(c.sentSequence, message.Update.GetSequence())
-	if refusal := message.Refusal; c.ignoresFence && refusal.GetReason() == sessionv1.Refusal_REASON_FENCED {
-		emptySlice := &sessionv1.Update{Sequence: c.sentSequence + 1, Replace: true, Epoch: refusal.Epoch, Indexes: refusal.Indexes}
-		c.loop.output.addFrame(c.conn, &sessionv1.FrontendMessage{Update: emptySlice}, false)
 	}
 	c.isRefused = message.Refusal != nil
 	c.loop.output.addFrame(c.conn, message, c.isRefused)
@@ -88,8 +74,6 @@ func (s *server) serveHost(ctx context.Context, conn *wire.Conn) {
 	if hello != nil && err == nil {
 		s.follower.AddHostPositions(hostID, hello.Epoch, hello.Indexes)
 		c.loop.enqueueCall(func(now time.Duration) {
-			c.acceptsLargeUpdates = hello.AcceptsLargeUpdates
-			c.ignoresFence = feature.Version(hello.FeatureVersion) < feature.Version4
 			c.session = c.loop.core.OpenSession(now, hostID, hello, c.tickKey, c)
 			if hello.Restarted {
 				notify.Wake(s.barrierRequests)

@@ -20,6 +20,7 @@ import (
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/frontend/core"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/auth/authtest"
 	"fathom.example/fathom/internal/network/wire"
@@ -185,7 +186,7 @@ type testSession struct {
 }
 
 func (c *testController) connectHost(frontend testFrontend, hello *sessionv1.Hello) testSession {
-	hello.AcceptsPermissionSets = true
+	hello.FeatureVersion = uint32(feature.Latest)
 	return c.sendHello(frontend, hello)
 }
 
@@ -278,15 +279,21 @@ func TestTickAndReceiptTravelAsDatagrams(t *testing.T) {
 	}
 }
 
-// Such an agent ignores rate limits and certificate policies, so it must never count as having them.
-func TestAgentOfTheFirstReleaseIsRefused(t *testing.T) {
+// Such an agent ignores fields of its updates, so it must never count as enforcing them.
+func TestAgentOfAnUnsupportedReleaseIsRefused(t *testing.T) {
 	c := startController(t)
 	c.createPort("web", "host")
-	session := c.sendHello(c.startFrontend("frontend-1"), &sessionv1.Hello{})
-	message := session.readUntil(func(message *sessionv1.FrontendMessage) bool {
-		return message.Refusal != nil || hasPorts(message)
-	})
-	require.Contains(t, message.GetRefusal().GetDetail(), "older than release c72763b; upgrade it")
+	frontend := c.startFrontend("frontend-1")
+	for _, hello := range []*sessionv1.Hello{
+		{},
+		{AcceptsPermissionSets: true},
+		{AcceptsPermissionSets: true, FeatureVersion: uint32(feature.Version3), Release: "third"},
+	} {
+		message := c.sendHello(frontend, hello).readUntil(func(message *sessionv1.FrontendMessage) bool {
+			return message.Refusal != nil || hasPorts(message)
+		})
+		require.Contains(t, message.GetRefusal().GetDetail(), "expected at least feature version 4; upgrade it")
+	}
 }
 
 func TestNewerSessionEndsOlderOne(t *testing.T) {

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"time"
 
 	"fathom.example/fathom/internal/base/backoff"
@@ -111,7 +110,7 @@ func (ps *pathSelector) receiveRelayedMessage(now Time, header *geneve.Header, b
 		}
 		confirmation := pathMessage{flags: pathConfirm, key: message.key, confirmedToken: message.requestToken}
 		body := append(geneve.AppendRelayAddress(nil, peerAddress), confirmation.encode(0)...)
-		flowHash := cmp.Or(uint32(header.Version), mixToken(message.requestToken)) // An earlier release sends none.
+		flowHash := uint32(header.Version)
 		ps.sendToGateway(now, &answer, [][]byte{body}, flowHash^flowHash<<1, output)
 		return
 	}

@@ -45,7 +45,7 @@ type underlayChecker struct {
 // GetUnderlayFault returns the current fault, or "".
 func (c *underlayChecker) GetUnderlayFault() string { return c.fault }
 
-// configureChecks ignores the settings of a frontend of the previous release, which have no address.
+// configureChecks ignores settings without a valid underlay address and MTU.
 func (c *underlayChecker) configureChecks(now Time, settings *sessionv1.Settings) {
 	address, addressErr := netipcodec.DecodeAddrPort(settings.UnderlayAddress)
 	tenantMTU, mtuErr := geneve.ComputeTenantMTU(int(settings.UnderlayMtu))

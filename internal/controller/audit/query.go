@@ -164,7 +164,6 @@ func MergePages(query *commandv1.AuditQuery, pages []*commandv1.AuditPage) *comm
 	compareKeys := bytes.Compare
 	if query.GetOrdersByVersion() {
 		compareKeys = func(a, b []byte) int { return cmp.Compare(decodeVersion(b), decodeVersion(a)) }
-		pages = omitListedVersions(query, pages)
 	} else if query.GetTenantId() != 0 {
 		compareKeys = func(a, b []byte) int { return bytes.Compare(b, a) }
 	}

@@ -14,7 +14,7 @@ func OrderByVersion(query *commandv1.AuditQuery) {
 	query.OrdersByVersion = len(query.Cursor) == 0 || decodeVersion(query.Cursor) != math.MaxUint64
 }
 
-// NewCreationQuery returns the query for version 1 of a tenant. An earlier release answers with the newest version.
+// NewCreationQuery returns the query for version 1 of a tenant.
 func NewCreationQuery(tenantID uint64) *commandv1.AuditQuery {
 	return &commandv1.AuditQuery{TenantId: tenantID, Cursor: encodeKey(math.MaxUint32, tenantID, 2), Limit: 1, OrdersByVersion: true}
 }
@@ -57,19 +57,4 @@ func (r *pageReader) readTenantByVersion() error {
 		r.page.NextCursor = nil
 	}
 	return nil
-}
-
-// omitListedVersions returns copies of pages without the versions from the query's cursor on, which an earlier release
-// may have included.
-func omitListedVersions(query *commandv1.AuditQuery, pages []*commandv1.AuditPage) (filtered []*commandv1.AuditPage) {
-	endVersion := decodeVersion(query.GetCursor())
-	isListed := func(entry *commandv1.AuditEntry) bool { return entry.GetVersion() >= endVersion }
-	for _, page := range pages {
-		copied := &commandv1.AuditPage{Entries: slices.DeleteFunc(slices.Clone(page.GetEntries()), isListed)}
-		if decodeVersion(page.GetNextCursor()) < endVersion {
-			copied.NextCursor = page.GetNextCursor()
-		}
-		filtered = append(filtered, copied)
-	}
-	return filtered
 }

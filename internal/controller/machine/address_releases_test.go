@@ -11,7 +11,6 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/raftnode"
-	"fathom.example/fathom/test/knownissues"
 )
 
 // everyAddress is how a release without an address is printed.
@@ -87,12 +86,4 @@ func TestDepartureInAnOldSnapshotReleasesEveryAddress(t *testing.T) {
 	m.releaseByDeletion("10.0.0.11")
 	m.reload()
 	require.Equal(t, []string{everyAddress, "10.0.0.11"}, m.pruneAndListReleases(false))
-}
-
-func TestKnownIssueOldSnapshotLacksTheAddressThatAnUpdateReleased(t *testing.T) {
-	m := newTestTenants(t)
-	m.releaseByUpdate()
-	m.reloadWithoutReleases()
-	addresses := m.pruneAndListReleases(false)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, addresses) })
 }

@@ -122,14 +122,11 @@ func (e *engine) captureRemoteShard(ctx context.Context, shardIndex int, member 
 				err = &remoteStagingError{fmt.Errorf("receive a snapshot from %s: %w", member.Name, err), member.ID}
 			}
 		}()
-		// An earlier release sends the snapshot without a notice.
-		if snapshot.File == nil {
-			if err := conn.WriteMessageWithTimeout(new(shardv1.PeerStatus), snapshotStallTimeout); err != nil {
-				return nil, err
-			}
-			if err := conn.ReadMessageWithTimeout(snapshot, stagingTimeout); err != nil {
-				return nil, err
-			}
+		if err := conn.WriteMessageWithTimeout(new(shardv1.PeerStatus), snapshotStallTimeout); err != nil {
+			return nil, err
+		}
+		if err := conn.ReadMessageWithTimeout(snapshot, stagingTimeout); err != nil {
+			return nil, err
 		}
 		snapshot.File, err = e.store.ImportSnapshot(snapshot.File, &chunkReader{conn: conn})
 		return snapshot, err
@@ -142,13 +139,11 @@ func (e *engine) serveBackup(conn *wire.Conn, hello *shardv1.Hello) error {
 	if err != nil {
 		return err
 	}
-	if hello.RequestsCaptureNotice {
-		if err := conn.WriteMessageWithTimeout(new(shardv1.Snapshot), snapshotStallTimeout); err != nil {
-			return err
-		}
-		if err := conn.ReadMessageWithTimeout(new(shardv1.PeerStatus), time.Duration(len(e.groups))*stagingTimeout); err != nil {
-			return err
-		}
+	if err := conn.WriteMessageWithTimeout(new(shardv1.Snapshot), snapshotStallTimeout); err != nil {
+		return err
+	}
+	if err := conn.ReadMessageWithTimeout(new(shardv1.PeerStatus), time.Duration(len(e.groups))*stagingTimeout); err != nil {
+		return err
 	}
 	snapshot, err := stage()
 	if err != nil {

@@ -406,7 +406,6 @@ func (g *group) appendEntries(entries ...[]byte) bool {
 	now := time.Now()
 	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(g.replicaID)}
 	for _, data := range entries {
-		data = g.rewriteEntry(data)
 		entryData(data).setTime(now)
 		message.Entries = append(message.Entries, &raftpb.Entry{Data: data})
 	}

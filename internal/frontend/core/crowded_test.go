@@ -79,7 +79,6 @@ func TestLargeUpdateDelaysNoOtherTenantOfItsHost(t *testing.T) {
 func TestCrowdedHostGetsOneCompactUpdateAtATime(t *testing.T) {
 	c := newCrowdedCluster(t, crowdedPortCount)
 	session := c.hosts[0].session
-	session.acceptsLargeUpdates = true
 	pollPortUpdates := func() (updates []*sessionv1.Update) {
 		c.now += time.Second
 		for output, hasRun := c.loop.Poll(c.now); hasRun; output, hasRun = c.loop.Poll(c.now) {

@@ -200,7 +200,7 @@ type testHost struct {
 	underlay          testUnderlay
 	// allowsPortRefresh leaves it to the test to check the ports, which a portRefresh does not keep exact.
 	allowsPortRefresh bool
-	acceptsKeptPorts  bool
+	sendsPortDigests  bool
 
 	positions       model.Positions
 	sequence        uint64
@@ -240,9 +240,9 @@ func (h *testHost) connect() {
 	h.refusal = nil
 	h.sets = map[uint64]*policy.Permissions{}
 	hello := &sessionv1.Hello{
-		Epoch: h.positions.Epoch, Indexes: h.positions.Indexes, Restarted: h.isRestarted, FeatureVersion: uint32(feature.Version3),
+		Epoch: h.positions.Epoch, Indexes: h.positions.Indexes, Restarted: h.isRestarted, FeatureVersion: uint32(feature.Latest),
 		RackKey:      1 + (model.CounterOfID(h.id)-1)/sessiontick.MaxMemberCount,
-		AcceptsTicks: h.acceptsTicks, AcceptsPermissionSets: true, Report: h.buildReport(),
+		AcceptsTicks: h.acceptsTicks, Report: h.buildReport(),
 	}
 	for _, portID := range sortKeys(h.ports) {
 		hello.Ports = append(hello.Ports, &sessionv1.HeldPort{
@@ -362,6 +362,7 @@ func (h *testHost) applyUpdate(update *sessionv1.Update) {
 	for _, tenantID := range update.RemovedTenantIds {
 		delete(h.appliedVersions, tenantID)
 	}
+	require.NoError(t, sessioncodec.ExpandPorts(update.Ports))
 	for _, port := range update.Ports {
 		h.ports[port.PortId] = port
 	}

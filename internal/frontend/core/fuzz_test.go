@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/model/feature"
 )
 
 // Whatever one host sends, the frontend does not fail, and another host's slice stays exact.
@@ -22,9 +23,9 @@ func FuzzHostMessage(f *testing.F) {
 	}
 	for _, message := range []*sessionv1.HostMessage{
 		{Report: report},
-		{Hello: &sessionv1.Hello{AcceptsPermissionSets: true, Restarted: true, Report: report}},
+		{Hello: &sessionv1.Hello{FeatureVersion: uint32(feature.Latest), Restarted: true, Report: report}},
 		{Hello: &sessionv1.Hello{
-			AcceptsPermissionSets: true,
+			FeatureVersion: uint32(feature.Latest),
 			Ports: []*sessionv1.HeldPort{
 				{TenantId: 1 << 40, PortId: sample.web.Id, Generation: 1}, {PortId: 255},
 				{TenantId: sample.db.TenantId, PortId: sample.db.Id},

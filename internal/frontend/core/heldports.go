@@ -39,7 +39,6 @@ func (s *Session) takeHeldDigests() *sessioncodec.BucketDigests {
 	fromHello := s.helloDigests
 	s.helloDigests = nil
 	switch {
-	case !s.acceptsKeptPorts:
 	case len(fromHello) == len(sessioncodec.BucketDigests{}):
 		return (*sessioncodec.BucketDigests)(fromHello)
 	case s.replaceSequence != 0 && s.ports.Len() >= sessioncodec.MinCrowdedPortCount:

@@ -12,8 +12,7 @@ import (
 )
 
 func (h *testHost) addPortDigests(hello *sessionv1.Hello) {
-	hello.AcceptsKeptPorts = h.acceptsKeptPorts
-	if h.acceptsKeptPorts {
+	if h.sendsPortDigests {
 		var digests sessioncodec.BucketDigests
 		for portID, port := range h.ports {
 			digests.AddPort(portID, sessioncodec.HashPort(port))
@@ -58,7 +57,7 @@ func TestCrowdedHostGetsNoLargeUpdateInANewSessionOrAfterASnapshot(t *testing.T)
 				c.advanceTime(time.Second)
 			}
 			host.takeMaxPortCount()
-			host.acceptsKeptPorts, host.allowsPortRefresh = true, true
+			host.sendsPortDigests, host.allowsPortRefresh = true, true
 			host.connect()
 			c.deliverMessages()
 			resynchronize()
@@ -92,7 +91,7 @@ func TestSnapshotDuringARefreshCausesNoLargeUpdate(t *testing.T) {
 	const portCount = 17_000
 	c := newCrowdedCluster(t, portCount)
 	host := c.hosts[0]
-	host.acceptsKeptPorts, host.allowsPortRefresh = true, true
+	host.sendsPortDigests, host.allowsPortRefresh = true, true
 	host.connect()
 	c.advanceTime(time.Second)
 	host.takeMaxPortCount()
@@ -111,11 +110,4 @@ func TestSnapshotDuringARefreshCausesNoLargeUpdate(t *testing.T) {
 	c.advanceTime(time.Second)
 	require.Equal(t, portCount, host.countPortsWithDomain("first.example"))
 	require.LessOrEqual(t, host.takeMaxPortCount(), maxRefreshedPortCount)
-}
-
-func TestCrowdedHostOfAnEarlierReleaseGetsAllPortsInAReplace(t *testing.T) {
-	c := newCrowdedCluster(t, crowdedPortCount)
-	c.frontend.HandleSnapshot([]int{0, 1, 2})
-	c.deliverMessages()
-	require.Equal(t, crowdedPortCount, c.hosts[0].takeMaxPortCount())
 }

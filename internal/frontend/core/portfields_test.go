@@ -14,8 +14,8 @@ import (
 
 // TestEveryPortFieldReachesTheHost fails for a new field of UpdatePort until the slice has it, or it is listed here.
 func TestEveryPortFieldReachesTheHost(t *testing.T) {
-	// Hosts do not need the first three. TestEveryOperationReachesTheSlice covers the others.
-	otherFields := strings.Fields("name tags update_fields addresses mac")
+	// Hosts do not need the first four. TestEveryOperationReachesTheSlice covers the others.
+	otherFields := strings.Fields("name new_name tags update_fields addresses mac")
 	samples := map[protoreflect.Kind]string{protoreflect.BoolKind: "true", protoreflect.Uint64Kind: "10000"}
 	f := newOffloadedFlow(t)
 	fields := new(fathomv1.UpdatePort).ProtoReflect().Descriptor().Fields()

@@ -142,9 +142,7 @@ func (l *Loop) appendPorts(session *Session, update *sessionv1.Update, heldDiges
 		l.omitHeldPorts(session, update, differences)
 	}
 	session.hasSnapshotMarks = false
-	if session.acceptsLargeUpdates {
-		update.Ports = sessioncodec.CompactPorts(update.Ports)
-	}
+	update.Ports = sessioncodec.CompactPorts(update.Ports)
 	update.Departures = append(update.Departures, session.unsentBindings...)
 	session.unsentBindings = nil
 	session.dirtyPortIDs = nil

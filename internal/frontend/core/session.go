@@ -47,10 +47,8 @@ type Session struct {
 	settlement sessionSettlement
 	phase      phase
 	// isQueued and isUpkeepQueued are true while the session has a task of enqueueSession or enqueueUpkeep.
-	isQueued            bool
-	isUpkeepQueued      bool
-	acceptsLargeUpdates bool
-	acceptsKeptPorts    bool
+	isQueued       bool
+	isUpkeepQueued bool
 
 	// What the next sequenced update must cover.
 	needsReplace  bool

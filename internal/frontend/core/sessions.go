@@ -92,10 +92,10 @@ func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, tickKe
 		refusal = newRefusal(sessionv1.Refusal_REASON_PROTOCOL,
 			"flows has %d elements: expected at most %d", len(hello.Flows), offload.MaxRulesPerHostLimit)
 	}
-	if !hello.AcceptsPermissionSets {
+	build := internBuild(hello)
+	if err := build.Value().CheckSupported(); err != nil {
 		// Such an agent would report versions whose fields it ignores.
-		refusal = newRefusal(sessionv1.Refusal_REASON_PROTOCOL,
-			"the agent of host %d is older than release c72763b; upgrade it", hostID)
+		refusal = newRefusal(sessionv1.Refusal_REASON_PROTOCOL, "the agent of host %d %v", hostID, err)
 	}
 	now := t.loop.scheduler.now
 	session := &Session{
@@ -106,13 +106,10 @@ func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, tickKe
 			lastContactAt:  now,
 			heartbeatAt:    now + catchUpTimeout + 2*TimerInterval + t.loop.groups.interval,
 		},
-		build:          internBuild(hello),
+		build:          build,
 		dirtyParts:     allParts,
 		helloPositions: model.Positions{Epoch: hello.Epoch, Indexes: hello.Indexes},
-
-		acceptsLargeUpdates: hello.AcceptsLargeUpdates,
-		acceptsKeptPorts:    hello.AcceptsKeptPorts,
-		helloDigests:        hello.PortDigests,
+		helloDigests:   hello.PortDigests,
 	}
 	if hello.Restarted {
 		session.requiredBarrier = t.frontend.startedBarrier + 1

@@ -6,7 +6,6 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/frontend/offload"
-	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/session/sessioncodec"
 )
@@ -225,10 +224,8 @@ func (b *updateBuilder) appendUnsequencedParts(session *Session) {
 			ReportBytesPerSecond: b.frontend.thresholds.OffloadRate(),
 			ReportBurstBytes:     b.frontend.thresholds.BurstBytes(),
 			FlowReportIntervalMs: encodeMilliseconds(offload.ReportInterval),
-		}
-		if session.build.Value().Version >= feature.Version3 {
-			update.Settings.UnderlayAddress = netipcodec.Encode(b.frontend.FindHostAddress(session.hostID))
-			update.Settings.UnderlayMtu = b.frontend.state.Registry.PacketKeys().GetUnderlayMtu()
+			UnderlayAddress:      netipcodec.Encode(b.frontend.FindHostAddress(session.hostID)),
+			UnderlayMtu:          b.frontend.state.Registry.PacketKeys().GetUnderlayMtu(),
 		}
 	}
 	session.dirtyParts &= partPacketKeys

@@ -2,12 +2,14 @@ package feature
 
 import (
 	"cmp"
+	"fmt"
 	"runtime/debug"
 	"sync"
 )
 
-// secondRelease is the only release in use that does not declare its name.
-const secondRelease = "c72763b"
+// OldestSupported is the lowest version of a process that may work beside this build, and of a cluster in which this
+// build accepts writes. Log entries and snapshots of lower versions remain readable.
+const OldestSupported = Version4
 
 // packageVersion is set by the linker in a package build.
 var packageVersion string
@@ -28,7 +30,17 @@ type Build struct {
 	Version Version
 }
 
-// DecodeBuild returns the build of a daemon that has declared release and version, which may be zero values.
+// DecodeBuild returns the build of a daemon that has declared release and version. Early releases declare neither.
 func DecodeBuild(release string, version uint32) Build {
-	return Build{Release: cmp.Or(release, secondRelease), Version: max(Version(version), Version2)}
+	return Build{Release: cmp.Or(release, "unknown"), Version: max(Version(version), Version1)}
+}
+
+// CheckSupported returns an error unless a process with this build may work beside this one. Its text continues a
+// sentence whose subject is that process.
+func (b Build) CheckSupported() error {
+	if b.Version < OldestSupported {
+		return fmt.Errorf("runs release %s with feature version %d: expected at least feature version %d; upgrade it",
+			b.Release, b.Version, OldestSupported)
+	}
+	return nil
 }

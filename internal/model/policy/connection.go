@@ -7,16 +7,13 @@ import (
 	"fathom.example/fathom/internal/network/packet"
 )
 
-// maxUnknownOpenerHopCount ends the loop with a host of an earlier release, which sends such a packet back unchanged.
-const maxUnknownOpenerHopCount = 3
-
 // ReadTraffic returns the classification that a packet's source host wrote into header.
 func ReadTraffic(header *geneve.Header) Traffic {
 	return Traffic{
 		Service:         Service(header.Service),
 		Reply:           header.Flags&geneve.FlagReply != 0,
 		Guessed:         header.Flags&geneve.FlagGuess != 0,
-		IsOpenerUnknown: header.OpenerPortID == geneve.UnknownOpener && header.HopCount <= maxUnknownOpenerHopCount,
+		IsOpenerUnknown: header.OpenerPortID == geneve.UnknownOpener,
 		OpenerPortID:    header.OpenerPortID,
 		Opening:         Service(header.OpenerService),
 	}

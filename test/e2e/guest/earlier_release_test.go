@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"fathom.example/fathom/test/knownissues"
 )
 
 // stopAsEarlierRelease stops the agent, and leaves its devices with the aliases of a2b6ac0.
@@ -48,14 +46,4 @@ func TestUpgradeRaisesTheMTUOfAMigratedNamespace(t *testing.T) {
 	vm.run("ip link set eth0 mtu 1340 address 02:00:00:00:00:77")
 	c.startProcesses(vm.host.Name)
 	vm.waitForSuccess("ip -oneline link show eth0 | grep 'mtu 8840.*02:00:00:00:00:77'")
-}
-
-// After a rollback, a2b6ac0 deletes an address only if it has its subnet's length. See journal/subnet-growth-deletes-routes.md.
-func TestKnownIssueOneOfSeveralIPv6AddressesKeepsItsPrefixLength(t *testing.T) {
-	c, vm := startGrowingTenant(t)
-	vm.run("ip address add fd77::1/64 dev eth0 nodad")
-	c.runFathom("subnet update subnet-2 --tenant growing --prefix fd00::/60 --wait")
-	vm.attachNamespace()
-	addresses := vm.run("ip address")
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, addresses, "fd00::10/60") })
 }

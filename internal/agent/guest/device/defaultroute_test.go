@@ -182,17 +182,7 @@ func TestKnownIssueRouteThatChangesRightBeforeAFlapReturnsAsItWas(t *testing.T) 
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, routes, "via 10.0.0.1 ") })
 }
 
-// See journal/link-flap-replaces-default-routes.md for this test and the next two.
-func TestKnownIssueAdvertisedRouteOfAnEarlierReleaseDisplacesAFlappedInterface(t *testing.T) {
-	n, first := createDualStackInterface(t, "true")
-	second := n.createInterface(buildPort("10.1.0.10/24", "fd01::10/64"))
-	n.configureAfter(second, "true")
-	n.addEarlierAdvertisedRoute(second)
-	n.configureAfter(first, flapCommand)
-	route := n.runCommand("ip route get 2001:db8::1")
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, route, first.device.Interface) })
-}
-
+// See journal/link-flap-replaces-default-routes.md.
 func TestKnownIssueSecondInterfaceDoesNotTakeOverALostDefaultRoute(t *testing.T) {
 	n, first := createDualStackInterface(t, "true")
 	second := n.createInterface(buildPort("10.1.0.10/24"))
@@ -202,14 +192,4 @@ func TestKnownIssueSecondInterfaceDoesNotTakeOverALostDefaultRoute(t *testing.T)
 	n.configureAfter(second, "true")
 	routes := n.runCommand("ip route show default")
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, routes, "via 10.1.0.1") })
-}
-
-func TestKnownIssueGrowthThatAnEarlierReleaseMissedIsNotApplied(t *testing.T) {
-	n := newTestNamespace(t)
-	i := n.createInterface(buildPort("10.0.0.10/23"))
-	i.device.AddressesHash = 0
-	n.configureAfter(i, "ip address add 10.0.0.10/24 brd + dev $link; ip route add default via 10.0.0.1")
-	n.configureAfter(i, flapCommand)
-	state := n.runCommand("ip address; ip route")
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Regexp(t, "(?s)10.0.0.10/23.*default via", state) })
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/test/knownissues"
 )
 
 func TestUnknownPortDeletesNoAddressOfTheGuest(t *testing.T) {
@@ -85,14 +84,4 @@ func TestDefaultRouteOfAnEarlierReleaseFollowsAnUnknownPort(t *testing.T) {
 			}
 		})
 	}
-}
-
-// The interface equals that of a port whose address has changed. See journal/namespace-keeps-old-address.md.
-func TestKnownIssueUnknownPortDeletesAnAddressThatReplacedTheAgents(t *testing.T) {
-	n := newTestNamespace(t)
-	d := n.createInterface(buildPort()).device
-	n.runCommand("ip address add 10.0.0.99/24 brd + dev %s", d.Interface)
-	require.NoError(t, d.Configure(buildPort("10.0.0.10/24"), UnknownPort, nil))
-	addresses := n.runCommand("ip address")
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, addresses, "10.0.0.99") })
 }
