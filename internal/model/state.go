@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
@@ -64,6 +65,19 @@ func (s *State) GetTenant(tenantID uint64) *Tenant {
 func (s *State) IsTenantDeleted(tenantID uint64) bool {
 	shard := s.GetShard(tenantID)
 	return shard != nil && shard.IsDeleted(tenantID)
+}
+
+// UnknownEpoch is the sliceEpoch of a host that has no slice, or has not said of which epoch it is.
+const UnknownEpoch = math.MaxUint64
+
+// IsHostRetired reports whether a host is fenced, deleted, or discarded by a restore or recovery. sliceEpoch is the epoch
+// of the host's slice. An epoch starts with all the earlier hosts that it will ever have, so that identifies a discarded
+// host even if the ID counter is behind the host's ID, as it is after a restore with a slow clock.
+func (s *State) IsHostRetired(hostID, sliceEpoch uint64) bool {
+	if host, isRegistered := s.Registry.Host(hostID); isRegistered {
+		return host.Fenced
+	}
+	return s.Registry.IsDeleted(hostID) || sliceEpoch < s.Positions.Epoch
 }
 
 // DecodedRecord is a feed record that this build knows completely.

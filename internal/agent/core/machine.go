@@ -81,7 +81,7 @@ func (m *Machine) NextDeadline() Time {
 	for _, deadline := range [...]Time{
 		m.sweepAt, m.offloader.ruleReportAt, m.holds.expiresAt, m.tracker.handoffs.dueAt, m.report.dropsDueAt,
 		m.selector.gateways.getDeadline(), m.selector.paths.deadline, m.nextAttemptAt, m.ticks.relay.flushAt,
-		m.unansweredProbes.faultAt,
+		m.unansweredProbes.faultAt, m.fenceQueries.repeatAt,
 	} {
 		earliest = getEarlier(earliest, deadline)
 	}
@@ -127,6 +127,9 @@ func (m *Machine) HandleTimers(now Time, output Output) {
 	}
 	if takeIfDue(&m.offloader.ruleReportAt, now) {
 		m.offloader.reportRules(now)
+		m.selector.queryFence(now, output)
+	}
+	if takeIfDue(&m.fenceQueries.repeatAt, now) {
 		m.selector.queryFence(now, output)
 	}
 	if takeIfDue(&m.report.dropsDueAt, now) {

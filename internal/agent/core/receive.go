@@ -118,7 +118,7 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 		return
 	}
 	switch header.Control {
-	case geneve.ControlFenceAnswer:
+	case geneve.ControlFenceAnswer, geneve.ControlNoFenceAnswer:
 		r.selector.receiveFenceAnswer(now, source, &header)
 	case geneve.ControlGatewayReply:
 		r.checker.recordGatewayReply()

@@ -19,15 +19,12 @@ type hostTables struct {
 	tombstones densemap.Map[geneve.Binding, tombstone]
 	keyRing    *geneve.KeyRing
 	settings   *sessionv1.Settings
-	// isReportedFenced is true from a gateway's ControlFenceAnswer until a current frontend is heard.
+	// epoch is that of the slice.
+	epoch uint64
+	// isReportedFenced is true from a gateway's ControlFenceAnswer until a current frontend is heard, or a gateway of a
+	// later epoch knows no fence.
 	isReportedFenced bool
-	// fenceReporter is that gateway. It then decides all of the host's packets, because another may lack the fence.
-	fenceReporter  netip.AddrPort
-	fenceQueriedAt Time
-	// lastFenceTargetIndex is the pool index of the inactive gateway that was queried last.
-	lastFenceTargetIndex int
-	// fenceCodec seals the answer that a ControlFenceQuery carries.
-	fenceCodec geneve.Codec
+	fenceQueries     fenceQueries
 
 	counters Counters
 	report   pendingReport

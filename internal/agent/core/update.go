@@ -25,7 +25,6 @@ type synchronizer struct {
 	checker   *underlayChecker
 
 	// These are the parts of the slice that no packet reads.
-	epoch       uint64
 	indexes     []uint64
 	gatewayPool *sessionv1.GatewayPool
 	packetKeys  *sessionv1.PacketKeys
@@ -115,7 +114,7 @@ func (s *synchronizer) recordStaleness(now Time, stalenessMs uint32) {
 	if stalenessMs <= s.settings.GetMaxStalenessMs() {
 		s.selector.gateways.currentUntil = now + time.Duration(s.settings.GetSilenceTimeoutMs())*time.Millisecond
 		s.selector.gateways.endSilence(now)
-		s.isReportedFenced = false
+		s.isReportedFenced, s.fenceQueries.answerEpoch = false, 0
 	}
 }
 

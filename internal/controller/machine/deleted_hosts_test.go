@@ -9,6 +9,7 @@ import (
 
 	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/requestlog"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/test/knownissues"
 )
@@ -80,15 +81,14 @@ func TestKnownIssueSnapshotOfAnEarlierReleaseLacksTheRevocationsOfARecovery(t *t
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []uint64{hostID}, fencedIDs) })
 }
 
-// A gateway answers the fence query of a host for which IsDeleted is true. See journal/restore-with-a-slow-clock.md.
-func TestKnownIssueHostThatARestoreWithASlowClockDiscardsIsNotDeleted(t *testing.T) {
+func TestHostThatARestoreWithASlowClockDiscardsIsRetired(t *testing.T) {
 	s := newTestSystem(t, feature.Latest)
 	backup := s.clone()
 	*s.clock = s.clock.Add(time.Hour)
 	hostID := s.enrollHost(1)
-	require.True(t, backup.prepareRestore().startPendingEpoch().registry.Replica().IsDeleted(hostID))
-
 	*s.clock = s.clock.Add(-time.Minute)
-	isDeleted := backup.prepareRestore().startPendingEpoch().registry.Replica().IsDeleted(hostID)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, isDeleted) })
+	restored := backup.prepareRestore().startPendingEpoch()
+	state := model.State{Registry: restored.registry.Replica(), Positions: model.Positions{Epoch: restored.position.Epoch}}
+	require.False(t, state.Registry.IsDeleted(hostID), "the ID counter is behind the host's ID")
+	require.True(t, state.IsHostRetired(hostID, s.position.Epoch))
 }

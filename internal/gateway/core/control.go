@@ -52,24 +52,30 @@ func (f *Forwarder) answerPortQuery(header *geneve.Header, datagram *packet.Data
 	}
 }
 
-// answerFenceQuery answers only a host that is fenced or deleted. A query with a body is not authenticated, so only an
-// answer may be sent back: any other body could be a query for the next gateway.
+// answerFenceQuery tells a host that it is fenced, or that it is not in a later epoch than its own. A query with a body
+// is not authenticated, so only an answer may be sent back: any other body could be a query for the next gateway.
 func (f *Forwarder) answerFenceQuery(header *geneve.Header, datagram *packet.Datagram) {
-	hostID := header.Version
+	query := header.GetFenceMessage()
+	if query.Nonce == 0 {
+		query.Epoch = model.UnknownEpoch
+	}
 	f.gateway.config.StateReadLock.Lock()
-	registry := f.gateway.config.State.Registry
-	isFenced := registry.IsFenced(hostID) || registry.IsDeleted(hostID)
+	epoch := f.gateway.config.State.Positions.Epoch
+	isFenced := f.gateway.config.State.IsHostRetired(query.HostID, query.Epoch)
 	f.gateway.config.StateReadLock.Unlock()
-	var answer geneve.Header
+	header.SetFenceMessage(geneve.FenceMessage{HostID: query.HostID, Epoch: epoch, Nonce: query.Nonce})
+	var sealed geneve.Header
 	switch body := datagram.Data[geneve.HeaderLength:]; {
-	case !isFenced || !f.gateway.isServing.Load():
-	case len(body) == 0:
+	case len(body) == 0 && isFenced:
 		f.sendAnswer(*header, geneve.ControlFenceAnswer, datagram.Source, nil)
-	case len(body) == geneve.HeaderLength && answer.Decode(body) == nil && answer.Control == geneve.ControlFenceAnswer:
+	case len(body) == 0 && epoch > query.Epoch:
+		f.sendAnswer(*header, geneve.ControlNoFenceAnswer, datagram.Source, nil)
+	case !isFenced || !f.gateway.isServing.Load():
+	case len(body) != geneve.HeaderLength || sealed.Decode(body) != nil || sealed.Control != geneve.ControlFenceAnswer:
+		f.drops.add(0, packet.DropMalformed)
+	case epoch >= sealed.GetFenceMessage().Epoch: // A later epoch may have undone the fence.
 		f.output.Send(datagram.Source, body)
 		f.Counters.Answered.Add(1)
-	default:
-		f.drops.add(0, packet.DropMalformed)
 	}
 }
 

@@ -74,3 +74,55 @@ func TestFenceQueryWithoutABodyIsAuthenticated(t *testing.T) {
 	f.SetKeys(2)
 	require.Empty(t, f.receive(fenced))
 }
+
+// askWithEpoch returns the answers to an authentic query of a host whose slice is of epoch.
+func (f *fixture) askWithEpoch(hostID, epoch uint64) (answers []geneve.Header) {
+	query := message{address: clientHost.UnderlayAddress, header: newFenceHeader(geneve.ControlFenceQuery, hostID, epoch)}
+	for _, answer := range f.receive(query) {
+		answers = append(answers, answer.header)
+	}
+	return answers
+}
+
+func newFenceHeader(control geneve.ControlType, hostID, epoch uint64) geneve.Header {
+	header := geneve.Header{Control: control}
+	header.SetFenceMessage(geneve.FenceMessage{HostID: hostID, Epoch: epoch, Nonce: 12345})
+	return header
+}
+
+func TestFenceAnswerHasTheNonceAndTheEpochOfTheGateway(t *testing.T) {
+	f := newFixtureWithFencedClient(t)
+	f.State.Positions.Epoch = 7
+	require.Equal(t, []geneve.Header{newFenceHeader(geneve.ControlFenceAnswer, clientHost.ID, 7)}, f.askWithEpoch(clientHost.ID, 5))
+	require.Equal(t, []geneve.Header{newFenceHeader(geneve.ControlNoFenceAnswer, serverHost.ID, 7)}, f.askWithEpoch(serverHost.ID, 5))
+	require.Empty(t, f.askWithEpoch(serverHost.ID, 7), "the host ignores the fences of earlier epochs anyway")
+}
+
+// After a restore with a slow clock, the ID of a discarded host is above the registry's counter.
+func TestAbsentHostOfAnEarlierEpochIsToldThatItIsDiscarded(t *testing.T) {
+	const absentID = 1 << 40
+	f := newFixture(t, 0)
+	f.State.Positions.Epoch = 7
+	require.False(t, f.State.Registry.IsDeleted(absentID))
+	require.Equal(t, []geneve.Header{newFenceHeader(geneve.ControlFenceAnswer, absentID, 7)}, f.askWithEpoch(absentID, 0))
+	require.Empty(t, f.askWithEpoch(absentID, 7), "the gateway may lack the enrollment yet")
+}
+
+func TestQueryWithoutANonceStatesNoEpoch(t *testing.T) {
+	f := newFixture(t, 0)
+	f.State.Positions.Epoch = 7
+	absent, healthy := newFenceQuery(1<<40), newFenceQuery(serverHost.ID)
+	absent.payload, healthy.payload = nil, nil
+	require.Empty(t, f.receive(absent, healthy))
+}
+
+func TestOutdatedGatewayReturnsNoSealedAnswerOfALaterEpoch(t *testing.T) {
+	f := newFixtureWithFencedClient(t)
+	query := message{
+		address: clientHost.UnderlayAddress, header: newFenceHeader(geneve.ControlFenceQuery, clientHost.ID, 0),
+		payload: gatewaytest.SealPacket(testRing, newFenceHeader(geneve.ControlFenceAnswer, clientHost.ID, 7), nil),
+	}
+	require.Empty(t, f.receive(query))
+	f.State.Positions.Epoch = 7
+	require.Len(t, f.receive(query), 1)
+}
