@@ -36,8 +36,18 @@ func fetchPage[T any](ctx context.Context, fetch func(context.Context, uint32, s
 	}
 }
 
-// fetchAllPages returns the last page, with the items of all pages.
-func fetchAllPages(ctx context.Context, fetch pageFunc) (pageResponse, error) {
+// fetchAllPages returns the last page, with the items of all pages. It starts again if a rename invalidates a page token.
+func fetchAllPages(ctx context.Context, fetch pageFunc) (all pageResponse, err error) {
+	for range maxConflictAttemptCount {
+		if all, err = mergePages(ctx, fetch); connect.CodeOf(err) != connect.CodeAborted {
+			break
+		}
+	}
+	return all, err
+}
+
+// mergePages is one attempt of fetchAllPages.
+func mergePages(ctx context.Context, fetch pageFunc) (pageResponse, error) {
 	all, err := fetch(ctx, input.MaxPageSize, "")
 	for err == nil && all.GetNextPageToken() != "" {
 		var page pageResponse

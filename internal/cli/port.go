@@ -75,6 +75,7 @@ func newPortCreateCommand() *cobra.Command {
 
 func newPortUpdateCommand() *cobra.Command {
 	fields := []flagField{
+		{flag: "new-name", field: "new_name"},
 		{flag: "address", field: "addresses"},
 		{flag: "mac", field: "mac", isClearable: true},
 		{flag: "tag", field: "tags", isClearable: true},
@@ -95,35 +96,44 @@ func newPortUpdateCommand() *cobra.Command {
 		},
 	)
 	w.addPortFlags(&update.Addresses, &update.Tags, &update.Mac, &update.IpForwarding)
+	w.flags.StringVar(&update.NewName, "new-name", "", "new `name` of the port, which keeps its ID and attachment")
 	w.addRateLimitFlags(&update.MaxBitsPerSecond, &update.MaxPacketsPerSecond)
 	w.addClearFlag(command, fields)
 	return command
 }
 
-// addGenerationFlag returns a function that gives the flag's value, or nil if it is not set.
-func (s *session) addGenerationFlag() func() *uint32 {
+// bindingFunc returns the expected generation and bound version of a port. Each is nil if its flag is not set.
+type bindingFunc func() (*uint32, *uint64)
+
+// addBindingFlags adds the flags that make a write conditional on a port's binding.
+func (s *session) addBindingFlags() bindingFunc {
 	var generation uint32
+	var boundVersion uint64
 	addDecimalFlag(
 		s.flags, &generation, "expected-generation", "refuse the write unless the port's binding has this generation",
 	)
-	return func() *uint32 { return getOptional(s, "expected-generation", generation) }
+	addDecimalFlag(s.flags, &boundVersion, "expected-bound-version",
+		"refuse the write unless the port has this bound_version, which does not repeat after a restore")
+	return func() (*uint32, *uint64) {
+		return getOptional(s, "expected-generation", generation), getOptional(s, "expected-bound-version", boundVersion)
+	}
 }
 
 func newPortMoveCommand() *cobra.Command {
 	w := &writer{}
 	move := &fathomv1.MovePort{}
-	var getGeneration func() *uint32
+	var getBinding bindingFunc
 	command := portKind.newWriteCommand(
 		w,
 		"move",
 		"Bind a port to another host (not with a tenant token)",
 		func(name string) (*fathomv1.Operation, error) {
 			move.Name = name
-			move.ExpectedGeneration = getGeneration()
+			move.ExpectedGeneration, move.ExpectedBoundVersion = getBinding()
 			return &fathomv1.Operation{Kind: &fathomv1.Operation_MovePort{MovePort: move}}, nil
 		},
 	)
-	getGeneration = w.addGenerationFlag()
+	getBinding = w.addBindingFlags()
 	w.addHostFlag(command, &move.Host, "`name` of the new host")
 	w.flags.BoolVar(&move.Unbind, "unbind", false, "leave the port without a host")
 	command.MarkFlagsOneRequired("host", "unbind")
@@ -133,17 +143,18 @@ func newPortMoveCommand() *cobra.Command {
 
 func newPortDeleteCommand() *cobra.Command {
 	w := &writer{}
-	var getGeneration func() *uint32
+	var getBinding bindingFunc
 	command := portKind.newWriteCommand(
 		w,
 		"delete",
 		"Delete a port and free its addresses",
 		func(name string) (*fathomv1.Operation, error) {
-			deletion := &fathomv1.DeletePort{Name: name, ExpectedGeneration: getGeneration()}
+			deletion := &fathomv1.DeletePort{Name: name}
+			deletion.ExpectedGeneration, deletion.ExpectedBoundVersion = getBinding()
 			return &fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: deletion}}, nil
 		},
 	)
-	getGeneration = w.addGenerationFlag()
+	getBinding = w.addBindingFlags()
 	return command
 }
 

@@ -52,14 +52,22 @@ func setPacketRateLimit(port *statev1.Port, value uint64) error {
 	return nil
 }
 
+// checkPortName refuses a normalized name that the next hop of a route could not refer to.
+func checkPortName(field, name string) error {
+	if input.NormalizeKeyword(name) == input.DropNextHop {
+		return input.NewInvalidError(field, name, "is reserved for the next hop of routes that drop")
+	}
+	return nil
+}
+
 func (w *write) createPort(operation *fathomv1.CreatePort) (*fathomv1.Port, error) {
 	entry, err := w.registerResource(kindPort, operation.GetName(), w.tenant.PortCount(),
 		w.Quota(w.tenant.ID()).MaxPorts)
 	if err != nil {
 		return nil, err
 	}
-	if input.NormalizeKeyword(entry.name) == input.DropNextHop {
-		return nil, input.NewInvalidError("name", entry.name, "is reserved for the next hop of routes that drop")
+	if err := checkPortName("name", entry.name); err != nil {
+		return nil, err
 	}
 	port := &statev1.Port{Id: entry.id, IpForwarding: operation.IpForwarding}
 	if err := setMAC(port, operation.Mac); err != nil {
@@ -171,8 +179,8 @@ func NewForeignPortError(name string) error {
 	return input.NewError(input.NotFound, "name", name, "no such port on the token's host")
 }
 
-// findPort returns an existing port, whose generation must equal expectedGeneration unless that is nil.
-func (w *write) findPort(name string, expectedGeneration *uint32) (nameEntry, model.Port, error) {
+// findPort returns an existing port. Its binding must have expectedGeneration and expectedBoundVersion, unless they are nil.
+func (w *write) findPort(name string, expectedGeneration *uint32, expectedBoundVersion *uint64) (nameEntry, model.Port, error) {
 	entry, err := w.findResource(kindPort, name)
 	port, found := w.tenant.Port(entry.id)
 	// The refusal of a wrong expected_id would let a host token find the ID of another host's port.
@@ -187,17 +195,22 @@ func (w *write) findPort(name string, expectedGeneration *uint32) (nameEntry, mo
 			input.Conflict, "expected_generation", *expectedGeneration, "port %s is at generation %d", entry.name,
 			port.Generation(),
 		)
+	} else if expectedBoundVersion != nil && *expectedBoundVersion != port.BoundVersion() {
+		err = input.NewError(
+			input.Conflict, "expected_bound_version", *expectedBoundVersion, "port %s has bound_version %d", entry.name,
+			port.BoundVersion(),
+		)
 	}
 	return entry, port, err
 }
 
 func (w *write) updatePort(operation *fathomv1.UpdatePort) (*fathomv1.Port, error) {
-	entry, previous, err := w.findPort(operation.GetName(), nil)
+	entry, previous, err := w.findPort(operation.GetName(), nil, nil)
 	if err != nil {
 		return nil, err
 	}
 	port := previous.Encode()
-	err = replaceFields(operation.UpdateFields, []updatableField{
+	fields := []updatableField{
 		{
 			"addresses", len(operation.Addresses) > 0,
 			func() error { return w.replaceAddresses(previous, port, operation.Addresses) },
@@ -211,11 +224,26 @@ func (w *write) updatePort(operation *fathomv1.UpdatePort) (*fathomv1.Port, erro
 		{"max_packets_per_second", operation.MaxPacketsPerSecond != 0, func() error {
 			return setPacketRateLimit(port, operation.MaxPacketsPerSecond)
 		}},
-	})
-	if err != nil {
+		{"new_name", operation.NewName != "", func() error { return w.renamePort(&entry, operation.NewName) }},
+	}
+	if w.featureVersion < feature.Version5 {
+		// A refusal lists the fields and is stored as the request's result, so it must equal that of the previous release.
+		fields = fields[:len(fields)-1]
+	}
+	if err := replaceFields(operation.UpdateFields, fields); err != nil {
 		return nil, err
 	}
 	return w.putPort(entry, port), nil
+}
+
+// renamePort changes only the name. Routes, hosts and gateways refer to a port by its ID.
+func (w *write) renamePort(entry *nameEntry, newName string) error {
+	previousName := entry.name
+	if err := w.renameResource(entry, newName); err != nil || entry.name == previousName {
+		return err
+	}
+	w.editSettings().PortRenameVersion = w.tenant.Version()
+	return checkPortName("new_name", entry.name)
 }
 
 func (w *write) replaceAddresses(previous model.Port, port *statev1.Port, values []string) error {
@@ -240,7 +268,7 @@ func (w *write) checkClearedPorts() error {
 }
 
 func (w *write) movePort(operation *fathomv1.MovePort) (*fathomv1.Port, error) {
-	entry, previous, err := w.findPort(operation.Name, operation.ExpectedGeneration)
+	entry, previous, err := w.findPort(operation.Name, operation.ExpectedGeneration, operation.ExpectedBoundVersion)
 	if err != nil {
 		return nil, err
 	}
@@ -262,7 +290,7 @@ func (w *write) movePort(operation *fathomv1.MovePort) (*fathomv1.Port, error) {
 }
 
 func (w *write) deletePort(operation *fathomv1.DeletePort) (*fathomv1.Port, error) {
-	entry, port, err := w.findPort(operation.Name, operation.ExpectedGeneration)
+	entry, port, err := w.findPort(operation.Name, operation.ExpectedGeneration, operation.ExpectedBoundVersion)
 	if err != nil {
 		return nil, err
 	}

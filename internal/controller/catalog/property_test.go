@@ -26,6 +26,7 @@ func drawOperation(t *rapid.T) string {
 		),
 		fmt.Sprintf(`{"create_port": {"name": %q, "tags": [%s]}}`, name, tags),
 		fmt.Sprintf(`{"update_port": {"name": %q, "tags": [%s], "addresses": [%s]}}`, name, tags, addresses),
+		fmt.Sprintf(`{"update_port": {"name": %q, "new_name": %q}}`, choose("a", "b"), name),
 		fmt.Sprintf(`{"move_port": {"name": %q, "host": %q}}`, name, host),
 		fmt.Sprintf(`{"delete_%s": {"name": %q}}`, choose("port", "rule", "route", "subnet"), name),
 		fmt.Sprintf(`{"%s_subnet": {"name": %q, "prefix": %q}}`, choose("create", "update"), name, prefix),

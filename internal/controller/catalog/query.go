@@ -102,11 +102,6 @@ func (s *Shard) GetPort(tenant, name string) (*fathomv1.Port, error) {
 	return getResource(s, kindPort, tenant, name, s.makePortDescriber(tenant))
 }
 
-// ListPorts returns a page of a tenant's ports and the next page's cursor, or "".
-func (s *Shard) ListPorts(tenant string, page Page) ([]*fathomv1.Port, string, error) {
-	return listResources(s, kindPort, tenant, page, s.makePortDescriber(tenant))
-}
-
 // GetRule returns a tenant's firewall rule.
 func (s *Shard) GetRule(tenant, name string) (*fathomv1.FirewallRule, error) {
 	return getResource(s, kindRule, tenant, name, s.describeRule)

@@ -96,14 +96,7 @@ func (w *write) updateSubnet(operation *fathomv1.UpdateSubnet) (*fathomv1.Subnet
 		{"prefix", operation.Prefix != "", func() error { return w.replaceSubnetPrefix(entry, operation.Prefix) }},
 		{"dns_servers", len(operation.DnsServers) > 0, assignField(&servers, operation.DnsServers)},
 		{"search_domain", operation.SearchDomain != "", assignField(&searchDomain, operation.SearchDomain)},
-		{"new_name", operation.NewName != "", func() (err error) {
-			w.removeName(entry)
-			entry.name, err = w.names.checkUnused(entry.scope, "new_name", operation.NewName)
-			if err == nil {
-				w.addName(entry)
-			}
-			return err
-		}},
+		{"new_name", operation.NewName != "", func() error { return w.renameResource(&entry, operation.NewName) }},
 	})
 	if err != nil {
 		return nil, err

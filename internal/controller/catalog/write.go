@@ -302,6 +302,15 @@ func (w *write) removeName(entry nameEntry) {
 	w.onRollback(func() { w.names.insert(entry) })
 }
 
+// renameResource gives entry the name in the "new_name" field of an operation, which may be its current one.
+func (w *write) renameResource(entry *nameEntry, newName string) (err error) {
+	w.removeName(*entry)
+	if entry.name, err = w.names.checkUnused(entry.scope, "new_name", newName); err == nil {
+		w.addName(*entry)
+	}
+	return err
+}
+
 // findResource returns the entry for the "name" field of an operation.
 func (w *write) findResource(resource kind, name string) (nameEntry, error) {
 	entry, err := w.names.find(w.getScope(resource), "name", name)

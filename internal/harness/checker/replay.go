@@ -73,7 +73,7 @@ func (r *replayer) applyOperation(operation *fathomv1.Operation, result *fathomv
 	case *fathomv1.Operation_CreatePort:
 		return r.createPort(kind.CreatePort, result.GetPort())
 	case *fathomv1.Operation_UpdatePort:
-		return r.updatePort(kind.UpdatePort.Name, result.GetPort())
+		return r.updatePort(kind.UpdatePort, result.GetPort())
 	case *fathomv1.Operation_MovePort:
 		return r.movePort(kind.MovePort)
 	case *fathomv1.Operation_DeletePort:
@@ -224,12 +224,13 @@ func (r *replayer) createPort(request *fathomv1.CreatePort, result *fathomv1.Por
 	})
 }
 
-func (r *replayer) updatePort(name string, result *fathomv1.Port) error {
-	previous, err := removeResource(r.ports, name, r.version)
+func (r *replayer) updatePort(request *fathomv1.UpdatePort, result *fathomv1.Port) error {
+	previous, err := removeResource(r.ports, request.Name, r.version)
 	if err != nil {
 		return err
 	}
 	port := *previous
+	port.name = cmp.Or(strings.TrimSpace(request.NewName), port.name)
 	port.tags = normalizeTags(result.GetTags())
 	port.forwarding = result.GetIpForwarding()
 	port.addresses, err = parseEach(result.GetAddresses(), netip.ParseAddr)

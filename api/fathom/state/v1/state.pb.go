@@ -1482,8 +1482,10 @@ type TenantSettings struct {
 	VersionGaps        []*VersionGap          `protobuf:"bytes,7,rep,name=version_gaps,json=versionGaps,proto3" json:"version_gaps,omitempty"`
 	// The IPv4 broadcast addresses of subnets before they grew, in ascending order. Since feature version 4.
 	FormerBroadcastAddresses []uint32 `protobuf:"fixed32,8,rep,packed,name=former_broadcast_addresses,json=formerBroadcastAddresses,proto3" json:"former_broadcast_addresses,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The tenant version that last renamed a port, or 0. Since feature version 5.
+	PortRenameVersion uint64 `protobuf:"varint,9,opt,name=port_rename_version,json=portRenameVersion,proto3" json:"port_rename_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TenantSettings) Reset() {
@@ -1570,6 +1572,13 @@ func (x *TenantSettings) GetFormerBroadcastAddresses() []uint32 {
 		return x.FormerBroadcastAddresses
 	}
 	return nil
+}
+
+func (x *TenantSettings) GetPortRenameVersion() uint64 {
+	if x != nil {
+		return x.PortRenameVersion
+	}
+	return 0
 }
 
 // The versions that an epoch skipped: those above "after" and below "before".
@@ -1749,7 +1758,7 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\x04Name\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\x04R\x05scope\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\xd8\x02\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\x88\x03\n" +
 	"\x0eTenantSettings\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1f\n" +
 	"\vmax_subnets\x18\x02 \x01(\rR\n" +
@@ -1760,7 +1769,8 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"max_routes\x18\x05 \x01(\rR\tmaxRoutes\x121\n" +
 	"\x15max_writes_per_second\x18\x06 \x01(\rR\x12maxWritesPerSecond\x12>\n" +
 	"\fversion_gaps\x18\a \x03(\v2\x1b.fathom.state.v1.VersionGapR\vversionGaps\x12<\n" +
-	"\x1aformer_broadcast_addresses\x18\b \x03(\aR\x18formerBroadcastAddresses\":\n" +
+	"\x1aformer_broadcast_addresses\x18\b \x03(\aR\x18formerBroadcastAddresses\x12.\n" +
+	"\x13port_rename_version\x18\t \x01(\x04R\x11portRenameVersion\":\n" +
 	"\n" +
 	"VersionGap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +

@@ -589,6 +589,7 @@ func (m *TenantSettings) CloneVT() *TenantSettings {
 	r.MaxRules = m.MaxRules
 	r.MaxRoutes = m.MaxRoutes
 	r.MaxWritesPerSecond = m.MaxWritesPerSecond
+	r.PortRenameVersion = m.PortRenameVersion
 	if rhs := m.VersionGaps; rhs != nil {
 		tmpContainer := make([]*VersionGap, len(rhs))
 		for k, v := range rhs {
@@ -1539,6 +1540,9 @@ func (this *TenantSettings) EqualVT(that *TenantSettings) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.PortRenameVersion != that.PortRenameVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2967,6 +2971,11 @@ func (m *TenantSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PortRenameVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PortRenameVersion))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.FormerBroadcastAddresses) > 0 {
 		for iNdEx := len(m.FormerBroadcastAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 4
@@ -3669,6 +3678,9 @@ func (m *TenantSettings) SizeVT() (n int) {
 	}
 	if len(m.FormerBroadcastAddresses) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.FormerBroadcastAddresses)*4)) + len(m.FormerBroadcastAddresses)*4
+	}
+	if m.PortRenameVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PortRenameVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7453,6 +7465,25 @@ func (m *TenantSettings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FormerBroadcastAddresses", wireType)
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PortRenameVersion", wireType)
+			}
+			m.PortRenameVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PortRenameVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
