@@ -4,12 +4,15 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/witness"
 )
@@ -45,38 +48,78 @@ func TestRollbackRightAfterAnAcknowledgementIsNoticed(t *testing.T) {
 	c.waitForReason(n, reasonOldDisks)
 }
 
-func TestResultWaitsForItsSaveUnlessTheDiskIsSlow(t *testing.T) {
-	for saveDuration, expectedDelays := range map[time.Duration][]time.Duration{
-		time.Millisecond: {time.Millisecond, time.Millisecond, time.Millisecond},
-		time.Second:      {saveTimeoutMargin, saveTimeoutMargin, 0},
-		time.Hour:        {saveTimeoutMargin, 0, 0},
+// newLoneAcknowledger returns an acknowledger without peers, whose saves call saveProgress.
+func newLoneAcknowledger(t *testing.T, saveProgress func(*witnessv1.Progress) error) *acknowledger {
+	a := newAcknowledger(nil)
+	a.saver = &progressSaver{saveProgress: saveProgress}
+	e := &engine{ctx: t.Context(), node: &Node{}}
+	e.node.cluster.Store(&shardv1.Cluster{Membership: &shardv1.Membership{}})
+	a.saver.engine.Store(e)
+	return a
+}
+
+// newAppliedProposal returns a proposal that sends its error to errs.
+func newAppliedProposal(errs chan<- error) *proposal {
+	return &proposal{replica: &replica{}, data: newEntryData(kindCommand, 0, 0, nil), done: func(_ Result, err error) { errs <- err }}
+}
+
+func TestResultWaitsForItsSave(t *testing.T) {
+	for name, test := range map[string]struct {
+		saveDuration, expectedDelay time.Duration
+		saveError, expectedError    error
+	}{
+		"fast":    {saveDuration: time.Millisecond, expectedDelay: time.Millisecond},
+		"slow":    {saveDuration: time.Second, expectedDelay: time.Second},
+		"failed":  {time.Millisecond, time.Millisecond, syscall.EROFS, ErrOutcomeUnknown},
+		"stalled": {time.Hour, saveTimeout + peerSaveDelay, nil, ErrOutcomeUnknown},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			a := newAcknowledger(nil)
-			a.saveEntries = func(map[int]witness.AcknowledgedEntry) { time.Sleep(saveDuration) }
-			ctx, cancel := context.WithCancel(t.Context())
-			var delays []time.Duration
-			go func() {
-				defer cancel()
-				for range expectedDelays {
-					p := &proposal{replica: &replica{}, data: newEntryData(kindCommand, 0, 0, nil), startTime: time.Now()}
-					p.done = func(Result, error) { delays = append(delays, time.Since(p.startTime)) }
-					a.acknowledge(acknowledgement{proposal: p})
-					time.Sleep(time.Minute)
-				}
-			}()
-			a.run(ctx)
-			require.Equal(t, expectedDelays, delays, "each save takes %s", saveDuration)
+			a := newLoneAcknowledger(t, func(*witnessv1.Progress) error {
+				time.Sleep(test.saveDuration)
+				return test.saveError
+			})
+			defer a.saver.writers.Wait()
+			for range 3 {
+				errs, startTime := make(chan error, 1), time.Now()
+				a.finishBatch([]acknowledgement{{proposal: newAppliedProposal(errs), result: Result{Position: Position{Index: 1}}}})
+				require.ErrorIs(t, <-errs, test.expectedError, name)
+				require.InDelta(t, test.expectedDelay, time.Since(startTime), float64(test.expectedDelay/50), name)
+			}
 		})
 	}
 }
 
-func TestSaveDelayIgnoresOneSlowSaveAndIsBounded(t *testing.T) {
-	n := &Node{acknowledger: newAcknowledger(nil)}
-	var delays []time.Duration
-	for _, duration := range []time.Duration{time.Millisecond, 200 * time.Millisecond, time.Hour, time.Hour, time.Millisecond} {
-		n.acknowledger.finishSave(duration)
-		delays = append(delays, n.GetSaveDelay())
-	}
-	require.Equal(t, []time.Duration{0, time.Millisecond, 200 * time.Millisecond, saveTimeoutMargin, time.Millisecond}, delays)
+func TestSaveDelayIgnoresOneSlowSave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var duration time.Duration
+		n := &Node{acknowledger: newLoneAcknowledger(t, func(*witnessv1.Progress) error {
+			time.Sleep(duration)
+			return nil
+		})}
+		var delays []time.Duration
+		for _, duration = range []time.Duration{time.Millisecond, 200 * time.Millisecond, time.Second, time.Second, time.Millisecond} {
+			n.acknowledger.finishBatch([]acknowledgement{{proposal: newAppliedProposal(make(chan error, 1))}})
+			delays = append(delays, n.GetSaveDelay())
+		}
+		require.Equal(t, []time.Duration{0, time.Millisecond, 200 * time.Millisecond, time.Second, time.Millisecond}, delays)
+	})
+}
+
+func TestIdleNodeFollowsTheStateOfItsCredentialsDirectory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		results := make(chan error)
+		a := newLoneAcknowledger(t, func(*witnessv1.Progress) error { return <-results })
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go a.run(ctx)
+		require.ErrorContains(t, a.saver.checkLocalSaves(), "the first write has not ended")
+		for _, expected := range []error{syscall.EROFS, nil, syscall.ENOSPC, nil} {
+			results <- expected
+			synctest.Wait()
+			require.Equal(t, expected, a.saver.checkLocalSaves())
+		}
+		time.Sleep(2*probeInterval + saveTimeout)
+		require.ErrorContains(t, a.saver.checkLocalSaves(), "in progress for over 5s")
+		close(results)
+	})
 }

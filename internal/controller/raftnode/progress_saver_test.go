@@ -10,10 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
 	"fathom.example/fathom/internal/replication/witness"
-	"fathom.example/fathom/test/knownissues"
 )
 
 // failAcknowledgedFile makes every write of the file at path fail.
@@ -34,65 +32,93 @@ func stallAcknowledgedFile(t *testing.T, path string) {
 	})
 }
 
-// countSavedAcknowledgements injects a fault into faultCount nodes, and lets the first acknowledge an entry.
-// It returns the number of files that have the entry at that moment.
-func countSavedAcknowledgements(t *testing.T, faultCount int, injectFault func(t *testing.T, path string)) int {
-	c := newTestCluster(t, clusterOptions{})
+var credentialsFaults = map[string]func(*testing.T, string){"failure": failAcknowledgedFile, "stall": stallAcknowledgedFile}
+
+func (n *testNode) getAcknowledgedPath() string {
+	return filepath.Join(n.credentials.Directory(), witness.AcknowledgedFileName)
+}
+
+// startWithCredentialsDirectories returns once each node has saved in its directory.
+func (c *testCluster) startWithCredentialsDirectories() {
 	for _, n := range c.nodes {
 		n.saveCredentials()
 	}
 	c.start(c.nodes...)
 	c.waitUntilPlacementsRecorded(c.nodes[0])
-	for _, n := range c.nodes[:faultCount] {
-		path := filepath.Join(n.credentials.Directory(), witness.AcknowledgedFileName)
+	for _, n := range c.nodes {
 		c.write(n, 1)
-		// The first save replaces the file, and later ones overwrite it.
-		c.waitUntil(func() error { _, err := os.Stat(path); return err })
-		injectFault(t, path+".fault")
-		require.NoError(t, os.Rename(path+".fault", path))
+		c.waitUntil(n.getProcess().CheckCredentialsDirectory)
 	}
-	const index = 1 << 30
-	savedCounts := make(chan int, 1)
-	// The start time extends the wait for the save, so that a loaded machine does not end it.
-	p := &proposal{replica: &replica{}, data: newEntryData(kindCommand, 0, 0, nil), term: 1 << 40, startTime: time.Now().Add(-testTimeout)}
-	p.done = func(Result, error) {
-		savedCount := 0
-		for _, n := range c.nodes {
-			info, err := os.Stat(filepath.Join(n.credentials.Directory(), witness.AcknowledgedFileName))
-			if err != nil || !info.Mode().IsRegular() {
-				continue
-			}
-			if witness.GetShardProgress(witness.OpenProgressStore(n.credentials).GetProgress(), 0, tenantShard).GetIndex() == index {
-				savedCount++
-			}
-		}
-		savedCounts <- savedCount
-	}
-	c.nodes[0].getProcess().acknowledger.acknowledge(acknowledgement{p, tenantShard, Result{Position: Position{Index: index}}})
-	return <-savedCounts
+}
+
+// injectCredentialsFault requires that the file exists. The first save replaces it, and later ones overwrite it.
+func (n *testNode) injectCredentialsFault(t *testing.T, injectFault func(t *testing.T, path string)) {
+	injectFault(t, n.getAcknowledgedPath()+".fault")
+	require.NoError(t, os.Rename(n.getAcknowledgedPath()+".fault", n.getAcknowledgedPath()))
 }
 
 func TestPeerSavesAnAcknowledgementIfTheCredentialsDiskDoesNot(t *testing.T) {
-	for name, injectFault := range map[string]func(*testing.T, string){"failure": failAcknowledgedFile, "stall": stallAcknowledgedFile} {
+	t.Parallel()
+	for name, injectFault := range credentialsFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			require.Equal(t, 1, countSavedAcknowledgements(t, 2, injectFault))
+			c := newTestCluster(t, clusterOptions{})
+			c.startWithCredentialsDirectories()
+			for _, n := range c.nodes[:2] {
+				n.injectCredentialsFault(t, injectFault)
+			}
+			const index = 1 << 30
+			errs := make(chan error, 1)
+			p := newAppliedProposal(errs)
+			p.term = 1 << 40
+			c.nodes[0].getProcess().acknowledger.acknowledge(acknowledgement{p, tenantShard, Result{Position: Position{Index: index}}})
+			require.NoError(t, <-errs)
+			saved := witness.OpenProgressStore(c.nodes[2].credentials).GetProgress()
+			require.EqualValues(t, index, witness.GetShardProgress(saved, 0, tenantShard).GetIndex())
 		})
 	}
 }
 
-// See journal/stalled-credentials-disk-hides-rollback.md.
-func TestKnownIssueWriteIsAcknowledgedAlthoughNoCredentialsDiskRecordsIt(t *testing.T) {
+func TestWriteThatNoCredentialsDiskRecordsHasAnUnknownOutcome(t *testing.T) {
 	t.Parallel()
-	savedCount := countSavedAcknowledgements(t, 3, failAcknowledgedFile)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Positive(t, savedCount) })
+	for name, injectFault := range credentialsFaults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, clusterOptions{})
+			c.startWithCredentialsDirectories()
+			for _, n := range c.nodes {
+				n.injectCredentialsFault(t, injectFault)
+			}
+			process := c.nodes[0].getProcess()
+			err := c.ledger.propose(t.Context(), process, tenantShard)
+			require.ErrorIs(t, err, ErrOutcomeUnknown)
+			require.ErrorContains(t, err, "no controller of shard 1 could record the write in its credentials directory")
+			require.ErrorContains(t, process.CheckCredentialsDirectory(), c.nodes[0].credentials.Directory())
+		})
+	}
+}
+
+func TestRepairOfOneCredentialsDirectoryResumesTheWrites(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, clusterOptions{})
+	c.startWithCredentialsDirectories()
+	for _, n := range c.nodes {
+		n.injectCredentialsFault(t, failAcknowledgedFile)
+	}
+	writer, repaired := c.nodes[0].getProcess(), c.nodes[1]
+	require.ErrorIs(t, c.ledger.propose(t.Context(), writer, tenantShard), ErrOutcomeUnknown)
+	require.NoError(t, os.Remove(repaired.getAcknowledgedPath()))
+	require.NoError(t, c.ledger.propose(t.Context(), writer, tenantShard))
+	require.NoError(t, repaired.getProcess().CheckCredentialsDirectory())
+	require.Error(t, writer.CheckCredentialsDirectory())
+	c.verify(c.nodes...)
 }
 
 func TestSlowCredentialsDiskLetsTheNextSaveAskPeersAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		saver := &progressSaver{saveProgress: func(*witnessv1.Progress) bool {
+		saver := &progressSaver{saveProgress: func(*witnessv1.Progress) error {
 			time.Sleep(4 * peerSaveDelay)
-			return true
+			return nil
 		}}
 		for _, expected := range []time.Duration{0, 4 * peerSaveDelay} {
 			save, recentDuration := saver.requestLocalSave(nil)
@@ -104,17 +130,14 @@ func TestSlowCredentialsDiskLetsTheNextSaveAskPeersAtOnce(t *testing.T) {
 
 func TestPeersAreAskedWithoutADelayAfterASlowSave(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		saver := &progressSaver{saveProgress: func(*witnessv1.Progress) bool {
+		saver := newLoneAcknowledger(t, func(*witnessv1.Progress) error {
 			time.Sleep(4 * peerSaveDelay)
-			return true
-		}}
-		e := &engine{ctx: t.Context(), node: &Node{}}
-		e.node.cluster.Store(&shardv1.Cluster{Membership: &shardv1.Membership{}})
-		saver.engine.Store(e)
+			return nil
+		}).saver
 		for _, expected := range []time.Duration{peerSaveDelay, 0} {
 			startTime := time.Now()
-			// An entry of index 0 needs no peer, so the call returns when it would ask them.
-			saver.saveEntries(map[int]witness.AcknowledgedEntry{systemShard: {}})
+			// No shard needs a peer, so the call returns when it would ask them.
+			saver.saveEntries(nil)
 			require.Equal(t, expected, time.Since(startTime))
 			saver.writers.Wait()
 		}

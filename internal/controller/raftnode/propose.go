@@ -25,7 +25,8 @@ type Result struct {
 
 // ProposeAsync submits a copy of command without blocking, and calls done exactly
 // once: after this node has applied it, or with an error if it is not committed
-// within 5 s. done may be called before ProposeAsync returns, and must not block.
+// within 5 s or no voter records it (see acknowledgement.go). done may be called
+// before ProposeAsync returns, and must not block.
 // Concurrent proposals may be applied in any order. A proposal that a leader
 // change provably discarded is resubmitted automatically.
 func (n *Node) ProposeAsync(shardIndex int, command []byte, done func(Result, error)) {

@@ -48,8 +48,8 @@ func OpenAcknowledgedStore(credentials *auth.Credentials, shardCount int) *Ackno
 	return &AcknowledgedStore{newRecordFile(credentials, AcknowledgedFileName), stored}
 }
 
-// SaveProgress merges progress into the file, and reports whether that is durable. It logs the first of successive failures.
-func (s *AcknowledgedStore) SaveProgress(progress *witnessv1.Progress) bool {
+// SaveProgress durably merges progress, which may be nil, into the file. It logs the first of successive failures.
+func (s *AcknowledgedStore) SaveProgress(progress *witnessv1.Progress) error {
 	s.progress = MergeProgress(s.progress, progress)
 	var content []byte
 	for _, shard := range s.progress.Shards {
@@ -63,7 +63,7 @@ func (s *AcknowledgedStore) SaveProgress(progress *witnessv1.Progress) bool {
 		err = errors.Join(err, file.Close())
 	}
 	s.logFirstFailure(err)
-	return err == nil
+	return err
 }
 
 func (e AcknowledgedEntry) encodeSlot(clusterID string) (slot []byte) {
