@@ -51,7 +51,7 @@ func (p *plugin) addContainer(ctx context.Context) error {
 	if err != nil {
 		// The attachment may have failed because ctx ended.
 		return errors.Join(fmt.Errorf("attach port %q: %w", p.portName, err), p.deleteInterface(nil),
-			p.deleteInterface(port), p.deletePort(context.WithoutCancel(ctx), port))
+			p.deleteInterface(port), p.deletePort(context.WithoutCancel(ctx), port, p.portName))
 	}
 	return types.PrintResult(result, p.config.CNIVersion)
 }

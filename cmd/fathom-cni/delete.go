@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,7 @@ import (
 // deleteContainer deletes the interface even without a quorum. It then fails, so that the runtime retries for the port.
 func (p *plugin) deleteContainer(ctx context.Context) error {
 	interfaceErr := p.deleteInterface(nil)
-	port, err := p.getPort(ctx, p.portName)
+	port, err := p.findOwnPort(ctx)
 	if err != nil {
 		return errors.Join(interfaceErr, p.ignoreAbsentPort(err))
 	}
@@ -30,7 +31,23 @@ func (p *plugin) deleteContainer(ctx context.Context) error {
 			return interfaceErr
 		}
 	}
-	return errors.Join(interfaceErr, p.deleteInterface(port), p.deletePort(ctx, port))
+	return errors.Join(interfaceErr, p.deleteInterface(port), p.deletePort(ctx, port, p.portName))
+}
+
+// findOwnPort returns the container's port. If an operator has renamed it, only its record's ID identifies it.
+func (p *plugin) findOwnPort(ctx context.Context) (*fathomv1.Port, error) {
+	portID := p.loadRecord(p.portName)
+	port, err := p.getPort(ctx, p.portName)
+	if portID == 0 || connect.CodeOf(err) != connect.CodeNotFound {
+		return port, err
+	}
+	bound, listErr := p.cluster.ListHostPorts(ctx, &fathomv1.GetHostRequest{Name: p.config.Host})
+	for _, entry := range bound.GetPorts() {
+		if entry.GetPort().GetId() == portID && entry.Port.Tenant == p.config.Tenant {
+			return entry.Port, nil
+		}
+	}
+	return nil, cmp.Or(listErr, err)
 }
 
 // ignoreAbsentPort returns err, the error of a read of the port, unless the port is known not to exist.
@@ -51,8 +68,9 @@ func (p *plugin) ignoreAbsentPort(err error) error {
 	return nil
 }
 
-// deletePort detaches port if the agent runs. Otherwise the deletion still ends the port's traffic.
-func (p *plugin) deletePort(ctx context.Context, port *fathomv1.Port) error {
+// deletePort detaches port if the agent runs. Otherwise the deletion still ends the port's traffic. recordName is the
+// name that ADD gave the port.
+func (p *plugin) deletePort(ctx context.Context, port *fathomv1.Port, recordName string) error {
 	var detachErr error
 	if p.agentErr == nil {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -63,8 +81,8 @@ func (p *plugin) deletePort(ctx context.Context, port *fathomv1.Port) error {
 	if err := errors.Join(ignoreNotFound(detachErr), ignoreNotFound(err)); err != nil {
 		return fmt.Errorf("delete port %q: %w", port.Name, err)
 	}
-	if p.loadRecord(port.Name) <= port.Id { // A later ADD has a higher ID.
-		p.removeRecord(port.Name)
+	if p.loadRecord(recordName) <= port.Id { // A later ADD has a higher ID.
+		p.removeRecord(recordName)
 	}
 	return nil
 }
@@ -94,16 +112,17 @@ func (p *plugin) collectGarbage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	isListed := map[string]bool{}
+	isListed, isRecorded := map[string]bool{}, map[uint64]bool{}
 	for _, attachment := range p.config.ValidAttachments {
-		isListed[p.config.getPortName(attachment.ContainerID, attachment.IfName)] = true
+		name := p.config.getPortName(attachment.ContainerID, attachment.IfName)
+		isListed[name], isRecorded[p.loadRecord(name)] = true, true
 	}
 	var candidates []*fathomv1.Port
 	hadDevice := map[uint64]bool{}
 	for _, entry := range bound.Ports {
 		port := entry.GetPort()
 		hadDevice[port.Id] = p.hasDevice(port.Id)
-		isInUse := isListed[port.Name] || !hasList && hadDevice[port.Id]
+		isInUse := isListed[port.Name] || isRecorded[port.Id] || !hasList && hadDevice[port.Id]
 		if port.Tenant == p.config.Tenant && strings.HasPrefix(port.Name, p.config.getPortNamePrefix()) && !isInUse {
 			if err := p.waitForAddition(ctx, port.Name); err != nil {
 				return err
@@ -117,7 +136,7 @@ func (p *plugin) collectGarbage(ctx context.Context) error {
 	}
 	for _, port := range candidates {
 		if hadDevice[port.Id] || !p.hasDevice(port.Id) {
-			err = errors.Join(err, p.deletePort(ctx, port))
+			err = errors.Join(err, p.deletePort(ctx, port, port.Name))
 		}
 	}
 	return err

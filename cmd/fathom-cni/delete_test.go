@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/containernetworking/cni/pkg/skel"
+	"github.com/containernetworking/cni/pkg/types"
 	"github.com/stretchr/testify/require"
 
 	agentv1 "fathom.example/fathom/api/fathom/agent/v1"
@@ -111,13 +112,13 @@ func TestDeletion(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p, _ := startInvocation(t, cluster, name)
 			port := &fathomv1.Port{Name: p.portName, Id: recreatePort(t, *p)}
-			require.NoError(t, p.deletePort(t.Context(), port))
+			require.NoError(t, p.deletePort(t.Context(), port, p.portName))
 			var expectedID uint64
 			if p.saveRecord(port.Id); hasSuccessor {
 				expectedID = recreatePort(t, *p)
 				p.saveRecord(expectedID)
 			}
-			require.NoError(t, p.deletePort(t.Context(), port))
+			require.NoError(t, p.deletePort(t.Context(), port, p.portName))
 			require.Equal(t, expectedID, p.loadRecord(p.portName))
 		})
 	}
@@ -131,6 +132,21 @@ func TestDeletion(t *testing.T) {
 			requirePortCount(t, p, 1)
 		})
 	}
+	t.Run("RenamedPortStaysItsContainers", func(t *testing.T) {
+		p, _ := startInvocation(t, cluster, "renamed")
+		p.config.ValidAttachments = []types.GCAttachment{{ContainerID: "pod", IfName: "eth0"}}
+		for _, newName := range []string{"web", p.portName + "-kept"} {
+			p.saveRecord(recreatePort(t, *p))
+			update := &fathomv1.UpdatePort{Name: p.portName, NewName: newName}
+			_, err := p.writeOperations(t.Context(), &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: update}})
+			require.NoError(t, err)
+			require.NoError(t, p.collectGarbage(t.Context()))
+			requirePortCount(t, p, 1)
+			require.NoError(t, p.deleteContainer(t.Context()))
+			requirePortCount(t, p, 0)
+			require.Zero(t, p.loadRecord(p.portName))
+		}
+	})
 	t.Run("GCWaitsForAnADDInProgress", func(t *testing.T) {
 		p, _ := startInvocation(t, cluster, "locked")
 		lock, err := p.lockPort(t.Context(), p.portName)

@@ -8,7 +8,8 @@ import (
 )
 
 // A port's record is a file beside the agent's socket with the port's ID. With it, the agent's status shows whether the
-// port exists while the token may not read it. DEL works without a record, so errors are ignored.
+// port exists while the token may not read it, and DEL finds a port that was renamed. DEL works without a record, so
+// errors are ignored.
 
 func (p *plugin) getRecordPath(portName string) string {
 	socketPath, _ := agentclient.ResolveSocketPath(p.config.Socket) // lockPort has reported a failure.
