@@ -1,0 +1,7 @@
+# All frontends have a fraction of the CPU time that they need. Read failovers.host_moves.
+# Use --scale 0.001 --change-rate 200.
+extends: small-fleet.yaml
+name: small-fleet-starved-frontends
+
+faults:
+  timed: [{at: 1s, duration: 8s, kind: slow_cpu, cpu_share: 0.01, role: frontend, all: true}]
