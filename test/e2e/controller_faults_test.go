@@ -64,7 +64,7 @@ func TestVMsCreatedDuringALeaderCrashAnswerAtTheirAddresses(t *testing.T) {
 		for index, f := range flows {
 			exchanges := f.listExchanges(t, 0, history.Now())
 			require.Len(t, exchanges, 1)
-			f.requireDelivery(t, exchanges[0], ports[index])
+			require.NoError(t, f.checkDelivery(exchanges[0], ports[index]))
 		}
 	})
 }

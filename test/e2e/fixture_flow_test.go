@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -72,14 +74,14 @@ func (f *flow) waitForSends(startTime int64) (endTime int64) {
 	return endTime
 }
 
-// requireDelivery requires that only receiver got the packet, and that the sender got the echo if it asked for one.
-func (f *flow) requireDelivery(t require.TestingT, packet exchange, receiver *fathomv1.Port) {
-	description := []any{"flow %v: packet sent at %v: %+v", f.definition, time.Unix(0, packet.sendTime).UTC(), packet}
-	require.NotEmpty(t, packet.requests, description...)
-	require.Equal(t, f.definition.Echo, len(packet.replies) > 0, description...)
-	for _, request := range packet.requests {
-		require.Equal(t, receiver.Id, request.Receiver.PortID, description...)
+// checkDelivery returns an error unless only receiver got the packet, and the sender got the echo if it asked for one.
+func (f *flow) checkDelivery(packet exchange, receiver *fathomv1.Port) error {
+	isMisdelivered := slices.ContainsFunc(packet.requests, func(d history.Delivery) bool { return d.Receiver.PortID != receiver.Id })
+	if len(packet.requests) == 0 || isMisdelivered || f.definition.Echo != (len(packet.replies) > 0) {
+		return fmt.Errorf("flow %v: packet sent at %v: expected delivery to port %d only, with echo %t: %+v",
+			f.definition, time.Unix(0, packet.sendTime).UTC(), receiver.Id, f.definition.Echo, packet)
 	}
+	return nil
 }
 
 // waitForPath waits until sampleSize consecutive new packets, and their echoes, travel between the sender
@@ -87,25 +89,42 @@ func (f *flow) requireDelivery(t require.TestingT, packet exchange, receiver *fa
 func (f *flow) waitForPath(receiver *fathomv1.Port, expectedPath history.Path) (startTime int64) {
 	f.t.Helper()
 	callTime := history.Now()
-	var sample []exchange
+	// Each attempt adds the newest packets as a sample. Those are still in transit, so a sample is judged again by
+	// later attempts, until its transit time has ended.
+	type sample struct{ startTime, endTime int64 }
+	var samples []sample
 	f.waitUntil(func(t *assert.CollectT) {
-		// The sample is from the previous attempt, because the newest packets are still in transit.
-		previous := sample
 		exchanges := f.listExchanges(t, callTime, history.Now())
-		sample = exchanges[max(0, len(exchanges)-sampleSize):]
-		require.Len(t, previous, sampleSize, "packets sent by flow %v", f.definition)
-		startTime = previous[0].sendTime
-		for _, packet := range f.listExchanges(t, startTime-1, previous[sampleSize-1].sendTime) {
-			f.requireDelivery(t, packet, receiver)
-			for _, deliveries := range [][]history.Delivery{packet.requests, packet.replies} {
-				for _, delivery := range deliveries {
-					require.Equal(t, expectedPath.String(), delivery.Path.String(), "flow %v: %+v", f.definition,
-						delivery)
-				}
+		require.GreaterOrEqual(t, len(exchanges), sampleSize, "packets sent by flow %v", f.definition)
+		newest := sample{exchanges[len(exchanges)-sampleSize].sendTime, exchanges[len(exchanges)-1].sendTime}
+		samples = slices.Compact(append(samples, newest))
+		var mismatch error
+		for _, candidate := range slices.Backward(samples) {
+			mismatch = f.checkPath(f.listExchanges(t, candidate.startTime-1, candidate.endTime), receiver, expectedPath)
+			if mismatch == nil {
+				startTime = candidate.startTime
+				return
 			}
 		}
+		samples = slices.DeleteFunc(samples, func(s sample) bool { return s.endTime+int64(maxTransitTime) < newest.endTime })
+		require.NoError(t, mismatch)
 	})
 	return startTime
+}
+
+// checkPath returns an error unless every packet passes checkDelivery, and it and its echo took expectedPath.
+func (f *flow) checkPath(packets []exchange, receiver *fathomv1.Port, expectedPath history.Path) error {
+	for _, packet := range packets {
+		if err := f.checkDelivery(packet, receiver); err != nil {
+			return err
+		}
+		for _, delivery := range slices.Concat(packet.requests, packet.replies) {
+			if delivery.Path != expectedPath {
+				return fmt.Errorf("flow %v: expected the path %v: %+v", f.definition, expectedPath, delivery)
+			}
+		}
+	}
+	return nil
 }
 
 // requireNoLoss requires the delivery of every packet from startTime until sampleSize packets after
@@ -116,7 +135,7 @@ func (f *flow) requireNoLoss(startTime int64, receiver *fathomv1.Port) (exchange
 	f.waitUntil(func(t *assert.CollectT) {
 		exchanges = f.listExchanges(t, startTime, endTime)
 		for _, packet := range exchanges {
-			f.requireDelivery(t, packet, receiver)
+			require.NoError(t, f.checkDelivery(packet, receiver))
 		}
 	})
 	return exchanges
