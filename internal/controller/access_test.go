@@ -362,6 +362,7 @@ func testHostToken(t *testing.T, c *testCluster) {
 }
 
 func TestRevokedTokenGetsNoStatusFromAControllerWithoutState(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, 0)
 	ctx := t.Context()
 	revoked := c.newPinnedClient(t, "controller-1")
@@ -399,6 +400,7 @@ func requireNoStatus(t *testing.T, caller *client.Client, expectedText string) {
 }
 
 func TestControllerThatMissedARevocationRefusesTheToken(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, 0)
 	leaked := c.createOperatorClient(t, "leaked", "controller-1")
 	require.NoError(t, c.Stop("controller-1"))
@@ -411,6 +413,7 @@ func TestControllerThatMissedARevocationRefusesTheToken(t *testing.T) {
 }
 
 func TestEveryControllerStoresTheRevocationOfTheEmergencyToken(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, 0)
 	ctx := t.Context()
 	revoked := c.newPinnedClient(t, "controller-1")

@@ -13,6 +13,7 @@ import (
 )
 
 func TestLogLevelSuppressesNoAuditRecord(t *testing.T) {
+	t.Parallel()
 	c := startSizedCluster(t, devcluster.Size{
 		Controllers: 1, Frontends: 1, Gateways: 1, Hosts: 1,
 		ExtraArguments: map[inventory.Role][]string{inventory.Controller: {"--log-level", "error"}},

@@ -37,6 +37,7 @@ func (r *policyChangeRecorder) Apply(entries []raftnode.Entry) {
 
 // A controller of the previous release ignores the key in a recovery's payload, and gets it only from this entry.
 func TestActivationOfAnAuthorityRepeatsItsKey(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 0)
 	status, err := c.client.GetStatus(t.Context(), &fathomv1.GetStatusRequest{})
 	require.NoError(t, err)

@@ -20,6 +20,7 @@ import (
 
 // A host that disconnects between the activation of an authority and its renewal would be locked out by the retirement.
 func TestDisconnectedHostBlocksTheRetirementOfAnAuthority(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 1)
 	c.mustRunCommand(t, "certificate", "ca", "add")
 	// The earlier client does not trust the certificate that the controller gets after the activation.
@@ -47,6 +48,7 @@ func TestDisconnectedHostBlocksTheRetirementOfAnAuthority(t *testing.T) {
 
 // A controller needs the key of the current authority.
 func TestControllerAdditionRefusesOutdatedCredentials(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 1)
 	outdatedDirectory := t.TempDir()
 	require.NoError(t, os.CopyFS(outdatedDirectory, os.DirFS(filepath.Join(c.Directory, "controller-1"))))
@@ -68,6 +70,7 @@ func TestControllerAdditionRefusesOutdatedCredentials(t *testing.T) {
 }
 
 func TestRemovedControllerIsRevokedAndCanBeAddedAgain(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 2, 0)
 	// Only an added controller has its ports in the order that the commands expect.
 	name, err := c.AddController(t.Context())
@@ -110,6 +113,7 @@ func TestRemovedControllerIsRevokedAndCanBeAddedAgain(t *testing.T) {
 }
 
 func TestAuditRecordDescribesACertificatePolicyWithoutItsKey(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 1)
 	c.mustRunCommand(t, "certificate", "revoke", "gateway", "stolen")
 	c.mustRunCommand(t, "certificate", "ca", "add")

@@ -23,6 +23,7 @@ import (
 )
 
 func TestRecoveryUnbindsPortsOfDeletedHosts(t *testing.T) {
+	t.Parallel()
 	c := startSizedCluster(t, devcluster.Size{Controllers: 7, Frontends: 1, Gateways: 1, HostsPerSimhost: 1, TenantShardCount: 14})
 	c.enrollHost(t, "retired", "192.0.2.1:6081")
 	var tenants []string
@@ -62,6 +63,7 @@ func TestRecoveryUnbindsPortsOfDeletedHosts(t *testing.T) {
 }
 
 func TestRestoreCreatesAParentDirectoryThatOtherUsersCanEnter(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 0)
 	directory := t.TempDir()
 	backupPath := filepath.Join(directory, "backup")
@@ -78,6 +80,7 @@ func TestRestoreCreatesAParentDirectoryThatOtherUsersCanEnter(t *testing.T) {
 }
 
 func TestRemovalThatOutlastsItsCallIsLogged(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, 0)
 	// A leaving voter stays for two election timeouts.
 	waitUntil(t, func(collect *assert.CollectT) {
@@ -98,6 +101,7 @@ func TestRemovalThatOutlastsItsCallIsLogged(t *testing.T) {
 }
 
 func TestRemovalFromBeforeAnAdditionIsNotSaved(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 0)
 	config, err := client.LoadConfig(c.GetClientConfigPath())
 	require.NoError(t, err)

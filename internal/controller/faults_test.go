@@ -41,6 +41,7 @@ func (c *testCluster) getDataDirectory(t testing.TB, name string) string {
 }
 
 func TestConcurrentCreationsSurviveLeaderFailure(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*devcluster.Cluster, ...string) error{
 		"Kill":  (*devcluster.Cluster).Kill,
 		"Pause": (*devcluster.Cluster).Pause,
@@ -104,6 +105,7 @@ func testConcurrentCreations(t *testing.T, fail func(*devcluster.Cluster, ...str
 
 // With one shard, the flood and the small tenant share every queue.
 func TestFloodingTenantDoesNotStarveOthers(t *testing.T) {
+	t.Parallel()
 	c := startSizedCluster(t, devcluster.Size{Controllers: 1, Frontends: 1, Gateways: 1, TenantShardCount: 1})
 	c.mustWrite(t, "flood", newTenantCreation("10.0.0.0/16"))
 	c.mustWrite(t, "small", newTenantCreation("10.0.0.0/24"))
@@ -162,6 +164,7 @@ func TestFloodingTenantDoesNotStarveOthers(t *testing.T) {
 }
 
 func TestDiagnosticsWorkWithoutQuorum(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, 1)
 	ctx := t.Context()
 	c.requireInForce(
@@ -214,6 +217,7 @@ func TestDiagnosticsWorkWithoutQuorum(t *testing.T) {
 }
 
 func TestRestoreStartsNewEpoch(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, 1)
 	ctx := t.Context()
 	last := c.mustWrite(t, "acme", newTenantCreation("10.0.0.0/24"))
@@ -258,6 +262,7 @@ func TestRestoreStartsNewEpoch(t *testing.T) {
 }
 
 func TestReplaceController(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, 0)
 	request := newWrite("acme", newTenantCreation("10.0.0.0/24"))
 	request.RequestId = "creation"

@@ -81,6 +81,7 @@ func startProxy(t *testing.T, target client.Config) (redirect func(*client.Confi
 func TestForwardedAPI(t *testing.T) { runAPITests(t, startForwardingCluster(t, 2)) }
 
 func TestForwardedHostToken(t *testing.T) {
+	t.Parallel()
 	c := startForwardingCluster(t, 0)
 	testHostToken(t, c)
 	request := &fathomv1.CreateTokenRequest{Name: "remote", Host: "other", Tenants: []string{"first", "second"}}
@@ -90,6 +91,7 @@ func TestForwardedHostToken(t *testing.T) {
 }
 
 func TestHostWhosePortsAreInARemoteShard(t *testing.T) {
+	t.Parallel()
 	c := startForwardingCluster(t, 0)
 	c.enrollHost(t, "crowded", "127.0.2.1:1000")
 	c.mustWrite(t, "acme", newTenantCreation("10.0.0.0/16"))

@@ -102,6 +102,7 @@ func testHostDeletionRacesBind(t *testing.T, c *testCluster) {
 }
 
 func TestWaitForVersionNamesPendingHosts(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 2)
 	created := c.mustWrite(
 		t, "acme", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1"), newPortCreation("db", "host-2"),
@@ -152,6 +153,7 @@ func TestWaitForVersionNamesPendingHosts(t *testing.T) {
 }
 
 func TestPacketKeyRotationWithHostAway(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 2)
 	timeout := testTimeout.String()
 	require.Equal(t, []any{2.0}, c.mustRunCommand(t, "key", "rotate", "--timeout", timeout)["key_ids"])

@@ -12,6 +12,7 @@ import (
 )
 
 func TestServersThatAreDownBlockStepsUntilTheyAreRevoked(t *testing.T) {
+	t.Parallel()
 	c := startSizedCluster(t, devcluster.Size{Controllers: 1, Frontends: 1, Gateways: 4, HostsPerSimhost: 1, TenantShardCount: 2})
 	// Three of five witnesses let the controller restart.
 	waitUntil(t, func(collect *assert.CollectT) {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestRepeatedRemovalOfAControllerSucceeds(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 0)
 	address := c.Processes[0].IP.String() + ":1"
 	_, err := c.client.AddController(t.Context(), &fathomv1.AddControllerRequest{Name: "added", PeerAddress: address})

@@ -15,6 +15,7 @@ import (
 )
 
 func TestFullReplicaRefusesWideRulesFirstAndNeverDeletions(t *testing.T) {
+	t.Parallel()
 	c := startSizedCluster(t, devcluster.Size{
 		Controllers: 1, Frontends: 1, Gateways: 1, Hosts: 1,
 		ExtraArguments: map[inventory.Role][]string{inventory.Controller: {"--max-replica-mib", "4"}},
@@ -66,6 +67,7 @@ func TestFullReplicaRefusesWideRulesFirstAndNeverDeletions(t *testing.T) {
 }
 
 func TestReplicaLimitHoldsWithoutAGateway(t *testing.T) {
+	t.Parallel()
 	c := startSizedCluster(t, devcluster.Size{
 		Controllers: 1, Frontends: 1, Gateways: 1, Hosts: 1,
 		ExtraArguments: map[inventory.Role][]string{inventory.Controller: {"--max-replica-mib", "1"}},

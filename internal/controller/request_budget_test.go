@@ -93,6 +93,7 @@ func testRequestBudget(t *testing.T, c *testCluster) {
 }
 
 func TestOperatorCallsWithoutATenantHaveAShare(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 0)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()

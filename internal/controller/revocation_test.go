@@ -24,6 +24,7 @@ import (
 )
 
 func TestRevocationEndsCallsInProgress(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 0)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
 	defer cancel()
@@ -113,6 +114,7 @@ func TestRevocationEndsCallsInProgress(t *testing.T) {
 
 // Cordons and revocations make a shard fail the writes that were prepared before them.
 func TestBarriersFailNoUnrelatedWrite(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, 0)
 	c.enrollHost(t, "used", "127.0.2.1:1000")
 	c.enrollHost(t, "cordoned", "127.0.2.2:1000")
@@ -150,6 +152,7 @@ func TestBarriersFailNoUnrelatedWrite(t *testing.T) {
 }
 
 func TestKeyRotationExcludesARevokedGateway(t *testing.T) {
+	t.Parallel()
 	c := startSizedCluster(t, devcluster.Size{Controllers: 3, Frontends: 1, Gateways: 2, TenantShardCount: 1})
 	request := &fathomv1.AdvancePacketKeyRotationRequest{Step: "add"}
 	require.NoError(t, getError(c.client.AdvancePacketKeyRotation(t.Context(), request)))
@@ -194,6 +197,7 @@ func pauseHostBeforeRetirement(t *testing.T) *testCluster {
 }
 
 func TestHostThatMissesTheRetirementOfAKeyIsReported(t *testing.T) {
+	t.Parallel()
 	c := pauseHostBeforeRetirement(t)
 	c.advanceKeyRotation(t, "retire")
 	status, err := c.client.GetPacketKeyStatus(t.Context(), &fathomv1.GetPacketKeyStatusRequest{})
@@ -203,6 +207,7 @@ func TestHostThatMissesTheRetirementOfAKeyIsReported(t *testing.T) {
 }
 
 func TestCallsWithAShortTimeoutRetireAKey(t *testing.T) {
+	t.Parallel()
 	c := pauseHostBeforeRetirement(t)
 	request := &fathomv1.AdvancePacketKeyRotationRequest{RequestId: "retirement", Step: "retire"}
 	waitUntil(t, func(collect *assert.CollectT) {
@@ -217,6 +222,7 @@ func TestCallsWithAShortTimeoutRetireAKey(t *testing.T) {
 }
 
 func TestRetirementOfAKeyWaitsForQueuedPackets(t *testing.T) {
+	t.Parallel()
 	c := pauseHostBeforeRetirement(t)
 	defer time.AfterFunc(2500*time.Millisecond, func() { assert.NoError(t, c.Resume("simhost-1")) }).Stop()
 	response, startTime := c.advanceKeyRotation(t, "retire")
@@ -229,6 +235,7 @@ func TestRetirementOfAKeyWaitsForQueuedPackets(t *testing.T) {
 }
 
 func TestReissuedGatewayBlocksTheReplacementOfTheAuthority(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 0)
 	require.NoError(t, c.Kill("gateway-1"))
 	c.mustRunCommand(t, "certificate", "revoke", "gateway", "gateway-1")
@@ -250,6 +257,7 @@ func TestReissuedGatewayBlocksTheReplacementOfTheAuthority(t *testing.T) {
 }
 
 func TestEmergencyTokenListsUsageAndLatenciesWithoutAQuorum(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, 0)
 	other := c.createOperatorClient(t, "other", "controller-1")
 	require.NoError(t, c.Kill("controller-2", "controller-3"))
@@ -265,6 +273,7 @@ func TestEmergencyTokenListsUsageAndLatenciesWithoutAQuorum(t *testing.T) {
 }
 
 func TestAddedControllerWithAPartOfTheLogRefusesTheRevokedEmergencyToken(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, 0)
 	revoked := c.newPinnedClient(t, "controller-1")
 	second := c.createOperatorClient(t, "second", "controller-2")
@@ -293,6 +302,7 @@ func TestAddedControllerWithAPartOfTheLogRefusesTheRevokedEmergencyToken(t *test
 
 // A restore that loses revocations leaves such a policy in the credentials directories.
 func TestTokenThatOnlyThePolicyRevokesWorksWithAQuorum(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 0)
 	require.NoError(t, c.Stop("controller-1"))
 	directory := filepath.Join(c.Directory, "controller-1")

@@ -100,6 +100,7 @@ func TestRestartOfEverythingNeedsAnOperatorOnlyWithoutWitnesses(t *testing.T) {
 }
 
 func TestRemovedControllerLeavesStatusToTheOthers(t *testing.T) {
+	t.Parallel()
 	const removed = "controller-3"
 	for name, isStopped := range map[string]bool{"running": false, "stopped during the removal": true} {
 		t.Run(name, func(t *testing.T) {

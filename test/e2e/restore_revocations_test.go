@@ -13,6 +13,7 @@ import (
 )
 
 func TestRevocationsOutlastANewEpoch(t *testing.T) {
+	t.Parallel()
 	// Each function saves the state before the revocations, and returns the function that goes back to it.
 	for name, saveState := range map[string]func(*cluster) func(){
 		"restore": func(c *cluster) func() {
