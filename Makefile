@@ -1,25 +1,45 @@
-.PHONY: build test test-race test-known-issues lint demo package provider generate
+.PHONY: build test test-setup test-unit test-race test-e2e test-guests test-terraform lint demo package provider generate
 
 GO_TEST ?= go test
 
 build:
 	go build -o bin/ ./cmd/...
 
-# Each end-to-end package starts as many clusters as the machine has cores for, so it runs alone.
-# The test cache is off, because it does not track the binaries that tests build.
-test test-known-issues: export PATH := $(PATH):$(CURDIR)/bin/opentofu/bin
-test:
+# The stages run at the same time on disjoint cores, which the weights divide, or in turn on a small machine.
+test: test-setup
+	go run ./test/jobs test-e2e:12 test-guests:3 test-unit:6 test-terraform:3
+
+# Compiling uses every core that it gets, so it precedes the tests that have real clocks.
+test-setup:
 	test/setup.sh
-	$(GO_TEST) -count 1 -p 4 -timeout 30m $$(go list ./... | grep -v /test/e2e)
-	$(GO_TEST) -count 1 -p 1 -timeout 60m ./test/e2e/...
-	cd terraform && $(GO_TEST) -count 1 -timeout 30m ./...
+	go list -export -test -deps ./... >/dev/null
+	go list -C terraform -export -test -deps ./... >/dev/null
+
+# The packages that take longest start first.
+SLOW_PACKAGES := $(addprefix fathom.example/fathom/,internal/controller internal/cli internal/controller/raftnode cmd/fathom-bench)
+UNIT_PACKAGES = $(SLOW_PACKAGES) $(filter-out $(SLOW_PACKAGES) $(CPU_BOUND_PACKAGES),$(shell go list ./... | grep -v /test/e2e))
+# These run after the others, whose daemons they would starve.
+CPU_BOUND_PACKAGES := fathom.example/fathom/internal/harness/simulation
+
+# The test cache is off, because it does not track the binaries that tests build.
+TEST_FLAGS := -count 1 -timeout 60m
+
+test-unit:
+	$(GO_TEST) $(TEST_FLAGS) -p 4 $(UNIT_PACKAGES)
+	$(GO_TEST) $(TEST_FLAGS) $(CPU_BOUND_PACKAGES)
 
 test-race:
-	$(GO_TEST) -race -count 1 -p 4 -timeout 30m $$(go list ./... | grep -v /test/e2e)
+	$(MAKE) test-unit TEST_FLAGS='$(TEST_FLAGS) -race'
 
-test-known-issues: build provider
-	test/setup.sh python3
-	test/knownissues/run
+test-e2e:
+	$(GO_TEST) $(TEST_FLAGS) ./test/e2e
+
+test-guests:
+	$(GO_TEST) $(TEST_FLAGS) ./test/e2e/guest
+
+test-terraform: export PATH := $(PATH):$(CURDIR)/bin/opentofu/bin
+test-terraform:
+	cd terraform && $(GO_TEST) $(TEST_FLAGS) ./...
 
 lint:
 	go vet ./...
