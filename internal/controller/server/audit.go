@@ -73,7 +73,6 @@ func (s *networkService) ListAuditRecords(
 	response, err := s.shards.describeAuditPage(ctx, omitLaterDeletion(page, version), time.Time{})
 	if err == nil && !audit.IsWithoutGaps(query, page, version) {
 		markIncomplete(response, pages, []int{model.ShardOfID(query.TenantId)}, time.Time{})
-		response.Incomplete = response.Incomplete || s.shards.lacksCreationRecord(ctx, query.TenantId)
 	}
 	return response, err
 }
@@ -113,9 +112,6 @@ func (s *clusterService) ListAllAuditRecords(
 		shardIndexes = append(shardIndexes, shardIndex)
 	}
 	markIncomplete(response, pages, shardIndexes, startTime)
-	if request.GetPageToken() == "" && !response.Incomplete {
-		s.shards.markLossBeforeEpoch(ctx, response, startTime)
-	}
 	return response, nil
 }
 
@@ -124,8 +120,7 @@ func markIncomplete(
 	response *fathomv1.ListAuditRecordsResponse, pages []*commandv1.AuditPage, shardIndexes []int, startTime time.Time,
 ) {
 	response.Incomplete = slices.Contains(pages, nil)
-	// Before feature version 3, stores do not know what they lack.
-	if response.Incomplete || !slices.ContainsFunc(pages, func(page *commandv1.AuditPage) bool { return page.Coverage != nil }) {
+	if response.Incomplete {
 		return
 	}
 	var missingBeforeMs int64
@@ -135,13 +130,9 @@ func markIncomplete(
 		missingBeforeMs = max(missingBeforeMs, unixMs)
 	}
 	if missingBeforeMs > max(0, startTime.UnixMilli()) {
-		setMissingBefore(response, missingBeforeMs)
+		response.Incomplete = true
+		response.MissingBeforeTime = time.UnixMilli(missingBeforeMs).UTC().Format(time.RFC3339Nano)
 	}
-}
-
-func setMissingBefore(response *fathomv1.ListAuditRecordsResponse, unixMs int64) {
-	response.Incomplete = true
-	response.MissingBeforeTime = time.UnixMilli(unixMs).UTC().Format(time.RFC3339Nano)
 }
 
 // readAuditPage answers query from the local store, and says of which shards that follows a current replica.

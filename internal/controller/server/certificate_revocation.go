@@ -10,7 +10,6 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -45,8 +44,12 @@ func (i *Issuer) newPolicyChange(ctx context.Context) (*commandv1.SetCertificate
 
 // proposePolicy saves change for no API call. It has no effect if another change has replaced its base version.
 func (i *Issuer) proposePolicy(ctx context.Context, change *commandv1.SetCertificatePolicy) error {
-	_, err := i.Shards.propose(ctx, model.SystemShard, mustMarshal(&commandv1.SystemCommand{
-		FeatureVersion: uint32(i.Shards.system.GetFeatureVersion()),
+	version, err := i.Shards.getFeatureVersion()
+	if err != nil {
+		return convertWriteError(newNotSavedError(err))
+	}
+	_, err = i.Shards.propose(ctx, model.SystemShard, mustMarshal(&commandv1.SystemCommand{
+		FeatureVersion: uint32(version),
 		Kind:           &commandv1.SystemCommand_SetCertificatePolicy{SetCertificatePolicy: change},
 	}))
 	return err
@@ -62,9 +65,6 @@ func (i *Issuer) signAndProposePolicy(ctx context.Context, change *commandv1.Set
 // revokeIdentity returns nil once the policy revokes identity, or isNeeded is false. It calls isNeeded after it has
 // read the policy that it replaces.
 func (i *Issuer) revokeIdentity(ctx context.Context, identity string, isNeeded func(*certificatev1.Policy) bool) error {
-	if i.Shards.system.GetFeatureVersion() < feature.Version2 {
-		return nil
-	}
 	for {
 		change, err := i.newPolicyChange(ctx)
 		if err != nil || !isNeeded(change.Policy) {

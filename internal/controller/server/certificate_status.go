@@ -16,7 +16,6 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/machine"
-	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/renewal"
 )
@@ -130,7 +129,7 @@ func (i *certificateInspector) restorePolicyPeriodically(ctx context.Context) {
 func (i *certificateInspector) restoreLocalPolicy(ctx context.Context) {
 	replicated := i.issuer.adoptPolicy()
 	local := i.issuer.Authority.GetPolicy()
-	if local.GetVersion() <= replicated.GetVersion() || i.issuer.Shards.system.GetFeatureVersion() < feature.Version2 {
+	if local.GetVersion() <= replicated.GetVersion() {
 		return
 	}
 	// A failure is retried at the next call.

@@ -164,6 +164,11 @@ func (t *ClaimTable) hasClaim(hostID uint64, matches func(hostClaim) bool) bool 
 	return slices.ContainsFunc(t.byHost[hostID], matches)
 }
 
+// hasSaved reports whether a host has saved the changes of its ports up to a position of shard.
+func (t *ClaimTable) hasSaved(hostID uint64, shard int, epoch, index uint64) bool {
+	return t.hasClaim(hostID, func(claim hostClaim) bool { return hasReached(claim.getClaim(), shard, epoch, index) })
+}
+
 func (t *ClaimTable) isConfirmed(hostID uint64, target versionTarget) bool {
 	return slices.ContainsFunc(t.byHost[hostID], func(claim hostClaim) bool { return claim.confirms(target) })
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
-	"fathom.example/fathom/internal/model/feature"
 )
 
 // A request cannot have been sent before its connection was accepted, and nothing else bounds the time that it
@@ -56,10 +55,8 @@ func getResponseController(ctx context.Context) *http.ResponseController {
 
 // setEarliestSendTime records in header that the request is no older than its connection.
 // clockMs is a recent reading of the shard's clock; an older reading is safe.
-func (c *connection) setEarliestSendTime(header *commandv1.Header, clockMs int64, version feature.Version) {
-	if version >= feature.Version2 {
-		header.EarliestSendClockMs = new(max(0, clockMs-time.Since(c.acceptTime).Milliseconds()))
-	}
+func (c *connection) setEarliestSendTime(header *commandv1.Header, clockMs int64) {
+	header.EarliestSendClockMs = new(max(0, clockMs-time.Since(c.acceptTime).Milliseconds()))
 }
 
 // renewConnections makes clients replace a connection that has reached connectionRenewalAge.

@@ -12,7 +12,6 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	"fathom.example/fathom/internal/controller/requestlog"
-	"fathom.example/fathom/internal/model/feature"
 )
 
 func TestResponseOnAnOldConnectionAsksForANewOne(t *testing.T) {
@@ -28,7 +27,7 @@ func TestResponseOnAnOldConnectionAsksForANewOne(t *testing.T) {
 			require.Equal(t, expected, response.Header().Get("Connection"))
 		}
 		header := &commandv1.Header{}
-		getConnection(ctx).setEarliestSendTime(header, 100_000, feature.Version2)
+		getConnection(ctx).setEarliestSendTime(header, 100_000)
 		require.Equal(t, 100_000-connectionRenewalAge.Milliseconds(), header.GetEarliestSendClockMs())
 		require.Less(t, maxConnectionAge+maxQueueDelay, requestlog.MaxAttemptDelay)
 	})

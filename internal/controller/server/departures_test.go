@@ -15,12 +15,11 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
-	"fathom.example/fathom/test/knownissues"
 )
 
 // commitDeparture creates a tenant and a port on hostID, deletes the port, and returns the tenant's ID.
 func commitDeparture(t *testing.T, shards *Shards, tenant string, hostID uint64) uint64 {
-	command := &commandv1.TenantCommand{FeatureVersion: uint32(max(feature.Version3, shards.system.GetFeatureVersion()))}
+	command := &commandv1.TenantCommand{FeatureVersion: uint32(shards.system.GetFeatureVersion())}
 	for index, operation := range []*fathomv1.Operation{
 		{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/24"}}}},
 		{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{Name: "db", Host: "host"}}},
@@ -69,63 +68,12 @@ func setFeatureVersion(t *testing.T, shards *Shards, version feature.Version) {
 	}, clusterTimeout, time.Millisecond)
 }
 
-func TestDeparturesSettledBeforeFinalizationAreLoggedAfterIt(t *testing.T) {
-	controllers := startControllers(t, 3)
-	pruning, other := controllers[0], controllers[1]
-	pruner := departurePruner{waiter: &versionWaiter{shards: pruning, claims: NewClaimTable()}, tenants: pruning.tenantShards[1]}
-	pruneAll := func() { pruner.pruneShard(t.Context(), func(uint64, int, uint64, uint64) bool { return true }) }
-	setFeatureVersion(t, pruning, feature.Version3)
-	for _, tenant := range []string{"a", "b"} {
-		commitDeparture(t, pruning, tenant, 1<<8)
-		pruneAll()
-	}
-	require.Zero(t, pruner.tenants.Departures.Len())
-	otherDepartures := &other.tenantShards[1].Departures
-	require.Eventually(t, func() bool { return otherDepartures.Len() == 2 }, clusterTimeout, time.Millisecond)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, otherDepartures.Len(), "a replica without claims or a file") })
-
-	setFeatureVersion(t, pruning, feature.Version4)
-	require.Eventually(t, func() bool {
-		pruneAll()
-		return otherDepartures.Len() == 0
-	}, clusterTimeout, time.Millisecond)
-}
-
 func TestClaimsOfDeletedHostsAreForgotten(t *testing.T) {
 	table := NewClaimTable()
 	table.ApplySettlement(firstFrontend, &queryv1.Settlement{Shared: newClaim(20), CoveredHostIds: []uint64{1, 2}})
 	table.removeHosts(func(hostID uint64) bool { return hostID == 1 })
 	require.Len(t, table.byHost, 1)
 	require.Equal(t, []uint64{1}, listPendingIDs(table, 1, 2))
-}
-
-// The second controller has the departures as the first would after a replay.
-func TestDeparturesSettledBeforeFinalizationSurviveARestart(t *testing.T) {
-	const settledHostID, pendingHostID = math.MaxUint64 - 255, math.MaxUint64 - 511
-	controllers, directory := startControllers(t, 3), t.TempDir()
-	openPruner := func(shards *Shards) *departurePruner {
-		return (&versionWaiter{shards: shards, claims: NewClaimTable()}).openPruner(directory, shards.tenantShards[1])
-	}
-	setFeatureVersion(t, controllers[0], feature.Version3)
-	pendingTenantID := commitDeparture(t, controllers[0], "a", pendingHostID)
-	settledTenantID := commitDeparture(t, controllers[0], "b", settledHostID)
-	openPruner(controllers[0]).pruneShard(t.Context(), func(hostID uint64, _ int, _, _ uint64) bool { return hostID == settledHostID })
-
-	restarted := openPruner(controllers[1])
-	require.Eventually(t, func() bool { return restarted.tenants.Departures.Len() == 2 }, clusterTimeout, time.Millisecond)
-	listAwaitedHosts := func(tenantID uint64) []uint64 {
-		target := versionTarget{tenantID: tenantID, epoch: controllers[0].node.ShardStatus(1).Applied.Epoch}
-		return restarted.waiter.listAwaitedHosts(&versionWait{versionTarget: target})
-	}
-	require.Empty(t, listAwaitedHosts(settledTenantID))
-	require.Equal(t, []uint64{pendingHostID}, listAwaitedHosts(pendingTenantID))
-
-	setFeatureVersion(t, controllers[1], feature.Version4)
-	require.Eventually(t, func() bool {
-		restarted.pruneShard(t.Context(), func(uint64, int, uint64, uint64) bool { return false })
-		return restarted.unlogged == nil && controllers[2].tenantShards[1].Departures.Len() == 1
-	}, clusterTimeout, time.Millisecond)
-	require.NoFileExists(t, restarted.path)
 }
 
 func TestOnlyAHostEnrolledAfterTheLastLinkStartedCountsAsNeverConnected(t *testing.T) {

@@ -15,7 +15,6 @@ import (
 	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/renewal"
 )
 
@@ -31,7 +30,7 @@ type policyComparison struct {
 // there are any. It asks each server once, and again if it gave no policy and retriesFailures is set.
 func (i *certificateInspector) mergeServerPolicies(ctx context.Context, retriesFailures bool) error {
 	epoch := i.getEpoch()
-	if epoch == 0 || i.issuer.Shards.system.GetFeatureVersion() < feature.Version2 {
+	if epoch == 0 {
 		return nil
 	}
 	answers := i.fetchServerPolicies(ctx, epoch, retriesFailures)

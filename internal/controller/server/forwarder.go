@@ -181,7 +181,7 @@ func (f *forwarder) callReplica(
 	if ctx.Value(streamedWriteKey{}) != nil {
 		request.Header().Set(streamedWriteHeader, "1")
 	}
-	url := getForwardingURL(replica) + procedure
+	url := "http://" + replica.PeerAddress + procedure
 	client := connect.NewClient[encodedMessage, encodedMessage](f.httpClient, url, connect.WithCodec(apicodec.Binary{}))
 	response, err := client.CallUnary(ctx, request)
 	if err != nil {

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -17,7 +16,6 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
-	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model/feature"
 )
@@ -37,16 +35,6 @@ func TestForwardedWaitKeepsItsDeadline(t *testing.T) {
 	for timeoutMs, expectedMs := range map[uint32]uint32{20_000: 15_000, 1000: 0, 600_001: 600_001} {
 		reduced := reduceWaitTimeout(&fathomv1.WaitForVersionRequest{TimeoutMs: timeoutMs}, 5*time.Second)
 		require.Equal(t, expectedMs, reduced.(*fathomv1.WaitForVersionRequest).TimeoutMs)
-	}
-}
-
-func TestCallsAreForwardedToTheRaftPortOfABuildThatServesThem(t *testing.T) {
-	for version, expected := range map[feature.Version]string{
-		feature.Version3: "https://192.0.2.1:7440", feature.Latest: "http://192.0.2.1:7441",
-	} {
-		metadata, err := json.Marshal(Metadata{FeatureVersion: version, APIAddress: "192.0.2.1:7440"})
-		require.NoError(t, err)
-		require.Equal(t, expected, getForwardingURL(raftnode.Member{PeerAddress: "192.0.2.1:7441", Metadata: metadata}))
 	}
 }
 

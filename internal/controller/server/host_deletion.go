@@ -34,15 +34,12 @@ func (s *hostService) checkHostIsEmpty(ctx context.Context, host model.Host, ans
 	if host.Fenced || !mayHoldDiscardedState && s.areAllFrontendsLinked() && !s.claims.mayHaveConnected(host.ID) {
 		return nil
 	}
-	hasSaved := func(shard int, index uint64) bool {
-		return s.claims.hasClaim(host.ID, func(claim hostClaim) bool { return hasReached(claim.getClaim(), shard, epoch, index) })
-	}
 	isUnconfirmed := func(answer *commandv1.ShardAnswer) bool {
 		last := answer.GetLastDeparture()
-		return last != nil && !hasSaved(model.ShardOfID(last.TenantId), last.Index)
+		return last != nil && !s.claims.hasSaved(host.ID, model.ShardOfID(last.TenantId), epoch, last.Index)
 	}
 	deadline := time.Now().Add(reconnectTimeout)
-	for slices.ContainsFunc(answers, isUnconfirmed) || mayHoldDiscardedState && !hasSaved(model.SystemShard, 0) {
+	for slices.ContainsFunc(answers, isUnconfirmed) || mayHoldDiscardedState && !s.claims.hasSaved(host.ID, model.SystemShard, epoch, 0) {
 		if time.Now().After(deadline) || notify.Sleep(ctx, pendingListLifetime) != nil {
 			return newError(connect.CodeFailedPrecondition,
 				"name %q: the host has not confirmed that its ports have left; if it is shut down, fence it first", host.Name)

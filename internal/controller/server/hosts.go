@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -80,14 +79,12 @@ func (s *hostService) UpdateHost(
 		return nil, convertWriteError(newRefusal(err))
 	}
 	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_UpdateHost{UpdateHost: request}}
-	startTime := time.Now()
 	result, err := s.writes.writeSystem(ctx, request, request.GetName(), command, nil)
 	if err != nil {
 		return nil, err
 	}
 	if request.GetCordoned() || request.GetFence() {
 		barrier := &commandv1.HostBarrier{HostId: result.GetHost().GetHost().GetId(), RegistryIndex: s.shards.getSystemIndex()}
-		s.shards.delayBarrier(ctx, startTime)
 		answers, err := s.proposeHostBarrier(ctx, barrier)
 		if err == nil && request.GetFence() {
 			err = s.waitForFence(ctx, barrier.GetHostId(), answers)

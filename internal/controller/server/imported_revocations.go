@@ -11,7 +11,6 @@ import (
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -29,7 +28,7 @@ func (i *Issuer) importRevocations(ctx context.Context) {
 func (i *Issuer) mergeImportedRevocations(ctx context.Context) error {
 	epoch := i.Shards.node.ShardStatus(model.SystemShard).Applied.Epoch
 	imported := i.filterRevocations(i.Shards.system.ListImportedRevocations())
-	isChanged := len(imported) > 0 && i.Shards.system.GetFeatureVersion() >= feature.Version2
+	isChanged := len(imported) > 0
 	if isChanged {
 		_, isChanged = machine.MergeCertificateRevocations(i.adoptPolicy().GetRevocations(), imported)
 		// The policy in the credentials directory can be a newer one of another history.

@@ -42,7 +42,7 @@ func TestAgeOfAForwardedRequestIsThatOfItsOlderConnection(t *testing.T) {
 				ages <- time.Since(getConnection(request.Context()).acceptTime) + addedAge
 			}), time.Now()}, nil
 		}
-		transport := &forwarderTransport{map[string]*http.Transport{"http": pool}}
+		transport := &forwarderTransport{pool}
 		forwardCall := func(path string, clientAge time.Duration) {
 			ctx := context.WithValue(t.Context(), connectionKey{}, &connection{acceptTime: time.Now().Add(-clientAge)})
 			request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://replica"+path, nil)

@@ -18,7 +18,6 @@ import (
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
-	"fathom.example/fathom/internal/model/feature"
 )
 
 // Costs are those of package admission.
@@ -246,9 +245,6 @@ func (p *proposer) encodeProposal(next *proposal) (send func()) {
 	}
 	command := commandv1.TenantCommand{Writes: make([]*commandv1.Write, len(next.writes))}
 	for index, write := range next.writes {
-		if write.featureVersion < feature.Version4 && len(write.command.GetHostIds()) > 0 {
-			write.pipeline.shards.raiseRegistryIndex(write.command)
-		}
 		command.Writes[index] = write.command
 		command.FeatureVersion = max(command.FeatureVersion, uint32(write.featureVersion))
 	}

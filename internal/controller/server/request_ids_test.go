@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
@@ -32,36 +33,43 @@ func newCreationFunc(t *testing.T, shards *Shards) func(name, requestID string) 
 	}
 }
 
-func TestByteOrderMarkMakesNoOtherRequestIDBeforeFinalization(t *testing.T) {
-	shards := startControllerAtVersion(t, feature.Version3)
-	createResources := newCreationFunc(t, shards)
+func TestByteOrderMarkMakesNoOtherRequestID(t *testing.T) {
+	createResources := newCreationFunc(t, startControllerAtVersion(t, feature.Latest))
 	formats := []string{"%s", "\uFEFF%s", "%s\uFEFF\n"}
-	for _, version := range []feature.Version{feature.Version3, feature.Version4} {
-		raiseFeatureVersion(t, shards, version)
-		for firstIndex := range formats {
-			name := fmt.Sprint("tenant-", firstIndex)
-			for offset := range formats {
-				createResources(name, fmt.Sprintf(formats[(firstIndex+offset)%len(formats)], name))
-			}
+	for firstIndex := range formats {
+		name := fmt.Sprint("tenant-", firstIndex)
+		for offset := range formats {
+			createResources(name, fmt.Sprintf(formats[(firstIndex+offset)%len(formats)], name))
 		}
-		createResources("only-mark", "\uFEFF")
 	}
+	createResources("only-mark", "\uFEFF")
 }
 
-func TestPreviousReleaseFindsTheResultOfARequestIDWithAByteOrderMark(t *testing.T) {
+func TestRetryGetsAResultThatWasStoredUnderItsFormerKey(t *testing.T) {
+	const requestID = "\uFEFFacme"
 	shards := startControllerAtVersion(t, feature.Version3)
-	retry := newTenantCreation("acme")
-	retry.RequestId = "\uFEFFacme"
-	newCreationFunc(t, shards)(retry.Tenant, retry.RequestId)
-	encoded := mustMarshal(retry)
-	command := &commandv1.TenantCommand{FeatureVersion: uint32(feature.Version3), Writes: []*commandv1.Write{
-		{Header: machine.NewHeader(retry.Tenant, retry.RequestId, encoded, token.InitialID), Request: encoded},
-	}}
-	var result *machine.TenantCommandResult
-	retryCall(t, func() error {
-		applied, err := shards.propose(t.Context(), 1, mustMarshal(command))
-		result, _ = applied.Value.(*machine.TenantCommandResult)
-		return err
-	})
-	require.Nil(t, result.Writes[0].Error)
+	write := newTenantCreation("acme")
+	write.RequestId = requestID
+	encoded := mustMarshal(write)
+	tokenCreation := mustMarshal(&fathomv1.CreateTokenRequest{RequestId: requestID, Name: "acme", Operator: true})
+	for shardIndex, command := range []generatedMessage{
+		&commandv1.SystemCommand{
+			FeatureVersion: uint32(feature.Version3),
+			Header:         machine.NewHeader("", requestID, append(tokenCreation, "CreateTokenRequest"...), token.InitialID),
+			Kind:           &commandv1.SystemCommand_CreateToken{CreateToken: &commandv1.CreateToken{Name: "acme"}},
+		},
+		&commandv1.TenantCommand{FeatureVersion: uint32(feature.Version3), Writes: []*commandv1.Write{
+			{Header: machine.NewHeader("acme", requestID, encoded, token.InitialID), Request: encoded},
+		}},
+	} {
+		retryCall(t, func() error {
+			_, err := shards.propose(t.Context(), shardIndex, mustMarshal(command))
+			return err
+		})
+	}
+	_, hasTenant := shards.tenantShards[1].FindSummary("acme")
+	require.True(t, hasTenant)
+	shards.system.Read(func(state machine.SystemState) { assert.Len(t, state.Tokens.List(0, 3), 2) })
+	raiseFeatureVersion(t, shards, feature.Version4)
+	newCreationFunc(t, shards)("acme", requestID)
 }

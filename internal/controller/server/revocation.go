@@ -17,7 +17,6 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/feature"
 )
 
 // tokenCheckInterval is below tokenLease, so that a long call is canceled before the revocation of its token returns.
@@ -131,11 +130,7 @@ func (s *Shards) waitForHostTokens(ctx context.Context, hostID uint64) error {
 }
 
 func (s *Shards) newBarrierQuery(barrier *commandv1.HostBarrier) *commandv1.ShardQuery {
-	version := s.system.GetFeatureVersion()
-	if version < feature.Version4 {
-		barrier = &commandv1.HostBarrier{RegistryIndex: barrier.GetRegistryIndex(), HostId: barrier.GetHostId()}
-	}
-	command := &commandv1.TenantCommand{FeatureVersion: uint32(version), HostBarrier: barrier}
+	command := &commandv1.TenantCommand{FeatureVersion: uint32(s.system.GetFeatureVersion()), HostBarrier: barrier}
 	return &commandv1.ShardQuery{HostBarrier: mustMarshal(command)}
 }
 

@@ -34,19 +34,19 @@ func newTenantCreation(name string) *fathomv1.WriteRequest {
 }
 
 // retryCall repeats call, which fails while a loaded machine keeps a controller from its quorum.
-func retryCall(t *testing.T, call func() error) {
+func retryCall(t testing.TB, call func() error) {
 	t.Helper()
 	check := func(collect *assert.CollectT) { assert.NoError(collect, call()) }
 	require.EventuallyWithT(t, check, clusterTimeout, 10*time.Millisecond)
 }
 
-func startControllerAtVersion(t *testing.T, version feature.Version) *Shards {
+func startControllerAtVersion(t testing.TB, version feature.Version) *Shards {
 	shards := startControllers(t, 1)[0]
 	raiseFeatureVersion(t, shards, version)
 	return shards
 }
 
-func raiseFeatureVersion(t *testing.T, shards *Shards, version feature.Version) {
+func raiseFeatureVersion(t testing.TB, shards *Shards, version feature.Version) {
 	retryCall(t, func() error {
 		_, err := shards.propose(t.Context(), model.SystemShard, mustMarshal(&commandv1.SystemCommand{
 			FeatureVersion: uint32(version),
@@ -57,7 +57,7 @@ func raiseFeatureVersion(t *testing.T, shards *Shards, version feature.Version) 
 }
 
 func TestWriteThatARevocationOvertakesIsNotSaved(t *testing.T) {
-	const previous, latest = feature.Version3, feature.Latest
+	const previous, latest = feature.Version4, feature.Latest
 	for _, versions := range [][2]feature.Version{{latest, latest}, {previous, previous}, {previous, latest}} {
 		result := runOvertakenWrite(t, versions[0], versions[1])
 		assert.EqualValues(t, connect.CodeUnauthenticated, result.GetError().GetCode(), versions)
@@ -65,8 +65,8 @@ func TestWriteThatARevocationOvertakesIsNotSaved(t *testing.T) {
 }
 
 // A running 'key rotate' learns of a fence only from NewestKeyExposed.
-func TestFenceDuringARotationIsNoticedBeforeFinalization(t *testing.T) {
-	shards := startControllerAtVersion(t, feature.Version3)
+func TestFenceDuringARotationIsNoticed(t *testing.T) {
+	shards := startControllerAtVersion(t, feature.Latest)
 	pipeline := newTestPipeline(shards)
 	ctx := newCallContext(t.Context(), token.InitialID)
 	enrollment := &fathomv1.EnrollHostsRequest{
@@ -123,4 +123,26 @@ func runOvertakenWrite(t *testing.T, writeVersion, revocationVersion feature.Ver
 	})
 	sends[0]()
 	return <-results
+}
+
+func TestSystemCommandThatARevocationOvertakesIsNotSaved(t *testing.T) {
+	shards := startControllerAtVersion(t, feature.Latest)
+	service := &clusterService{shards: shards, writes: newTestPipeline(shards)}
+	ctx := newCallContext(t.Context(), token.InitialID)
+	var lateErr error
+	retryCall(t, func() error {
+		created, err := service.CreateToken(ctx, &fathomv1.CreateTokenRequest{RequestId: "1", Name: "leaked", Operator: true})
+		if err == nil {
+			_, err = service.RevokeToken(ctx, &fathomv1.RevokeTokenRequest{RequestId: "2", Name: "leaked"})
+		}
+		if err == nil {
+			// This call has passed its authentication before the revocation.
+			late := &fathomv1.CreateTokenRequest{RequestId: "3", Name: "late", Operator: true}
+			if _, lateErr = service.CreateToken(newCallContext(t.Context(), created.Token.Id), late); isTransient(lateErr) {
+				return lateErr
+			}
+		}
+		return err
+	})
+	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(lateErr))
 }

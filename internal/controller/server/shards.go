@@ -26,7 +26,6 @@ type Shards struct {
 	InitialUnderlayMTU int
 
 	controllerName string
-	dataDirectory  string
 	trust          *auth.Trust
 	node           *raftnode.Node
 	system         *machine.System
@@ -51,7 +50,6 @@ type tenantShard struct {
 func (s *Shards) Open(config raftnode.Config, publisher machine.Publisher) (node *raftnode.Node, err error) {
 	shardCount := config.Bootstrap.ShardCount
 	s.controllerName = config.Credentials.Identity().Name
-	s.dataDirectory = config.DataDirectory
 	s.trust = config.Credentials.Trust()
 	s.system = machine.NewSystem(shardCount, policyPublisher{publisher, s.trust})
 	s.tenantShards = make([]*tenantShard, shardCount)
@@ -60,7 +58,7 @@ func (s *Shards) Open(config raftnode.Config, publisher machine.Publisher) (node
 	config.StateMachines = []raftnode.StateMachine{deletions}
 	for index := 1; index < shardCount; index++ {
 		tenants := machine.NewTenants(index, shardCount, publisher)
-		config.StateMachines = append(config.StateMachines, revokedWriteRefuser{tenants, s})
+		config.StateMachines = append(config.StateMachines, tenants)
 		s.tenantShards[index] = &tenantShard{Tenants: tenants, index: index}
 	}
 	config.HandleCall = s.handleCall

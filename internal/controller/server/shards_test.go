@@ -30,12 +30,12 @@ import (
 const clusterTimeout = 40 * time.Second
 
 // startControllers returns the serving shards of a new cluster that has no command in its logs.
-func startControllers(t *testing.T, controllerCount int) []*Shards {
+func startControllers(t testing.TB, controllerCount int) []*Shards {
 	return startWrappedControllers(t, controllerCount, func(listener net.Listener) net.Listener { return listener })
 }
 
 func startWrappedControllers(
-	t *testing.T, controllerCount int, wrapListener func(net.Listener) net.Listener,
+	t testing.TB, controllerCount int, wrapListener func(net.Listener) net.Listener,
 ) (controllers []*Shards) {
 	authority := authtest.NewAuthority(t)
 	bootstrap := raftnode.Bootstrap{ClusterID: authority.ClusterID(), ShardCount: 2}
@@ -74,7 +74,7 @@ func startWrappedControllers(
 }
 
 // commitFirstEntry returns when shards has applied the entry that initializes a cluster.
-func commitFirstEntry(t *testing.T, shards *Shards) {
+func commitFirstEntry(t testing.TB, shards *Shards) {
 	command := &commandv1.SystemCommand{
 		FeatureVersion: uint32(feature.Latest),
 		Kind:           &commandv1.SystemCommand_InitialPacketKey{InitialPacketKey: make([]byte, 16)},

@@ -11,7 +11,6 @@ import (
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/feature"
 )
 
 const stateReportInterval = 10 * time.Second
@@ -83,8 +82,8 @@ func (s *Shards) reportStart(ctx context.Context) {
 }
 
 func (s *Shards) proposeStateReport(shardIndex int) {
-	version := s.system.GetFeatureVersion()
-	if version < feature.Version2 || s.checkQuorumContact(shardIndex) != nil {
+	version, err := s.getFeatureVersion()
+	if err != nil || s.checkQuorumContact(shardIndex) != nil {
 		return
 	}
 	report := s.getComparedReplica(shardIndex).NewStateReport(s.controllerName)

@@ -39,32 +39,22 @@ func (p *writePipeline) writeSystem(
 		message.Set(message.Descriptor().Fields().ByName("request_id"), protoreflect.ValueOfString(spelling))
 		content := append(mustMarshal(request), message.Descriptor().Name()...)
 		command.Header = machine.NewHeader("", strings.TrimSpace(spelling), content, getCaller(ctx).GetId())
-		if p.shards.system.GetFeatureVersion() >= feature.Version4 {
-			command.Header.RequestId = []byte(requestID)
-		}
+		command.Header.RequestId = []byte(requestID)
 		if refusal != nil {
 			command.Header.Refusal = newRefusal(refusal)
 		}
 	}
 	setSpelling(spelling)
-	if former := command.Header; spelling != requestID && p.shards.system.GetFeatureVersion() >= feature.Version4 {
+	if former := command.Header; spelling != requestID {
 		// Another spelling of the request ID is not other content.
 		setSpelling(requestID)
 		setFormerKey(command.Header, former)
-	} else if strings.TrimSpace(spelling) != requestID {
-		setSpelling(requestID)
-		command.Header.Refusal = newRedirection(spelling)
 	}
 	applied, err := p.proposeToSystem(ctx, command)
-	result, _ := applied.Value.(*commandv1.Result)
-	if stored := parseRedirection(result.GetError(), ""); stored != "" {
-		setSpelling(stored)
-		applied, err = p.proposeToSystem(ctx, command)
-		result, _ = applied.Value.(*commandv1.Result)
-	}
 	if err != nil {
 		return nil, err
 	}
+	result, _ := applied.Value.(*commandv1.Result)
 	if result.GetError() != nil {
 		return nil, convertWriteError(result.GetError())
 	}
@@ -88,7 +78,7 @@ func (p *writePipeline) proposeToSystem(ctx context.Context, command *commandv1.
 	// Only the command that raises the version has one already.
 	version = max(version, feature.Version(command.FeatureVersion))
 	command.FeatureVersion = uint32(version)
-	getConnection(ctx).setEarliestSendTime(command.Header, p.shards.system.GetClockMs(), version)
+	getConnection(ctx).setEarliestSendTime(command.Header, p.shards.system.GetClockMs())
 	encoded := mustMarshal(command)
 	if err := checkFields(command, encoded, version); err != nil {
 		return raftnode.Result{}, convertWriteError(newNotSavedError(err))

@@ -28,8 +28,6 @@ type versionWaiter struct {
 	shards  *Shards
 	members *memberQuerier
 	claims  *ClaimTable
-	// loadedSettlements holds a *commandv1.SettledDepartures by shard index, until that shard has replayed its log.
-	loadedSettlements sync.Map
 
 	mutex sync.Mutex
 	// tenantWatches holds those of whole tenants, by their target without its index.
@@ -192,7 +190,6 @@ func (v *versionWaiter) listAwaitedHosts(wait *versionWait) []uint64 {
 		hostIDs = v.shards.listTenantHosts(wait.tenantID)
 		// Departures are read last, so that a port which leaves meanwhile is in one of the two lists.
 		tenants := v.shards.tenantShards[model.ShardOfID(wait.tenantID)]
-		v.removeReplayedDepartures(tenants, wait.epoch)
 		departedIDs := tenants.Departures.ListHosts(wait.tenantID)
 		hostIDs = append(hostIDs, v.removeStoppedHosts(wait.tenantID, departedIDs)...)
 	}

@@ -10,7 +10,6 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/feature"
 )
 
 // epochPollInterval is the period of checks while some host lacks a slice of the current epoch.
@@ -20,19 +19,17 @@ const epochPollInterval = 250 * time.Millisecond
 // log can keep that: a host that goes offline later must not become pending when the frontends restart.
 func (v *versionWaiter) recordEpochProgress(ctx context.Context) {
 	for notify.Sleep(ctx, epochPollInterval) == nil {
-		// A restored backup of Version1 gets Version2, which the previous release supports too.
-		version := max(v.shards.system.GetFeatureVersion(), feature.Version2)
-		if !v.shards.node.ShardStatus(model.SystemShard).IsLeader {
+		version, err := v.shards.getFeatureVersion()
+		if err != nil || !v.shards.node.ShardStatus(model.SystemShard).IsLeader {
 			continue
 		}
 		epoch, pendingIDs := v.shards.system.ListPreviousEpochHosts()
 		if len(pendingIDs) == 0 {
 			continue
 		}
-		isSettled := v.newSettlementCheck(ctx)
 		synchronized := &commandv1.EpochHosts{Epoch: epoch}
 		for _, hostID := range pendingIDs {
-			if isSettled(hostID, model.SystemShard, epoch, 0) {
+			if v.claims.hasSaved(hostID, model.SystemShard, epoch, 0) {
 				synchronized.HostIds = append(synchronized.HostIds, hostID)
 			}
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -52,10 +51,9 @@ func findFormerOwners(state machine.TenantState, target versionTarget, portNames
 // pruneAddressReleases forgets the releases that their host has saved or whose host has stopped, until ctx ends.
 func (v *versionWaiter) pruneAddressReleases(ctx context.Context) {
 	for notify.Sleep(ctx, departurePruneInterval) == nil {
-		getCheck := sync.OnceValue(func() settlementCheck { return v.newSettlementCheck(ctx) })
 		for _, tenants := range v.shards.tenantShards[1:] {
 			tenants.PruneAddressReleases(func(hostID, epoch, index uint64) bool {
-				return getCheck()(hostID, tenants.index, epoch, index) || v.hasHostStopped(hostID)
+				return v.claims.hasSaved(hostID, tenants.index, epoch, index) || v.hasHostStopped(hostID)
 			})
 		}
 	}

@@ -8,7 +8,6 @@ import (
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	"fathom.example/fathom/internal/base/notify"
-	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/link"
 )
@@ -26,8 +25,6 @@ const (
 type hostWatch struct {
 	waiter  *versionWaiter
 	watcher claimWatcher
-	// isWholeTenant is false if the hosts are those of named ports.
-	isWholeTenant bool
 	// confirmed is closed when no host is pending.
 	confirmed chan struct{}
 	cancel    context.CancelFunc
@@ -72,7 +69,7 @@ func (v *versionWaiter) joinWatch(wait *versionWait) (watch *hostWatch, leave fu
 func (v *versionWaiter) startWatch(wait *versionWait) *hostWatch {
 	ctx, cancel := context.WithCancel(context.Background())
 	w := &hostWatch{
-		waiter: v, isWholeTenant: wait.isWholeTenant(), confirmed: make(chan struct{}), cancel: cancel,
+		waiter: v, confirmed: make(chan struct{}), cancel: cancel,
 		watcher: claimWatcher{target: wait.versionTarget, wakeUp: make(chan struct{}, 1)}, connectedAt: time.Now(),
 	}
 	w.mutex.Lock() // No wait may read pendingIDs before it is set.
@@ -96,7 +93,7 @@ func (w *hostWatch) run(ctx context.Context) {
 			close(w.confirmed)
 			return
 		}
-		if isFirst {
+		if isFirst && len(pendingIDs) <= maxNamedHostCount {
 			go w.askFrontends(ctx, pendingIDs)
 		}
 		claims.watchHost(&w.watcher, pendingIDs[len(pendingIDs)-1])
@@ -108,41 +105,16 @@ func (w *hostWatch) run(ctx context.Context) {
 	}
 }
 
-// askFrontends names a few hosts once to the frontends that have claims for them. It polls only the frontends of feature
-// version 2, which publish no claims.
+// askFrontends names a few hosts once to the frontends that have claims for them.
 func (w *hostWatch) askFrontends(ctx context.Context, hostIDs []uint64) {
-	if len(hostIDs) <= maxNamedHostCount {
-		pendingIDs, sources, _ := w.waiter.claims.listPending(hostIDs, w.watcher.target)
-		frontends := slices.DeleteFunc(w.waiter.members.hub.ListMembers(auth.RoleFrontend), func(member link.Member) bool {
-			return !slices.Contains(sources, member.Identity) && publishesClaims(member)
-		})
-		w.queryFrontends(ctx, frontends, pendingIDs, namedQueryTimeout)
-	}
-	for ctx.Err() == nil {
-		frontends := w.waiter.listFrontendsWithoutClaims()
-		if len(frontends) == 0 {
-			return
-		}
-		if pendingIDs, _ := w.listPending(); w.isWholeTenant && len(pendingIDs) > maxNamedHostCount {
-			w.queryFrontends(ctx, frontends, nil, namedQueryTimeout)
-		}
-		// A host that has lost the tenant's last port confirms only by name.
-		if pendingIDs, _ := w.listPending(); len(pendingIDs) > 0 {
-			w.queryFrontends(ctx, frontends, pendingIDs[:min(len(pendingIDs), claimBatchSize)], namedQueryTimeout)
-		}
-		_ = notify.Sleep(ctx, pendingListLifetime)
-	}
+	pendingIDs, sources, _ := w.waiter.claims.listPending(hostIDs, w.watcher.target)
+	frontends := slices.DeleteFunc(w.waiter.members.hub.ListMembers(auth.RoleFrontend), func(member link.Member) bool {
+		return !slices.Contains(sources, member.Identity)
+	})
+	w.queryFrontends(ctx, frontends, pendingIDs, namedQueryTimeout)
 }
 
-func publishesClaims(frontend link.Member) bool {
-	return feature.Version(frontend.Info.GetFeatureVersion()) >= feature.Version3
-}
-
-func (v *versionWaiter) listFrontendsWithoutClaims() []link.Member {
-	return slices.DeleteFunc(v.members.hub.ListMembers(auth.RoleFrontend), publishesClaims)
-}
-
-// queryFrontends removes the hosts that frontends confirm. It asks about all that hold the tenant if hostIDs is nil.
+// queryFrontends removes those of hostIDs that frontends confirm.
 func (w *hostWatch) queryFrontends(ctx context.Context, frontends []link.Member, hostIDs []uint64, timeout time.Duration) {
 	target := w.watcher.target
 	request := &queryv1.Request{Query: &queryv1.Request_Wait{Wait: &queryv1.WaitRequest{
@@ -154,7 +126,7 @@ func (w *hostWatch) queryFrontends(ctx context.Context, frontends []link.Member,
 		confirmedIDs.add(progress.GetConfirmedHostIds()...)
 		w.mutex.Lock()
 		w.pendingIDs = slices.DeleteFunc(slices.Clone(w.pendingIDs), confirmedIDs.contains)
-		if hostIDs != nil && len(progress.GetPendingHostIds()) > 0 {
+		if len(progress.GetPendingHostIds()) > 0 {
 			w.connectedAt = time.Now()
 		}
 		isConfirmed := len(w.pendingIDs) == 0
@@ -201,12 +173,8 @@ func (w *hostWatch) getUnreachableTime() time.Duration {
 // listFinalPending is the answer of a wait that ends. A few hosts are named to all frontends first, because claims lag.
 func (w *hostWatch) listFinalPending(ctx context.Context) []uint64 {
 	hostIDs, _ := w.listPending()
-	switch frontends := w.waiter.members.hub.ListMembers(auth.RoleFrontend); {
-	case len(hostIDs) == 0:
-	case len(hostIDs) <= maxNamedHostCount:
-		w.queryFrontends(ctx, frontends, hostIDs, 0)
-	case w.isWholeTenant:
-		w.queryFrontends(ctx, slices.DeleteFunc(frontends, publishesClaims), nil, 0)
+	if len(hostIDs) > 0 && len(hostIDs) <= maxNamedHostCount {
+		w.queryFrontends(ctx, w.waiter.members.hub.ListMembers(auth.RoleFrontend), hostIDs, 0)
 	}
 	hostIDs, _ = w.listPending()
 	return hostIDs

@@ -140,7 +140,7 @@ func (p *writePipeline) startWrite(
 	}
 	write.request = request
 	if spelling != request.GetRequestId() && !request.GetDryRun() {
-		write.prepareSpelling(spelling)
+		write.addFormerKey(spelling)
 	}
 	write.submitAfterBarrier = func() { p.submitAfterBarrier(ctx, write, tenants, request) }
 	if p.shards.hasTokenLease() && p.resolveHosts(write.command, request) && !request.GetDryRun() {
@@ -175,9 +175,10 @@ func (p *writePipeline) submitWrite(ctx context.Context, write *pendingWrite, te
 		write.fail(newNotSavedError(err))
 		return
 	}
-	write.setAuthenticationIndex(systemIndex)
+	// The write fails behind the barrier of a revocation that follows systemIndex.
+	write.command.AuthenticationIndex = &systemIndex
 	movesPort := func(operation *fathomv1.Operation) bool { return operation.GetMovePort() != nil }
-	if write.featureVersion >= feature.Version4 && slices.ContainsFunc(write.request.GetOperations(), movesPort) {
+	if slices.ContainsFunc(write.request.GetOperations(), movesPort) {
 		summary, _ := tenants.FindSummary(write.request.GetTenant())
 		write.command.DiscardedGeneration = p.shards.system.GetDiscardedGeneration(summary.ID)
 	}
@@ -185,10 +186,7 @@ func (p *writePipeline) submitWrite(ctx context.Context, write *pendingWrite, te
 		// The shard applies this refusal unless the write is a retry.
 		write.command.Header.Refusal = newRefusal(write.sizeError)
 	}
-	if write.redirectedSpelling != "" {
-		write.command.Header.Refusal = newRedirection(write.redirectedSpelling)
-	}
-	getConnection(ctx).setEarliestSendTime(write.command.Header, tenants.GetClockMs(), write.featureVersion)
+	getConnection(ctx).setEarliestSendTime(write.command.Header, tenants.GetClockMs())
 	if err := p.proposers[tenants.index].submit(write); err != nil {
 		write.fail(newNotSavedError(err))
 	}
@@ -218,9 +216,8 @@ type pendingWrite struct {
 	featureVersion feature.Version
 	command        *commandv1.Write
 	sizeError      error
-	// request has the normalized request ID. If redirectedSpelling is set, command only stores a redirection to it.
-	request            *fathomv1.WriteRequest
-	redirectedSpelling string
+	// request has the normalized request ID.
+	request *fathomv1.WriteRequest
 	// runDry is set for a dry run, which takes its turn in the queue but does not enter the log.
 	runDry         func() *commandv1.Result
 	dryRunDuration time.Duration
@@ -241,10 +238,6 @@ func (w *pendingWrite) finish(result *commandv1.Result, cost time.Duration) {
 	if result.GetError().EqualVT(outdatedAttemptFailure) && w.resubmissionCount < maxResubmissionCount {
 		// The barrier may be that of another host or token.
 		w.resubmissionCount++
-		go w.submitAfterBarrier()
-		return
-	}
-	if w.followRedirection(result.GetError()) {
 		go w.submitAfterBarrier()
 		return
 	}
