@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -67,7 +68,8 @@ func (s *Socket) GetNamespaceID() int32 { return s.namespaceID.Load() }
 // TakeCarrierChange reports whether Poll has found since the last call that the link went down and came up again.
 func (s *Socket) TakeCarrierChange() bool { return s.hasRegainedCarrier.Swap(false) }
 
-// readLink is netlink.LinkByIndex, and also returns how often the link has gained its carrier.
+// readLink is netlink.LinkByIndex, and also returns how often the link has gained its carrier. A link that never has
+// gets math.MaxUint32, because sockets and records use 0 for a count that they have not read.
 func readLink(index int) (link netlink.Link, carrierUpCount uint32, err error) {
 	message := nl.NewIfInfomsg(unix.AF_UNSPEC)
 	message.Index = int32(index)
@@ -79,7 +81,7 @@ func readLink(index int) (link netlink.Link, carrierUpCount uint32, err error) {
 	}
 	attributes, parseErr := nl.ParseRouteAttrAsMap(answers[0][message.Len():])
 	if value := attributes[unix.IFLA_CARRIER_UP_COUNT].Value; value != nil {
-		carrierUpCount = binary.NativeEndian.Uint32(value)
+		carrierUpCount = cmp.Or(binary.NativeEndian.Uint32(value), math.MaxUint32)
 	}
 	link, err = netlink.LinkDeserialize(nil, answers[0])
 	return link, carrierUpCount, errors.Join(parseErr, err)

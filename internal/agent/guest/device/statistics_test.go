@@ -1,16 +1,14 @@
 package device
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"github.com/vishvananda/netlink"
-
-	"fathom.example/fathom/test/knownissues"
 )
 
-// See journal/flap-during-attach.md.
-func TestKnownIssueFlapIsMissedIfTheLinkHadNoCarrierAtTheAttachment(t *testing.T) {
+func TestFlapIsReportedIfTheLinkHadNoCarrierAtTheAttachment(t *testing.T) {
 	enterNewNamespace(t)
 	guestLink := &netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: "guest"}, PeerName: "host"}
 	require.NoError(t, netlink.LinkAdd(guestLink))
@@ -20,14 +18,25 @@ func TestKnownIssueFlapIsMissedIfTheLinkHadNoCarrierAtTheAttachment(t *testing.T
 	socket, err := (&Device{link: hostLink}).OpenSocket()
 	require.NoError(t, err)
 	defer socket.Close()
-	require.NoError(t, netlink.LinkSetUp(guestLink))
-	isFlapReported := func() bool {
+	require.False(t, socket.TakeCarrierChange())
+	for range 2 {
+		require.NoError(t, netlink.LinkSetUp(guestLink))
 		require.NoError(t, netlink.LinkSetDown(guestLink))
 		require.NoError(t, netlink.LinkSetUp(guestLink))
 		socket.Poll()
-		return socket.TakeCarrierChange()
+		require.True(t, socket.TakeCarrierChange())
+		socket.Poll()
+		require.False(t, socket.TakeCarrierChange())
 	}
-	isFirstFlapReported := isFlapReported()
-	require.True(t, isFlapReported())
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, isFirstFlapReported) })
+}
+
+func TestFlapIsRepairedIfTheLinkHadNoCarrierAtItsConfiguration(t *testing.T) {
+	n := newTestNamespace(t)
+	target := Target{Namespace: fmt.Sprint("/proc/self/fd/", int(n.handle)), Interface: "eth0", IsConfigured: true}
+	i := &testInterface{&Device{Record: Record{Target: target, AddressesHash: unappliedHash}}, buildPort("10.0.0.10/24")}
+	require.NoError(t, i.device.createVeth(i.port))
+	n.configureAfter(i, "true")
+	require.NoError(t, netlink.LinkSetUp(i.device.link))
+	n.configureAfter(i, flapCommand)
+	require.Contains(t, n.runCommand("ip route"), "default via 10.0.0.1")
 }
