@@ -113,6 +113,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go a.table.maintainAttachments(ctx)
+	go a.table.maintainIsolation(ctx)
 	go a.table.watchRoutes(ctx)
 	go renewal.Run(ctx, a.table.host.NewRenewer())
 	return serveAPI(ctx, listener, a)

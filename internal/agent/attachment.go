@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fathom.example/fathom/internal/agent/conntrack"
@@ -40,6 +41,8 @@ type attachment struct {
 	outbound  *worker.Queue[frameBatch]
 	progress  readProgress
 	closeOnce sync.Once
+
+	hasIsolationFailed atomic.Bool
 }
 
 // openAttachment makes the guest's frames queue until forwardFrames runs.
@@ -146,6 +149,19 @@ func (a *attachment) pollDevice() (isDeleted bool) {
 	a.countDrops(packet.DropUnsupported, drops.UnsupportedCount)
 	a.countDrops(packet.DropGuestQueue, drops.UnreadCount)
 	return isDeleted
+}
+
+// restoreIsolation isolates the device from the host again if another program has undone that. It logs only the first
+// of consecutive failures.
+func (a *attachment) restoreIsolation() error {
+	wasMissing, err := a.device.Isolate()
+	if hadFailed := a.hasIsolationFailed.Swap(err != nil); err != nil && !hadFailed {
+		slog.Error("guest's frames may reach the host", "port_id", a.device.PortID, "error", err)
+	} else if err == nil && wasMissing {
+		slog.Warn("restored the device's isolation from the host, which another program had removed or preceded",
+			"port_id", a.device.PortID, "device", a.device.Name())
+	}
+	return err
 }
 
 // dropQueuedFrames counts the frames that the guest sent and that were not forwarded.

@@ -202,7 +202,7 @@ func (t *portTable) attachPort(ctx context.Context, portID uint64, target device
 	if err != nil {
 		return err
 	} else if existing != nil {
-		return existing.configurer.applyRequest(target, nil)
+		return errors.Join(existing.restoreIsolation(), existing.configurer.applyRequest(target, nil))
 	}
 	guestDevice, isNew, err := t.acquireDevice(portID, target)
 	if err != nil {
@@ -249,7 +249,7 @@ func (t *portTable) startAttachment(guestDevice *device.Device, target device.Ta
 	if !isNew {
 		attached.configurer.formerPort.Store(device.UnknownPort)
 	}
-	err = attached.configurer.applyRequest(target, t.getPort(guestDevice.PortID))
+	err = errors.Join(attached.restoreIsolation(), attached.configurer.applyRequest(target, t.getPort(guestDevice.PortID)))
 	if err == nil {
 		err = guestDevice.SetOwner(t.owner, t.socketHash)
 	}
@@ -333,6 +333,20 @@ func (t *portTable) maintainAttachments(ctx context.Context) {
 			t.pollDevices(ctx, (*attachment).sendAnnouncements)
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+// maintainIsolation restores the isolation of all devices at once and then periodically, until ctx ends. A change of a
+// device's hooks can wait for an RCU grace period, so it delays neither the start nor the polls.
+func (t *portTable) maintainIsolation(ctx context.Context) {
+	for checks := time.Tick(devicePollInterval); ctx.Err() == nil; {
+		for _, attached := range t.listAttachments() {
+			_ = attached.restoreIsolation() // It logs its error.
+		}
+		select {
+		case <-checks:
+		case <-ctx.Done():
 		}
 	}
 }

@@ -3,7 +3,10 @@ package guest
 import (
 	"testing"
 
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/link"
 	"github.com/stretchr/testify/require"
+	"github.com/vishvananda/netlink"
 )
 
 func TestGuestBootsUnderDenyAll(t *testing.T) {
@@ -43,7 +46,7 @@ func TestSpoofedPacketsAreDroppedAndCounted(t *testing.T) {
 	})
 }
 
-// TestHostStackIgnoresGuest uses an address that the test adds to the cluster's private namespace.
+// TestHostStackIgnoresGuest uses an address that the test adds to the cluster's private namespace. It needs Linux 6.6.
 func TestHostStackIgnoresGuest(t *testing.T) {
 	const hostAddress = "192.0.2.1"
 	c := startCluster(t, "")
@@ -56,9 +59,38 @@ func TestHostStackIgnoresGuest(t *testing.T) {
 
 	vm.requireNoPingReply(hostAddress)
 	require.NoError(t, c.Kill(vm.host.Name))
+	underlay.run("tc qdisc add dev %[1]s clsact && tc filter add dev %[1]s ingress prio 1 bpf direct-action bytecode '1,6 0 0 0'", device)
+	vm.requireNoPingReply(hostAddress)
+	underlay.run("tc qdisc delete dev %s clsact", device)
 	vm.requireNoPingReply(hostAddress)
 
-	underlay.run("tc qdisc delete dev %s ingress",
-		device) // This shows that only the agent's filter dropped the requests.
+	detachIngressProgram(t, device) // This shows that only the agent's program dropped the requests.
 	vm.requirePing(hostAddress)
+	c.startProcesses(vm.host.Name)
+	for range 2 {
+		waitUntil(t, "the agent restores its program", func() bool { return len(listIngressPrograms(t, device)) == 1 })
+		vm.requireNoPingReply(hostAddress)
+		detachIngressProgram(t, device)
+	}
+}
+
+func getLinkIndex(t *testing.T, device string) int {
+	found, err := netlink.LinkByName(device)
+	require.NoError(t, err)
+	return found.Attrs().Index
+}
+
+func listIngressPrograms(t *testing.T, device string) []link.AttachedProgram {
+	result, err := link.QueryPrograms(link.QueryOptions{Target: getLinkIndex(t, device), Attach: ebpf.AttachTCXIngress})
+	require.NoError(t, err)
+	return result.Programs
+}
+
+func detachIngressProgram(t *testing.T, device string) {
+	program, err := ebpf.NewProgramFromID(listIngressPrograms(t, device)[0].ID)
+	require.NoError(t, err)
+	defer program.Close()
+	require.NoError(t, link.RawDetachProgram(link.RawDetachProgramOptions{
+		Target: getLinkIndex(t, device), Program: program, Attach: ebpf.AttachTCXIngress,
+	}))
 }

@@ -66,7 +66,8 @@ type Record struct {
 // Device is the host's side of an attachment.
 type Device struct {
 	Record
-	link netlink.Link
+	link      netlink.Link
+	isolation isolation
 	// defaultRoutes has, for each of families, all default routes of the guest's interface at the time of Layout.
 	defaultRoutes [2][]defaultRoute
 	// After a search for the guest's namespace has failed, the next is at searchedAt plus searchInterval.
@@ -91,7 +92,10 @@ func Create(owner, portID uint64, target Target, port *core.Port) (*Device, erro
 	if err != nil {
 		return nil, err
 	}
-	if err = isolateFromHost(d.link); err == nil {
+	if err = disableAddressGeneration(d.link); err == nil {
+		_, err = d.Isolate()
+	}
+	if err == nil {
 		err = netlink.LinkSetUp(d.link)
 	}
 	if err == nil {
@@ -203,7 +207,7 @@ func (d *Device) Remove() (err error) {
 	if !d.IsAdopted {
 		err = netlink.LinkDel(d.link)
 	} else if err = netlink.LinkSetDown(d.link); err == nil {
-		err = errors.Join(discardQueuedFrames(d.link), netlink.LinkSetAlias(d.link, ""), removeIsolation(d.link))
+		err = errors.Join(discardQueuedFrames(d.link), netlink.LinkSetAlias(d.link, ""), d.releaseIsolation())
 	}
 	if err != nil && !errors.Is(err, unix.ENODEV) {
 		return fmt.Errorf("remove device %q: %w", d.Name(), err)

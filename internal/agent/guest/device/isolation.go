@@ -1,77 +1,87 @@
 package device
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 
+	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
-func buildIngressQdisc(link netlink.Link) netlink.Qdisc {
-	return &netlink.Ingress{
-		QdiscAttrs: netlink.QdiscAttrs{
-			LinkIndex: link.Attrs().Index,
-			Parent:    netlink.HANDLE_INGRESS,
-			Handle:    netlink.MakeHandle(0xffff, 0),
-		},
-	}
+// isolation keeps a guest's frames from the host's own network stack. Packet sockets receive a frame before the
+// device's ingress hooks run, so a hook that drops every frame leaves it to the agent alone. The hook belongs to the
+// device, and therefore stays while no agent runs.
+//
+// The hook is a tcx program, which runs before all tc filters and is independent of the device's qdiscs. Where the
+// kernel or the agent's capabilities rule that out, it is a tc filter. journal/decisions/host-isolation.md has the
+// alternatives.
+type isolation struct {
+	// mutex keeps a periodic check from isolating an adopted device again after its release.
+	mutex      sync.Mutex
+	isReleased bool
+	// programID is the drop program that the last check found first on the device, or 0.
+	programID ebpf.ProgramID
 }
 
-// isolateFromHost keeps the guest's frames from the host's own network stack, also while no agent runs. Packet
-// sockets receive a frame before the ingress filter drops it. link must be down.
-func isolateFromHost(link netlink.Link) error {
-	// Without a link-local address the host sends nothing on the device.
+// Isolate installs the hook that drops the guest's frames, unless it is the first that runs for them. It reports
+// whether it had to. Other programs can remove or precede the hook, so the caller repeats this periodically. It is
+// safe for concurrent use.
+func (d *Device) Isolate() (wasMissing bool, err error) {
+	d.isolation.mutex.Lock()
+	defer d.isolation.mutex.Unlock()
+	switch index := d.link.Attrs().Index; {
+	case d.isolation.isReleased:
+	case canAttachPrograms():
+		wasMissing, err = d.isolation.ensureDropProgram(index)
+	default:
+		wasMissing, err = ensureDropFilter(index)
+	}
+	if err != nil && !errors.Is(err, unix.ENODEV) {
+		return wasMissing, fmt.Errorf("isolate device %q from the host: %w", d.Name(), err)
+	}
+	return wasMissing && err == nil, nil
+}
+
+// ensureDropProgram also takes over a device that has the drop filter. The program is in effect before the filter is
+// removed, so no frame passes in between.
+func (i *isolation) ensureDropProgram(linkIndex int) (wasMissing bool, err error) {
+	attachedIDs, err := listIngressPrograms(linkIndex)
+	if err != nil || len(attachedIDs) > 0 && attachedIDs[0] == i.programID {
+		return false, err
+	}
+	if len(attachedIDs) > 0 && isDropProgram(attachedIDs[0]) {
+		i.programID, attachedIDs = attachedIDs[0], attachedIDs[1:]
+	} else if i.programID, err = prependDropProgram(linkIndex); err != nil {
+		return true, err
+	} else {
+		wasMissing = true
+	}
+	hadFilter, err := removeDropFilter(linkIndex)
+	return wasMissing && !hadFilter, errors.Join(err, detachDropPrograms(linkIndex, attachedIDs))
+}
+
+// releaseIsolation returns an adopted device to the host. The device must be down.
+func (d *Device) releaseIsolation() error {
+	d.isolation.mutex.Lock()
+	defer d.isolation.mutex.Unlock()
+	d.isolation.isReleased = true
+	index := d.link.Attrs().Index
+	if _, err := removeDropFilter(index); err != nil || !canAttachPrograms() {
+		return err
+	}
+	attachedIDs, err := listIngressPrograms(index)
+	return errors.Join(err, detachDropPrograms(index, attachedIDs))
+}
+
+// disableAddressGeneration leaves link without a link-local address, so that the host sends nothing on it. link must
+// be down.
+func disableAddressGeneration(link netlink.Link) error {
 	err := netlink.LinkSetIP6AddrGenMode(link, nl.IN6_ADDR_GEN_MODE_NONE)
 	if err != nil && !errors.Is(err, unix.EAFNOSUPPORT) {
 		return fmt.Errorf("disable IPv6 address generation: %w", err)
 	}
-	if err := removeIsolation(link); err != nil {
-		return err
-	}
-	qdisc := buildIngressQdisc(link)
-	if err := netlink.QdiscAdd(qdisc); err != nil {
-		return fmt.Errorf("add ingress qdisc (CONFIG_NET_SCH_INGRESS): %w", err)
-	}
-	if err := addDropFilter(qdisc.Attrs()); err != nil {
-		return fmt.Errorf("add ingress filter (CONFIG_NET_CLS_BPF): %w", err)
-	}
 	return nil
-}
-
-func removeIsolation(link netlink.Link) error {
-	// The kernel reports an absent qdisc with either error, depending on whether the device ever had one.
-	err := netlink.QdiscDel(buildIngressQdisc(link))
-	if err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.EINVAL) {
-		return fmt.Errorf("delete ingress qdisc: %w", err)
-	}
-	return nil
-}
-
-// addDropFilter adds a classic BPF program that drops every frame. Unlike an eBPF program, which is the only kind
-// that package netlink can add, it needs no capability besides CAP_NET_ADMIN.
-func addDropFilter(qdisc *netlink.QdiscAttrs) error {
-	program, err := binary.Append(nil, binary.NativeEndian, unix.SockFilter{
-		Code: unix.BPF_RET | unix.BPF_K, K: uint32(netlink.TC_ACT_SHOT),
-	})
-	if err != nil {
-		return err
-	}
-	const priority = 1
-	request := nl.NewNetlinkRequest(unix.RTM_NEWTFILTER, unix.NLM_F_CREATE|unix.NLM_F_EXCL|unix.NLM_F_ACK)
-	request.AddData(&nl.TcMsg{
-		Ifindex: int32(qdisc.LinkIndex),
-		Parent:  qdisc.Handle,
-		Info:    netlink.MakeHandle(priority, nl.Swap16(unix.ETH_P_ALL)),
-	})
-	request.AddData(nl.NewRtAttr(nl.TCA_KIND, nl.ZeroTerminated("bpf")))
-	options := nl.NewRtAttr(nl.TCA_OPTIONS, nil)
-	options.AddRtAttr(nl.TCA_BPF_OPS_LEN, nl.Uint16Attr(1))
-	options.AddRtAttr(nl.TCA_BPF_OPS, program)
-	options.AddRtAttr(nl.TCA_BPF_FLAGS, nl.Uint32Attr(nl.TCA_BPF_FLAG_ACT_DIRECT))
-	request.AddData(options)
-	_, err = request.Execute(unix.NETLINK_ROUTE, 0)
-	return err
 }
