@@ -15,13 +15,21 @@ type Host struct {
 	ID               uint64
 	UnderlayAddress  netip.AddrPort
 	Cordoned, Fenced bool
-	Name             string
+	// IsFenceUnconfirmed is true from a fence until the host, or the operator, says that it forwards no packets.
+	IsFenceUnconfirmed bool
+	Name               string
 }
+
+// HasStopped reports whether the host is fenced, and counts as forwarding no packets.
+func (h Host) HasStopped() bool { return h.Fenced && !h.IsFenceUnconfirmed }
 
 // Encode returns the message that recreates the host.
 func (h Host) Encode() *statev1.Host {
 	address := netipcodec.Encode(h.UnderlayAddress)
-	return &statev1.Host{Id: h.ID, Name: h.Name, UnderlayAddress: address, Cordoned: h.Cordoned, Fenced: h.Fenced}
+	return &statev1.Host{
+		Id: h.ID, Name: h.Name, UnderlayAddress: address,
+		Cordoned: h.Cordoned, Fenced: h.Fenced, IsFenceUnconfirmed: h.IsFenceUnconfirmed,
+	}
 }
 
 // Registry is the state of the system shard: hosts and packet keys.
@@ -118,7 +126,10 @@ func (r *Registry) Apply(change *statev1.RegistryChange) error {
 func (r *Registry) putHosts(messages []*statev1.Host) error {
 	hosts := make([]Host, 0, len(messages))
 	for _, message := range messages {
-		host := Host{ID: message.Id, Name: message.Name, Cordoned: message.Cordoned, Fenced: message.Fenced}
+		host := Host{
+			ID: message.Id, Name: message.Name,
+			Cordoned: message.Cordoned, Fenced: message.Fenced, IsFenceUnconfirmed: message.IsFenceUnconfirmed,
+		}
 		if err := host.UnderlayAddress.UnmarshalBinary(message.UnderlayAddress); err != nil || host.ID == 0 {
 			return fmt.Errorf("host %d with underlay address %x is malformed", host.ID, message.UnderlayAddress)
 		}

@@ -626,8 +626,10 @@ type WaitForVersionResponse struct {
 	// Gateways that lack the version, unresponsive ones included. Empty for a tenant or host token.
 	PendingGateways     []string `protobuf:"bytes,4,rep,name=pending_gateways,json=pendingGateways,proto3" json:"pending_gateways,omitempty"`
 	PendingGatewayCount uint32   `protobuf:"varint,5,opt,name=pending_gateway_count,json=pendingGatewayCount,proto3" json:"pending_gateway_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Those of pending_hosts that have Host.fence_unconfirmed. If one is shut down, UpdateHost with stopped ends that.
+	UnconfirmedFenceHosts []string `protobuf:"bytes,6,rep,name=unconfirmed_fence_hosts,json=unconfirmedFenceHosts,proto3" json:"unconfirmed_fence_hosts,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *WaitForVersionResponse) Reset() {
@@ -693,6 +695,13 @@ func (x *WaitForVersionResponse) GetPendingGatewayCount() uint32 {
 		return x.PendingGatewayCount
 	}
 	return 0
+}
+
+func (x *WaitForVersionResponse) GetUnconfirmedFenceHosts() []string {
+	if x != nil {
+		return x.UnconfirmedFenceHosts
+	}
+	return nil
 }
 
 type GetTenantRequest struct {
@@ -1456,13 +1465,14 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x1b\n" +
 	"\ttenant_id\x18\x05 \x01(\x04R\btenantId\x12;\n" +
-	"\x1await_for_unreachable_hosts\x18\x06 \x01(\bR\x17waitForUnreachableHosts\"\xe5\x01\n" +
+	"\x1await_for_unreachable_hosts\x18\x06 \x01(\bR\x17waitForUnreachableHosts\"\x9d\x02\n" +
 	"\x16WaitForVersionResponse\x12\x19\n" +
 	"\bin_force\x18\x01 \x01(\bR\ainForce\x12#\n" +
 	"\rpending_hosts\x18\x02 \x03(\tR\fpendingHosts\x12,\n" +
 	"\x12pending_host_count\x18\x03 \x01(\rR\x10pendingHostCount\x12)\n" +
 	"\x10pending_gateways\x18\x04 \x03(\tR\x0fpendingGateways\x122\n" +
-	"\x15pending_gateway_count\x18\x05 \x01(\rR\x13pendingGatewayCount\"&\n" +
+	"\x15pending_gateway_count\x18\x05 \x01(\rR\x13pendingGatewayCount\x126\n" +
+	"\x17unconfirmed_fence_hosts\x18\x06 \x03(\tR\x15unconfirmedFenceHosts\"&\n" +
 	"\x10GetTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"P\n" +
 	"\x12ListTenantsRequest\x12\x1b\n" +

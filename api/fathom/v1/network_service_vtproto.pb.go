@@ -228,6 +228,11 @@ func (m *WaitForVersionResponse) CloneVT() *WaitForVersionResponse {
 		copy(tmpContainer, rhs)
 		r.PendingGateways = tmpContainer
 	}
+	if rhs := m.UnconfirmedFenceHosts; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnconfirmedFenceHosts = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -805,6 +810,15 @@ func (this *WaitForVersionResponse) EqualVT(that *WaitForVersionResponse) bool {
 	}
 	if this.PendingGatewayCount != that.PendingGatewayCount {
 		return false
+	}
+	if len(this.UnconfirmedFenceHosts) != len(that.UnconfirmedFenceHosts) {
+		return false
+	}
+	for i, vx := range this.UnconfirmedFenceHosts {
+		vy := that.UnconfirmedFenceHosts[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1709,6 +1723,15 @@ func (m *WaitForVersionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnconfirmedFenceHosts) > 0 {
+		for iNdEx := len(m.UnconfirmedFenceHosts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnconfirmedFenceHosts[iNdEx])
+			copy(dAtA[i:], m.UnconfirmedFenceHosts[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnconfirmedFenceHosts[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.PendingGatewayCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingGatewayCount))
 		i--
@@ -2612,6 +2635,12 @@ func (m *WaitForVersionResponse) SizeVT() (n int) {
 	}
 	if m.PendingGatewayCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingGatewayCount))
+	}
+	if len(m.UnconfirmedFenceHosts) > 0 {
+		for _, s := range m.UnconfirmedFenceHosts {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4238,6 +4267,38 @@ func (m *WaitForVersionResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error 
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedFenceHosts", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnconfirmedFenceHosts = append(m.UnconfirmedFenceHosts, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 
@@ -93,11 +94,12 @@ func (r *Registry) FindHost(name string) (model.Host, error) {
 // DescribeHost converts a host to its API resource.
 func DescribeHost(host model.Host) *fathomv1.Host {
 	return &fathomv1.Host{
-		Id:              host.ID,
-		Name:            host.Name,
-		UnderlayAddress: host.UnderlayAddress.String(),
-		Cordoned:        host.Cordoned,
-		Fenced:          host.Fenced,
+		Id:               host.ID,
+		Name:             host.Name,
+		UnderlayAddress:  host.UnderlayAddress.String(),
+		Cordoned:         host.Cordoned,
+		Fenced:           host.Fenced,
+		FenceUnconfirmed: host.IsFenceUnconfirmed,
 	}
 }
 
@@ -214,6 +216,8 @@ type HostUpdate struct {
 	Cordoned        *bool
 	// Fence permanently fences and cordons the host.
 	Fence bool
+	// IsFenceUnconfirmed is valid only with Fence.
+	IsFenceUnconfirmed *bool
 }
 
 // UpdateHost changes the host with this name.
@@ -232,6 +236,7 @@ func (r *Registry) UpdateHost(name string, update HostUpdate) (*statev1.Registry
 	if update.Fence {
 		host.Fenced = true
 		host.Cordoned = true
+		host.IsFenceUnconfirmed = *cmp.Or(update.IsFenceUnconfirmed, &previous.IsFenceUnconfirmed)
 	}
 	if update.Cordoned != nil {
 		host.Cordoned = *update.Cordoned
@@ -244,6 +249,21 @@ func (r *Registry) UpdateHost(name string, update HostUpdate) (*statev1.Registry
 	r.unindexHost(previous)
 	r.indexHost(host)
 	return r.commit(&statev1.RegistryChange{PutHosts: []*statev1.Host{host.Encode()}}), nil
+}
+
+// ConfirmFences records that those of hostIDs with an unconfirmed fence have stopped. It returns nil if there is none.
+func (r *Registry) ConfirmFences(hostIDs []uint64) *statev1.RegistryChange {
+	var confirmed []*statev1.Host
+	for _, hostID := range hostIDs {
+		if host, _ := r.replica.Host(hostID); host.IsFenceUnconfirmed {
+			host.IsFenceUnconfirmed = false
+			confirmed = append(confirmed, host.Encode())
+		}
+	}
+	if len(confirmed) == 0 {
+		return nil
+	}
+	return r.commit(&statev1.RegistryChange{PutHosts: confirmed})
 }
 
 // DeleteHost deletes a cordoned host. The caller must have checked that it has no ports.

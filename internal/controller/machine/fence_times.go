@@ -8,8 +8,8 @@ import (
 	"fathom.example/fathom/internal/network/geneve"
 )
 
-// FenceTimes holds when this replica applied the recent fences. It never affects the result of a command, and is safe
-// for concurrent use.
+// FenceTimes holds when this replica applied the recent fences below feature.Version5, whose log has no confirmations,
+// so that a delay stands for one. It never affects the result of a command, and is safe for concurrent use.
 type FenceTimes struct {
 	mutex    sync.Mutex
 	byHostID map[uint64]time.Time

@@ -35,6 +35,8 @@ func mergeLedgers(ledgers ...*commandv1.RevocationLedger) *commandv1.RevocationL
 		TokenIds:        mergeLists((*commandv1.RevocationLedger).GetTokenIds),
 		KeyFingerprints: mergeLists((*commandv1.RevocationLedger).GetKeyFingerprints),
 		PortGenerations: map[uint64]uint32{},
+
+		UnconfirmedHostIds: mergeLists((*commandv1.RevocationLedger).GetUnconfirmedHostIds),
 	}
 	for _, ledger := range ledgers {
 		merged.Certificates, _ = MergeCertificateRevocations(merged.Certificates, ledger.GetCertificates())

@@ -45,6 +45,9 @@ func (h *History) CollectRevocations(discarded ...*History) (*commandv1.Revocati
 		PortGenerations: ledger.PortGenerations,
 		RecoveryUnixMs:  ledger.RecoveryUnixMs,
 		OperatorTokens:  h.listReplacementTokens(histories, ledger.TokenIds),
+
+		UnconfirmedHostIds: listUnconfirmedFences(ledger.HostIds, histories),
+		LatestEpoch:        histories[0].GetEpoch(),
 	}
 	if h.tokens.Merge(revocations.OperatorTokens, revocations.TokenIds).GetOldestPermanentOperator() == nil {
 		return nil, ErrNoOperator
@@ -184,13 +187,7 @@ func (s *System) ApplyEpochPayload(payload []byte) {
 	revocations := decodeRevocations(payload)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// A deleted host is fenced instead, because the restored tenants may have ports on it.
-	for _, id := range revocations.HostIds {
-		if host, exists := s.registry.Replica().Host(id); exists {
-			_, err := s.registry.UpdateHost(host.Name, catalog.HostUpdate{Fence: true})
-			mustSucceed(err)
-		}
-	}
+	s.importFences(revocations)
 	ledger := &commandv1.RevocationLedger{
 		HostIds:         revocations.HostIds,
 		TokenIds:        revocations.TokenIds,

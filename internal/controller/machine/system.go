@@ -144,6 +144,8 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 			}
 			return result, err
 		})
+	} else if confirmed := command.GetConfirmedFences(); confirmed != nil {
+		change = s.confirmFences(confirmed)
 	} else if restored := command.GetSetCertificatePolicy(); restored != nil {
 		// It fails, and changes nothing, if another controller has restored its policy first.
 		_, change, _ = s.setCertificatePolicy(restored)
@@ -236,9 +238,19 @@ func (s *System) enrollHosts(request *fathomv1.EnrollHostsRequest) (*commandv1.R
 func (s *System) updateHost(
 	index uint64, request *fathomv1.UpdateHostRequest,
 ) (*commandv1.Result, *statev1.RegistryChange, error) {
-	change, err := s.registry.UpdateHost(request.GetName(), catalog.HostUpdate{
+	previous, err := s.registry.FindHost(request.GetName())
+	if err != nil {
+		return nil, nil, err
+	}
+	hasConfirmations := s.GetFeatureVersion() >= feature.Version5
+	isNewFence := request.GetFence() && !previous.Fenced
+	update := catalog.HostUpdate{
 		UnderlayAddress: request.GetUnderlayAddress(), Cordoned: request.Cordoned, Fence: request.GetFence(),
-	})
+	}
+	if hasConfirmations && (isNewFence || request.GetStopped()) {
+		update.IsFenceUnconfirmed = new(!request.GetStopped())
+	}
+	change, err := s.registry.UpdateHost(request.GetName(), update)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -247,8 +259,11 @@ func (s *System) updateHost(
 	}
 	host, err := s.registry.GetHost(request.GetName())
 	mustSucceed(err)
-	if request.GetFence() {
+	if request.GetFence() && !hasConfirmations {
 		s.FenceTimes.RecordFence(host.GetId())
+	}
+	// A host that was fenced before has received no key since.
+	if isNewFence || request.GetFence() && !hasConfirmations {
 		s.isNewestKeyPrivate = false
 	}
 	return &commandv1.Result{Host: &fathomv1.HostWriteResponse{Version: change.GetVersion(), Host: host}}, change, nil

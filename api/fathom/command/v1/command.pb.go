@@ -452,6 +452,8 @@ type SystemCommand struct {
 	StateReport *StateReport `protobuf:"bytes,31,opt,name=state_report,json=stateReport,proto3" json:"state_report,omitempty"`
 	// Hosts that have acknowledged a slice of the epoch.
 	SynchronizedHosts *EpochHosts `protobuf:"bytes,40,opt,name=synchronized_hosts,json=synchronizedHosts,proto3" json:"synchronized_hosts,omitempty"`
+	// Fenced hosts that have stopped forwarding.
+	ConfirmedFences *EpochHosts `protobuf:"bytes,41,opt,name=confirmed_fences,json=confirmedFences,proto3" json:"confirmed_fences,omitempty"`
 	// With initial_packet_key: the MTU of the underlay, or 0 for the default.
 	UnderlayMtu uint32 `protobuf:"varint,45,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
 	// Types that are valid to be assigned to Kind:
@@ -524,6 +526,13 @@ func (x *SystemCommand) GetStateReport() *StateReport {
 func (x *SystemCommand) GetSynchronizedHosts() *EpochHosts {
 	if x != nil {
 		return x.SynchronizedHosts
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetConfirmedFences() *EpochHosts {
+	if x != nil {
+		return x.ConfirmedFences
 	}
 	return nil
 }
@@ -1714,12 +1723,13 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\vHostBarrier\x12%\n" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x12\x17\n" +
 	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\x12\x19\n" +
-	"\btoken_id\x18\x03 \x01(\x04R\atokenId\"\xeb\x06\n" +
+	"\btoken_id\x18\x03 \x01(\x04R\atokenId\"\xb5\a\n" +
 	"\rSystemCommand\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x121\n" +
 	"\x06header\x18\x02 \x01(\v2\x19.fathom.command.v1.HeaderR\x06header\x12A\n" +
 	"\fstate_report\x18\x1f \x01(\v2\x1e.fathom.command.v1.StateReportR\vstateReport\x12L\n" +
-	"\x12synchronized_hosts\x18( \x01(\v2\x1d.fathom.command.v1.EpochHostsR\x11synchronizedHosts\x12!\n" +
+	"\x12synchronized_hosts\x18( \x01(\v2\x1d.fathom.command.v1.EpochHostsR\x11synchronizedHosts\x12H\n" +
+	"\x10confirmed_fences\x18) \x01(\v2\x1d.fathom.command.v1.EpochHostsR\x0fconfirmedFences\x12!\n" +
 	"\funderlay_mtu\x18- \x01(\rR\vunderlayMtu\x12B\n" +
 	"\fenroll_hosts\x18\x03 \x01(\v2\x1d.fathom.v1.EnrollHostsRequestH\x00R\venrollHosts\x12?\n" +
 	"\vupdate_host\x18\x04 \x01(\v2\x1c.fathom.v1.UpdateHostRequestH\x00R\n" +
@@ -1884,36 +1894,37 @@ var file_fathom_command_v1_command_proto_depIdxs = []int32{
 	0,  // 7: fathom.command.v1.SystemCommand.header:type_name -> fathom.command.v1.Header
 	2,  // 8: fathom.command.v1.SystemCommand.state_report:type_name -> fathom.command.v1.StateReport
 	6,  // 9: fathom.command.v1.SystemCommand.synchronized_hosts:type_name -> fathom.command.v1.EpochHosts
-	22, // 10: fathom.command.v1.SystemCommand.enroll_hosts:type_name -> fathom.v1.EnrollHostsRequest
-	23, // 11: fathom.command.v1.SystemCommand.update_host:type_name -> fathom.v1.UpdateHostRequest
-	8,  // 12: fathom.command.v1.SystemCommand.delete_host:type_name -> fathom.command.v1.DeleteHost
-	9,  // 13: fathom.command.v1.SystemCommand.create_token:type_name -> fathom.command.v1.CreateToken
-	10, // 14: fathom.command.v1.SystemCommand.packet_key_step:type_name -> fathom.command.v1.PacketKeyStep
-	7,  // 15: fathom.command.v1.SystemCommand.set_certificate_policy:type_name -> fathom.command.v1.SetCertificatePolicy
-	24, // 16: fathom.command.v1.SetCertificatePolicy.policy:type_name -> fathom.certificate.v1.Policy
-	25, // 17: fathom.command.v1.CreateToken.tenants:type_name -> fathom.v1.TokenTenant
-	20, // 18: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
-	26, // 19: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
-	27, // 20: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
-	28, // 21: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
-	29, // 22: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
-	30, // 23: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
-	31, // 24: fathom.command.v1.Result.certificate_policy:type_name -> fathom.v1.UpdateCertificatePolicyResponse
-	13, // 25: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
-	15, // 26: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
-	16, // 27: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
-	18, // 28: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
-	32, // 29: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
-	14, // 30: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
-	6,  // 31: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
-	4,  // 32: fathom.command.v1.SnapshotHeader.recent_barriers:type_name -> fathom.command.v1.HostBarrier
-	33, // 33: fathom.command.v1.AuditLog.revocation_ledger:type_name -> fathom.command.v1.RevocationLedger
-	17, // 34: fathom.command.v1.AuditLog.deleted_tenants:type_name -> fathom.command.v1.DeletedTenants
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	6,  // 10: fathom.command.v1.SystemCommand.confirmed_fences:type_name -> fathom.command.v1.EpochHosts
+	22, // 11: fathom.command.v1.SystemCommand.enroll_hosts:type_name -> fathom.v1.EnrollHostsRequest
+	23, // 12: fathom.command.v1.SystemCommand.update_host:type_name -> fathom.v1.UpdateHostRequest
+	8,  // 13: fathom.command.v1.SystemCommand.delete_host:type_name -> fathom.command.v1.DeleteHost
+	9,  // 14: fathom.command.v1.SystemCommand.create_token:type_name -> fathom.command.v1.CreateToken
+	10, // 15: fathom.command.v1.SystemCommand.packet_key_step:type_name -> fathom.command.v1.PacketKeyStep
+	7,  // 16: fathom.command.v1.SystemCommand.set_certificate_policy:type_name -> fathom.command.v1.SetCertificatePolicy
+	24, // 17: fathom.command.v1.SetCertificatePolicy.policy:type_name -> fathom.certificate.v1.Policy
+	25, // 18: fathom.command.v1.CreateToken.tenants:type_name -> fathom.v1.TokenTenant
+	20, // 19: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
+	26, // 20: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
+	27, // 21: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
+	28, // 22: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
+	29, // 23: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
+	30, // 24: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
+	31, // 25: fathom.command.v1.Result.certificate_policy:type_name -> fathom.v1.UpdateCertificatePolicyResponse
+	13, // 26: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
+	15, // 27: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
+	16, // 28: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
+	18, // 29: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
+	32, // 30: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
+	14, // 31: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
+	6,  // 32: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
+	4,  // 33: fathom.command.v1.SnapshotHeader.recent_barriers:type_name -> fathom.command.v1.HostBarrier
+	33, // 34: fathom.command.v1.AuditLog.revocation_ledger:type_name -> fathom.command.v1.RevocationLedger
+	17, // 35: fathom.command.v1.AuditLog.deleted_tenants:type_name -> fathom.command.v1.DeletedTenants
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_command_proto_init() }

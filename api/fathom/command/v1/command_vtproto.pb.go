@@ -178,6 +178,7 @@ func (m *SystemCommand) CloneVT() *SystemCommand {
 	r.Header = m.Header.CloneVT()
 	r.StateReport = m.StateReport.CloneVT()
 	r.SynchronizedHosts = m.SynchronizedHosts.CloneVT()
+	r.ConfirmedFences = m.ConfirmedFences.CloneVT()
 	r.UnderlayMtu = m.UnderlayMtu
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isSystemCommand_Kind }).CloneVT()
@@ -903,6 +904,9 @@ func (this *SystemCommand) EqualVT(that *SystemCommand) bool {
 		return false
 	}
 	if !this.SynchronizedHosts.EqualVT(that.SynchronizedHosts) {
+		return false
+	}
+	if !this.ConfirmedFences.EqualVT(that.ConfirmedFences) {
 		return false
 	}
 	if this.UnderlayMtu != that.UnderlayMtu {
@@ -2074,6 +2078,18 @@ func (m *SystemCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xe8
+	}
+	if m.ConfirmedFences != nil {
+		size, err := m.ConfirmedFences.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.SynchronizedHosts != nil {
 		size, err := m.SynchronizedHosts.MarshalToSizedBufferVT(dAtA[:i])
@@ -3533,6 +3549,10 @@ func (m *SystemCommand) SizeVT() (n int) {
 	}
 	if m.SynchronizedHosts != nil {
 		l = m.SynchronizedHosts.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ConfirmedFences != nil {
+		l = m.ConfirmedFences.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.UnderlayMtu != 0 {
@@ -5611,6 +5631,42 @@ func (m *SystemCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.SynchronizedHosts = &EpochHosts{}
 			}
 			if err := m.SynchronizedHosts.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedFences", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ConfirmedFences == nil {
+				m.ConfirmedFences = &EpochHosts{}
+			}
+			if err := m.ConfirmedFences.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -42,8 +42,12 @@ type Revocations struct {
 	Certificates    []*v12.Revocation `protobuf:"bytes,7,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	PortGenerations map[uint64]uint32 `protobuf:"bytes,8,rep,name=port_generations,json=portGenerations,proto3" json:"port_generations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	RecoveryUnixMs  int64             `protobuf:"varint,9,opt,name=recovery_unix_ms,json=recoveryUnixMs,proto3" json:"recovery_unix_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Those of host_ids that may still forward packets, sorted. A state below feature version 5 ignores them.
+	UnconfirmedHostIds []uint64 `protobuf:"varint,10,rep,packed,name=unconfirmed_host_ids,json=unconfirmedHostIds,proto3" json:"unconfirmed_host_ids,omitempty"`
+	// The latest epoch of the histories from which the revocations were collected.
+	LatestEpoch   uint64 `protobuf:"varint,11,opt,name=latest_epoch,json=latestEpoch,proto3" json:"latest_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Revocations) Reset() {
@@ -139,6 +143,20 @@ func (x *Revocations) GetRecoveryUnixMs() int64 {
 	return 0
 }
 
+func (x *Revocations) GetUnconfirmedHostIds() []uint64 {
+	if x != nil {
+		return x.UnconfirmedHostIds
+	}
+	return nil
+}
+
+func (x *Revocations) GetLatestEpoch() uint64 {
+	if x != nil {
+		return x.LatestEpoch
+	}
+	return 0
+}
+
 // RevocationLedger has the revocations that the registry and the token table do not show.
 // No command's result may depend on it, because a replica that an earlier release has run lacks a part of it.
 type RevocationLedger struct {
@@ -155,8 +173,10 @@ type RevocationLedger struct {
 	PortGenerations map[uint64]uint32 `protobuf:"bytes,5,rep,name=port_generations,json=portGenerations,proto3" json:"port_generations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The time of the latest recovery. Writes before it may have been lost together with their audit records.
 	RecoveryUnixMs int64 `protobuf:"varint,6,opt,name=recovery_unix_ms,json=recoveryUnixMs,proto3" json:"recovery_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From feature version 5: those of host_ids that the registry lacks, and that may still forward packets.
+	UnconfirmedHostIds []uint64 `protobuf:"varint,7,rep,packed,name=unconfirmed_host_ids,json=unconfirmedHostIds,proto3" json:"unconfirmed_host_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RevocationLedger) Reset() {
@@ -231,11 +251,18 @@ func (x *RevocationLedger) GetRecoveryUnixMs() int64 {
 	return 0
 }
 
+func (x *RevocationLedger) GetUnconfirmedHostIds() []uint64 {
+	if x != nil {
+		return x.UnconfirmedHostIds
+	}
+	return nil
+}
+
 var File_fathom_command_v1_revocations_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_revocations_proto_rawDesc = "" +
 	"\n" +
-	"#fathom/command/v1/revocations.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\x1bfathom/state/v1/state.proto\x1a\x1ffathom/v1/cluster_service.proto\"\xa5\x04\n" +
+	"#fathom/command/v1/revocations.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\x1bfathom/state/v1/state.proto\x1a\x1ffathom/v1/cluster_service.proto\"\xfa\x04\n" +
 	"\vRevocations\x12\x19\n" +
 	"\bhost_ids\x18\x01 \x03(\x04R\ahostIds\x12\x1b\n" +
 	"\ttoken_ids\x18\x02 \x03(\x04R\btokenIds\x129\n" +
@@ -246,17 +273,21 @@ const file_fathom_command_v1_revocations_proto_rawDesc = "" +
 	"\rauthority_key\x18\x06 \x01(\fR\fauthorityKey\x12E\n" +
 	"\fcertificates\x18\a \x03(\v2!.fathom.certificate.v1.RevocationR\fcertificates\x12^\n" +
 	"\x10port_generations\x18\b \x03(\v23.fathom.command.v1.Revocations.PortGenerationsEntryR\x0fportGenerations\x12(\n" +
-	"\x10recovery_unix_ms\x18\t \x01(\x03R\x0erecoveryUnixMs\x1aB\n" +
+	"\x10recovery_unix_ms\x18\t \x01(\x03R\x0erecoveryUnixMs\x120\n" +
+	"\x14unconfirmed_host_ids\x18\n" +
+	" \x03(\x04R\x12unconfirmedHostIds\x12!\n" +
+	"\flatest_epoch\x18\v \x01(\x04R\vlatestEpoch\x1aB\n" +
 	"\x14PortGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x8f\x03\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc1\x03\n" +
 	"\x10RevocationLedger\x12\x19\n" +
 	"\bhost_ids\x18\x01 \x03(\x04R\ahostIds\x12\x1b\n" +
 	"\ttoken_ids\x18\x02 \x03(\x04R\btokenIds\x12)\n" +
 	"\x10key_fingerprints\x18\x03 \x03(\x06R\x0fkeyFingerprints\x12E\n" +
 	"\fcertificates\x18\x04 \x03(\v2!.fathom.certificate.v1.RevocationR\fcertificates\x12c\n" +
 	"\x10port_generations\x18\x05 \x03(\v28.fathom.command.v1.RevocationLedger.PortGenerationsEntryR\x0fportGenerations\x12(\n" +
-	"\x10recovery_unix_ms\x18\x06 \x01(\x03R\x0erecoveryUnixMs\x1aB\n" +
+	"\x10recovery_unix_ms\x18\x06 \x01(\x03R\x0erecoveryUnixMs\x120\n" +
+	"\x14unconfirmed_host_ids\x18\a \x03(\x04R\x12unconfirmedHostIds\x1aB\n" +
 	"\x14PortGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\xc6\x01\n" +

@@ -106,7 +106,7 @@ func (x HopEvent_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HopEvent_Stage.Descriptor instead.
 func (HopEvent_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{29, 0}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // Request is one query. A gateway answers only drop_counters, tenant_usage and hop_events.
@@ -653,9 +653,11 @@ type Settlement struct {
 	// The hosts that join the covered ones. They are connected.
 	CoveredHostIds []uint64 `protobuf:"varint,3,rep,packed,name=covered_host_ids,json=coveredHostIds,proto3" json:"covered_host_ids,omitempty"`
 	// The hosts that are not covered, by claim.
-	Others        []*HostClaims `protobuf:"bytes,4,rep,name=others,proto3" json:"others,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Others []*HostClaims `protobuf:"bytes,4,rep,name=others,proto3" json:"others,omitempty"`
+	// The confirmations since the previous Settlement. No other repeats them, because the hosts do.
+	FenceConfirmations []*FenceConfirmation `protobuf:"bytes,5,rep,name=fence_confirmations,json=fenceConfirmations,proto3" json:"fence_confirmations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Settlement) Reset() {
@@ -716,6 +718,66 @@ func (x *Settlement) GetOthers() []*HostClaims {
 	return nil
 }
 
+func (x *Settlement) GetFenceConfirmations() []*FenceConfirmation {
+	if x != nil {
+		return x.FenceConfirmations
+	}
+	return nil
+}
+
+// FenceConfirmation says that a host has removed its ports and saved that, after its fence in the epoch.
+type FenceConfirmation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HostId        uint64                 `protobuf:"varint,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceConfirmation) Reset() {
+	*x = FenceConfirmation{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceConfirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceConfirmation) ProtoMessage() {}
+
+func (x *FenceConfirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceConfirmation.ProtoReflect.Descriptor instead.
+func (*FenceConfirmation) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FenceConfirmation) GetHostId() uint64 {
+	if x != nil {
+		return x.HostId
+	}
+	return 0
+}
+
+func (x *FenceConfirmation) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Claim says that a host has saved every change of its ports up to these positions, departures included, and has
 // reported each tenant's version at them. It has no indexes for a host that has not come that far in its session.
 type Claim struct {
@@ -728,7 +790,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[5]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +802,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[5]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +815,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{5}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Claim) GetEpoch() uint64 {
@@ -780,7 +842,7 @@ type HostClaims struct {
 
 func (x *HostClaims) Reset() {
 	*x = HostClaims{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[6]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +854,7 @@ func (x *HostClaims) String() string {
 func (*HostClaims) ProtoMessage() {}
 
 func (x *HostClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[6]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +867,7 @@ func (x *HostClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostClaims.ProtoReflect.Descriptor instead.
 func (*HostClaims) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{6}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HostClaims) GetClaim() *Claim {
@@ -834,7 +896,7 @@ type HostClaim struct {
 
 func (x *HostClaim) Reset() {
 	*x = HostClaim{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[7]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +908,7 @@ func (x *HostClaim) String() string {
 func (*HostClaim) ProtoMessage() {}
 
 func (x *HostClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[7]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +921,7 @@ func (x *HostClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostClaim.ProtoReflect.Descriptor instead.
 func (*HostClaim) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{7}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HostClaim) GetHostId() uint64 {
@@ -893,7 +955,7 @@ type SettledHostsRequest struct {
 
 func (x *SettledHostsRequest) Reset() {
 	*x = SettledHostsRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[8]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +967,7 @@ func (x *SettledHostsRequest) String() string {
 func (*SettledHostsRequest) ProtoMessage() {}
 
 func (x *SettledHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[8]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +980,7 @@ func (x *SettledHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettledHostsRequest.ProtoReflect.Descriptor instead.
 func (*SettledHostsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{8}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{9}
 }
 
 // SettledHostsResponse lists the connected hosts that have acknowledged the removal
@@ -934,7 +996,7 @@ type SettledHostsResponse struct {
 
 func (x *SettledHostsResponse) Reset() {
 	*x = SettledHostsResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1008,7 @@ func (x *SettledHostsResponse) String() string {
 func (*SettledHostsResponse) ProtoMessage() {}
 
 func (x *SettledHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1021,7 @@ func (x *SettledHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettledHostsResponse.ProtoReflect.Descriptor instead.
 func (*SettledHostsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{9}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SettledHostsResponse) GetEpoch() uint64 {
@@ -996,7 +1058,7 @@ type HostRequest struct {
 
 func (x *HostRequest) Reset() {
 	*x = HostRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1070,7 @@ func (x *HostRequest) String() string {
 func (*HostRequest) ProtoMessage() {}
 
 func (x *HostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1083,7 @@ func (x *HostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRequest.ProtoReflect.Descriptor instead.
 func (*HostRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{10}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HostRequest) GetHostId() uint64 {
@@ -1074,7 +1136,7 @@ type HostResponse struct {
 
 func (x *HostResponse) Reset() {
 	*x = HostResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1148,7 @@ func (x *HostResponse) String() string {
 func (*HostResponse) ProtoMessage() {}
 
 func (x *HostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1161,7 @@ func (x *HostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostResponse.ProtoReflect.Descriptor instead.
 func (*HostResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{11}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostResponse) GetKnown() bool {
@@ -1200,7 +1262,7 @@ type TenantVersions struct {
 
 func (x *TenantVersions) Reset() {
 	*x = TenantVersions{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1274,7 @@ func (x *TenantVersions) String() string {
 func (*TenantVersions) ProtoMessage() {}
 
 func (x *TenantVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1287,7 @@ func (x *TenantVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantVersions.ProtoReflect.Descriptor instead.
 func (*TenantVersions) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{12}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TenantVersions) GetTenantId() uint64 {
@@ -1270,7 +1332,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1344,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1357,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{13}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Flow) GetTenantId() uint64 {
@@ -1385,7 +1447,7 @@ type FlowsRequest struct {
 
 func (x *FlowsRequest) Reset() {
 	*x = FlowsRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1459,7 @@ func (x *FlowsRequest) String() string {
 func (*FlowsRequest) ProtoMessage() {}
 
 func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1472,7 @@ func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsRequest.ProtoReflect.Descriptor instead.
 func (*FlowsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{14}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FlowsRequest) GetTenantId() uint64 {
@@ -1460,7 +1522,7 @@ type FlowsResponse struct {
 
 func (x *FlowsResponse) Reset() {
 	*x = FlowsResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1534,7 @@ func (x *FlowsResponse) String() string {
 func (*FlowsResponse) ProtoMessage() {}
 
 func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1547,7 @@ func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsResponse.ProtoReflect.Descriptor instead.
 func (*FlowsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{15}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FlowsResponse) GetFlows() []*Flow {
@@ -1513,7 +1575,7 @@ type PacketKeyRequest struct {
 
 func (x *PacketKeyRequest) Reset() {
 	*x = PacketKeyRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1587,7 @@ func (x *PacketKeyRequest) String() string {
 func (*PacketKeyRequest) ProtoMessage() {}
 
 func (x *PacketKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1600,7 @@ func (x *PacketKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeyRequest.ProtoReflect.Descriptor instead.
 func (*PacketKeyRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{16}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PacketKeyRequest) GetKeySetVersion() uint64 {
@@ -1559,7 +1621,7 @@ type PacketKeyResponse struct {
 
 func (x *PacketKeyResponse) Reset() {
 	*x = PacketKeyResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1633,7 @@ func (x *PacketKeyResponse) String() string {
 func (*PacketKeyResponse) ProtoMessage() {}
 
 func (x *PacketKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1646,7 @@ func (x *PacketKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeyResponse.ProtoReflect.Descriptor instead.
 func (*PacketKeyResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{17}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PacketKeyResponse) GetAcknowledgedHostIds() []uint64 {
@@ -1605,7 +1667,7 @@ type DropCountersRequest struct {
 
 func (x *DropCountersRequest) Reset() {
 	*x = DropCountersRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1679,7 @@ func (x *DropCountersRequest) String() string {
 func (*DropCountersRequest) ProtoMessage() {}
 
 func (x *DropCountersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1692,7 @@ func (x *DropCountersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCountersRequest.ProtoReflect.Descriptor instead.
 func (*DropCountersRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{18}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DropCountersRequest) GetTenantId() uint64 {
@@ -1652,7 +1714,7 @@ type DropCountersResponse struct {
 
 func (x *DropCountersResponse) Reset() {
 	*x = DropCountersResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1726,7 @@ func (x *DropCountersResponse) String() string {
 func (*DropCountersResponse) ProtoMessage() {}
 
 func (x *DropCountersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1739,7 @@ func (x *DropCountersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCountersResponse.ProtoReflect.Descriptor instead.
 func (*DropCountersResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{19}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DropCountersResponse) GetCounters() []*DropCounter {
@@ -1705,7 +1767,7 @@ type DropCounter struct {
 
 func (x *DropCounter) Reset() {
 	*x = DropCounter{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1779,7 @@ func (x *DropCounter) String() string {
 func (*DropCounter) ProtoMessage() {}
 
 func (x *DropCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1792,7 @@ func (x *DropCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCounter.ProtoReflect.Descriptor instead.
 func (*DropCounter) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{20}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DropCounter) GetTenantId() uint64 {
@@ -1776,7 +1838,7 @@ type TenantUsageRequest struct {
 
 func (x *TenantUsageRequest) Reset() {
 	*x = TenantUsageRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1850,7 @@ func (x *TenantUsageRequest) String() string {
 func (*TenantUsageRequest) ProtoMessage() {}
 
 func (x *TenantUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1863,7 @@ func (x *TenantUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsageRequest.ProtoReflect.Descriptor instead.
 func (*TenantUsageRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{21}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{22}
 }
 
 // TenantUsageResponse has the 100 tenants that have recently cost the responder the most CPU time.
@@ -1814,7 +1876,7 @@ type TenantUsageResponse struct {
 
 func (x *TenantUsageResponse) Reset() {
 	*x = TenantUsageResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1888,7 @@ func (x *TenantUsageResponse) String() string {
 func (*TenantUsageResponse) ProtoMessage() {}
 
 func (x *TenantUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1901,7 @@ func (x *TenantUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsageResponse.ProtoReflect.Descriptor instead.
 func (*TenantUsageResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{22}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TenantUsageResponse) GetTenants() []*TenantUsage {
@@ -1860,7 +1922,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1934,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1947,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{23}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TenantUsage) GetTenantId() uint64 {
@@ -1919,7 +1981,7 @@ type HostHealthRequest struct {
 
 func (x *HostHealthRequest) Reset() {
 	*x = HostHealthRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +1993,7 @@ func (x *HostHealthRequest) String() string {
 func (*HostHealthRequest) ProtoMessage() {}
 
 func (x *HostHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2006,7 @@ func (x *HostHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHealthRequest.ProtoReflect.Descriptor instead.
 func (*HostHealthRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{24}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HostHealthRequest) GetHostIds() []uint64 {
@@ -1969,7 +2031,7 @@ type HostHealthResponse struct {
 
 func (x *HostHealthResponse) Reset() {
 	*x = HostHealthResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2043,7 @@ func (x *HostHealthResponse) String() string {
 func (*HostHealthResponse) ProtoMessage() {}
 
 func (x *HostHealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2056,7 @@ func (x *HostHealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHealthResponse.ProtoReflect.Descriptor instead.
 func (*HostHealthResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{25}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HostHealthResponse) GetConnectedHostIds() []uint64 {
@@ -2037,7 +2099,7 @@ type HostBuild struct {
 
 func (x *HostBuild) Reset() {
 	*x = HostBuild{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[26]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2111,7 @@ func (x *HostBuild) String() string {
 func (*HostBuild) ProtoMessage() {}
 
 func (x *HostBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[26]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2124,7 @@ func (x *HostBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostBuild.ProtoReflect.Descriptor instead.
 func (*HostBuild) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{26}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HostBuild) GetFeatureVersion() uint32 {
@@ -2095,7 +2157,7 @@ type HopEventsRequest struct {
 
 func (x *HopEventsRequest) Reset() {
 	*x = HopEventsRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[27]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2169,7 @@ func (x *HopEventsRequest) String() string {
 func (*HopEventsRequest) ProtoMessage() {}
 
 func (x *HopEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[27]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2182,7 @@ func (x *HopEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEventsRequest.ProtoReflect.Descriptor instead.
 func (*HopEventsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{27}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{28}
 }
 
 // HopEventsResponse has them in no particular order.
@@ -2133,7 +2195,7 @@ type HopEventsResponse struct {
 
 func (x *HopEventsResponse) Reset() {
 	*x = HopEventsResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[28]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2207,7 @@ func (x *HopEventsResponse) String() string {
 func (*HopEventsResponse) ProtoMessage() {}
 
 func (x *HopEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[28]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2220,7 @@ func (x *HopEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEventsResponse.ProtoReflect.Descriptor instead.
 func (*HopEventsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{28}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HopEventsResponse) GetEvents() []*HopEvent {
@@ -2182,7 +2244,7 @@ type HopEvent struct {
 
 func (x *HopEvent) Reset() {
 	*x = HopEvent{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[29]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2256,7 @@ func (x *HopEvent) String() string {
 func (*HopEvent) ProtoMessage() {}
 
 func (x *HopEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[29]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2269,7 @@ func (x *HopEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEvent.ProtoReflect.Descriptor instead.
 func (*HopEvent) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{29}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HopEvent) GetTenantId() uint64 {
@@ -2280,14 +2342,18 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\"f\n" +
 	"\fWaitResponse\x12,\n" +
 	"\x12confirmed_host_ids\x18\x01 \x03(\x04R\x10confirmedHostIds\x12(\n" +
-	"\x10pending_host_ids\x18\x02 \x03(\x04R\x0ependingHostIds\"\xbc\x01\n" +
+	"\x10pending_host_ids\x18\x02 \x03(\x04R\x0ependingHostIds\"\x91\x02\n" +
 	"\n" +
 	"Settlement\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\x12.\n" +
 	"\x06shared\x18\x02 \x01(\v2\x16.fathom.query.v1.ClaimR\x06shared\x12(\n" +
 	"\x10covered_host_ids\x18\x03 \x03(\x04R\x0ecoveredHostIds\x123\n" +
-	"\x06others\x18\x04 \x03(\v2\x1b.fathom.query.v1.HostClaimsR\x06others\"7\n" +
+	"\x06others\x18\x04 \x03(\v2\x1b.fathom.query.v1.HostClaimsR\x06others\x12S\n" +
+	"\x13fence_confirmations\x18\x05 \x03(\v2\".fathom.query.v1.FenceConfirmationR\x12fenceConfirmations\"B\n" +
+	"\x11FenceConfirmation\x12\x17\n" +
+	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"7\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\"l\n" +
@@ -2434,7 +2500,7 @@ func file_fathom_query_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_query_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_fathom_query_v1_query_proto_goTypes = []any{
 	(HopEvent_Stage)(0),          // 0: fathom.query.v1.HopEvent.Stage
 	(*Request)(nil),              // 1: fathom.query.v1.Request
@@ -2442,73 +2508,75 @@ var file_fathom_query_v1_query_proto_goTypes = []any{
 	(*WaitRequest)(nil),          // 3: fathom.query.v1.WaitRequest
 	(*WaitResponse)(nil),         // 4: fathom.query.v1.WaitResponse
 	(*Settlement)(nil),           // 5: fathom.query.v1.Settlement
-	(*Claim)(nil),                // 6: fathom.query.v1.Claim
-	(*HostClaims)(nil),           // 7: fathom.query.v1.HostClaims
-	(*HostClaim)(nil),            // 8: fathom.query.v1.HostClaim
-	(*SettledHostsRequest)(nil),  // 9: fathom.query.v1.SettledHostsRequest
-	(*SettledHostsResponse)(nil), // 10: fathom.query.v1.SettledHostsResponse
-	(*HostRequest)(nil),          // 11: fathom.query.v1.HostRequest
-	(*HostResponse)(nil),         // 12: fathom.query.v1.HostResponse
-	(*TenantVersions)(nil),       // 13: fathom.query.v1.TenantVersions
-	(*Flow)(nil),                 // 14: fathom.query.v1.Flow
-	(*FlowsRequest)(nil),         // 15: fathom.query.v1.FlowsRequest
-	(*FlowsResponse)(nil),        // 16: fathom.query.v1.FlowsResponse
-	(*PacketKeyRequest)(nil),     // 17: fathom.query.v1.PacketKeyRequest
-	(*PacketKeyResponse)(nil),    // 18: fathom.query.v1.PacketKeyResponse
-	(*DropCountersRequest)(nil),  // 19: fathom.query.v1.DropCountersRequest
-	(*DropCountersResponse)(nil), // 20: fathom.query.v1.DropCountersResponse
-	(*DropCounter)(nil),          // 21: fathom.query.v1.DropCounter
-	(*TenantUsageRequest)(nil),   // 22: fathom.query.v1.TenantUsageRequest
-	(*TenantUsageResponse)(nil),  // 23: fathom.query.v1.TenantUsageResponse
-	(*TenantUsage)(nil),          // 24: fathom.query.v1.TenantUsage
-	(*HostHealthRequest)(nil),    // 25: fathom.query.v1.HostHealthRequest
-	(*HostHealthResponse)(nil),   // 26: fathom.query.v1.HostHealthResponse
-	(*HostBuild)(nil),            // 27: fathom.query.v1.HostBuild
-	(*HopEventsRequest)(nil),     // 28: fathom.query.v1.HopEventsRequest
-	(*HopEventsResponse)(nil),    // 29: fathom.query.v1.HopEventsResponse
-	(*HopEvent)(nil),             // 30: fathom.query.v1.HopEvent
-	nil,                          // 31: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
-	nil,                          // 32: fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
+	(*FenceConfirmation)(nil),    // 6: fathom.query.v1.FenceConfirmation
+	(*Claim)(nil),                // 7: fathom.query.v1.Claim
+	(*HostClaims)(nil),           // 8: fathom.query.v1.HostClaims
+	(*HostClaim)(nil),            // 9: fathom.query.v1.HostClaim
+	(*SettledHostsRequest)(nil),  // 10: fathom.query.v1.SettledHostsRequest
+	(*SettledHostsResponse)(nil), // 11: fathom.query.v1.SettledHostsResponse
+	(*HostRequest)(nil),          // 12: fathom.query.v1.HostRequest
+	(*HostResponse)(nil),         // 13: fathom.query.v1.HostResponse
+	(*TenantVersions)(nil),       // 14: fathom.query.v1.TenantVersions
+	(*Flow)(nil),                 // 15: fathom.query.v1.Flow
+	(*FlowsRequest)(nil),         // 16: fathom.query.v1.FlowsRequest
+	(*FlowsResponse)(nil),        // 17: fathom.query.v1.FlowsResponse
+	(*PacketKeyRequest)(nil),     // 18: fathom.query.v1.PacketKeyRequest
+	(*PacketKeyResponse)(nil),    // 19: fathom.query.v1.PacketKeyResponse
+	(*DropCountersRequest)(nil),  // 20: fathom.query.v1.DropCountersRequest
+	(*DropCountersResponse)(nil), // 21: fathom.query.v1.DropCountersResponse
+	(*DropCounter)(nil),          // 22: fathom.query.v1.DropCounter
+	(*TenantUsageRequest)(nil),   // 23: fathom.query.v1.TenantUsageRequest
+	(*TenantUsageResponse)(nil),  // 24: fathom.query.v1.TenantUsageResponse
+	(*TenantUsage)(nil),          // 25: fathom.query.v1.TenantUsage
+	(*HostHealthRequest)(nil),    // 26: fathom.query.v1.HostHealthRequest
+	(*HostHealthResponse)(nil),   // 27: fathom.query.v1.HostHealthResponse
+	(*HostBuild)(nil),            // 28: fathom.query.v1.HostBuild
+	(*HopEventsRequest)(nil),     // 29: fathom.query.v1.HopEventsRequest
+	(*HopEventsResponse)(nil),    // 30: fathom.query.v1.HopEventsResponse
+	(*HopEvent)(nil),             // 31: fathom.query.v1.HopEvent
+	nil,                          // 32: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	nil,                          // 33: fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
 }
 var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	3,  // 0: fathom.query.v1.Request.wait:type_name -> fathom.query.v1.WaitRequest
-	11, // 1: fathom.query.v1.Request.host:type_name -> fathom.query.v1.HostRequest
-	15, // 2: fathom.query.v1.Request.flows:type_name -> fathom.query.v1.FlowsRequest
-	17, // 3: fathom.query.v1.Request.packet_key:type_name -> fathom.query.v1.PacketKeyRequest
-	19, // 4: fathom.query.v1.Request.drop_counters:type_name -> fathom.query.v1.DropCountersRequest
-	9,  // 5: fathom.query.v1.Request.settled_hosts:type_name -> fathom.query.v1.SettledHostsRequest
-	22, // 6: fathom.query.v1.Request.tenant_usage:type_name -> fathom.query.v1.TenantUsageRequest
-	28, // 7: fathom.query.v1.Request.hop_events:type_name -> fathom.query.v1.HopEventsRequest
-	25, // 8: fathom.query.v1.Request.host_health:type_name -> fathom.query.v1.HostHealthRequest
+	12, // 1: fathom.query.v1.Request.host:type_name -> fathom.query.v1.HostRequest
+	16, // 2: fathom.query.v1.Request.flows:type_name -> fathom.query.v1.FlowsRequest
+	18, // 3: fathom.query.v1.Request.packet_key:type_name -> fathom.query.v1.PacketKeyRequest
+	20, // 4: fathom.query.v1.Request.drop_counters:type_name -> fathom.query.v1.DropCountersRequest
+	10, // 5: fathom.query.v1.Request.settled_hosts:type_name -> fathom.query.v1.SettledHostsRequest
+	23, // 6: fathom.query.v1.Request.tenant_usage:type_name -> fathom.query.v1.TenantUsageRequest
+	29, // 7: fathom.query.v1.Request.hop_events:type_name -> fathom.query.v1.HopEventsRequest
+	26, // 8: fathom.query.v1.Request.host_health:type_name -> fathom.query.v1.HostHealthRequest
 	4,  // 9: fathom.query.v1.Response.wait:type_name -> fathom.query.v1.WaitResponse
-	12, // 10: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
-	16, // 11: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
-	18, // 12: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
-	20, // 13: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
-	10, // 14: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
-	23, // 15: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
-	29, // 16: fathom.query.v1.Response.hop_events:type_name -> fathom.query.v1.HopEventsResponse
-	26, // 17: fathom.query.v1.Response.host_health:type_name -> fathom.query.v1.HostHealthResponse
-	6,  // 18: fathom.query.v1.Settlement.shared:type_name -> fathom.query.v1.Claim
-	7,  // 19: fathom.query.v1.Settlement.others:type_name -> fathom.query.v1.HostClaims
-	6,  // 20: fathom.query.v1.HostClaims.claim:type_name -> fathom.query.v1.Claim
-	8,  // 21: fathom.query.v1.HostClaims.hosts:type_name -> fathom.query.v1.HostClaim
-	13, // 22: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
-	14, // 23: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
-	21, // 24: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
-	14, // 25: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
-	21, // 26: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
-	24, // 27: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
-	31, // 28: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
-	27, // 29: fathom.query.v1.HostHealthResponse.builds:type_name -> fathom.query.v1.HostBuild
-	32, // 30: fathom.query.v1.HostHealthResponse.underlay_faults:type_name -> fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
-	30, // 31: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
-	0,  // 32: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	13, // 10: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
+	17, // 11: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
+	19, // 12: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
+	21, // 13: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
+	11, // 14: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
+	24, // 15: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
+	30, // 16: fathom.query.v1.Response.hop_events:type_name -> fathom.query.v1.HopEventsResponse
+	27, // 17: fathom.query.v1.Response.host_health:type_name -> fathom.query.v1.HostHealthResponse
+	7,  // 18: fathom.query.v1.Settlement.shared:type_name -> fathom.query.v1.Claim
+	8,  // 19: fathom.query.v1.Settlement.others:type_name -> fathom.query.v1.HostClaims
+	6,  // 20: fathom.query.v1.Settlement.fence_confirmations:type_name -> fathom.query.v1.FenceConfirmation
+	7,  // 21: fathom.query.v1.HostClaims.claim:type_name -> fathom.query.v1.Claim
+	9,  // 22: fathom.query.v1.HostClaims.hosts:type_name -> fathom.query.v1.HostClaim
+	14, // 23: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
+	15, // 24: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
+	22, // 25: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
+	15, // 26: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
+	22, // 27: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
+	25, // 28: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
+	32, // 29: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	28, // 30: fathom.query.v1.HostHealthResponse.builds:type_name -> fathom.query.v1.HostBuild
+	33, // 31: fathom.query.v1.HostHealthResponse.underlay_faults:type_name -> fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
+	31, // 32: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
+	0,  // 33: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_fathom_query_v1_query_proto_init() }
@@ -2544,7 +2612,7 @@ func file_fathom_query_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_query_v1_query_proto_rawDesc), len(file_fathom_query_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

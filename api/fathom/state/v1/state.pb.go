@@ -949,8 +949,10 @@ type Host struct {
 	UnderlayAddress []byte `protobuf:"bytes,3,opt,name=underlay_address,json=underlayAddress,proto3" json:"underlay_address,omitempty"`
 	Cordoned        bool   `protobuf:"varint,4,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
 	Fenced          bool   `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From feature version 5: neither the fenced host nor the operator has said that it forwards no packets.
+	IsFenceUnconfirmed bool `protobuf:"varint,6,opt,name=is_fence_unconfirmed,json=isFenceUnconfirmed,proto3" json:"is_fence_unconfirmed,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Host) Reset() {
@@ -1014,6 +1016,13 @@ func (x *Host) GetCordoned() bool {
 func (x *Host) GetFenced() bool {
 	if x != nil {
 		return x.Fenced
+	}
+	return false
+}
+
+func (x *Host) GetIsFenceUnconfirmed() bool {
+	if x != nil {
+		return x.IsFenceUnconfirmed
 	}
 	return false
 }
@@ -1717,13 +1726,14 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\tput_hosts\x18\x02 \x03(\v2\x15.fathom.state.v1.HostR\bputHosts\x12&\n" +
 	"\x0fdelete_host_ids\x18\x03 \x03(\x04R\rdeleteHostIds\x12>\n" +
 	"\vpacket_keys\x18\x04 \x01(\v2\x1d.fathom.state.v1.PacketKeySetR\n" +
-	"packetKeys\"\x89\x01\n" +
+	"packetKeys\"\xbb\x01\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
 	"\x10underlay_address\x18\x03 \x01(\fR\x0funderlayAddress\x12\x1a\n" +
 	"\bcordoned\x18\x04 \x01(\bR\bcordoned\x12\x16\n" +
-	"\x06fenced\x18\x05 \x01(\bR\x06fenced\"\xef\x01\n" +
+	"\x06fenced\x18\x05 \x01(\bR\x06fenced\x120\n" +
+	"\x14is_fence_unconfirmed\x18\x06 \x01(\bR\x12isFenceUnconfirmed\"\xef\x01\n" +
 	"\fPacketKeySet\x12.\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1a.fathom.state.v1.PacketKeyR\x04keys\x12$\n" +
 	"\x0esending_key_id\x18\x02 \x01(\rR\fsendingKeyId\x12\x18\n" +

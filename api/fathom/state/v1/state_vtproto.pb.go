@@ -391,6 +391,7 @@ func (m *Host) CloneVT() *Host {
 	r.Name = m.Name
 	r.Cordoned = m.Cordoned
 	r.Fenced = m.Fenced
+	r.IsFenceUnconfirmed = m.IsFenceUnconfirmed
 	if rhs := m.UnderlayAddress; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1228,6 +1229,9 @@ func (this *Host) EqualVT(that *Host) bool {
 		return false
 	}
 	if this.Fenced != that.Fenced {
+		return false
+	}
+	if this.IsFenceUnconfirmed != that.IsFenceUnconfirmed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2486,6 +2490,16 @@ func (m *Host) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFenceUnconfirmed {
+		i--
+		if m.IsFenceUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Fenced {
 		i--
 		if m.Fenced {
@@ -3471,6 +3485,9 @@ func (m *Host) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Fenced {
+		n += 2
+	}
+	if m.IsFenceUnconfirmed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6146,6 +6163,26 @@ func (m *Host) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Fenced = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenceUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenceUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
