@@ -130,7 +130,10 @@ func openDatabase(filesystem vfs.FS, path string, logger *slog.Logger, writeErr 
 		FormatMajorVersion: pebble.FormatValueSeparation, ReadOnly: writeErr != nil,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				logger.Error("saved state is corrupt", "error", info.Details)
+				// After a failure of the disk, Pebble misses the files whose writes failStop has skipped.
+				if failStop.GetError() == nil {
+					logger.Error("saved state is corrupt", "error", info.Details)
+				}
 			},
 		},
 	})
