@@ -3,6 +3,7 @@ package follower
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"net"
 	"net/netip"
@@ -106,6 +107,14 @@ func NewFollower(config Config) *Follower {
 		}, func() float64 { return float64(f.CountOpenedLinks()) }))
 	}
 	return f
+}
+
+// CheckReadiness returns nil once every shard has caught up with a source. Its error names a controller that cannot be reached.
+func (f *Follower) CheckReadiness() error {
+	if err := f.Subscriber.CheckReadiness(); err != nil {
+		return errors.Join(err, f.GetLinkError())
+	}
+	return nil
 }
 
 // Run follows the feed until ctx ends, or until the feed has content that this build does not know.

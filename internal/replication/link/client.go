@@ -49,6 +49,7 @@ type Client struct {
 	info         atomic.Pointer[feedv1.MemberInfo]
 	tasks        sync.WaitGroup
 	openedCount  atomic.Uint64
+	linkError    atomic.Pointer[error]
 	// tickCount counts the heartbeat intervals in which this process ran, and ticked fires after each.
 	tickCount atomic.Int64
 	ticked    notify.Signal
@@ -170,6 +171,14 @@ func (c *Client) updateRoutes(ctx context.Context) {
 			delete(c.routes, address)
 		}
 	}
+}
+
+// GetLinkError returns the latest failure to connect to a controller, or nil if a link to one has been opened since.
+func (c *Client) GetLinkError() error {
+	if err := c.linkError.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // CountOpenedLinks returns the number of links that the client has opened, to controllers and to other members.

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -35,14 +36,14 @@ type route struct {
 	address string
 	stop    context.CancelFunc
 	// current is nil before the first link. adoptionMutex is held while it is replaced.
-	current           atomic.Pointer[uplink]
-	adoptionMutex     sync.Mutex
-	handshakeWarnings rate.Sometimes
+	current       atomic.Pointer[uplink]
+	adoptionMutex sync.Mutex
+	warnings      rate.Sometimes
 }
 
 func (c *Client) startRoute(ctx context.Context, address string) *route {
 	ctx, stop := context.WithCancel(ctx)
-	r := &route{client: c, address: address, stop: stop, handshakeWarnings: rate.Sometimes{Interval: time.Minute}}
+	r := &route{client: c, address: address, stop: stop, warnings: rate.Sometimes{Interval: time.Minute}}
 	c.tasks.Go(func() { r.maintainDirectLink(ctx) })
 	c.tasks.Go(func() { r.maintainTunnel(ctx) })
 	return r
@@ -101,16 +102,18 @@ func (r *route) connect(ctx context.Context, relayAddress string) {
 	dialContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	socket, err := r.client.dialController(dialContext, &feedv1.Hello{TunnelTarget: r.address}, relayAddress)
-	if err != nil {
-		slog.Debug("controller is unreachable", "controller", r.address, "relay", relayAddress, "error", err)
-		return
+	var conn *wire.Conn
+	if err == nil {
+		conn, err = r.client.controllerEndpoint.StartClient(dialContext, socket)
 	}
-	conn, err := r.client.controllerEndpoint.StartClient(dialContext, socket)
 	if err != nil {
 		// A relay refuses by closing the tunnel, which is no cause for a warning.
-		if relayAddress == "" && ctx.Err() == nil {
-			r.handshakeWarnings.Do(func() { slog.Warn("cannot link to controller", "controller", r.address, "error", err) })
+		if relayAddress != "" || ctx.Err() != nil {
+			slog.Debug("cannot link to controller", "controller", r.address, "relay", relayAddress, "error", err)
+			return
 		}
+		r.client.linkError.Store(new(fmt.Errorf("cannot link to controller %s: %w", r.address, err)))
+		r.warnings.Do(func() { slog.Warn("cannot link to controller", "controller", r.address, "error", err) })
 		return
 	}
 	r.adoptionMutex.Lock()
@@ -122,6 +125,7 @@ func (r *route) connect(ctx context.Context, relayAddress string) {
 	// The controller closes the previous link, so it never sees this member without one.
 	adopted := r.client.newUplink(conn, r.address, relayAddress)
 	r.current.Store(adopted)
+	r.client.linkError.Store(nil)
 	slog.Info("linked to controller", "controller", r.address, "relay", relayAddress)
 	r.client.tasks.Go(func() {
 		if err := r.client.runUplink(ctx, adopted); ctx.Err() == nil {
