@@ -39,6 +39,11 @@ type directPath struct {
 	failedAt, suppressedUntil Time
 }
 
+// hasExpired is true if the path must be confirmed again before its next use.
+func (d *directPath) hasExpired(now Time) bool {
+	return now-max(d.liveness.sentAt, d.liveness.confirmedAt) >= confirmationLifetime
+}
+
 // pathSelector knows which gateways and direct paths work, and selects a packet's next hop.
 type pathSelector struct {
 	*hostTables
@@ -111,8 +116,8 @@ func (ps *pathSelector) checkDirectPath(
 	now Time, p *port, rule *directRule, header *geneve.Header, run [][]byte, flowHash uint32, output Output,
 ) bool {
 	l := &rule.liveness
-	if rule.isConfirmed && now-max(l.sentAt, l.confirmedAt) >= confirmationLifetime {
-		fallBack(now, p, rule, output)
+	if rule.isConfirmed && rule.hasExpired(now) {
+		ps.fallBack(now, p, rule, output)
 	}
 	if !rule.isConfirmed {
 		if now >= rule.probeAt {
@@ -152,12 +157,12 @@ func (ps *pathSelector) receivePathMessage(now Time, header *geneve.Header, body
 		return
 	}
 	if message.flags&pathReject != 0 && rule.isConfirmed {
-		fallBack(now, p, rule, output)
+		ps.fallBack(now, p, rule, output)
 	}
 	if message.flags&pathConfirm != 0 && rule.outbound != nil {
 		requestedAt, isRecent := findRequestTime(now, rule.peerAddress, message.confirmedToken)
 		if isRecent && rule.liveness.recordAnswer(now, requestedAt, header.SubpathIndex) && now >= rule.suppressedUntil {
-			setPath(now, p, rule, PathDirect, output)
+			ps.setPath(now, p, rule, PathDirect, output)
 			ps.reviewSilence(now, p, rule, output)
 			ps.paths.watchPath(p, rule)
 		}
@@ -189,16 +194,16 @@ func (ps *pathSelector) answerProbe(
 }
 
 // fallBack sends a confirmed flow back to the gateways because its path failed, was rejected or was idle.
-func fallBack(now Time, p *port, rule *directRule, output Output) {
+func (ps *pathSelector) fallBack(now Time, p *port, rule *directRule, output Output) {
 	if now-rule.confirmedSince >= stablePathDuration {
 		rule.probeInterval = 0
 	}
 	p.counters.events[counterDirectFallbacks]++
-	setPath(now, p, rule, PathGateway, output)
+	ps.setPath(now, p, rule, PathGateway, output)
 }
 
 // setPath makes the outbound packets of rule take path, which is PathDirect or PathGateway.
-func setPath(now Time, p *port, rule *directRule, path Path, output Output) {
+func (ps *pathSelector) setPath(now Time, p *port, rule *directRule, path Path, output Output) {
 	if rule.isConfirmed == (path == PathDirect) {
 		return
 	}
@@ -208,6 +213,7 @@ func setPath(now Time, p *port, rule *directRule, path Path, output Output) {
 		rule.liveness.reset(now)
 		rule.relay = relayCheck{}
 	}
+	ps.reviewReportedPath(now, rule)
 	output.RecordPathChange(PathChange{
 		TenantID: p.TenantID, SourcePortID: p.ID, DestinationPortID: rule.peer.PortID,
 		Source: rule.key.local.Addr(), Destination: rule.key.remote, Path: path,

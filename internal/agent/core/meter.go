@@ -136,6 +136,7 @@ func (o *offloader) scheduleRuleReport(now Time) {
 func (o *offloader) reportRules(now Time) {
 	for _, entry := range o.ports.Entries() {
 		for rule := range entry.Value.rules.all() {
+			o.reviewReportedPath(now, rule)
 			duration := now - rule.meteredSince
 			if duration < getFlowReportInterval(o.settings)/2 {
 				continue
@@ -146,11 +147,15 @@ func (o *offloader) reportRules(now Time) {
 				o.report.addFlow(sessionv1.FlowReport_KIND_RULE, entry.Key, rule.key,
 					flowMeasurement{rule.bytesPerSecond, rule.services})
 			}
+			if rule.sentBytes > 0 {
+				rule.activeAt = now
+			}
 			rule.sentBytes = 0
 			rule.receivedBytes = 0
 			rule.isSolicited = false
 			rule.meteredSince = now
 		}
 	}
+	o.report.arePathsDue = o.report.paths.Len() > 0
 	o.scheduleRuleReport(now)
 }

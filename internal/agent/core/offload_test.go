@@ -168,8 +168,9 @@ func TestNewSessionKeepsConfirmedPaths(t *testing.T) {
 	slice := agenttest.BuildSlice(11, gateways, client)
 	slice.Rules = []*sessionv1.DirectRule{client.BuildRule(server, serverHostAddress, true)}
 	hello := clientHost.startSession(slice)
-	require.True(t,
-		hello.Flows[0].EqualVT(&sessionv1.HeldFlow{Key: client.BuildFlowKey(server), Initiator: true, PeerPortId: server.ID}))
+	require.True(t, hello.Flows[0].EqualVT(&sessionv1.HeldFlow{
+		Key: client.BuildFlowKey(server), Initiator: true, PeerPortId: server.ID, Path: sessionv1.RulePath_RULE_PATH_DIRECT,
+	}))
 	clientHost.send(client, request)
 	require.Equal(t, serverHostAddress, clientHost.takeDatagram().destination)
 }

@@ -55,7 +55,7 @@ func (ps *pathSelector) reviewSilence(now Time, p *port, rule *directRule, outpu
 			rule.suppressedUntil = rule.failedAt + pathFailureWindow
 		}
 		rule.failedAt = now
-		fallBack(now, p, rule, output)
+		ps.fallBack(now, p, rule, output)
 	case now >= relay.nextProbeAt:
 		if rule.liveness.requestedAt != now {
 			ps.probePath(now, p, rule, current.probe, output)

@@ -62,6 +62,10 @@ type pendingReport struct {
 	flows         densemap.Map[pendingFlowKey, flowMeasurement]
 	attachments   densemap.Map[uint64, bool]
 
+	// paths waits for a report that has another cause, unless arePathsDue is true, so that an offload costs no message.
+	paths       densemap.Map[portFlow, sessionv1.RulePath]
+	arePathsDue bool
+
 	drops       packet.DropCounters
 	dropsDueAt  Time
 	areDropsDue bool
@@ -125,8 +129,9 @@ func (s *synchronizer) isAppliedSequenceDue() bool {
 // about to be sent, so that a boot causes one report.
 func (s *synchronizer) HasReport() bool {
 	r := &s.report
-	return r.hasDurableProgress || r.areDropsDue || r.flows.Len() > 0 || len(r.failedGateways) > 0 || s.hasDueReceipt() ||
-		s.isAppliedSequenceDue() || r.underlayFault != nil || r.attachments.Len() > 0 && s.sequence.durable == s.sequence.applied
+	return r.hasDurableProgress || r.areDropsDue || r.arePathsDue || r.flows.Len() > 0 || len(r.failedGateways) > 0 ||
+		s.hasDueReceipt() || s.isAppliedSequenceDue() || r.underlayFault != nil ||
+		r.attachments.Len() > 0 && s.sequence.durable == s.sequence.applied
 }
 
 // Outbox is what a host tells its frontend at one time.
@@ -198,6 +203,9 @@ func (s *synchronizer) TakeReport(report *sessionv1.Report) bool {
 	if r.areDropsDue {
 		report.DropCounters = r.encodeDrops()
 	}
+	if r.arePathsDue || report.AcknowledgedSequence != 0 || countEvents(report) > 0 {
+		report.PathChanges = r.takePathChanges()
+	}
 	s.changes.reported = s.changes.durable
 	r.hasDurableProgress = len(report.Versions) == 2*maxListedCount
 	r.areDropsDue = false
@@ -206,7 +214,8 @@ func (s *synchronizer) TakeReport(report *sessionv1.Report) bool {
 
 // countEvents returns the number of the elements of report that no later report repeats.
 func countEvents(report *sessionv1.Report) int {
-	count := len(report.Flows) + len(report.Attachments) + len(report.DropCounters) + len(report.FailedGateways)
+	count := len(report.Flows) + len(report.Attachments) + len(report.DropCounters) + len(report.FailedGateways) +
+		len(report.PathChanges)
 	if report.UnderlayFault != nil || report.AppliedSequence != 0 {
 		count++
 	}
@@ -239,6 +248,7 @@ func (s *synchronizer) StartSession(tickKey []byte) *sessionv1.Hello {
 	r := &s.report
 	r.flows = densemap.Map[pendingFlowKey, flowMeasurement]{}
 	r.attachments = densemap.Map[uint64, bool]{}
+	r.paths = densemap.Map[portFlow, sessionv1.RulePath]{}
 	r.areDropsDue = true
 	r.appliedSequence, r.largeSequence = 0, 0
 	r.failedGateways = nil
@@ -253,7 +263,7 @@ func (s *synchronizer) StartSession(tickKey []byte) *sessionv1.Hello {
 		}
 		for rule := range p.rules.all() {
 			hello.Flows = append(hello.Flows, &sessionv1.HeldFlow{
-				Key: encodeFlowKey(p.ID, rule.key), Initiator: rule.isInitiator, PeerPortId: rule.peer.PortID,
+				Key: encodeFlowKey(p.ID, rule.key), Initiator: rule.isInitiator, PeerPortId: rule.peer.PortID, Path: rule.reportedPath,
 			})
 			isListed = true
 		}

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/densemap"
 	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/network/geneve"
@@ -54,6 +55,9 @@ type directRule struct {
 	// services are those of the last packet.
 	services          servicePair
 	uncoveredReportAt Time
+	// activeAt is the end of the last report interval with an outbound packet, or else the time of the installation.
+	activeAt     Time
+	reportedPath sessionv1.RulePath
 }
 
 // acceptsFrom returns true if r is a rule for direct packets from source. r may be nil.
@@ -145,7 +149,7 @@ type offloader struct {
 func (o *offloader) installRule(now Time, p *port, spec *ruleSpec, output Output) {
 	rule := p.rules.findByKey(spec.key)
 	if rule == nil {
-		rule = &directRule{ruleSpec: *spec, meteredSince: now}
+		rule = &directRule{ruleSpec: *spec, meteredSince: now, activeAt: now, reportedPath: sessionv1.RulePath_RULE_PATH_GATEWAY}
 		rule.bytesPerSecond = p.meters.getReportedRate(spec.key.getAddressPair())
 		p.rules.insert(rule)
 		o.ruleCount++
@@ -155,7 +159,7 @@ func (o *offloader) installRule(now Time, p *port, spec *ruleSpec, output Output
 	}
 	hasPeerChanged := rule.peer != spec.peer || rule.peerAddress != spec.peerAddress
 	if hasPeerChanged || spec.outbound == nil {
-		setPath(now, p, rule, PathGateway, output)
+		o.selector.setPath(now, p, rule, PathGateway, output)
 	}
 	rule.ruleSpec = *spec
 	if hasPeerChanged {
@@ -164,7 +168,9 @@ func (o *offloader) installRule(now Time, p *port, spec *ruleSpec, output Output
 }
 
 func (o *offloader) removeRule(now Time, p *port, rule *directRule, output Output) {
-	setPath(now, p, rule, PathGateway, output)
+	o.selector.setPath(now, p, rule, PathGateway, output)
+	// The frontend may already have a new rule with this key, to which it would apply an earlier report.
+	o.report.setRulePath(rule, sessionv1.RulePath_RULE_PATH_GATEWAY)
 	p.rules.remove(rule)
 	o.ruleCount--
 }

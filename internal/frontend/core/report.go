@@ -62,6 +62,12 @@ func (l *Loop) HandleReport(now time.Duration, session *Session, report *session
 	for _, flow := range report.Flows {
 		l.rules.handleFlowReport(session, flow)
 	}
+	for _, change := range report.PathChanges {
+		key, _ := sessioncodec.DecodeFlowKey(change.Key) // validateReport has checked it.
+		if flow := session.findFlow(key); flow != nil {
+			flow.Value.reportedPath = change.Path
+		}
+	}
 	// The acknowledgement comes last, because a round trip relies on the flows that were reported with it.
 	if report.AcknowledgedSequence > session.acknowledgedSequence {
 		session.recordAcknowledgement(report.AcknowledgedSequence)
@@ -86,6 +92,13 @@ func validateReport(session *Session, report *sessionv1.Report) error {
 		return fmt.Errorf("versions has %d elements: expected pairs", len(report.Versions))
 	case len(report.Flows) > sessioncodec.MaxFlowsPerReport:
 		return fmt.Errorf("flows has %d elements: expected at most %d", len(report.Flows), sessioncodec.MaxFlowsPerReport)
+	case len(report.PathChanges) > sessioncodec.MaxFlowsPerReport:
+		return fmt.Errorf("path_changes has %d elements: expected at most %d", len(report.PathChanges), sessioncodec.MaxFlowsPerReport)
+	}
+	for _, change := range report.PathChanges {
+		if _, err := sessioncodec.DecodeFlowKey(change.Key); err != nil {
+			return err
+		}
 	}
 	for _, flow := range report.Flows {
 		if _, err := sessioncodec.DecodeFlowKey(flow.Key); err != nil {

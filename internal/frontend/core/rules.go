@@ -35,6 +35,8 @@ type directRule struct {
 	isHeld    bool
 	isRemoved bool
 	sent      ruleResult
+	// reportedPath is unspecified until the host has reported one.
+	reportedPath sessionv1.RulePath
 
 	// A resolution before repeatedUntil counts as repeated.
 	repeatedUntil   time.Duration
@@ -209,6 +211,7 @@ func (d *directRules) adoptHeldFlows(session *Session, flows []*sessionv1.HeldFl
 		}
 		rule := d.addRule(entry, candidate, flow.PeerPortId)
 		rule.isHeld = true
+		rule.reportedPath = flow.Path
 		d.invalidator.markStale(rule, classFlows, 0)
 	}
 }

@@ -57,6 +57,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// RulePath is the path of the packets that a host sends under a direct rule.
+type RulePath int32
+
+const (
+	// Agents before feature version 5 report no path.
+	RulePath_RULE_PATH_UNSPECIFIED RulePath = 0
+	// The peer has not confirmed the direct path, or that has failed. A new rule has this path without a report.
+	RulePath_RULE_PATH_GATEWAY RulePath = 1
+	RulePath_RULE_PATH_DIRECT  RulePath = 2
+	// The host has sent nothing for 3 s. The next packet passes through a gateway.
+	RulePath_RULE_PATH_IDLE RulePath = 3
+)
+
+// Enum value maps for RulePath.
+var (
+	RulePath_name = map[int32]string{
+		0: "RULE_PATH_UNSPECIFIED",
+		1: "RULE_PATH_GATEWAY",
+		2: "RULE_PATH_DIRECT",
+		3: "RULE_PATH_IDLE",
+	}
+	RulePath_value = map[string]int32{
+		"RULE_PATH_UNSPECIFIED": 0,
+		"RULE_PATH_GATEWAY":     1,
+		"RULE_PATH_DIRECT":      2,
+		"RULE_PATH_IDLE":        3,
+	}
+)
+
+func (x RulePath) Enum() *RulePath {
+	p := new(RulePath)
+	*p = x
+	return p
+}
+
+func (x RulePath) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RulePath) Descriptor() protoreflect.EnumDescriptor {
+	return file_fathom_session_v1_session_proto_enumTypes[0].Descriptor()
+}
+
+func (RulePath) Type() protoreflect.EnumType {
+	return &file_fathom_session_v1_session_proto_enumTypes[0]
+}
+
+func (x RulePath) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RulePath.Descriptor instead.
+func (RulePath) EnumDescriptor() ([]byte, []int) {
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{0}
+}
+
 type Refusal_Reason int32
 
 const (
@@ -108,11 +164,11 @@ func (x Refusal_Reason) String() string {
 }
 
 func (Refusal_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_fathom_session_v1_session_proto_enumTypes[0].Descriptor()
+	return file_fathom_session_v1_session_proto_enumTypes[1].Descriptor()
 }
 
 func (Refusal_Reason) Type() protoreflect.EnumType {
-	return &file_fathom_session_v1_session_proto_enumTypes[0]
+	return &file_fathom_session_v1_session_proto_enumTypes[1]
 }
 
 func (x Refusal_Reason) Number() protoreflect.EnumNumber {
@@ -178,11 +234,11 @@ func (x FlowReport_Kind) String() string {
 }
 
 func (FlowReport_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_fathom_session_v1_session_proto_enumTypes[1].Descriptor()
+	return file_fathom_session_v1_session_proto_enumTypes[2].Descriptor()
 }
 
 func (FlowReport_Kind) Type() protoreflect.EnumType {
-	return &file_fathom_session_v1_session_proto_enumTypes[1]
+	return &file_fathom_session_v1_session_proto_enumTypes[2]
 }
 
 func (x FlowReport_Kind) Number() protoreflect.EnumNumber {
@@ -191,7 +247,7 @@ func (x FlowReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FlowReport_Kind.Descriptor instead.
 func (FlowReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{10, 0}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // FrontendMessage is one frame from the frontend. Exactly one field is set.
@@ -335,8 +391,10 @@ type Greeting struct {
 	TickKey []byte `protobuf:"bytes,3,opt,name=tick_key,json=tickKey,proto3" json:"tick_key,omitempty"`
 	// True if the frontend knows standby connections.
 	AcceptsStandby bool `protobuf:"varint,4,opt,name=accepts_standby,json=acceptsStandby,proto3" json:"accepts_standby,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The Unix time at which the frontend's process started, so that a host can recognize a restart. 0 if unknown.
+	StartTimeUs   int64 `protobuf:"varint,5,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
@@ -388,6 +446,13 @@ func (x *Greeting) GetAcceptsStandby() bool {
 		return x.AcceptsStandby
 	}
 	return false
+}
+
+func (x *Greeting) GetStartTimeUs() int64 {
+	if x != nil {
+		return x.StartTimeUs
+	}
+	return 0
 }
 
 // Refusal is the last frame of a session, and may take the place of Greeting.
@@ -697,8 +762,9 @@ type HeldFlow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   *FlowKey               `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// As in DirectRule.
-	Initiator     bool   `protobuf:"varint,2,opt,name=initiator,proto3" json:"initiator,omitempty"`
-	PeerPortId    uint64 `protobuf:"varint,3,opt,name=peer_port_id,json=peerPortId,proto3" json:"peer_port_id,omitempty"`
+	Initiator     bool     `protobuf:"varint,2,opt,name=initiator,proto3" json:"initiator,omitempty"`
+	PeerPortId    uint64   `protobuf:"varint,3,opt,name=peer_port_id,json=peerPortId,proto3" json:"peer_port_id,omitempty"`
+	Path          RulePath `protobuf:"varint,4,opt,name=path,proto3,enum=fathom.session.v1.RulePath" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +818,66 @@ func (x *HeldFlow) GetPeerPortId() uint64 {
 		return x.PeerPortId
 	}
 	return 0
+}
+
+func (x *HeldFlow) GetPath() RulePath {
+	if x != nil {
+		return x.Path
+	}
+	return RulePath_RULE_PATH_UNSPECIFIED
+}
+
+// RulePathChange is the latest path of a direct rule.
+type RulePathChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           *FlowKey               `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Path          RulePath               `protobuf:"varint,2,opt,name=path,proto3,enum=fathom.session.v1.RulePath" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RulePathChange) Reset() {
+	*x = RulePathChange{}
+	mi := &file_fathom_session_v1_session_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RulePathChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RulePathChange) ProtoMessage() {}
+
+func (x *RulePathChange) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_session_v1_session_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RulePathChange.ProtoReflect.Descriptor instead.
+func (*RulePathChange) Descriptor() ([]byte, []int) {
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RulePathChange) GetKey() *FlowKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *RulePathChange) GetPath() RulePath {
+	if x != nil {
+		return x.Path
+	}
+	return RulePath_RULE_PATH_UNSPECIFIED
 }
 
 // Update is applied atomically: no packet sees a part of it. Order of effect:
@@ -834,7 +960,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[7]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +972,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[7]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +985,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{7}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Update) GetSequence() uint64 {
@@ -1045,7 +1171,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[8]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1183,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[8]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1196,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{8}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settings) GetSilenceTimeoutMs() uint32 {
@@ -1152,13 +1278,15 @@ type Report struct {
 	UnderlayFault *string `protobuf:"bytes,21,opt,name=underlay_fault,json=underlayFault,proto3,oneof" json:"underlay_fault,omitempty"`
 	// The highest Update.sequence that is applied, sent while the disk is behind. It only lets the frontend send more.
 	AppliedSequence uint64 `protobuf:"varint,22,opt,name=applied_sequence,json=appliedSequence,proto3" json:"applied_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// At most 4,096 per Report. They wait for a Report that has another cause, for up to flow_report_interval_ms.
+	PathChanges   []*RulePathChange `protobuf:"bytes,23,rep,name=path_changes,json=pathChanges,proto3" json:"path_changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[9]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1298,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[9]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1311,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{9}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Report) GetAcknowledgedSequence() uint64 {
@@ -1249,6 +1377,13 @@ func (x *Report) GetAppliedSequence() uint64 {
 	return 0
 }
 
+func (x *Report) GetPathChanges() []*RulePathChange {
+	if x != nil {
+		return x.PathChanges
+	}
+	return nil
+}
+
 // FlowReport is a measurement from which the frontend decides on offload.
 type FlowReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1271,7 +1406,7 @@ type FlowReport struct {
 
 func (x *FlowReport) Reset() {
 	*x = FlowReport{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[10]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1418,7 @@ func (x *FlowReport) String() string {
 func (*FlowReport) ProtoMessage() {}
 
 func (x *FlowReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[10]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1431,7 @@ func (x *FlowReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowReport.ProtoReflect.Descriptor instead.
 func (*FlowReport) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{10}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FlowReport) GetKind() FlowReport_Kind {
@@ -1352,7 +1487,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[11]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1499,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[11]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1512,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{11}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Attachment) GetPortId() uint64 {
@@ -1409,7 +1544,7 @@ type DropCounter struct {
 
 func (x *DropCounter) Reset() {
 	*x = DropCounter{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[12]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1556,7 @@ func (x *DropCounter) String() string {
 func (*DropCounter) ProtoMessage() {}
 
 func (x *DropCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[12]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1569,7 @@ func (x *DropCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCounter.ProtoReflect.Descriptor instead.
 func (*DropCounter) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{12}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DropCounter) GetTenantId() uint64 {
@@ -1471,11 +1606,12 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\vHostMessage\x121\n" +
 	"\x06report\x18\x01 \x01(\v2\x19.fathom.session.v1.ReportR\x06report\x12.\n" +
 	"\x05hello\x18\x02 \x01(\v2\x18.fathom.session.v1.HelloR\x05hello\x12\x19\n" +
-	"\bis_probe\x18\x03 \x01(\bR\aisProbe\"w\n" +
+	"\bis_probe\x18\x03 \x01(\bR\aisProbe\"\x9b\x01\n" +
 	"\bGreeting\x12!\n" +
 	"\fstaleness_ms\x18\x01 \x01(\rR\vstalenessMs\x12\x19\n" +
 	"\btick_key\x18\x03 \x01(\fR\atickKey\x12'\n" +
-	"\x0faccepts_standby\x18\x04 \x01(\bR\x0eacceptsStandbyJ\x04\b\x02\x10\x03\"\xaf\x02\n" +
+	"\x0faccepts_standby\x18\x04 \x01(\bR\x0eacceptsStandby\x12\"\n" +
+	"\rstart_time_us\x18\x05 \x01(\x03R\vstartTimeUsJ\x04\b\x02\x10\x03\"\xaf\x02\n" +
 	"\aRefusal\x129\n" +
 	"\x06reason\x18\x01 \x01(\x0e2!.fathom.session.v1.Refusal.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
@@ -1509,12 +1645,16 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\rR\n" +
-	"generation\"x\n" +
+	"generation\"\xa9\x01\n" +
 	"\bHeldFlow\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12\x1c\n" +
 	"\tinitiator\x18\x02 \x01(\bR\tinitiator\x12 \n" +
 	"\fpeer_port_id\x18\x03 \x01(\x04R\n" +
-	"peerPortId\"\xfc\a\n" +
+	"peerPortId\x12/\n" +
+	"\x04path\x18\x04 \x01(\x0e2\x1b.fathom.session.v1.RulePathR\x04path\"o\n" +
+	"\x0eRulePathChange\x12,\n" +
+	"\x03key\x18\x01 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12/\n" +
+	"\x04path\x18\x02 \x01(\x0e2\x1b.fathom.session.v1.RulePathR\x04path\"\xfc\a\n" +
 	"\x06Update\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x18\n" +
@@ -1551,7 +1691,7 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x17flow_report_interval_ms\x18\x05 \x01(\rR\x14flowReportIntervalMs\x12)\n" +
 	"\x10underlay_address\x18\x14 \x01(\fR\x0funderlayAddress\x12!\n" +
 	"\funderlay_mtu\x18\x15 \x01(\rR\vunderlayMtu\x12(\n" +
-	"\x10standby_delay_ms\x18\x06 \x01(\rR\x0estandbyDelayMs\"\xda\x03\n" +
+	"\x10standby_delay_ms\x18\x06 \x01(\rR\x0estandbyDelayMs\"\xa0\x04\n" +
 	"\x06Report\x123\n" +
 	"\x15acknowledged_sequence\x18\x01 \x01(\x04R\x14acknowledgedSequence\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x123\n" +
@@ -1562,7 +1702,8 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"disk_error\x18\x14 \x01(\tH\x00R\tdiskError\x88\x01\x01\x12*\n" +
 	"\x0eunderlay_fault\x18\x15 \x01(\tH\x01R\runderlayFault\x88\x01\x01\x12)\n" +
-	"\x10applied_sequence\x18\x16 \x01(\x04R\x0fappliedSequenceB\r\n" +
+	"\x10applied_sequence\x18\x16 \x01(\x04R\x0fappliedSequence\x12D\n" +
+	"\fpath_changes\x18\x17 \x03(\v2!.fathom.session.v1.RulePathChangeR\vpathChangesB\r\n" +
 	"\v_disk_errorB\x11\n" +
 	"\x0f_underlay_fault\"\xee\x02\n" +
 	"\n" +
@@ -1587,7 +1728,12 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\vDropCounter\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12!\n" +
-	"\fpacket_count\x18\x03 \x01(\x04R\vpacketCountB\xc2\x01\n" +
+	"\fpacket_count\x18\x03 \x01(\x04R\vpacketCount*f\n" +
+	"\bRulePath\x12\x19\n" +
+	"\x15RULE_PATH_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11RULE_PATH_GATEWAY\x10\x01\x12\x14\n" +
+	"\x10RULE_PATH_DIRECT\x10\x02\x12\x12\n" +
+	"\x0eRULE_PATH_IDLE\x10\x03B\xc2\x01\n" +
 	"\x15com.fathom.session.v1B\fSessionProtoP\x01Z5fathom.example/fathom/api/fathom/session/v1;sessionv1\xa2\x02\x03FSX\xaa\x02\x11Fathom.Session.V1\xca\x02\x11Fathom\\Session\\V1\xe2\x02\x1dFathom\\Session\\V1\\GPBMetadata\xea\x02\x13Fathom::Session::V1b\x06proto3"
 
 var (
@@ -1602,63 +1748,69 @@ func file_fathom_session_v1_session_proto_rawDescGZIP() []byte {
 	return file_fathom_session_v1_session_proto_rawDescData
 }
 
-var file_fathom_session_v1_session_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fathom_session_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fathom_session_v1_session_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_fathom_session_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fathom_session_v1_session_proto_goTypes = []any{
-	(Refusal_Reason)(0),     // 0: fathom.session.v1.Refusal.Reason
-	(FlowReport_Kind)(0),    // 1: fathom.session.v1.FlowReport.Kind
-	(*FrontendMessage)(nil), // 2: fathom.session.v1.FrontendMessage
-	(*HostMessage)(nil),     // 3: fathom.session.v1.HostMessage
-	(*Greeting)(nil),        // 4: fathom.session.v1.Greeting
-	(*Refusal)(nil),         // 5: fathom.session.v1.Refusal
-	(*Hello)(nil),           // 6: fathom.session.v1.Hello
-	(*HeldPort)(nil),        // 7: fathom.session.v1.HeldPort
-	(*HeldFlow)(nil),        // 8: fathom.session.v1.HeldFlow
-	(*Update)(nil),          // 9: fathom.session.v1.Update
-	(*Settings)(nil),        // 10: fathom.session.v1.Settings
-	(*Report)(nil),          // 11: fathom.session.v1.Report
-	(*FlowReport)(nil),      // 12: fathom.session.v1.FlowReport
-	(*Attachment)(nil),      // 13: fathom.session.v1.Attachment
-	(*DropCounter)(nil),     // 14: fathom.session.v1.DropCounter
-	(*FlowKey)(nil),         // 15: fathom.session.v1.FlowKey
-	(*Port)(nil),            // 16: fathom.session.v1.Port
-	(*Departure)(nil),       // 17: fathom.session.v1.Departure
-	(*DirectRule)(nil),      // 18: fathom.session.v1.DirectRule
-	(*GatewayPool)(nil),     // 19: fathom.session.v1.GatewayPool
-	(*FrontendList)(nil),    // 20: fathom.session.v1.FrontendList
-	(*PacketKeys)(nil),      // 21: fathom.session.v1.PacketKeys
-	(*Permissions)(nil),     // 22: fathom.session.v1.Permissions
+	(RulePath)(0),           // 0: fathom.session.v1.RulePath
+	(Refusal_Reason)(0),     // 1: fathom.session.v1.Refusal.Reason
+	(FlowReport_Kind)(0),    // 2: fathom.session.v1.FlowReport.Kind
+	(*FrontendMessage)(nil), // 3: fathom.session.v1.FrontendMessage
+	(*HostMessage)(nil),     // 4: fathom.session.v1.HostMessage
+	(*Greeting)(nil),        // 5: fathom.session.v1.Greeting
+	(*Refusal)(nil),         // 6: fathom.session.v1.Refusal
+	(*Hello)(nil),           // 7: fathom.session.v1.Hello
+	(*HeldPort)(nil),        // 8: fathom.session.v1.HeldPort
+	(*HeldFlow)(nil),        // 9: fathom.session.v1.HeldFlow
+	(*RulePathChange)(nil),  // 10: fathom.session.v1.RulePathChange
+	(*Update)(nil),          // 11: fathom.session.v1.Update
+	(*Settings)(nil),        // 12: fathom.session.v1.Settings
+	(*Report)(nil),          // 13: fathom.session.v1.Report
+	(*FlowReport)(nil),      // 14: fathom.session.v1.FlowReport
+	(*Attachment)(nil),      // 15: fathom.session.v1.Attachment
+	(*DropCounter)(nil),     // 16: fathom.session.v1.DropCounter
+	(*FlowKey)(nil),         // 17: fathom.session.v1.FlowKey
+	(*Port)(nil),            // 18: fathom.session.v1.Port
+	(*Departure)(nil),       // 19: fathom.session.v1.Departure
+	(*DirectRule)(nil),      // 20: fathom.session.v1.DirectRule
+	(*GatewayPool)(nil),     // 21: fathom.session.v1.GatewayPool
+	(*FrontendList)(nil),    // 22: fathom.session.v1.FrontendList
+	(*PacketKeys)(nil),      // 23: fathom.session.v1.PacketKeys
+	(*Permissions)(nil),     // 24: fathom.session.v1.Permissions
 }
 var file_fathom_session_v1_session_proto_depIdxs = []int32{
-	9,  // 0: fathom.session.v1.FrontendMessage.update:type_name -> fathom.session.v1.Update
-	4,  // 1: fathom.session.v1.FrontendMessage.greeting:type_name -> fathom.session.v1.Greeting
-	5,  // 2: fathom.session.v1.FrontendMessage.refusal:type_name -> fathom.session.v1.Refusal
-	11, // 3: fathom.session.v1.HostMessage.report:type_name -> fathom.session.v1.Report
-	6,  // 4: fathom.session.v1.HostMessage.hello:type_name -> fathom.session.v1.Hello
-	0,  // 5: fathom.session.v1.Refusal.reason:type_name -> fathom.session.v1.Refusal.Reason
-	7,  // 6: fathom.session.v1.Hello.ports:type_name -> fathom.session.v1.HeldPort
-	8,  // 7: fathom.session.v1.Hello.flows:type_name -> fathom.session.v1.HeldFlow
-	11, // 8: fathom.session.v1.Hello.report:type_name -> fathom.session.v1.Report
-	15, // 9: fathom.session.v1.HeldFlow.key:type_name -> fathom.session.v1.FlowKey
-	16, // 10: fathom.session.v1.Update.ports:type_name -> fathom.session.v1.Port
-	17, // 11: fathom.session.v1.Update.departures:type_name -> fathom.session.v1.Departure
-	18, // 12: fathom.session.v1.Update.rules:type_name -> fathom.session.v1.DirectRule
-	15, // 13: fathom.session.v1.Update.removed_rules:type_name -> fathom.session.v1.FlowKey
-	19, // 14: fathom.session.v1.Update.gateways:type_name -> fathom.session.v1.GatewayPool
-	20, // 15: fathom.session.v1.Update.frontends:type_name -> fathom.session.v1.FrontendList
-	21, // 16: fathom.session.v1.Update.packet_keys:type_name -> fathom.session.v1.PacketKeys
-	10, // 17: fathom.session.v1.Update.settings:type_name -> fathom.session.v1.Settings
-	22, // 18: fathom.session.v1.Update.permission_sets:type_name -> fathom.session.v1.Permissions
-	12, // 19: fathom.session.v1.Report.flows:type_name -> fathom.session.v1.FlowReport
-	13, // 20: fathom.session.v1.Report.attachments:type_name -> fathom.session.v1.Attachment
-	14, // 21: fathom.session.v1.Report.drop_counters:type_name -> fathom.session.v1.DropCounter
-	1,  // 22: fathom.session.v1.FlowReport.kind:type_name -> fathom.session.v1.FlowReport.Kind
-	15, // 23: fathom.session.v1.FlowReport.key:type_name -> fathom.session.v1.FlowKey
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	11, // 0: fathom.session.v1.FrontendMessage.update:type_name -> fathom.session.v1.Update
+	5,  // 1: fathom.session.v1.FrontendMessage.greeting:type_name -> fathom.session.v1.Greeting
+	6,  // 2: fathom.session.v1.FrontendMessage.refusal:type_name -> fathom.session.v1.Refusal
+	13, // 3: fathom.session.v1.HostMessage.report:type_name -> fathom.session.v1.Report
+	7,  // 4: fathom.session.v1.HostMessage.hello:type_name -> fathom.session.v1.Hello
+	1,  // 5: fathom.session.v1.Refusal.reason:type_name -> fathom.session.v1.Refusal.Reason
+	8,  // 6: fathom.session.v1.Hello.ports:type_name -> fathom.session.v1.HeldPort
+	9,  // 7: fathom.session.v1.Hello.flows:type_name -> fathom.session.v1.HeldFlow
+	13, // 8: fathom.session.v1.Hello.report:type_name -> fathom.session.v1.Report
+	17, // 9: fathom.session.v1.HeldFlow.key:type_name -> fathom.session.v1.FlowKey
+	0,  // 10: fathom.session.v1.HeldFlow.path:type_name -> fathom.session.v1.RulePath
+	17, // 11: fathom.session.v1.RulePathChange.key:type_name -> fathom.session.v1.FlowKey
+	0,  // 12: fathom.session.v1.RulePathChange.path:type_name -> fathom.session.v1.RulePath
+	18, // 13: fathom.session.v1.Update.ports:type_name -> fathom.session.v1.Port
+	19, // 14: fathom.session.v1.Update.departures:type_name -> fathom.session.v1.Departure
+	20, // 15: fathom.session.v1.Update.rules:type_name -> fathom.session.v1.DirectRule
+	17, // 16: fathom.session.v1.Update.removed_rules:type_name -> fathom.session.v1.FlowKey
+	21, // 17: fathom.session.v1.Update.gateways:type_name -> fathom.session.v1.GatewayPool
+	22, // 18: fathom.session.v1.Update.frontends:type_name -> fathom.session.v1.FrontendList
+	23, // 19: fathom.session.v1.Update.packet_keys:type_name -> fathom.session.v1.PacketKeys
+	12, // 20: fathom.session.v1.Update.settings:type_name -> fathom.session.v1.Settings
+	24, // 21: fathom.session.v1.Update.permission_sets:type_name -> fathom.session.v1.Permissions
+	14, // 22: fathom.session.v1.Report.flows:type_name -> fathom.session.v1.FlowReport
+	15, // 23: fathom.session.v1.Report.attachments:type_name -> fathom.session.v1.Attachment
+	16, // 24: fathom.session.v1.Report.drop_counters:type_name -> fathom.session.v1.DropCounter
+	10, // 25: fathom.session.v1.Report.path_changes:type_name -> fathom.session.v1.RulePathChange
+	2,  // 26: fathom.session.v1.FlowReport.kind:type_name -> fathom.session.v1.FlowReport.Kind
+	17, // 27: fathom.session.v1.FlowReport.key:type_name -> fathom.session.v1.FlowKey
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_fathom_session_v1_session_proto_init() }
@@ -1667,14 +1819,14 @@ func file_fathom_session_v1_session_proto_init() {
 		return
 	}
 	file_fathom_session_v1_slice_proto_init()
-	file_fathom_session_v1_session_proto_msgTypes[9].OneofWrappers = []any{}
+	file_fathom_session_v1_session_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_session_v1_session_proto_rawDesc), len(file_fathom_session_v1_session_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   13,
+			NumEnums:      3,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -66,6 +66,7 @@ func (m *Greeting) CloneVT() *Greeting {
 	r := new(Greeting)
 	r.StalenessMs = m.StalenessMs
 	r.AcceptsStandby = m.AcceptsStandby
+	r.StartTimeUs = m.StartTimeUs
 	if rhs := m.TickKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -183,6 +184,7 @@ func (m *HeldFlow) CloneVT() *HeldFlow {
 	r.Key = m.Key.CloneVT()
 	r.Initiator = m.Initiator
 	r.PeerPortId = m.PeerPortId
+	r.Path = m.Path
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -191,6 +193,24 @@ func (m *HeldFlow) CloneVT() *HeldFlow {
 }
 
 func (m *HeldFlow) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *RulePathChange) CloneVT() *RulePathChange {
+	if m == nil {
+		return (*RulePathChange)(nil)
+	}
+	r := new(RulePathChange)
+	r.Key = m.Key.CloneVT()
+	r.Path = m.Path
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RulePathChange) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -364,6 +384,13 @@ func (m *Report) CloneVT() *Report {
 		tmpVal := *rhs
 		r.UnderlayFault = &tmpVal
 	}
+	if rhs := m.PathChanges; rhs != nil {
+		tmpContainer := make([]*RulePathChange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.PathChanges = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -500,6 +527,9 @@ func (this *Greeting) EqualVT(that *Greeting) bool {
 		return false
 	}
 	if this.AcceptsStandby != that.AcceptsStandby {
+		return false
+	}
+	if this.StartTimeUs != that.StartTimeUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -684,11 +714,36 @@ func (this *HeldFlow) EqualVT(that *HeldFlow) bool {
 	if this.PeerPortId != that.PeerPortId {
 		return false
 	}
+	if this.Path != that.Path {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *HeldFlow) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*HeldFlow)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RulePathChange) EqualVT(that *RulePathChange) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.Key.EqualVT(that.Key) {
+		return false
+	}
+	if this.Path != that.Path {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RulePathChange) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RulePathChange)
 	if !ok {
 		return false
 	}
@@ -1009,6 +1064,23 @@ func (this *Report) EqualVT(that *Report) bool {
 	if this.AppliedSequence != that.AppliedSequence {
 		return false
 	}
+	if len(this.PathChanges) != len(that.PathChanges) {
+		return false
+	}
+	for i, vx := range this.PathChanges {
+		vy := that.PathChanges[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RulePathChange{}
+			}
+			if q == nil {
+				q = &RulePathChange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1265,6 +1337,11 @@ func (m *Greeting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTimeUs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.AcceptsStandby {
 		i--
@@ -1622,6 +1699,11 @@ func (m *HeldFlow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Path != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Path))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.PeerPortId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerPortId))
 		i--
@@ -1634,6 +1716,54 @@ func (m *HeldFlow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		} else {
 			dAtA[i] = 0
 		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Key != nil {
+		size, err := m.Key.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RulePathChange) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RulePathChange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RulePathChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Path != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Path))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -2071,6 +2201,20 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PathChanges) > 0 {
+		for iNdEx := len(m.PathChanges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PathChanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xba
+		}
+	}
 	if m.AppliedSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedSequence))
 		i--
@@ -2397,6 +2541,9 @@ func (m *Greeting) SizeVT() (n int) {
 	if m.AcceptsStandby {
 		n += 2
 	}
+	if m.StartTimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartTimeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2526,6 +2673,26 @@ func (m *HeldFlow) SizeVT() (n int) {
 	}
 	if m.PeerPortId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeerPortId))
+	}
+	if m.Path != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Path))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RulePathChange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Key != nil {
+		l = m.Key.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Path != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Path))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2732,6 +2899,12 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.AppliedSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedSequence))
+	}
+	if len(m.PathChanges) > 0 {
+		for _, e := range m.PathChanges {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3250,6 +3423,25 @@ func (m *Greeting) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.AcceptsStandby = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTimeUs", wireType)
+			}
+			m.StartTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartTimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4172,6 +4364,139 @@ func (m *HeldFlow) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PeerPortId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Path", wireType)
+			}
+			m.Path = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Path |= RulePath(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RulePathChange) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *RulePathChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RulePathChange: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RulePathChange: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Key == nil {
+				m.Key = &FlowKey{}
+			}
+			if err := m.Key.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Path", wireType)
+			}
+			m.Path = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Path |= RulePath(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5747,6 +6072,40 @@ func (m *Report) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PathChanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PathChanges = append(m.PathChanges, &RulePathChange{})
+			if err := m.PathChanges[len(m.PathChanges)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
