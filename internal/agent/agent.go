@@ -5,11 +5,11 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/netip"
 	"path/filepath"
 	"runtime"
-	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -39,8 +39,6 @@ type hostAgent struct {
 	runtime *host.Runtime
 	table   portTable
 	trust   *auth.Trust
-	// frontend is the address of the session's frontend, or "".
-	frontend atomic.Pointer[string]
 }
 
 // Run forwards the packets of the host's guests until ctx ends, and then saves their connections.
@@ -62,7 +60,6 @@ func Run(ctx context.Context, config Config) (err error) {
 		ports:       map[uint64]*core.Port{},
 		attachments: map[uint64]*attachment{},
 	}}
-	a.frontend.Store(new(""))
 	a.runtime, err = host.NewRuntime(host.RuntimeConfig{
 		DataDirectory: config.DataDirectory, MemoryDirectory: "/dev/shm", PollerCount: 1,
 		MemoryOwner: identity.ClusterID + "/" + identity.Name,
@@ -91,7 +88,6 @@ func Run(ctx context.Context, config Config) (err error) {
 			PortAdded:   func(port core.Port) { a.table.setPort(port.ID, &port) },
 			PortRemoved: func(port core.Port) { a.table.setPort(port.ID, nil) },
 			SessionChanged: func(frontend string) {
-				a.frontend.Store(&frontend)
 				if frontend != "" {
 					a.table.confirmPorts()
 				}
@@ -115,14 +111,15 @@ func Run(ctx context.Context, config Config) (err error) {
 	go a.table.maintainAttachments(ctx)
 	go a.table.maintainIsolation(ctx)
 	go a.table.watchRoutes(ctx)
+	go logSessionOutages(ctx, slog.Default(), a.table.host.GetSessionStatus)
 	go renewal.Run(ctx, a.table.host.NewRenewer())
 	return serveAPI(ctx, listener, a)
 }
 
 // checkReadiness fails while the host cannot apply or report changes. It forwards packets regardless.
 func (a *hostAgent) checkReadiness() error {
-	if *a.frontend.Load() == "" {
-		return errors.New("no session with a frontend")
+	if err := a.table.host.GetSessionStatus().Err; err != nil {
+		return fmt.Errorf("no session with a frontend: %w", err)
 	}
 	return errors.Join(a.runtime.CheckPollers(), a.runtime.CheckStore())
 }

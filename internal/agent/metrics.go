@@ -28,7 +28,7 @@ var (
 	rulesMetric       = describeMetric("direct_rules", "Installed direct rules.")
 	gatewaysMetric    = describeMetric("working_gateways", "Known gateways that have not failed.")
 	underlayMetric    = describeMetric("underlay_fault", "1 with the name of the underlay's fault, or 0 with none.", "fault")
-	sessionMetric     = describeMetric("session_up", "1 while the agent has a session with a frontend.")
+	sessionMetric     = describeMetric("session_up", "1 while the agent has a session with a frontend that answers.")
 )
 
 // collector exports the host's totals. No label has a port or a tenant, so the cardinality is fixed.

@@ -30,10 +30,14 @@ func (a *hostAgent) GetStatus(context.Context, *agentv1.GetStatusRequest) (*agen
 func (a *hostAgent) buildStatus() *agentv1.Status {
 	host := a.table.host
 	tables := host.Status()
+	session := host.GetSessionStatus()
 	status := &agentv1.Status{
-		HostId: host.ID(), UnderlayAddress: host.UnderlayAddress().String(), Frontend: *a.frontend.Load(),
-		Synchronized: tables.Synchronized, UnderlayFault: tables.UnderlayFault, Counters: convertCounters(tables.Counters),
-		FrontendUnresponsive: host.IsFrontendUnresponsive(),
+		HostId: host.ID(), UnderlayAddress: host.UnderlayAddress().String(), Frontend: session.Frontend,
+		Synchronized:         tables.Synchronized && session.Err == nil && !session.IsUnresponsive,
+		FrontendUnresponsive: session.IsUnresponsive, UnderlayFault: tables.UnderlayFault, Counters: convertCounters(tables.Counters),
+	}
+	if session.Err != nil {
+		status.SessionError = session.Err.Error()
 	}
 	for _, tenant := range tables.Tenants {
 		status.Tenants = append(status.Tenants, &agentv1.Tenant{

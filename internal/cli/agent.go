@@ -54,7 +54,7 @@ func newAgentStatusCommand() *cobra.Command {
 		"Show the local agent's tables and counters",
 		func(ctx context.Context, agent agentv1connect.AgentServiceClient, _ uint64) error {
 			return s.printResponse(
-				output.Table{Columns: "host_id underlay_address frontend synchronized underlay_fault"},
+				output.Table{Columns: "host_id underlay_address frontend synchronized underlay_fault session_error"},
 				output.Table{Title: "Tenants", List: "tenants", Columns: "tenant_id slice_version applied_version"},
 				output.Table{Title: "Ports", List: "ports", Columns: attachmentColumns + " tenant_id connection_count"},
 				output.Table{

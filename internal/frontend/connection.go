@@ -124,6 +124,7 @@ func (c *hostConnection) sendGreeting(ctx context.Context) error {
 	}
 	message.Greeting.TickKey = c.tickKey
 	message.Greeting.AcceptsStandby = true
+	message.Greeting.StartTimeUs = c.loop.server.startedAt.UnixMicro()
 	return c.conn.WriteMessage(message)
 }
 

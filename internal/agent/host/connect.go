@@ -19,7 +19,7 @@ import (
 const dialTimeout = 900 * time.Millisecond
 
 var (
-	errUnreachable      = errors.New("frontend is unreachable")
+	errUnreachable      = errors.New("unreachable")
 	errHandshakeTimeout = errors.New("no Greeting within the handshake timeout")
 )
 
@@ -51,12 +51,13 @@ func (s *session) connect(ctx context.Context, address string, handshakeTimeout 
 		err = sessionfailure.RefusalError{Refusal: message.Refusal}
 		s.recordFailure(address, err)
 	case message.Greeting == nil:
-		err = fmt.Errorf("first message from %s is not a Greeting", address)
+		err = errors.New("the first message is not a Greeting")
 	default:
 		return &connection{
 			Conn:              conn,
 			address:           address,
 			acceptsStandby:    message.Greeting.AcceptsStandby,
+			startTime:         message.Greeting.StartTimeUs,
 			tickKey:           message.Greeting.TickKey,
 			greetingStaleness: time.Duration(message.Greeting.StalenessMs) * time.Millisecond,
 		}, nil

@@ -68,6 +68,8 @@ type testFrontend struct {
 	address     string
 	stalenessMs atomic.Uint32
 	greetings   atomic.Int32
+	// isPaused keeps new connections from being greeted.
+	isPaused atomic.Bool
 	// probeCount counts the probes of standby connections, whose answers wait for probeMutex.
 	probeCount atomic.Int32
 	probeMutex sync.Mutex
@@ -120,6 +122,10 @@ func (c *testCluster) issueCredentials(role auth.Role, name string) *auth.Creden
 }
 
 func (c *testCluster) greetHost(ctx context.Context, frontend *testFrontend, conn *wire.Conn) {
+	if frontend.isPaused.Load() {
+		<-ctx.Done()
+		return
+	}
 	frontend.greetings.Add(1)
 	for {
 		greeting := &sessionv1.Greeting{StalenessMs: frontend.stalenessMs.Load(), TickKey: tickKey, AcceptsStandby: true}

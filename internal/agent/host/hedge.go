@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"time"
 )
@@ -39,10 +40,12 @@ func (s *session) reachFirstFrontend(ctx context.Context, plan *attempt) (first 
 	defer cancel()
 	dialFrontend := func(address string) {
 		conn, err := s.connect(ctx, address, plan.handshakeTimeout)
-		results <- result{conn, err}
+		results <- result{conn, addFrontendAddress(err, address)}
 	}
 	if plan.standby != nil {
-		go func() { results <- result{plan.standby, probeStandby(ctx, plan.standby, standbyTimeout)} }()
+		go func() {
+			results <- result{plan.standby, addFrontendAddress(probeStandby(ctx, plan.standby, standbyTimeout), plan.address)}
+		}()
 	} else {
 		go dialFrontend(plan.address)
 	}
@@ -76,4 +79,12 @@ func (s *session) reachFirstFrontend(ctx context.Context, plan *attempt) (first 
 		}
 	}
 	return first, err
+}
+
+// addFrontendAddress returns nil if err is nil.
+func addFrontendAddress(err error, address string) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("frontend %s: %w", address, err)
 }

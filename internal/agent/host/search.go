@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -15,9 +14,6 @@ import (
 var (
 	// retryDelays separates the starts of two attempts.
 	retryDelays = backoff.Exponential{Min: 20 * time.Millisecond, Max: time.Second}
-	// A completed handshake that led to no lasting session cost a frontend its work, and suggests overload.
-	// overloadDelays then applies as well. One doubling is undone for each stableSessionDuration of a session.
-	overloadDelays = backoff.Exponential{Min: 250 * time.Millisecond, Max: 4 * time.Second}
 	// When the frontend is stale the others usually are too, so attempts to find a fresher one are much rarer.
 	staleDelays = backoff.Exponential{Min: time.Second, Max: 30 * time.Second}
 	// standbyRetryDelays separates the probes of a stale standby frontend while the current one lags or is silent.
@@ -27,7 +23,6 @@ var (
 )
 
 const (
-	stableSessionDuration = 5 * time.Second
 	// maxStalenessReportDelay exceeds the interval of heartbeats.
 	maxStalenessReportDelay = 1200 * time.Millisecond
 	fencedRetryDelay        = 10 * time.Second
@@ -46,66 +41,6 @@ const (
 
 // reasonNames has the values of the label of fathom_agent_moves_total.
 var reasonNames = [...]string{"none", "disconnected", "silent", "redirected", "stale"}
-
-// searchState is the progress of the search for a frontend.
-type searchState struct {
-	// isRunning is true from the start of a search until it is abandoned or the session adopts its connection.
-	isRunning bool
-	// attempt is nil between two attempts.
-	attempt *attempt
-	// failureCount and timeoutCount count attempts since the host last had a slice from a frontend.
-	failureCount, timeoutCount int
-	// overloadCount counts recent handshakes that led to no lasting session.
-	overloadCount int
-	// wasLastAttemptCheap is true if that attempt ended before a frontend had worked for it.
-	wasLastAttemptCheap bool
-	// lastAddress is the frontend that the host used last. It is tried after all others.
-	lastAddress string
-	isFenced    bool
-}
-
-func (state *searchState) resetBackoff() {
-	state.failureCount = 0
-	state.timeoutCount = 0
-}
-
-// recordHandshake records a handshake whose session lasted for sessionDuration, which is 0 if none began.
-func (state *searchState) recordHandshake(sessionDuration time.Duration) {
-	state.wasLastAttemptCheap = false
-	if sessionDuration >= stableSessionDuration {
-		state.overloadCount = max(0, state.overloadCount-int(sessionDuration/stableSessionDuration))
-	} else if state.getOverloadDelay() < overloadDelays.Max {
-		state.overloadCount++
-	}
-}
-
-func (state *searchState) getOverloadDelay() time.Duration {
-	if state.overloadCount == 0 || state.wasLastAttemptCheap {
-		return 0
-	}
-	return overloadDelays.GetDelay(state.overloadCount - 1)
-}
-
-func (state *searchState) recordFailedAttempt(err error) {
-	state.failureCount++
-	state.isFenced = findFencedRefusal(err) != nil
-	state.wasLastAttemptCheap = true
-	if errors.Is(err, errHandshakeTimeout) {
-		state.timeoutCount++
-	} else if !errors.Is(err, errUnreachable) {
-		state.recordHandshake(0)
-	}
-}
-
-func (state *searchState) recordSessionEnd(conn *connection, duration time.Duration, err error) {
-	state.recordHandshake(duration)
-	state.isFenced = findFencedRefusal(err) != nil
-	if conn.hasSlice {
-		state.lastAddress = conn.address
-	} else {
-		state.failureCount++
-	}
-}
 
 // getSearchReason requires host.mutex.
 func (s *session) getSearchReason() searchReason {
@@ -183,13 +118,16 @@ func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Tim
 		state.isRunning = false
 		state.attempt = nil
 		state.resetBackoff()
+		if s.current.hasSlice {
+			s.lastError = nil
+		}
 		return
 	}
 	state.attempt = plan
 	plan.handshakeTimeout = handshakeTimeouts.GetDelay(state.timeoutCount)
 	candidates := s.orderFrontends()
 	plan.address = candidates[(state.failureCount+staleCount)%len(candidates)]
-	delay := max(retryDelays.GetDelay(state.failureCount), state.getOverloadDelay())
+	delay := max(retryDelays.GetDelay(state.failureCount), state.getOverloadDelay(s.getSessionAge()))
 	switch {
 	case state.isFenced:
 		delay = fencedRetryDelay
@@ -315,6 +253,9 @@ func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted boo
 		isAccepted = err == nil && s.ctx.Err() == nil && s.isImprovement(conn)
 		s.search.attempt = nil
 		reason := s.getSearchReason()
+		if err != nil && ctx.Err() == nil {
+			s.lastError = err
+		}
 		// A redirect gets one attempt, so a host that cannot connect there stays.
 		if plan.reason == reasonRedirected {
 			s.health.redirectAddress = ""
@@ -325,6 +266,7 @@ func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted boo
 				s.instance.host.runtime.moves.WithLabelValues(reasonNames[reason]).Inc()
 			}
 			if s.current != nil {
+				s.current.leaveReason = reason
 				s.current.Close()
 			}
 			if s.standby.conn != nil && s.standby.conn.address == conn.address {

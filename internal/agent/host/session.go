@@ -24,12 +24,16 @@ type connection struct {
 	tickKey           []byte
 	greetingStaleness time.Duration
 	acceptsStandby    bool
-	// hasSlice is true once the frontend has sent a sequenced update. It belongs to the session's goroutine.
+	// startTime identifies the frontend's process, and is 0 if that sent none.
+	startTime int64
+	// hasSlice is true once the frontend has sent a sequenced update. The session's goroutine sets it under host.mutex.
 	hasSlice bool
-	// hasStandbySetting is true while the frontend's settings ask for a standby connection. It belongs there too.
+	// hasStandbySetting is true while the frontend's settings ask for a standby connection. It belongs to that goroutine.
 	hasStandbySetting bool
 	// diskError is what the frontend was last told. host.mutex guards it.
 	diskError string
+	// leaveReason is set if the host has closed the connection for a better one. host.mutex guards it.
+	leaveReason searchReason
 }
 
 // session keeps a host connected to one frontend. Its goroutine reads and applies updates; reports are written and
@@ -54,6 +58,10 @@ type session struct {
 	watchdog            *time.Timer
 	standby             standbyState
 	search              searchState
+	// startedAt is the time at which current was set.
+	startedAt time.Time
+	// lastError is the latest failure of a session or an attempt since the host last received a slice, or nil.
+	lastError error
 }
 
 func newSession(i *instance) *session {
@@ -106,15 +114,19 @@ func (s *session) run() {
 		case <-s.ctx.Done():
 			return
 		case next := <-s.replacements:
-			startedAt := time.Now()
 			err := s.serve(next)
 			s.stopForwardingIfFenced(err)
 			next.Close()
 			s.recordFailure(next.address, err)
 			s.withLock(func() {
+				s.search.recordSessionEnd(sessionEnd{
+					conn: next, duration: s.getSessionAge(), err: err, wasLagging: s.health.staleness >= s.getMaxStaleness(),
+				})
+				if next.leaveReason == reasonNone {
+					s.lastError = fmt.Errorf("the session with frontend %s ended: %w", next.address, err)
+				}
 				s.current = nil
 				s.reportable = nil
-				s.search.recordSessionEnd(next, time.Since(startedAt), err)
 				s.startSearch()
 			})
 			if next.hasSlice && host.config.Observer.SessionChanged != nil {
@@ -122,6 +134,14 @@ func (s *session) run() {
 			}
 		}
 	}
+}
+
+// getSessionAge returns 0 without a current connection. It requires host.mutex.
+func (s *session) getSessionAge() time.Duration {
+	if s.current == nil {
+		return 0
+	}
+	return time.Since(s.startedAt)
 }
 
 // recordFailure logs and counts the error that ended a session or prevented one.
@@ -159,8 +179,11 @@ func (s *session) serve(conn *connection) error {
 			s.withLock(s.scheduleStandby)
 		}
 		if !conn.hasSlice && update.Sequence != 0 {
-			conn.hasSlice = true
-			s.withLock(s.search.resetBackoff)
+			s.withLock(func() {
+				conn.hasSlice = true
+				s.lastError = nil
+				s.search.resetBackoff()
+			})
 			if observe := s.instance.host.config.Observer.SessionChanged; observe != nil {
 				observe(conn.address)
 			}
@@ -175,6 +198,7 @@ func (s *session) sendHello(conn *connection) error {
 		s.search.isRunning = false
 		if s.ctx.Err() == nil {
 			s.current = conn
+			s.startedAt = time.Now()
 			s.health = connectionHealth{lastFrameAt: s.instance.host.runtime.getTime()}
 			s.watchdog.Reset(s.getSilenceTimeout())
 			hello = s.instance.machine.StartSession(conn.tickKey)

@@ -188,9 +188,9 @@ type Status struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	HostId          uint64                 `protobuf:"varint,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
 	UnderlayAddress string                 `protobuf:"bytes,2,opt,name=underlay_address,json=underlayAddress,proto3" json:"underlay_address,omitempty"`
-	// Session address of the current frontend, or empty.
+	// Session address of the current frontend. Empty if there is none, or if it has stopped answering.
 	Frontend string `protobuf:"bytes,3,opt,name=frontend,proto3" json:"frontend,omitempty"`
-	// False from a start until a frontend has sent current state.
+	// True while a frontend that is in contact with the controllers keeps the host's state current.
 	Synchronized bool          `protobuf:"varint,4,opt,name=synchronized,proto3" json:"synchronized,omitempty"`
 	Tenants      []*Tenant     `protobuf:"bytes,5,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	Ports        []*Port       `protobuf:"bytes,6,rep,name=ports,proto3" json:"ports,omitempty"`
@@ -204,8 +204,10 @@ type Status struct {
 	UnderlayFault string `protobuf:"bytes,11,opt,name=underlay_fault,json=underlayFault,proto3" json:"underlay_fault,omitempty"`
 	// True while the current frontend is silent, or behind the controllers.
 	FrontendUnresponsive bool `protobuf:"varint,12,opt,name=frontend_unresponsive,json=frontendUnresponsive,proto3" json:"frontend_unresponsive,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Why frontend is empty.
+	SessionError  string `protobuf:"bytes,13,opt,name=session_error,json=sessionError,proto3" json:"session_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -320,6 +322,13 @@ func (x *Status) GetFrontendUnresponsive() bool {
 		return x.FrontendUnresponsive
 	}
 	return false
+}
+
+func (x *Status) GetSessionError() string {
+	if x != nil {
+		return x.SessionError
+	}
+	return ""
 }
 
 type Tenant struct {
@@ -832,7 +841,7 @@ const file_fathom_agent_v1_agent_proto_rawDesc = "" +
 	"\fno_configure\x18\x05 \x01(\bR\vnoConfigure\",\n" +
 	"\x11DetachPortRequest\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\"\x12\n" +
-	"\x10GetStatusRequest\"\x9b\x04\n" +
+	"\x10GetStatusRequest\"\xc0\x04\n" +
 	"\x06Status\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12)\n" +
 	"\x10underlay_address\x18\x02 \x01(\tR\x0funderlayAddress\x12\x1a\n" +
@@ -846,7 +855,8 @@ const file_fathom_agent_v1_agent_proto_rawDesc = "" +
 	"\x0eca_certificate\x18\n" +
 	" \x01(\tR\rcaCertificate\x12%\n" +
 	"\x0eunderlay_fault\x18\v \x01(\tR\runderlayFault\x123\n" +
-	"\x15frontend_unresponsive\x18\f \x01(\bR\x14frontendUnresponsive\"s\n" +
+	"\x15frontend_unresponsive\x18\f \x01(\bR\x14frontendUnresponsive\x12#\n" +
+	"\rsession_error\x18\r \x01(\tR\fsessionError\"s\n" +
 	"\x06Tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12#\n" +
 	"\rslice_version\x18\x02 \x01(\x04R\fsliceVersion\x12'\n" +
