@@ -67,6 +67,7 @@ type Hub struct {
 	mutex           sync.Mutex
 	members         map[auth.Identity]*memberRecord
 	linkedServers   map[auth.Identity]LinkedServer
+	releaseRefusals map[auth.Identity]releaseRefusal
 	awaitedGateways []*memberRecord
 	tracker         stableTracker
 	isWarm          bool
@@ -84,6 +85,7 @@ type hubStatus struct {
 func NewHub(config HubConfig) *Hub {
 	h := &Hub{config: config, members: map[auth.Identity]*memberRecord{}, frontendsKnownSince: time.Now()}
 	h.linkedServers = map[auth.Identity]LinkedServer{}
+	h.releaseRefusals = map[auth.Identity]releaseRefusal{}
 	h.status.Store(&hubStatus{})
 	h.enforced.Store(&model.Positions{})
 	return h
@@ -107,8 +109,8 @@ type memberLink struct {
 	*downlink
 	queries        querySender
 	isStatusSource atomic.Bool
-	// isAdopted and isImmediate are guarded by Hub.mutex. isImmediate is the last needs_immediate_acknowledgements.
-	isAdopted, isImmediate bool
+	// These three are guarded by Hub.mutex. isImmediate is the last needs_immediate_acknowledgements.
+	isAdopted, isRefused, isImmediate bool
 	// witnessState and progress are guarded by Hub.mutex. Each is nil if the member has reported none.
 	witnessState *witnessv1.State
 	progress     *witnessv1.Progress
@@ -127,6 +129,9 @@ func (h *Hub) serveLink(ctx context.Context, conn *wire.Conn) {
 	current.handleRequest = func(request *feedv1.Request) { h.handleRequest(current, request) }
 	current.completeFrame = func(frame *feedv1.Frame) { current.addStatus(frame, h.getStatus(time.Now())) }
 	err := current.serve(ctx, h.config.Source)
+	if current.isRefused { // The goroutine that sets it has ended.
+		return
+	}
 	slog.Info("link ended", "member", conn.Peer.String(), "error", err)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -168,6 +173,9 @@ func (h *Hub) handleRequest(current *memberLink, request *feedv1.Request) {
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if h.refuseUnsupportedRelease(current, request) {
+		return
+	}
 	identity := current.conn.Peer
 	record := h.members[identity]
 	if record == nil {
