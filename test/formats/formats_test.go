@@ -181,7 +181,13 @@ func TestAgentAddressesLoad(t *testing.T) {
 }
 
 func TestRecordedRunGivesTheSameMeasurements(t *testing.T) {
-	directory := extractArchive(t, feature.Version1, "run.tar.gz")
+	for _, release := range []feature.Version{feature.Version1, feature.Version4} {
+		t.Run(fmt.Sprint("release-", release), func(t *testing.T) { checkRecordedRun(t, release) })
+	}
+}
+
+func checkRecordedRun(t *testing.T, release feature.Version) {
+	directory := extractArchive(t, release, "run.tar.gz")
 	loaded, err := workload.Load(filepath.Join(directory, "original-workload.yaml"), workload.Overrides{})
 	require.NoError(t, err)
 	require.EqualValues(t, 50, loaded.Fleet.Ports)
