@@ -2,10 +2,7 @@ package e2e
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -22,6 +19,7 @@ import (
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/test/previousrelease"
 )
 
 // maxChangePause bounds the time from a write's call until it is in force, while a process is replaced.
@@ -39,30 +37,26 @@ type upgrade struct {
 	steadyTimes []int64
 }
 
-func TestRollingUpgradeAndRollback(t *testing.T) { checkUpgrade(t, "c72763b", feature.Version2) }
-
-func TestRollingUpgradeAndRollbackOfThirdRelease(t *testing.T) {
-	checkUpgrade(t, "a2b6ac0", feature.Version3)
-}
-
 // The rollback also starts with the controllers, so that each role meets each other one in both releases.
-func checkUpgrade(t *testing.T, previousRelease string, previousVersion feature.Version) {
-	u := startPreviousRelease(t, previousRelease)
+func TestRollingUpgradeAndRollback(t *testing.T) {
+	t.Parallel()
+	previous := previousrelease.Load(t)
+	u := startPreviousRelease(t, previous)
 	stopWrites := u.startWrites()
 	for _, command := range [][]string{u.currentCommand, u.previousCommand} {
 		for _, role := range upgradeOrder {
 			u.replaceProcesses(role, command)
 		}
-		require.EqualValues(t, previousVersion, u.getStatus(t, u.api).FeatureVersion)
+		require.EqualValues(t, previousrelease.FeatureVersion, u.getStatus(t, u.api).FeatureVersion)
 	}
 
 	u.replaceProcesses(inventory.Controller, u.currentCommand)
-	u.requireOutdated("2 gateways run the earlier release " + previousRelease + ": gateway-1, gateway-2")
+	u.requireOutdated("2 gateways run the earlier release " + previous.Name + ": gateway-1, gateway-2")
 	u.replaceProcesses(inventory.Gateway, u.currentCommand)
-	u.requireOutdated("2 frontends run the earlier release " + previousRelease + ": frontend-1, frontend-2")
+	u.requireOutdated("2 frontends run the earlier release " + previous.Name + ": frontend-1, frontend-2")
 	u.replaceProcesses(inventory.Frontend, u.currentCommand)
-	u.requireOutdated("24 hosts run the earlier release " + previousRelease + ": host-")
-	require.Equal(t, previousRelease, u.getHost(t, 1).Host.Release)
+	u.requireOutdated("24 hosts run the earlier release " + previous.Name + ": host-")
+	require.Equal(t, previous.Name, u.getHost(t, 1).Host.Release)
 	u.replaceProcesses(inventory.Simhost, u.currentCommand)
 	require.Equal(t, feature.GetRelease(), u.getHost(t, 1).Host.Release)
 	u.waitUntil(func(t *assert.CollectT) {
@@ -70,7 +64,7 @@ func checkUpgrade(t *testing.T, previousRelease string, previousVersion feature.
 			u.getStatus(t, u.api).Problems)
 	})
 
-	require.Equal(t, previousVersion < feature.Version3, len(u.getStatus(t, u.api).Witnesses) == 0)
+	require.NotEmpty(t, u.getStatus(t, u.api).Witnesses)
 	restart := u.terminate("controller-3")
 	u.waitUntil(func(t *assert.CollectT) {
 		require.Contains(t, u.getStatus(t, u.newPinnedClient("controller-1", waitTimeout)).Problems,
@@ -83,12 +77,14 @@ func checkUpgrade(t *testing.T, previousRelease string, previousVersion feature.
 		require.NotContains(t, fmt.Sprint(u.getStatus(t, u.api).Problems), "unreachable")
 	})
 
+	u.checkPortRename(func(err error) { require.ErrorContains(t, err, "new_name: requires feature version 5") })
 	stopProbes := u.startProbes("finalize")
 	for range 2 {
 		require.EqualValues(t, float64(feature.Latest), u.runCommand(0, "cluster", "finalize")["feature_version"])
 	}
 	u.waitUntilHealthy()
 	u.requireNewVMsAnswer()
+	u.checkPortRename(func(err error) { require.NoError(t, err) })
 	stopProbes()
 
 	// A host that was down during the upgrade returns with its old agent.
@@ -101,43 +97,11 @@ func checkUpgrade(t *testing.T, previousRelease string, previousVersion feature.
 	require.False(t, auditPage.Incomplete)
 }
 
-// buildPreviousRelease returns a directory with the programs fathom and create_cluster.
-func buildPreviousRelease(t *testing.T, previousRelease string) (binaryDirectory string) {
-	sourceDirectory := t.TempDir()
-	binaryDirectory = t.TempDir()
-	runProgram := func(directory, explanation string, arguments ...string) {
-		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
-		command.Dir = directory
-		command.Env = append(command.Environ(), "CGO_ENABLED=0", "GOMAXPROCS=")
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "%s: %s", explanation, output)
-	}
-	archivePath := filepath.Join(t.TempDir(), "source.tar")
-	runProgram("../..", "this test needs the git history with commit "+previousRelease+"; run 'git fetch --unshallow'",
-		"git", "archive", "--output", archivePath, previousRelease)
-	runProgram(sourceDirectory, "extract the source", "tar", "--extract", "--file", archivePath)
-	require.NoError(t, os.CopyFS(filepath.Join(sourceDirectory, "cmd/create_cluster"), os.DirFS("testdata")))
-	// With -trimpath, the build cache does not depend on sourceDirectory.
-	runProgram(sourceDirectory, "build the previous release",
-		"go", "build", "-trimpath", "-buildvcs=false",
-		"-ldflags", "-X fathom.example/fathom/internal/model/feature.packageVersion="+previousRelease,
-		"-o", binaryDirectory, "./cmd/fathom", "./cmd/create_cluster")
-	return binaryDirectory
-}
-
-func startPreviousRelease(t *testing.T, previousRelease string) *upgrade {
-	// The build precedes the parallel tests, which it would starve.
-	binaryDirectory := buildPreviousRelease(t, previousRelease)
-	t.Parallel()
-	directory := filepath.Join(t.ArtifactDir(), "cluster")
-	size, err := json.Marshal(addSizeDefaults(devcluster.Size{}))
-	require.NoError(t, err)
-	output, err := exec.Command(filepath.Join(binaryDirectory, "create_cluster"), directory, string(size)).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	processes, err := devcluster.Open(directory)
+func startPreviousRelease(t *testing.T, previous previousrelease.Release) *upgrade {
+	processes, err := devcluster.Create(filepath.Join(t.ArtifactDir(), "cluster"), addSizeDefaults(devcluster.Size{}))
 	require.NoError(t, err)
 	u := &upgrade{
-		previousCommand: []string{filepath.Join(binaryDirectory, "fathom")},
+		previousCommand: []string{previous.Program},
 		currentCommand:  processes.Command,
 		probes:          map[string]*tenant{},
 	}
@@ -215,6 +179,16 @@ func (n *tenant) measureChange() (longestPause time.Duration, err error) {
 		longestPause = max(longestPause, time.Since(startTime))
 	}
 	return longestPause, nil
+}
+
+// checkPortRename passes the result of renaming a new port to check. The previous release cannot apply such a write.
+func (u *upgrade) checkPortRename(check func(error)) {
+	n, name := u.tenants[0], "vm-"+client.NewRequestID()
+	_, err := n.tryWrite(n.api, newPortCreation(name, n.spareHost))
+	require.NoError(u.t, err)
+	rename := &fathomv1.UpdatePort{Name: name, NewName: name + "-renamed"}
+	_, err = n.tryWrite(n.api, &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: rename}})
+	check(err)
 }
 
 // runForEachTenant runs check concurrently, so that the calls share their reads of the recording.
