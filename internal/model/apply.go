@@ -2,26 +2,23 @@ package model
 
 import (
 	"fmt"
-	"net/netip"
-	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
-	"fathom.example/fathom/internal/network/netipcodec"
+	"fathom.example/fathom/internal/model/resource"
 )
 
 // Delta describes the effect of one change. The next Apply with this Delta reuses its slices.
 type Delta struct {
-	TenantID       uint64
-	Version        uint64
-	TenantDeleted  bool
-	SubnetsChanged bool
+	TenantID      uint64
+	Version       uint64
+	TenantDeleted bool
 	// Ports has an element per port mutation, in order, so a port may appear more than once.
 	// A tenant's deletion lists none.
 	Ports []PortDelta
 	// Rules has the old and the new form of each changed rule.
 	Rules []Rule
-	// RoutePrefixes has the prefix of each route or subnet that was put or deleted.
-	RoutePrefixes []netip.Prefix
+	// Effect covers the resources of all other kinds.
+	resource.Effect
 }
 
 func (d *Delta) reset(change *statev1.Change) {
@@ -36,7 +33,7 @@ func (d *Delta) reset(change *statev1.Change) {
 		TenantDeleted: change.DeleteTenant,
 		Ports:         d.Ports[:0],
 		Rules:         d.Rules[:0],
-		RoutePrefixes: d.RoutePrefixes[:0],
+		Effect:        resource.Effect{Prefixes: d.Prefixes[:0]},
 	}
 }
 
@@ -79,7 +76,7 @@ func (s *Shard) applyDecoded(change *statev1.Change, rules []Rule, delta *Delta)
 		return fmt.Errorf("change has version %d, but tenant %d is at version %d", change.Version, change.TenantId,
 			version)
 	}
-	transaction := Transaction{change: change, inverses: s.inverseBuffer, decodedRules: rules}
+	transaction := Transaction{change: change, decodedRules: rules}
 	transaction.begin(s, tenant)
 	delta.reset(change)
 	for _, mutation := range change.Mutations {
@@ -89,40 +86,7 @@ func (s *Shard) applyDecoded(change *statev1.Change, rules []Rule, delta *Delta)
 		}
 	}
 	transaction.Commit()
-	clear(transaction.inverses)
-	s.inverseBuffer = transaction.inverses[:0]
 	return nil
-}
-
-func (t *Tenant) applyMutation(mutation *statev1.Mutation, delta *Delta) error {
-	switch kind := mutation.GetKind().(type) {
-	case *statev1.Mutation_PutPort:
-		return t.putPort(kind.PutPort, delta)
-	case *statev1.Mutation_DeletePortId:
-		if _, found := t.Port(kind.DeletePortId); !found {
-			return fmt.Errorf("port %d does not exist", kind.DeletePortId)
-		}
-		t.removePort(t.shard.ports.findByID(kind.DeletePortId), delta)
-		return nil
-	case *statev1.Mutation_PutRule:
-		var rule Rule
-		if err := rule.Decode(kind.PutRule); err != nil {
-			return err
-		}
-		return t.putRule(rule, delta)
-	case *statev1.Mutation_DeleteRuleId:
-		wasFound := t.removeRule(kind.DeleteRuleId, delta)
-		if !wasFound {
-			return fmt.Errorf("rule %d does not exist", kind.DeleteRuleId)
-		}
-		return nil
-	case *statev1.Mutation_PutRoute:
-		return t.putRoute(kind.PutRoute, delta)
-	case *statev1.Mutation_DeleteRoutePrefix:
-		return t.removeRoute(kind.DeleteRoutePrefix, delta)
-	default:
-		return fmt.Errorf("mutation has an unknown kind: %w", ErrUnknownContent)
-	}
 }
 
 func (t *Tenant) putPort(message *statev1.Port, delta *Delta) error {
@@ -146,12 +110,17 @@ func (t *Tenant) putPort(message *statev1.Port, delta *Delta) error {
 	return nil
 }
 
-func (t *Tenant) removePort(slot uint32, delta *Delta) {
+func (t *Tenant) deletePort(id uint64, delta *Delta) error {
+	slot := t.shard.ports.findByID(id)
+	port := t.shard.ports.get(slot)
+	if !port.Exists() || port.TenantID() != t.id {
+		return fmt.Errorf("port %d does not exist", id)
+	}
 	if delta != nil {
-		before := t.shard.ports.get(slot).Clone()
-		delta.Ports = append(delta.Ports, PortDelta{ID: before.ID(), Before: before})
+		delta.Ports = append(delta.Ports, PortDelta{ID: id, Before: port.Clone()})
 	}
 	t.shard.ports.remove(t, slot)
+	return nil
 }
 
 func (t *Tenant) putRule(rule Rule, delta *Delta) error {
@@ -161,6 +130,13 @@ func (t *Tenant) putRule(rule Rule, delta *Delta) error {
 	}
 	t.shard.recordID(rule.ID())
 	delta.recordRuleChange(rule)
+	return nil
+}
+
+func (t *Tenant) deleteRule(id uint64, delta *Delta) error {
+	if !t.removeRule(id, delta) {
+		return fmt.Errorf("rule %d does not exist", id)
+	}
 	return nil
 }
 
@@ -174,45 +150,16 @@ func (t *Tenant) removeRule(id uint64, delta *Delta) bool {
 	return found
 }
 
-func (t *Tenant) putRoute(message *statev1.Route, delta *Delta) error {
-	prefix, err := netipcodec.DecodePrefix(message.Prefix)
-	if err != nil {
-		return err
-	}
-	t.unshareTables()
-	previous, _ := t.RouteByPrefix(prefix)
-	t.dnsByteCount += estimateDNSBytes(message.Dns) - estimateDNSBytes(previous.DNS)
-	t.routes.put(prefix, message)
-	t.shard.recordID(message.Id)
-	delta.recordRouteChange(prefix, message.Subnet)
-	return nil
-}
-
-func (t *Tenant) removeRoute(encodedPrefix []byte, delta *Delta) error {
-	prefix, err := netipcodec.DecodePrefix(encodedPrefix)
-	if err != nil {
-		return err
-	}
-	index, found := t.routes.find(prefix)
-	if !found {
-		return fmt.Errorf("route %s does not exist", prefix)
-	}
-	delta.recordRouteChange(prefix, t.routes[index].toRoute().Subnet)
-	t.unshareTables()
-	t.dnsByteCount -= estimateDNSBytes(t.routes[index].dns)
-	t.routes = slices.Delete(t.routes, index, index+1)
-	return nil
-}
-
 func (d *Delta) recordRuleChange(rule Rule) {
 	if d != nil {
 		d.Rules = append(d.Rules, rule)
 	}
 }
 
-func (d *Delta) recordRouteChange(prefix netip.Prefix, isSubnet bool) {
-	if d != nil {
-		d.RoutePrefixes = append(d.RoutePrefixes, prefix)
-		d.SubnetsChanged = d.SubnetsChanged || isSubnet
+// getEffect returns nil if d is nil.
+func (d *Delta) getEffect() *resource.Effect {
+	if d == nil {
+		return nil
 	}
+	return &d.Effect
 }

@@ -17,6 +17,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/model/route"
 )
 
 // The reference fleet: 2,000,000 ports of 60,000 tenants on 200,000 hosts.
@@ -47,9 +48,9 @@ func buildFleetShard() *Shard {
 			})
 		}
 		for j := range fleetRoutesPerTenant {
-			transaction.PutRoute(
+			transaction.Mutate(route.NewPut(
 				Route{ID: transaction.NextID(), Prefix: netip.PrefixFrom(makeTestAddress(j<<16), 16), Subnet: j == 0},
-			)
+			))
 		}
 	}
 	for range fleetPortsPerShard {

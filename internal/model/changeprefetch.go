@@ -121,7 +121,7 @@ func (p *changePrefetcher) addTenantTables(change *prefetchedChange) {
 		records, _ := tenant.rules.GetLookupMemory()
 		addRecords(&p.Prefetcher, unsafe.SliceData(records), len(records))
 	default:
-		addRecords(&p.Prefetcher, unsafe.SliceData(tenant.routes), len(tenant.routes))
+		p.addRoutingTable(tenant)
 	}
 }
 

@@ -1,16 +1,13 @@
 package model
 
 import (
-	"errors"
-	"fmt"
-
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/model/resource"
 )
 
-// ErrUnknownContent is wrapped by the error for a change or snapshot that this build cannot apply exactly. Every
-// source would send the same content, and ignoring it could permit packets that it denies, so the process must stop.
-var ErrUnknownContent = errors.New("content is unknown to this build; upgrade it to the controllers' release")
+// ErrUnknownContent means that the process must stop, because this build cannot apply a change or snapshot exactly.
+var ErrUnknownContent = resource.ErrUnknownContent
 
 var (
 	changeSchema         = feature.GetSchema(&statev1.Change{})
@@ -18,11 +15,3 @@ var (
 	registryChangeSchema = feature.GetSchema(&statev1.RegistryChange{})
 	registryChunkSchema  = feature.GetSchema(&statev1.RegistryChunk{})
 )
-
-func checkContent(schema *feature.Schema, encoded []byte) error {
-	err := schema.CheckFields(encoded, feature.Latest)
-	if errors.Is(err, feature.ErrUnknownField) {
-		return fmt.Errorf("%w: %w", err, ErrUnknownContent)
-	}
-	return err
-}

@@ -63,13 +63,15 @@ func TestUnknownFieldInAnOtherwiseValidChunkIsRefused(t *testing.T) {
 		Tenants: []*statev1.Tenant{{Id: tenantID, Rules: []*statev1.Rule{{Id: 1}}, Routes: []*statev1.Route{route}}},
 		Ports:   []*statev1.Port{port},
 	}
+	widget := putWidget(MakeID(3, 1), "::/0")
+	chunk.Tenants[0].Resources = []*statev1.Resource{widget}
 	loadChunk := func() error {
 		encoded, err := chunk.MarshalVT()
 		require.NoError(t, err)
 		return NewLoader(1, Options{}).Load(encoded)
 	}
 	require.NoError(t, loadChunk())
-	messages := []proto.Message{chunk, chunk.Header, chunk.Tenants[0], chunk.Tenants[0].Rules[0], route, route.Dns, port}
+	messages := []proto.Message{chunk, chunk.Header, chunk.Tenants[0], chunk.Tenants[0].Rules[0], route, route.Dns, widget, port}
 	require.Len(t, messages, len(encodeUnknownFields(chunk.ProtoReflect().Descriptor())), "a nested message is missing")
 	for _, message := range messages {
 		message.ProtoReflect().SetUnknown(encodeUnknownFields(message.ProtoReflect().Descriptor())[0])

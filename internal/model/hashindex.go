@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"net/netip"
+
+	"fathom.example/fathom/internal/model/addressbits"
 )
 
 // hashSeeds keep tenants from choosing addresses that collide. No output depends on them.
@@ -17,8 +19,8 @@ func mixWords(a, b uint64) uint64 {
 func hashID(id uint64) uint32 { return uint32(mixWords(mixWords(id, 0), 0)) }
 
 func hashAddress(scope uint64, address netip.Addr) uint32 {
-	words := toAddressBits(address)
-	return uint32(mixWords(mixWords(words.high, words.low), scope))
+	words := addressbits.Convert(address)
+	return uint32(mixWords(mixWords(words.High, words.Low), scope))
 }
 
 const (

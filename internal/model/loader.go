@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/model/resource"
 )
 
 // maxReservedPortCount bounds the memory that a header alone makes a Loader allocate.
@@ -22,10 +22,11 @@ const (
 	chunkTenantsField = 2
 	chunkPortsField   = 3
 
-	tenantIDField      = 1
-	tenantVersionField = 2
-	tenantRulesField   = 3
-	tenantRoutesField  = 4
+	tenantIDField        = 1
+	tenantVersionField   = 2
+	tenantRulesField     = 3
+	tenantRoutesField    = 4
+	tenantResourcesField = 5
 )
 
 // Loader builds a Shard from the chunks of a snapshot. It decodes one port, rule
@@ -99,7 +100,7 @@ func (l *Loader) Load(encoded []byte) error {
 	err = cmp.Or(err, l.insertPorts())
 	if err != nil || l.hasUnknownFields {
 		// The schema names an unknown field, but checking every chunk with it would take an eighth of the time.
-		err = cmp.Or(checkContent(shardChunkSchema, encoded), err)
+		err = cmp.Or(resource.CheckContent(shardChunkSchema, encoded), err)
 	}
 	if err != nil {
 		return fmt.Errorf("load chunk of shard %d: %w", l.shard.index, err)
@@ -138,7 +139,7 @@ func (l *Loader) loadHeader(encoded []byte) error {
 
 func (l *Loader) loadTenant(encoded []byte) error {
 	buffer := &l.tenant
-	*buffer = Tenant{shard: l.shard, routes: buffer.routes[:0], rules: buffer.rules}
+	buffer.id, buffer.version = 0, 0
 	err := visitFields(encoded, func(field protowire.Number, number uint64, content []byte) error {
 		switch field {
 		case tenantIDField:
@@ -148,14 +149,9 @@ func (l *Loader) loadTenant(encoded []byte) error {
 		case tenantRulesField:
 			return l.loadRule(content)
 		case tenantRoutesField:
-			l.route = statev1.Route{Prefix: l.route.Prefix[:0]}
-			if err := l.decodeMessage(&l.route, content); err != nil {
-				return err
-			}
-			if l.route.Dns != nil {
-				l.recordUnknownFields(l.route.Dns)
-			}
-			return buffer.putRoute(&l.route, nil)
+			return l.loadRoute(content)
+		case tenantResourcesField:
+			return l.loadResource(content)
 		default:
 			l.hasUnknownFields = true
 		}
@@ -172,8 +168,7 @@ func (l *Loader) loadTenant(encoded []byte) error {
 	if l.shard.options.IndexRules {
 		tenant.rules.UpdateIndex(math.MaxInt)
 	}
-	tenant.routes = slices.Clone(buffer.routes)
-	tenant.dnsByteCount = buffer.dnsByteCount
+	tenant.tables = buffer.extractTables()
 	return nil
 }
 

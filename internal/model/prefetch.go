@@ -117,20 +117,25 @@ func (p *Prefetcher) addRulesAndRoutes(_ *Registry, lookup *prefetchLookup) {
 		return
 	}
 	if lookup.destinationSlot == 0 {
-		addRecords(p, unsafe.SliceData(tenant.routes), len(tenant.routes))
+		p.addRoutingTable(tenant)
 	}
 	first, second := tenant.rules.GetLookupMemory()
 	addRecords(p, unsafe.SliceData(first), len(first))
 	addRecords(p, unsafe.SliceData(second), len(second))
 }
 
+func (p *Prefetcher) addRoutingTable(tenant *Tenant) {
+	first, byteCount := tenant.routes.GetLookupMemory()
+	addRecords(p, first, byteCount)
+}
+
 func (p *Prefetcher) addNextHopIndexEntry(_ *Registry, lookup *prefetchLookup) {
 	if lookup.tenant == nil || lookup.destinationSlot != 0 {
 		return
 	}
-	if route := lookup.tenant.routes.findLongestMatch(lookup.destinationAddress); route != nil {
+	if nextHopPortID, found := lookup.tenant.routes.MatchNextHop(lookup.destinationAddress); found {
 		lookup.isRouted = true
-		lookup.destinationHash = hashID(route.nextHopPortID)
+		lookup.destinationHash = hashID(nextHopPortID)
 		p.addHashEntry(&lookup.shard.ports.byID, lookup.destinationHash)
 	}
 }

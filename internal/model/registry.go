@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/model/resource"
 	"fathom.example/fathom/internal/network/netipcodec"
 )
 
@@ -38,6 +39,7 @@ type Registry struct {
 	hosts                slab[Host]
 	hostsByID            hashIndex
 	packetKeys           *statev1.PacketKeySet
+	generic              resource.Tables
 	// fencedHostIDs is derived from hosts. It is small, so a lookup for each packet stays in the CPU cache.
 	fencedHostIDs map[uint64]bool
 }
@@ -50,11 +52,15 @@ func NewRegistry() *Registry {
 // Version returns the version of the last applied change.
 func (r *Registry) Version() uint64 { return r.version }
 
-// NextCounter returns the lowest counter value that no host ID has used.
+// NextCounter returns the lowest counter value that no ID has used.
 func (r *Registry) NextCounter() uint64 { return r.nextCounter }
 
 // PacketKeys returns the key set, which is never nil. The caller may retain it but not modify it.
 func (r *Registry) PacketKeys() *statev1.PacketKeySet { return r.packetKeys }
+
+// GenericTables returns the argument of resource.GetTable, for kinds that belong to no tenant. The caller must not modify
+// the tables.
+func (r *Registry) GenericTables() *resource.Tables { return &r.generic }
 
 // HostCount returns the number of hosts.
 func (r *Registry) HostCount() int { return r.hostsByID.count }
@@ -105,7 +111,7 @@ func (r *Registry) Apply(change *statev1.RegistryChange) error {
 			return fmt.Errorf("change deletes host %d, which does not exist", id)
 		}
 	}
-	if err := r.putHosts(change.PutHosts); err != nil {
+	if err := r.putAll(change.Resources, change.PutHosts); err != nil {
 		return err
 	}
 	r.version = change.Version
@@ -118,6 +124,29 @@ func (r *Registry) Apply(change *statev1.RegistryChange) error {
 	}
 	if change.PacketKeys != nil {
 		r.packetKeys = change.PacketKeys.CloneVT()
+	}
+	return nil
+}
+
+// putAll applies all mutations and puts all hosts, or changes nothing.
+func (r *Registry) putAll(mutations []*statev1.Resource, hosts []*statev1.Host) (err error) {
+	var log undoLog
+	for _, mutation := range mutations {
+		var undo func()
+		if undo, err = r.generic.Apply(mutation, nil); err != nil {
+			break
+		}
+		log.addStep(undo)
+	}
+	if err == nil {
+		err = r.putHosts(hosts)
+	}
+	if err != nil {
+		log.revert(nil)
+		return err
+	}
+	for _, mutation := range mutations {
+		r.nextCounter = max(r.nextCounter, CounterOfID(mutation.Id)+1)
 	}
 	return nil
 }
@@ -169,9 +198,10 @@ func (r *Registry) JumpEpoch(epoch uint64) {
 type RegistrySnapshot struct {
 	firstChunk *statev1.RegistryChunk
 	hosts      slabPages[Host]
+	generic    *resource.Tables
 }
 
-// Capture returns the current state. It copies a pointer per 256 hosts.
+// Capture returns the current state. It copies a pointer per 256 hosts, and one per generic resource.
 func (r *Registry) Capture() *RegistrySnapshot {
 	header := &statev1.SnapshotHeader{
 		FormatVersion:   SnapshotFormatVersion,
@@ -179,8 +209,9 @@ func (r *Registry) Capture() *RegistrySnapshot {
 		NextCounter:     r.nextCounter,
 		HostCount:       uint64(r.HostCount()),
 		RegistryVersion: r.version,
+		ResourceCount:   uint64(r.generic.Len()),
 	}
-	return &RegistrySnapshot{&statev1.RegistryChunk{Header: header, PacketKeys: r.packetKeys}, r.hosts.capture()}
+	return &RegistrySnapshot{&statev1.RegistryChunk{Header: header, PacketKeys: r.packetKeys}, r.hosts.capture(), r.generic.Clone()}
 }
 
 // Chunks iterates over encoded statev1.RegistryChunk messages, which the caller
@@ -189,6 +220,11 @@ func (s *RegistrySnapshot) Chunks() iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		if !yield(s.firstChunk.MarshalVT()) {
 			return
+		}
+		for resources := range splitResources(s.generic.Encode()) {
+			if !yield((&statev1.RegistryChunk{Resources: resources}).MarshalVT()) {
+				return
+			}
 		}
 		for pages := range slices.Chunk(s.hosts, chunkPageCount) {
 			var chunk statev1.RegistryChunk
@@ -213,7 +249,7 @@ func NewRegistryLoader() *RegistryLoader { return &RegistryLoader{registry: NewR
 
 // Load adds the next chunk, and does not retain it.
 func (l *RegistryLoader) Load(encoded []byte) error {
-	if err := checkContent(registryChunkSchema, encoded); err != nil {
+	if err := resource.CheckContent(registryChunkSchema, encoded); err != nil {
 		return fmt.Errorf("snapshot of the registry: %w", err)
 	}
 	var chunk statev1.RegistryChunk
@@ -231,7 +267,7 @@ func (l *RegistryLoader) Load(encoded []byte) error {
 	if chunk.PacketKeys != nil {
 		l.registry.packetKeys = chunk.PacketKeys
 	}
-	return l.registry.putHosts(chunk.Hosts)
+	return l.registry.putAll(chunk.Resources, chunk.Hosts)
 }
 
 // Finish returns the registry, or an error if chunks are missing.
@@ -241,6 +277,9 @@ func (l *RegistryLoader) Finish() (*Registry, error) {
 	}
 	if count := l.registry.HostCount(); uint64(count) != l.header.HostCount {
 		return nil, fmt.Errorf("registry snapshot has %d hosts, expected %d", count, l.header.HostCount)
+	}
+	if count := l.registry.generic.Len(); uint64(count) != l.header.ResourceCount {
+		return nil, fmt.Errorf("registry snapshot has %d resources, expected %d", count, l.header.ResourceCount)
 	}
 	return l.registry, nil
 }

@@ -27,7 +27,8 @@ type Shard struct {
 	deletedPortCount int
 	// unindexedTenants holds the tenants whose rule index is incomplete.
 	unindexedTenants []*Tenant
-	inverseBuffer    []inverse
+	// undoBuffer is the memory of the last transaction's log, for the next one.
+	undoBuffer undoLog
 }
 
 // NewShard returns the empty state of the tenant shard with this index.
@@ -93,7 +94,7 @@ func (s *Shard) JumpEpoch(epoch uint64) {
 }
 
 func (s *Shard) addTenant(id, version uint64) *Tenant {
-	tenant := &Tenant{id: id, version: version, shard: s, captureCount: s.captureCount.Load()}
+	tenant := &Tenant{id: id, version: version, shard: s, captureCount: uint32(s.captureCount.Load())}
 	s.tenants.insert(tenant)
 	s.recordID(id)
 	return tenant

@@ -14,6 +14,8 @@ import (
 	"pgregory.net/rapid"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/model/resource"
+	"fathom.example/fathom/internal/model/route"
 )
 
 func makeTestAddress(index int) netip.Addr {
@@ -144,20 +146,18 @@ func TestDelta(t *testing.T) {
 	}
 	require.False(t, shard.IsDeleted(tenantID))
 	subnet := Route{ID: MakeID(3, 1), Prefix: netip.MustParsePrefix("10.0.0.0/8"), Subnet: true}
-	applyChange(&statev1.Change{CreateTenant: true}, makeRouteMutation(subnet.Prefix, subnet.Encode()))
-	require.Equal(
-		t, Delta{TenantID: tenantID, Version: 1, SubnetsChanged: true, RoutePrefixes: []netip.Prefix{subnet.Prefix}},
-		delta,
-	)
+	applyChange(&statev1.Change{CreateTenant: true}, route.NewPut(subnet))
+	effect := resource.Effect{SubnetsChanged: true, Prefixes: []netip.Prefix{subnet.Prefix}}
+	require.Equal(t, Delta{TenantID: tenantID, Version: 1, Effect: effect}, delta)
 
-	route := Route{ID: MakeID(4, 1), Prefix: netip.MustParsePrefix("::/0")}
+	defaultRoute := Route{ID: MakeID(4, 1), Prefix: netip.MustParsePrefix("::/0")}
 	allow := &statev1.Rule{Id: MakeID(5, 1)}
 	deny := &statev1.Rule{Id: MakeID(5, 1), Deny: true}
 	applyChange(
-		&statev1.Change{}, makeRouteMutation(route.Prefix, route.Encode()), makeRuleMutation(0, allow),
+		&statev1.Change{}, route.NewPut(defaultRoute), makeRuleMutation(0, allow),
 		makeRuleMutation(0, deny),
 	)
-	require.Equal(t, []netip.Prefix{route.Prefix}, delta.RoutePrefixes)
+	require.Equal(t, []netip.Prefix{defaultRoute.Prefix}, delta.Prefixes)
 	require.False(t, delta.SubnetsChanged)
 	require.Len(t, delta.Rules, 3)
 	for index, expected := range []*statev1.Rule{allow, allow, deny} {
@@ -202,10 +202,10 @@ func TestApplyRefusesChangeThatDoesNotFollow(t *testing.T) {
 		return &statev1.Change{TenantId: tenantID, Version: 2, Mutations: []*statev1.Mutation{
 			makePortMutation(0, makeTestPort(MakeID(4, 1), 0)),
 			makeRuleMutation(0, &statev1.Rule{Id: MakeID(5, 1)}),
-			makeRouteMutation(netip.Prefix{}, Route{
+			route.NewPut(Route{
 				ID:     MakeID(6, 1),
 				Prefix: netip.MustParsePrefix("0.0.0.0/0"),
-			}.Encode()),
+			}),
 			mutation,
 		}}
 	}
@@ -219,7 +219,7 @@ func TestApplyRefusesChangeThatDoesNotFollow(t *testing.T) {
 		"3 IPv4 bytes":         wrapMutation(makePortMutation(0, &statev1.Port{Id: 9, Ipv4Addresses: []byte{1, 2, 3}})),
 		"rule 9 does not":      wrapMutation(makeRuleMutation(9, nil)),
 		"01 is malformed":      wrapMutation(makeRuleMutation(0, &statev1.Rule{Id: 9, RemotePrefixes: [][]byte{{1}}})),
-		"route ::/0 does not":  wrapMutation(makeRouteMutation(netip.MustParsePrefix("::/0"), nil)),
+		"route ::/0 does not":  wrapMutation(route.NewDeletion(netip.MustParsePrefix("::/0"))),
 	} {
 		shard := NewShard(1, Options{})
 		shard.Begin(nil)

@@ -13,8 +13,8 @@ const SnapshotFormatVersion = 1
 
 // A chunk ends with the first tenant or slab page that reaches its limit.
 const (
-	tenantChunkResourceCount = 4096
-	chunkPageCount           = 16
+	maxChunkWeight = 4096
+	chunkPageCount = 16
 )
 
 // Snapshot is an immutable capture of a Shard.
@@ -30,7 +30,7 @@ type Snapshot struct {
 type capturedTenant struct {
 	id, version uint64
 	rules       ruleset.Table
-	routes      routeTable
+	tables
 }
 
 // Capture returns the current state. It copies a header per tenant and a pointer
@@ -55,7 +55,7 @@ func (s *Shard) Capture() *Snapshot {
 	}
 	for tenant := range s.Tenants() {
 		rules := tenant.rules.Capture()
-		snapshot.tenants = append(snapshot.tenants, capturedTenant{tenant.id, tenant.version, rules, tenant.routes})
+		snapshot.tenants = append(snapshot.tenants, capturedTenant{tenant.id, tenant.version, rules, tenant.tables})
 	}
 	return snapshot
 }
@@ -65,18 +65,18 @@ func (s *Shard) Capture() *Snapshot {
 func (s *Snapshot) Chunks() iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		chunk := &statev1.ShardChunk{Header: s.header}
-		resourceCount := 0
+		chunkWeight := 0
 		for i := range s.tenants {
-			if resourceCount >= tenantChunkResourceCount {
+			if chunkWeight >= maxChunkWeight {
 				if !yield(chunk.MarshalVT()) {
 					return
 				}
 				chunk = &statev1.ShardChunk{}
-				resourceCount = 0
+				chunkWeight = 0
 			}
-			tenant := s.tenants[i].encode()
+			tenant, weight := s.tenants[i].encode()
 			chunk.Tenants = append(chunk.Tenants, tenant)
-			resourceCount += 1 + len(tenant.Rules) + len(tenant.Routes)
+			chunkWeight += weight
 		}
 		if !yield(chunk.MarshalVT()) {
 			return
@@ -90,15 +90,39 @@ func (s *Snapshot) Chunks() iter.Seq2[[]byte, error] {
 	}
 }
 
-func (t *capturedTenant) encode() *statev1.Tenant {
-	message := &statev1.Tenant{Id: t.id, Version: t.version}
+// computeChunkWeight returns the number of ordinary resources that take as much of a chunk as encoded does.
+func computeChunkWeight(encoded *statev1.Resource) int {
+	const bytesPerResource = 64
+	return 1 + len(encoded.Body)/bytesPerResource
+}
+
+// splitResources groups resources into chunks.
+func splitResources(resources iter.Seq[*statev1.Resource]) iter.Seq[[]*statev1.Resource] {
+	return func(yield func([]*statev1.Resource) bool) {
+		var chunk []*statev1.Resource
+		chunkWeight := 0
+		for encoded := range resources {
+			if chunkWeight >= maxChunkWeight {
+				if !yield(chunk) {
+					return
+				}
+				chunk, chunkWeight = nil, 0
+			}
+			chunk, chunkWeight = append(chunk, encoded), chunkWeight+computeChunkWeight(encoded)
+		}
+		if len(chunk) > 0 {
+			yield(chunk)
+		}
+	}
+}
+
+// encode also returns the tenant's weight in a chunk, which is 1 for itself and for each ordinary resource.
+func (t *capturedTenant) encode() (message *statev1.Tenant, weight int) {
+	message = &statev1.Tenant{Id: t.id, Version: t.version}
 	for rule := range t.rules.All() {
 		message.Rules = append(message.Rules, rule.Encode())
 	}
-	for i := range t.routes {
-		message.Routes = append(message.Routes, t.routes[i].toRoute().Encode())
-	}
-	return message
+	return message, 1 + len(message.Rules) + t.encodeTables(message)
 }
 
 // encodePorts returns a chunk whose ports are stored in messages.

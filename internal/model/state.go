@@ -7,6 +7,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/model/resource"
 )
 
 // State is the registry and every tenant shard at known positions. It has no lock and does no I/O.
@@ -104,10 +105,10 @@ func (r *DecodedRecord) decode(shard int, record *feedv1.Record) error {
 	r.index = record.Index
 	if shard == SystemShard {
 		r.registryChange = &statev1.RegistryChange{}
-		return cmp.Or(checkContent(registryChangeSchema, record.Data), r.registryChange.UnmarshalVT(record.Data))
+		return cmp.Or(resource.CheckContent(registryChangeSchema, record.Data), r.registryChange.UnmarshalVT(record.Data))
 	}
 	r.change = &statev1.Change{}
-	err := cmp.Or(checkContent(changeSchema, record.Data), r.change.UnmarshalVT(record.Data))
+	err := cmp.Or(resource.CheckContent(changeSchema, record.Data), r.change.UnmarshalVT(record.Data))
 	if err == nil {
 		r.rules, err = decodeRules(r.change)
 	}

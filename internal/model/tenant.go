@@ -3,7 +3,6 @@ package model
 import (
 	"iter"
 	"net/netip"
-	"slices"
 
 	"fathom.example/fathom/internal/model/ruleset"
 )
@@ -13,16 +12,13 @@ type Tenant struct {
 	id, version uint64
 	shard       *Shard
 	rules       ruleset.Table
-	routes      routeTable
-	// The rule records and routes may be shared with a capture if captureCount
-	// differs from the shard's.
-	captureCount  uint64
+	tables
+	// rules and tables may be shared with a capture if captureCount differs from the low bits of the shard's.
+	captureCount  uint32
 	firstPortSlot uint32
 	portCount     uint32
 	// isIndexQueued is set while the tenant is in Shard.unindexedTenants.
 	isIndexQueued bool
-	// dnsByteCount is the sum of estimateDNSBytes over the subnets.
-	dnsByteCount uint32
 }
 
 // ID returns the tenant's ID.
@@ -65,72 +61,11 @@ func (t *Tenant) Rule(id uint64) (Rule, bool) { return t.rules.Get(id) }
 // Firewall returns the rules for lookups. The caller must not modify the table.
 func (t *Tenant) Firewall() *ruleset.Table { return &t.rules }
 
-// RouteCount returns the number of routing table entries, subnets included.
-func (t *Tenant) RouteCount() int { return len(t.routes) }
-
-// Routes iterates over the routing table, subnets included, ordered by prefix.
-func (t *Tenant) Routes() iter.Seq[Route] {
-	return func(yield func(Route) bool) {
-		for i := range t.routes {
-			if !yield(t.routes[i].toRoute()) {
-				return
-			}
-		}
-	}
-}
-
-// RouteByPrefix returns the routing table entry with exactly this prefix.
-func (t *Tenant) RouteByPrefix(prefix netip.Prefix) (Route, bool) {
-	if index, found := t.routes.find(prefix); found {
-		return t.routes[index].toRoute(), true
-	}
-	return Route{}, false
-}
-
-// MatchRoute returns the routing table entry with the longest prefix that contains address.
-func (t *Tenant) MatchRoute(address netip.Addr) (Route, bool) {
-	if record := t.routes.findLongestMatch(address); record != nil {
-		return record.toRoute(), true
-	}
-	return Route{}, false
-}
-
-// FindRouteWithin returns the first routing table entry that equals prefix or lies inside it.
-func (t *Tenant) FindRouteWithin(prefix netip.Prefix) (Route, bool) {
-	if index, _ := t.routes.find(prefix); index < len(t.routes) {
-		route := t.routes[index].toRoute()
-		return route, prefix.Overlaps(route.Prefix)
-	}
-	return Route{}, false
-}
-
-// ComputeUniformRouteLength returns the length of the widest prefix around address that is entirely inside or
-// entirely outside each routing table entry. The two neighbors of address in the table decide that.
-func (t *Tenant) ComputeUniformRouteLength(address netip.Addr) (length int) {
-	key := makeRouteKey(address, address.BitLen())
-	successor := t.routes.countThrough(&key)
-	for index := max(successor-1, 0); index < min(successor+1, len(t.routes)); index++ {
-		if neighbor := &t.routes[index].key; neighbor.isIPv6 == key.isIPv6 {
-			length = max(length, min(int(neighbor.length), neighbor.address.countCommonBits(key.address)+1))
-		}
-	}
-	return length
-}
-
-// SubnetOf returns the prefix of the subnet that contains address.
-func (t *Tenant) SubnetOf(address netip.Addr) (netip.Prefix, bool) {
-	// No route lies inside a subnet, so a subnet is always the longest match.
-	if route, _ := t.MatchRoute(address); route.Subnet {
-		return route.Prefix, true
-	}
-	return netip.Prefix{}, false
-}
-
-// unshareTables must precede a change to the rules or routes.
+// unshareTables must precede a change to anything but a port.
 func (t *Tenant) unshareTables() {
-	if captureCount := t.shard.captureCount.Load(); t.captureCount != captureCount {
+	if captureCount := uint32(t.shard.captureCount.Load()); t.captureCount != captureCount {
 		t.rules.Unshare()
-		t.routes = slices.Clone(t.routes)
+		t.tables = t.cloneTables()
 		t.captureCount = captureCount
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/model/resource"
 )
 
 // reservedAddressCount counts the network and router addresses at the start of a subnet.
@@ -54,7 +55,7 @@ func (w *write) changeAddressUse(address netip.Addr, delta int32) {
 	subnet, _ := w.tenant.MatchRoute(address)
 	isReserved := isFormerBroadcast(w.settings[w.tenant.ID()], address)
 	w.usage.countAddressUse(subnet, address, isReserved, delta)
-	w.onRollback(func() { w.usage.countAddressUse(subnet, address, isReserved, -delta) })
+	w.OnRollback(func() { w.usage.countAddressUse(subnet, address, isReserved, -delta) })
 }
 
 func (w *write) releaseAddresses(port model.Port) {
@@ -117,11 +118,11 @@ func (w *write) allocateAddress(subnet model.Route) (netip.Addr, bool) {
 // allocateInSubnets allocates one address from each named subnet.
 func (w *write) allocateInSubnets(names []string) ([]netip.Addr, error) {
 	return input.ParseList("subnets", names, model.MaxAddressesPerPort, func(field, name string) (netip.Addr, error) {
-		entry, err := w.names.find(w.getScope(kindSubnet), field, name)
+		entry, err := w.names.find(w.getScope(resource.Subnet), field, name)
 		if err != nil {
 			return netip.Addr{}, err
 		}
-		subnet := w.getRoute(entry)
+		subnet := w.getSubnet(entry.id)
 		address, ok := w.allocateAddress(subnet)
 		if !ok {
 			return address, input.NewError(

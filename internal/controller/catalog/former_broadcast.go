@@ -39,7 +39,7 @@ func (w *write) changeReservation(bits uint32, delta int32) {
 	address := convertIPv4Bits(bits)
 	subnet, _ := w.tenant.MatchRoute(address)
 	w.usage.countAllocation(subnet, address, delta)
-	w.onRollback(func() { w.usage.countAllocation(subnet, address, -delta) })
+	w.OnRollback(func() { w.usage.countAllocation(subnet, address, -delta) })
 }
 
 // recordFormerBroadcast reserves the broadcast address of previous, a subnet before its growth.

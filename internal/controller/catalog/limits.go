@@ -2,9 +2,12 @@ package catalog
 
 import (
 	"cmp"
+	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/kinds/route"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -25,21 +28,50 @@ const (
 	MaxPortQuota       = 1_000_000
 	DefaultRuleQuota   = 2000
 	MaxRuleQuota       = 10_000
-	DefaultRouteQuota  = 2000
-	MaxRouteQuota      = 10_000
+	DefaultRouteQuota  = route.DefaultQuota
+	MaxRouteQuota      = route.MaxQuota
 	DefaultWriteRate   = 20_000
 	MaxWriteRate       = 1_000_000
 )
 
 // Quota returns a tenant's effective quota. The controller enforces MaxWritesPerSecond.
 func (s *Shard) Quota(tenantID uint64) *fathomv1.Quota {
+	return s.describeQuota(tenantID, feature.Latest)
+}
+
+func (s *Shard) describeQuota(tenantID uint64, version feature.Version) *fathomv1.Quota {
 	settings := s.settings[tenantID]
-	return &fathomv1.Quota{
-		MaxSubnets:         cmp.Or(settings.GetMaxSubnets(), DefaultSubnetQuota),
-		MaxPorts:           cmp.Or(settings.GetMaxPorts(), DefaultPortQuota),
-		MaxRules:           cmp.Or(settings.GetMaxRules(), DefaultRuleQuota),
-		MaxRoutes:          cmp.Or(settings.GetMaxRoutes(), DefaultRouteQuota),
-		MaxWritesPerSecond: cmp.Or(settings.GetMaxWritesPerSecond(), DefaultWriteRate),
+	quota := &fathomv1.Quota{MaxWritesPerSecond: cmp.Or(settings.GetMaxWritesPerSecond(), DefaultWriteRate)}
+	for kind := range iterateEnabledKinds(version) {
+		*kind.Quota.SelectField(quota) = kind.getLimit(settings)
+	}
+	return quota
+}
+
+// findStoredLimit returns nil if settings, which may be nil, has no field or element for the kind.
+func (k *registeredKind) findStoredLimit(settings *statev1.TenantSettings) *uint32 {
+	if settings != nil && k.Quota.SelectStoredField != nil {
+		return k.Quota.SelectStoredField(settings)
+	}
+	quotas := settings.GetKindQuotas()
+	if index := slices.IndexFunc(quotas, func(quota *statev1.KindQuota) bool { return quota.Kind == uint32(k.ID) }); index >= 0 {
+		return &quotas[index].MaxCount
+	}
+	return nil
+}
+
+func (k *registeredKind) getLimit(settings *statev1.TenantSettings) uint32 {
+	if stored := k.findStoredLimit(settings); stored != nil && *stored != 0 {
+		return *stored
+	}
+	return k.Quota.Default
+}
+
+func (k *registeredKind) storeLimit(settings *statev1.TenantSettings, limit uint32) {
+	if stored := k.findStoredLimit(settings); stored != nil {
+		*stored = limit
+	} else {
+		settings.KindQuotas = append(settings.KindQuotas, &statev1.KindQuota{Kind: uint32(k.ID), MaxCount: limit})
 	}
 }
 
@@ -57,22 +89,17 @@ func (w *write) setQuota(quota *fathomv1.Quota) error {
 		return nil
 	}
 	settings := w.editSettings()
-	for _, limit := range []struct {
-		field          string
-		value, maximum uint32
-		stored         *uint32
-	}{
-		{"quota.max_subnets", quota.MaxSubnets, MaxSubnetQuota, &settings.MaxSubnets},
-		{"quota.max_ports", quota.MaxPorts, MaxPortQuota, &settings.MaxPorts},
-		{"quota.max_rules", quota.MaxRules, MaxRuleQuota, &settings.MaxRules},
-		{"quota.max_routes", quota.MaxRoutes, MaxRouteQuota, &settings.MaxRoutes},
-		{"quota.max_writes_per_second", quota.MaxWritesPerSecond, MaxWriteRate, &settings.MaxWritesPerSecond},
-	} {
-		if limit.value > limit.maximum {
-			return input.NewInvalidError(limit.field, limit.value, "must be at most %d", limit.maximum)
+	for kind := range iterateEnabledKinds(w.featureVersion) {
+		if limit := *kind.Quota.SelectField(quota); limit > kind.Quota.Max {
+			return input.NewInvalidError("quota.max_"+kind.Plural, limit, "must be at most %d", kind.Quota.Max)
+		} else if limit != 0 {
+			kind.storeLimit(settings, limit)
 		}
-		*limit.stored = cmp.Or(limit.value, *limit.stored)
 	}
+	if quota.MaxWritesPerSecond > MaxWriteRate {
+		return input.NewInvalidError("quota.max_writes_per_second", quota.MaxWritesPerSecond, "must be at most %d", MaxWriteRate)
+	}
+	settings.MaxWritesPerSecond = cmp.Or(quota.MaxWritesPerSecond, settings.MaxWritesPerSecond)
 	return nil
 }
 
@@ -85,7 +112,7 @@ func (w *write) editSettings() *statev1.TenantSettings {
 	previous, existed := w.settings[tenantID]
 	w.editedSettings = w.cloneSettings(tenantID)
 	w.settings[tenantID] = w.editedSettings
-	w.onRollback(func() {
+	w.OnRollback(func() {
 		delete(w.settings, tenantID)
 		if existed {
 			w.settings[tenantID] = previous
@@ -94,11 +121,10 @@ func (w *write) editSettings() *statev1.TenantSettings {
 	return w.editedSettings
 }
 
-// checkQuota refuses the new resource name if count resources of its kind reach quota.
-func checkQuota(resource kind, name string, count int, quota uint32) error {
-	if count >= int(quota) {
-		return input.NewError(input.QuotaExceeded, "name", name, "the tenant has reached its quota of %d %ss", quota,
-			resource)
+// checkQuota refuses the new resource name if the tenant has reached its quota of kind.
+func (w *write) checkQuota(kind *registeredKind, name string) error {
+	if limit := kind.getLimit(w.settings[w.tenant.ID()]); kind.Count(&w.tenantView) >= int(limit) {
+		return input.NewError(input.QuotaExceeded, "name", name, "the tenant has reached its quota of %d %s", limit, kind.Plural)
 	}
 	return nil
 }

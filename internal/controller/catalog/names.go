@@ -7,46 +7,33 @@ import (
 	"math/bits"
 
 	"fathom.example/fathom/internal/controller/catalog/packedmap"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/model/resource"
 )
 
-// kind is the kind of a named object. The values are stored in snapshots.
-type kind uint8
-
-const (
-	kindTenant kind = iota
-	kindSubnet
-	kindPort
-	kindRule
-	kindRoute
-	kindTag
-	kindHost
-	kindCount
-
-	kindBits = 3
-)
-
-// This does not compile if a kind does not fit in the stored scopes.
-const _ = 1<<kindBits - kindCount
-
-func (k kind) String() string {
-	return [...]string{"tenant", "subnet", "port", "rule", "route", "tag", "host"}[k]
-}
-
-// scope is a namespace: one kind within one tenant. Tenants and hosts have tenant ID 0.
+// scope is a namespace: one kind within one tenant. Tenants and hosts have tenant ID 0. All tenant IDs of a shard end
+// with its index, so the kind takes those bits.
 type scope uint64
 
-func makeScope(tenantID uint64, resource kind) scope {
-	return scope(tenantID<<kindBits | uint64(resource))
+func makeScope(tenantID uint64, kind resource.KindID) scope {
+	return scope(model.MakeID(model.CounterOfID(tenantID), int(kind)))
 }
 
-func (s scope) kind() kind       { return kind(s & (1<<kindBits - 1)) }
-func (s scope) tenantID() uint64 { return uint64(s >> kindBits) }
+func (s scope) kind() resource.KindID { return resource.KindID(model.ShardOfID(uint64(s))) }
+
+// getTenantID returns 0 for the scopes of tenants and hosts.
+func (s scope) getTenantID(shardIndex int) uint64 {
+	if counter := model.CounterOfID(uint64(s)); counter != 0 {
+		return model.MakeID(counter, shardIndex)
+	}
+	return 0
+}
 
 const (
-	tenantScope = scope(kindTenant)
-	hostScope   = scope(kindHost)
+	tenantScope = scope(resource.Tenant)
+	hostScope   = scope(resource.Host)
 )
 
 type nameEntry struct {

@@ -7,10 +7,12 @@ import (
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/kinds"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/identifier"
 	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/model/resource"
 )
 
 // The ranges of a port's rate limits, apart from 0.
@@ -61,8 +63,7 @@ func checkPortName(field, name string) error {
 }
 
 func (w *write) createPort(operation *fathomv1.CreatePort) (*fathomv1.Port, error) {
-	entry, err := w.registerResource(kindPort, operation.GetName(), w.tenant.PortCount(),
-		w.Quota(w.tenant.ID()).MaxPorts)
+	entry, err := w.registerResource(resource.Port, operation.GetName())
 	if err != nil {
 		return nil, err
 	}
@@ -181,7 +182,7 @@ func NewForeignPortError(name string) error {
 
 // findPort returns an existing port. Its binding must have expectedGeneration and expectedBoundVersion, unless they are nil.
 func (w *write) findPort(name string, expectedGeneration *uint32, expectedBoundVersion *uint64) (nameEntry, model.Port, error) {
-	entry, err := w.findResource(kindPort, name)
+	entry, err := w.findResource(resource.Port, name)
 	port, found := w.tenant.Port(entry.id)
 	// The refusal of a wrong expected_id would let a host token find the ID of another host's port.
 	if found && w.tokenHostID != 0 && w.tokenHostID != port.HostID() && (err == nil || w.featureVersion >= feature.Version4) {
@@ -210,27 +211,26 @@ func (w *write) updatePort(operation *fathomv1.UpdatePort) (*fathomv1.Port, erro
 		return nil, err
 	}
 	port := previous.Encode()
-	fields := []updatableField{
-		{
-			"addresses", len(operation.Addresses) > 0,
-			func() error { return w.replaceAddresses(previous, port, operation.Addresses) },
-		},
-		{"mac", operation.Mac != "", func() error { return setMAC(port, operation.Mac) }},
-		{"tags", len(operation.Tags) > 0, func() error { return w.replacePortTags(port, operation.Tags) }},
-		{"ip_forwarding", operation.IpForwarding, assignField(&port.IpForwarding, operation.IpForwarding)},
-		{"max_bits_per_second", operation.MaxBitsPerSecond != 0, func() error {
+	fields := []kinds.Field{
+		kinds.NewField("addresses", len(operation.Addresses) > 0, func() error {
+			return w.replaceAddresses(previous, port, operation.Addresses)
+		}),
+		kinds.NewField("mac", operation.Mac != "", func() error { return setMAC(port, operation.Mac) }),
+		kinds.NewField("tags", len(operation.Tags) > 0, func() error { return w.replacePortTags(port, operation.Tags) }),
+		kinds.NewField("ip_forwarding", operation.IpForwarding, kinds.AssignValue(&port.IpForwarding, operation.IpForwarding)),
+		kinds.NewField("max_bits_per_second", operation.MaxBitsPerSecond != 0, func() error {
 			return setBitRateLimit(port, operation.MaxBitsPerSecond)
-		}},
-		{"max_packets_per_second", operation.MaxPacketsPerSecond != 0, func() error {
+		}),
+		kinds.NewField("max_packets_per_second", operation.MaxPacketsPerSecond != 0, func() error {
 			return setPacketRateLimit(port, operation.MaxPacketsPerSecond)
-		}},
-		{"new_name", operation.NewName != "", func() error { return w.renamePort(&entry, operation.NewName) }},
+		}),
+		kinds.NewField("new_name", operation.NewName != "", func() error { return w.renamePort(&entry, operation.NewName) }),
 	}
 	if w.featureVersion < feature.Version5 {
 		// A refusal lists the fields and is stored as the request's result, so it must equal that of the previous release.
 		fields = fields[:len(fields)-1]
 	}
-	if err := replaceFields(operation.UpdateFields, fields); err != nil {
+	if err := kinds.ReplaceFields(operation.UpdateFields, fields); err != nil {
 		return nil, err
 	}
 	return w.putPort(entry, port), nil
@@ -299,9 +299,8 @@ func (w *write) deletePort(operation *fathomv1.DeletePort) (*fathomv1.Port, erro
 	w.leaveHost(port.HostID())
 	w.releaseAddresses(port)
 	w.releaseTags(listPortTags(port))
-	w.removeName(entry)
 	w.transaction.DeletePort(entry.id)
-	return description, nil
+	return description, w.unregisterResource(entry)
 }
 
 func (s *Shard) describePort(tenantName string, entry nameEntry) *fathomv1.Port {

@@ -6,6 +6,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/model/resource"
 )
 
 // renameVersionSeparator precedes the rename version in a cursor. No name contains it.
@@ -32,7 +33,8 @@ func (s *Shard) ListPorts(tenantName string, page Page) ([]*fathomv1.Port, strin
 				"a port has been renamed since the previous page; list from the first page again")
 		}
 	}
-	ports, cursor, err := listPage(&s.names, makeScope(tenant.ID(), kindPort), page, s.makePortDescriber(tenantName))
+	describe := func(entry nameEntry) *fathomv1.Port { return s.describePort(input.Trim(tenantName), entry) }
+	ports, cursor, err := listPage(&s.names, makeScope(tenant.ID(), resource.Port), page, describe)
 	if cursor != "" && renameVersion != 0 {
 		cursor += renameVersionSeparator + strconv.FormatUint(renameVersion, 10)
 	}

@@ -65,7 +65,7 @@ func drawRequest(t *rapid.T) Request {
 func dumpReplica(replica *model.Shard) []string {
 	var lines []string
 	for tenant := range replica.Tenants() {
-		lines = append(lines, fmt.Sprint(tenant.ID(), tenant.Version(), slices.Collect(tenant.Routes())))
+		lines = append(lines, fmt.Sprint(tenant.ID(), tenant.Version(), slices.Collect(tenant.RoutingTable().All())))
 		for port := range tenant.Ports() {
 			lines = append(lines, fmt.Sprint(tenant.ID(), port.Encode()))
 		}
@@ -119,7 +119,7 @@ func TestReplicasAgree(t *testing.T) {
 		for tenant := range replica.Tenants() {
 			usage := leader.usages[tenant.ID()]
 			require.Equal(t, fmt.Sprint(*follower.usages[tenant.ID()]), fmt.Sprint(*usage))
-			nameCount += 1 + tenant.PortCount() + tenant.RuleCount() + tenant.RouteCount() + len(usage.tagUseCounts)
+			nameCount += 1 + tenant.PortCount() + tenant.RuleCount() + tenant.RoutingTable().Len() + len(usage.tagUseCounts)
 		}
 		require.Equal(t, nameCount, leader.names.byName.Len())
 		require.Equal(t, nameCount, leader.names.byID.Len())

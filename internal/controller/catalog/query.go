@@ -1,11 +1,15 @@
 package catalog
 
 import (
+	"reflect"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/model/resource"
 )
 
 // FindTenant returns the state of the tenant with this name.
@@ -20,36 +24,28 @@ func (s *Shard) TenantName(id uint64) string { return s.names.getName(tenantScop
 // PortName returns the name of a port, or "" if it does not exist.
 func (s *Shard) PortName(id uint64) string {
 	if port, found := s.replica.Port(id); found {
-		return s.names.getName(makeScope(port.TenantID(), kindPort), id)
+		return s.names.getName(makeScope(port.TenantID(), resource.Port), id)
 	}
 	return ""
 }
 
+// GetResourceName returns the name of one of a tenant's resources, or "" if it does not exist.
+func (s *Shard) GetResourceName(tenantID uint64, kind resource.KindID, id uint64) string {
+	return s.names.getName(makeScope(tenantID, kind), id)
+}
+
 // RuleName returns the name of a rule, or "" if it does not exist.
 func (s *Shard) RuleName(tenantID, ruleID uint64) string {
-	return s.names.getName(makeScope(tenantID, kindRule), ruleID)
+	return s.GetResourceName(tenantID, resource.Rule, ruleID)
 }
 
 // RouteName returns the name of a route or subnet, or "" if it does not exist.
 func (s *Shard) RouteName(tenantID uint64, route model.Route) string {
-	if route.Subnet {
-		return s.names.getName(makeScope(tenantID, kindSubnet), route.ID)
-	}
-	return s.names.getName(makeScope(tenantID, kindRoute), route.ID)
+	return s.GetResourceName(tenantID, route.GetKind(), route.ID)
 }
 
-func (s *Shard) describeTenant(entry nameEntry) *fathomv1.Tenant {
-	tenant := s.replica.Tenant(entry.id)
-	return &fathomv1.Tenant{
-		Id:          entry.id,
-		Name:        entry.name,
-		Version:     tenant.Version(),
-		Quota:       s.Quota(entry.id),
-		SubnetCount: uint32(len(s.usages[entry.id].subnets)),
-		PortCount:   uint32(tenant.PortCount()),
-		RuleCount:   uint32(tenant.RuleCount()),
-		RouteCount:  uint32(s.countRoutes(tenant)),
-	}
+func (s *Shard) describeTenantEntry(entry nameEntry) *fathomv1.Tenant {
+	return s.newView(s.replica.Tenant(entry.id)).describeTenant(entry.name, feature.Latest)
 }
 
 // GetTenant returns the tenant with this name.
@@ -58,68 +54,76 @@ func (s *Shard) GetTenant(name string) (*fathomv1.Tenant, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.describeTenant(entry), nil
+	return s.describeTenantEntry(entry), nil
 }
 
 // ListTenants returns a page of the shard's tenants and the next page's cursor, or "".
 func (s *Shard) ListTenants(page Page) ([]*fathomv1.Tenant, string, error) {
-	return listPage(&s.names, tenantScope, page, s.describeTenant)
+	return listPage(&s.names, tenantScope, page, s.describeTenantEntry)
 }
 
-func getResource[T any](s *Shard, resource kind, tenantName, name string, describe func(nameEntry) *T) (*T, error) {
+func (s *Shard) describeResource(kind *registeredKind, tenantName, name string) (proto.Message, error) {
 	tenant, err := s.FindTenant(tenantName)
 	if err != nil {
 		return nil, err
 	}
-	entry, err := s.names.find(makeScope(tenant.ID(), resource), "name", name)
+	entry, err := s.names.find(makeScope(tenant.ID(), kind.ID), "name", name)
 	if err != nil {
 		return nil, err
 	}
-	return describe(entry), nil
+	return kind.Describe(s.newView(tenant), entry.export()), nil
 }
 
-func listResources[T any](
-	s *Shard, resource kind, tenantName string, page Page, describe func(nameEntry) T,
-) ([]T, string, error) {
+// GetResource returns a tenant's resource of the kind whose message is T. A port has HostId but not Host.
+func GetResource[T any](s *Shard, tenantName, name string) (*T, error) {
+	message, err := s.describeResource(kindsByMessage[reflect.TypeFor[*T]()], tenantName, name)
+	if err != nil {
+		return nil, err
+	}
+	return any(message).(*T), nil
+}
+
+// ListResources returns a page of a tenant's resources of the kind whose message is T, and the next page's cursor, or "".
+// The cursor is a name, so ports and subnets, which can be renamed, have ListPorts and ListSubnets instead.
+func ListResources[T any](s *Shard, tenantName string, page Page) ([]*T, string, error) {
 	tenant, err := s.FindTenant(tenantName)
 	if err != nil {
 		return nil, "", err
 	}
-	return listPage(&s.names, makeScope(tenant.ID(), resource), page, describe)
+	kind, view := kindsByMessage[reflect.TypeFor[*T]()], s.newView(tenant)
+	return listPage(&s.names, view.getScope(kind.ID), page, func(entry nameEntry) *T {
+		return any(kind.Describe(view, entry.export())).(*T)
+	})
 }
 
 // GetSubnet returns a tenant's subnet.
 func (s *Shard) GetSubnet(tenant, name string) (*fathomv1.Subnet, error) {
-	return getResource(s, kindSubnet, tenant, name, s.describeSubnet)
-}
-
-func (s *Shard) makePortDescriber(tenant string) func(nameEntry) *fathomv1.Port {
-	return func(entry nameEntry) *fathomv1.Port { return s.describePort(input.Trim(tenant), entry) }
+	return GetResource[fathomv1.Subnet](s, tenant, name)
 }
 
 // GetPort returns a tenant's port, with HostId but not Host.
 func (s *Shard) GetPort(tenant, name string) (*fathomv1.Port, error) {
-	return getResource(s, kindPort, tenant, name, s.makePortDescriber(tenant))
+	return GetResource[fathomv1.Port](s, tenant, name)
 }
 
 // GetRule returns a tenant's firewall rule.
 func (s *Shard) GetRule(tenant, name string) (*fathomv1.FirewallRule, error) {
-	return getResource(s, kindRule, tenant, name, s.describeRule)
+	return GetResource[fathomv1.FirewallRule](s, tenant, name)
 }
 
 // ListRules returns a page of a tenant's firewall rules and the next page's cursor, or "".
 func (s *Shard) ListRules(tenant string, page Page) ([]*fathomv1.FirewallRule, string, error) {
-	return listResources(s, kindRule, tenant, page, s.describeRule)
+	return ListResources[fathomv1.FirewallRule](s, tenant, page)
 }
 
 // GetRoute returns a tenant's route.
 func (s *Shard) GetRoute(tenant, name string) (*fathomv1.Route, error) {
-	return getResource(s, kindRoute, tenant, name, s.describeRoute)
+	return GetResource[fathomv1.Route](s, tenant, name)
 }
 
 // ListRoutes returns a page of a tenant's routes and the next page's cursor, or "".
 func (s *Shard) ListRoutes(tenant string, page Page) ([]*fathomv1.Route, string, error) {
-	return listResources(s, kindRoute, tenant, page, s.describeRoute)
+	return ListResources[fathomv1.Route](s, tenant, page)
 }
 
 // GetPortByID returns the port with this ID, or nil.

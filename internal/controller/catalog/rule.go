@@ -6,13 +6,15 @@ import (
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/kinds"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/model/resource"
 )
 
 func (w *write) createRule(rule *fathomv1.FirewallRule) (*fathomv1.FirewallRule, error) {
-	entry, err := w.registerResource(kindRule, rule.GetName(), w.tenant.RuleCount(), w.Quota(w.tenant.ID()).MaxRules)
+	entry, err := w.registerResource(resource.Rule, rule.GetName())
 	if err != nil {
 		return nil, err
 	}
@@ -56,16 +58,16 @@ func (w *write) putRule(entry nameEntry, rule *input.Rule) (_ *fathomv1.Firewall
 
 func (w *write) updateRule(operation *fathomv1.UpdateRule) (*fathomv1.FirewallRule, error) {
 	update := operation.GetRule()
-	entry, err := w.findResource(kindRule, update.GetName())
+	entry, err := w.findResource(resource.Rule, update.GetName())
 	if err != nil {
 		return nil, err
 	}
-	previous := w.getParsedRule(entry)
+	previous := w.getParsedRule(entry.id)
 	rule := previous
-	newField := func(name string, hasValue bool) updatableField {
-		return updatableField{name, hasValue, func() error { return rule.ParseField(name, update, w.featureVersion) }}
+	newField := func(name string, hasValue bool) kinds.Field {
+		return kinds.NewField(name, hasValue, func() error { return rule.ParseField(name, update, w.featureVersion) })
 	}
-	err = replaceFields(operation.UpdateFields, []updatableField{
+	err = kinds.ReplaceFields(operation.UpdateFields, []kinds.Field{
 		newField("direction", update.Direction != ""),
 		newField("action", update.Action != ""),
 		newField("priority", update.Priority != nil),
@@ -98,21 +100,19 @@ func (w *write) updateRule(operation *fathomv1.UpdateRule) (*fathomv1.FirewallRu
 }
 
 func (w *write) deleteRule(name string) (*fathomv1.FirewallRule, error) {
-	entry, err := w.findResource(kindRule, name)
+	entry, err := w.findResource(resource.Rule, name)
 	if err != nil {
 		return nil, err
 	}
-	description := w.describeRule(entry)
+	description := w.describeRule(entry.export())
 	rule, _ := w.tenant.Rule(entry.id)
 	w.releaseTags(listRuleTags(rule))
-	w.removeName(entry)
 	w.transaction.DeleteRule(entry.id)
-	return description, nil
+	return description, w.unregisterResource(entry)
 }
 
-func (s *Shard) getParsedRule(entry nameEntry) input.Rule {
-	tenantID := entry.scope.tenantID()
-	stored, _ := s.replica.Tenant(tenantID).Rule(entry.id)
+func (v *tenantView) getParsedRule(id uint64) input.Rule {
+	stored, _ := v.tenant.Rule(id)
 	rule := input.Rule{
 		IsEgress:         stored.Egress(),
 		IsDeny:           stored.Deny(),
@@ -121,8 +121,8 @@ func (s *Shard) getParsedRule(entry nameEntry) input.Rule {
 		PortRanges:       slices.Clone(stored.PortRanges()),
 		RemotePrefixes:   make([]netip.Prefix, stored.RemotePrefixCount()),
 		IsRemoteInternal: stored.RemoteInternal(),
-		RemoteTags:       s.formatTags(tenantID, stored.RemoteTags()),
-		TargetTags:       s.formatTags(tenantID, stored.TargetTags()),
+		RemoteTags:       v.formatTags(v.tenant.ID(), stored.RemoteTags()),
+		TargetTags:       v.formatTags(v.tenant.ID(), stored.TargetTags()),
 	}
 	for index := range rule.RemotePrefixes {
 		rule.RemotePrefixes[index] = stored.RemotePrefix(index)
@@ -130,7 +130,7 @@ func (s *Shard) getParsedRule(entry nameEntry) input.Rule {
 	return rule
 }
 
-func (s *Shard) describeRule(entry nameEntry) *fathomv1.FirewallRule {
-	rule := s.getParsedRule(entry)
-	return rule.Format(entry.id, entry.name)
+func (v *tenantView) describeRule(entry kinds.Entry) *fathomv1.FirewallRule {
+	rule := v.getParsedRule(entry.ID)
+	return rule.Format(entry.ID, entry.Name)
 }

@@ -9,10 +9,30 @@ import (
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/resource"
 )
 
 // entriesPerChunk is the number of names or settings in a snapshot chunk.
 const entriesPerChunk = 1024
+
+// storedKindBits is the part of statev1.Name.Scope that is not the tenant ID. Its highest value stands for every generic kind.
+const storedKindBits = 3
+
+// encodeScope returns the fields Scope and GenericKind of a statev1.Name.
+func encodeScope(tenantID uint64, kind resource.KindID) (storedScope uint64, genericKind uint32) {
+	if kind < resource.FirstGenericKindID {
+		return tenantID<<storedKindBits | uint64(kind), 0
+	}
+	return tenantID<<storedKindBits | uint64(resource.FirstGenericKindID), uint32(kind)
+}
+
+func decodeScope(name *statev1.Name) (scope, error) {
+	kind, err := resource.FindKind(max(uint32(name.Scope%(1<<storedKindBits)), name.GenericKind))
+	if err != nil {
+		return 0, err
+	}
+	return makeScope(name.Scope>>storedKindBits, kind.ID), nil
+}
 
 // Snapshot is an immutable capture of a Shard. Its format version is the replica's.
 type Snapshot struct {
@@ -21,8 +41,9 @@ type Snapshot struct {
 	settings []*statev1.TenantSettings
 	epoch    uint64
 	// isDeleted has the tenants whose entries in names are left out.
-	isDeleted map[uint64]bool
-	releases  []AddressRelease
+	isDeleted  map[uint64]bool
+	releases   []AddressRelease
+	shardIndex int
 }
 
 // Capture returns the current state, at the cost of model.Shard.Capture.
@@ -33,6 +54,7 @@ func (s *Shard) Capture() *Snapshot {
 	}
 	return &Snapshot{
 		s.replica.Capture(), s.names.capture(), slices.Collect(maps.Values(s.settings)), s.epoch, isDeleted, s.addressReleases.Capture(),
+		s.replica.Index(),
 	}
 }
 
@@ -62,11 +84,12 @@ func (s *Snapshot) Chunks() iter.Seq2[[]byte, error] {
 		messages := make([]statev1.Name, entriesPerChunk)
 		nameCount := uint64(0)
 		for entry := range s.names {
-			if s.isDeleted[entry.scope.tenantID()] {
+			tenantID := entry.scope.getTenantID(s.shardIndex)
+			if s.isDeleted[tenantID] {
 				continue
 			}
 			message := &messages[len(chunk.Names)]
-			message.Scope = uint64(entry.scope)
+			message.Scope, message.GenericKind = encodeScope(tenantID, entry.scope.kind())
 			message.Id = entry.id
 			message.Name = entry.name
 			nameCount++
@@ -111,7 +134,11 @@ func (l *Loader) Load(encoded []byte) error {
 	}
 	l.shard.addressReleases.Load(decodeReleases(chunk.AddressReleases))
 	for _, name := range chunk.Names {
-		l.shard.names.insert(nameEntry{scope(name.Scope), name.Id, name.Name})
+		namespace, err := decodeScope(name)
+		if err != nil {
+			return fmt.Errorf("name %q in catalog snapshot: %w", name.Name, err)
+		}
+		l.shard.names.insert(nameEntry{namespace, name.Id, name.Name})
 	}
 	if count := l.shard.names.byID.Len(); chunk.Last && uint64(count) != chunk.NameCount {
 		return fmt.Errorf("catalog snapshot has %d names, expected %d", count, chunk.NameCount)

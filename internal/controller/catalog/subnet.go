@@ -4,8 +4,11 @@ import (
 	"net/netip"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/kinds"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/model/resource"
+	"fathom.example/fathom/internal/model/route"
 )
 
 // minSubnetHostBits leaves at least one address after the reserved ones.
@@ -37,7 +40,7 @@ func (w *write) parseSubnetPrefix(field, value string) (netip.Prefix, error) {
 			return prefix, input.NewInvalidError(field, value, "overlaps the reserved range %s", reserved)
 		}
 	}
-	other, overlaps := w.tenant.FindRouteWithin(prefix)
+	other, overlaps := w.tenant.RoutingTable().FindWithin(prefix)
 	if !overlaps {
 		other, _ = w.tenant.MatchRoute(prefix.Addr())
 		overlaps = other.Subnet
@@ -47,12 +50,12 @@ func (w *write) parseSubnetPrefix(field, value string) (netip.Prefix, error) {
 		return prefix, nil
 	case other.Subnet:
 		return prefix, input.NewError(
-			input.AlreadyExists, field, value, "overlaps subnet %s (%s)", w.RouteName(w.tenant.ID(), other), other.Prefix,
+			input.AlreadyExists, field, value, "overlaps subnet %s (%s)", w.GetName(other.GetKind(), other.ID), other.Prefix,
 		)
 	default:
 		return prefix, input.NewError(
 			input.FailedPrecondition, field, value,
-			"contains route %s (%s), which would have no effect inside a subnet", w.RouteName(w.tenant.ID(), other),
+			"contains route %s (%s), which would have no effect inside a subnet", w.GetName(other.GetKind(), other.ID),
 			other.Prefix,
 		)
 	}
@@ -66,9 +69,7 @@ func (w *write) createSubnet(subnet *fathomv1.Subnet, field string) (*fathomv1.S
 			"is output only; the router has the address after the network address",
 		)
 	}
-	entry, err := w.registerResource(
-		kindSubnet, subnet.GetName(), len(w.usage.subnets), w.Quota(w.tenant.ID()).MaxSubnets,
-	)
+	entry, err := w.registerResource(resource.Subnet, subnet.GetName())
 	if err != nil {
 		return nil, err
 	}
@@ -80,23 +81,23 @@ func (w *write) createSubnet(subnet *fathomv1.Subnet, field string) (*fathomv1.S
 	if err != nil {
 		return nil, err
 	}
-	w.insertRoute(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: dns})
-	return w.describeSubnet(entry), nil
+	w.insertSubnet(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: dns})
+	return w.describeSubnet(entry.export()), nil
 }
 
 func (w *write) updateSubnet(operation *fathomv1.UpdateSubnet) (*fathomv1.Subnet, error) {
-	entry, err := w.findResource(kindSubnet, operation.GetName())
+	entry, err := w.findResource(resource.Subnet, operation.GetName())
 	if err != nil {
 		return nil, err
 	}
-	subnet := w.getRoute(entry)
+	subnet := w.getSubnet(entry.id)
 	servers := formatDNSServers(subnet.DNS)
 	searchDomain := subnet.DNS.GetSearchDomain()
-	err = replaceFields(operation.UpdateFields, []updatableField{
-		{"prefix", operation.Prefix != "", func() error { return w.replaceSubnetPrefix(entry, operation.Prefix) }},
-		{"dns_servers", len(operation.DnsServers) > 0, assignField(&servers, operation.DnsServers)},
-		{"search_domain", operation.SearchDomain != "", assignField(&searchDomain, operation.SearchDomain)},
-		{"new_name", operation.NewName != "", func() error { return w.renameResource(&entry, operation.NewName) }},
+	err = kinds.ReplaceFields(operation.UpdateFields, []kinds.Field{
+		kinds.NewField("prefix", operation.Prefix != "", func() error { return w.replaceSubnetPrefix(entry, operation.Prefix) }),
+		kinds.NewField("dns_servers", len(operation.DnsServers) > 0, kinds.AssignValue(&servers, operation.DnsServers)),
+		kinds.NewField("search_domain", operation.SearchDomain != "", kinds.AssignValue(&searchDomain, operation.SearchDomain)),
+		kinds.NewField("new_name", operation.NewName != "", func() error { return w.renameResource(&entry, operation.NewName) }),
 	})
 	if err != nil {
 		return nil, err
@@ -104,22 +105,22 @@ func (w *write) updateSubnet(operation *fathomv1.UpdateSubnet) (*fathomv1.Subnet
 	if err := w.replaceDNSSettings(entry, servers, searchDomain); err != nil {
 		return nil, err
 	}
-	return w.describeSubnet(entry), nil
+	return w.describeSubnet(entry.export()), nil
 }
 
 // replaceDNSSettings also validates unchanged settings, because the subnet's address family may have changed.
 func (w *write) replaceDNSSettings(entry nameEntry, servers []string, searchDomain string) error {
-	subnet := w.getRoute(entry)
+	subnet := w.getSubnet(entry.id)
 	dns, err := w.parseDNSSettings(subnet.Prefix, servers, searchDomain)
 	if err == nil && !dns.EqualVT(subnet.DNS) {
 		subnet.DNS = dns
-		w.transaction.PutRoute(subnet)
+		w.Mutate(route.NewPut(subnet))
 	}
 	return err
 }
 
 func (w *write) replaceSubnetPrefix(entry nameEntry, value string) error {
-	previous := w.getRoute(entry)
+	previous := w.getSubnet(entry.id)
 	prefix, _ := input.ParsePrefix("prefix", value) // parseSubnetPrefix reports the error.
 	isGrowth := prefix.Addr() == previous.Prefix.Addr() && prefix.Bits() <= previous.Prefix.Bits()
 	// A port whose addresses this write has cleared may return to the subnet.
@@ -127,7 +128,7 @@ func (w *write) replaceSubnetPrefix(entry nameEntry, value string) error {
 	if !keepsGuests {
 		w.removeFormerBroadcasts(previous)
 	}
-	w.removeRoute(previous)
+	w.removeSubnet(previous)
 	prefix, err := w.parseSubnetPrefix("prefix", value)
 	if err != nil {
 		return err
@@ -138,7 +139,7 @@ func (w *write) replaceSubnetPrefix(entry nameEntry, value string) error {
 			"subnet %s (%s) has ports, so it can only grow and must keep its network address", entry.name,
 			previous.Prefix)
 	}
-	w.insertRoute(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: previous.DNS})
+	w.insertSubnet(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: previous.DNS})
 	if keepsGuests && prefix != previous.Prefix {
 		w.recordFormerBroadcast(previous)
 	}
@@ -146,7 +147,7 @@ func (w *write) replaceSubnetPrefix(entry nameEntry, value string) error {
 }
 
 func (w *write) deleteSubnet(name string) (*fathomv1.Subnet, error) {
-	entry, err := w.findResource(kindSubnet, name)
+	entry, err := w.findResource(resource.Subnet, name)
 	if err != nil {
 		return nil, err
 	}
@@ -155,22 +156,21 @@ func (w *write) deleteSubnet(name string) (*fathomv1.Subnet, error) {
 			input.FailedPrecondition, "name", entry.name, "ports still use %d of the subnet's addresses", count,
 		)
 	}
-	description := w.describeSubnet(entry)
-	subnet := w.getRoute(entry)
+	description := w.describeSubnet(entry.export())
+	subnet := w.getSubnet(entry.id)
 	w.removeFormerBroadcasts(subnet)
-	w.removeRoute(subnet)
-	w.removeName(entry)
-	return description, nil
+	w.removeSubnet(subnet)
+	return description, w.unregisterResource(entry)
 }
 
-func (s *Shard) describeSubnet(entry nameEntry) *fathomv1.Subnet {
-	subnet := s.getRoute(entry)
+func (v *tenantView) describeSubnet(entry kinds.Entry) *fathomv1.Subnet {
+	subnet := v.getSubnet(entry.ID)
 	return &fathomv1.Subnet{
-		Id:               entry.id,
-		Name:             entry.name,
+		Id:               entry.ID,
+		Name:             entry.Name,
 		Prefix:           subnet.Prefix.String(),
 		RouterAddress:    model.RouterAddress(subnet.Prefix).String(),
-		UsedAddressCount: uint32(s.usages[entry.scope.tenantID()].addressCounts[entry.id]),
+		UsedAddressCount: uint32(v.usage.addressCounts[entry.ID]),
 		DnsServers:       formatDNSServers(subnet.DNS),
 		SearchDomain:     subnet.DNS.GetSearchDomain(),
 	}

@@ -9,6 +9,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/model/resource"
 )
 
 // idCursorPrefix starts a cursor that has the IDs listed so far. No name starts with it.
@@ -19,7 +20,7 @@ const idCursorPrefix = "~"
 func (s *Shard) ListSubnets(tenantName string, page Page) (subnets []*fathomv1.Subnet, cursor string, _ error) {
 	if cmp.Or(page.FeatureVersion, feature.Latest) < feature.Version4 && page.After == "" ||
 		page.After != "" && !strings.HasPrefix(page.After, idCursorPrefix) {
-		return listResources(s, kindSubnet, tenantName, page, s.describeSubnet)
+		return ListResources[fathomv1.Subnet](s, tenantName, page)
 	}
 	tenant, tenantErr := s.FindTenant(tenantName)
 	limit, limitErr := checkPageLimit(page.Limit)
@@ -27,17 +28,17 @@ func (s *Shard) ListSubnets(tenantName string, page Page) (subnets []*fathomv1.S
 	if err := cmp.Or(tenantErr, limitErr, cursorErr); err != nil {
 		return nil, "", err
 	}
-	previousIDs := listedIDs
-	for entry := range s.names.iterate(makeScope(tenant.ID(), kindSubnet), "") {
+	previousIDs, view := listedIDs, s.newView(tenant)
+	for entry := range s.names.iterate(makeScope(tenant.ID(), resource.Subnet), "") {
 		if _, isListed := slices.BinarySearch(previousIDs, entry.id); isListed {
 			continue
 		}
 		if len(subnets) == limit {
 			// Without the IDs of deleted subnets, the cursor stays within the quota.
-			isDeleted := func(id uint64) bool { return !s.usages[tenant.ID()].prefixes[id].IsValid() }
+			isDeleted := func(id uint64) bool { return !view.usage.prefixes[id].IsValid() }
 			return subnets, encodeIDCursor(slices.DeleteFunc(listedIDs, isDeleted)), nil
 		}
-		subnets, listedIDs = append(subnets, s.describeSubnet(entry)), append(listedIDs, entry.id)
+		subnets, listedIDs = append(subnets, view.describeSubnet(entry.export())), append(listedIDs, entry.id)
 	}
 	return subnets, "", nil
 }

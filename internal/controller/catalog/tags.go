@@ -6,6 +6,7 @@ import (
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/model/resource"
 )
 
 // countTagUse changes a tag's reference count, and returns the new count.
@@ -18,7 +19,7 @@ func (u *tenantUsage) countTagUse(tenantID, tagID uint64, delta int32) int32 {
 }
 
 func (w *write) changeTagUse(tagID uint64, delta int32) int32 {
-	w.onRollback(func() { w.usage.countTagUse(w.tenant.ID(), tagID, -delta) })
+	w.OnRollback(func() { w.usage.countTagUse(w.tenant.ID(), tagID, -delta) })
 	return w.usage.countTagUse(w.tenant.ID(), tagID, delta)
 }
 
@@ -26,9 +27,9 @@ func (w *write) changeTagUse(tagID uint64, delta int32) int32 {
 func (w *write) acquireTags(field string, tags []string) ([]uint32, error) {
 	var ids []uint32
 	for _, tag := range tags {
-		entry, found := w.names.getEntry(w.getScope(kindTag), tag)
+		entry, found := w.names.getEntry(w.getScope(resource.Tag), tag)
 		if !found {
-			entry = nameEntry{w.getScope(kindTag), uint64(w.usage.allocator.findLowestFree(w.tenant.ID())), tag}
+			entry = nameEntry{w.getScope(resource.Tag), uint64(w.usage.allocator.findLowestFree(w.tenant.ID())), tag}
 			if entry.id >= MaxTagsPerTenant {
 				return nil, input.NewError(
 					input.QuotaExceeded, field, tag, "the tenant has reached the limit of %d distinct tags",
@@ -45,7 +46,7 @@ func (w *write) acquireTags(field string, tags []string) ([]uint32, error) {
 
 // releaseTags removes a reference to each tag, and frees the IDs of unused tags.
 func (w *write) releaseTags(ids []uint32) {
-	namespace := w.getScope(kindTag)
+	namespace := w.getScope(resource.Tag)
 	for _, id := range ids {
 		if w.changeTagUse(uint64(id), -1) == 0 {
 			w.removeName(nameEntry{namespace, uint64(id), w.names.getName(namespace, uint64(id))})
@@ -60,7 +61,7 @@ func (w *write) releaseReplacedTags(ids []uint32, tags ...[]string) []uint32 {
 		return ids
 	}
 	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool {
-		isReplaced := !slices.Contains(slices.Concat(tags...), w.names.getName(w.getScope(kindTag), uint64(id)))
+		isReplaced := !slices.Contains(slices.Concat(tags...), w.names.getName(w.getScope(resource.Tag), uint64(id)))
 		if isReplaced {
 			w.releaseTags([]uint32{id})
 		}
@@ -82,6 +83,6 @@ func listPortTags(port model.Port) []uint32 {
 
 func (s *Shard) formatTags(tenantID uint64, ids []uint32) []string {
 	return input.FormatList(ids, func(id uint32) string {
-		return s.names.getName(makeScope(tenantID, kindTag), uint64(id))
+		return s.names.getName(makeScope(tenantID, resource.Tag), uint64(id))
 	})
 }

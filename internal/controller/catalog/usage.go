@@ -18,7 +18,11 @@ type tenantUsage struct {
 	tagUseCounts, addressCounts counters
 	// allocatedCounts is addressCounts with each subnet's former broadcast addresses, whether ports have them or not.
 	allocatedCounts counters
-	routeIndex
+	subnetIndex
+	// indexes has the result of each kinds.Kind.BuildIndex.
+	indexes []any
+	// referenceCounts is keyed by the ID of the resource that is referred to.
+	referenceCounts counters
 	// portCountByHost is nil until the tenant has more than maxScannedPortCount ports. Host 0 has the unbound ones.
 	portCountByHost counters
 }
@@ -47,9 +51,8 @@ func computeUsage(tenant *model.Tenant, settings *statev1.TenantSettings) *tenan
 			usage.countTagUse(tenant.ID(), uint64(id), 1)
 		}
 	}
-	for route := range tenant.Routes() {
-		usage.addRoute(route)
-	}
+	usage.indexSubnets(tenant)
+	usage.indexKinds(tenant)
 	for _, bits := range settings.GetFormerBroadcastAddresses() {
 		subnet, _ := tenant.MatchRoute(convertIPv4Bits(bits))
 		usage.countAllocation(subnet, convertIPv4Bits(bits), 1)
@@ -67,6 +70,20 @@ func computeUsage(tenant *model.Tenant, settings *statev1.TenantSettings) *tenan
 	}
 	usage.indexHostsIfLarge(tenant)
 	return usage
+}
+
+func (u *tenantUsage) indexKinds(tenant *model.Tenant) {
+	u.indexes = make([]any, indexedKindCount)
+	for _, kind := range registeredKinds {
+		if kind.BuildIndex != nil {
+			u.indexes[kind.indexOffset] = kind.BuildIndex(tenant)
+		}
+		if kind.ListReferences != nil {
+			for targetID := range kind.ListReferences(tenant) {
+				u.referenceCounts.add(targetID, 1)
+			}
+		}
+	}
 }
 
 func (u *tenantUsage) indexHostsIfLarge(tenant *model.Tenant) {
@@ -89,7 +106,7 @@ func (u *tenantUsage) countPortsByHost(tenant *model.Tenant) counters {
 func (w *write) changeHostUse(hostID uint64, delta int32) {
 	if w.usage.portCountByHost != nil {
 		w.usage.portCountByHost.add(hostID, delta)
-		w.onRollback(func() { w.usage.portCountByHost.add(hostID, -delta) })
+		w.OnRollback(func() { w.usage.portCountByHost.add(hostID, -delta) })
 	}
 }
 

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
@@ -49,11 +48,9 @@ type Result struct {
 
 // write is a Request in progress.
 type write struct {
-	*Shard
+	tenantView
 	transaction  *model.Transaction
-	tenant       *model.Tenant
 	tenantEntry  nameEntry
-	usage        *tenantUsage
 	leftHostIDs  []uint64
 	releases     []AddressRelease
 	hostIDs      map[string]uint64
@@ -63,7 +60,7 @@ type write struct {
 	minGeneration uint32
 	// uncheckedID is the expected_id of the current operation, until findResource has checked it.
 	uncheckedID uint64
-	// uncheckedNextHopID is its expected_next_hop_id, until findNextHopID has checked it.
+	// uncheckedNextHopID is its expected_next_hop_id, until CheckNextHopID has checked it.
 	uncheckedNextHopID uint64
 	// featureVersion must guard every change to the validation, defaults or effects of a request
 	// that an earlier release could log, so that its logs replay to the same state.
@@ -72,8 +69,6 @@ type write struct {
 	editedSettings *statev1.TenantSettings
 	// clearedPortIDs lists ports whose addresses an operation removed.
 	clearedPortIDs []uint64
-	// rollbackSteps undo the changes to the Shard's own fields.
-	rollbackSteps []func()
 }
 
 // Write applies all operations as the tenant's next version, or returns an
@@ -89,28 +84,19 @@ func (s *Shard) Write(request Request) (Result, error) {
 		Results:  make([]*fathomv1.OperationResult, 0, len(request.Operations)),
 	}
 	for i, operation := range request.Operations {
-		w.uncheckedID, w.uncheckedNextHopID = operation.GetExpectedId(), operation.GetExpectedNextHopId()
 		resource, err := w.execute(operation)
-		if err == nil && w.uncheckedID != 0 {
-			err = input.NewInvalidError("expected_id", w.uncheckedID,
-				"applies only to an existing subnet, port, rule or route")
-		}
-		if err == nil && w.uncheckedNextHopID != 0 {
-			err = input.NewInvalidError("expected_next_hop_id", w.uncheckedNextHopID,
-				"applies only to an operation whose next_hop names a port")
-		}
 		if err != nil {
-			w.rollBack()
+			w.transaction.Rollback()
 			return Result{}, input.PrefixField(err, "operations", i, len(request.Operations))
 		}
 		result.Results = append(result.Results, resource)
 	}
 	if err := w.checkClearedPorts(); err != nil {
-		w.rollBack()
+		w.transaction.Rollback()
 		return Result{}, err
 	}
 	if request.DryRun {
-		w.rollBack()
+		w.transaction.Rollback()
 		return result, nil
 	}
 	if request.Operations[0].GetDeleteTenant() != nil {
@@ -143,20 +129,12 @@ func CheckOperationList(operations []*fathomv1.Operation) error {
 	return nil
 }
 
-// RequiresOperator reports whether only an operator may perform the operation:
-// it creates or deletes a tenant, sets a quota, or binds a port.
-func RequiresOperator(operation *fathomv1.Operation) bool {
-	return operation.GetCreateTenant() != nil || operation.GetUpdateTenant() != nil ||
-		operation.GetDeleteTenant() != nil ||
-		operation.GetMovePort() != nil || operation.GetCreatePort().GetHost() != "" || setsRateLimit(operation)
-}
-
 func (s *Shard) beginWrite(request Request) (*write, error) {
 	err := CheckOperationList(request.Operations)
 	if err != nil {
 		return nil, err
 	}
-	w := &write{Shard: s, hostIDs: request.HostIDs, rollbackSteps: make([]func(), 0, 3*len(request.Operations))}
+	w := &write{tenantView: tenantView{Shard: s}, hostIDs: request.HostIDs}
 	w.tokenHostID, w.epochCounter = request.TokenHostID, request.EpochCounter
 	w.minGeneration = max(uint32(time.UnixMicro(int64(s.epoch)).Unix()), request.DiscardedGeneration+1)
 	w.featureVersion = cmp.Or(request.FeatureVersion, feature.Latest)
@@ -194,7 +172,7 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 		w.tenantEntry.id = w.tenant.ID()
 		w.addName(w.tenantEntry)
 		s.usages[w.tenant.ID()] = computeUsage(w.tenant, nil)
-		w.onRollback(func() { delete(s.usages, w.tenantEntry.id) })
+		w.OnRollback(func() { delete(s.usages, w.tenantEntry.id) })
 	}
 	w.usage = s.usages[w.tenant.ID()]
 	return w, nil
@@ -208,130 +186,27 @@ func checkID(field string, expectedID, actualID uint64) error {
 	return nil
 }
 
+// execute applies one operation, and checks that it has used its conditions.
 func (w *write) execute(operation *fathomv1.Operation) (*fathomv1.OperationResult, error) {
-	switch kind := operation.GetKind().(type) {
-	case *fathomv1.Operation_CreateTenant:
-		return w.makeTenantResult(w.createTenant(kind.CreateTenant))
-	case *fathomv1.Operation_UpdateTenant:
-		return w.makeTenantResult(w.setQuota(kind.UpdateTenant.GetQuota()))
-	case *fathomv1.Operation_DeleteTenant:
-		return w.makeTenantResult(w.checkTenantDeletion(kind.DeleteTenant))
-	case *fathomv1.Operation_CreateSubnet:
-		return makeSubnetResult(w.createSubnet(kind.CreateSubnet, "prefix"))
-	case *fathomv1.Operation_UpdateSubnet:
-		return makeSubnetResult(w.updateSubnet(kind.UpdateSubnet))
-	case *fathomv1.Operation_DeleteSubnet:
-		return makeSubnetResult(w.deleteSubnet(kind.DeleteSubnet.GetName()))
-	case *fathomv1.Operation_CreatePort:
-		return makePortResult(w.createPort(kind.CreatePort))
-	case *fathomv1.Operation_UpdatePort:
-		return makePortResult(w.updatePort(kind.UpdatePort))
-	case *fathomv1.Operation_MovePort:
-		return makePortResult(w.movePort(kind.MovePort))
-	case *fathomv1.Operation_DeletePort:
-		return makePortResult(w.deletePort(kind.DeletePort))
-	case *fathomv1.Operation_CreateRule:
-		return makeRuleResult(w.createRule(kind.CreateRule))
-	case *fathomv1.Operation_UpdateRule:
-		return makeRuleResult(w.updateRule(kind.UpdateRule))
-	case *fathomv1.Operation_DeleteRule:
-		return makeRuleResult(w.deleteRule(kind.DeleteRule.GetName()))
-	case *fathomv1.Operation_CreateRoute:
-		return makeRouteResult(w.createRoute(kind.CreateRoute))
-	case *fathomv1.Operation_UpdateRoute:
-		return makeRouteResult(w.updateRoute(kind.UpdateRoute))
-	case *fathomv1.Operation_DeleteRoute:
-		return makeRouteResult(w.deleteRoute(kind.DeleteRoute.GetName()))
-	default:
+	registered := findOperation(operation)
+	if registered == nil {
 		return nil, input.NewInvalidError("kind", "", "the operation is empty or unknown")
 	}
-}
-
-func (w *write) makeTenantResult(err error) (*fathomv1.OperationResult, error) {
-	return &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Tenant{Tenant: w.describeTenant(w.tenantEntry)}}, err
-}
-
-func makeSubnetResult(subnet *fathomv1.Subnet, err error) (*fathomv1.OperationResult, error) {
-	return &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Subnet{Subnet: subnet}}, err
-}
-
-func makePortResult(port *fathomv1.Port, err error) (*fathomv1.OperationResult, error) {
-	return &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Port{Port: port}}, err
-}
-
-func makeRuleResult(rule *fathomv1.FirewallRule, err error) (*fathomv1.OperationResult, error) {
-	return &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Rule{Rule: rule}}, err
-}
-
-func makeRouteResult(route *fathomv1.Route, err error) (*fathomv1.OperationResult, error) {
-	return &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Route{Route: route}}, err
-}
-
-func (w *write) createTenant(operation *fathomv1.CreateTenant) error {
-	if err := w.setQuota(operation.GetQuota()); err != nil {
-		return err
+	// The server refuses such an operation before it is logged, because its field is not enabled either.
+	if version := registered.kind.GetFeatureVersion(); version > w.featureVersion {
+		return nil, input.NewError(input.FailedPrecondition, "kind", registered.kind, "requires feature version %d", version)
 	}
-	for i, prefix := range operation.GetSubnets() {
-		if _, err := w.createSubnet(&fathomv1.Subnet{Name: fmt.Sprintf("subnet-%d", i+1), Prefix: prefix},
-			"subnets"); err != nil {
-			return err
-		}
+	w.uncheckedID, w.uncheckedNextHopID = operation.GetExpectedId(), operation.GetExpectedNextHopId()
+	result, err := registered.Execute(w, operation)
+	switch {
+	case err != nil:
+		return nil, err
+	case w.uncheckedID != 0:
+		return nil, input.NewInvalidError("expected_id", w.uncheckedID,
+			"applies only to an existing %s", formatEnabledKinds(w.featureVersion))
+	case w.uncheckedNextHopID != 0:
+		return nil, input.NewInvalidError("expected_next_hop_id", w.uncheckedNextHopID,
+			"applies only to an operation whose next_hop names a port")
 	}
-	_, err := w.createRule(input.NewDefaultRule(w.featureVersion))
-	return err
-}
-
-func (w *write) onRollback(step func()) { w.rollbackSteps = append(w.rollbackSteps, step) }
-
-func (w *write) rollBack() {
-	for _, step := range slices.Backward(w.rollbackSteps) {
-		step()
-	}
-	w.transaction.Rollback()
-}
-
-func (w *write) getScope(resource kind) scope { return makeScope(w.tenant.ID(), resource) }
-
-func (w *write) addName(entry nameEntry) {
-	w.names.insert(entry)
-	w.onRollback(func() { w.names.remove(entry) })
-}
-
-func (w *write) removeName(entry nameEntry) {
-	w.names.remove(entry)
-	w.onRollback(func() { w.names.insert(entry) })
-}
-
-// renameResource gives entry the name in the "new_name" field of an operation, which may be its current one.
-func (w *write) renameResource(entry *nameEntry, newName string) (err error) {
-	w.removeName(*entry)
-	if entry.name, err = w.names.checkUnused(entry.scope, "new_name", newName); err == nil {
-		w.addName(*entry)
-	}
-	return err
-}
-
-// findResource returns the entry for the "name" field of an operation.
-func (w *write) findResource(resource kind, name string) (nameEntry, error) {
-	entry, err := w.names.find(w.getScope(resource), "name", name)
-	if err == nil {
-		err = checkID("expected_id", w.uncheckedID, entry.id)
-	}
-	w.uncheckedID = 0
-	return entry, err
-}
-
-// registerResource names a new resource, of whose kind count exist. The caller
-// must put the resource before it registers another, because that consumes the ID.
-func (w *write) registerResource(resource kind, name string, count int, quota uint32) (nameEntry, error) {
-	name, err := w.names.checkUnused(w.getScope(resource), "name", name)
-	if err != nil {
-		return nameEntry{}, err
-	}
-	if err := checkQuota(resource, name, count, quota); err != nil {
-		return nameEntry{}, err
-	}
-	entry := nameEntry{w.getScope(resource), w.transaction.NextID(), name}
-	w.addName(entry)
-	return entry, nil
+	return result, nil
 }

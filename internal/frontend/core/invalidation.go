@@ -158,7 +158,7 @@ func (v *ruleInvalidator) handleChange(tenant *tenantIndex, delta *model.Delta) 
 		return
 	}
 	exactVersion := delta.Version - 1
-	if delta.TenantDeleted || len(delta.Rules)+len(delta.RoutePrefixes) > maxPendingScanCount {
+	if delta.TenantDeleted || delta.AffectsAllFlows || len(delta.Rules)+len(delta.Prefixes) > maxPendingScanCount {
 		v.invalidateTenant(tenant, exactVersion)
 		return
 	}
@@ -182,9 +182,9 @@ func (v *ruleInvalidator) handleChange(tenant *tenantIndex, delta *model.Delta) 
 			return impactUncovered
 		})
 	}
-	for _, prefix := range delta.RoutePrefixes {
+	for _, prefix := range delta.Prefixes {
 		v.startScan(tenant, exactVersion, func(rule *directRule) impact {
-			if rule.dependency.IncludesRoute(prefix) {
+			if rule.dependency.IncludesPrefix(prefix) {
 				return impactUsed
 			}
 			return impactNone

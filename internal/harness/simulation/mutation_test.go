@@ -103,7 +103,7 @@ var mutations = []mutation{
 		"enforcement",
 	},
 	{
-		"route_change_keeps_direct_rule", "frontend/core/invalidation.go", "rule.dependency.IncludesRoute(prefix)",
+		"route_change_keeps_direct_rule", "frontend/core/invalidation.go", "rule.dependency.IncludesPrefix(prefix)",
 		makeFalse, "enforcement",
 	},
 	{

@@ -21,7 +21,7 @@ func makeTagMask[T uint32 | model.TagID](tags []T) (mask tagMask) {
 	return mask
 }
 
-// Dependency summarizes which rules and routes can affect the results of Resolve,
+// Dependency summarizes which changes can affect the results of Resolve,
 // Scope and Permissions between two ports, in both directions. Its tests may err
 // only towards true. It is valid until one of the ports changes.
 type Dependency struct {
@@ -39,8 +39,8 @@ func NewDependency(
 	}
 }
 
-// IncludesRoute reports whether adding or removing a route or subnet with prefix may change the results.
-func (d *Dependency) IncludesRoute(prefix netip.Prefix) bool {
+// IncludesPrefix reports whether a change with prefix in its resource.Effect may change the results.
+func (d *Dependency) IncludesPrefix(prefix netip.Prefix) bool {
 	return prefix.Overlaps(d.addresses[0]) || prefix.Overlaps(d.addresses[1])
 }
 

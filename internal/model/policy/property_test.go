@@ -12,6 +12,7 @@ import (
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/policy/policytest"
+	"fathom.example/fathom/internal/model/route"
 )
 
 // networkPair applies the same random changes to a replica and to the reference.
@@ -31,7 +32,7 @@ func newNetworkPair(seed uint64) *networkPair {
 		transaction: model.NewShard(1, model.Options{}).Begin(nil),
 	}
 	for _, subnet := range testSubnets {
-		pair.transaction.PutRoute(model.Route{ID: pair.transaction.NextID(), Prefix: subnet, Subnet: true})
+		pair.transaction.Mutate(route.NewPut(model.Route{ID: pair.transaction.NextID(), Prefix: subnet, Subnet: true}))
 		pair.reference.routes = append(pair.reference.routes, referenceRoute{prefix: subnet, isSubnet: true})
 	}
 	return pair
@@ -142,12 +143,12 @@ func (n *networkPair) toggleRoute() {
 	if index := slices.IndexFunc(
 		n.reference.routes, func(route referenceRoute) bool { return route.prefix == prefix },
 	); index >= 0 {
-		n.transaction.DeleteRoute(prefix)
+		n.transaction.Mutate(route.NewDeletion(prefix))
 		n.reference.routes = slices.Delete(n.reference.routes, index, index+1)
 		return
 	}
 	nextHopID := choose(n, 0, 1, 1, uint64(1)) * choose(n, n.reference.ports...).id
-	n.transaction.PutRoute(model.Route{ID: n.transaction.NextID(), Prefix: prefix, NextHopPortID: nextHopID})
+	n.transaction.Mutate(route.NewPut(model.Route{ID: n.transaction.NextID(), Prefix: prefix, NextHopPortID: nextHopID}))
 	n.reference.routes = append(n.reference.routes, referenceRoute{prefix: prefix, nextHopID: nextHopID})
 }
 

@@ -107,7 +107,7 @@ func (p *Path) Scope() netip.Prefix {
 	if p.Outcome != Resolved || p.Route.ID == 0 {
 		return netip.PrefixFrom(address, address.BitLen())
 	}
-	length := p.tenant.ComputeUniformRouteLength(address)
+	length := p.tenant.RoutingTable().ComputeUniformLength(address)
 	remoteAddress := ruleset.MakeAddress(address)
 	// The destination address is the remote address only for rules on the source port.
 	for rule := range p.tenant.Rules() {

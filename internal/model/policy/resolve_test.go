@@ -11,6 +11,7 @@ import (
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/route"
 )
 
 const testTagCount = 50
@@ -28,11 +29,11 @@ func makeRoutedAddress(index int) netip.Addr {
 func buildTenant(shard *model.Shard, portCount, ruleCount, routeCount int) (*model.Transaction, []uint64) {
 	random := rand.New(rand.NewPCG(1, 2))
 	transaction := shard.Begin(nil)
-	transaction.PutRoute(model.Route{
+	transaction.Mutate(route.NewPut(model.Route{
 		ID:     transaction.NextID(),
 		Prefix: netip.MustParsePrefix("10.0.0.0/16"),
 		Subnet: true,
-	})
+	}))
 	transaction.PutRule(&statev1.Rule{Id: transaction.NextID(), Priority: 65534})
 	portIDs := make([]uint64, portCount)
 	for i := range portIDs {
@@ -64,11 +65,11 @@ func buildTenant(shard *model.Shard, portCount, ruleCount, routeCount int) (*mod
 		transaction.PutRule(rule)
 	}
 	for i := range routeCount {
-		transaction.PutRoute(model.Route{
+		transaction.Mutate(route.NewPut(model.Route{
 			ID:            transaction.NextID(),
 			Prefix:        netip.PrefixFrom(makeRoutedAddress(i), 24),
 			NextHopPortID: portIDs[1],
-		})
+		}))
 	}
 	transaction.Tenant().Firewall().UpdateIndex(math.MaxInt)
 	return transaction, portIDs
@@ -83,9 +84,9 @@ func TestOutcomeAndScope(t *testing.T) {
 		"12.0.0.0/8": 0,
 		"13.0.0.0/8": foreignPortIDs[1],
 	} {
-		transaction.PutRoute(
+		transaction.Mutate(route.NewPut(
 			model.Route{ID: transaction.NextID(), Prefix: netip.MustParsePrefix(prefix), NextHopPortID: nextHopID},
-		)
+		))
 	}
 	transaction.PutPort(&statev1.Port{Id: portIDs[2], Ipv4Addresses: []byte{10, 0, 0, 2}})
 	for _, test := range []struct {

@@ -114,6 +114,7 @@ type Mutation struct {
 	//	*Mutation_DeleteRuleId
 	//	*Mutation_PutRoute
 	//	*Mutation_DeleteRoutePrefix
+	//	*Mutation_Resource
 	Kind          isMutation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -210,6 +211,15 @@ func (x *Mutation) GetDeleteRoutePrefix() []byte {
 	return nil
 }
 
+func (x *Mutation) GetResource() *Resource {
+	if x != nil {
+		if x, ok := x.Kind.(*Mutation_Resource); ok {
+			return x.Resource
+		}
+	}
+	return nil
+}
+
 type isMutation_Kind interface {
 	isMutation_Kind()
 }
@@ -242,6 +252,11 @@ type Mutation_DeleteRoutePrefix struct {
 	DeleteRoutePrefix []byte `protobuf:"bytes,6,opt,name=delete_route_prefix,json=deleteRoutePrefix,proto3,oneof"`
 }
 
+type Mutation_Resource struct {
+	// Since feature version 5.
+	Resource *Resource `protobuf:"bytes,7,opt,name=resource,proto3,oneof"`
+}
+
 func (*Mutation_PutPort) isMutation_Kind() {}
 
 func (*Mutation_DeletePortId) isMutation_Kind() {}
@@ -253,6 +268,80 @@ func (*Mutation_DeleteRuleId) isMutation_Kind() {}
 func (*Mutation_PutRoute) isMutation_Kind() {}
 
 func (*Mutation_DeleteRoutePrefix) isMutation_Kind() {}
+
+func (*Mutation_Resource) isMutation_Kind() {}
+
+// Creates, replaces or deletes a resource of any kind that has no mutation of its own.
+type Resource struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A KindID of package resource, at least 7.
+	Kind uint32 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Id   uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The encoding of the kind's message in this package. Empty for a deletion.
+	Body []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	// Never set in a snapshot.
+	IsDeleted     bool `protobuf:"varint,4,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resource) Reset() {
+	*x = Resource{}
+	mi := &file_fathom_state_v1_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resource) ProtoMessage() {}
+
+func (x *Resource) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_state_v1_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resource.ProtoReflect.Descriptor instead.
+func (*Resource) Descriptor() ([]byte, []int) {
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Resource) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Resource) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Resource) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *Resource) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
+}
 
 type Port struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -280,7 +369,7 @@ type Port struct {
 
 func (x *Port) Reset() {
 	*x = Port{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[2]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +381,7 @@ func (x *Port) String() string {
 func (*Port) ProtoMessage() {}
 
 func (x *Port) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[2]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +394,7 @@ func (x *Port) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Port.ProtoReflect.Descriptor instead.
 func (*Port) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{2}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Port) GetId() uint64 {
@@ -414,7 +503,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[3]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +515,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[3]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +528,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{3}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Rule) GetId() uint64 {
@@ -529,7 +618,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[4]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +630,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[4]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +643,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Route) GetId() uint64 {
@@ -604,7 +693,7 @@ type DnsSettings struct {
 
 func (x *DnsSettings) Reset() {
 	*x = DnsSettings{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[5]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +705,7 @@ func (x *DnsSettings) String() string {
 func (*DnsSettings) ProtoMessage() {}
 
 func (x *DnsSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[5]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +718,7 @@ func (x *DnsSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DnsSettings.ProtoReflect.Descriptor instead.
 func (*DnsSettings) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DnsSettings) GetServers() [][]byte {
@@ -659,7 +748,7 @@ type ShardChunk struct {
 
 func (x *ShardChunk) Reset() {
 	*x = ShardChunk{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[6]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +760,7 @@ func (x *ShardChunk) String() string {
 func (*ShardChunk) ProtoMessage() {}
 
 func (x *ShardChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[6]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +773,7 @@ func (x *ShardChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChunk.ProtoReflect.Descriptor instead.
 func (*ShardChunk) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardChunk) GetHeader() *SnapshotHeader {
@@ -719,13 +808,15 @@ type SnapshotHeader struct {
 	HostCount   uint64 `protobuf:"varint,6,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
 	// Registry snapshots only.
 	RegistryVersion uint64 `protobuf:"varint,7,opt,name=registry_version,json=registryVersion,proto3" json:"registry_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Registry snapshots only. Since feature version 5.
+	ResourceCount uint64 `protobuf:"varint,8,opt,name=resource_count,json=resourceCount,proto3" json:"resource_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[7]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +828,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[7]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +841,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotHeader) GetFormatVersion() uint32 {
@@ -802,19 +893,28 @@ func (x *SnapshotHeader) GetRegistryVersion() uint64 {
 	return 0
 }
 
+func (x *SnapshotHeader) GetResourceCount() uint64 {
+	if x != nil {
+		return x.ResourceCount
+	}
+	return 0
+}
+
 type Tenant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Rules         []*Rule                `protobuf:"bytes,3,rep,name=rules,proto3" json:"rules,omitempty"`
-	Routes        []*Route               `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Rules   []*Rule                `protobuf:"bytes,3,rep,name=rules,proto3" json:"rules,omitempty"`
+	Routes  []*Route               `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`
+	// Since feature version 5.
+	Resources     []*Resource `protobuf:"bytes,5,rep,name=resources,proto3" json:"resources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[8]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +926,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[8]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +939,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tenant) GetId() uint64 {
@@ -870,6 +970,13 @@ func (x *Tenant) GetRoutes() []*Route {
 	return nil
 }
 
+func (x *Tenant) GetResources() []*Resource {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
 // One version of the registry: the payload of the system shard's feed record.
 type RegistryChange struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -878,14 +985,16 @@ type RegistryChange struct {
 	PutHosts      []*Host  `protobuf:"bytes,2,rep,name=put_hosts,json=putHosts,proto3" json:"put_hosts,omitempty"`
 	DeleteHostIds []uint64 `protobuf:"varint,3,rep,packed,name=delete_host_ids,json=deleteHostIds,proto3" json:"delete_host_ids,omitempty"`
 	// If present, replaces the key set.
-	PacketKeys    *PacketKeySet `protobuf:"bytes,4,opt,name=packet_keys,json=packetKeys,proto3" json:"packet_keys,omitempty"`
+	PacketKeys *PacketKeySet `protobuf:"bytes,4,opt,name=packet_keys,json=packetKeys,proto3" json:"packet_keys,omitempty"`
+	// Since feature version 5.
+	Resources     []*Resource `protobuf:"bytes,5,rep,name=resources,proto3" json:"resources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegistryChange) Reset() {
 	*x = RegistryChange{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[9]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1006,7 @@ func (x *RegistryChange) String() string {
 func (*RegistryChange) ProtoMessage() {}
 
 func (x *RegistryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[9]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1019,7 @@ func (x *RegistryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryChange.ProtoReflect.Descriptor instead.
 func (*RegistryChange) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegistryChange) GetVersion() uint64 {
@@ -941,6 +1050,13 @@ func (x *RegistryChange) GetPacketKeys() *PacketKeySet {
 	return nil
 }
 
+func (x *RegistryChange) GetResources() []*Resource {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
 type Host struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -957,7 +1073,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[10]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1085,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[10]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1098,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Host) GetId() uint64 {
@@ -1046,7 +1162,7 @@ type PacketKeySet struct {
 
 func (x *PacketKeySet) Reset() {
 	*x = PacketKeySet{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[11]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1174,7 @@ func (x *PacketKeySet) String() string {
 func (*PacketKeySet) ProtoMessage() {}
 
 func (x *PacketKeySet) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[11]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1187,7 @@ func (x *PacketKeySet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeySet.ProtoReflect.Descriptor instead.
 func (*PacketKeySet) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PacketKeySet) GetKeys() []*PacketKey {
@@ -1120,7 +1236,7 @@ type PacketKey struct {
 
 func (x *PacketKey) Reset() {
 	*x = PacketKey{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[12]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1248,7 @@ func (x *PacketKey) String() string {
 func (*PacketKey) ProtoMessage() {}
 
 func (x *PacketKey) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[12]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1261,7 @@ func (x *PacketKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKey.ProtoReflect.Descriptor instead.
 func (*PacketKey) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PacketKey) GetId() uint32 {
@@ -1164,17 +1280,19 @@ func (x *PacketKey) GetSecret() []byte {
 
 // One chunk of the registry's snapshot. The first holds header and packet_keys.
 type RegistryChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *SnapshotHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	PacketKeys    *PacketKeySet          `protobuf:"bytes,2,opt,name=packet_keys,json=packetKeys,proto3" json:"packet_keys,omitempty"`
-	Hosts         []*Host                `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Header     *SnapshotHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	PacketKeys *PacketKeySet          `protobuf:"bytes,2,opt,name=packet_keys,json=packetKeys,proto3" json:"packet_keys,omitempty"`
+	Hosts      []*Host                `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// Since feature version 5.
+	Resources     []*Resource `protobuf:"bytes,4,rep,name=resources,proto3" json:"resources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegistryChunk) Reset() {
 	*x = RegistryChunk{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[13]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1304,7 @@ func (x *RegistryChunk) String() string {
 func (*RegistryChunk) ProtoMessage() {}
 
 func (x *RegistryChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[13]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1317,7 @@ func (x *RegistryChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryChunk.ProtoReflect.Descriptor instead.
 func (*RegistryChunk) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RegistryChunk) GetHeader() *SnapshotHeader {
@@ -1219,6 +1337,13 @@ func (x *RegistryChunk) GetPacketKeys() *PacketKeySet {
 func (x *RegistryChunk) GetHosts() []*Host {
 	if x != nil {
 		return x.Hosts
+	}
+	return nil
+}
+
+func (x *RegistryChunk) GetResources() []*Resource {
+	if x != nil {
+		return x.Resources
 	}
 	return nil
 }
@@ -1244,7 +1369,7 @@ type CatalogChunk struct {
 
 func (x *CatalogChunk) Reset() {
 	*x = CatalogChunk{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[14]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1381,7 @@ func (x *CatalogChunk) String() string {
 func (*CatalogChunk) ProtoMessage() {}
 
 func (x *CatalogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[14]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1394,7 @@ func (x *CatalogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChunk.ProtoReflect.Descriptor instead.
 func (*CatalogChunk) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CatalogChunk) GetReplicaChunk() []byte {
@@ -1340,7 +1465,7 @@ type AddressRelease struct {
 
 func (x *AddressRelease) Reset() {
 	*x = AddressRelease{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[15]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1477,7 @@ func (x *AddressRelease) String() string {
 func (*AddressRelease) ProtoMessage() {}
 
 func (x *AddressRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[15]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1490,7 @@ func (x *AddressRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressRelease.ProtoReflect.Descriptor instead.
 func (*AddressRelease) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddressRelease) GetTenantId() uint64 {
@@ -1420,17 +1545,19 @@ func (x *AddressRelease) GetIsDeparture() bool {
 // The name of a tenant, a resource or a tag.
 type Name struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// tenant ID << 3 | kind.
-	Scope         uint64 `protobuf:"varint,1,opt,name=scope,proto3" json:"scope,omitempty"`
-	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// tenant ID << 3 | min(kind, 7).
+	Scope uint64 `protobuf:"varint,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	Id    uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// Set if the kind is 7 or higher. Since feature version 5.
+	GenericKind   uint32 `protobuf:"varint,4,opt,name=generic_kind,json=genericKind,proto3" json:"generic_kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Name) Reset() {
 	*x = Name{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[16]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1569,7 @@ func (x *Name) String() string {
 func (*Name) ProtoMessage() {}
 
 func (x *Name) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[16]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1582,7 @@ func (x *Name) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Name.ProtoReflect.Descriptor instead.
 func (*Name) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Name) GetScope() uint64 {
@@ -1479,6 +1606,13 @@ func (x *Name) GetName() string {
 	return ""
 }
 
+func (x *Name) GetGenericKind() uint32 {
+	if x != nil {
+		return x.GenericKind
+	}
+	return 0
+}
+
 // Controller-only state of a tenant. A limit of 0 means the default.
 type TenantSettings struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -1493,13 +1627,15 @@ type TenantSettings struct {
 	FormerBroadcastAddresses []uint32 `protobuf:"fixed32,8,rep,packed,name=former_broadcast_addresses,json=formerBroadcastAddresses,proto3" json:"former_broadcast_addresses,omitempty"`
 	// The tenant version that last renamed a port, or 0. Since feature version 5.
 	PortRenameVersion uint64 `protobuf:"varint,9,opt,name=port_rename_version,json=portRenameVersion,proto3" json:"port_rename_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The quotas of the kinds that have no field above. Since feature version 5.
+	KindQuotas    []*KindQuota `protobuf:"bytes,10,rep,name=kind_quotas,json=kindQuotas,proto3" json:"kind_quotas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TenantSettings) Reset() {
 	*x = TenantSettings{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[17]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1647,7 @@ func (x *TenantSettings) String() string {
 func (*TenantSettings) ProtoMessage() {}
 
 func (x *TenantSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[17]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1660,7 @@ func (x *TenantSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantSettings.ProtoReflect.Descriptor instead.
 func (*TenantSettings) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TenantSettings) GetTenantId() uint64 {
@@ -1590,6 +1726,65 @@ func (x *TenantSettings) GetPortRenameVersion() uint64 {
 	return 0
 }
 
+func (x *TenantSettings) GetKindQuotas() []*KindQuota {
+	if x != nil {
+		return x.KindQuotas
+	}
+	return nil
+}
+
+type KindQuota struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	MaxCount      uint32                 `protobuf:"varint,2,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KindQuota) Reset() {
+	*x = KindQuota{}
+	mi := &file_fathom_state_v1_state_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KindQuota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KindQuota) ProtoMessage() {}
+
+func (x *KindQuota) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_state_v1_state_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KindQuota.ProtoReflect.Descriptor instead.
+func (*KindQuota) Descriptor() ([]byte, []int) {
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *KindQuota) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *KindQuota) GetMaxCount() uint32 {
+	if x != nil {
+		return x.MaxCount
+	}
+	return 0
+}
+
 // The versions that an epoch skipped: those above "after" and below "before".
 type VersionGap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1601,7 +1796,7 @@ type VersionGap struct {
 
 func (x *VersionGap) Reset() {
 	*x = VersionGap{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[18]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1808,7 @@ func (x *VersionGap) String() string {
 func (*VersionGap) ProtoMessage() {}
 
 func (x *VersionGap) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[18]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1821,7 @@ func (x *VersionGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionGap.ProtoReflect.Descriptor instead.
 func (*VersionGap) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VersionGap) GetAfter() uint64 {
@@ -1653,15 +1848,22 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
 	"\rcreate_tenant\x18\x03 \x01(\bR\fcreateTenant\x12#\n" +
 	"\rdelete_tenant\x18\x04 \x01(\bR\fdeleteTenant\x127\n" +
-	"\tmutations\x18\x05 \x03(\v2\x19.fathom.state.v1.MutationR\tmutations\"\xb3\x02\n" +
+	"\tmutations\x18\x05 \x03(\v2\x19.fathom.state.v1.MutationR\tmutations\"\xec\x02\n" +
 	"\bMutation\x122\n" +
 	"\bput_port\x18\x01 \x01(\v2\x15.fathom.state.v1.PortH\x00R\aputPort\x12&\n" +
 	"\x0edelete_port_id\x18\x02 \x01(\x04H\x00R\fdeletePortId\x122\n" +
 	"\bput_rule\x18\x03 \x01(\v2\x15.fathom.state.v1.RuleH\x00R\aputRule\x12&\n" +
 	"\x0edelete_rule_id\x18\x04 \x01(\x04H\x00R\fdeleteRuleId\x125\n" +
 	"\tput_route\x18\x05 \x01(\v2\x16.fathom.state.v1.RouteH\x00R\bputRoute\x120\n" +
-	"\x13delete_route_prefix\x18\x06 \x01(\fH\x00R\x11deleteRoutePrefixB\x06\n" +
-	"\x04kind\"\x93\x03\n" +
+	"\x13delete_route_prefix\x18\x06 \x01(\fH\x00R\x11deleteRoutePrefix\x127\n" +
+	"\bresource\x18\a \x01(\v2\x19.fathom.state.v1.ResourceH\x00R\bresourceB\x06\n" +
+	"\x04kind\"a\n" +
+	"\bResource\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\x04 \x01(\bR\tisDeleted\"\x93\x03\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\x12\x1e\n" +
@@ -1704,7 +1906,7 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"ShardChunk\x127\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.fathom.state.v1.SnapshotHeaderR\x06header\x121\n" +
 	"\atenants\x18\x02 \x03(\v2\x17.fathom.state.v1.TenantR\atenants\x12+\n" +
-	"\x05ports\x18\x03 \x03(\v2\x15.fathom.state.v1.PortR\x05ports\"\x87\x02\n" +
+	"\x05ports\x18\x03 \x03(\v2\x15.fathom.state.v1.PortR\x05ports\"\xae\x02\n" +
 	"\x0eSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vshard_index\x18\x02 \x01(\rR\n" +
@@ -1715,18 +1917,21 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"port_count\x18\x05 \x01(\x04R\tportCount\x12\x1d\n" +
 	"\n" +
 	"host_count\x18\x06 \x01(\x04R\thostCount\x12)\n" +
-	"\x10registry_version\x18\a \x01(\x04R\x0fregistryVersion\"\x8f\x01\n" +
+	"\x10registry_version\x18\a \x01(\x04R\x0fregistryVersion\x12%\n" +
+	"\x0eresource_count\x18\b \x01(\x04R\rresourceCount\"\xc8\x01\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12+\n" +
 	"\x05rules\x18\x03 \x03(\v2\x15.fathom.state.v1.RuleR\x05rules\x12.\n" +
-	"\x06routes\x18\x04 \x03(\v2\x16.fathom.state.v1.RouteR\x06routes\"\xc6\x01\n" +
+	"\x06routes\x18\x04 \x03(\v2\x16.fathom.state.v1.RouteR\x06routes\x127\n" +
+	"\tresources\x18\x05 \x03(\v2\x19.fathom.state.v1.ResourceR\tresources\"\xff\x01\n" +
 	"\x0eRegistryChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x122\n" +
 	"\tput_hosts\x18\x02 \x03(\v2\x15.fathom.state.v1.HostR\bputHosts\x12&\n" +
 	"\x0fdelete_host_ids\x18\x03 \x03(\x04R\rdeleteHostIds\x12>\n" +
 	"\vpacket_keys\x18\x04 \x01(\v2\x1d.fathom.state.v1.PacketKeySetR\n" +
-	"packetKeys\"\xbb\x01\n" +
+	"packetKeys\x127\n" +
+	"\tresources\x18\x05 \x03(\v2\x19.fathom.state.v1.ResourceR\tresources\"\xbb\x01\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -1742,12 +1947,13 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\x12certificate_policy\x18\x05 \x01(\v2\x1d.fathom.certificate.v1.PolicyR\x11certificatePolicy\"3\n" +
 	"\tPacketKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\fR\x06secret\"\xb5\x01\n" +
+	"\x06secret\x18\x02 \x01(\fR\x06secret\"\xee\x01\n" +
 	"\rRegistryChunk\x127\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.fathom.state.v1.SnapshotHeaderR\x06header\x12>\n" +
 	"\vpacket_keys\x18\x02 \x01(\v2\x1d.fathom.state.v1.PacketKeySetR\n" +
 	"packetKeys\x12+\n" +
-	"\x05hosts\x18\x03 \x03(\v2\x15.fathom.state.v1.HostR\x05hosts\"\xb2\x02\n" +
+	"\x05hosts\x18\x03 \x03(\v2\x15.fathom.state.v1.HostR\x05hosts\x127\n" +
+	"\tresources\x18\x04 \x03(\v2\x19.fathom.state.v1.ResourceR\tresources\"\xb2\x02\n" +
 	"\fCatalogChunk\x12#\n" +
 	"\rreplica_chunk\x18\x01 \x01(\fR\freplicaChunk\x12+\n" +
 	"\x05names\x18\x02 \x03(\v2\x15.fathom.state.v1.NameR\x05names\x12;\n" +
@@ -1764,11 +1970,12 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\ahost_id\x18\x04 \x01(\x04R\x06hostId\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\fR\aaddress\x12!\n" +
-	"\fis_departure\x18\a \x01(\bR\visDeparture\"@\n" +
+	"\fis_departure\x18\a \x01(\bR\visDeparture\"c\n" +
 	"\x04Name\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\x04R\x05scope\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\x88\x03\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12!\n" +
+	"\fgeneric_kind\x18\x04 \x01(\rR\vgenericKind\"\xc5\x03\n" +
 	"\x0eTenantSettings\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1f\n" +
 	"\vmax_subnets\x18\x02 \x01(\rR\n" +
@@ -1780,7 +1987,13 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\x15max_writes_per_second\x18\x06 \x01(\rR\x12maxWritesPerSecond\x12>\n" +
 	"\fversion_gaps\x18\a \x03(\v2\x1b.fathom.state.v1.VersionGapR\vversionGaps\x12<\n" +
 	"\x1aformer_broadcast_addresses\x18\b \x03(\aR\x18formerBroadcastAddresses\x12.\n" +
-	"\x13port_rename_version\x18\t \x01(\x04R\x11portRenameVersion\":\n" +
+	"\x13port_rename_version\x18\t \x01(\x04R\x11portRenameVersion\x12;\n" +
+	"\vkind_quotas\x18\n" +
+	" \x03(\v2\x1a.fathom.state.v1.KindQuotaR\n" +
+	"kindQuotas\"<\n" +
+	"\tKindQuota\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x1b\n" +
+	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\":\n" +
 	"\n" +
 	"VersionGap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
@@ -1800,56 +2013,63 @@ func file_fathom_state_v1_state_proto_rawDescGZIP() []byte {
 	return file_fathom_state_v1_state_proto_rawDescData
 }
 
-var file_fathom_state_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_fathom_state_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_fathom_state_v1_state_proto_goTypes = []any{
 	(*Change)(nil),         // 0: fathom.state.v1.Change
 	(*Mutation)(nil),       // 1: fathom.state.v1.Mutation
-	(*Port)(nil),           // 2: fathom.state.v1.Port
-	(*Rule)(nil),           // 3: fathom.state.v1.Rule
-	(*Route)(nil),          // 4: fathom.state.v1.Route
-	(*DnsSettings)(nil),    // 5: fathom.state.v1.DnsSettings
-	(*ShardChunk)(nil),     // 6: fathom.state.v1.ShardChunk
-	(*SnapshotHeader)(nil), // 7: fathom.state.v1.SnapshotHeader
-	(*Tenant)(nil),         // 8: fathom.state.v1.Tenant
-	(*RegistryChange)(nil), // 9: fathom.state.v1.RegistryChange
-	(*Host)(nil),           // 10: fathom.state.v1.Host
-	(*PacketKeySet)(nil),   // 11: fathom.state.v1.PacketKeySet
-	(*PacketKey)(nil),      // 12: fathom.state.v1.PacketKey
-	(*RegistryChunk)(nil),  // 13: fathom.state.v1.RegistryChunk
-	(*CatalogChunk)(nil),   // 14: fathom.state.v1.CatalogChunk
-	(*AddressRelease)(nil), // 15: fathom.state.v1.AddressRelease
-	(*Name)(nil),           // 16: fathom.state.v1.Name
-	(*TenantSettings)(nil), // 17: fathom.state.v1.TenantSettings
-	(*VersionGap)(nil),     // 18: fathom.state.v1.VersionGap
-	(*v1.Policy)(nil),      // 19: fathom.certificate.v1.Policy
+	(*Resource)(nil),       // 2: fathom.state.v1.Resource
+	(*Port)(nil),           // 3: fathom.state.v1.Port
+	(*Rule)(nil),           // 4: fathom.state.v1.Rule
+	(*Route)(nil),          // 5: fathom.state.v1.Route
+	(*DnsSettings)(nil),    // 6: fathom.state.v1.DnsSettings
+	(*ShardChunk)(nil),     // 7: fathom.state.v1.ShardChunk
+	(*SnapshotHeader)(nil), // 8: fathom.state.v1.SnapshotHeader
+	(*Tenant)(nil),         // 9: fathom.state.v1.Tenant
+	(*RegistryChange)(nil), // 10: fathom.state.v1.RegistryChange
+	(*Host)(nil),           // 11: fathom.state.v1.Host
+	(*PacketKeySet)(nil),   // 12: fathom.state.v1.PacketKeySet
+	(*PacketKey)(nil),      // 13: fathom.state.v1.PacketKey
+	(*RegistryChunk)(nil),  // 14: fathom.state.v1.RegistryChunk
+	(*CatalogChunk)(nil),   // 15: fathom.state.v1.CatalogChunk
+	(*AddressRelease)(nil), // 16: fathom.state.v1.AddressRelease
+	(*Name)(nil),           // 17: fathom.state.v1.Name
+	(*TenantSettings)(nil), // 18: fathom.state.v1.TenantSettings
+	(*KindQuota)(nil),      // 19: fathom.state.v1.KindQuota
+	(*VersionGap)(nil),     // 20: fathom.state.v1.VersionGap
+	(*v1.Policy)(nil),      // 21: fathom.certificate.v1.Policy
 }
 var file_fathom_state_v1_state_proto_depIdxs = []int32{
 	1,  // 0: fathom.state.v1.Change.mutations:type_name -> fathom.state.v1.Mutation
-	2,  // 1: fathom.state.v1.Mutation.put_port:type_name -> fathom.state.v1.Port
-	3,  // 2: fathom.state.v1.Mutation.put_rule:type_name -> fathom.state.v1.Rule
-	4,  // 3: fathom.state.v1.Mutation.put_route:type_name -> fathom.state.v1.Route
-	5,  // 4: fathom.state.v1.Route.dns:type_name -> fathom.state.v1.DnsSettings
-	7,  // 5: fathom.state.v1.ShardChunk.header:type_name -> fathom.state.v1.SnapshotHeader
-	8,  // 6: fathom.state.v1.ShardChunk.tenants:type_name -> fathom.state.v1.Tenant
-	2,  // 7: fathom.state.v1.ShardChunk.ports:type_name -> fathom.state.v1.Port
-	3,  // 8: fathom.state.v1.Tenant.rules:type_name -> fathom.state.v1.Rule
-	4,  // 9: fathom.state.v1.Tenant.routes:type_name -> fathom.state.v1.Route
-	10, // 10: fathom.state.v1.RegistryChange.put_hosts:type_name -> fathom.state.v1.Host
-	11, // 11: fathom.state.v1.RegistryChange.packet_keys:type_name -> fathom.state.v1.PacketKeySet
-	12, // 12: fathom.state.v1.PacketKeySet.keys:type_name -> fathom.state.v1.PacketKey
-	19, // 13: fathom.state.v1.PacketKeySet.certificate_policy:type_name -> fathom.certificate.v1.Policy
-	7,  // 14: fathom.state.v1.RegistryChunk.header:type_name -> fathom.state.v1.SnapshotHeader
-	11, // 15: fathom.state.v1.RegistryChunk.packet_keys:type_name -> fathom.state.v1.PacketKeySet
-	10, // 16: fathom.state.v1.RegistryChunk.hosts:type_name -> fathom.state.v1.Host
-	16, // 17: fathom.state.v1.CatalogChunk.names:type_name -> fathom.state.v1.Name
-	17, // 18: fathom.state.v1.CatalogChunk.settings:type_name -> fathom.state.v1.TenantSettings
-	15, // 19: fathom.state.v1.CatalogChunk.address_releases:type_name -> fathom.state.v1.AddressRelease
-	18, // 20: fathom.state.v1.TenantSettings.version_gaps:type_name -> fathom.state.v1.VersionGap
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	3,  // 1: fathom.state.v1.Mutation.put_port:type_name -> fathom.state.v1.Port
+	4,  // 2: fathom.state.v1.Mutation.put_rule:type_name -> fathom.state.v1.Rule
+	5,  // 3: fathom.state.v1.Mutation.put_route:type_name -> fathom.state.v1.Route
+	2,  // 4: fathom.state.v1.Mutation.resource:type_name -> fathom.state.v1.Resource
+	6,  // 5: fathom.state.v1.Route.dns:type_name -> fathom.state.v1.DnsSettings
+	8,  // 6: fathom.state.v1.ShardChunk.header:type_name -> fathom.state.v1.SnapshotHeader
+	9,  // 7: fathom.state.v1.ShardChunk.tenants:type_name -> fathom.state.v1.Tenant
+	3,  // 8: fathom.state.v1.ShardChunk.ports:type_name -> fathom.state.v1.Port
+	4,  // 9: fathom.state.v1.Tenant.rules:type_name -> fathom.state.v1.Rule
+	5,  // 10: fathom.state.v1.Tenant.routes:type_name -> fathom.state.v1.Route
+	2,  // 11: fathom.state.v1.Tenant.resources:type_name -> fathom.state.v1.Resource
+	11, // 12: fathom.state.v1.RegistryChange.put_hosts:type_name -> fathom.state.v1.Host
+	12, // 13: fathom.state.v1.RegistryChange.packet_keys:type_name -> fathom.state.v1.PacketKeySet
+	2,  // 14: fathom.state.v1.RegistryChange.resources:type_name -> fathom.state.v1.Resource
+	13, // 15: fathom.state.v1.PacketKeySet.keys:type_name -> fathom.state.v1.PacketKey
+	21, // 16: fathom.state.v1.PacketKeySet.certificate_policy:type_name -> fathom.certificate.v1.Policy
+	8,  // 17: fathom.state.v1.RegistryChunk.header:type_name -> fathom.state.v1.SnapshotHeader
+	12, // 18: fathom.state.v1.RegistryChunk.packet_keys:type_name -> fathom.state.v1.PacketKeySet
+	11, // 19: fathom.state.v1.RegistryChunk.hosts:type_name -> fathom.state.v1.Host
+	2,  // 20: fathom.state.v1.RegistryChunk.resources:type_name -> fathom.state.v1.Resource
+	17, // 21: fathom.state.v1.CatalogChunk.names:type_name -> fathom.state.v1.Name
+	18, // 22: fathom.state.v1.CatalogChunk.settings:type_name -> fathom.state.v1.TenantSettings
+	16, // 23: fathom.state.v1.CatalogChunk.address_releases:type_name -> fathom.state.v1.AddressRelease
+	20, // 24: fathom.state.v1.TenantSettings.version_gaps:type_name -> fathom.state.v1.VersionGap
+	19, // 25: fathom.state.v1.TenantSettings.kind_quotas:type_name -> fathom.state.v1.KindQuota
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_fathom_state_v1_state_proto_init() }
@@ -1864,6 +2084,7 @@ func file_fathom_state_v1_state_proto_init() {
 		(*Mutation_DeleteRuleId)(nil),
 		(*Mutation_PutRoute)(nil),
 		(*Mutation_DeleteRoutePrefix)(nil),
+		(*Mutation_Resource)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1871,7 +2092,7 @@ func file_fathom_state_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_state_v1_state_proto_rawDesc), len(file_fathom_state_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

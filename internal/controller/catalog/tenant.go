@@ -1,11 +1,14 @@
 package catalog
 
 import (
+	"fmt"
 	"strings"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/kinds"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/model/resource"
 )
 
 const (
@@ -14,6 +17,54 @@ const (
 	// nameRemovalsPerStep keeps RunDeferredWork at about 0.3 ms.
 	nameRemovalsPerStep = 256
 )
+
+// Only an operator may change a tenant.
+var tenantOperations = []kinds.Operation{
+	newBuiltinOperation(kinds.Policy{}, func(w *write, operation *fathomv1.Operation_CreateTenant) (*fathomv1.OperationResult, error) {
+		return w.makeTenantResult(w.createTenant(operation.CreateTenant))
+	}),
+	newBuiltinOperation(
+		kinds.Policy{IsExemptFromMemoryLimit: kinds.MatchAll},
+		func(w *write, operation *fathomv1.Operation_UpdateTenant) (*fathomv1.OperationResult, error) {
+			return w.makeTenantResult(w.setQuota(operation.UpdateTenant.GetQuota()))
+		},
+	),
+	newBuiltinOperation(
+		kinds.Policy{IsExemptFromMemoryLimit: kinds.MatchAll},
+		func(w *write, operation *fathomv1.Operation_DeleteTenant) (*fathomv1.OperationResult, error) {
+			return w.makeTenantResult(w.checkTenantDeletion(operation.DeleteTenant))
+		},
+	),
+}
+
+func (w *write) makeTenantResult(err error) (*fathomv1.OperationResult, error) {
+	tenant := w.describeTenant(w.tenantEntry.name, w.featureVersion)
+	return &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Tenant{Tenant: tenant}}, err
+}
+
+// describeTenant omits the quotas and counts of the kinds that version lacks.
+func (v *tenantView) describeTenant(name string, version feature.Version) *fathomv1.Tenant {
+	tenant := &fathomv1.Tenant{Id: v.tenant.ID(), Name: name, Version: v.tenant.Version()}
+	tenant.Quota = v.describeQuota(v.tenant.ID(), version)
+	for kind := range iterateEnabledKinds(version) {
+		*kind.SelectCountField(tenant) = uint32(kind.Count(v))
+	}
+	return tenant
+}
+
+func (w *write) createTenant(operation *fathomv1.CreateTenant) error {
+	if err := w.setQuota(operation.GetQuota()); err != nil {
+		return err
+	}
+	for i, prefix := range operation.GetSubnets() {
+		if _, err := w.createSubnet(&fathomv1.Subnet{Name: fmt.Sprintf("subnet-%d", i+1), Prefix: prefix},
+			"subnets"); err != nil {
+			return err
+		}
+	}
+	_, err := w.createRule(input.NewDefaultRule(w.featureVersion))
+	return err
+}
 
 // checkTenantDeletion refuses to disconnect running VMs unless the operation says so.
 func (w *write) checkTenantDeletion(operation *fathomv1.DeleteTenant) error {
@@ -27,7 +78,7 @@ func (w *write) checkTenantDeletion(operation *fathomv1.DeleteTenant) error {
 	// The message is retained, so it must be equal on all replicas, which the order of Tenant.Ports is not.
 	var names []string
 	scannedCount := 0
-	for entry := range w.names.iterate(w.getScope(kindPort), "") {
+	for entry := range w.names.iterate(w.getScope(resource.Port), "") {
 		if port, _ := w.tenant.Port(entry.id); port.HostID() != 0 {
 			names = append(names, entry.name)
 		}
@@ -70,8 +121,8 @@ func (s *Shard) RunDeferredWork() {
 		return
 	}
 	var removed []nameEntry
-	for resource := range kindCount {
-		for entry := range s.names.iterate(makeScope(s.deletedTenantIDs[0], resource), "") {
+	for kind := range resource.Kinds() {
+		for entry := range s.names.iterate(makeScope(s.deletedTenantIDs[0], kind.ID), "") {
 			if len(removed) == nameRemovalsPerStep {
 				break
 			}

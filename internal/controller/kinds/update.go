@@ -1,4 +1,4 @@
-package catalog
+package kinds
 
 import (
 	"slices"
@@ -7,25 +7,31 @@ import (
 	"fathom.example/fathom/internal/model/input"
 )
 
-// updatableField is a field that an update operation can replace.
-type updatableField struct {
+// Field is a field that an update operation can replace.
+type Field struct {
 	name     string
 	hasValue bool
 	// replace is called if the operation selects the field.
 	replace func() error
 }
 
-func assignField[T any](field *T, value T) func() error {
+// NewField returns the field with this name in the API. hasValue says whether the operation's value is not empty.
+func NewField(name string, hasValue bool, replace func() error) Field {
+	return Field{name, hasValue, replace}
+}
+
+// AssignValue returns a function for NewField that assigns value to field.
+func AssignValue[T any](field *T, value T) func() error {
 	return func() error {
 		*field = value
 		return nil
 	}
 }
 
-// replaceFields replaces the fields in updateFields or, if it is empty, those
+// ReplaceFields replaces the fields in updateFields or, if it is empty, those
 // that have a value. A value that would be ignored is an error.
-func replaceFields(updateFields []string, fields []updatableField) error {
-	names := input.FormatList(fields, func(field updatableField) string { return field.name })
+func ReplaceFields(updateFields []string, fields []Field) error {
+	names := input.FormatList(fields, func(field Field) string { return field.name })
 	selected, err := input.ParseList("update_fields", updateFields, len(fields),
 		func(field, value string) (string, error) {
 			name := input.NormalizeKeyword(value)

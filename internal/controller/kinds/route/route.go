@@ -1,0 +1,191 @@
+// Package route validates and applies the operations on a tenant's routes.
+package route
+
+import (
+	"net/netip"
+
+	"google.golang.org/protobuf/proto"
+
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/kinds"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/model/resource"
+	replica "fathom.example/fathom/internal/model/route"
+)
+
+// The default quota, and the highest that an operator can set.
+const (
+	DefaultQuota = 2000
+	MaxQuota     = 10_000
+)
+
+// Kind describes routes to the catalog.
+var Kind = kinds.Kind{
+	ID:      replica.Kind,
+	Plural:  "routes",
+	Message: (*fathomv1.Route)(nil),
+	Describe: func(view kinds.View, entry kinds.Entry) proto.Message {
+		return formatRoute(view, entry.Name, getRoute(view, entry.ID))
+	},
+	Count:            func(view kinds.View) int { return len(getIndex(view)) },
+	SelectCountField: func(tenant *fathomv1.Tenant) *uint32 { return &tenant.RouteCount },
+	Quota: kinds.Quota{
+		Default:           DefaultQuota,
+		Max:               MaxQuota,
+		SelectField:       func(quota *fathomv1.Quota) *uint32 { return &quota.MaxRoutes },
+		SelectStoredField: func(settings *statev1.TenantSettings) *uint32 { return &settings.MaxRoutes },
+	},
+	Operations: []kinds.Operation{
+		kinds.NewOperation(kinds.GrowthPolicy, createRoute),
+		kinds.NewOperation(kinds.NoGrowthPolicy, updateRoute),
+		kinds.NewOperation(kinds.NoGrowthPolicy, deleteRoute),
+	},
+	BuildIndex: buildIndex,
+}
+
+// prefixIndex has the prefix of each route by its ID. The replica's table is ordered by prefix, so without the index
+// each operation would scan it.
+type prefixIndex map[uint64]netip.Prefix
+
+func buildIndex(tenant *model.Tenant) any {
+	index := prefixIndex{}
+	for route := range tenant.RoutingTable().All() {
+		if !route.Subnet {
+			index[route.ID] = route.Prefix
+		}
+	}
+	return index
+}
+
+func getIndex(view kinds.View) prefixIndex { return view.GetIndex(replica.Kind).(prefixIndex) }
+
+func getRoute(view kinds.View, id uint64) replica.Route {
+	route, _ := view.GetReplica().RoutingTable().Get(getIndex(view)[id])
+	return route
+}
+
+func putRoute(w kinds.Write, route replica.Route) {
+	w.Mutate(replica.NewPut(route))
+	// An update that keeps the prefix has not removed the route.
+	if index := getIndex(w); !index[route.ID].IsValid() {
+		index[route.ID] = route.Prefix
+		w.OnRollback(func() { delete(index, route.ID) })
+	}
+}
+
+func removeRoute(w kinds.Write, route replica.Route) {
+	w.Mutate(replica.NewDeletion(route.Prefix))
+	index := getIndex(w)
+	delete(index, route.ID)
+	w.OnRollback(func() { index[route.ID] = route.Prefix })
+}
+
+func parsePrefix(view kinds.View, value string) (netip.Prefix, error) {
+	prefix, err := input.ParsePrefix("prefix", value)
+	if err != nil {
+		return prefix, err
+	}
+	table := view.GetReplica().RoutingTable()
+	if subnet, _ := table.Match(prefix.Addr()); subnet.Subnet && subnet.Prefix.Bits() <= prefix.Bits() {
+		return prefix, input.NewError(
+			input.FailedPrecondition, "prefix", prefix,
+			"is inside subnet %s (%s), whose addresses always resolve to their ports",
+			view.GetName(resource.Subnet, subnet.ID), subnet.Prefix,
+		)
+	}
+	if other, found := table.Get(prefix); found {
+		return prefix, input.NewError(
+			input.AlreadyExists, "prefix", prefix, "route %s already has this prefix", view.GetName(other.GetKind(), other.ID),
+		)
+	}
+	return prefix, nil
+}
+
+// findNextHopID returns a port's ID, or 0 for input.DropNextHop. The reference is not counted: a VM must be deletable
+// at any time, and its routes then drop.
+func findNextHopID(w kinds.Write, value string) (uint64, error) {
+	name, err := input.NormalizeNextHop(value)
+	if err != nil || name == input.DropNextHop {
+		return 0, err
+	}
+	id, err := w.FindReference(resource.Port, "next_hop", name)
+	if err != nil {
+		return 0, err
+	}
+	return id, w.CheckNextHopID(id)
+}
+
+func createRoute(w kinds.Write, operation *fathomv1.Operation_CreateRoute) (*fathomv1.OperationResult, error) {
+	creation := operation.CreateRoute
+	entry, err := w.Create(replica.Kind, creation.GetName())
+	if err != nil {
+		return nil, err
+	}
+	route := replica.Route{ID: entry.ID}
+	if route.Prefix, err = parsePrefix(w, creation.Prefix); err != nil {
+		return nil, err
+	}
+	if route.NextHopPortID, err = findNextHopID(w, creation.NextHop); err != nil {
+		return nil, err
+	}
+	putRoute(w, route)
+	return makeResult(w, entry.Name, route), nil
+}
+
+func updateRoute(w kinds.Write, operation *fathomv1.Operation_UpdateRoute) (*fathomv1.OperationResult, error) {
+	update := operation.UpdateRoute
+	entry, err := w.Find(replica.Kind, update.GetName())
+	if err != nil {
+		return nil, err
+	}
+	route := getRoute(w, entry.ID)
+	err = kinds.ReplaceFields(nil, []kinds.Field{
+		kinds.NewField("prefix", update.Prefix != "", func() (err error) {
+			removeRoute(w, route)
+			route.Prefix, err = parsePrefix(w, update.Prefix)
+			return err
+		}),
+		kinds.NewField("next_hop", update.NextHop != "", func() (err error) {
+			route.NextHopPortID, err = findNextHopID(w, update.NextHop)
+			return err
+		}),
+	})
+	if err != nil {
+		return nil, err
+	}
+	putRoute(w, route)
+	return makeResult(w, entry.Name, route), nil
+}
+
+func deleteRoute(w kinds.Write, operation *fathomv1.Operation_DeleteRoute) (*fathomv1.OperationResult, error) {
+	entry, err := w.Find(replica.Kind, operation.DeleteRoute.GetName())
+	if err != nil {
+		return nil, err
+	}
+	if err := w.Delete(replica.Kind, entry); err != nil {
+		return nil, err
+	}
+	route := getRoute(w, entry.ID)
+	removeRoute(w, route)
+	return makeResult(w, entry.Name, route), nil
+}
+
+func makeResult(view kinds.View, name string, route replica.Route) *fathomv1.OperationResult {
+	return &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Route{Route: formatRoute(view, name, route)}}
+}
+
+func formatRoute(view kinds.View, name string, route replica.Route) *fathomv1.Route {
+	description := &fathomv1.Route{
+		Id:      route.ID,
+		Name:    name,
+		Prefix:  route.Prefix.String(),
+		NextHop: view.GetName(resource.Port, route.NextHopPortID),
+	}
+	if description.NextHop == "" {
+		description.NextHop = input.DropNextHop
+		description.NextHopDeleted = route.NextHopPortID != 0
+	}
+	return description
+}

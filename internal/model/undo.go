@@ -1,0 +1,66 @@
+package model
+
+import "slices"
+
+// undoLog lists how to revert each step of a transaction.
+type undoLog struct {
+	// steps has nil where the next element of records applies. A function for each port or rule would be an allocation
+	// for each change in every replica.
+	steps   []func()
+	records []undoRecord
+}
+
+// undoRecord holds the earlier state of a port or a rule, which may not have existed. One of the two IDs is set.
+type undoRecord struct {
+	portID uint64
+	port   Port
+	ruleID uint64
+	rule   Rule
+}
+
+func (l *undoLog) addStep(step func()) { l.steps = append(l.steps, step) }
+
+func (l *undoLog) addPort(tenant *Tenant, id uint64) {
+	port, _ := tenant.Port(id)
+	l.steps, l.records = append(l.steps, nil), append(l.records, undoRecord{portID: id, port: port.Clone()})
+}
+
+func (l *undoLog) addRule(tenant *Tenant, id uint64) {
+	rule, _ := tenant.Rule(id)
+	l.steps, l.records = append(l.steps, nil), append(l.records, undoRecord{ruleID: id, rule: rule})
+}
+
+func (l *undoLog) revert(tenant *Tenant) {
+	recordCount := len(l.records)
+	for _, step := range slices.Backward(l.steps) {
+		if step != nil {
+			step()
+			continue
+		}
+		recordCount--
+		// Only the record of a failed mutation can fail, and then there is nothing to undo.
+		_ = l.records[recordCount].restore(tenant)
+	}
+}
+
+func (r *undoRecord) restore(tenant *Tenant) error {
+	switch {
+	case r.port.Exists():
+		return tenant.putPort(r.port.Encode(), nil)
+	case r.rule.Exists():
+		return tenant.putRule(r.rule, nil)
+	case r.ruleID != 0:
+		return tenant.deleteRule(r.ruleID, nil)
+	default:
+		return tenant.deletePort(r.portID, nil)
+	}
+}
+
+// release returns an empty log that has the memory of l, and leaves l without memory.
+func (l *undoLog) release() undoLog {
+	clear(l.steps)
+	clear(l.records)
+	empty := undoLog{l.steps[:0], l.records[:0]}
+	*l = undoLog{}
+	return empty
+}
