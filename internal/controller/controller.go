@@ -20,8 +20,12 @@ import (
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/bootstrap"
+	"fathom.example/fathom/internal/controller/fleet"
+	"fathom.example/fathom/internal/controller/pki"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/server"
+	"fathom.example/fathom/internal/controller/shards"
+	"fathom.example/fathom/internal/controller/waits"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/wire"
@@ -74,7 +78,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	metadata, err := json.Marshal(server.Metadata{
+	metadata, err := json.Marshal(shards.Metadata{
 		APIAddress:     config.APIAddress,
 		FeedAddress:    config.FeedAddress,
 		Zone:           config.Zone,
@@ -85,17 +89,17 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 
-	shards := &server.Shards{InitialUnderlayMTU: config.Bootstrap.UnderlayMTU}
-	source := feed.NewSource(shards.NewSourceConfig())
-	issuer := &server.Issuer{Shards: shards, Authority: config.Authority, Credentials: config.Credentials}
+	shardSet := &shards.Set{Usage: config.Monitor.Usage}
+	source := feed.NewSource(shards.NewSourceConfig(shardSet))
+	issuer := &pki.Issuer{Shards: shardSet, Authority: config.Authority, Credentials: config.Credentials}
 	var hub *link.Hub
 	witnesses := &raftnode.WitnessConfig{
 		Key:           config.Bootstrap.TokenKey,
 		Store:         witness.OpenStore(config.Credentials),
-		IsEnabled:     shards.SupportsWitnesses,
+		IsEnabled:     shardSet.SupportsWitnesses,
 		ListWitnesses: func() []witness.Witness { return hub.ListWitnesses() },
 	}
-	node, err := shards.Open(raftnode.Config{
+	node, err := shardSet.Open(raftnode.Config{
 		Credentials:   config.Credentials,
 		DataDirectory: config.DataDirectory,
 		Metadata:      metadata,
@@ -104,7 +108,7 @@ func Run(ctx context.Context, config Config) error {
 		HasServed:     hasServed,
 		BeforeRemoval: issuer.RevokeMember,
 		Witnesses:     witnesses,
-		Servers:       shards.NewServerConfig(func() []link.LinkedServer { return hub.ListLinkedServers() }),
+		Servers:       fleet.NewServerConfig(config.Credentials.Trust(), func() []link.LinkedServer { return hub.ListLinkedServers() }),
 		Listener:      peerListener,
 		Registerer:    config.Monitor.Registry,
 		FS:            config.FS,
@@ -118,41 +122,42 @@ func Run(ctx context.Context, config Config) error {
 	}
 	// A replay of the log restores the entries that a failed Close loses.
 	defer auditStore.Close()
-	shards.SetAuditStore(auditStore)
-	claims := server.NewClaimTable()
+	shardSet.Audit.SetLocalStore(auditStore)
+	claims := waits.NewClaimTable()
 	hub = link.NewHub(link.HubConfig{
 		HandleSettlement: claims.ApplySettlement,
 		RenewCertificate: issuer.RenewCertificate,
 		Credentials:      config.Credentials,
 		Source:           source,
-		ListControllers:  func() []string { return server.ListFeedAddresses(node.Members()) },
+		ListControllers:  func() []string { return shards.ListFeedAddresses(node.Members()) },
 	})
 	api := server.New(server.Config{
 		Claims:        claims,
 		Credentials:   config.Credentials,
 		Issuer:        issuer,
 		TokenKey:      config.Bootstrap.TokenKey,
-		Shards:        shards,
+		Shards:        shardSet,
 		Hub:           hub,
 		Registerer:    config.Monitor.Registry,
-		Usage:         config.Monitor.Usage,
 		MaxReplicaMiB: config.MaxReplicaMiB,
+
+		InitialUnderlayMTU: config.Bootstrap.UnderlayMTU,
 	})
-	config.Monitor.SetReadinessCheck(shards.CheckController)
+	config.Monitor.SetReadinessCheck(shardSet.CheckController)
 
 	group, ctx := errgroup.WithContext(ctx)
 	// The node stops after the API, so that the writes in progress get their results.
 	nodeContext, stopNode := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error { return node.Run(nodeContext) })
 	group.Go(func() error { return auditStore.Run(ctx) })
-	group.Go(func() error { return shards.RepairBindings(ctx) })
+	group.Go(func() error { return shards.RepairBindings(ctx, shardSet) })
 	group.Go(func() error { return hub.Run(ctx, feedListener) })
 	group.Go(func() error {
 		defer stopNode()
 		return api.Run(ctx, apiListener)
 	})
 	if !hasServed {
-		group.Go(func() error { return setUsageMarker(ctx, config, shards) })
+		group.Go(func() error { return setUsageMarker(ctx, config, shardSet) })
 	}
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
 		return err
@@ -161,8 +166,8 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // setUsageMarker sets the marker once every shard is serving. It fails only if ctx ends first.
-func setUsageMarker(ctx context.Context, config Config, shards *server.Shards) error {
-	for shards.CheckAllServing() != nil {
+func setUsageMarker(ctx context.Context, config Config, shardSet *shards.Set) error {
+	for shardSet.CheckAllServing() != nil {
 		if err := notify.Sleep(ctx, startupPollInterval); err != nil {
 			return err
 		}

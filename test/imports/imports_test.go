@@ -104,3 +104,26 @@ func TestUDPProbeSharesNoCodeWithFathom(t *testing.T) {
 		assert.NotContains(t, dependencies, dependency)
 	}
 }
+
+// apiPackages lists the packages of the controller's API, each after all that it may import.
+var apiPackages = []string{
+	"apierror", "apicall", "shards", "fleet", "access", "reads", "writes", "waits", "pki", "admin", "diagnostics", "server",
+}
+
+func TestAPIPackagesImportInOneDirection(t *testing.T) {
+	const prefix = "internal/controller/"
+	dependencies := listDependencies(t, "Deps")
+	for index, name := range apiPackages {
+		require.Contains(t, dependencies, prefix+name)
+		for _, later := range apiPackages[index+1:] {
+			assert.NotContains(t, dependencies[prefix+name], prefix+later, name)
+		}
+	}
+	// Each of these can be rewritten without the others.
+	independent := []string{"reads", "writes", "waits"}
+	for _, name := range independent {
+		for _, other := range independent {
+			assert.NotContains(t, dependencies[prefix+name], prefix+other, name)
+		}
+	}
+}

@@ -15,7 +15,7 @@ import (
 	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/controller"
 	"fathom.example/fathom/internal/controller/bootstrap"
-	"fathom.example/fathom/internal/controller/server"
+	"fathom.example/fathom/internal/controller/writes"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/renewal"
 )
@@ -89,7 +89,7 @@ func newControllerCommand() *cobra.Command {
 		"validity period of the certificates that this controller issues",
 	)
 	flags.IntVar(
-		&config.MaxReplicaMiB, "max-replica-mib", server.DefaultMaxReplicaMiB,
+		&config.MaxReplicaMiB, "max-replica-mib", writes.DefaultMaxReplicaMiB,
 		"memory in MiB that all tenants together may take in each frontend and gateway",
 	)
 	cliflag.MarkRequired(command, "data-dir", "api-address", "peer-address", "feed-address")

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/access"
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/token"
 )
@@ -21,11 +22,11 @@ func TestRequestsOfOneAccountAreNotChargedToAnother(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				authenticator := &authenticator{admission: new(admission.Controller)}
+				limiter := &callLimiter{admission: new(admission.Controller)}
 				content := strings.Repeat(" ", 1<<20)
 				readRequest := func(token *fathomv1.Token) error {
 					reader := io.NopCloser(strings.NewReader(content))
-					body := &chargedBody{ReadCloser: reader, authenticator: authenticator, caller: caller{token}}
+					body := &chargedBody{ReadCloser: reader, limiter: limiter, caller: access.Caller{Token: token}}
 					defer body.finishMessage()
 					_, err := io.Copy(io.Discard, body)
 					return err

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/controller/apicall"
 )
 
 // A request cannot have been sent before its connection was accepted, and nothing else bounds the time that it
@@ -27,36 +27,17 @@ const (
 	responsePartSize = 32 << 10
 )
 
-// connection describes the client connection of a call.
-type connection struct {
-	socket     net.Conn
-	acceptTime time.Time
-	// shutdownStarted is closed when the server stops accepting calls.
-	shutdownStarted <-chan struct{}
-}
-
-type (
-	connectionKey         struct{}
-	responseControllerKey struct{}
-)
+type responseControllerKey struct{}
 
 // newConnectionContextFunc returns an http.Server.ConnContext.
 func newConnectionContextFunc(shutdownStarted <-chan struct{}) func(context.Context, net.Conn) context.Context {
 	return func(ctx context.Context, socket net.Conn) context.Context {
-		return context.WithValue(ctx, connectionKey{}, &connection{socket, time.Now(), shutdownStarted})
+		return apicall.WithConnection(ctx, &apicall.Connection{Socket: socket, AcceptTime: time.Now(), ShutdownStarted: shutdownStarted})
 	}
 }
 
-func getConnection(ctx context.Context) *connection { return ctx.Value(connectionKey{}).(*connection) }
-
 func getResponseController(ctx context.Context) *http.ResponseController {
 	return ctx.Value(responseControllerKey{}).(*http.ResponseController)
-}
-
-// setEarliestSendTime records in header that the request is no older than its connection.
-// clockMs is a recent reading of the shard's clock; an older reading is safe.
-func (c *connection) setEarliestSendTime(header *commandv1.Header, clockMs int64) {
-	header.EarliestSendClockMs = new(max(0, clockMs-time.Since(c.acceptTime).Milliseconds()))
 }
 
 // renewConnections makes clients replace a connection that has reached connectionRenewalAge.
@@ -64,7 +45,7 @@ func renewConnections(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		controller := http.NewResponseController(writer)
 		ctx := context.WithValue(request.Context(), responseControllerKey{}, controller)
-		renewing := &renewingWriter{ResponseWriter: writer, controller: controller, connection: getConnection(ctx)}
+		renewing := &renewingWriter{ResponseWriter: writer, controller: controller, connection: apicall.GetConnection(ctx)}
 		next.ServeHTTP(renewing, request.WithContext(ctx))
 	})
 }
@@ -73,13 +54,13 @@ func renewConnections(next http.Handler) http.Handler {
 type renewingWriter struct {
 	http.ResponseWriter
 	controller *http.ResponseController
-	connection *connection
+	connection *apicall.Connection
 	hasStarted bool
 	sendTimer  *time.Timer
 }
 
 func (w *renewingWriter) startResponse() {
-	if !w.hasStarted && time.Since(w.connection.acceptTime) >= connectionRenewalAge {
+	if !w.hasStarted && time.Since(w.connection.AcceptTime) >= connectionRenewalAge {
 		// In HTTP/2 this sends GOAWAY, and the calls in progress continue.
 		w.Header().Set("Connection", "close")
 	}
@@ -89,7 +70,7 @@ func (w *renewingWriter) startResponse() {
 // startSendTimer closes the connection after sendTimeout. It costs less than changing an HTTP/2 stream's deadline.
 func (w *renewingWriter) startSendTimer() *time.Timer {
 	if w.sendTimer == nil {
-		w.sendTimer = time.AfterFunc(sendTimeout, func() { _ = w.connection.socket.Close() })
+		w.sendTimer = time.AfterFunc(sendTimeout, func() { _ = w.connection.Socket.Close() })
 	}
 	w.sendTimer.Reset(sendTimeout)
 	return w.sendTimer

@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/controller/apicall"
 	"fathom.example/fathom/internal/controller/requestlog"
+	"fathom.example/fathom/internal/controller/writes"
 )
 
 func TestResponseOnAnOldConnectionAsksForANewOne(t *testing.T) {
@@ -27,8 +29,8 @@ func TestResponseOnAnOldConnectionAsksForANewOne(t *testing.T) {
 			require.Equal(t, expected, response.Header().Get("Connection"))
 		}
 		header := &commandv1.Header{}
-		getConnection(ctx).setEarliestSendTime(header, 100_000)
+		apicall.GetConnection(ctx).SetEarliestSendTime(header, 100_000)
 		require.Equal(t, 100_000-connectionRenewalAge.Milliseconds(), header.GetEarliestSendClockMs())
-		require.Less(t, maxConnectionAge+maxQueueDelay, requestlog.MaxAttemptDelay)
+		require.Less(t, maxConnectionAge+writes.MaxQueueDelay, requestlog.MaxAttemptDelay)
 	})
 }

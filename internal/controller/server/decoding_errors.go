@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/types/descriptorpb"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/apierror"
 )
 
 // addOutcomeToDecodingErrors gives an outcome to a unary call that changes state, and fails before its request is
@@ -35,12 +36,12 @@ func addOutcomeToDecodingErrors(next http.Handler, errorWriter *connect.ErrorWri
 		err := recorder.parseError()
 		if err == nil {
 			// The HTTP method or the content type is wrong, so the protocol is unknown.
-			writer.Header().Set(outcomeHeader, fathomv1.Outcome_OUTCOME_NOT_SAVED.String())
+			writer.Header().Set(apierror.OutcomeHeader, fathomv1.Outcome_OUTCOME_NOT_SAVED.String())
 			writer.WriteHeader(cmp.Or(recorder.statusCode, http.StatusBadRequest))
 			return
 		}
 		clear(writer.Header())
-		_ = errorWriter.Write(writer, request, convertWriteError(newDecodingFailure(err)))
+		_ = errorWriter.Write(writer, request, apierror.ConvertWriteError(newDecodingFailure(err)))
 	})
 }
 
@@ -57,9 +58,9 @@ func isUnaryChange(procedure string) bool {
 func newDecodingFailure(err *connect.Error) *fathomv1.WriteError {
 	if strings.HasPrefix(err.Message(), "unmarshal message") ||
 		err.Code() == connect.CodeResourceExhausted && strings.Contains(err.Message(), "larger than configured max") {
-		return newRefusal(err)
+		return apierror.NewRefusal(err)
 	}
-	return newNotSavedError(err)
+	return apierror.NewNotSaved(err)
 }
 
 // errorRecorder withholds what is written before markDecoded.

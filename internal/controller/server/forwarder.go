@@ -15,8 +15,13 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/internal/controller/access"
+	"fathom.example/fathom/internal/controller/apicall"
+	"fathom.example/fathom/internal/controller/apierror"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/controller/reads"
+	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/input"
@@ -25,20 +30,23 @@ import (
 
 // forwarder passes the calls of a tenant whose shard is not local to a controller that has a replica.
 type forwarder struct {
-	shards         *Shards
+	shards         *shards.Set
+	reader         *reads.Reader
 	tokenKey       token.Key
 	httpClient     connect.HTTPClient
 	streamedWrites forwardingQueue
 }
 
-func newForwarder(config Config) *forwarder {
-	return &forwarder{shards: config.Shards, tokenKey: config.TokenKey, httpClient: newForwarderTransport(config.Credentials)}
+func newForwarder(config Config, reader *reads.Reader) *forwarder {
+	return &forwarder{
+		shards: config.Shards, reader: reader, tokenKey: config.TokenKey, httpClient: newForwarderTransport(config.Credentials),
+	}
 }
 
 // findShard returns the shard of the tenant that request concerns, or the system shard if it names no valid one.
 func (f *forwarder) findShard(ctx context.Context, request any) int {
 	if wait, isWait := request.(*fathomv1.WaitForVersionRequest); isWait && wait.GetTenantId() != 0 {
-		if shardIndex := model.ShardOfID(wait.GetTenantId()); shardIndex < len(f.shards.tenantShards) {
+		if shardIndex := model.ShardOfID(wait.GetTenantId()); shardIndex < len(f.shards.Tenants) {
 			return shardIndex
 		}
 		return model.SystemShard
@@ -50,11 +58,11 @@ func (f *forwarder) findShard(ctx context.Context, request any) int {
 	case interface{ GetTenant() string }:
 		name = request.GetTenant()
 	}
-	name, err := input.NormalizeName("tenant", cmp.Or(name, getCaller(ctx).GetTenant()))
+	name, err := input.NormalizeName("tenant", cmp.Or(name, access.GetCaller(ctx).GetTenant()))
 	if err != nil {
 		return model.SystemShard
 	}
-	return f.shards.getTenantShard(name).index
+	return f.shards.GetTenantShard(name).Index
 }
 
 func (f *forwarder) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
@@ -64,17 +72,17 @@ func (f *forwarder) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		ageMs, err := strconv.ParseUint(request.Header().Get(forwardedAgeHeader), 10, 32)
 		isForwarded := err == nil
 		if isForwarded {
-			aged := *getConnection(ctx)
-			aged.acceptTime = aged.acceptTime.Add(-time.Duration(ageMs) * time.Millisecond)
-			ctx = context.WithValue(ctx, connectionKey{}, &aged)
-		} else if !f.shards.isLocal(shardIndex) {
+			aged := *apicall.GetConnection(ctx)
+			aged.AcceptTime = aged.AcceptTime.Add(-time.Duration(ageMs) * time.Millisecond)
+			ctx = apicall.WithConnection(ctx, &aged)
+		} else if !f.shards.IsLocal(shardIndex) {
 			return f.forwardUnary(ctx, shardIndex, request, startTime)
 		}
-		isRemoved := func() bool { return f.shards.node.ShardStatus(shardIndex).Placement == raftnode.NotPlaced }
+		isRemoved := func() bool { return f.shards.Node.ShardStatus(shardIndex).Placement == raftnode.NotPlaced }
 		localContext := ctx
 		if request.Spec().Procedure == fathomv1connect.NetworkServiceWaitForVersionProcedure {
 			var stopPolling func()
-			localContext, stopPolling = cancelOnCondition(ctx, maxStaleness, isRemoved)
+			localContext, stopPolling = apicall.CancelOnCondition(ctx, shards.MaxStaleness, isRemoved)
 			defer stopPolling()
 		}
 		response, err := next(localContext, request)
@@ -84,8 +92,8 @@ func (f *forwarder) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		// The replica was removed during the call, so the response may come from its empty state.
 		if isForwarded {
-			return nil, newError(connect.CodeUnavailable, "shard %d has moved from %s", shardIndex,
-				f.shards.controllerName)
+			return nil, apierror.New(connect.CodeUnavailable, "shard %d has moved from %s", shardIndex,
+				f.shards.ControllerName)
 		}
 		return f.forwardUnary(ctx, shardIndex, request, startTime)
 	}
@@ -96,21 +104,21 @@ func (f *forwarder) forwardUnary(
 	ctx context.Context, shardIndex int, request connect.AnyRequest, startTime time.Time,
 ) (connect.AnyResponse, error) {
 	encoded, failure := f.forward(ctx, shardIndex, request.Spec(), func() []byte {
-		return mustMarshal(reduceWaitTimeout(request.Any().(generatedMessage), time.Since(startTime)))
+		return apicall.MustMarshal(reduceWaitTimeout(request.Any().(apicall.GeneratedMessage), time.Since(startTime)))
 	})
 	switch {
 	case failure == nil:
 	case request.Spec().IdempotencyLevel == connect.IdempotencyNoSideEffects:
 		return nil, convertReadError(failure)
 	default:
-		return nil, convertWriteError(failure)
+		return nil, apierror.ConvertWriteError(failure)
 	}
 	response := dynamicpb.NewMessage(request.Spec().Schema.(protoreflect.MethodDescriptor).Output())
 	return connect.NewResponse(response), proto.Unmarshal(encoded, response)
 }
 
 // reduceWaitTimeout returns request, or a copy of a valid wait whose timeout is shorter by elapsed.
-func reduceWaitTimeout(request generatedMessage, elapsed time.Duration) generatedMessage {
+func reduceWaitTimeout(request apicall.GeneratedMessage, elapsed time.Duration) apicall.GeneratedMessage {
 	wait, isWait := request.(*fathomv1.WaitForVersionRequest)
 	if !isWait || int64(wait.GetTimeoutMs()) > input.MaxWaitTimeout.Milliseconds() {
 		return request
@@ -121,23 +129,23 @@ func reduceWaitTimeout(request generatedMessage, elapsed time.Duration) generate
 }
 
 func convertReadError(failure *fathomv1.WriteError) error {
-	return newError(connect.Code(failure.GetCode()), "%s", failure.GetMessage())
+	return apierror.New(connect.Code(failure.GetCode()), "%s", failure.GetMessage())
 }
 
-// getTenant is Shards.getTenant for a tenant of any shard.
+// getTenant is GetTenant for a tenant of any shard.
 func (f *forwarder) getTenant(ctx context.Context, name string) (*fathomv1.Tenant, error) {
 	request := &fathomv1.GetTenantRequest{Name: name}
 	shardIndex := f.findShard(ctx, request)
-	if f.shards.isLocal(shardIndex) {
+	if f.shards.IsLocal(shardIndex) {
 		// A replica that was removed meanwhile is empty.
-		if tenant, err := f.shards.getTenant(ctx, name); f.shards.isLocal(shardIndex) {
+		if tenant, err := f.reader.GetTenant(ctx, request); f.shards.IsLocal(shardIndex) {
 			return tenant, err
 		}
 	}
 	spec := connect.Spec{
 		Procedure: fathomv1connect.NetworkServiceGetTenantProcedure, IdempotencyLevel: connect.IdempotencyNoSideEffects,
 	}
-	encoded, failure := f.forward(ctx, shardIndex, spec, func() []byte { return mustMarshal(request) })
+	encoded, failure := f.forward(ctx, shardIndex, spec, func() []byte { return apicall.MustMarshal(request) })
 	if failure != nil {
 		return nil, convertReadError(failure)
 	}
@@ -149,11 +157,11 @@ func (f *forwarder) getTenant(ctx context.Context, name string) (*fathomv1.Tenan
 func (f *forwarder) forward(
 	ctx context.Context, shardIndex int, spec connect.Spec, encodeRequest func() []byte,
 ) ([]byte, *fathomv1.WriteError) {
-	failure := newNotSavedError(
-		newError(connect.CodeUnavailable, "%s reaches no replica of shard %d", f.shards.controllerName, shardIndex),
+	failure := apierror.NewNotSaved(
+		apierror.New(connect.CodeUnavailable, "%s reaches no replica of shard %d", f.shards.ControllerName, shardIndex),
 	)
 	isRead := spec.IdempotencyLevel == connect.IdempotencyNoSideEffects
-	for _, replica := range f.shards.node.ListRemoteReplicas(shardIndex) {
+	for _, replica := range f.shards.Node.ListRemoteReplicas(shardIndex) {
 		response, err := f.callReplica(ctx, shardIndex, replica, spec.Procedure, encodeRequest())
 		if err == nil {
 			return response, nil
@@ -172,12 +180,12 @@ func (f *forwarder) callReplica(
 	ctx context.Context, shardIndex int, replica raftnode.Member, procedure string, encoded encodedMessage,
 ) ([]byte, error) {
 	isReplica := func(member raftnode.Member) bool { return member.ID == replica.ID }
-	ctx, stopPolling := cancelOnCondition(ctx, quorumCheckInterval, func() bool {
-		return !slices.ContainsFunc(f.shards.node.ListRemoteReplicas(shardIndex), isReplica)
+	ctx, stopPolling := apicall.CancelOnCondition(ctx, shards.QuorumCheckInterval, func() bool {
+		return !slices.ContainsFunc(f.shards.Node.ListRemoteReplicas(shardIndex), isReplica)
 	})
 	defer stopPolling()
 	request := connect.NewRequest(&encoded)
-	request.Header().Set("Authorization", "Bearer "+f.tokenKey.Sign(getCaller(ctx).GetId()))
+	request.Header().Set("Authorization", "Bearer "+f.tokenKey.Sign(access.GetCaller(ctx).GetId()))
 	if ctx.Value(streamedWriteKey{}) != nil {
 		request.Header().Set(streamedWriteHeader, "1")
 	}
@@ -194,9 +202,9 @@ func (f *forwarder) callReplica(
 func extractWriteError(err error) *fathomv1.WriteError {
 	reported, _ := errors.AsType[*connect.Error](err)
 	if !connect.IsWireError(err) {
-		cause := newError(connect.CodeUnavailable, "forward the call: %s", err.Error())
+		cause := apierror.New(connect.CodeUnavailable, "forward the call: %s", err.Error())
 		if errors.Is(err, errNotConnected) {
-			return newNotSavedError(cause)
+			return apierror.NewNotSaved(cause)
 		}
 		return machine.NewWriteError(fathomv1.Outcome_OUTCOME_UNKNOWN, cause)
 	}

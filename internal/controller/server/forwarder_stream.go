@@ -11,6 +11,10 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/internal/controller/access"
+	"fathom.example/fathom/internal/controller/apicall"
+	"fathom.example/fathom/internal/controller/apierror"
+	"fathom.example/fathom/internal/controller/writes"
 )
 
 // streamedWriteHeader marks a forwarded call as one write of a stream. The stream is a call at the forwarder, so the
@@ -25,7 +29,7 @@ const (
 	// maxTenantForwardingCalls leaves most HTTP/2 streams to a replica for other tenants. Further writes wait for up to
 	// maxForwardingDelay.
 	maxTenantForwardingCalls = 1024
-	maxForwardingDelay       = 3 * maxQueueDelay
+	maxForwardingDelay       = 3 * writes.MaxQueueDelay
 )
 
 type streamedWriteKey struct{}
@@ -35,7 +39,7 @@ func isForwardedStreamedWrite(request *http.Request) bool {
 	if request.Header.Get(streamedWriteHeader) == "" {
 		return false
 	}
-	_, isFromController := getConnection(request.Context()).socket.(*forwardingSocket)
+	_, isFromController := apicall.GetConnection(request.Context()).Socket.(*forwardingSocket)
 	return isFromController
 }
 
@@ -52,16 +56,16 @@ type forwardingAccount struct {
 }
 
 // addWrite returns nil beyond maxForwardingBytes. Otherwise removeWrite must follow.
-func (q *forwardingQueue) addWrite(caller caller, byteCount int) *forwardingAccount {
+func (q *forwardingQueue) addWrite(caller access.Caller, byteCount int) *forwardingAccount {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.accounts == nil {
 		q.accounts = map[uint64]*forwardingAccount{}
 	}
-	account := q.accounts[caller.getAccountID()]
+	account := q.accounts[caller.GetAccountID()]
 	if account == nil {
-		account = &forwardingAccount{calls: make(chan struct{}, max(caller.getCallLimit(), maxTenantForwardingCalls))}
-		q.accounts[caller.getAccountID()] = account
+		account = &forwardingAccount{calls: make(chan struct{}, max(getCallLimit(caller), maxTenantForwardingCalls))}
+		q.accounts[caller.GetAccountID()] = account
 	} else if account.byteCount+byteCount > maxForwardingBytes {
 		return nil
 	}
@@ -69,12 +73,12 @@ func (q *forwardingQueue) addWrite(caller caller, byteCount int) *forwardingAcco
 	return account
 }
 
-func (q *forwardingQueue) removeWrite(caller caller, byteCount int) {
+func (q *forwardingQueue) removeWrite(caller access.Caller, byteCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	account := q.accounts[caller.getAccountID()]
+	account := q.accounts[caller.GetAccountID()]
 	if account.byteCount -= byteCount; account.byteCount == 0 {
-		delete(q.accounts, caller.getAccountID())
+		delete(q.accounts, caller.GetAccountID())
 	}
 }
 
@@ -82,11 +86,11 @@ func (q *forwardingQueue) removeWrite(caller caller, byteCount int) {
 func (f *forwarder) startWrite(
 	ctx context.Context, shardIndex int, request *fathomv1.WriteRequest, done func(*commandv1.Result),
 ) {
-	encoded := mustMarshal(request)
+	encoded := apicall.MustMarshal(request)
 	byteCount := max(len(encoded), minForwardingBytes)
-	account := f.streamedWrites.addWrite(getCaller(ctx), byteCount)
+	account := f.streamedWrites.addWrite(access.GetCaller(ctx), byteCount)
 	if account == nil {
-		done(&commandv1.Result{Error: newNotSavedError(errQueueFull)})
+		done(&commandv1.Result{Error: apierror.NewNotSaved(writes.ErrQueueFull)})
 		return
 	}
 	go func() {
@@ -96,9 +100,9 @@ func (f *forwarder) startWrite(
 			result = f.forwardStreamedWrite(ctx, shardIndex, encoded)
 			<-account.calls
 		case <-time.After(maxForwardingDelay):
-			result = &commandv1.Result{Error: newNotSavedError(errQueueFull)}
+			result = &commandv1.Result{Error: apierror.NewNotSaved(writes.ErrQueueFull)}
 		}
-		f.streamedWrites.removeWrite(getCaller(ctx), byteCount)
+		f.streamedWrites.removeWrite(access.GetCaller(ctx), byteCount)
 		done(result)
 	}()
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
@@ -16,6 +15,8 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/internal/controller/access"
+	"fathom.example/fathom/internal/controller/apitest"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model/feature"
 )
@@ -23,8 +24,8 @@ import (
 func TestStreamedWriteAboveTheByteLimitIsNotForwarded(t *testing.T) {
 	const tenantID = 7
 	var forwarder forwarder
-	ctx := context.WithValue(t.Context(), callerKey{}, caller{&fathomv1.Token{TenantId: tenantID}})
-	require.NotNil(t, forwarder.streamedWrites.addWrite(getCaller(ctx), maxForwardingBytes))
+	ctx := access.WithCaller(t.Context(), access.Caller{Token: &fathomv1.Token{TenantId: tenantID}})
+	require.NotNil(t, forwarder.streamedWrites.addWrite(access.GetCaller(ctx), maxForwardingBytes))
 	var failure *fathomv1.WriteError
 	forwarder.startWrite(ctx, 1, &fathomv1.WriteRequest{}, func(result *commandv1.Result) { failure = result.GetError() })
 	require.Equal(t, connect.CodeResourceExhausted, connect.Code(failure.GetCode()))
@@ -39,25 +40,24 @@ func TestForwardedWaitKeepsItsDeadline(t *testing.T) {
 }
 
 func TestForwardedStreamedWritesAreNotLimitedAsCalls(t *testing.T) {
-	shards := startControllerAtVersion(t, feature.Latest)
-	authenticator := &authenticator{
-		shards: shards, tokenKey: make(token.Key, 32), metrics: newMetrics(prometheus.NewRegistry(), shards),
-	}
-	require.True(t, authenticator.callCounts.Acquire(0, maxOperatorCalls, maxOperatorCalls))
-	handler := authenticator.requireToken(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), connect.NewErrorWriter())
+	set := apitest.StartControllerAtVersion(t, feature.Latest)
+	tokenKey := make(token.Key, 32)
+	limiter := &callLimiter{authenticator: access.NewAuthenticator(set, tokenKey, nil, 0), metrics: newMetrics(prometheus.NewRegistry(), set)}
+	require.True(t, limiter.callCounts.Acquire(0, maxOperatorCalls, maxOperatorCalls))
+	handler := limiter.requireToken(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), connect.NewErrorWriter())
 	for socket, expectedStatus := range map[net.Conn]int{&forwardingSocket{}: http.StatusOK, &tls.Conn{}: http.StatusTooManyRequests} {
 		require.Eventually(t, func() bool {
 			ctx := newConnectionContextFunc(nil)(t.Context(), socket)
 			request := httptest.NewRequestWithContext(ctx, http.MethodPost, fathomv1connect.NetworkServiceWriteProcedure, nil)
-			request.Header.Set("Authorization", "Bearer "+authenticator.tokenKey.Sign(token.InitialID))
+			request.Header.Set("Authorization", "Bearer "+tokenKey.Sign(token.InitialID))
 			request.Header.Set(streamedWriteHeader, "1")
 			response := httptest.NewRecorder()
 			handler.ServeHTTP(response, request)
 			return response.Code == expectedStatus
-		}, clusterTimeout, time.Millisecond)
+		}, apitest.Timeout, time.Millisecond)
 	}
 	var queue forwardingQueue
 	for range 10 * maxTenantCalls {
-		require.NotNil(t, queue.addWrite(caller{&fathomv1.Token{TenantId: 7}}, minForwardingBytes))
+		require.NotNil(t, queue.addWrite(access.Caller{Token: &fathomv1.Token{TenantId: 7}}, minForwardingBytes))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"fathom.example/fathom/internal/controller/apicall"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/wire"
 )
@@ -56,7 +57,7 @@ func newForwarderTransport(credentials *auth.Credentials) *forwarderTransport {
 
 // Do sets forwardedAgeHeader once the connection is known.
 func (t *forwarderTransport) Do(request *http.Request) (*http.Response, error) {
-	acceptTime := getConnection(request.Context()).acceptTime
+	acceptTime := apicall.GetConnection(request.Context()).AcceptTime
 	header := request.Header.Clone()
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		dialTime := info.Conn.(*forwardingSocket).dialTime

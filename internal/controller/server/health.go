@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -17,6 +16,8 @@ import (
 
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/apierror"
+	"fathom.example/fathom/internal/controller/shards"
 )
 
 const healthPollInterval = time.Second
@@ -28,20 +29,15 @@ var serviceNames = []string{
 	fathomv1connect.DiagnosticServiceName,
 }
 
-// CheckController is the readiness check of /readyz.
-func (s *Shards) CheckController() error {
-	return cmp.Or(s.CheckReadiness(), s.CheckAuditRecords(), s.node.CheckVoterCounts())
-}
-
 // healthChecker gives the gRPC health service the answer of /readyz.
 type healthChecker struct {
-	shards *Shards
+	shards *shards.Set
 }
 
 // Check implements grpchealth.Checker.
 func (h healthChecker) Check(_ context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
 	if request.Service != "" && !slices.Contains(serviceNames, request.Service) {
-		return nil, newError(connect.CodeNotFound, "service %.100q: no such service", request.Service)
+		return nil, apierror.New(connect.CodeNotFound, "service %.100q: no such service", request.Service)
 	}
 	status := grpchealth.StatusServing
 	if h.shards.CheckController() != nil {

@@ -11,7 +11,10 @@ import (
 	"connectrpc.com/grpcreflect"
 
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/internal/controller/apicall"
+	"fathom.example/fathom/internal/controller/apierror"
 	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/network/apicodec"
 )
 
@@ -28,16 +31,16 @@ func (s *Server) serveAPI(ctx context.Context, listener net.Listener) error {
 		connect.WithReadMaxBytes(apicodec.MaxMessageSize),
 		connect.WithInterceptors(
 			connect.UnaryInterceptorFunc(s.interceptUnary),
-			s.authenticator,
+			s.limiter.authenticator,
 			connect.UnaryInterceptorFunc(s.network.forwarder.interceptUnary),
-			connect.UnaryInterceptorFunc(s.reads.interceptUnary),
-			connect.UnaryInterceptorFunc(addShardStaleness),
+			s.admitRead,
+			connect.UnaryInterceptorFunc(shards.AddShardStaleness),
 		),
 	)
 	mux := http.NewServeMux()
 	addService := func(path string, handler http.Handler) {
 		errorWriter := connect.NewErrorWriter(options)
-		mux.Handle(path, s.authenticator.requireToken(addOutcomeToDecodingErrors(handler, errorWriter), errorWriter))
+		mux.Handle(path, s.limiter.requireToken(addOutcomeToDecodingErrors(handler, errorWriter), errorWriter))
 	}
 	addService(fathomv1connect.NewNetworkServiceHandler(s.network, options))
 	addService(fathomv1connect.NewHostServiceHandler(s.hosts, options))
@@ -61,14 +64,14 @@ func (s *Server) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		startTime := time.Now()
 		markDecoded(ctx)
-		_, err = encodeRequest(request.Any().(generatedMessage))
+		_, err = apicall.EncodeRequest(request.Any().(apicall.GeneratedMessage))
 		if err == nil {
 			response, err = next(ctx, request)
 		}
 		if err != nil {
 			coded := machine.ConvertError(err)
 			if request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects && len(coded.Details()) == 0 {
-				err = convertWriteError(newNotSavedError(err))
+				err = apierror.ConvertWriteError(apierror.NewNotSaved(err))
 			} else {
 				err = coded
 			}

@@ -3,10 +3,9 @@ package server
 import (
 	"encoding/json"
 	"net/http"
-)
 
-// outcomeHeader is the error metadata that repeats fathomv1.WriteError.Outcome.
-const outcomeHeader = "Fathom-Outcome"
+	"fathom.example/fathom/internal/controller/apierror"
+)
 
 // addOutcomeToJSONErrors gives the JSON error of a write the top-level field
 // "outcome", so that clients without protobuf need not decode its details.
@@ -23,7 +22,7 @@ type outcomeWriter struct {
 
 // Write relies on Connect passing an error's whole body in one call.
 func (w outcomeWriter) Write(data []byte) (int, error) {
-	outcome := w.Header().Get(outcomeHeader)
+	outcome := w.Header().Get(apierror.OutcomeHeader)
 	var fields map[string]any
 	if outcome == "" || json.Unmarshal(data, &fields) != nil {
 		return w.ResponseWriter.Write(data)

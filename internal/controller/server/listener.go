@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"fathom.example/fathom/internal/controller/apicall"
 	"fathom.example/fathom/internal/network/wire"
 )
 
@@ -89,7 +90,7 @@ func serveConnection(ctx context.Context, socket net.Conn, acceptTime time.Time,
 	server := newHTTPServer(handler)
 	server.ConnContext = func(base context.Context, socket net.Conn) context.Context {
 		base = newConnectionContextFunc(ctx.Done())(base, socket)
-		getConnection(base).acceptTime = acceptTime
+		apicall.GetConnection(base).AcceptTime = acceptTime
 		return base
 	}
 	isClosed := make(chan struct{})

@@ -15,6 +15,8 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/internal/controller/access"
+	"fathom.example/fathom/internal/controller/apicall"
 )
 
 // dialHandler returns an in-memory connection to handler, so that a test can use a virtual clock.
@@ -39,12 +41,12 @@ func TestAgeOfAForwardedRequestIsThatOfItsOlderConnection(t *testing.T) {
 				}
 				addedAge, err := time.ParseDuration(request.Header.Get(forwardedAgeHeader) + "ms")
 				assert.NoError(t, err)
-				ages <- time.Since(getConnection(request.Context()).acceptTime) + addedAge
+				ages <- time.Since(apicall.GetConnection(request.Context()).AcceptTime) + addedAge
 			}), time.Now()}, nil
 		}
 		transport := &forwarderTransport{pool}
 		forwardCall := func(path string, clientAge time.Duration) {
-			ctx := context.WithValue(t.Context(), connectionKey{}, &connection{acceptTime: time.Now().Add(-clientAge)})
+			ctx := apicall.WithConnection(t.Context(), &apicall.Connection{AcceptTime: time.Now().Add(-clientAge)})
 			request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://replica"+path, nil)
 			if response, err := transport.Do(request); err == nil {
 				response.Body.Close()
@@ -66,13 +68,13 @@ func TestAgeOfAForwardedRequestIsThatOfItsOlderConnection(t *testing.T) {
 func TestSteadyReaderGetsALargeResponseAndPaysForIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const tenantID = 257
-		var authenticator authenticator
+		var limiter callLimiter
 		checkBudget := func(tenantID uint64) error {
-			token := caller{&fathomv1.Token{TenantId: tenantID}}
-			return authenticator.checkResponseBudget(token, fathomv1connect.NetworkServiceListRulesProcedure)
+			token := access.Caller{Token: &fathomv1.Token{TenantId: tenantID}}
+			return limiter.checkResponseBudget(token, fathomv1connect.NetworkServiceListRulesProcedure)
 		}
 		socket := dialHandler(t, func(writer http.ResponseWriter, _ *http.Request) {
-			charged := chargedWriter{ResponseWriter: writer, responseBytes: &authenticator.responseBytes, accountID: tenantID}
+			charged := chargedWriter{ResponseWriter: writer, responseBytes: &limiter.responseBytes, accountID: tenantID}
 			_, _ = charged.Write(make([]byte, maxUnsentResponseBytes+1))
 		})
 		_, err := io.WriteString(socket, "GET / HTTP/1.1\r\nHost: controller\r\n\r\n")

@@ -7,7 +7,10 @@ import (
 
 	"connectrpc.com/connect"
 
+	"fathom.example/fathom/internal/controller/access"
 	"fathom.example/fathom/internal/controller/admission"
+	"fathom.example/fathom/internal/controller/apicall"
+	"fathom.example/fathom/internal/controller/apierror"
 	"fathom.example/fathom/internal/network/apicodec"
 )
 
@@ -18,7 +21,7 @@ const (
 	maxTenantCharge = 16 * maxMessageCharge
 )
 
-var errRequestBudget = newError(
+var errRequestBudget = apierror.New(
 	connect.CodeResourceExhausted, "the limit of %d bytes of requests in progress is reached; retry later",
 	maxTenantCharge,
 )
@@ -27,8 +30,8 @@ var errRequestBudget = newError(
 // instead of waiting, because waiting calls would fill the HTTP/2 connection window that the charged calls need.
 type chargedBody struct {
 	io.ReadCloser
-	authenticator *authenticator
-	caller        caller
+	limiter *callLimiter
+	caller  access.Caller
 	// isStream is true if earlier messages of the call may have been saved.
 	isStream bool
 	// ticket and byteCount belong to the current message.
@@ -44,7 +47,7 @@ func getChargedBody(ctx context.Context) *chargedBody {
 
 func (b *chargedBody) Read(buffer []byte) (int, error) {
 	byteCount, err := b.ReadCloser.Read(buffer)
-	if byteCount == 0 || b.caller.getAccountID() == 0 {
+	if byteCount == 0 || b.caller.GetAccountID() == 0 {
 		return byteCount, err
 	}
 	switch refusal := b.chargeBytes(byteCount); {
@@ -53,21 +56,21 @@ func (b *chargedBody) Read(buffer []byte) (int, error) {
 	case b.isStream:
 		return 0, refusal
 	default:
-		return 0, convertWriteError(newNotSavedError(refusal))
+		return 0, apierror.ConvertWriteError(apierror.NewNotSaved(refusal))
 	}
 }
 
 func (b *chargedBody) chargeBytes(byteCount int) error {
 	if b.ticket == nil {
-		request := admission.Request{Tenant: formatName("", b.caller.getAccountID()), Class: admission.Decoding}
-		ticket, err := b.authenticator.admission.Admit(request, time.Now())
+		request := admission.Request{Tenant: apicall.FormatName("", b.caller.GetAccountID()), Class: admission.Decoding}
+		ticket, err := b.limiter.admission.Admit(request, time.Now())
 		if err != nil {
 			return connect.NewError(connect.CodeResourceExhausted, err)
 		}
 		b.ticket = &ticket
 	}
 	added := min(b.byteCount+byteCount, maxMessageCharge) - min(b.byteCount, maxMessageCharge)
-	if !b.authenticator.requestBytes.Acquire(b.caller.getAccountID(), added, maxTenantCharge) {
+	if !b.limiter.requestBytes.Acquire(b.caller.GetAccountID(), added, maxTenantCharge) {
 		return errRequestBudget
 	}
 	b.byteCount += byteCount
@@ -78,7 +81,7 @@ func (b *chargedBody) chargeBytes(byteCount int) error {
 func (b *chargedBody) finishMessage() {
 	if b.ticket != nil {
 		b.ticket.Finish(admission.ComputeMessageCost(b.byteCount), time.Now())
-		b.authenticator.requestBytes.Release(b.caller.getAccountID(), min(b.byteCount, maxMessageCharge))
+		b.limiter.requestBytes.Release(b.caller.GetAccountID(), min(b.byteCount, maxMessageCharge))
 		b.ticket = nil
 		b.byteCount = 0
 	}

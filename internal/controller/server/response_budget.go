@@ -8,13 +8,15 @@ import (
 
 	"connectrpc.com/connect"
 
+	"fathom.example/fathom/internal/controller/access"
 	"fathom.example/fathom/internal/controller/admission"
+	"fathom.example/fathom/internal/controller/apierror"
 )
 
 // maxUnsentResponseBytes bounds the memory that the slow readers of one account hold.
 const maxUnsentResponseBytes = 64 << 20
 
-var errResponseBudget = newError(
+var errResponseBudget = apierror.New(
 	connect.CodeResourceExhausted, "over %d bytes of earlier responses have not been read; retry later",
 	maxUnsentResponseBytes,
 )
@@ -35,11 +37,11 @@ func (w chargedWriter) Write(data []byte) (int, error) {
 }
 
 // checkResponseBudget refuses the calls whose responses can be large while the caller's account exceeds its limit.
-func (a *authenticator) checkResponseBudget(caller caller, procedure string) error {
-	accountID := caller.getAccountID()
+func (l *callLimiter) checkResponseBudget(caller access.Caller, procedure string) error {
+	accountID := caller.GetAccountID()
 	method := path.Base(procedure)
 	mayBeLarge := strings.HasPrefix(method, "List") || strings.Contains(method, "Write")
-	if accountID != 0 && mayBeLarge && a.responseBytes.GetCount(accountID) > maxUnsentResponseBytes {
+	if accountID != 0 && mayBeLarge && l.responseBytes.GetCount(accountID) > maxUnsentResponseBytes {
 		return errResponseBudget
 	}
 	return nil

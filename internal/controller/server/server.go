@@ -1,21 +1,29 @@
-// Package server implements the controller's public API: four services that read
-// the local replicas of the shards, and share one pipeline for writes.
+// Package server serves the controller's public API over HTTP, and wires the packages that implement its methods.
+//
+// It accepts and renews connections, bounds the calls and bytes that each account has in progress, runs write streams,
+// and forwards the calls of a tenant whose shard has no local replica.
 package server
 
 import (
-	"cmp"
 	"context"
 	"net"
 	"sync"
-	"sync/atomic"
 
+	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
-	"fathom.example/fathom/internal/base/hoptrace"
-	"fathom.example/fathom/internal/base/usage"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/access"
+	"fathom.example/fathom/internal/controller/admin"
+	"fathom.example/fathom/internal/controller/diagnostics"
+	"fathom.example/fathom/internal/controller/fleet"
+	"fathom.example/fathom/internal/controller/pki"
+	"fathom.example/fathom/internal/controller/reads"
+	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/controller/token"
+	"fathom.example/fathom/internal/controller/waits"
+	"fathom.example/fathom/internal/controller/writes"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/link"
 )
@@ -23,73 +31,55 @@ import (
 // Config holds what a Server depends on.
 type Config struct {
 	Credentials *auth.Credentials
-	Issuer      *Issuer
+	Issuer      *pki.Issuer
 	TokenKey    token.Key
 	// Shards must be open, and its node must not be running yet.
-	Shards *Shards
+	Shards *shards.Set
 	Hub    *link.Hub
 	// Claims must receive the settlements of Hub.
-	Claims     *ClaimTable
-	Usage      *usage.Meter
+	Claims     *waits.ClaimTable
 	Registerer prometheus.Registerer
 	// MaxReplicaMiB limits the memory of all tenants in each frontend and gateway; 0 selects DefaultMaxReplicaMiB.
 	MaxReplicaMiB int
+	// InitialUnderlayMTU is stored in the registry of a new cluster.
+	InitialUnderlayMTU int
 }
 
-// networkService implements fathomv1connect.NetworkServiceHandler.
+// networkService implements fathomv1connect.NetworkServiceHandler. Its own method is StreamWrites.
 type networkService struct {
-	*versionWaiter
-	shards        *Shards
-	writes        *writePipeline
-	authenticator *authenticator
+	*reads.Reader
+	*writes.Pipeline
+	*waits.Waiter
+	*diagnostics.Service
+	shards        *shards.Set
+	authenticator *access.Authenticator
 	forwarder     *forwarder
 	leaders       leaderList
 }
 
 // hostService implements fathomv1connect.HostServiceHandler.
 type hostService struct {
-	shards  *Shards
-	members *memberQuerier
-	writes  *writePipeline
-	issuer  *Issuer
-	claims  *ClaimTable
+	*admin.Hosts
+	*diagnostics.Service
 }
 
 // clusterService implements fathomv1connect.ClusterServiceHandler.
 type clusterService struct {
-	hops        *hoptrace.Recorder
-	forwarder   *forwarder
-	shards      *Shards
-	members     *memberQuerier
-	writes      *writePipeline
-	issuer      *Issuer
-	inspector   *certificateInspector
-	tokenKey    token.Key
-	upgrader    *featureUpgrader
-	backupSlots *semaphore.Weighted
-	// keyActivation is nil until a step "retire" finds no blocking process.
-	keyActivation atomic.Pointer[keyActivation]
-}
-
-// diagnosticService implements fathomv1connect.DiagnosticServiceHandler.
-type diagnosticService struct {
-	replicaSize *replicaSizeLimit
-	shards      *Shards
-	members     *memberQuerier
-	upgrader    *featureUpgrader
-	inspector   *certificateInspector
+	*admin.Cluster
+	*pki.Manager
+	*diagnostics.Service
 }
 
 // Server serves the API of one controller.
 type Server struct {
-	config        Config
-	metrics       *metrics
-	authenticator *authenticator
-	reads         *readAdmitter
-	network       *networkService
-	hosts         *hostService
-	cluster       *clusterService
-	diagnostics   *diagnosticService
+	config      Config
+	metrics     *metrics
+	limiter     *callLimiter
+	admitRead   connect.UnaryInterceptorFunc
+	network     *networkService
+	hosts       hostService
+	cluster     clusterService
+	diagnostics *diagnostics.Service
 	// forwardedConnections leads from the Raft port to serveAPI.
 	forwardedConnections chan forwardedConnection
 	// tasks run in the background until their context ends.
@@ -98,56 +88,43 @@ type Server struct {
 
 // New returns a server that is not running yet.
 func New(config Config) *Server {
-	shards := config.Shards
-	members := &memberQuerier{hub: config.Hub}
-	s := &Server{config: config, metrics: newMetrics(config.Registerer, shards)}
-	writes := newWritePipeline(shards, members, s.metrics, config.Usage)
-	writes.replicaSize.maxMiB = cmp.Or(config.MaxReplicaMiB, DefaultMaxReplicaMiB)
-	s.reads = &readAdmitter{shards: shards, members: members, admission: &writes.admission, usage: config.Usage}
-	waiter := &versionWaiter{
-		shards: shards, members: members, claims: config.Claims, tenantWatches: map[versionTarget]*hostWatch{},
+	set := config.Shards
+	registerer := prometheus.WrapRegistererWithPrefix(metricPrefix, config.Registerer)
+	members := fleet.NewQuerier(config.Hub, set.Node)
+	authenticator := access.NewAuthenticator(set, config.TokenKey, config.Issuer.Authority.Trust, config.Credentials.GetMinPolicyVersion())
+	reader := reads.NewReader(set)
+	forwarder := newForwarder(config, reader)
+	pipeline := writes.NewPipeline(writes.Config{
+		Shards: set, Hub: config.Hub, Usage: set.Usage, Registerer: registerer, MaxReplicaMiB: config.MaxReplicaMiB,
+	})
+	waiter := waits.NewWaiter(set, members, config.Claims)
+	certificates := pki.NewManager(config.Issuer, members, pipeline, config.InitialUnderlayMTU)
+	administration := admin.Config{
+		Shards: set, Members: members, Writes: pipeline, Waiter: waiter, Issuer: config.Issuer,
+		TokenKey: config.TokenKey, GetTenant: forwarder.getTenant,
 	}
-	inspector := &certificateInspector{issuer: config.Issuer, members: members}
-	upgrader := &featureUpgrader{shards: shards, members: members}
-	s.authenticator = &authenticator{
-		shards: shards, tokenKey: config.TokenKey, metrics: s.metrics, admission: &writes.admission,
-		trust: config.Issuer.Authority.Trust, minPolicyVersion: config.Credentials.GetMinPolicyVersion(),
+	cluster := admin.NewCluster(administration)
+	reports := diagnostics.NewService(diagnostics.Config{
+		Shards: set, Members: members, Writes: pipeline, Certificates: certificates, Cluster: cluster,
+	})
+	metrics := newMetrics(registerer, set)
+	s := &Server{
+		config:    config,
+		metrics:   metrics,
+		limiter:   &callLimiter{authenticator: authenticator, metrics: metrics, admission: &pipeline.Admission},
+		admitRead: reads.NewAdmissionInterceptor(set, config.Hub, &pipeline.Admission, set.Usage),
+		network: &networkService{
+			Reader: reader, Pipeline: pipeline, Waiter: waiter, Service: reports,
+			shards: set, authenticator: authenticator, forwarder: forwarder,
+		},
+		hosts:       hostService{admin.NewHosts(administration), reports},
+		cluster:     clusterService{cluster, certificates, reports},
+		diagnostics: reports,
+
+		forwardedConnections: make(chan forwardedConnection),
 	}
-	s.network = &networkService{versionWaiter: waiter, shards: shards, writes: writes, authenticator: s.authenticator}
-	s.network.forwarder = newForwarder(config)
-	s.forwardedConnections = make(chan forwardedConnection)
-	shards.node.AddPeerProtocol(forwardingProtocol, s.handleForwardedConnection)
-	s.hosts = &hostService{shards: shards, members: members, writes: writes, issuer: config.Issuer, claims: config.Claims}
-	shards.usage = config.Usage
-	s.cluster = &clusterService{
-		hops:        &writes.hops,
-		forwarder:   s.network.forwarder,
-		shards:      shards,
-		members:     members,
-		writes:      writes,
-		issuer:      config.Issuer,
-		inspector:   inspector,
-		tokenKey:    config.TokenKey,
-		upgrader:    upgrader,
-		backupSlots: semaphore.NewWeighted(maxConcurrentBackups),
-	}
-	s.diagnostics = &diagnosticService{shards: shards, members: members, upgrader: upgrader, inspector: inspector}
-	s.diagnostics.replicaSize = &writes.replicaSize
-	s.tasks = []func(context.Context){
-		shards.createInitialPacketKey,
-		shards.repairAuditGaps,
-		config.Issuer.maintainOwnCertificate,
-		config.Issuer.importRevocations,
-		inspector.inspectPeriodically,
-		inspector.restorePolicyPeriodically,
-		writes.runProposers,
-		writes.watchLoad,
-		config.Claims.wakeWatchers,
-		waiter.pruneDepartures,
-		waiter.pruneAddressReleases,
-		waiter.recordEpochProgress,
-		s.network.watchLeaders,
-	}
+	s.tasks = []func(context.Context){set.Audit.RepairGaps, certificates.Run, pipeline.Run, waiter.Run, s.network.watchLeaders}
+	set.Node.AddPeerProtocol(forwardingProtocol, s.handleForwardedConnection)
 	return s
 }
 
@@ -158,11 +135,9 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer stopTasks()
-	for _, task := range s.tasks {
-		tasks.Go(func() { task(taskContext) })
-	}
+	tasks.Go(func() { notify.RunAll(taskContext, s.tasks...) })
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.config.Shards.compareStates(ctx, stateReportInterval) })
+	group.Go(func() error { return shards.RunStateComparison(ctx, s.config.Shards) })
 	group.Go(func() error { return s.serveAPI(ctx, listener) })
 	return group.Wait()
 }

@@ -16,6 +16,10 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/access"
+	"fathom.example/fathom/internal/controller/apicall"
+	"fathom.example/fathom/internal/controller/apierror"
+	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -41,14 +45,14 @@ type leaderList struct {
 func (s *networkService) watchLeaders(ctx context.Context) {
 	const minInterval = 10 * time.Millisecond
 	var lastAddresses []string
-	_ = s.shards.node.LeadersChanged().RunCoalesced(ctx, minInterval, time.Minute, func() error {
+	_ = s.shards.Node.LeadersChanged().RunCoalesced(ctx, minInterval, time.Minute, func() error {
 		addressByName := map[string]string{}
-		for _, controller := range s.shards.node.Members() {
-			addressByName[controller.Name] = decodeMetadata(controller).APIAddress
+		for _, controller := range s.shards.Node.Members() {
+			addressByName[controller.Name] = shards.DecodeMetadata(controller).APIAddress
 		}
-		addresses := make([]string, len(s.shards.tenantShards))
+		addresses := make([]string, len(s.shards.Tenants))
 		for shardIndex := range addresses {
-			addresses[shardIndex] = addressByName[s.shards.node.ShardStatus(shardIndex).LeaderName]
+			addresses[shardIndex] = addressByName[s.shards.Node.ShardStatus(shardIndex).LeaderName]
 		}
 		if !slices.Equal(addresses, lastAddresses) {
 			lastAddresses = addresses
@@ -105,7 +109,7 @@ func (b *resultBuffer) take() (results []*fathomv1.StreamedResult, weight int64)
 // StreamWrites implements NetworkService. Results that finish while a message
 // is being sent share the next message.
 func (s *networkService) StreamWrites(ctx context.Context, stream *writeStream) error {
-	readDeadline := getConnection(ctx).acceptTime.Add(maxConnectionAge)
+	readDeadline := apicall.GetConnection(ctx).AcceptTime.Add(maxConnectionAge)
 	if err := getResponseController(ctx).SetReadDeadline(readDeadline); err != nil {
 		return err
 	}
@@ -123,7 +127,7 @@ func (s *networkService) StreamWrites(ctx context.Context, stream *writeStream) 
 	if errors.Is(err, io.EOF) {
 		err = drainErr
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {
-		err = newError(connect.CodeUnavailable, "the connection is %s old; open a new stream", maxConnectionAge)
+		err = apierror.New(connect.CodeUnavailable, "the connection is %s old; open a new stream", maxConnectionAge)
 	}
 	cancel()
 	sender.Wait()
@@ -137,7 +141,7 @@ func (s *networkService) receiveWrites(ctx context.Context, stream *writeStream,
 			return err
 		}
 		// The token may have been revoked since the previous message.
-		callerErr := s.authenticator.checkKnownRevocations(ctx, stream.Spec().Procedure)
+		callerErr := s.authenticator.CheckKnownRevocations(ctx, stream.Spec().Procedure)
 		for _, write := range message.GetWrites() {
 			sequence := write.GetSequence()
 			weight := int64(min(max(len(write.GetRequest().GetOperations()), 1), input.MaxOperationsPerWrite))
@@ -149,13 +153,13 @@ func (s *networkService) receiveWrites(ctx context.Context, stream *writeStream,
 				buffer.add(finishedWrite{streamed, weight})
 			}
 			if callerErr != nil {
-				done(&commandv1.Result{Error: newNotSavedError(callerErr)})
+				done(&commandv1.Result{Error: apierror.NewNotSaved(callerErr)})
 			} else if err := getDecodingError(write); err != nil {
-				done(&commandv1.Result{Error: newRefusal(err)})
-			} else if shardIndex := s.forwarder.findShard(ctx, write.GetRequest()); !s.shards.isLocal(shardIndex) {
+				done(&commandv1.Result{Error: apierror.NewRefusal(err)})
+			} else if shardIndex := s.forwarder.findShard(ctx, write.GetRequest()); !s.shards.IsLocal(shardIndex) {
 				s.forwarder.startWrite(ctx, shardIndex, write.GetRequest(), done)
 			} else {
-				s.writes.startWrite(ctx, getCaller(ctx), write.GetRequest(), done)
+				s.StartWrite(ctx, access.GetCaller(ctx), write.GetRequest(), done)
 			}
 		}
 		getChargedBody(ctx).finishMessage()
@@ -165,8 +169,8 @@ func (s *networkService) receiveWrites(ctx context.Context, stream *writeStream,
 // sendResults returns when ctx ends or the stream fails.
 func (s *networkService) sendResults(ctx context.Context, stream *writeStream, buffer *resultBuffer) {
 	var sentLeaders *[]string
-	shutdownStarted := getConnection(ctx).shutdownStarted
-	renewalDue := time.After(streamRenewalAge - time.Since(getConnection(ctx).acceptTime))
+	shutdownStarted := apicall.GetConnection(ctx).ShutdownStarted
+	renewalDue := time.After(streamRenewalAge - time.Since(apicall.GetConnection(ctx).AcceptTime))
 	isClosing := false
 	for {
 		leadersChanged := s.leaders.changed.Next()
@@ -178,7 +182,7 @@ func (s *networkService) sendResults(ctx context.Context, stream *writeStream, b
 		}
 		if len(results) > 0 || len(response.GetLeaderAddresses()) > 0 || isClosing {
 			for _, result := range results {
-				s.shards.describeResultHosts(getCaller(ctx), result.GetResponse())
+				access.DescribeResultHosts(s.shards, access.GetCaller(ctx), result.GetResponse())
 			}
 			if stream.Send(response) != nil {
 				return
@@ -187,7 +191,7 @@ func (s *networkService) sendResults(ctx context.Context, stream *writeStream, b
 		}
 		select {
 		case <-buffer.hasResults:
-			s.shards.node.WaitForRound()
+			s.shards.Node.WaitForRound()
 		case <-leadersChanged:
 		case <-renewalDue:
 			isClosing = true

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/apierror"
 	"fathom.example/fathom/internal/network/apicodec"
 )
 
@@ -66,5 +67,5 @@ func getDecodingError(write *fathomv1.StreamedWrite) error {
 		return nil
 	}
 	message, _ := protowire.ConsumeString(unknown[tagSize:])
-	return newError(connect.CodeInvalidArgument, "request: %.500s", strings.ToValidUTF8(message, "\uFFFD"))
+	return apierror.New(connect.CodeInvalidArgument, "request: %.500s", strings.ToValidUTF8(message, "\uFFFD"))
 }

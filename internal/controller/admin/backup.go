@@ -1,0 +1,51 @@
+package admin
+
+import (
+	"bufio"
+	"context"
+
+	"connectrpc.com/connect"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/access"
+	"fathom.example/fathom/internal/controller/apierror"
+	"fathom.example/fathom/internal/controller/machine"
+)
+
+const (
+	backupChunkSize = 1 << 20
+	// maxConcurrentBackups applies to each controller. A backup encodes the whole state.
+	maxConcurrentBackups = 4
+)
+
+// backupWriter sends each write as messages of at most backupChunkSize.
+type backupWriter struct {
+	stream *connect.ServerStream[fathomv1.BackupResponse]
+}
+
+func (w backupWriter) Write(data []byte) (written int, err error) {
+	for written < len(data) && err == nil {
+		chunk := data[written:min(written+backupChunkSize, len(data))]
+		if err = w.stream.Send(&fathomv1.BackupResponse{Data: chunk}); err == nil {
+			written += len(chunk)
+		}
+	}
+	return written, err
+}
+
+// Backup implements ClusterService.
+func (s *Cluster) Backup(
+	ctx context.Context, request *fathomv1.BackupRequest, stream *connect.ServerStream[fathomv1.BackupResponse],
+) error {
+	if !s.backupSlots.TryAcquire(1) {
+		return apierror.New(connect.CodeResourceExhausted, "the limit of %d concurrent backups is reached; retry later",
+			maxConcurrentBackups)
+	}
+	defer s.backupSlots.Release(1)
+	output := bufio.NewWriterSize(backupWriter{stream}, backupChunkSize)
+	if err := s.shards.Node.Backup(ctx, output); err != nil {
+		return machine.ConvertError(err)
+	}
+	access.LogAuditEvent(ctx, request)
+	return output.Flush()
+}

@@ -1,0 +1,132 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/access"
+	"fathom.example/fathom/internal/controller/apicall"
+	"fathom.example/fathom/internal/controller/apierror"
+	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/network/auth"
+)
+
+// confirmationTimeout bounds the wait of ConfirmControllers for shard 0 to start, so that the caller learns why it did not.
+const confirmationTimeout = 2 * time.Second
+
+// logMembershipChange logs request unless err, the result of its proposal, shows that it has no effect.
+func logMembershipChange(ctx context.Context, request proto.Message, target string, err error) {
+	if err == nil {
+		access.LogAuditEvent(ctx, request, "target", target)
+	} else if !errors.Is(err, raftnode.ErrNotSaved) {
+		access.LogAuditEvent(ctx, request, "target", target, "outcome", "unknown")
+	}
+}
+
+// refuseDelayedAttempt fails a request that may have been sent before the controller with this name was last added or
+// removed, and would undo that. A client that still waits repeats it on a new connection.
+func (s *Cluster) refuseDelayedAttempt(ctx context.Context, name string) error {
+	if _, err := s.shards.Node.ReadBarrier(ctx, model.SystemShard); err != nil {
+		return apierror.ConvertWriteError(apierror.NewNotSaved(err))
+	}
+	if s.shards.Node.GetChangeTime(name).Before(apicall.GetConnection(ctx).AcceptTime) {
+		return nil
+	}
+	err := apierror.ConvertWriteError(apierror.NewNotSaved(apierror.New(connect.CodeUnavailable,
+		"name %q: the controller was added or removed after this connection was opened; retry on a new one", name)))
+	if failure, found := errors.AsType[*connect.Error](err); found {
+		failure.Meta().Set("Connection", "close")
+	}
+	return err
+}
+
+// AddController implements ClusterService.
+func (s *Cluster) AddController(
+	ctx context.Context, request *fathomv1.AddControllerRequest,
+) (*fathomv1.AddControllerResponse, error) {
+	name, err := input.NormalizeName("name", request.GetName())
+	if err != nil {
+		return nil, err
+	}
+	address, err := netip.ParseAddrPort(strings.TrimSpace(request.GetPeerAddress()))
+	if err != nil {
+		return nil, apierror.New(connect.CodeInvalidArgument, "peer_address %.100q: expected IP:PORT",
+			request.GetPeerAddress())
+	}
+	if err := s.refuseDelayedAttempt(ctx, name); err != nil {
+		return nil, err
+	}
+	err = s.shards.Node.AddMember(ctx, raftnode.Member{Name: name, PeerAddress: address.String()})
+	logMembershipChange(ctx, request, name, err)
+	if err != nil {
+		return nil, apierror.ConvertWriteError(apierror.NewProposalError(err))
+	}
+	return &fathomv1.AddControllerResponse{}, nil
+}
+
+// RemoveController implements ClusterService.
+func (s *Cluster) RemoveController(
+	ctx context.Context, request *fathomv1.RemoveControllerRequest,
+) (*fathomv1.RemoveControllerResponse, error) {
+	name, err := input.NormalizeName("name", request.GetName())
+	if err != nil {
+		return nil, err
+	}
+	if err := s.refuseDelayedAttempt(ctx, name); err != nil {
+		return nil, err
+	}
+	err = s.shards.Node.RemoveMember(ctx, name, func(err error) { logMembershipChange(ctx, request, name, err) })
+	if errors.Is(err, raftnode.ErrInvalidArgument) && s.wasControllerRemoved(name) {
+		// A recovery may have dropped a later member of this name, whose certificate is still valid.
+		identity := auth.Identity{Role: auth.RoleController, Name: name}
+		err = s.issuer.RevokeIdentity(ctx, identity.String(), func(*certificatev1.Policy) bool { return s.wasControllerRemoved(name) })
+	}
+	if err != nil {
+		return nil, apierror.ConvertWriteError(apierror.NewProposalError(err))
+	}
+	return &fathomv1.RemoveControllerResponse{}, nil
+}
+
+// wasControllerRemoved reports whether name is that of a former member. A removal revokes the member's certificate, which
+// outlasts this process.
+func (s *Cluster) wasControllerRemoved(name string) bool {
+	isMember := slices.ContainsFunc(s.shards.Node.Members(), func(member raftnode.Member) bool { return member.Name == name })
+	revocations := s.shards.System.GetCertificatePolicy().GetRevocations()
+	isRevoked := slices.ContainsFunc(revocations, func(revocation *certificatev1.Revocation) bool {
+		return revocation.Identity == auth.Identity{Role: auth.RoleController, Name: name}.String()
+	})
+	return !isMember && (isRevoked || !s.shards.Node.GetChangeTime(name).IsZero())
+}
+
+// ConfirmControllers implements ClusterService.
+func (s *Cluster) ConfirmControllers(
+	ctx context.Context, request *fathomv1.ConfirmControllersRequest,
+) (*fathomv1.ConfirmControllersResponse, error) {
+	var names []string
+	for _, value := range request.GetNames() {
+		name, err := input.NormalizeName("names", value)
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, name)
+	}
+	confirmContext, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	err := s.shards.Node.ConfirmMembership(confirmContext, names)
+	logMembershipChange(ctx, request, strings.Join(names, ","), err)
+	if err != nil {
+		return nil, apierror.ConvertWriteError(apierror.NewProposalError(err))
+	}
+	return &fathomv1.ConfirmControllersResponse{}, nil
+}

@@ -1,0 +1,254 @@
+package diagnostics
+
+import (
+	"context"
+	"math"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
+
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/access"
+	"fathom.example/fathom/internal/controller/apierror"
+	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/controller/fleet"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/model/policy"
+)
+
+// tracedPacket is a TraceRequest with its names resolved.
+type tracedPacket struct {
+	tenantID, sourcePortID            uint64
+	sourceAddress, destinationAddress netip.Addr
+	service                           policy.Service
+	// These are set by evaluate; 0 if there is none.
+	sourceHostID, destinationHostID, destinationPortID uint64
+}
+
+// Trace implements DiagnosticService.
+func (s *Service) Trace(ctx context.Context, request *fathomv1.TraceRequest) (*fathomv1.TraceResponse, error) {
+	if err := s.shards.AcceptStale(ctx, model.SystemShard); err != nil {
+		return nil, err
+	}
+	var packet tracedPacket
+	var response *fathomv1.TraceResponse
+	evaluatePacket := func(state machine.TenantState, tenant *model.Tenant) error {
+		if err := packet.resolveAddresses(state.Catalog, tenant, request); err != nil {
+			return err
+		}
+		if err := packet.parseService(request); err != nil {
+			return err
+		}
+		response = packet.evaluate(state.Catalog, tenant)
+		return nil
+	}
+	if err := access.ReadTenant(ctx, s.shards, s.shards.AcceptStale, request.GetTenant(), evaluatePacket); err != nil {
+		return nil, err
+	}
+	source := s.describeTraceHost(ctx, packet.tenantID, packet.sourceHostID, packet.sourcePortID, response.GetSource())
+	destination := s.describeTraceHost(ctx, packet.tenantID, packet.destinationHostID, packet.destinationPortID,
+		response.GetDestination())
+	isLocal := response.Path == localPath
+	s.limitVerdictToFence(response, "source", packet.sourceHostID)
+	s.limitVerdictToFence(response, "destination", packet.destinationHostID)
+	if !isLocal && response.GetReason() == "" && slices.ContainsFunc(source.Response.GetHost().GetFlows(), packet.matchesFlow) {
+		response.Path = "direct"
+	}
+	limitVerdictToHost(response, "source", packet.sourcePortID, source.Response.GetHost())
+	if !isLocal {
+		limitVerdictToHost(response, "destination", packet.destinationPortID, destination.Response.GetHost())
+	}
+	response.StalenessMs = s.getStalenessMs(source, destination)
+	return response, nil
+}
+
+func (p *tracedPacket) resolveAddresses(
+	state *catalog.Shard, tenant *model.Tenant, request *fathomv1.TraceRequest,
+) error {
+	findPort := func(field, name string) (port model.Port, err error) {
+		if _, err := input.NormalizeName(field, name); err != nil {
+			return port, err
+		}
+		described, err := state.GetPort(request.GetTenant(), name)
+		if err != nil {
+			return port, apierror.New(connect.CodeNotFound, "%s %q: no such port", field, name)
+		}
+		port, _ = tenant.Port(described.GetId())
+		return port, nil
+	}
+	source, err := findPort("from", request.GetFrom())
+	if err != nil {
+		return err
+	}
+	p.tenantID = tenant.ID()
+	p.sourcePortID = source.ID()
+	sources := source.AppendAddresses(nil)
+	destinations := make([]netip.Addr, 1)
+	if request.GetSourceAddress() != "" {
+		sources = make([]netip.Addr, 1)
+		sources[0], err = input.ParseAddress("source_address", request.GetSourceAddress())
+		if err != nil {
+			return err
+		}
+	}
+	destinations[0], err = input.ParseAddress("to", request.GetTo())
+	if err != nil {
+		destination, portErr := findPort("to", request.GetTo())
+		looksLikeAddress := strings.Trim(request.GetTo(), "0123456789. ") == "" ||
+			strings.ContainsAny(request.GetTo(), ":/")
+		if portErr != nil && looksLikeAddress {
+			return err
+		} else if portErr != nil {
+			return portErr
+		}
+		destinations = destination.AppendAddresses(nil)
+	}
+	// parseService refuses an invalid protocol.
+	if protocol, _ := input.ParseProtocol("protocol", request.GetProtocol()); protocol == unix.IPPROTO_ICMPV6 {
+		slices.SortStableFunc(destinations, func(a, b netip.Addr) int { return b.BitLen() - a.BitLen() })
+	}
+	for _, destination := range destinations {
+		hasSameFamily := func(address netip.Addr) bool { return address.Is4() == destination.Is4() }
+		if index := slices.IndexFunc(sources, hasSameFamily); index >= 0 {
+			p.sourceAddress = sources[index]
+			p.destinationAddress = destination
+			return nil
+		}
+	}
+	return apierror.New(connect.CodeInvalidArgument, "to %q: the source has no address of its family", request.GetTo())
+}
+
+func (p *tracedPacket) parseService(request *fathomv1.TraceRequest) error {
+	protocol, err := input.ParseProtocol("protocol", request.GetProtocol())
+	if err != nil {
+		return err
+	}
+	switch isDefault := input.Trim(request.GetProtocol()) == ""; {
+	case isDefault && p.destinationAddress.Is4():
+		protocol = unix.IPPROTO_ICMP
+	case isDefault:
+		protocol = unix.IPPROTO_ICMPV6
+	case protocol == 0:
+		return apierror.New(connect.CodeInvalidArgument, "protocol %q: a packet has one protocol", request.GetProtocol())
+	}
+	if err := input.CheckPacketProtocol("to", p.destinationAddress, protocol); err != nil {
+		return err
+	}
+	hasPorts := protocol == unix.IPPROTO_TCP || protocol == unix.IPPROTO_UDP
+	if port := request.GetPort(); port > math.MaxUint16 || hasPorts != (port != 0) {
+		return apierror.New(connect.CodeInvalidArgument,
+			"port %d: expected 1 to 65535 for tcp and udp, and none for other protocols", port)
+	}
+	p.service = policy.Service{Protocol: protocol, Port: uint16(request.GetPort())}
+	return nil
+}
+
+// evaluate describes what the source's agent or a gateway does with the packet.
+func (p *tracedPacket) evaluate(state *catalog.Shard, tenant *model.Tenant) *fathomv1.TraceResponse {
+	path := policy.Resolve(tenant, p.sourcePortID, p.sourceAddress, p.destinationAddress)
+	explanation := path.Explain(policy.Traffic{Service: p.service})
+	response := &fathomv1.TraceResponse{
+		Verdict:     "drop",
+		Path:        "gateway",
+		Version:     tenant.Version(),
+		Source:      &fathomv1.TraceEndpoint{Port: state.PortName(p.sourcePortID), Address: p.sourceAddress.String()},
+		Destination: &fathomv1.TraceEndpoint{Address: p.destinationAddress.String()},
+		Protocol:    input.FormatProtocol(p.service.Protocol),
+		Port:        uint32(p.service.Port),
+	}
+	p.sourceHostID = path.Source.HostID()
+	if p.sourceHostID != 0 && p.evaluateAtSource(tenant, path.Source, response) {
+		return response
+	}
+	if route := path.Route; route.ID != 0 {
+		response.Route = state.RouteName(p.tenantID, route)
+		response.RoutePrefix = route.Prefix.String()
+	} else if subnet, ok := tenant.MatchRoute(p.destinationAddress); ok && path.Destination.Exists() {
+		response.Route = state.RouteName(p.tenantID, subnet)
+		response.RoutePrefix = subnet.Prefix.String()
+	}
+	if path.Destination.Exists() {
+		p.destinationPortID = path.Destination.ID()
+		p.destinationHostID = path.Destination.HostID()
+		response.Destination.Port = state.PortName(path.Destination.ID())
+		describeDecision := func(endpoint *fathomv1.TraceEndpoint, decision policy.Decision) {
+			endpoint.Rule = state.RuleName(p.tenantID, decision.RuleID)
+			endpoint.Action = "deny"
+			if decision.Allowed {
+				endpoint.Action = "allow"
+			}
+		}
+		describeDecision(response.Source, explanation.Egress)
+		describeDecision(response.Destination, explanation.Ingress)
+	}
+	switch {
+	case p.sourceHostID == 0:
+		response.Reason = "source_unbound"
+	case path.Outcome != policy.Resolved:
+		response.Reason = path.Outcome.String()
+	case explanation.Permitted && path.Route.ID != 0 && !path.Destination.IPForwarding():
+		response.Verdict = "one_way"
+		response.Reason = "next_hop_without_ip_forwarding"
+	case explanation.Permitted:
+		response.Verdict = "deliver"
+	case !explanation.Egress.Allowed:
+		response.Reason = "egress_denied"
+	default:
+		response.Reason = "ingress_denied"
+	}
+	return response
+}
+
+// limitVerdictToFence drops a permitted packet if the host at that end is fenced, as gateways do.
+func (s *Service) limitVerdictToFence(response *fathomv1.TraceResponse, end string, hostID uint64) {
+	if response.Verdict != "drop" && s.shards.System.FindHostByID(hostID).Fenced {
+		response.Verdict, response.Reason = "drop", end+"_host_fenced"
+	}
+}
+
+// limitVerdictToHost keeps the verdict "deliver" only if the host at that end is healthy, and has a VM on the port.
+func limitVerdictToHost(response *fathomv1.TraceResponse, end string, portID uint64, session *queryv1.HostResponse) {
+	switch {
+	case response.Verdict != "deliver":
+	case !session.GetIsConfirmed():
+		// A host that is only cut off from the frontends still forwards.
+		response.Verdict = "unknown"
+		response.Reason = end + "_host_unreachable"
+	case !slices.Contains(session.AttachedPortIds, portID):
+		response.Verdict = "drop"
+		response.Reason = end + "_detached"
+	case session.UnderlayFault != "":
+		// The packet may still arrive if it is short, or has a direct path.
+		response.Verdict = "unknown"
+		response.Reason = end + "_host_" + session.UnderlayFault
+	}
+}
+
+func (p *tracedPacket) matchesFlow(flow *queryv1.Flow) bool {
+	return flow.GetPortId() == p.sourcePortID &&
+		decodePrefix(flow.GetLocalPrefix()).Contains(p.sourceAddress) &&
+		decodePrefix(flow.GetRemotePrefix()).Contains(p.destinationAddress)
+}
+
+// describeTraceHost fills the host's fields of endpoint, and returns its frontend's answer.
+func (s *Service) describeTraceHost(
+	ctx context.Context, tenantID, hostID, portID uint64, endpoint *fathomv1.TraceEndpoint,
+) fleet.Answer {
+	if hostID == 0 {
+		return fleet.Answer{}
+	}
+	endpoint.Host = access.GetHostName(s.shards, access.GetCaller(ctx), hostID)
+	answer := s.members.QueryHostPart(ctx, &queryv1.HostRequest{HostId: hostID, TenantId: tenantID, PortId: portID})
+	for _, versions := range answer.Response.GetHost().GetTenants() {
+		if versions.GetTenantId() == tenantID {
+			endpoint.AppliedVersion = new(versions.GetAppliedVersion())
+		}
+	}
+	return answer
+}

@@ -1,0 +1,26 @@
+package shards
+
+// These functions give the external tests, which can import package apitest, the single steps of the background tasks.
+
+import (
+	"context"
+	"time"
+
+	"fathom.example/fathom/internal/controller/raftnode"
+)
+
+func RepairShardAsFollower(ctx context.Context, set *Set, tenants *TenantShard) error {
+	return bindingRepairer{set}.repairShard(ctx, tenants, raftnode.ReplicaStatus{IsLeader: false})
+}
+
+func ListDeletedHosts(set *Set, tenants *TenantShard) []uint64 {
+	return bindingRepairer{set}.listDeletedHosts(tenants)
+}
+
+func CompareStatesAtInterval(ctx context.Context, set *Set, reportInterval time.Duration) error {
+	return stateComparer{set}.compareStates(ctx, reportInterval)
+}
+
+func ProposeStateReport(set *Set, shardIndex int) {
+	stateComparer{set}.proposeStateReport(shardIndex)
+}

@@ -1,0 +1,125 @@
+package shards
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"fathom.example/fathom/internal/controller/apierror"
+	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/replication/feed"
+)
+
+// MaxStaleness is how long a controller may be out of touch with a shard's
+// quorum before it fails that shard's calls, so that clients try another.
+const MaxStaleness = 600 * time.Millisecond
+
+// QuorumCheckInterval is the period at which a call in progress checks whether its shard still has a quorum.
+const QuorumCheckInterval = 100 * time.Millisecond
+
+// ErrApplyBacklog marks a replica that is stale although it has a quorum.
+var ErrApplyBacklog = errors.New("the controller is behind in applying writes; retry later")
+
+// GetStaleness returns the time since this controller's replica of a shard was known to be current.
+func (s *Set) GetStaleness(shardIndex int) time.Duration {
+	return min(time.Since(s.Node.ShardStatus(shardIndex).LastQuorumContact), feed.UnknownStaleness)
+}
+
+// GetClusterStaleness returns the highest staleness of any local replica.
+func (s *Set) GetClusterStaleness() (staleness time.Duration) {
+	for shardIndex := range s.listPlacedShards() {
+		staleness = max(staleness, s.GetStaleness(shardIndex))
+	}
+	return staleness
+}
+
+// CheckServing returns an error while a shard's local state must not be exposed, even as stale.
+func (s *Set) CheckServing(shardIndex int) error {
+	status := s.Node.ShardStatus(shardIndex)
+	if tenants := s.Tenants[shardIndex]; status.IsServing && tenants != nil &&
+		tenants.repairedEpoch.Load() != status.Applied.Epoch {
+		status = raftnode.ReplicaStatus{WaitReason: "checking that the host of each port exists"}
+	}
+	if !status.IsServing {
+		return apierror.New(
+			connect.CodeUnavailable, "%s is not serving shard %d: %s", s.ControllerName, shardIndex, status.WaitReason,
+		)
+	}
+	return nil
+}
+
+// getStalenessLimit does not count the time that a confirmation spends in the network.
+func (s *Set) getStalenessLimit(shardIndex int) time.Duration {
+	return MaxStaleness + s.Node.ShardStatus(shardIndex).ConfirmationDelay
+}
+
+// CheckQuorumContact returns an error if the shard's staleness exceeds its limit.
+func (s *Set) CheckQuorumContact(shardIndex int) error {
+	if err := s.CheckServing(shardIndex); err != nil {
+		return err
+	}
+	if s.GetStaleness(shardIndex) > s.getStalenessLimit(shardIndex) {
+		return s.newStalenessError(shardIndex)
+	}
+	return nil
+}
+
+// CheckWritable is CheckQuorumContact, but ignores a leader's apply backlog. No other controller would be faster, and
+// the proposer bounds that backlog without refusing the tenants that did not cause it.
+func (s *Set) CheckWritable(shardIndex int) error {
+	err := s.CheckQuorumContact(shardIndex)
+	if errors.Is(err, ErrApplyBacklog) && s.Node.ShardStatus(shardIndex).IsLeader {
+		return nil
+	}
+	return err
+}
+
+// newStalenessError distinguishes an apply backlog, which is an overload, from the loss of a quorum.
+func (s *Set) newStalenessError(shardIndex int) error {
+	if time.Since(s.Node.ShardStatus(shardIndex).LastQuorumConfirmation) > s.getStalenessLimit(shardIndex) {
+		return apierror.New(connect.CodeUnavailable, "%s has no contact with a quorum of shard %d", s.ControllerName,
+			shardIndex)
+	}
+	return apierror.New(connect.CodeResourceExhausted, "%s, shard %d: %w", s.ControllerName, shardIndex, ErrApplyBacklog)
+}
+
+// IsTransient reports whether err is a failure of CheckQuorumContact or WaitForShard, which a retry may not meet.
+func IsTransient(err error) bool {
+	return connect.CodeOf(err) == connect.CodeUnavailable || errors.Is(err, ErrApplyBacklog)
+}
+
+// WaitForShard makes the following reads of a shard's local state linearizable.
+func (s *Set) WaitForShard(ctx context.Context, shardIndex int) error {
+	if err := s.CheckQuorumContact(shardIndex); err != nil {
+		return err
+	}
+	return s.ReadBarrier(ctx, shardIndex)
+}
+
+// ReadBarrier is WaitForShard without the early failure of a replica that has had no recent contact with a quorum.
+func (s *Set) ReadBarrier(ctx context.Context, shardIndex int) error {
+	readContext, cancel := context.WithTimeout(ctx, s.getStalenessLimit(shardIndex))
+	defer cancel()
+	_, err := s.Node.ReadBarrier(readContext, shardIndex)
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() == nil && readContext.Err() != nil:
+		return s.newStalenessError(shardIndex)
+	}
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("read shard %d: %w", shardIndex, err))
+}
+
+// Consistency is a function that makes a shard's local state fit to be read.
+type Consistency func(ctx context.Context, shardIndex int) error
+
+// AcceptStale is the consistency of diagnostics, which need no quorum. WaitForShard is that of all other reads.
+// While there is a quorum, it includes every acknowledged write.
+func (s *Set) AcceptStale(ctx context.Context, shardIndex int) error {
+	// Without a quorum this fails at once, and the response states its staleness.
+	_ = s.WaitForShard(ctx, shardIndex)
+	return s.CheckServing(shardIndex)
+}

@@ -1,0 +1,261 @@
+// Package waits finds out when a tenant version is in force.
+//
+// Each frontend publishes claims: for each of its hosts, the log positions up to which the host has saved all changes.
+// A wait compares those claims with the position of its version, and asks the gateways for theirs. A host that a port has
+// left is a departure, and is awaited until the log records that it has confirmed.
+package waits
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/access"
+	"fathom.example/fathom/internal/controller/apierror"
+	"fathom.example/fathom/internal/controller/fleet"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/controller/shards"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/network/auth"
+)
+
+// reconnectTimeout is how long a host may be without a session before it counts as unreachable.
+const reconnectTimeout = 2 * time.Second
+
+// failoverTimeout is how long a running host may stay with a frontend that is silent or cut from the controllers.
+const failoverTimeout = 5 * time.Second
+
+// Waiter finds out when a tenant version is in force.
+type Waiter struct {
+	shards  *shards.Set
+	members *fleet.Querier
+	claims  *ClaimTable
+
+	mutex sync.Mutex
+	// tenantWatches holds those of whole tenants, by their target without its index.
+	tenantWatches map[versionTarget]*hostWatch
+}
+
+// NewWaiter returns a waiter. claims must receive the settlements of the members' hub.
+func NewWaiter(set *shards.Set, members *fleet.Querier, claims *ClaimTable) *Waiter {
+	return &Waiter{shards: set, members: members, claims: claims, tenantWatches: map[versionTarget]*hostWatch{}}
+}
+
+// Run wakes the waits, and logs what the hosts have confirmed, until ctx ends.
+func (v *Waiter) Run(ctx context.Context) {
+	notify.RunAll(ctx, v.claims.wakeWatchers, v.pruneDepartures, v.pruneAddressReleases, v.recordEpochProgress)
+}
+
+// versionWait is one WaitForVersion call.
+type versionWait struct {
+	versionTarget
+	// portHostIDs holds the hosts of the named ports. It is nil for a whole tenant.
+	portHostIDs fleet.HostSet
+	// isTenantOlderThanEpoch is true if the tenant's ID was issued in a previous epoch.
+	isTenantOlderThanEpoch bool
+	// isIndexExact is true if the log is known to have no later version of the tenant up to index.
+	isIndexExact bool
+}
+
+func (w *versionWait) isWholeTenant() bool { return w.portHostIDs == nil }
+
+// WaitForVersion implements NetworkService.
+func (v *Waiter) WaitForVersion(
+	ctx context.Context, request *fathomv1.WaitForVersionRequest,
+) (*fathomv1.WaitForVersionResponse, error) {
+	timeout := time.Duration(request.GetTimeoutMs()) * time.Millisecond
+	if timeout > input.MaxWaitTimeout {
+		return nil, apierror.New(connect.CodeInvalidArgument, "timeout_ms %d: the limit is %d", request.GetTimeoutMs(),
+			input.MaxWaitTimeout.Milliseconds())
+	}
+	if count := len(request.GetPorts()); count > input.MaxOperationsPerWrite {
+		return nil, apierror.New(connect.CodeInvalidArgument, "ports: has %d elements, the limit is %d", count,
+			input.MaxOperationsPerWrite)
+	}
+	deadline := time.Now().Add(timeout)
+	wait, err := v.prepareWait(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	maxIdleTime := reconnectTimeout
+	if request.GetWaitForUnreachableHosts() {
+		maxIdleTime = timeout
+	}
+	previousEpochHostIDs, err := v.waitForEpoch(ctx, wait, deadline, maxIdleTime)
+	if err != nil {
+		return nil, err
+	}
+	pendingIDs, isUnreachable, err := v.waitForHosts(ctx, wait, deadline, request.GetWaitForUnreachableHosts())
+	if err != nil {
+		return nil, err
+	}
+	pending := fleet.HostSet{}
+	pending.Add(pendingIDs...)
+	pending.Add(previousEpochHostIDs...)
+	if isUnreachable && time.Until(deadline) > reconnectTimeout {
+		deadline = time.Now().Add(reconnectTimeout)
+	}
+	gatewayContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	shardIndex := model.ShardOfID(wait.tenantID)
+	pendingGateways, gatewayErr := v.members.Hub.WaitForGateways(gatewayContext, shardIndex, wait.epoch, wait.index)
+	pending.Add(v.waitForFormerOwners(ctx, wait, request, deadline)...)
+	if v.shards.Node.ShardStatus(shardIndex).Applied.Epoch != wait.epoch {
+		// The retry finds out whether the new epoch discarded the version.
+		return nil, apierror.New(connect.CodeUnavailable, "the cluster started a new epoch during the wait")
+	}
+
+	caller := access.GetCaller(ctx)
+	response := &fathomv1.WaitForVersionResponse{
+		InForce:             gatewayErr == nil && len(pending) == 0,
+		PendingHosts:        access.ListHostNames(v.shards, caller, pending),
+		PendingHostCount:    uint32(len(pending)),
+		PendingGatewayCount: uint32(len(pendingGateways)),
+	}
+	if caller.IsOperator() {
+		response.PendingGateways = pendingGateways
+	}
+	return response, nil
+}
+
+// prepareWait checks that the version exists, and finds its position and the hosts of the named ports.
+func (v *Waiter) prepareWait(ctx context.Context, request *fathomv1.WaitForVersionRequest) (*versionWait, error) {
+	wait := &versionWait{versionTarget: versionTarget{tenantID: request.GetTenantId(), version: request.GetVersion()}}
+	var err error
+	if wait.tenantID != 0 {
+		err = access.ReadTenantByID(ctx, v.shards, wait.tenantID, func(state machine.TenantState) error {
+			return wait.resolveTarget(state, request.GetPorts())
+		})
+	} else {
+		resolve := func(state machine.TenantState, tenant *model.Tenant) error {
+			wait.tenantID = tenant.ID()
+			return wait.resolveTarget(state, request.GetPorts())
+		}
+		err = access.ReadTenant(ctx, v.shards, v.shards.WaitForShard, request.GetTenant(), resolve)
+	}
+	return wait, err
+}
+
+// resolveTarget sets the position of the version, and the hosts of the named ports.
+func (w *versionWait) resolveTarget(state machine.TenantState, portNames []string) error {
+	w.epoch = state.Position.Epoch
+	w.isTenantOlderThanEpoch = model.CounterOfID(w.tenantID) < state.EpochCounter
+	w.index = state.RecentVersions.FindIndex(w.tenantID, w.version, state.Position.Index)
+	tenant := state.Catalog.Replica().Tenant(w.tenantID)
+	switch {
+	case w.version == 0:
+		return apierror.New(connect.CodeInvalidArgument, "version 0: versions start at 1")
+	case tenant == nil && w.isTenantOlderThanEpoch && w.version < w.epoch:
+		// An epoch raises the versions to its own number. Whether the tenant of an earlier version
+		// was deleted or discarded is unknown.
+		return access.NewTenantIDError(w.tenantID)
+	case tenant == nil && state.IsTenantDeleted(w.tenantID) && len(portNames) == 0:
+		w.index = state.RecentVersions.FindIndex(w.tenantID, math.MaxUint64, state.Position.Index)
+		return nil
+	case tenant == nil:
+		return access.NewTenantIDError(w.tenantID)
+	case state.Catalog.IsVersionDiscarded(w.tenantID, w.version):
+		return apierror.New(connect.CodeFailedPrecondition, "version %d: discarded by a restore or recovery", w.version)
+	case w.version > tenant.Version():
+		return apierror.New(connect.CodeOutOfRange, "version %d: the tenant is at version %d", w.version, tenant.Version())
+	}
+	w.isIndexExact = w.version == tenant.Version() ||
+		state.RecentVersions.FindIndex(w.tenantID, w.version+1, state.Position.Index) > w.index
+	if len(portNames) > 0 {
+		w.portHostIDs = fleet.HostSet{}
+	}
+	for _, name := range portNames {
+		port, err := state.Catalog.GetPort(state.Catalog.TenantName(w.tenantID), name)
+		if err != nil {
+			return err
+		}
+		w.portHostIDs.Add(port.GetHostId())
+	}
+	return nil
+}
+
+// listAwaitedHosts returns the hosts of the named ports, or else those that hold the tenant or may not have left it yet.
+func (v *Waiter) listAwaitedHosts(wait *versionWait) []uint64 {
+	hostIDs := slices.Collect(maps.Keys(wait.portHostIDs))
+	if wait.isWholeTenant() {
+		hostIDs = v.listTenantHosts(wait.tenantID)
+		// Departures are read last, so that a port which leaves meanwhile is in one of the two lists.
+		tenants := v.shards.Tenants[model.ShardOfID(wait.tenantID)]
+		departedIDs := tenants.Departures.ListHosts(wait.tenantID)
+		hostIDs = append(hostIDs, v.removeStoppedHosts(wait.tenantID, departedIDs)...)
+	}
+	return slices.DeleteFunc(hostIDs, func(hostID uint64) bool { return hostID == 0 })
+}
+
+// listTenantHosts returns the hosts with a port of the tenant.
+func (v *Waiter) listTenantHosts(tenantID uint64) (hostIDs []uint64) {
+	v.shards.ReadShardOfID(tenantID, func(state machine.TenantState) {
+		if tenant := state.Catalog.Replica().Tenant(tenantID); tenant != nil {
+			hostIDs = state.Catalog.ListHostIDs(tenant)
+		}
+	})
+	return hostIDs
+}
+
+func (v *Waiter) isFenceRecent(hostID uint64) bool {
+	return v.shards.System.FenceTimes.GetNoticeDelay(hostID) > 0
+}
+
+// hasHostStopped reports whether a host is fenced or deleted, and no frontend or gateway has yet to tell it so.
+func (v *Waiter) hasHostStopped(hostID uint64) bool {
+	return v.shards.System.IsHostRetired(hostID) && !v.isFenceRecent(hostID) && !v.claims.hasClaim(hostID, func(claim hostClaim) bool {
+		return !claim.isFinal() && time.Since(claim.source.receivedAt) < failoverTimeout
+	})
+}
+
+// removeStoppedHosts removes from hostIDs, in place, those that have stopped and have no port of the tenant.
+func (v *Waiter) removeStoppedHosts(tenantID uint64, hostIDs []uint64) []uint64 {
+	getBoundHosts := sync.OnceValue(func() fleet.HostSet {
+		bound := fleet.HostSet{}
+		bound.Add(v.listTenantHosts(tenantID)...)
+		return bound
+	})
+	return slices.DeleteFunc(hostIDs, func(hostID uint64) bool {
+		return v.hasHostStopped(hostID) && !getBoundHosts().Contains(hostID)
+	})
+}
+
+// waitForHosts returns the hosts that are pending at deadline. Unless waitsForUnreachable is set, it returns as soon as
+// all of them are unreachable. A controller that is cut from the frontends gives up, so that the client asks another.
+func (v *Waiter) waitForHosts(
+	ctx context.Context, wait *versionWait, deadline time.Time, waitsForUnreachable bool,
+) (pendingIDs []uint64, isUnreachable bool, err error) {
+	watch, leave := v.joinWatch(wait)
+	defer leave()
+	defer func() {
+		if len(pendingIDs) == 0 && err == nil && wait.isWholeTenant() && wait.isIndexExact {
+			watch.loggingOnce.Do(func() { v.logTenantDepartures(ctx, wait.versionTarget) })
+		}
+	}()
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	for time.Now().Before(deadline) && !isUnreachable && v.members.Hub.HasResponsiveMember(auth.RoleFrontend) {
+		timer.Reset(min(time.Until(deadline), reconnectTimeout/4))
+		select {
+		case <-watch.confirmed:
+			return nil, false, nil
+		case <-ctx.Done():
+			return nil, false, ctx.Err()
+		case <-timer.C:
+		}
+		isUnreachable = watch.getUnreachableTime() >= reconnectTimeout && !waitsForUnreachable
+	}
+	pendingIDs = watch.listFinalPending(ctx)
+	if len(pendingIDs) > 0 && !v.members.Hub.HasResponsiveMember(auth.RoleFrontend) {
+		err = apierror.New(connect.CodeUnavailable, "no frontend answers this controller, so it knows no host's version")
+	}
+	return pendingIDs, isUnreachable, err
+}
