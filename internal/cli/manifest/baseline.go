@@ -79,22 +79,28 @@ func describePortState(message *fathomv1.Port) []any {
 	return []any{port, message.Generation}
 }
 
-// fingerprintPortState returns "" for nil. It is longer than the fingerprint of earlier releases, which lacks the ID.
+// fingerprintPortState returns "" for nil. It includes the bound version, because a generation can repeat after a restore.
 func fingerprintPortState(port *fathomv1.Port) string {
 	if port == nil {
 		return ""
 	}
-	return fmt.Sprintf("%.5x", computeDigest(append(describePortState(port), port.Id)))
+	return fmt.Sprintf("%.6x", computeDigest(append(describePortState(port), port.Id, port.BoundVersion)))
 }
 
 // hasPortState reports whether the port with this name, which is nil if it does not exist, is as in the baseline.
 func (b *Baseline) hasPortState(name string, port *fathomv1.Port) bool {
 	state := b.EachPort[name].state
+	if isEqual := state == fingerprintPortState(port); isEqual || port == nil {
+		return isEqual
+	}
+	// The exports of earlier releases have shorter fingerprints, without the bound version or also without the ID.
+	if state == fmt.Sprintf("%.5x", computeDigest(append(describePortState(port), port.Id))) {
+		return true
+	}
 	// Without the ID, only the version of its binding shows that a port was created again. Version does not cover
 	// a port that an apply has changed since the export.
 	wasApplied := b.Original != nil && b.Original.EachPort[name].state != state
-	return state == fingerprintPortState(port) || port != nil && (wasApplied || port.BoundVersion <= b.Version) &&
-		state == fmt.Sprintf("%.4x", computeDigest(describePortState(port)))
+	return (wasApplied || port.BoundVersion <= b.Version) && state == fmt.Sprintf("%.4x", computeDigest(describePortState(port)))
 }
 
 // GetExportedTenantID returns the tenant ID in the file's baseline, or 0 if it has none.

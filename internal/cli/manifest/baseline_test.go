@@ -19,3 +19,20 @@ func TestFingerprintWithoutAnID(t *testing.T) {
 	baseline.Original = &Baseline{Version: 2}
 	require.True(t, baseline.hasPortState("db", port), "an apply created the port")
 }
+
+func TestFingerprintWithoutABoundVersion(t *testing.T) {
+	port := &fathomv1.Port{Id: 7, Name: "db", Generation: 1, BoundVersion: 3}
+	state := fmt.Sprintf("%.5x", computeDigest(append(describePortState(port), port.Id)))
+	baseline := &Baseline{Version: 3, EachPort: portFingerprints{"db": {state: state}}}
+	require.True(t, baseline.hasPortState("db", port))
+	port.Generation++
+	require.False(t, baseline.hasPortState("db", port))
+}
+
+func TestMoveThatRepeatsAGenerationAfterARestoreChangesTheFingerprint(t *testing.T) {
+	port := &fathomv1.Port{Id: 7, Name: "db", Generation: 1_800_000_001, BoundVersion: 1_800_000_000_000_002}
+	baseline := &Baseline{Version: port.BoundVersion, EachPort: portFingerprints{"db": {state: fingerprintPortState(port)}}}
+	require.True(t, baseline.hasPortState("db", port))
+	port.BoundVersion = 1_800_000_001_000_001
+	require.False(t, baseline.hasPortState("db", port))
+}

@@ -12,7 +12,6 @@ import (
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model/feature"
-	"fathom.example/fathom/test/knownissues"
 )
 
 func TestEpochBehindTheIDCounterTreatsEveryHostAndTokenAsOlder(t *testing.T) {
@@ -46,12 +45,13 @@ func TestGenerationJumpsAlthoughTheIDCounterIsAheadOfTheEpoch(t *testing.T) {
 	require.EqualValues(t, 1, results[1].GetPort().Generation)
 }
 
-// See journal/bugs/restore/restore-repeats-port-generations.md.
-func TestKnownIssueEpochRepeatsGenerationsThatOnlyLostDisksHeld(t *testing.T) {
+// A generation has too few bits to start above those that only lost disks held, so conditional writes use the bound version.
+func TestEpochRepeatsGenerationsButNoBoundVersion(t *testing.T) {
 	m := newTestTenants(t)
 	require.Nil(t, m.applyWrite(m.newWrite("web", newPortCreation("web", ""))).Error)
 	backupPosition, backup := m.position, encodeSnapshot(t, m)
 	var generations []uint32
+	var boundVersions []uint64
 	for _, epochTime := range []time.Time{time.Now().Add(time.Hour), time.Now().Add(time.Hour + time.Second)} {
 		require.NoError(t, m.Restore(backupPosition, bytes.NewReader(backup)))
 		m.StartEpoch(raftnode.Position{Epoch: uint64(epochTime.UnixMicro()), Index: m.position.Index + 1})
@@ -61,7 +61,9 @@ func TestKnownIssueEpochRepeatsGenerationsThatOnlyLostDisksHeld(t *testing.T) {
 			write.HostIds["host-1"] = testHostID << (index % 2)
 			result := m.applyWrite(write)
 			generations = append(generations, result.Write.Results[0].GetPort().Generation)
+			boundVersions = append(boundVersions, result.Write.Results[0].GetPort().BoundVersion)
 		}
 	}
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.IsIncreasing(t, generations) })
+	require.Contains(t, generations[:100], generations[100])
+	require.IsIncreasing(t, boundVersions)
 }
