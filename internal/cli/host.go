@@ -7,10 +7,11 @@ import (
 	"github.com/spf13/cobra"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli/output"
 )
 
-const hostColumns = "name id underlay_address cordoned fenced"
+const hostColumns = "name id underlay_address cordoned fenced fence_unconfirmed"
 
 func newHostCommand() *cobra.Command {
 	lister := &session{}
@@ -25,8 +26,7 @@ func newHostCommand() *cobra.Command {
 		newHostUpdateCommand("cordon", "Refuse new ports on a host", &fathomv1.UpdateHostRequest{Cordoned: new(true)}),
 		newHostUpdateCommand("uncordon", "Accept new ports on a host again",
 			&fathomv1.UpdateHostRequest{Cordoned: new(false)}),
-		newHostUpdateCommand("fence", "Permanently revoke a host's certificate and exclude it from key rotation",
-			&fathomv1.UpdateHostRequest{Fence: true}))
+		newHostFenceCommand())
 }
 
 // flattenField moves the fields of a nested object to the top level.
@@ -84,6 +84,27 @@ func newHostUpdateCommand(verb, short string, request *fathomv1.UpdateHostReques
 			request.Name = name
 			return s.client.UpdateHost(ctx, request)
 		})
+}
+
+func newHostFenceCommand() *cobra.Command {
+	s := &session{}
+	request := &fathomv1.UpdateHostRequest{Fence: true}
+	command := s.newHostWriteCommand("fence", "Permanently revoke a host's certificate and exclude it from key rotation",
+		func(ctx context.Context, name string) (*fathomv1.HostWriteResponse, error) {
+			request.RequestId = s.requestID
+			request.Name = name
+			response, err := s.client.UpdateHost(ctx, request)
+			if host := response.GetHost(); host.GetFenceUnconfirmed() {
+				s.printWarning("%s", client.DescribeUnconfirmedFences([]string{host.GetName()}))
+			}
+			return response, err
+		})
+	command.Long = command.Short + ".\n\n" +
+		"A running host removes its ports and confirms that. Until then it may still forward packets, so waits count it.\n" +
+		"A dead host cannot confirm: make sure that it is shut down, and pass --stopped, also if it is already fenced."
+	command.Flags().BoolVar(&request.Stopped, "stopped", false,
+		"state that the host is shut down, so that waits need no confirmation from it")
+	return command
 }
 
 func newHostDeleteCommand() *cobra.Command {

@@ -147,6 +147,9 @@ func (w *writer) waitForVersion(
 	} else if len(names) > 0 {
 		message += ": " + strings.Join(names, ", ")
 	}
+	if len(response.UnconfirmedFenceHosts) > 0 {
+		message += "; " + client.DescribeUnconfirmedFences(response.UnconfirmedFenceHosts)
+	}
 	return exitError{errors.New(message), ExitHostsPending}
 }
 

@@ -120,12 +120,24 @@ func (c *hostConnection) sendGreeting(ctx context.Context) error {
 		return err
 	}
 	if message.Refusal != nil {
-		return errors.Join(sessionfailure.RefusalError{Refusal: message.Refusal}, c.conn.WriteMessage(message))
+		err := c.conn.WriteMessage(message)
+		if err == nil && message.Refusal.AwaitsConfirmation {
+			c.readFenceConfirmation()
+		}
+		return errors.Join(sessionfailure.RefusalError{Refusal: message.Refusal}, err)
 	}
 	message.Greeting.TickKey = c.tickKey
 	message.Greeting.AcceptsStandby = true
 	message.Greeting.StartTimeUs = c.loop.server.startedAt.UnixMicro()
 	return c.conn.WriteMessage(message)
+}
+
+// readFenceConfirmation ignores errors: a host that cannot confirm yet closes the connection, and tries again.
+func (c *hostConnection) readFenceConfirmation() {
+	var message sessionv1.HostMessage
+	if c.conn.ReadMessageWithTimeout(&message, helloTimeout) == nil && message.FenceConfirmation != nil {
+		c.loop.enqueueCall(func(time.Duration) { c.loop.core.HandleFenceConfirmation(c.hostID, message.FenceConfirmation) })
+	}
 }
 
 // answerProbe runs in the loop, so that the answer shows that the loop makes progress.

@@ -34,6 +34,8 @@ type synchronizer struct {
 	isSynchronized bool
 	// isSessionFenced is true from ApplyFence until the next session starts.
 	isSessionFenced bool
+	// fenceChange is the value of changes at which a fence emptied the slice, or 0 if a frontend has changed that since.
+	fenceChange uint64
 	// unreadShards is that of the last update that replaced the slice.
 	unreadShards []uint32
 	// attachedPorts includes ports that are not bound to the host.
@@ -41,7 +43,7 @@ type synchronizer struct {
 
 	// sequence is that of the session's last Update.
 	sequence progress
-	// changes counts the sequenced updates, and the ticks that raised a version, since the host's start.
+	// changes counts the sequenced updates, the fences and the ticks that raised a version since the host's start.
 	changes progress
 	ticks   tickState
 	// hasUnsavedSlice is true if the next save writes the slice record too.
@@ -95,6 +97,7 @@ func (s *synchronizer) ApplyDecodedUpdate(
 	havePortsChanged = update.Replace || len(update.Ports)+len(update.Departures)+len(update.RemovedTenantIds) > 0
 	s.applySlice(now, update, &decoded, output)
 	s.sequence.applied = update.Sequence
+	s.fenceChange = 0
 	if len(update.Ports) >= minLargeUpdatePortCount {
 		s.report.largeSequence = update.Sequence
 	}

@@ -50,6 +50,7 @@ func (s *session) connect(ctx context.Context, address string, handshakeTimeout 
 	case message.Refusal != nil:
 		err = sessionfailure.RefusalError{Refusal: message.Refusal}
 		s.recordFailure(address, err)
+		s.confirmFence(conn, message.Refusal)
 	case message.Greeting == nil:
 		err = errors.New("the first message is not a Greeting")
 	default:

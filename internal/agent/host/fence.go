@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/session/sessionfailure"
 )
 
@@ -32,5 +33,14 @@ func (s *session) stopForwardingIfFenced(err error) {
 	step.end()
 	if isFenced {
 		s.instance.publishPorts(nil)
+	}
+}
+
+// confirmFence answers refusal if that asks for it, and the host has saved the effect of an earlier one.
+func (s *session) confirmFence(conn *wire.Conn, refusal *sessionv1.Refusal) {
+	var message sessionv1.HostMessage
+	s.withLock(func() { message.FenceConfirmation = s.instance.machine.GetFenceConfirmation(refusal) })
+	if message.FenceConfirmation != nil {
+		_ = conn.WriteMessage(&message) // The next attempt repeats a confirmation that is lost.
 	}
 }

@@ -52,3 +52,20 @@ func TestOtherRefusalsAndFenceOfEarlierEpochKeepPorts(t *testing.T) {
 		require.True(t, endpoint.Send([][]byte{request}))
 	}
 }
+
+func TestFencedHostRepeatsItsConfirmation(t *testing.T) {
+	cluster := newCluster(t, 1)
+	fenced := cluster.newHost(host.Observer{})
+	session := cluster.startHost(fenced, client)
+	refusal := &sessionv1.Refusal{Reason: sessionv1.Refusal_REASON_FENCED, Epoch: 5, Indexes: []uint64{7, 3}, AwaitsConfirmation: true}
+	session.frontend.refusal.Store(refusal)
+	require.NoError(t, session.WriteMessage(&sessionv1.FrontendMessage{Refusal: refusal}))
+	require.EqualValues(t, 5, receiveEvent(t, cluster.confirmations).GetEpoch())
+
+	fenced.Crash()
+	require.NoError(t, fenced.Start())
+	require.Empty(t, fenced.Status().Ports, "the confirmation followed the save")
+	for range 3 {
+		require.EqualValues(t, 5, receiveEvent(t, cluster.confirmations).GetEpoch())
+	}
+}

@@ -60,14 +60,18 @@ type testCluster struct {
 	gateway   *net.UDPConn
 	frontends []*testFrontend
 	// sessions receives each session after its Hello.
-	sessions  chan *testSession
-	hostCount int
+	sessions chan *testSession
+	// confirmations receives the answers to testFrontend.refusal.
+	confirmations chan *sessionv1.FenceConfirmation
+	hostCount     int
 }
 
 type testFrontend struct {
 	address     string
 	stalenessMs atomic.Uint32
 	greetings   atomic.Int32
+	// refusal, if set, takes the place of each first Greeting.
+	refusal atomic.Pointer[sessionv1.Refusal]
 	// isPaused keeps new connections from being greeted.
 	isPaused atomic.Bool
 	// probeCount counts the probes of standby connections, whose answers wait for probeMutex.
@@ -85,7 +89,7 @@ type testSession struct {
 
 func newCluster(t testing.TB, frontendCount int) *testCluster {
 	config := host.RuntimeConfig{DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
-	c := &testCluster{t: t, sessions: make(chan *testSession, 10000)}
+	c := &testCluster{t: t, sessions: make(chan *testSession, 10000), confirmations: make(chan *sessionv1.FenceConfirmation, 1000)}
 	var err error
 	c.authority, err = auth.NewAuthority()
 	require.NoError(t, err)
@@ -127,6 +131,13 @@ func (c *testCluster) greetHost(ctx context.Context, frontend *testFrontend, con
 		return
 	}
 	frontend.greetings.Add(1)
+	if refusal := frontend.refusal.Load(); refusal != nil {
+		var message sessionv1.HostMessage
+		if conn.WriteMessage(&sessionv1.FrontendMessage{Refusal: refusal}) == nil && conn.ReadMessage(&message) == nil {
+			c.confirmations <- message.FenceConfirmation
+		}
+		return
+	}
 	for {
 		greeting := &sessionv1.Greeting{StalenessMs: frontend.stalenessMs.Load(), TickKey: tickKey, AcceptsStandby: true}
 		var message sessionv1.HostMessage

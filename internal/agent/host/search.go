@@ -129,7 +129,9 @@ func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Tim
 	plan.address = candidates[(state.failureCount+staleCount)%len(candidates)]
 	delay := max(retryDelays.GetDelay(state.failureCount), state.getOverloadDelay(s.getSessionAge()))
 	switch {
-	case state.isFenced:
+	case state.fence.GetAwaitsConfirmation():
+		delay = retryDelays.GetDelay(state.failureCount) // Such a refusal is no sign of overload, and waits need the answer.
+	case state.fence != nil:
 		delay = fencedRetryDelay
 	case plan.reason == reasonRedirected:
 		plan.address = s.health.redirectAddress

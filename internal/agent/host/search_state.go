@@ -35,7 +35,8 @@ type searchState struct {
 	closerStartTimes map[string]int64
 	// lastAddress is the frontend that the host used last. It is tried after all others.
 	lastAddress string
-	isFenced    bool
+	// fence is the refusal with REASON_FENCED that ended the last attempt or session, or nil.
+	fence *sessionv1.Refusal
 }
 
 // sessionEnd describes a session that has ended.
@@ -71,7 +72,7 @@ func (state *searchState) recordOverload() {
 
 func (state *searchState) recordFailedAttempt(err error) {
 	state.failureCount++
-	state.isFenced = findFencedRefusal(err) != nil
+	state.fence = findFencedRefusal(err)
 	state.wasLastAttemptCheap = true
 	switch {
 	case errors.Is(err, errHandshakeTimeout):
@@ -91,7 +92,7 @@ func (state *searchState) recordSessionEnd(end sessionEnd) {
 	} else {
 		state.recordOverload()
 	}
-	state.isFenced = findFencedRefusal(end.err) != nil
+	state.fence = findFencedRefusal(end.err)
 	if end.conn.hasSlice {
 		state.lastAddress = end.conn.address
 	} else {

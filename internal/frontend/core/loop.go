@@ -27,6 +27,8 @@ type Loop struct {
 	counters  Counters
 	// gatewayReports holds those since the last RunTimers.
 	gatewayReports []gatewayReport
+	// fenceConfirmations holds those since the last PublishSettlement.
+	fenceConfirmations []*queryv1.FenceConfirmation
 	// taskCredit is the time that tasks get before the next tick, which is what the last one took. So neither starves the
 	// other in an overload.
 	taskCredit time.Duration
@@ -50,7 +52,7 @@ func (l *Loop) advanceTime(now time.Duration) { l.scheduler.now = max(l.schedule
 // Greet returns the first message for an authenticated host: a Greeting, or a Refusal after which the caller closes
 // the connection. The replica must be loaded.
 func (l *Loop) Greet(hostID uint64) *sessionv1.FrontendMessage {
-	if refusal := l.sessions.checkAdmission(hostID); refusal != nil {
+	if refusal := l.sessions.checkAdmission(hostID, model.UnknownEpoch); refusal != nil {
 		return &sessionv1.FrontendMessage{Refusal: refusal}
 	}
 	return &sessionv1.FrontendMessage{Greeting: &sessionv1.Greeting{StalenessMs: encodeStaleness(l.frontend.staleness)}}

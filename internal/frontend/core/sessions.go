@@ -56,21 +56,9 @@ func newRefusal(reason sessionv1.Refusal_Reason, format string, arguments ...any
 	return &sessionv1.Refusal{Reason: reason, Detail: fmt.Sprintf(format, arguments...)}
 }
 
-// checkFencing returns the refusal of a host that is fenced or deleted, or nil.
-func (t *sessionTable) checkFencing(hostID uint64) *sessionv1.Refusal {
-	registry := t.frontend.state.Registry
-	if host, _ := registry.Host(hostID); host.Fenced || registry.IsDeleted(hostID) {
-		refusal := newRefusal(sessionv1.Refusal_REASON_FENCED, "host %d is fenced or deleted", hostID)
-		positions := t.frontend.state.Positions.Clone()
-		refusal.Epoch, refusal.Indexes = positions.Epoch, positions.Indexes
-		return refusal
-	}
-	return nil
-}
-
-func (t *sessionTable) checkAdmission(hostID uint64) *sessionv1.Refusal {
+func (t *sessionTable) checkAdmission(hostID, sliceEpoch uint64) *sessionv1.Refusal {
 	config := &t.frontend.config
-	switch refusal := t.checkFencing(hostID); {
+	switch refusal := t.checkFencing(hostID, sliceEpoch); {
 	case refusal != nil:
 		return refusal
 	case t.frontend.IsDraining():
@@ -87,7 +75,8 @@ func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, tickKe
 		t.refuseSession(previous, newRefusal(sessionv1.Refusal_REASON_SUPERSEDED, "host %d opened another session", hostID))
 		t.forgetSession(previous)
 	}
-	refusal := t.checkAdmission(hostID)
+	helloPositions := model.Positions{Epoch: hello.Epoch, Indexes: hello.Indexes}
+	refusal := t.checkAdmission(hostID, getSliceEpoch(helloPositions))
 	if len(hello.Flows) > offload.MaxRulesPerHostLimit {
 		refusal = newRefusal(sessionv1.Refusal_REASON_PROTOCOL,
 			"flows has %d elements: expected at most %d", len(hello.Flows), offload.MaxRulesPerHostLimit)
@@ -108,7 +97,7 @@ func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, tickKe
 		},
 		build:          build,
 		dirtyParts:     allParts,
-		helloPositions: model.Positions{Epoch: hello.Epoch, Indexes: hello.Indexes},
+		helloPositions: helloPositions,
 		helloDigests:   hello.PortDigests,
 	}
 	if hello.Restarted {
@@ -254,7 +243,7 @@ func (t *sessionTable) handleHostChange(hostID uint64) {
 		session.address = address
 		t.loop.markParts(session, partSettings)
 	}
-	if refusal := t.checkFencing(hostID); refusal != nil {
+	if refusal := t.checkFencing(hostID, session.getEnrollmentEpoch()); refusal != nil {
 		t.refuseSession(session, refusal)
 	}
 	if t.frontend.state.Registry.IsDeleted(hostID) {

@@ -176,6 +176,8 @@ func (f *Frontend) PublishSettlement() *queryv1.Settlement {
 	encoder := newSettlementEncoder(t.shared)
 	for _, loop := range f.loops {
 		t.publishSessions(&loop.sessions, encoder)
+		encoder.message.FenceConfirmations = append(encoder.message.FenceConfirmations, loop.fenceConfirmations...)
+		loop.fenceConfirmations = nil
 	}
 	return encoder.message
 }

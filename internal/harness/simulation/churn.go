@@ -83,7 +83,8 @@ func (c *churn) crowdFirstHost() {
 	})
 }
 
-// deleteLastHost empties, fences and deletes a host, which may be cut off. The first two hosts stay.
+// deleteLastHost empties, fences and deletes a host, which may be cut off. The first two hosts stay. The deletion waits for
+// the host's confirmation, unless the operator states that the host has stopped.
 func (c *churn) deleteLastHost() {
 	lastIndex := len(c.enrolledHosts) - 1
 	if lastIndex < 2 {
@@ -91,16 +92,16 @@ func (c *churn) deleteLastHost() {
 	}
 	h := c.enrolledHosts[lastIndex]
 	c.enrolledHosts = c.enrolledHosts[:lastIndex]
-	c.tracef("%s is deleted", h.name)
-	c.statistics["deleted_hosts"]++
 	h.cutOff(c.now + c.drawDuration(maxFaultDuration))
 	c.deletePort(h)
-	change, err := c.controller.registry.UpdateHost(h.name, catalog.HostUpdate{Fence: true})
+	isUnconfirmed := c.drawChance(0.5)
+	c.tracef("%s is fenced (unconfirmed: %t)", h.name, isUnconfirmed)
+	change, err := c.controller.registry.UpdateHost(h.name, catalog.HostUpdate{Fence: true, IsFenceUnconfirmed: &isUnconfirmed})
 	mustSucceed(err)
 	c.controller.commitChange(model.SystemShard, change)
-	change, err = c.controller.registry.DeleteHost(h.name)
-	mustSucceed(err)
-	c.controller.commitChange(model.SystemShard, change)
+	if !isUnconfirmed {
+		c.controller.deleteHost(h.name)
+	}
 }
 
 // abandonSession has a host leave a frontend that is cut from everything until end. That then loads a snapshot, and

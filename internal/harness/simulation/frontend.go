@@ -81,7 +81,9 @@ func (f *frontend) crash() {
 func (f *frontend) runTimers() {
 	if f.isRunning() {
 		f.core.RunTimers(f.now, 0)
-		f.verifySettlement(f.core.PublishSettlement())
+		settlement := f.core.PublishSettlement()
+		f.verifySettlement(settlement)
+		f.controller.confirmFences(settlement.FenceConfirmations)
 		f.poll()
 	}
 	f.scheduleAfter(core.TimerInterval, f.runTimers)

@@ -49,6 +49,7 @@ type host struct {
 	// connections survives a crash, but not a rollback of the disk.
 	connections       conntrack.MemoryStorage
 	connectionsLostAt time.Duration
+	hasConfirmedFence bool
 
 	maxSessionDelay, maxSaveDelay time.Duration
 	// cutOffUntil ends a time in which no session message is sent successfully.
@@ -163,7 +164,7 @@ func (h *host) receiveMessage(message *sessionv1.FrontendMessage) {
 			h.recordViolation("protocol", "%s was refused: %s", h.name, message.Refusal.Detail)
 		}
 		if message.Refusal.Reason == sessionv1.Refusal_REASON_FENCED {
-			h.machine.ApplyFence(h.now, message.Refusal, h)
+			h.applyFence(message.Refusal)
 		}
 		h.reconnect()
 	default:
@@ -174,6 +175,9 @@ func (h *host) receiveMessage(message *sessionv1.FrontendMessage) {
 func (h *host) applyUpdate(update *sessionv1.Update) {
 	if _, err := h.machine.ApplyUpdate(h.now, update, h); err != nil {
 		h.recordViolation("protocol", "%s refused an update: %v", h.name, err)
+	}
+	if h.hasConfirmedFence {
+		h.verifyStopped()
 	}
 	h.machine.ApplyEarlyTick(h.now, h)
 	for _, departure := range update.Departures {

@@ -100,6 +100,7 @@ func runHistory(seed uint64, trace io.Writer, startWorkload func(*simulation)) (
 	if s.violation == nil {
 		s.oracle.verifyLosses()
 		s.oracle.verifyFinalReports()
+		s.controller.verifyFencesConfirmed()
 	}
 	return s.statistics, s.violation
 }

@@ -247,7 +247,7 @@ func (x FlowReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FlowReport_Kind.Descriptor instead.
 func (FlowReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{11, 0}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // FrontendMessage is one frame from the frontend. Exactly one field is set.
@@ -326,9 +326,10 @@ type HostMessage struct {
 	Report *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	Hello  *Hello                 `protobuf:"bytes,2,opt,name=hello,proto3" json:"hello,omitempty"`
 	// Asks for a sign of life.
-	IsProbe       bool `protobuf:"varint,3,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsProbe           bool               `protobuf:"varint,3,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	FenceConfirmation *FenceConfirmation `protobuf:"bytes,4,opt,name=fence_confirmation,json=fenceConfirmation,proto3" json:"fence_confirmation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HostMessage) Reset() {
@@ -380,6 +381,13 @@ func (x *HostMessage) GetIsProbe() bool {
 		return x.IsProbe
 	}
 	return false
+}
+
+func (x *HostMessage) GetFenceConfirmation() *FenceConfirmation {
+	if x != nil {
+		return x.FenceConfirmation
+	}
+	return nil
 }
 
 // Greeting lets a host judge a frontend before it leaves its current one.
@@ -455,17 +463,19 @@ func (x *Greeting) GetStartTimeUs() int64 {
 	return 0
 }
 
-// Refusal is the last frame of a session, and may take the place of Greeting.
+// Refusal is the frontend's last frame of a session, and may take the place of Greeting.
 // The host tries another frontend, with backoff. It keeps its state, except after REASON_FENCED.
 type Refusal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason Refusal_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=fathom.session.v1.Refusal_Reason" json:"reason,omitempty"`
 	Detail string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
 	// With REASON_FENCED: the frontend's positions.
-	Epoch         uint64   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Indexes       []uint64 `protobuf:"varint,4,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch   uint64   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Indexes []uint64 `protobuf:"varint,4,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// With REASON_FENCED: waits still count the host. It connects again without a long delay until a refusal lacks this.
+	AwaitsConfirmation bool `protobuf:"varint,5,opt,name=awaits_confirmation,json=awaitsConfirmation,proto3" json:"awaits_confirmation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
@@ -526,6 +536,60 @@ func (x *Refusal) GetIndexes() []uint64 {
 	return nil
 }
 
+func (x *Refusal) GetAwaitsConfirmation() bool {
+	if x != nil {
+		return x.AwaitsConfirmation
+	}
+	return false
+}
+
+// FenceConfirmation answers a Refusal with awaits_confirmation that took the place of Greeting. It says that the host has
+// no port, and has saved that together with positions that include its fence.
+type FenceConfirmation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the Refusal.
+	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceConfirmation) Reset() {
+	*x = FenceConfirmation{}
+	mi := &file_fathom_session_v1_session_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceConfirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceConfirmation) ProtoMessage() {}
+
+func (x *FenceConfirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_session_v1_session_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceConfirmation.ProtoReflect.Descriptor instead.
+func (*FenceConfirmation) Descriptor() ([]byte, []int) {
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FenceConfirmation) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Hello states what the host holds. The frontend keeps no history of a host.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -570,7 +634,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[4]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +646,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[4]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +659,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{4}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hello) GetEpoch() uint64 {
@@ -708,7 +772,7 @@ type HeldPort struct {
 
 func (x *HeldPort) Reset() {
 	*x = HeldPort{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[5]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +784,7 @@ func (x *HeldPort) String() string {
 func (*HeldPort) ProtoMessage() {}
 
 func (x *HeldPort) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[5]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +797,7 @@ func (x *HeldPort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPort.ProtoReflect.Descriptor instead.
 func (*HeldPort) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{5}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HeldPort) GetTenantId() uint64 {
@@ -771,7 +835,7 @@ type HeldFlow struct {
 
 func (x *HeldFlow) Reset() {
 	*x = HeldFlow{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[6]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +847,7 @@ func (x *HeldFlow) String() string {
 func (*HeldFlow) ProtoMessage() {}
 
 func (x *HeldFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[6]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +860,7 @@ func (x *HeldFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldFlow.ProtoReflect.Descriptor instead.
 func (*HeldFlow) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{6}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeldFlow) GetKey() *FlowKey {
@@ -838,7 +902,7 @@ type RulePathChange struct {
 
 func (x *RulePathChange) Reset() {
 	*x = RulePathChange{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[7]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +914,7 @@ func (x *RulePathChange) String() string {
 func (*RulePathChange) ProtoMessage() {}
 
 func (x *RulePathChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[7]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +927,7 @@ func (x *RulePathChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RulePathChange.ProtoReflect.Descriptor instead.
 func (*RulePathChange) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{7}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RulePathChange) GetKey() *FlowKey {
@@ -960,7 +1024,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[8]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1036,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[8]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1049,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{8}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Update) GetSequence() uint64 {
@@ -1171,7 +1235,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[9]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1247,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[9]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1260,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{9}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Settings) GetSilenceTimeoutMs() uint32 {
@@ -1286,7 +1350,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[10]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1362,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[10]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1375,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{10}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetAcknowledgedSequence() uint64 {
@@ -1406,7 +1470,7 @@ type FlowReport struct {
 
 func (x *FlowReport) Reset() {
 	*x = FlowReport{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[11]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1482,7 @@ func (x *FlowReport) String() string {
 func (*FlowReport) ProtoMessage() {}
 
 func (x *FlowReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[11]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1495,7 @@ func (x *FlowReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowReport.ProtoReflect.Descriptor instead.
 func (*FlowReport) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{11}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FlowReport) GetKind() FlowReport_Kind {
@@ -1487,7 +1551,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[12]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1563,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[12]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1576,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{12}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Attachment) GetPortId() uint64 {
@@ -1544,7 +1608,7 @@ type DropCounter struct {
 
 func (x *DropCounter) Reset() {
 	*x = DropCounter{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[13]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1620,7 @@ func (x *DropCounter) String() string {
 func (*DropCounter) ProtoMessage() {}
 
 func (x *DropCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[13]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1633,7 @@ func (x *DropCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCounter.ProtoReflect.Descriptor instead.
 func (*DropCounter) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{13}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DropCounter) GetTenantId() uint64 {
@@ -1602,21 +1666,23 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x06update\x18\x01 \x01(\v2\x19.fathom.session.v1.UpdateR\x06update\x127\n" +
 	"\bgreeting\x18\x02 \x01(\v2\x1b.fathom.session.v1.GreetingR\bgreeting\x124\n" +
 	"\arefusal\x18\x03 \x01(\v2\x1a.fathom.session.v1.RefusalR\arefusal\x12&\n" +
-	"\x0fis_probe_answer\x18\x04 \x01(\bR\risProbeAnswer\"\x8b\x01\n" +
+	"\x0fis_probe_answer\x18\x04 \x01(\bR\risProbeAnswer\"\xe0\x01\n" +
 	"\vHostMessage\x121\n" +
 	"\x06report\x18\x01 \x01(\v2\x19.fathom.session.v1.ReportR\x06report\x12.\n" +
 	"\x05hello\x18\x02 \x01(\v2\x18.fathom.session.v1.HelloR\x05hello\x12\x19\n" +
-	"\bis_probe\x18\x03 \x01(\bR\aisProbe\"\x9b\x01\n" +
+	"\bis_probe\x18\x03 \x01(\bR\aisProbe\x12S\n" +
+	"\x12fence_confirmation\x18\x04 \x01(\v2$.fathom.session.v1.FenceConfirmationR\x11fenceConfirmation\"\x9b\x01\n" +
 	"\bGreeting\x12!\n" +
 	"\fstaleness_ms\x18\x01 \x01(\rR\vstalenessMs\x12\x19\n" +
 	"\btick_key\x18\x03 \x01(\fR\atickKey\x12'\n" +
 	"\x0faccepts_standby\x18\x04 \x01(\bR\x0eacceptsStandby\x12\"\n" +
-	"\rstart_time_us\x18\x05 \x01(\x03R\vstartTimeUsJ\x04\b\x02\x10\x03\"\xaf\x02\n" +
+	"\rstart_time_us\x18\x05 \x01(\x03R\vstartTimeUsJ\x04\b\x02\x10\x03\"\xe0\x02\n" +
 	"\aRefusal\x129\n" +
 	"\x06reason\x18\x01 \x01(\x0e2!.fathom.session.v1.Refusal.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aindexes\x18\x04 \x03(\x04R\aindexes\"\xa0\x01\n" +
+	"\aindexes\x18\x04 \x03(\x04R\aindexes\x12/\n" +
+	"\x13awaits_confirmation\x18\x05 \x01(\bR\x12awaitsConfirmation\"\xa0\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x01\x12\x11\n" +
@@ -1624,7 +1690,9 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\rREASON_FENCED\x10\x03\x12\x15\n" +
 	"\x11REASON_SUPERSEDED\x10\x04\x12\x13\n" +
 	"\x0fREASON_PROTOCOL\x10\x05\x12\x14\n" +
-	"\x10REASON_OVERSIZED\x10\x06\"\xb4\x04\n" +
+	"\x10REASON_OVERSIZED\x10\x06\")\n" +
+	"\x11FenceConfirmation\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xb4\x04\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1c\n" +
@@ -1749,68 +1817,70 @@ func file_fathom_session_v1_session_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_session_v1_session_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_fathom_session_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_fathom_session_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fathom_session_v1_session_proto_goTypes = []any{
-	(RulePath)(0),           // 0: fathom.session.v1.RulePath
-	(Refusal_Reason)(0),     // 1: fathom.session.v1.Refusal.Reason
-	(FlowReport_Kind)(0),    // 2: fathom.session.v1.FlowReport.Kind
-	(*FrontendMessage)(nil), // 3: fathom.session.v1.FrontendMessage
-	(*HostMessage)(nil),     // 4: fathom.session.v1.HostMessage
-	(*Greeting)(nil),        // 5: fathom.session.v1.Greeting
-	(*Refusal)(nil),         // 6: fathom.session.v1.Refusal
-	(*Hello)(nil),           // 7: fathom.session.v1.Hello
-	(*HeldPort)(nil),        // 8: fathom.session.v1.HeldPort
-	(*HeldFlow)(nil),        // 9: fathom.session.v1.HeldFlow
-	(*RulePathChange)(nil),  // 10: fathom.session.v1.RulePathChange
-	(*Update)(nil),          // 11: fathom.session.v1.Update
-	(*Settings)(nil),        // 12: fathom.session.v1.Settings
-	(*Report)(nil),          // 13: fathom.session.v1.Report
-	(*FlowReport)(nil),      // 14: fathom.session.v1.FlowReport
-	(*Attachment)(nil),      // 15: fathom.session.v1.Attachment
-	(*DropCounter)(nil),     // 16: fathom.session.v1.DropCounter
-	(*FlowKey)(nil),         // 17: fathom.session.v1.FlowKey
-	(*Port)(nil),            // 18: fathom.session.v1.Port
-	(*Departure)(nil),       // 19: fathom.session.v1.Departure
-	(*DirectRule)(nil),      // 20: fathom.session.v1.DirectRule
-	(*GatewayPool)(nil),     // 21: fathom.session.v1.GatewayPool
-	(*FrontendList)(nil),    // 22: fathom.session.v1.FrontendList
-	(*PacketKeys)(nil),      // 23: fathom.session.v1.PacketKeys
-	(*Permissions)(nil),     // 24: fathom.session.v1.Permissions
+	(RulePath)(0),             // 0: fathom.session.v1.RulePath
+	(Refusal_Reason)(0),       // 1: fathom.session.v1.Refusal.Reason
+	(FlowReport_Kind)(0),      // 2: fathom.session.v1.FlowReport.Kind
+	(*FrontendMessage)(nil),   // 3: fathom.session.v1.FrontendMessage
+	(*HostMessage)(nil),       // 4: fathom.session.v1.HostMessage
+	(*Greeting)(nil),          // 5: fathom.session.v1.Greeting
+	(*Refusal)(nil),           // 6: fathom.session.v1.Refusal
+	(*FenceConfirmation)(nil), // 7: fathom.session.v1.FenceConfirmation
+	(*Hello)(nil),             // 8: fathom.session.v1.Hello
+	(*HeldPort)(nil),          // 9: fathom.session.v1.HeldPort
+	(*HeldFlow)(nil),          // 10: fathom.session.v1.HeldFlow
+	(*RulePathChange)(nil),    // 11: fathom.session.v1.RulePathChange
+	(*Update)(nil),            // 12: fathom.session.v1.Update
+	(*Settings)(nil),          // 13: fathom.session.v1.Settings
+	(*Report)(nil),            // 14: fathom.session.v1.Report
+	(*FlowReport)(nil),        // 15: fathom.session.v1.FlowReport
+	(*Attachment)(nil),        // 16: fathom.session.v1.Attachment
+	(*DropCounter)(nil),       // 17: fathom.session.v1.DropCounter
+	(*FlowKey)(nil),           // 18: fathom.session.v1.FlowKey
+	(*Port)(nil),              // 19: fathom.session.v1.Port
+	(*Departure)(nil),         // 20: fathom.session.v1.Departure
+	(*DirectRule)(nil),        // 21: fathom.session.v1.DirectRule
+	(*GatewayPool)(nil),       // 22: fathom.session.v1.GatewayPool
+	(*FrontendList)(nil),      // 23: fathom.session.v1.FrontendList
+	(*PacketKeys)(nil),        // 24: fathom.session.v1.PacketKeys
+	(*Permissions)(nil),       // 25: fathom.session.v1.Permissions
 }
 var file_fathom_session_v1_session_proto_depIdxs = []int32{
-	11, // 0: fathom.session.v1.FrontendMessage.update:type_name -> fathom.session.v1.Update
+	12, // 0: fathom.session.v1.FrontendMessage.update:type_name -> fathom.session.v1.Update
 	5,  // 1: fathom.session.v1.FrontendMessage.greeting:type_name -> fathom.session.v1.Greeting
 	6,  // 2: fathom.session.v1.FrontendMessage.refusal:type_name -> fathom.session.v1.Refusal
-	13, // 3: fathom.session.v1.HostMessage.report:type_name -> fathom.session.v1.Report
-	7,  // 4: fathom.session.v1.HostMessage.hello:type_name -> fathom.session.v1.Hello
-	1,  // 5: fathom.session.v1.Refusal.reason:type_name -> fathom.session.v1.Refusal.Reason
-	8,  // 6: fathom.session.v1.Hello.ports:type_name -> fathom.session.v1.HeldPort
-	9,  // 7: fathom.session.v1.Hello.flows:type_name -> fathom.session.v1.HeldFlow
-	13, // 8: fathom.session.v1.Hello.report:type_name -> fathom.session.v1.Report
-	17, // 9: fathom.session.v1.HeldFlow.key:type_name -> fathom.session.v1.FlowKey
-	0,  // 10: fathom.session.v1.HeldFlow.path:type_name -> fathom.session.v1.RulePath
-	17, // 11: fathom.session.v1.RulePathChange.key:type_name -> fathom.session.v1.FlowKey
-	0,  // 12: fathom.session.v1.RulePathChange.path:type_name -> fathom.session.v1.RulePath
-	18, // 13: fathom.session.v1.Update.ports:type_name -> fathom.session.v1.Port
-	19, // 14: fathom.session.v1.Update.departures:type_name -> fathom.session.v1.Departure
-	20, // 15: fathom.session.v1.Update.rules:type_name -> fathom.session.v1.DirectRule
-	17, // 16: fathom.session.v1.Update.removed_rules:type_name -> fathom.session.v1.FlowKey
-	21, // 17: fathom.session.v1.Update.gateways:type_name -> fathom.session.v1.GatewayPool
-	22, // 18: fathom.session.v1.Update.frontends:type_name -> fathom.session.v1.FrontendList
-	23, // 19: fathom.session.v1.Update.packet_keys:type_name -> fathom.session.v1.PacketKeys
-	12, // 20: fathom.session.v1.Update.settings:type_name -> fathom.session.v1.Settings
-	24, // 21: fathom.session.v1.Update.permission_sets:type_name -> fathom.session.v1.Permissions
-	14, // 22: fathom.session.v1.Report.flows:type_name -> fathom.session.v1.FlowReport
-	15, // 23: fathom.session.v1.Report.attachments:type_name -> fathom.session.v1.Attachment
-	16, // 24: fathom.session.v1.Report.drop_counters:type_name -> fathom.session.v1.DropCounter
-	10, // 25: fathom.session.v1.Report.path_changes:type_name -> fathom.session.v1.RulePathChange
-	2,  // 26: fathom.session.v1.FlowReport.kind:type_name -> fathom.session.v1.FlowReport.Kind
-	17, // 27: fathom.session.v1.FlowReport.key:type_name -> fathom.session.v1.FlowKey
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	14, // 3: fathom.session.v1.HostMessage.report:type_name -> fathom.session.v1.Report
+	8,  // 4: fathom.session.v1.HostMessage.hello:type_name -> fathom.session.v1.Hello
+	7,  // 5: fathom.session.v1.HostMessage.fence_confirmation:type_name -> fathom.session.v1.FenceConfirmation
+	1,  // 6: fathom.session.v1.Refusal.reason:type_name -> fathom.session.v1.Refusal.Reason
+	9,  // 7: fathom.session.v1.Hello.ports:type_name -> fathom.session.v1.HeldPort
+	10, // 8: fathom.session.v1.Hello.flows:type_name -> fathom.session.v1.HeldFlow
+	14, // 9: fathom.session.v1.Hello.report:type_name -> fathom.session.v1.Report
+	18, // 10: fathom.session.v1.HeldFlow.key:type_name -> fathom.session.v1.FlowKey
+	0,  // 11: fathom.session.v1.HeldFlow.path:type_name -> fathom.session.v1.RulePath
+	18, // 12: fathom.session.v1.RulePathChange.key:type_name -> fathom.session.v1.FlowKey
+	0,  // 13: fathom.session.v1.RulePathChange.path:type_name -> fathom.session.v1.RulePath
+	19, // 14: fathom.session.v1.Update.ports:type_name -> fathom.session.v1.Port
+	20, // 15: fathom.session.v1.Update.departures:type_name -> fathom.session.v1.Departure
+	21, // 16: fathom.session.v1.Update.rules:type_name -> fathom.session.v1.DirectRule
+	18, // 17: fathom.session.v1.Update.removed_rules:type_name -> fathom.session.v1.FlowKey
+	22, // 18: fathom.session.v1.Update.gateways:type_name -> fathom.session.v1.GatewayPool
+	23, // 19: fathom.session.v1.Update.frontends:type_name -> fathom.session.v1.FrontendList
+	24, // 20: fathom.session.v1.Update.packet_keys:type_name -> fathom.session.v1.PacketKeys
+	13, // 21: fathom.session.v1.Update.settings:type_name -> fathom.session.v1.Settings
+	25, // 22: fathom.session.v1.Update.permission_sets:type_name -> fathom.session.v1.Permissions
+	15, // 23: fathom.session.v1.Report.flows:type_name -> fathom.session.v1.FlowReport
+	16, // 24: fathom.session.v1.Report.attachments:type_name -> fathom.session.v1.Attachment
+	17, // 25: fathom.session.v1.Report.drop_counters:type_name -> fathom.session.v1.DropCounter
+	11, // 26: fathom.session.v1.Report.path_changes:type_name -> fathom.session.v1.RulePathChange
+	2,  // 27: fathom.session.v1.FlowReport.kind:type_name -> fathom.session.v1.FlowReport.Kind
+	18, // 28: fathom.session.v1.FlowReport.key:type_name -> fathom.session.v1.FlowKey
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_fathom_session_v1_session_proto_init() }
@@ -1819,14 +1889,14 @@ func file_fathom_session_v1_session_proto_init() {
 		return
 	}
 	file_fathom_session_v1_slice_proto_init()
-	file_fathom_session_v1_session_proto_msgTypes[10].OneofWrappers = []any{}
+	file_fathom_session_v1_session_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_session_v1_session_proto_rawDesc), len(file_fathom_session_v1_session_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
