@@ -8,6 +8,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.job }} at {{ $labels.instance }} does not answer."
+      - alert: FathomAgentDown
+        expr: up{job="fathom-agent"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The agent at {{ $labels.instance }} does not answer. While it is stopped, its guests have no network."
       - alert: FathomRoleDown
         expr: max by (job) (up{job=~"fathom-(controller|frontend|gateway)"}) == 0
         for: 30s
@@ -80,6 +86,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "More than 1% of the hosts that are not fenced have no session, and apply no changes."
+      # This needs no metrics of agents, so it also finds a host that Prometheus does not scrape.
+      - alert: FathomSessionsMissing
+        expr: max(fathom_controller_hosts - fathom_controller_fenced_hosts) - sum(fathom_frontend_sessions) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Hosts that are not fenced and have no session: {{ $value }}. `fathom host list` names them."
+      - alert: FathomAgentWithoutSession
+        expr: fathom_agent_session_up == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Host {{ $labels.instance }} has no session with a frontend, and applies no changes. Its /readyz gives the cause."
       - alert: FathomGatewayBusy
         expr: fathom_gateway_load_ratio > 0.8
         for: 5m
