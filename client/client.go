@@ -23,6 +23,10 @@ import (
 	"fathom.example/fathom/internal/network/auth"
 )
 
+// maxResponseSize bounds the memory that a faulty controller or proxy can make a call allocate. The largest pages are those of
+// 5,000 tokens with 64 tenants each, at about 27 MB, and of 5,000 firewall rules, at about 30 MB.
+const maxResponseSize = 128 << 20
+
 // Client has a method for every call of the API. It is safe for concurrent use.
 //
 // A call that changes state fails with a *WriteError; if its request_id is
@@ -70,6 +74,7 @@ func New(config Config) (*Client, error) {
 	const baseURL = "https://" + auth.APIServerName
 	options := connect.WithClientOptions(
 		connect.WithCodec(apicodec.Binary{}),
+		connect.WithReadMaxBytes(maxResponseSize),
 		connect.WithAcceptCompression("gzip", nil, nil),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.interceptUnary)),
 	)

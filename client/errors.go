@@ -87,6 +87,11 @@ func classifyError(err error) *WriteError {
 		if errors.As(err, new(*dialError)) {
 			return newUnavailableError(fathomv1.Outcome_OUTCOME_NOT_SAVED, err)
 		}
+		// A response exceeds maxResponseSize, and a retry would only read it again. A stream that a proxy resets for
+		// overload has the same code, but wraps the error of the transport.
+		if cause != nil && cause.Code() == connect.CodeResourceExhausted && errors.Unwrap(cause.Unwrap()) == nil {
+			return &WriteError{Outcome: fathomv1.Outcome_OUTCOME_UNKNOWN, Cause: connect.NewError(connect.CodeInternal, cause.Unwrap())}
+		}
 		return newUnavailableError(fathomv1.Outcome_OUTCOME_UNKNOWN, err)
 	}
 	for _, encoded := range cause.Details() {
