@@ -9,7 +9,6 @@ import (
 	"os"
 	"reflect"
 	"regexp"
-	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v4"
@@ -114,8 +113,8 @@ func (f Format) checkVersion(root *yaml.Node) error {
 		if key.Value != versionField {
 			continue
 		}
-		version, err := strconv.Atoi(strings.TrimSpace(value.Value))
-		if err != nil || version < 1 || version > f.Version {
+		version, err := ParseWholeNumber(strings.TrimSpace(value.Value))
+		if err != nil || version < 1 || version > uint64(f.Version) {
 			return fmt.Errorf("%s %.100s: expected %d, or an earlier version", versionField, value.Value, f.Version)
 		}
 	}
@@ -130,6 +129,11 @@ var likelyCauses = []struct {
 	{regexp.MustCompile("(?m)^```"), "a Markdown code fence; remove it"},
 	{regexp.MustCompile(`(?m)^ *\t+[-\w]`), "a tab in its indentation; use spaces"},
 	{regexp.MustCompile(`\x{a0}`), "a no-break space (U+00A0); use an ordinary space"},
+	// The comment follows white space or punctuation, outside double quotes and YAML's own comments.
+	{
+		regexp.MustCompile(`(?m)^(([^"#\n]|"[^"\n]*")*[ \t,{}\[\]])?/[/*]`),
+		"a // or /* comment, which neither JSON nor YAML has; remove it, or start it with #",
+	},
 }
 
 func addLikelyCause(err error, content []byte) error {

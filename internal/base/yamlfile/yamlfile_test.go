@@ -62,3 +62,19 @@ func TestErrorsNameTheFieldAndNoGoType(t *testing.T) {
 		require.NotRegexp(t, `testItem|testFile|uint8|string|netip|time\.`, err.Error())
 	}
 }
+
+func TestErrorNamesACommentInJSON(t *testing.T) {
+	for _, text := range []string{
+		"\n// comment\n{\"items\": []}",
+		"{\n  // comment\n  \"items\": []}",
+		"{\n\"timeout\": \"1s\", // comment\r\n\"items\": []}",
+		"{\n/* comment */ \"items\": []}",
+		"{\"items\": []}\n// comment",
+		"{\"items\": [{\n\"count\": 1 // comment\n}]}",
+	} {
+		require.ErrorContains(t, testFormat.Decode(strings.NewReader(text), new(testFile)), "line 2 has a // or /* comment", text)
+	}
+	for _, text := range []string{"timeout: http://example.com", `timeout: "a // b"`, "timeout: soon # a // b"} {
+		require.NotContains(t, testFormat.Decode(strings.NewReader(text), new(testFile)).Error(), "comment", text)
+	}
+}

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -40,4 +41,14 @@ func TestSubnetIsRenamedToAUsedName(t *testing.T) {
 			subnets: [{name: a, prefix: 10.0.0.0/24}, {name: b, prefix: 10.1.0.0/24}, {name: unused, prefix: 10.0.1.0/24}]}`)
 		applyText(t, shard, "{tenant: acme, subnets: ["+subnets+"]}")
 	}
+}
+
+func TestWholeNumbersMayHaveAFractionOrAnExponent(t *testing.T) {
+	const template = `{"format_version": %s, "tenant": "acme", "ports": [{"name": "web", "max_bits_per_second": %s}],
+		"rules": [{"name": "https", "direction": "ingress", "action": "deny", "protocol": "tcp", "priority": %s, "ports": [%s]}],
+		"end": true}`
+	expected := mustParse(t, fmt.Sprintf(template, "2", "1000000000", "100", "443"))
+	require.Equal(t, expected, mustParse(t, fmt.Sprintf(template, "2.0", "1e9", "100.0", "443.0")))
+	_, err := Parse(strings.NewReader(fmt.Sprintf(template, "2", "1e9", "4294967396", "443")))
+	require.ErrorContains(t, err, `priority "4294967396": is too large`)
 }

@@ -47,7 +47,7 @@ type Rule struct {
 	Action         string         `yaml:"action"`
 	Priority       *decimal       `yaml:"priority,omitempty"`
 	Protocol       nonEmptyString `yaml:"protocol,omitempty"`
-	Ports          stringList     `yaml:"ports,flow,omitempty"`
+	Ports          portList       `yaml:"ports,flow,omitempty"`
 	RemotePrefixes stringList     `yaml:"remote_prefixes,flow,omitempty"`
 	RemoteTags     stringList     `yaml:"remote_tags,flow,omitempty"`
 	TargetTags     stringList     `yaml:"target_tags,flow,omitempty"`
@@ -71,6 +71,21 @@ func (l *stringList) UnmarshalYAML(node *yaml.Node) error {
 	return node.Decode((*[]string)(l))
 }
 
+// portList is a stringList whose elements may also be whole numbers such as 443.0.
+type portList stringList
+
+func (l *portList) UnmarshalYAML(node *yaml.Node) error {
+	if err := (*stringList)(l).UnmarshalYAML(node); err != nil {
+		return err
+	}
+	for index, text := range *l {
+		if number, err := yamlfile.ParseWholeNumber(input.Trim(text)); err == nil {
+			(*l)[index] = strconv.FormatUint(number, 10)
+		}
+	}
+	return nil
+}
+
 // nonEmptyString refuses an empty string, which an unset template variable produces, and which would select the default.
 type nonEmptyString string
 
@@ -88,10 +103,12 @@ type decimal uint32
 func (d *decimal) UnmarshalYAML(node *yaml.Node) error { return decodeDecimal(node, d) }
 
 func decodeDecimal[T ~uint32 | ~uint64](node *yaml.Node, value *T) error {
-	text := input.Trim(node.Value)
-	number, err := strconv.ParseUint(text, 10, 64)
-	if err != nil || strconv.FormatUint(uint64(T(number)), 10) != text {
-		return errors.New("must be a decimal number without a sign or leading zeros")
+	number, err := yamlfile.ParseWholeNumber(input.Trim(node.Value))
+	if err != nil {
+		return err
+	}
+	if uint64(T(number)) != number {
+		return errors.New("is too large")
 	}
 	*value = T(number)
 	return nil

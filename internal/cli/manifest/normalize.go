@@ -65,7 +65,7 @@ func (r Rule) normalize() (Rule, error) {
 // checkEmptyMatches refuses an explicitly empty match list. It reads as "match nothing", but would match everything.
 func (r Rule) checkEmptyMatches() error {
 	fields := []string{"ports", "remote_prefixes", "remote_tags", "target_tags"}
-	for index, list := range []stringList{r.Ports, r.RemotePrefixes, r.RemoteTags, r.TargetTags} {
+	for index, list := range [][]string{r.Ports, r.RemotePrefixes, r.RemoteTags, r.TargetTags} {
 		if list != nil && len(list) == 0 {
 			return fmt.Errorf(`%s "[]": an empty list is ambiguous; remove the rule to match nothing, `+
 				"or remove the field to drop this condition", fields[index])
