@@ -15,6 +15,7 @@ import (
 	"fathom.example/fathom/internal/controller/requestlog"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/model/input"
 )
 
 var (
@@ -152,6 +153,7 @@ func (b *base) executeAndRetain(
 	}
 	result, err := execute()
 	if err != nil {
+		err = input.SelectReason(err, b.GetFeatureVersion())
 		return b.retainRefusal(a, key, NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, err))
 	}
 	b.retainResult(a, key, result)

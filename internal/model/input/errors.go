@@ -3,6 +3,8 @@ package input
 import (
 	"errors"
 	"fmt"
+
+	"fathom.example/fathom/internal/model/feature"
 )
 
 // Code classifies an Error.
@@ -34,6 +36,8 @@ type Error struct {
 	Field  string
 	Value  string
 	Reason string
+	// version4Reason, if not empty, is what releases of feature version 4 and lower give as Reason.
+	version4Reason string
 }
 
 // Error returns the field, the quoted value and the reason.
@@ -57,6 +61,24 @@ func NewInvalidError(field string, value any, format string, arguments ...any) e
 func PrefixField(err error, list string, index, count int) error {
 	if refusal, ok := errors.AsType[*Error](err); ok && count > 1 {
 		refusal.Field = fmt.Sprintf("%s[%d].%s", list, index, refusal.Field)
+	}
+	return err
+}
+
+// replaceReason returns err, an Error with the reason of feature version 4, with another reason.
+func replaceReason(err error, format string, arguments ...any) error {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		refusal.version4Reason = refusal.Reason
+		refusal.Reason = fmt.Sprintf(format, arguments...)
+	}
+	return err
+}
+
+// SelectReason gives an Error the reason that it has at version. The refusal of a logged command is part of the replicated
+// state, so its text must be the same in every release that can apply the command.
+func SelectReason(err error, version feature.Version) error {
+	if refusal, ok := errors.AsType[*Error](err); ok && version < feature.Version5 && refusal.version4Reason != "" {
+		refusal.Reason = refusal.version4Reason
 	}
 	return err
 }

@@ -75,13 +75,30 @@ func ParsePrefix(field, value string) (netip.Prefix, error) {
 		}
 		return netip.Prefix{}, NewInvalidError(field, value,
 			"must be a prefix such as 10.0.0.0/24 or fd00::/64, without leading zeros in IPv4")
-	case prefix.Masked().Addr().Is4In6():
-		canonical := netip.PrefixFrom(prefix.Addr().Unmap(), prefix.Bits()-96).Masked()
-		return netip.Prefix{}, NewInvalidError(field, value, "is an IPv4-mapped prefix; use %s", canonical)
-	case prefix != prefix.Masked():
-		return netip.Prefix{}, NewInvalidError(field, value, "has host bits set; use %s", prefix.Masked())
+	case prefix.Addr().Is4In6() || prefix != prefix.Masked():
+		return netip.Prefix{}, newAmbiguousPrefixError(field, value, prefix)
 	}
 	return prefix, nil
+}
+
+// newAmbiguousPrefixError refuses a prefix that is IPv4-mapped or has host bits. It never suggests the prefix of all addresses,
+// because a user who follows that advice in a deny rule blocks every peer.
+func newAmbiguousPrefixError(field, value string, prefix netip.Prefix) error {
+	const mappedRangeBits = 96
+	address := prefix.Addr()
+	err := NewInvalidError(field, value, "has host bits set; use %s", prefix.Masked())
+	if address.Is4In6() && prefix.Bits() >= mappedRangeBits {
+		canonical := netip.PrefixFrom(address.Unmap(), prefix.Bits()-mappedRangeBits).Masked()
+		err = NewInvalidError(field, value, "is an IPv4-mapped prefix; use %s", canonical)
+	}
+	switch {
+	case address.Is4In6() && prefix.Bits() <= mappedRangeBits:
+		return replaceReason(err, "is IPv4-mapped, and no packet has such an address; remove it, or write the IPv4 prefix that you mean")
+	case prefix.Bits() == 0:
+		return replaceReason(err, "has host bits set, and the length 0 matches every address; for one address use %s/%d",
+			address, address.BitLen())
+	}
+	return err
 }
 
 // ParseMAC parses a unicast Ethernet address.

@@ -132,8 +132,14 @@ func CheckMatchable(field string, prefix netip.Prefix, protocol uint8) error {
 			}
 		}
 	}
-	if reason != "" {
-		return NewInvalidError(field, prefix, "can never match: %s", reason)
+	if reason == "" {
+		return nil
 	}
-	return nil
+	err := NewInvalidError(field, prefix, "can never match: %s", reason)
+	if prefix.IsSingleIP() && prefix.Addr().IsUnspecified() {
+		// The advice of feature version 4 would make a deny rule block every peer.
+		return replaceReason(err, "can never match: it is the unspecified address, which no peer has; remove it, "+
+			"and remove the rule if it has no other peer")
+	}
+	return err
 }
