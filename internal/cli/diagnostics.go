@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	flowColumns = "tenant port host local_prefix peer_port peer_host remote_prefix bytes_per_second age_ms"
+	flowColumns = "tenant port host local_prefix peer_port peer_host remote_prefix bytes_per_second age_ms path"
 	dropColumns = "tenant reason rule location host packet_count"
 )
 

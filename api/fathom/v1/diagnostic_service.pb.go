@@ -764,7 +764,8 @@ type TraceResponse struct {
 	Verdict string `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// Why the verdict is not "deliver", such as "no_route" or "ingress_denied".
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	// "direct" if a direct rule covers a delivered packet, "local" if the source's agent answers it, otherwise "gateway".
+	// "direct" if the source's host sends the packet on a confirmed direct path, "local" if its agent answers the packet,
+	// "unknown" if that host does not say which path it uses, and otherwise "gateway".
 	Path string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	// The tenant version that was evaluated.
 	Version     uint64         `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
@@ -1138,8 +1139,11 @@ type Flow struct {
 	RemotePrefix   string                 `protobuf:"bytes,7,opt,name=remote_prefix,json=remotePrefix,proto3" json:"remote_prefix,omitempty"`
 	BytesPerSecond uint64                 `protobuf:"varint,8,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	AgeMs          uint64                 `protobuf:"varint,9,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The path of the packets from port to peer_port: "direct", "gateway" while the direct path is unconfirmed or has failed,
+	// "idle" if port has sent none for 3 s, or "unknown" if its host does not say.
+	Path          string `protobuf:"bytes,10,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Flow) Reset() {
@@ -1233,6 +1237,13 @@ func (x *Flow) GetAgeMs() uint64 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *Flow) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
 }
 
 type ListDropCountersRequest struct {
@@ -1557,7 +1568,7 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\funresponsive\x18\x04 \x03(\tR\funresponsive\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
-	"incomplete\"\x89\x02\n" +
+	"incomplete\"\x9d\x02\n" +
 	"\x04Flow\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\tR\x04port\x12\x12\n" +
@@ -1567,7 +1578,9 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\tpeer_host\x18\x06 \x01(\tR\bpeerHost\x12#\n" +
 	"\rremote_prefix\x18\a \x01(\tR\fremotePrefix\x12(\n" +
 	"\x10bytes_per_second\x18\b \x01(\x04R\x0ebytesPerSecond\x12\x15\n" +
-	"\x06age_ms\x18\t \x01(\x04R\x05ageMs\"1\n" +
+	"\x06age_ms\x18\t \x01(\x04R\x05ageMs\x12\x12\n" +
+	"\x04path\x18\n" +
+	" \x01(\tR\x04path\"1\n" +
 	"\x17ListDropCountersRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\xb5\x01\n" +
 	"\x18ListDropCountersResponse\x122\n" +

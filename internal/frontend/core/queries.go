@@ -8,6 +8,7 @@ import (
 	"time"
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/session/sessioncodec"
@@ -186,8 +187,28 @@ func (l *FlowList) AddSession(session *Session) {
 			Initiator:      flow.Initiator,
 			BytesPerSecond: flow.Rate(l.Now),
 			AgeMs:          uint64(max(0, l.Now-flow.CreatedAt).Milliseconds()),
+			Path:           rule.getPath(),
+			Coverage:       rule.encodeSentCoverage(),
 		})
 	}
+}
+
+// getPath returns the path of the rule's outbound packets, which is unspecified if the host's agent reports none.
+func (r *directRule) getPath() sessionv1.RulePath {
+	reportsPaths := r.entry.session.build.Value().Version >= feature.Version5
+	if !r.isHeld || reportsPaths && r.reportedPath == sessionv1.RulePath_RULE_PATH_UNSPECIFIED {
+		return sessionv1.RulePath_RULE_PATH_GATEWAY
+	}
+	return r.reportedPath
+}
+
+// encodeSentCoverage returns nil unless the rule is narrowed.
+func (r *directRule) encodeSentCoverage() []uint32 {
+	if !r.sent.isNarrowed {
+		return nil
+	}
+	sentUse := serviceUse{listed: r.use.listed[:r.sent.coveredServiceCount]}
+	return sessioncodec.EncodeServiceSet(sentUse.computeCoverage())
 }
 
 // reserveEntry reports whether a flow with this rate belongs in the list, and evicts a lighter one if that is full.

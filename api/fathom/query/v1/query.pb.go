@@ -13,6 +13,7 @@
 package queryv1
 
 import (
+	v1 "fathom.example/fathom/api/fathom/session/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -1326,8 +1327,12 @@ type Flow struct {
 	Initiator      bool   `protobuf:"varint,8,opt,name=initiator,proto3" json:"initiator,omitempty"`
 	BytesPerSecond uint64 `protobuf:"varint,9,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	AgeMs          uint64 `protobuf:"varint,10,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of the packets from port_id. Unspecified if the frontend or the agent is before feature version 5.
+	Path v1.RulePath `protobuf:"varint,11,opt,name=path,proto3,enum=fathom.session.v1.RulePath" json:"path,omitempty"`
+	// As in the session's DirectRule: empty unless the rule is narrowed to some services.
+	Coverage      []uint32 `protobuf:"varint,12,rep,packed,name=coverage,proto3" json:"coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Flow) Reset() {
@@ -1428,6 +1433,20 @@ func (x *Flow) GetAgeMs() uint64 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *Flow) GetPath() v1.RulePath {
+	if x != nil {
+		return x.Path
+	}
+	return v1.RulePath(0)
+}
+
+func (x *Flow) GetCoverage() []uint32 {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
 }
 
 // FlowsRequest lists direct rules, heaviest first.
@@ -2304,7 +2323,7 @@ var File_fathom_query_v1_query_proto protoreflect.FileDescriptor
 
 const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfathom/query/v1/query.proto\x12\x0ffathom.query.v1\"\xe4\x04\n" +
+	"\x1bfathom/query/v1/query.proto\x12\x0ffathom.query.v1\x1a\x1ffathom/session/v1/session.proto\"\xe4\x04\n" +
 	"\aRequest\x122\n" +
 	"\x04wait\x18\x01 \x01(\v2\x1c.fathom.query.v1.WaitRequestH\x00R\x04wait\x122\n" +
 	"\x04host\x18\x02 \x01(\v2\x1c.fathom.query.v1.HostRequestH\x00R\x04host\x125\n" +
@@ -2395,7 +2414,7 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\x0eTenantVersions\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12#\n" +
 	"\rslice_version\x18\x02 \x01(\x04R\fsliceVersion\x12'\n" +
-	"\x0fapplied_version\x18\x03 \x01(\x04R\x0eappliedVersion\"\xc0\x02\n" +
+	"\x0fapplied_version\x18\x03 \x01(\x04R\x0eappliedVersion\"\x8d\x03\n" +
 	"\x04Flow\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\x12\x17\n" +
@@ -2409,7 +2428,9 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\tinitiator\x18\b \x01(\bR\tinitiator\x12(\n" +
 	"\x10bytes_per_second\x18\t \x01(\x04R\x0ebytesPerSecond\x12\x15\n" +
 	"\x06age_ms\x18\n" +
-	" \x01(\x04R\x05ageMs\"\x9c\x01\n" +
+	" \x01(\x04R\x05ageMs\x12/\n" +
+	"\x04path\x18\v \x01(\x0e2\x1b.fathom.session.v1.RulePathR\x04path\x12\x1a\n" +
+	"\bcoverage\x18\f \x03(\rR\bcoverage\"\x9c\x01\n" +
 	"\fFlowsRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\x12\x17\n" +
@@ -2536,6 +2557,7 @@ var file_fathom_query_v1_query_proto_goTypes = []any{
 	(*HopEvent)(nil),             // 31: fathom.query.v1.HopEvent
 	nil,                          // 32: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
 	nil,                          // 33: fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
+	(v1.RulePath)(0),             // 34: fathom.session.v1.RulePath
 }
 var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	3,  // 0: fathom.query.v1.Request.wait:type_name -> fathom.query.v1.WaitRequest
@@ -2564,19 +2586,20 @@ var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	14, // 23: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
 	15, // 24: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
 	22, // 25: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
-	15, // 26: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
-	22, // 27: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
-	25, // 28: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
-	32, // 29: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
-	28, // 30: fathom.query.v1.HostHealthResponse.builds:type_name -> fathom.query.v1.HostBuild
-	33, // 31: fathom.query.v1.HostHealthResponse.underlay_faults:type_name -> fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
-	31, // 32: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
-	0,  // 33: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	34, // 26: fathom.query.v1.Flow.path:type_name -> fathom.session.v1.RulePath
+	15, // 27: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
+	22, // 28: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
+	25, // 29: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
+	32, // 30: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	28, // 31: fathom.query.v1.HostHealthResponse.builds:type_name -> fathom.query.v1.HostBuild
+	33, // 32: fathom.query.v1.HostHealthResponse.underlay_faults:type_name -> fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
+	31, // 33: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
+	0,  // 34: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_fathom_query_v1_query_proto_init() }
