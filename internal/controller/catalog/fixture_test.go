@@ -87,16 +87,19 @@ func listAll[T any](t require.TestingT, list func(Page) ([]T, string, error)) []
 func dumpShard(t require.TestingT, shard *Shard) string {
 	var dump []any
 	for _, tenant := range listAll(t, shard.ListTenants) {
-		dump = append(dump, tenant,
-			listAll(t, func(page Page) ([]*fathomv1.Subnet, string, error) {
-				return shard.ListSubnets(tenant.Name, page)
-			}),
+		dump = append(dump, tenant)
+		for _, kind := range registeredKinds {
+			for entry := range shard.names.iterate(makeScope(tenant.Id, kind.ID), "") {
+				message, err := shard.describeResource(kind, tenant.Name, entry.name)
+				require.NoError(t, err)
+				dump = append(dump, message)
+			}
+		}
+		dump = append(dump,
+			listAll(t, func(page Page) ([]*fathomv1.Subnet, string, error) { return shard.ListSubnets(tenant.Name, page) }),
 			listAll(t, func(page Page) ([]*fathomv1.Port, string, error) { return shard.ListPorts(tenant.Name, page) }),
-			listAll(t, func(page Page) ([]*fathomv1.FirewallRule, string, error) {
-				return shard.ListRules(tenant.Name, page)
-			}),
 			listAll(t, func(page Page) ([]*fathomv1.Route, string, error) {
-				return shard.ListRoutes(tenant.Name, page)
+				return ListResources[fathomv1.Route](shard, tenant.Name, page)
 			}))
 	}
 	for _, name := range []string{"host-1", "host-2", "host-3"} {

@@ -66,6 +66,9 @@ func dumpReplica(replica *model.Shard) []string {
 	var lines []string
 	for tenant := range replica.Tenants() {
 		lines = append(lines, fmt.Sprint(tenant.ID(), tenant.Version(), slices.Collect(tenant.RoutingTable().All())))
+		for encoded := range tenant.GenericTables().Encode() {
+			lines = append(lines, fmt.Sprint(tenant.ID(), encoded))
+		}
 		for port := range tenant.Ports() {
 			lines = append(lines, fmt.Sprint(tenant.ID(), port.Encode()))
 		}
