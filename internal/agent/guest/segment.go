@@ -68,7 +68,8 @@ func (b *Batch) addPacket(offload offloadHeader, data []byte, info *packet.Info)
 		}
 		// The field holds the sum of the pseudo-header.
 		checksum := ^packet.Sum(data[start:], 0)
-		if checksum == 0 && info.Protocol == packet.ProtocolUDP {
+		// In UDP, zero means that there is no checksum. Only the field's offset identifies a datagram inside a tunnel.
+		if checksum == 0 && offload.checksumOffset == udpChecksumOffset {
 			checksum = 0xffff
 		}
 		binary.BigEndian.PutUint16(data[fieldOffset:], checksum)

@@ -73,3 +73,18 @@ func TestSegmentationOfPacketsWithoutALengthField(t *testing.T) {
 		}
 	}
 }
+
+func TestOffloadedUDPChecksumIsNeverZero(t *testing.T) {
+	const checksumOffset = packet.IPv6HeaderLength + udpChecksumOffset
+	buildDatagram := func(payload []byte) []byte {
+		return packet.AppendUDP(nil, netip.AddrPortFrom(guestIPv6, 1), netip.AddrPortFrom(guestIPv6.Next(), 2), payload)
+	}
+	// With the checksum of an empty word as its payload, a datagram's checksum computes to zero.
+	partial := buildDatagram(buildDatagram([]byte{0, 0})[checksumOffset:][:2])
+	binary.BigEndian.PutUint16(partial[checksumOffset:], packet.SumPseudoHeader(guestIPv6, guestIPv6.Next(), packet.ProtocolUDP, 10))
+	innerFrame := buildGuestFrame(offloadHeader{checksumOffset: udpChecksumOffset}, partial)
+	for _, encapsulate := range []func([]byte) []byte{slices.Clone[[]byte], buildVXLAN, buildGRE} {
+		completed := decodePackets(t, buildTunnelFrame(encapsulate, innerFrame))[0]
+		require.Equal(t, []byte{0xff, 0xff}, completed[len(completed)-len(partial)+checksumOffset:][:2])
+	}
+}
