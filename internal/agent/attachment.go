@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,8 @@ type attachment struct {
 	closeOnce sync.Once
 
 	hasIsolationFailed atomic.Bool
+	// deferredCount is the number of frames for which a timer of deferFrame is running.
+	deferredCount atomic.Int32
 }
 
 // openAttachment makes the guest's frames queue until forwardFrames runs.
@@ -113,8 +116,9 @@ func (a *attachment) ProcessBatch(batch *frameBatch, turn worker.Turn) {
 			a.countDrops(reason, 1)
 		}
 	}
-	if len(decoded.Replies) > 0 {
-		a.countDrops(packet.DropGuestQueue, a.socket.WriteFrames(decoded.Replies))
+	a.writeRouterFrames(decoded)
+	for _, frame := range decoded.DeferredFrames {
+		a.deferFrame(frame)
 	}
 	if len(decoded.Packets) > 0 {
 		a.endpoint.SendBatch(host.Batch{Packets: decoded.Packets, HasValidChecksums: !decoded.HasGuestChecksums, Turn: turn})
@@ -125,6 +129,33 @@ func (a *attachment) ProcessBatch(batch *frameBatch, turn worker.Turn) {
 	}
 	a.progress.endBatch()
 	a.writer.releasePackets()
+}
+
+// writeRouterFrames sends the virtual router's probes and replies in decoded.
+func (a *attachment) writeRouterFrames(decoded *guest.Batch) {
+	if len(decoded.Probes) > 0 {
+		a.socket.WriteFrames(decoded.Probes)
+	}
+	if len(decoded.Replies) > 0 {
+		a.countDrops(packet.DropGuestQueue, a.socket.WriteFrames(decoded.Replies))
+	}
+}
+
+// deferFrame answers a DHCP request when the probe on which it depends has been decided. A client repeats a request
+// that exceeds the limit.
+func (a *attachment) deferFrame(frame []byte) {
+	const maxDeferredCount = 8
+	if a.deferredCount.Add(1) > maxDeferredCount {
+		a.deferredCount.Add(-1)
+		return
+	}
+	saved := slices.Clone(frame)
+	time.AfterFunc(guest.ProbeTimeout, func() {
+		defer a.deferredCount.Add(-1)
+		var decoded guest.Batch
+		a.link.Decode(saved, &decoded)
+		a.writeRouterFrames(&decoded)
+	})
 }
 
 // GetObservation implements host.QueuedAttachment.

@@ -44,7 +44,8 @@ func isForDHCPv4Server(port *core.Port, sourceMAC MAC, info *packet.Info, body [
 	return !isSourcePermitted || bytes.Equal(message.ClientHWAddr, sourceMAC[:])
 }
 
-// answerDHCPv4 leases the port's first IPv4 address, and refuses any other (RFC 2131). It keeps no state.
+// answerDHCPv4 leases the port's first IPv4 address, unless another station of the guest has it, and refuses any other
+// (RFC 2131). It keeps no leases.
 func answerDHCPv4(r *request) ([]byte, packet.DropReason) {
 	message, err := dhcpv4.FromBytes(r.body)
 	if err != nil || message.OpCode != dhcpv4.OpcodeBootRequest {
@@ -52,12 +53,17 @@ func answerDHCPv4(r *request) ([]byte, packet.DropReason) {
 	}
 	var address netip.Addr
 	server := fallbackDHCPServer
-	index := slices.IndexFunc(r.port.Addresses, netip.Addr.Is4)
+	index := selectDHCPv4Address(r.port, message)
 	if index >= 0 {
 		address = r.port.Addresses[index]
 		server = r.port.Routers[index]
 	}
 	replyType := selectDHCPv4Reply(message, address, server)
+	isLease := message.MessageType() != dhcpv4.MessageTypeInform &&
+		(replyType == dhcpv4.MessageTypeOffer || replyType == dhcpv4.MessageTypeAck)
+	if isLease && !r.claimLease(address) {
+		replyType = selectDHCPv4Reply(message, netip.Addr{}, server)
+	}
 	if replyType == dhcpv4.MessageTypeNone {
 		return nil, packet.DropNone
 	}
@@ -68,8 +74,9 @@ func answerDHCPv4(r *request) ([]byte, packet.DropReason) {
 	destination := limitedBroadcast
 	if replyType != dhcpv4.MessageTypeNak {
 		addDHCPv4Configuration(reply, message, r.port, index)
-		r.link.Neighbors.invalidateOtherMACs(r.sourceMAC)
-		if !message.IsBroadcast() {
+		if client := getClientAddress(message); !client.IsUnspecified() {
+			destination = client
+		} else if !message.IsBroadcast() {
 			destination = address
 		}
 	} else if r.info.Destination != limitedBroadcast {
@@ -79,6 +86,20 @@ func answerDHCPv4(r *request) ([]byte, packet.DropReason) {
 	fitDHCPv4Reply(reply, message, r.port.MTU)
 	return packet.AppendUDP(nil, netip.AddrPortFrom(server, dhcpv4.ServerPort),
 		netip.AddrPortFrom(destination, dhcpv4.ClientPort), reply.ToBytes()), packet.DropNone
+}
+
+// getClientAddress returns the address that the client already uses, which is unspecified until it has one.
+func getClientAddress(message *dhcpv4.DHCPv4) netip.Addr {
+	return netip.AddrFrom4([4]byte(message.ClientIPAddr.To4()))
+}
+
+// selectDHCPv4Address returns the index of the port's address whose configuration answers message, or -1. A DHCPINFORM
+// asks for that of the subnet in which its client has configured an address itself.
+func selectDHCPv4Address(port *core.Port, message *dhcpv4.DHCPv4) int {
+	if client := getClientAddress(message); message.MessageType() == dhcpv4.MessageTypeInform && !client.IsUnspecified() {
+		return slices.IndexFunc(port.Subnets, func(subnet netip.Prefix) bool { return subnet.Contains(client) })
+	}
+	return slices.IndexFunc(port.Addresses, netip.Addr.Is4)
 }
 
 // addDHCPv4Configuration adds the configuration of port.Addresses[index] to the reply to message.

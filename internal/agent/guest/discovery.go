@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"time"
 
@@ -17,6 +18,7 @@ const AnnouncementInterval = 10 * time.Minute
 const (
 	discoveryHopLimit     = 255
 	routerLifetimeSeconds = 9000
+	neighborFlagsOffset   = 4
 
 	optionSourceMAC  = 1
 	optionTargetMAC  = 2
@@ -45,12 +47,13 @@ func appendMACOption(body []byte, optionType byte) []byte {
 	return append(append(body, optionType, 1), routerMAC[:]...)
 }
 
-func buildNeighborSolicitation(target netip.Addr) []byte {
+func buildNeighborSolicitation(destination, target netip.Addr) []byte {
 	body := appendMACOption(target.AsSlice(), optionSourceMAC)
-	return buildDiscoveryPacket(LinkLocalRouter, netip.IPv6LinkLocalAllNodes(), ipv6.ICMPTypeNeighborSolicitation, 0, body)
+	return buildDiscoveryPacket(LinkLocalRouter, destination, ipv6.ICMPTypeNeighborSolicitation, 0, body)
 }
 
-// answerNeighborSolicitation resolves the router and every global address but the guest's own to routerMAC.
+// answerNeighborSolicitation resolves the router and the global addresses outside the guest to routerMAC. Another
+// link-local address can only be the guest's, because those are not routed.
 func answerNeighborSolicitation(r *request) ([]byte, packet.DropReason) {
 	if len(r.body) < 16 {
 		return nil, packet.DropMalformed
@@ -60,9 +63,10 @@ func answerNeighborSolicitation(r *request) ([]byte, packet.DropReason) {
 	if !isRouted || !isNeighborQuery(r.port, r.info.Source, target) {
 		return nil, packet.DropNone
 	}
-	flags := uint32(neighborFlagSolicited | neighborFlagOverride)
+	// A proxy's answer has no Override flag, so that the answer of a station with the address prevails (RFC 4861, 7.2.8).
+	flags := uint32(neighborFlagSolicited)
 	if isRouterAddress(r.port, target) {
-		flags |= neighborFlagRouter
+		flags |= neighborFlagRouter | neighborFlagOverride
 	}
 	body := appendMACOption(target.AsSlice(), optionTargetMAC)
 	return buildDiscoveryPacket(target, r.info.Source, ipv6.ICMPTypeNeighborAdvertisement, flags, body), packet.DropNone
@@ -73,7 +77,12 @@ func receiveNeighborAdvertisement(r *request) ([]byte, packet.DropReason) {
 	if len(r.body) < 16 {
 		return nil, packet.DropMalformed
 	}
-	r.link.Neighbors.learnMAC(netip.AddrFrom16([16]byte(r.body)), r.sourceMAC)
+	target := netip.AddrFrom16([16]byte(r.body))
+	flags := binary.BigEndian.Uint32(r.data[r.info.TransportOffset+neighborFlagsOffset:])
+	if isAnnouncement := flags&(neighborFlagSolicited|neighborFlagOverride) == neighborFlagOverride; isAnnouncement {
+		r.link.Neighbors.transferAddress(target, r.sourceMAC)
+	}
+	r.link.Neighbors.learnMAC(target, r.sourceMAC, r.batch)
 	return nil, packet.DropNone
 }
 

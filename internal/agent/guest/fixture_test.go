@@ -8,6 +8,7 @@ import (
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/ipv6"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/core"
@@ -55,6 +56,21 @@ func buildARPRequest(source MAC, sender, target string) []byte {
 	header := frameHeader{destination: broadcastMAC, source: source, etherType: etherTypeARP}.appendTo(nil)
 	return slices.Concat(header, arpPrefix, []byte{arpRequest}, source[:], parseAddress(sender).AsSlice(),
 		make([]byte, 6), parseAddress(target).AsSlice())
+}
+
+// setSourceMAC returns a copy of frame that mac has sent.
+func setSourceMAC(frame []byte, mac MAC) []byte {
+	header := parseFrameHeader(frame)
+	header.source = mac
+	return append(header.appendTo(nil), frame[frameHeaderLength:]...)
+}
+
+// buildNeighborQuery returns an ARP request or a neighbor solicitation.
+func buildNeighborQuery(source MAC, sender, target netip.Addr) []byte {
+	if sender.Is4() {
+		return buildARPRequest(source, sender.String(), target.String())
+	}
+	return setSourceMAC(buildDiscoveryFrame(sender, ipv6.ICMPTypeNeighborSolicitation, target.String()), source)
 }
 
 // decodeIndependently parses a frame for the guest with gopacket.

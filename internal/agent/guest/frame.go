@@ -2,6 +2,7 @@ package guest
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"slices"
 )
 
@@ -72,6 +73,18 @@ func getEtherType(ipPacket []byte) uint16 {
 // Frame is a frame for a guest: the concatenation of its elements. The first holds headers, and each further one
 // holds the rest of one packet.
 type Frame = [][]byte
+
+// buildIPFrame returns a frame with an IP packet from the virtual router for the station at mac. A packet for all nodes
+// gets their group MAC instead, because some stacks discard a unicast frame for an address other than their own.
+func buildIPFrame(mac MAC, ipPacket []byte) Frame {
+	switch GetDestination(ipPacket) {
+	case limitedBroadcast:
+		mac = broadcastMAC
+	case netip.IPv6LinkLocalAllNodes():
+		mac = allNodesMAC
+	}
+	return buildFrame(mac, getEtherType(ipPacket), ipPacket)
+}
 
 // buildFrame returns a frame from the virtual router, without offloads.
 func buildFrame(destination MAC, etherType uint16, payloadParts ...[]byte) Frame {

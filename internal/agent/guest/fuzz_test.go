@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -34,7 +35,7 @@ func FuzzDecode(f *testing.F) {
 			require.Equal(t, Batch{}, batch)
 		}
 		require.LessOrEqual(t, len(batch.Packets), maxSegmentCount)
-		for _, reply := range batch.Replies {
+		for _, reply := range slices.Concat(batch.Replies, batch.Probes) {
 			if parseFrameHeader(reply[0]).etherType != etherTypeARP {
 				require.NoError(t, new(packet.Info).Parse(reply[1]))
 			}
@@ -48,9 +49,9 @@ func FuzzDHCP(f *testing.F) {
 	f.Add(buildDHCPv4Frame(dhcpv4.MessageTypeRequest)[headerLength+packet.IPv4HeaderLength:])
 	f.Add(buildDHCPv6Frame(dhcpv6.MessageTypeRenew, "fd00::77")[headerLength+packet.IPv6HeaderLength:])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		for _, answer := range []service{answerDHCPv4, answerDHCPv6} {
+		for destination, answer := range map[netip.Addr]service{limitedBroadcast: answerDHCPv4, allDHCPv6Servers: answerDHCPv6} {
 			reply, _ := answer(&request{
-				link: newActiveLink(), port: testPort, info: packet.Info{Source: guestLocal, Destination: limitedBroadcast},
+				link: newActiveLink(), port: testPort, batch: new(Batch), info: packet.Info{Source: guestLocal, Destination: destination},
 				body: body[:min(len(body), maxRequestLength)],
 			})
 			if reply != nil {

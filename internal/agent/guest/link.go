@@ -52,6 +52,11 @@ type Batch struct {
 	HasGuestChecksums bool
 	// Replies are the virtual router's frames for the guest.
 	Replies []Frame
+	// Probes ask the guest who has one of its addresses. They are to be sent before Replies.
+	Probes []Frame
+	// DeferredFrames are the decoded frames whose reply depends on the answer to a probe. The caller should decode a
+	// copy of each again after ProbeTimeout.
+	DeferredFrames [][]byte
 	// memory holds the elements of Packets.
 	memory []byte
 }
@@ -80,7 +85,7 @@ func (l *Link) Decode(frame []byte, batch *Batch) packet.DropReason {
 	}
 	if header.etherType != etherTypeIPv4 && header.etherType != etherTypeIPv6 {
 		// A hypervisor announces the MAC of a migrated VM in a RARP frame.
-		l.Neighbors.learnMAC(netip.Addr{}, header.source)
+		l.Neighbors.learnMAC(netip.Addr{}, header.source, batch)
 		return packet.DropUnsupported
 	}
 	var info packet.Info
@@ -88,7 +93,7 @@ func (l *Link) Decode(frame []byte, batch *Batch) packet.DropReason {
 	if err != nil || getEtherType(data) != header.etherType {
 		return packet.DropMalformed
 	}
-	l.Neighbors.learnMAC(info.Source, header.source)
+	l.Neighbors.learnMAC(info.Source, header.source, batch)
 	body := data[info.PayloadOffset:]
 	answer := findService(port, header.source, &info, body)
 	switch {
@@ -97,9 +102,12 @@ func (l *Link) Decode(frame []byte, batch *Batch) packet.DropReason {
 	case answer == nil:
 		return batch.addPacket(header.offloadHeader, data, &info)
 	}
-	reply, reason := answer(&request{link: l, port: port, sourceMAC: header.source, info: info, data: data, body: body})
-	if reply != nil {
-		batch.Replies = append(batch.Replies, buildFrame(header.source, header.etherType, reply))
+	r := &request{link: l, port: port, batch: batch, sourceMAC: header.source, info: info, data: data, body: body}
+	reply, reason := answer(r)
+	if r.isDeferred {
+		batch.DeferredFrames = append(batch.DeferredFrames, frame)
+	} else if reply != nil {
+		batch.Replies = append(batch.Replies, buildIPFrame(header.source, reply))
 	}
 	return reason
 }

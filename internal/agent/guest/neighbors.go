@@ -24,6 +24,7 @@ type neighbor struct {
 	address netip.Addr
 	mac     MAC
 	state   neighborState
+	owner   ownership
 	// wasDestination and wasSource say whether a frame had this address since the last BuildRefreshQueries.
 	wasDestination, wasSource bool
 }
@@ -62,19 +63,25 @@ func (t *NeighborTable) findNeighbor(address netip.Addr) *neighbor {
 	return nil
 }
 
-// learnMAC records that the guest has sent a frame from address and mac.
-func (t *NeighborTable) learnMAC(address netip.Addr, mac MAC) {
+// learnMAC records that the guest has sent a frame from address and mac. It may add a probe to batch.
+func (t *NeighborTable) learnMAC(address netip.Addr, mac MAC, batch *Batch) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.remainingRefreshCount > 0 && mac == t.replacedMAC {
-		mac = t.replacementMAC
-	}
+	mac = t.translateMAC(mac)
 	t.firstMAC = cmp.Or(t.firstMAC, mac)
-	if sender := t.findNeighbor(address); sender != nil {
+	if sender := t.findNeighbor(address); sender != nil && t.acceptSender(sender, mac, batch) {
 		sender.mac = mac
 		sender.state = neighborLearned
 		sender.wasSource = true
 	}
+}
+
+// translateMAC returns the current MAC of the interface that sent a frame from mac.
+func (t *NeighborTable) translateMAC(mac MAC) MAC {
+	if t.remainingRefreshCount > 0 && mac == t.replacedMAC {
+		return t.replacementMAC
+	}
+	return mac
 }
 
 // ReplaceMAC records that the guest's interface with oldMAC now has newMAC.
@@ -90,6 +97,9 @@ func (t *NeighborTable) ReplaceMAC(oldMAC, newMAC MAC) {
 	for index := range t.neighbors {
 		if t.neighbors[index].mac == oldMAC {
 			t.neighbors[index].mac = newMAC
+		}
+		if t.neighbors[index].owner.mac == oldMAC {
+			t.neighbors[index].owner.mac = newMAC
 		}
 	}
 }
@@ -159,9 +169,9 @@ func (t *NeighborTable) ExpireQueries() {
 func (t *NeighborTable) BuildQueries() (frames []Frame) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for index, entry := range t.neighbors {
+	for _, entry := range t.neighbors {
 		if entry.wasDestination && entry.state == neighborUnresolved {
-			frames = append(frames, t.buildQuery(index))
+			frames = append(frames, t.buildQuery(entry.address, MAC{}))
 		}
 	}
 	return frames
@@ -171,8 +181,8 @@ func (t *NeighborTable) BuildQueries() (frames []Frame) {
 func (t *NeighborTable) BuildProbes() (frames []Frame) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for index := range t.neighbors {
-		frames = append(frames, t.buildQuery(index))
+	for _, entry := range t.neighbors {
+		frames = append(frames, t.buildQuery(entry.address, MAC{}))
 	}
 	return frames
 }
@@ -186,7 +196,7 @@ func (t *NeighborTable) BuildRefreshQueries() (frames []Frame) {
 	for index := range t.neighbors {
 		entry := &t.neighbors[index]
 		if entry.wasDestination && !entry.wasSource {
-			frames = append(frames, t.buildQuery(index))
+			frames = append(frames, t.buildQuery(entry.address, MAC{}))
 		}
 		entry.wasDestination = false
 		entry.wasSource = false
@@ -194,12 +204,16 @@ func (t *NeighborTable) BuildRefreshQueries() (frames []Frame) {
 	return frames
 }
 
-func (t *NeighborTable) buildQuery(index int) Frame {
-	address := t.neighbors[index].address
+// buildQuery asks the station at mac, or every station if mac is zero, whether it has address, which is one of the port's.
+func (t *NeighborTable) buildQuery(address netip.Addr, mac MAC) Frame {
 	if address.Is4() {
-		return buildARP(arpRequest, t.port.Routers[index], broadcastMAC, address)
+		return buildARP(arpRequest, t.port.Routers[slices.Index(t.port.Addresses, address)], cmp.Or(mac, broadcastMAC), address)
 	}
-	return buildFrame(allNodesMAC, etherTypeIPv6, buildNeighborSolicitation(address))
+	destination := address
+	if mac == (MAC{}) {
+		destination = netip.IPv6LinkLocalAllNodes()
+	}
+	return buildIPFrame(mac, buildNeighborSolicitation(destination, address))
 }
 
 // GetDestination returns the destination address of a valid IP packet.

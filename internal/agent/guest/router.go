@@ -31,10 +31,23 @@ func GetDefaultRouter(port *core.Port, index int) netip.Addr {
 type request struct {
 	link      *Link
 	port      *core.Port
+	batch     *Batch
 	sourceMAC MAC
 	info      packet.Info
 	// data is the IP packet. body follows its UDP or ICMP header.
 	data, body []byte
+	// isDeferred is true if the request cannot be answered until a probe has been answered or has timed out.
+	isDeferred bool
+}
+
+// claimLease reports whether the sender of a DHCP request may lease address. It sets isDeferred if that is not known yet.
+func (r *request) claimLease(address netip.Addr) bool {
+	result := r.link.Neighbors.claimLease(address, r.sourceMAC, r.batch)
+	if result == claimGranted {
+		r.link.Neighbors.invalidateOtherMACs(r.sourceMAC)
+	}
+	r.isDeferred = r.isDeferred || result == claimPending
+	return result == claimGranted
 }
 
 // service returns the IP packet that answers a request, or nil, and the reason if the request is invalid.

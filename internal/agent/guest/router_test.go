@@ -1,12 +1,14 @@
 package guest
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
 	"github.com/insomniacslk/dhcp/dhcpv4"
 	"github.com/insomniacslk/dhcp/dhcpv6"
@@ -14,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/ipv6"
 
+	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/test/knownissues"
@@ -42,11 +45,44 @@ func TestNeighborSolicitation(t *testing.T) {
 		advertisement := reply.Layer(layers.LayerTypeICMPv6NeighborAdvertisement).(*layers.ICMPv6NeighborAdvertisement)
 		require.Equal(t, target, advertisement.TargetAddress.String())
 		require.Equal(t, isRouter, advertisement.Router())
+		require.Equal(t, isRouter, advertisement.Override(), "a proxy's answer must not override that of the owner")
 		require.Equal(t, routerMAC[:], advertisement.Options[0].Data)
 	}
 	require.Nil(t, getReply(t, buildDiscoveryFrame(netip.IPv6Unspecified(), ipv6.ICMPTypeNeighborSolicitation, "fd00::77")))
 	for _, target := range []string{"fd00::10", "fe80::77", "ff02::1", "::ffff:10.0.0.1"} {
 		require.Nil(t, getReply(t, buildDiscoveryFrame(guestLocal, ipv6.ICMPTypeNeighborSolicitation, target)), target)
+	}
+}
+
+func TestAddressesOfAGuestsPrivateNetworkAreNotResolved(t *testing.T) {
+	router := buildPort("10.0.0.10/24", "fd00::10/64")
+	router.Message.IpForwarding = true
+	for _, test := range []struct {
+		port           *core.Port
+		sender, target string
+		isAnswered     bool
+	}{
+		{testPort, "172.30.0.1", "172.30.0.2", false}, {testPort, "fd30::1", "fd30::2", false},
+		{testPort, "172.30.0.1", "10.0.0.1", true}, {testPort, "fd30::1", "fe80::1", true},
+		{testPort, "10.0.0.10", "172.30.0.2", true}, {testPort, "fe80::99", "fd30::2", true},
+		{testPort, "10.7.1.10", "10.7.0.1", true},
+		{router, "172.30.0.1", "172.30.0.2", true}, {router, "fd30::1", "fd30::2", true},
+	} {
+		var link Link
+		link.SetPort(test.port)
+		frame := buildNeighborQuery(guestMAC, parseAddress(test.sender), parseAddress(test.target))
+		require.Equal(t, test.isAnswered, getReplyOnLink(t, &link, frame) != nil, "%s asks for %s", test.sender, test.target)
+	}
+}
+
+func TestRepliesForAllNodesHaveAGroupMAC(t *testing.T) {
+	for expected, frame := range map[string][]byte{
+		"33:33:00:00:00:01 ff02::1":         buildDiscoveryFrame(guestLocal, ipv6.ICMPTypeRouterSolicitation, "::"),
+		"ff:ff:ff:ff:ff:ff 255.255.255.255": buildDHCPv4Frame(dhcpv4.MessageTypeDiscover, dhcpv4.WithBroadcast(true)),
+		"02:00:00:00:00:99 10.0.0.10":       buildDHCPv4Frame(dhcpv4.MessageTypeDiscover),
+	} {
+		reply := getReply(t, frame)
+		require.Equal(t, expected, fmt.Sprint(reply.LinkLayer().LinkFlow().Dst(), " ", reply.NetworkLayer().NetworkFlow().Dst()))
 	}
 }
 
@@ -192,6 +228,23 @@ func TestDHCPv4(t *testing.T) {
 	require.Nil(t, getReply(t, buildDHCPv4Frame(dhcpv4.MessageTypeRequest, dhcpv4.WithOption(dhcpv4.OptServerIdentifier(other)))))
 }
 
+func TestDHCPInformIsAnsweredForTheSubnetOfItsClient(t *testing.T) {
+	var link Link
+	link.SetPort(buildPort("10.0.0.10/24", "10.1.0.10/16", "10.1.0.11/16"))
+	sendInform := func(client string) gopacket.Packet {
+		return getReplyOnLink(t, &link,
+			buildDHCPv4Frame(dhcpv4.MessageTypeInform, dhcpv4.WithClientIP(net.ParseIP(client)), dhcpv4.WithBroadcast(true)))
+	}
+	for _, client := range []string{"10.1.0.10", "10.1.0.11"} {
+		frame := sendInform(client)
+		reply, err := dhcpv4.FromBytes(frame.TransportLayer().LayerPayload())
+		require.NoError(t, err)
+		require.Equal(t, client, frame.NetworkLayer().NetworkFlow().Dst().String())
+		require.Equal(t, "10.1.0.1 ffff0000", reply.Router()[0].String()+" "+reply.SubnetMask().String())
+	}
+	require.Nil(t, sendInform("172.30.0.1"))
+}
+
 // BusyBox ignores the renewal time, and renews after half of the lease. See journal/bugs/guests/udhcpc-ignores-renewal-time.md.
 func TestKnownIssueBusyBoxRenewsItsLeaseLate(t *testing.T) {
 	request := buildDHCPv4Frame(dhcpv4.MessageTypeDiscover, dhcpv4.WithOption(dhcpv4.OptClassIdentifier("udhcp 1.35.0")))
@@ -232,12 +285,25 @@ func TestDHCPv4ReplyFitsTheClientsLimit(t *testing.T) {
 	}
 }
 
+var (
+	withClientID = dhcpv6.WithClientID(&dhcpv6.DUIDLL{HWType: iana.HWTypeEthernet, LinkLayerAddr: guestMAC[:]})
+	withServerID = dhcpv6.WithServerID(serverDUID)
+)
+
+// buildDHCPv6Frame returns a valid message of a client that has heldAddress.
 func buildDHCPv6Frame(messageType dhcpv6.MessageType, heldAddress string) []byte {
-	request, _ := dhcpv6.NewMessage(dhcpv6.WithClientID(&dhcpv6.DUIDLL{HWType: iana.HWTypeEthernet, LinkLayerAddr: guestMAC[:]}),
-		dhcpv6.WithIANA(dhcpv6.OptIAAddress{IPv6Addr: net.ParseIP(heldAddress)}))
+	modifiers := []dhcpv6.Modifier{withClientID, dhcpv6.WithIANA(dhcpv6.OptIAAddress{IPv6Addr: net.ParseIP(heldAddress)})}
+	if messageType == dhcpv6.MessageTypeRequest || messageType == dhcpv6.MessageTypeRenew {
+		modifiers = append(modifiers, withServerID)
+	}
+	return buildDHCPv6FrameTo(allDHCPv6Servers, messageType, modifiers...)
+}
+
+func buildDHCPv6FrameTo(destination netip.Addr, messageType dhcpv6.MessageType, modifiers ...dhcpv6.Modifier) []byte {
+	request, _ := dhcpv6.NewMessage(modifiers...)
 	request.MessageType = messageType
 	return buildGuestFrame(offloadHeader{},
-		packet.AppendUDP(nil, netip.AddrPortFrom(guestLocal, 546), netip.AddrPortFrom(allDHCPv6Servers, 547), request.ToBytes()))
+		packet.AppendUDP(nil, netip.AddrPortFrom(guestLocal, 546), netip.AddrPortFrom(destination, 547), request.ToBytes()))
 }
 
 func TestDHCPv6(t *testing.T) {

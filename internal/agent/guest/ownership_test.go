@@ -1,0 +1,186 @@
+package guest
+
+import (
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/insomniacslk/dhcp/dhcpv4"
+	"github.com/insomniacslk/dhcp/dhcpv6"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/ipv6"
+)
+
+var secondMAC, thirdMAC = MAC{2, 0, 0, 0, 0, 2}, MAC{2, 0, 0, 0, 0, 3}
+
+// stationFixture is a link on which several stations can use one address.
+type stationFixture struct {
+	t       *testing.T
+	link    *Link
+	address netip.Addr
+	// holders are the stations that answer probes for address.
+	holders []MAC
+}
+
+func runForEachFamily(t *testing.T, test func(t *testing.T, f *stationFixture)) {
+	for _, address := range testPort.Addresses {
+		t.Run(address.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { test(t, &stationFixture{t: t, link: newActiveLink(), address: address}) })
+		})
+	}
+}
+
+// sendFrame acts as the link's attachment and as the holders. It returns the replies to frame.
+func (f *stationFixture) sendFrame(frame []byte) []Frame {
+	var batch Batch
+	f.link.Decode(frame, &batch)
+	for _, probe := range batch.Probes {
+		destination := MAC(decodeIndependently(f.t, probe).LinkLayer().LinkFlow().Dst().Raw())
+		for _, holder := range f.holders {
+			if isGroup := destination[0]&1 != 0; isGroup || destination == holder {
+				f.useAddress(holder)
+			}
+		}
+	}
+	if len(batch.DeferredFrames) > 0 {
+		require.Empty(f.t, batch.Replies)
+		time.Sleep(ProbeTimeout)
+		return f.sendFrame(batch.DeferredFrames[0])
+	}
+	return batch.Replies
+}
+
+func (f *stationFixture) useAddress(mac MAC) {
+	f.sendFrame(buildNeighborQuery(mac, f.address, f.address.Next()))
+}
+
+// requestLease reports whether the client at mac gets the address, and requires that this takes expectedDuration.
+func (f *stationFixture) requestLease(mac MAC, expectedDuration time.Duration) bool {
+	frame := buildDHCPv6Frame(dhcpv6.MessageTypeRequest, f.address.String())
+	if f.address.Is4() {
+		frame = buildDHCPv4Frame(dhcpv4.MessageTypeRequest, dhcpv4.WithOption(dhcpv4.OptRequestedIPAddress(f.address.AsSlice())))
+	}
+	startedAt := time.Now()
+	body := decodeIndependently(f.t, f.sendFrame(setSourceMAC(frame, mac))[0]).TransportLayer().LayerPayload()
+	require.Equal(f.t, expectedDuration, time.Since(startedAt))
+	if f.address.Is4() {
+		reply, err := dhcpv4.FromBytes(body)
+		require.NoError(f.t, err)
+		return reply.MessageType() == dhcpv4.MessageTypeAck
+	}
+	reply, err := dhcpv6.MessageFromBytes(body)
+	require.NoError(f.t, err)
+	return reply.Options.OneIANA().Options.OneAddress().ValidLifetime > 0
+}
+
+func (f *stationFixture) sendDiscovery(mac MAC) []Frame {
+	if f.address.Is4() {
+		return f.sendFrame(setSourceMAC(buildDHCPv4Frame(dhcpv4.MessageTypeDiscover), mac))
+	}
+	return f.sendFrame(setSourceMAC(buildDHCPv6Frame(dhcpv6.MessageTypeSolicit, f.address.String()), mac))
+}
+
+func (f *stationFixture) requireReceiver(expected MAC) {
+	f.t.Helper()
+	mac, isResolved := f.link.Neighbors.ResolveMAC(f.address)
+	require.True(f.t, isResolved)
+	require.Equal(f.t, expected, mac)
+}
+
+func TestSecondDHCPClientGetsNoAddressThatIsInUse(t *testing.T) {
+	runForEachFamily(t, func(t *testing.T, f *stationFixture) {
+		require.True(t, f.requestLease(guestMAC, 0))
+		f.holders = []MAC{guestMAC}
+		for range 2 { // At first the guest has sent nothing from its address.
+			require.Empty(t, f.sendDiscovery(secondMAC))
+			require.False(t, f.requestLease(secondMAC, 0))
+			f.requireReceiver(guestMAC)
+			require.True(t, f.requestLease(guestMAC, 0))
+			time.Sleep(time.Hour)
+		}
+	})
+}
+
+func TestSilentStationKeepsItsAddressFromTheFirstDHCPClient(t *testing.T) {
+	runForEachFamily(t, func(t *testing.T, f *stationFixture) {
+		f.holders = []MAC{guestMAC}
+		f.sendDiscovery(secondMAC)
+		require.False(t, f.requestLease(secondMAC, ProbeTimeout))
+		f.requireReceiver(guestMAC)
+	})
+}
+
+func TestGuestThatReturnsWithAnotherMACGetsItsLease(t *testing.T) {
+	runForEachFamily(t, func(t *testing.T, f *stationFixture) {
+		f.useAddress(guestMAC)
+		require.True(t, f.requestLease(secondMAC, ProbeTimeout))
+		f.requireReceiver(secondMAC)
+		require.NotEmpty(t, f.sendDiscovery(thirdMAC))
+		require.True(t, f.requestLease(thirdMAC, 0))
+		f.requireReceiver(thirdMAC)
+	})
+}
+
+func TestGuestWithAnotherMACKeepsItsAddressFromAThirdStation(t *testing.T) {
+	runForEachFamily(t, func(t *testing.T, f *stationFixture) {
+		f.useAddress(guestMAC)
+		f.holders = []MAC{secondMAC}
+		f.useAddress(secondMAC)
+		f.requireReceiver(secondMAC)
+		time.Sleep(time.Hour)
+		require.False(t, f.requestLease(thirdMAC, ProbeTimeout))
+		f.requireReceiver(secondMAC)
+	})
+}
+
+func TestOwnerKeepsItsPacketsUntilItStopsAnswering(t *testing.T) {
+	runForEachFamily(t, func(_ *testing.T, f *stationFixture) {
+		f.holders = []MAC{secondMAC, guestMAC}
+		f.useAddress(guestMAC)
+		for range 20 {
+			f.useAddress(secondMAC)
+			f.requireReceiver(guestMAC)
+			time.Sleep(ProbeTimeout)
+		}
+		f.holders = f.holders[:1]
+		time.Sleep(confirmationLifetime)
+		for _, expected := range []MAC{guestMAC, secondMAC} {
+			f.useAddress(secondMAC)
+			f.requireReceiver(expected)
+			time.Sleep(ProbeTimeout)
+		}
+	})
+}
+
+func TestAnnouncementMovesAnAddressAtOnce(t *testing.T) {
+	runForEachFamily(t, func(_ *testing.T, f *stationFixture) {
+		f.holders = []MAC{guestMAC, secondMAC}
+		f.useAddress(guestMAC)
+		f.useAddress(secondMAC)
+		announcement := buildGuestFrame(offloadHeader{}, buildDiscoveryPacket(
+			guestLocal, netip.IPv6LinkLocalAllNodes(), ipv6.ICMPTypeNeighborAdvertisement, neighborFlagOverride, f.address.AsSlice()))
+		if f.address.Is4() {
+			announcement = buildNeighborQuery(secondMAC, f.address, f.address)
+		}
+		f.sendFrame(setSourceMAC(announcement, secondMAC))
+		f.requireReceiver(secondMAC)
+		f.useAddress(guestMAC)
+		f.requireReceiver(secondMAC)
+	})
+}
+
+func TestDHCPv6LeasesTheAddressesThatNoOtherStationHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &stationFixture{t: t, link: new(Link), address: guestIPv6, holders: []MAC{guestMAC}}
+		f.link.SetPort(buildPort("fd00::10/64", "fd00::11/64"))
+		f.useAddress(guestMAC)
+		reply, err := dhcpv6.MessageFromBytes(decodeIndependently(t, f.sendDiscovery(secondMAC)[0]).TransportLayer().LayerPayload())
+		require.NoError(t, err)
+		isValid := map[string]bool{}
+		for _, address := range reply.Options.OneIANA().Options.Addresses() {
+			isValid[address.IPv6Addr.String()] = address.ValidLifetime > 0
+		}
+		require.Equal(t, map[string]bool{"fd00::10": false, "fd00::11": true}, isValid)
+	})
+}
