@@ -45,6 +45,7 @@ type Socket struct {
 	address        netip.AddrPort
 	sendErrorCount atomic.Uint64
 	sourcePorts    sourcePorts
+	refusals       atomic.Pointer[refusalTable]
 }
 
 // Listen binds a socket to address. Port 0 selects a free port.

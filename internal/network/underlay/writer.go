@@ -126,7 +126,7 @@ func (writer *Writer) addToGroup(entryIndex uint16) *writeGroup {
 	if groupIndex := int(writer.groupTable[tableIndex]); groupIndex < len(writer.groups) {
 		group := &writer.groups[groupIndex]
 		if group.destination == entry.destination && group.outer == outer && group.portID == portID &&
-			group.canAppend(len(entry.data)) {
+			group.canAppend(len(entry.data)) && !writer.socket.refusals.Load().isRefused(group.destination, group.segmentLength) {
 			writer.entries[group.last].next = entryIndex
 			group.last = entryIndex
 			group.count++
@@ -210,13 +210,17 @@ func (writer *Writer) appendMessage(group *writeGroup) {
 		value := group.control.addControl(&message, unix.SOL_UDP, unix.UDP_SEGMENT, 2)
 		binary.NativeEndian.PutUint16(value, uint16(group.segmentLength))
 	}
-	if ecn := uint32(group.outer.ECN); ecn != 0 && group.destination.Addr().Is4() {
-		binary.NativeEndian.PutUint32(group.control.addControl(&message, unix.SOL_IP, unix.IP_TOS, 4), ecn)
-	} else if ecn != 0 {
-		binary.NativeEndian.PutUint32(group.control.addControl(&message, unix.SOL_IPV6, unix.IPV6_TCLASS, 4), ecn)
-	}
+	group.addECNControl(&message)
 	writer.messages = append(writer.messages, message)
 	writer.messageGroups = append(writer.messageGroups, group)
+}
+
+func (group *writeGroup) addECNControl(message *messageHeader) {
+	if ecn := uint32(group.outer.ECN); ecn != 0 && group.destination.Addr().Is4() {
+		binary.NativeEndian.PutUint32(group.control.addControl(message, unix.SOL_IP, unix.IP_TOS, 4), ecn)
+	} else if ecn != 0 {
+		binary.NativeEndian.PutUint32(group.control.addControl(message, unix.SOL_IPV6, unix.IPV6_TCLASS, 4), ecn)
+	}
 }
 
 func getEndAddress(vector *unix.Iovec) uintptr {
@@ -240,24 +244,32 @@ func (writer *Writer) sendMessages(sender *Socket) {
 			// The result does not matter: the next attempt shows whether there is capacity.
 			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(sender.fd), Events: unix.POLLOUT}}, sendTimeoutMilliseconds)
 		default:
-			writer.sendSeparately(sender, writer.messageGroups[index], writer.messages[index])
+			group := writer.messageGroups[index]
+			failedCount := writer.sendSeparately(sender, group, writer.messages[index])
+			// The kernel refuses segmentation on a route with a small MTU, with IPsec, and on some devices without
+			// checksum offload. Other errors, such as a full queue, pass or affect single datagrams as well.
+			if group.count > 1 && failedCount == 0 && (errno == unix.EINVAL || errno == unix.EMSGSIZE || errno == unix.EIO) {
+				writer.socket.recordRefusal(group.destination, group.segmentLength)
+			}
+			writer.socket.sendErrorCount.Add(uint64(failedCount))
 			index++
 		}
 	}
 }
 
-// sendSeparately sends the datagrams of a refused message one by one: the kernel refuses
-// segmentation on a route with a small MTU, and on some devices without checksum offload.
-func (writer *Writer) sendSeparately(sender *Socket, group *writeGroup, message messageHeader) {
+// sendSeparately sends the datagrams of a refused message one by one, and returns how many of them the kernel refuses too.
+func (writer *Writer) sendSeparately(sender *Socket, group *writeGroup, message messageHeader) (failedCount int) {
 	message.Control = nil
 	message.Controllen = 0
+	group.addECNControl(&message)
 	message.Iovlen = 1
 	entry := &writer.entries[group.first]
 	for range group.count {
 		*message.Iov = unix.Iovec{Base: unsafe.SliceData(entry.data), Len: uint64(len(entry.data))}
 		if _, errno := transferMessages(unix.SYS_SENDMMSG, sender, []messageHeader{message}); errno != 0 {
-			writer.socket.sendErrorCount.Add(1)
+			failedCount++
 		}
 		entry = &writer.entries[entry.next]
 	}
+	return failedCount
 }
