@@ -102,7 +102,8 @@ func ignoreNotFound(err error) error {
 }
 
 // collectGarbage deletes this network's ports on this host that belong to no container. If the runtime passes no
-// list of its attachments, every port that has an interface belongs to one.
+// list of its attachments, every port that has an interface belongs to one. The error of one port does not keep
+// the others from being deleted.
 func (p *plugin) collectGarbage(ctx context.Context) error {
 	hasList := p.config.ValidAttachments != nil
 	if !hasList && p.agentErr != nil {
@@ -117,6 +118,9 @@ func (p *plugin) collectGarbage(ctx context.Context) error {
 		name := p.config.getPortName(attachment.ContainerID, attachment.IfName)
 		isListed[name], isRecorded[p.loadRecord(name)] = true, true
 	}
+	// An ADD that does not end must leave time for the deletions. A free lock is granted even after this timeout.
+	lockContext, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	var candidates []*fathomv1.Port
 	hadDevice := map[uint64]bool{}
 	for _, entry := range bound.Ports {
@@ -124,15 +128,16 @@ func (p *plugin) collectGarbage(ctx context.Context) error {
 		hadDevice[port.Id] = p.hasDevice(port.Id)
 		isInUse := isListed[port.Name] || isRecorded[port.Id] || !hasList && hadDevice[port.Id]
 		if port.Tenant == p.config.Tenant && strings.HasPrefix(port.Name, p.config.getPortNamePrefix()) && !isInUse {
-			if err := p.waitForAddition(ctx, port.Name); err != nil {
-				return err
+			if lockErr := p.waitForAddition(lockContext, port.Name); lockErr != nil {
+				err = errors.Join(err, lockErr)
+			} else {
+				candidates = append(candidates, port)
 			}
-			candidates = append(candidates, port)
 		}
 	}
 	// A port that has been attached since the start belongs to an ADD that overlapped this command.
 	if p.readAgentStatus(ctx); !hasList && p.agentErr != nil {
-		return p.agentErr
+		return errors.Join(err, p.agentErr)
 	}
 	for _, port := range candidates {
 		if hadDevice[port.Id] || !p.hasDevice(port.Id) {

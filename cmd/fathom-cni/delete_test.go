@@ -160,6 +160,21 @@ func TestDeletion(t *testing.T) {
 		require.NoError(t, p.collectGarbage(t.Context()))
 		requirePortCount(t, p, 0)
 	})
+	t.Run("GCContinuesAfterTheErrorOfOnePort", func(t *testing.T) {
+		p, _ := startInvocation(t, cluster, "continued")
+		for _, containerID := range []string{"before", "locked", "after"} {
+			p.portName = p.config.getPortName(containerID, "eth0")
+			recreatePort(t, *p)
+		}
+		lockedName := p.config.getPortName("locked", "eth0")
+		lock, err := p.lockPort(t.Context(), lockedName)
+		require.NoError(t, err)
+		defer lock.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
+		defer cancel()
+		require.ErrorContains(t, p.collectGarbage(ctx), lockedName)
+		requirePortCount(t, p, 1)
+	})
 	t.Run("DeniedDELFails", func(t *testing.T) {
 		startInvocation(t, cluster, "permitted")
 		p, agent := startInvocation(t, cluster, "denied")
