@@ -155,6 +155,7 @@ func (e *engine) openGroups() (err error) {
 	e.followMembership()
 	e.tasks.Go(e.runLogWriter)
 	e.tasks.Go(e.maintainMembership)
+	e.tasks.Go(e.watchRestoreMarker)
 	if e.node.config.Witnesses != nil {
 		e.tasks.Go(e.watchWitnesses)
 		e.tasks.Go(e.watchProgress)

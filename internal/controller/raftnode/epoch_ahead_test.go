@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/replication/witness"
-	"fathom.example/fathom/test/knownissues"
 )
 
 // stopInEpochOfAFastClock returns a backup from before that epoch, and the epoch.
@@ -27,27 +26,88 @@ func (c *testCluster) stopInEpochOfAFastClock() (backup *bytes.Buffer, fastEpoch
 	return backup, fastEpoch
 }
 
-func TestKnownIssueRestoreOnNewMachinesMustBeRepeatedAfterAFastClock(t *testing.T) {
+func TestRestoreBehindAWitnessSaysSoAndSucceedsWhenRepeated(t *testing.T) {
 	c := startWitnessedCluster(t, 1)
 	n := c.nodes[0]
 	backup, fastEpoch := c.stopInEpochOfAFastClock()
 	n.recordFile = c.newRecordFile()
+	n.saveCredentials()
 	c.restore(n, backup)
 	// A frontend or gateway has followed fastEpoch.
 	c.witnesses.listReachable()[0].SendProgress(witness.NewProgress(fastEpoch, []uint64{1, 1}))
 	c.start(n)
 	c.waitForReason(n, reasonOldDisks)
-	waitReason := n.getProcess().Status().WaitReason
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, waitReason) })
+	require.Eventually(t, func() bool { return witness.ReadLastEpoch(n.credentials) == fastEpoch }, testTimeout, testPollInterval)
+	c.stop(n)
+
+	n.wipeDisk()
+	config := n.newRestoreConfig()
+	config.KnownEpoch = witness.ReadLastEpoch(n.credentials)
+	epoch, err := Restore(config, backup)
+	require.NoError(t, err)
+	c.start(n)
+	c.waitForEpoch(epoch, n)
 }
 
-func TestKnownIssueEpochOfAFastClockReplacesARestoreOnANewMachine(t *testing.T) {
+func TestRestoreRefusesALaterEpochAndExceedsItWhenRepeated(t *testing.T) {
 	t.Parallel()
-	c := startTestCluster(t, clusterOptions{memberCount: 2})
-	prepared := c.nodes[1]
+	for name, recoversPeer := range map[string]bool{"served": false, "prepared recovery": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, clusterOptions{memberCount: 2})
+			peer, prepared := c.nodes[0], c.nodes[1]
+			backup, peerEpoch := c.stopInEpochOfAFastClock()
+			prepared.saveCredentials()
+			c.restore(prepared, backup)
+			if recoversPeer {
+				peerEpoch = c.recover(peer, c.nodes...)
+			} else {
+				c.start(peer)
+			}
+			c.start(prepared)
+			c.waitForReason(prepared, "repeat `fathom cluster restore`")
+			c.waitForReason(peer, "repeat `fathom cluster restore`")
+			c.stop(c.nodes...)
+
+			epoch := c.restore(prepared, backup)
+			require.Greater(t, epoch, peerEpoch)
+			c.start(c.nodes...)
+			c.waitForEpoch(epoch, c.nodes...)
+		})
+	}
+}
+
+func TestRestoreExceedsTheEpochOfAReplacedDirectory(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{memberCount: 1})
+	n := c.nodes[0]
 	backup, fastEpoch := c.stopInEpochOfAFastClock()
+	require.NoError(t, n.disk.Rename(dataDirectory, "/replaced"))
+	config := n.newRestoreConfig()
+	config.ReplacedDirectories = []string{"/replaced"}
+	epoch, err := Restore(config, backup)
+	require.NoError(t, err)
+	require.Greater(t, epoch, fastEpoch)
+}
+
+func TestRestoreDoesNotYieldToAnEarlierAttemptOfAFastClock(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{})
+	prepared, peer := c.nodes[0], c.nodes[1]
+	backup := c.takeBackup(prepared)
+	c.stop(c.nodes...)
+	prepared.saveCredentials()
+	prepared.wipeDisk()
+	fastEpoch := prepared.prepareWithFastClock(bytes.NewBuffer(backup.Bytes()), nil, c.nodes[1:]...)
+	c.start(prepared, peer)
+	require.Eventually(t, func() bool { return peer.getProcess().Status().Epoch == fastEpoch }, testTimeout, testPollInterval)
+	c.stop(prepared)
+
 	c.restore(prepared, backup)
-	c.start(c.nodes...)
-	c.waitUntilServing(c.nodes...)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, prepared.getProcess().Status().Epoch, fastEpoch) })
+	c.start(prepared)
+	c.waitForReason(prepared, "repeat `fathom cluster restore`")
+	c.stop(prepared)
+	epoch := c.restore(prepared, backup)
+	c.start(prepared, c.nodes[2])
+	c.waitForEpoch(epoch, c.nodes...)
 }

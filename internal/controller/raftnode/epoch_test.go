@@ -77,7 +77,10 @@ func TestRecoverRefusesInvalidMembers(t *testing.T) {
 }
 
 func (n *testNode) newRestoreConfig() RestoreConfig {
-	return RestoreConfig{Name: n.member.Name, DataDirectory: dataDirectory, Bootstrap: n.cluster.bootstrap, FS: n.disk}
+	return RestoreConfig{
+		Name: n.member.Name, DataDirectory: dataDirectory, Bootstrap: n.cluster.bootstrap, FS: n.disk,
+		CredentialsDirectory: n.credentials.Directory(),
+	}
 }
 
 func TestRestoreReplacesLaterWritesOnAllMembers(t *testing.T) {

@@ -168,19 +168,6 @@ func TestRunningMemberRefusesAnAbandonedRestoreThatIsAheadOfItsClock(t *testing.
 	c.verify(kept)
 }
 
-// See journal/bugs/restore/restore-under-a-new-name.md.
-func TestKnownIssueAbandonedRestoreOfAFastClockDiscardsLaterWrites(t *testing.T) {
-	t.Parallel()
-	c, kept, prepared := abandonRestore(t, uint64(time.Now().Add(time.Hour).UnixMicro()))
-	c.stop(kept)
-	c.start(prepared, kept)
-	c.waitUntilServing(prepared)
-	c.waitForEpoch(prepared.getProcess().Status().Epoch, kept)
-	knownissues.ExpectFailure(t, func(t require.TestingT) {
-		require.NotEmpty(t, kept.getProcess().stateMachines[tenantShard].getValues())
-	})
-}
-
 func TestLeaderThatWasNeverStoppedKeepsItsWritesAfterARestore(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, clusterOptions{})

@@ -143,6 +143,6 @@ func TestRestoreOfAFastClockDiscardsNoLaterWrite(t *testing.T) {
 	c.waitForReason(member, "it has saved writes")
 	epoch := c.recover(member, member)
 	c.waitForEpoch(epoch, member)
-	c.waitForReason(prepared, "is not a member")
+	c.waitForReason(prepared, "start without the restore")
 	c.verify(member)
 }
