@@ -137,6 +137,12 @@ func (r *applier) listRecordsSince(
 			return nil, err
 		}
 		for _, record := range page.Records {
+			if record.Discarded {
+				continue // The tenant does not have that write, so a retry must make it again.
+			}
+			if record.Unconfirmed {
+				gapErr = fmt.Errorf("the audit record of version %d is unconfirmed", record.Version)
+			}
 			if records = append(records, record); isFirst(record) {
 				slices.Reverse(records)
 				return records, gapErr

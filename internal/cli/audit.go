@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,13 +17,22 @@ import (
 
 func newAuditCommand() *cobra.Command {
 	s := &session{}
-	table := output.Table{List: "records", Columns: "version time token_name operation operation_count summary"}
+	table := output.Table{
+		List: "records", Columns: "version time token_name operation operation_count status summary",
+		Computed: map[string]func(output.Object) any{"status": describeAuditStatus},
+	}
 	list := s.newListCommand("List who changed a tenant and how, newest first", table,
 		func(ctx context.Context, size uint32, token string) (pageResponse, error) {
 			return s.client.ListAuditRecords(ctx, s.makeListRequest(size, token))
 		})
 	s.addRequiredTenantFlag(list)
 	return newGroupCommand("audit", "Inspect the audit log", list, newAuditExportCommand())
+}
+
+// describeAuditStatus returns the names of the flags that are set in a fathomv1.AuditRecord, or "saved".
+func describeAuditStatus(record output.Object) any {
+	flags := slices.DeleteFunc([]string{"discarded", "unconfirmed"}, func(name string) bool { return record[name] != true })
+	return cmp.Or(strings.Join(flags, ","), "saved")
 }
 
 func newAuditExportCommand() *cobra.Command {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,8 +27,8 @@ import (
 // revocationImport carries revocations from the data directories of a discarded history into a new epoch.
 type revocationImport struct {
 	directories []string
-	// requiresLaterState refuses directories that are all outdated.
-	requiresLaterState bool
+	// refusesLostRevocations refuses directories that are all outdated, or may lack the deletion of a host.
+	refusesLostRevocations bool
 	// credentials are those of the controller that is restored, and nil in a recovery.
 	credentials *auth.Credentials
 
@@ -91,9 +92,27 @@ func (r *revocationImport) buildPayload(
 	if err := r.checkCredentials(initial, revocations.PacketKeys); err != nil {
 		return nil, err
 	}
+	if err := r.checkUnexplainedHosts(initial.ListUnexplainedHosts(revocations, discarded...)); err != nil {
+		return nil, err
+	}
 	r.fencedHostCount, r.revokedTokenCount = initial.CountRevoked(revocations)
 	r.replacesKeys = revocations.PacketKeys != nil
 	return machine.EncodeEpochPayload(revocations, recoveryTime)
+}
+
+// checkUnexplainedHosts refuses to trust the hosts with these names again, or warns if the operator accepts that.
+func (r *revocationImport) checkUnexplainedHosts(names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	err := fmt.Errorf("--revocations-from %q lacks these hosts, and data from before feature version 4 does not show "+
+		"whether they were deleted, so they would return unfenced: %s", r.directories, strings.Join(names, ", "))
+	const remedy = "run 'fathom host fence' for each deleted one once the cluster serves"
+	if r.refusesLostRevocations {
+		return fmt.Errorf("%w; add --accept-lost-revocations, and %s", err, remedy)
+	}
+	r.warnings = append(r.warnings, fmt.Errorf("%w; %s", err, remedy))
+	return nil
 }
 
 // checkCredentials refuses a restore whose controller could not adopt the epoch's certificate policy. That is the one in
@@ -120,15 +139,12 @@ func (r *revocationImport) loadDirectories(
 		if err := raftnode.LoadSystemShard(directory, clusterID, comparedHistory{history, replaced}); err != nil {
 			return nil, fmt.Errorf("--revocations-from %q: %w", directory, err)
 		}
-		if err := history.LoadAuditedDeletions(directory); err != nil {
-			r.warnings = append(r.warnings, fmt.Errorf("cannot read the audit records in %q: %w", directory, err))
-		}
 		if err := r.checkCurrent(history, initial); err != nil {
 			outdated = append(outdated, fmt.Errorf("--revocations-from %q: %w", directory, err))
 		}
 		histories = append(histories, history)
 	}
-	if r.requiresLaterState && len(outdated) == len(histories) {
+	if r.refusesLostRevocations && len(outdated) == len(histories) {
 		return nil, fmt.Errorf(
 			"%w; name a current data directory too, or add --accept-lost-revocations", errors.Join(outdated...))
 	}

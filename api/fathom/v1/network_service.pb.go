@@ -1230,7 +1230,10 @@ type AuditRecord struct {
 	// The beginning of changes, for display.
 	Summary string `protobuf:"bytes,11,opt,name=summary,proto3" json:"summary,omitempty"`
 	// A restore found the write in a log, but no stored data shows whether it was saved.
-	Unconfirmed   bool `protobuf:"varint,12,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,12,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// A restore or recovery has discarded the write. The revocations that it kept in force are in the record with the
+	// operation "keep_revocations". The restore of a later backup can clear this field again.
+	Discarded     bool `protobuf:"varint,13,opt,name=discarded,proto3" json:"discarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1345,6 +1348,13 @@ func (x *AuditRecord) GetSummary() string {
 func (x *AuditRecord) GetUnconfirmed() bool {
 	if x != nil {
 		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *AuditRecord) GetDiscarded() bool {
+	if x != nil {
+		return x.Discarded
 	}
 	return false
 }
@@ -1506,7 +1516,7 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"\x12ListRoutesResponse\x12(\n" +
 	"\x06routes\x18\x01 \x03(\v2\x10.fathom.v1.RouteR\x06routes\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xe6\x02\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x84\x03\n" +
 	"\vAuditRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\tR\x04time\x12\x19\n" +
@@ -1522,7 +1532,8 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"\achanges\x18\n" +
 	" \x03(\tR\achanges\x12\x18\n" +
 	"\asummary\x18\v \x01(\tR\asummary\x12 \n" +
-	"\vunconfirmed\x18\f \x01(\bR\vunconfirmed\"\xc4\x01\n" +
+	"\vunconfirmed\x18\f \x01(\bR\vunconfirmed\x12\x1c\n" +
+	"\tdiscarded\x18\r \x01(\bR\tdiscarded\"\xc4\x01\n" +
 	"\x18ListAuditRecordsResponse\x120\n" +
 	"\arecords\x18\x01 \x03(\v2\x16.fathom.v1.AuditRecordR\arecords\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1e\n" +

@@ -456,6 +456,7 @@ func (m *AuditRecord) CloneVT() *AuditRecord {
 	r.RequestId = m.RequestId
 	r.Summary = m.Summary
 	r.Unconfirmed = m.Unconfirmed
+	r.Discarded = m.Discarded
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1156,6 +1157,9 @@ func (this *AuditRecord) EqualVT(that *AuditRecord) bool {
 		return false
 	}
 	if this.Unconfirmed != that.Unconfirmed {
+		return false
+	}
+	if this.Discarded != that.Discarded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2267,6 +2271,16 @@ func (m *AuditRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Discarded {
+		i--
+		if m.Discarded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Unconfirmed {
 		i--
 		if m.Unconfirmed {
@@ -2877,6 +2891,9 @@ func (m *AuditRecord) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Unconfirmed {
+		n += 2
+	}
+	if m.Discarded {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5845,6 +5862,26 @@ func (m *AuditRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Unconfirmed = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Discarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Discarded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

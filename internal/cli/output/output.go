@@ -73,6 +73,8 @@ type Table struct {
 	List string
 	// Columns are paths in a row, separated by spaces. The last part of a path is its heading.
 	Columns string
+	// Computed has the columns that are no field of a row.
+	Computed map[string]func(row Object) any
 	// Title, if set, precedes the table.
 	Title string
 }
@@ -97,13 +99,14 @@ func (o Object) WriteTables(writer io.Writer, tables ...Table) error {
 		if table.Title != "" {
 			fmt.Fprintln(aligner, table.Title+":")
 		}
-		writeRows(aligner, rows, strings.Fields(table.Columns))
+		table.writeRows(aligner, rows)
 	}
 	return cmp.Or(aligner.Flush(), buffered.Flush())
 }
 
 // writeRows writes a heading and the rows or, without columns, a line per scalar row.
-func writeRows(writer io.Writer, rows []any, columns []string) {
+func (t Table) writeRows(writer io.Writer, rows []any) {
+	columns := strings.Fields(t.Columns)
 	cells := make([]string, len(columns))
 	for i, column := range columns {
 		cells[i] = strings.ToUpper(column[strings.LastIndexByte(column, '.')+1:])
@@ -118,7 +121,11 @@ func writeRows(writer io.Writer, rows []any, columns []string) {
 			continue
 		}
 		for i, column := range columns {
-			cells[i] = formatCell(object.get(column))
+			if compute := t.Computed[column]; compute != nil {
+				cells[i] = formatCell(compute(object))
+			} else {
+				cells[i] = formatCell(object.get(column))
+			}
 		}
 		fmt.Fprintln(writer, strings.Join(cells, "\t"))
 	}

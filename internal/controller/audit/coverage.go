@@ -88,7 +88,6 @@ func (s *Store) recordProgress(progress Progress, isSkipped bool) {
 	defer s.mutex.Unlock()
 	s.isCoverageEnabled = s.isCoverageEnabled || progress.FeatureVersion >= feature.Version3
 	shard := s.editShard(progress.ShardIndex)
-	s.trackProgress(progress.ShardIndex, position, shard.Last)
 	isSkipped = isSkipped || s.hasDroppedEntry[progress.ShardIndex]
 	s.hasDroppedEntry[progress.ShardIndex] = false
 	if position.Epoch < shard.Last.GetEpoch() {

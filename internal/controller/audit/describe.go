@@ -29,6 +29,11 @@ func DescribeEntry(entry *commandv1.AuditEntry) (*fathomv1.AuditRecord, error) {
 		TokenId:        entry.GetTokenId(),
 		RequestId:      string(entry.GetRequestId()),
 		OperationCount: entry.GetOperationCount(),
+		Unconfirmed:    entry.GetIsUnconfirmed(),
+		Discarded:      entry.GetIsDiscarded(),
+	}
+	if change := entry.GetEpochChange(); change != nil {
+		return record, addChanges(record, change)
 	}
 	if field := operationFields.ByNumber(protoreflect.FieldNumber(entry.GetOperationField())); field != nil {
 		record.Operation = string(field.Name())

@@ -30,7 +30,7 @@ func NewStartCursor(startTime time.Time) []byte {
 
 // ReadPage answers query from this controller's entries.
 func (s *Store) ReadPage(query *commandv1.AuditQuery) (*commandv1.AuditPage, error) {
-	reader := pageReader{query: query, page: &commandv1.AuditPage{Coverage: s.GetCoverage()}}
+	reader := pageReader{query: query, page: &commandv1.AuditPage{Coverage: s.GetCoverage(), Lineages: s.getLineages()}}
 	if err := s.commitPending(pebble.NoSync); err != nil || query.GetLimit() == 0 {
 		return reader.page, err
 	}
@@ -51,6 +51,10 @@ func (s *Store) ReadPage(query *commandv1.AuditQuery) (*commandv1.AuditPage, err
 		}
 		return errors.Join(err, reader.iterator.Close())
 	})
+	// The entries of a query for a shard are stored by the caller.
+	if query.ShardIndex == nil {
+		markDiscarded(reader.page.Entries, reader.page)
+	}
 	return reader.page, err
 }
 
@@ -183,7 +187,11 @@ func MergePages(query *commandv1.AuditQuery, pages []*commandv1.AuditPage) *comm
 	merged.Entries = slices.DeleteFunc(merged.Entries, func(entry *commandv1.AuditEntry) bool {
 		return merged.NextCursor != nil && compareKeys(getKey(entry), merged.NextCursor) > 0
 	})
-	slices.SortFunc(merged.Entries, compareEntries)
+	slices.SortFunc(merged.Entries, func(a, b *commandv1.AuditEntry) int {
+		// Of two copies the first is kept, and that of an earlier release has no position.
+		return cmp.Or(compareEntries(a, b), cmp.Compare(b.GetLogIndex(), a.GetLogIndex()))
+	})
+	merged.Entries = omitSupersededEntries(merged.Entries)
 	merged.Entries = slices.CompactFunc(merged.Entries, func(a, b *commandv1.AuditEntry) bool {
 		return compareEntries(a, b) == 0
 	})
@@ -191,6 +199,7 @@ func MergePages(query *commandv1.AuditQuery, pages []*commandv1.AuditPage) *comm
 		merged.Entries = truncateEntries(merged.Entries, limit)
 		merged.NextCursor = getKey(merged.Entries[len(merged.Entries)-1])
 	}
+	markDiscarded(merged.Entries, pages...)
 	return merged
 }
 
@@ -210,6 +219,7 @@ func truncateEntries(entries []*commandv1.AuditEntry, limit int) []*commandv1.Au
 }
 
 // IsWithoutGaps reports whether page, an answer to a query for a tenant at currentVersion, lacks no entry.
+// An unconfirmed entry counts as a gap, because another store may have the confirmed one.
 func IsWithoutGaps(query *commandv1.AuditQuery, page *commandv1.AuditPage, currentVersion uint64) bool {
 	expectedVersion := currentVersion
 	if cursor := query.GetCursor(); len(cursor) >= 8 {
@@ -218,7 +228,7 @@ func IsWithoutGaps(query *commandv1.AuditQuery, page *commandv1.AuditPage, curre
 		expectedVersion = max(expectedVersion, page.GetEntries()[0].GetVersion())
 	}
 	for _, entry := range page.GetEntries() {
-		if entry.GetVersion() != expectedVersion {
+		if entry.GetVersion() != expectedVersion || entry.GetIsUnconfirmed() {
 			return false
 		}
 		expectedVersion--

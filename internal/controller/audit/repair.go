@@ -91,10 +91,11 @@ type gapRepair struct {
 	discardCount int
 	// own is the shard's coverage at the start of the attempt.
 	own *commandv1.ShardCoverage
-	// lostBeforeMs, clockRewind and epochEnds are what the copied entries add to the shard's coverage.
-	lostBeforeMs int64
-	clockRewind  *commandv1.AuditPosition
-	epochEnds    []*commandv1.AuditPosition
+	// The remaining fields are what the copied entries add to the shard's coverage.
+	lostBeforeMs    int64
+	clockRewind     *commandv1.AuditPosition
+	epochEnds       []*commandv1.AuditPosition
+	lastUnconfirmed *commandv1.AuditPosition
 }
 
 // repairGap copies from one peer that has the start of the gap. If none has it, it copies what each has, and records
@@ -180,6 +181,10 @@ func (r *gapRepair) copyEntries(ctx context.Context, source copySource) error {
 			startMs = min(startMs, ownEnd.GetUnixMs())
 		}
 	}
+	if r.hasNewUnconfirmed(shard) {
+		r.lastUnconfirmed = shard.LastUnconfirmed
+		startMs = min(startMs, shard.LastUnconfirmed.UnixMs)
+	}
 	startMs = max(0, startMs-maxClockRewind.Milliseconds())
 	if rewind := shard.GetClockRewind(); comparePositions(rewind, r.gap.After) > 0 {
 		startMs = 0
@@ -200,17 +205,25 @@ func (r *gapRepair) copyEntries(ctx context.Context, source copySource) error {
 			return errors.New("the source has lost entries meanwhile")
 		}
 		r.lostBeforeMs = max(r.lostBeforeMs, r.getLostBeforeMs(page))
+		var unconfirmed []*commandv1.AuditEntry
 		for _, entry := range page.Entries {
-			if !r.store.appendEntry(entry) {
+			if entry.IsUnconfirmed {
+				unconfirmed = append(unconfirmed, entry)
+			} else if !r.store.appendEntry(entry) {
 				return fmt.Errorf("%d bytes of entries are not saved yet", maxUnsyncedSize)
 			}
 		}
-		if err := r.store.Sync(); err != nil {
+		if err := errors.Join(r.store.Sync(), r.store.saveUnconfirmed(unconfirmed)); err != nil {
 			return err
 		}
 		query.Cursor = page.NextCursor
 	}
 	return nil
+}
+
+// hasNewUnconfirmed reports whether source has later unconfirmed entries than the store and the sources before it.
+func (r *gapRepair) hasNewUnconfirmed(source *commandv1.ShardCoverage) bool {
+	return comparePositions(source.GetLastUnconfirmed(), cmp.Or(r.lastUnconfirmed, r.own.LastUnconfirmed)) > 0
 }
 
 // copyEpochTails copies from each source that has followed an earlier epoch further. No log has those entries.
@@ -223,7 +236,7 @@ func (r *gapRepair) copyEpochTails(ctx context.Context, sources []copySource) er
 			raiseEpochEnd(r.own, end)
 		}
 		shard := findShard(source.summary.GetCoverage(), r.shardIndex)
-		if !slices.ContainsFunc(listCoveredEnds(shard, r.own.Last.GetEpoch()), isBeyondOwnEnd) {
+		if !slices.ContainsFunc(listCoveredEnds(shard, r.own.Last.GetEpoch()), isBeyondOwnEnd) && !r.hasNewUnconfirmed(shard) {
 			continue
 		}
 		tail := *r
@@ -231,7 +244,7 @@ func (r *gapRepair) copyEpochTails(ctx context.Context, sources []copySource) er
 		if err := tail.copyEntries(ctx, source); err != nil {
 			return err
 		}
-		r.epochEnds = tail.epochEnds
+		r.epochEnds, r.lastUnconfirmed = tail.epochEnds, tail.lastUnconfirmed
 		r.lostBeforeMs = max(r.lostBeforeMs, shard.GetLostBeforeMs())
 	}
 	return nil
@@ -239,7 +252,7 @@ func (r *gapRepair) copyEpochTails(ctx context.Context, sources []copySource) er
 
 // finish calls copyEpochTails, and records that the entries of the gap, if there is one, are stored up to copied.
 func (r *gapRepair) finish(ctx context.Context, sources []copySource, copied *commandv1.AuditPosition) error {
-	if err := r.copyEpochTails(ctx, sources); err != nil || r.gap == nil && r.epochEnds == nil {
+	if err := r.copyEpochTails(ctx, sources); err != nil || r.gap == nil && r.epochEnds == nil && r.lastUnconfirmed == nil {
 		return err
 	}
 	s := r.store
@@ -249,6 +262,7 @@ func (r *gapRepair) finish(ctx context.Context, sources []copySource, copied *co
 	if s.discardCount == r.discardCount && comparePositions(shard.Gap.GetAfter(), r.gap.GetAfter()) == 0 {
 		shard.LostBeforeMs = max(shard.LostBeforeMs, r.lostBeforeMs)
 		shard.ClockRewind = slices.MaxFunc([]*commandv1.AuditPosition{shard.ClockRewind, r.clockRewind}, comparePositions)
+		raiseLastUnconfirmed(shard, r.lastUnconfirmed)
 		for _, end := range r.epochEnds {
 			raiseEpochEnd(shard, end)
 		}

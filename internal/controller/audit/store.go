@@ -67,8 +67,8 @@ type Store struct {
 	isCoverageEnabled, isCoverageChanged, isInherited bool
 	// hasDroppedEntry is set for a shard if Append has dropped an entry of the log entry that is being applied.
 	hasDroppedEntry [model.MaxTenantShardCount + 1]bool
-	// unconfirmedTails has an element for a shard during TrackUnconfirmed.
-	unconfirmedTails [model.MaxTenantShardCount + 1]*unconfirmedTail
+	// lineages is AuditPage.Lineages. The map is immutable.
+	lineages map[uint32]*commandv1.ShardLineage
 	// gapCounts has the number of times that each shard has skipped entries.
 	gapCounts [model.MaxTenantShardCount + 1]int
 	// discardCount is the number of corrupt databases that were moved aside.
@@ -108,7 +108,6 @@ func (s *Store) Append(entry *commandv1.AuditEntry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.hasDroppedEntry[shardIndex] = s.hasDroppedEntry[shardIndex] || !isAppended
-	s.trackEntry(shardIndex, entry)
 }
 
 // appendEntry returns false, and does nothing, while maxUnsyncedSize bytes wait for the disk.

@@ -1,23 +1,19 @@
 package machine
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/requestlog"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
-	"fathom.example/fathom/test/knownissues"
 )
 
 // deleteInLaterEpoch returns the state that an earlier release keeps of a restore of backup and a deletion of the host.
-func deleteInLaterEpoch(backup *testSystem, hostID uint64, store *audit.Store) *History {
+func deleteInLaterEpoch(backup *testSystem, hostID uint64) *History {
 	current := backup.prepareRestore().startPendingEpoch()
-	current.Audit = store
 	current.deleteHost(hostID)
 	stored := current.cloneWithoutLedger()
 	stored.requests = requestlog.New(nil, 1)
@@ -33,41 +29,55 @@ func (s *testSystem) listFencedHosts() (hostIDs []uint64) {
 	return hostIDs
 }
 
-func TestRestoreInfersADeletionFromALaterHost(t *testing.T) {
+// listUnexplainedHosts returns the hosts for which a restore of s needs the operator's confirmation.
+func (s *testSystem) listUnexplainedHosts(discarded ...*History) []string {
+	revocations, err := s.CollectRevocations(discarded...)
+	require.NoError(s.t, err)
+	return s.ListUnexplainedHosts(revocations, discarded...)
+}
+
+func TestRestoreNamesAHostWhoseDeletionLeftNoRecord(t *testing.T) {
+	backup := newTestSystem(t, feature.Version3)
+	deletedID := backup.enrollHost(1)
+	backup.enrollHost(2)
+	fencedID := backup.enrollHost(3)
+	backup.runCommand(`update_host {name: "host-3" fence: true}`)
+	require.Equal(t, []string{"host-1"}, backup.listUnexplainedHosts(deleteInLaterEpoch(backup, deletedID)))
+	require.Empty(t, backup.listUnexplainedHosts(deleteInLaterEpoch(backup, fencedID)), "the backup does not trust it")
+
+	recorded := backup.prepareRestore().startPendingEpoch()
+	recorded.deleteHost(deletedID)
+	require.Empty(t, backup.listUnexplainedHosts(deleteInLaterEpoch(backup, deletedID), recorded.History), "a ledger has it")
+}
+
+func TestRestoreExplainsAnAbsentHostByTheOrderOfTheStates(t *testing.T) {
 	s := newTestSystem(t, feature.Version3)
-	deletedID := s.enrollHost(1)
-	s.enrollHost(2)
-	older := s.clone()
-	s.enrollHost(3) // The restore of the older backup discards it.
-	require.Equal(t, []uint64{deletedID}, s.prepareRestore(deleteInLaterEpoch(older, deletedID, nil)).listFencedHosts())
+	earlier := s.clone()
+	hostID := s.enrollHost(1)
+	backup := s.clone()
+	require.Empty(t, backup.listUnexplainedHosts(earlier.History), "it was not enrolled yet")
+
+	s.deleteHost(hostID)
+	continued := s.cloneWithoutLedger()
+	continued.requests = requestlog.New(nil, 1)
+	require.Empty(t, backup.listUnexplainedHosts(continued.History))
+	require.Equal(t, []uint64{hostID}, backup.prepareRestore(continued.History).listFencedHosts())
 }
 
-func TestRestoreFindsADeletionInTheAuditStore(t *testing.T) {
-	backup := newTestSystem(t, feature.Version3)
-	hostID := backup.enrollHost(1)
-	dataDirectory := t.TempDir()
-	store, err := audit.Open(nil, filepath.Join(dataDirectory, "audit"))
-	require.NoError(t, err)
-	stored := deleteInLaterEpoch(backup, hostID, store)
-	require.NoError(t, store.Close())
-	require.NoError(t, stored.LoadAuditedDeletions(dataDirectory))
-	require.Equal(t, []uint64{hostID}, backup.prepareRestore(stored).listFencedHosts())
-
-	revived := backup.prepareRestore().startPendingEpoch()
-	require.NoError(t, revived.LoadAuditedDeletions(dataDirectory))
-	require.Empty(t, backup.prepareRestore(revived.History).listFencedHosts())
+func TestRestoreOfANewerBackupNeedsAConfirmationOnlyBelowVersion4(t *testing.T) {
+	for version, expected := range map[feature.Version][]string{feature.Version3: {"host-1"}, feature.Version4: nil} {
+		backup := newTestSystem(t, version)
+		older := backup.clone()
+		backup.enrollHost(1)
+		current := older.prepareRestore().startPendingEpoch()
+		current.version = feature.Version4
+		current.enrollHost(2)
+		require.Equal(t, expected, backup.listUnexplainedHosts(current.History), "version %d", version)
+		require.Empty(t, backup.prepareRestore(current.History).listFencedHosts())
+	}
 }
 
-// See journal/restore-revives-deleted-host.md.
-func TestKnownIssueRestoreRevivesAHostWhoseDeletionLeftNoRecord(t *testing.T) {
-	backup := newTestSystem(t, feature.Version3)
-	hostID := backup.enrollHost(1)
-	fencedIDs := backup.prepareRestore(deleteInLaterEpoch(backup, hostID, nil)).listFencedHosts()
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []uint64{hostID}, fencedIDs) })
-}
-
-// See journal/epoch-fields-in-a-mixed-cluster.md.
-func TestKnownIssueSnapshotOfAnEarlierReleaseLacksTheRevocationsOfARecovery(t *testing.T) {
+func TestRestoreNamesAHostWhoseImportedDeletionAnEarlierReleaseDropped(t *testing.T) {
 	lost := newTestSystem(t, feature.Version3)
 	survivor := lost.clone()
 	hostID := lost.enrollHost(1)
@@ -77,8 +87,7 @@ func TestKnownIssueSnapshotOfAnEarlierReleaseLacksTheRevocationsOfARecovery(t *t
 	survivor.startPendingEpoch()
 	require.Equal(t, []uint64{hostID}, backup.prepareRestore(survivor.clone().History).listFencedHosts())
 
-	fencedIDs := backup.prepareRestore(survivor.cloneWithoutLedger().History).listFencedHosts()
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []uint64{hostID}, fencedIDs) })
+	require.Equal(t, []string{"host-1"}, backup.listUnexplainedHosts(survivor.cloneWithoutLedger().History))
 }
 
 func TestHostThatARestoreWithASlowClockDiscardsIsRetired(t *testing.T) {

@@ -3,12 +3,12 @@ package machine
 import (
 	"errors"
 	"io"
-	"path/filepath"
+	"slices"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
-	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/replication/feed"
 )
 
@@ -107,14 +107,13 @@ func (h *History) inferRevocations(other *History) *commandv1.RevocationLedger {
 			}
 		}
 	}
-	lastSharedID := h.findLastSharedHost(other)
-	for host := range other.registry.Replica().Hosts() {
-		if _, exists := h.registry.Replica().Host(host.ID); !exists && (continuesOther || host.ID < lastSharedID) {
-			ledger.HostIds = append(ledger.HostIds, host.ID)
-		}
-	}
 	if !continuesOther {
 		return ledger
+	}
+	for host := range other.registry.Replica().Hosts() {
+		if _, exists := h.registry.Replica().Host(host.ID); !exists {
+			ledger.HostIds = append(ledger.HostIds, host.ID)
+		}
 	}
 	_, tokens := other.tokens.Capture()
 	for _, token := range tokens {
@@ -126,26 +125,22 @@ func (h *History) inferRevocations(other *History) *commandv1.RevocationLedger {
 	return ledger
 }
 
-// findLastSharedHost returns the highest ID of a host that h and other both have, or 0. IDs increase and no two
-// histories issue the same one, so both have had every enrollment up to that.
-func (h *History) findLastSharedHost(other *History) (lastID uint64) {
-	for host := range other.registry.Replica().Hosts() {
-		if own, _ := h.registry.Replica().Host(host.ID); own.Name == host.Name {
-			lastID = max(lastID, host.ID)
+// ListUnexplainedHosts returns the sorted names of the hosts that an epoch from h would trust in spite of revocations,
+// although one of the later histories in discarded lacks them. Either they were deleted, or a restore of an older backup
+// has discarded their enrollment. From feature version 4 on the ledger has every deletion, so it is the latter.
+func (h *History) ListUnexplainedHosts(revocations *commandv1.Revocations, discarded ...*History) (names []string) {
+	doubtful := slices.DeleteFunc(slices.Clone(discarded), func(later *History) bool {
+		return later.CheckIncludes(h) != nil || min(h.GetFeatureVersion(), later.GetFeatureVersion()) >= feature.Version4
+	})
+	for host := range h.registry.Replica().Hosts() {
+		lacksHost := func(later *History) bool {
+			_, exists := later.registry.Replica().Host(host.ID)
+			return !exists
+		}
+		if !host.Fenced && !containsSorted(revocations.HostIds, host.ID) && slices.ContainsFunc(doubtful, lacksHost) {
+			names = append(names, host.Name)
 		}
 	}
-	return lastID
-}
-
-// LoadAuditedDeletions adds the deletions of hosts in the audit store of h's data directory, which an earlier release
-// has recorded nowhere else.
-func (h *History) LoadAuditedDeletions(dataDirectory string) error {
-	hostIDs, err := audit.ListDeletedHosts(filepath.Join(dataDirectory, "audit"))
-	for _, id := range hostIDs {
-		// A host exists again if the operator has accepted the loss of its deletion in an earlier restore.
-		if _, exists := h.registry.Replica().Host(id); !exists {
-			h.ledger.HostIds = append(h.ledger.HostIds, id)
-		}
-	}
-	return err
+	slices.Sort(names)
+	return names
 }

@@ -9,30 +9,34 @@ import (
 )
 
 // ArchiveLog implements raftnode.LogArchiver.
-func (s *System) ArchiveLog(last raftnode.Position, replay func(raftnode.StateMachine) error) error {
+func (s *System) ArchiveLog(log raftnode.ArchivedLog) error {
 	offline := NewSystem(s.shardCount, discardingPublisher{})
-	offline.Audit = s.Audit
-	return s.saveAuditEntries(last, func() error { return replay(offline) })
+	return s.saveAuditEntries(log, offline, &offline.base)
 }
 
 // ArchiveLog implements raftnode.LogArchiver.
-func (t *Tenants) ArchiveLog(last raftnode.Position, replay func(raftnode.StateMachine) error) error {
+func (t *Tenants) ArchiveLog(log raftnode.ArchivedLog) error {
 	offline := NewTenants(t.shardIndex, t.shardCount, discardingPublisher{})
-	offline.Audit = t.Audit
-	return t.saveAuditEntries(last, func() error { return replay(offline) })
+	return t.saveAuditEntries(log, offline, &offline.base)
 }
 
-// TrackUnconfirmed implements raftnode.ArchiveRetractor.
-func (b *base) TrackUnconfirmed(committed raftnode.Position, archive func() error) (retract func() error, _ error) {
-	return b.Audit.TrackUnconfirmed(audit.Progress{ShardIndex: b.shardIndex, Epoch: committed.Epoch, Index: committed.Index}, archive)
-}
-
-// saveAuditEntries calls replay if a crash has lost the audit entries of the log's end.
-func (b *base) saveAuditEntries(last raftnode.Position, replay func() error) error {
-	if b.Audit.HasReached(b.shardIndex, last.Epoch, last.Index) {
+// saveAuditEntries replays log if a crash has lost the audit entries of its end. offline is an empty state machine,
+// which embeds offlineBase.
+func (b *base) saveAuditEntries(log raftnode.ArchivedLog, offline raftnode.StateMachine, offlineBase *base) error {
+	if b.Audit.HasReached(b.shardIndex, log.Last.Epoch, log.Last.Index) {
 		return b.Audit.Sync()
 	}
-	return errors.Join(replayWithoutPanic(replay), b.Audit.Sync())
+	unconfirmed := audit.NewBuffer()
+	err := replayWithoutPanic(func() error {
+		offlineBase.Audit = b.Audit
+		if err := log.ReplayCommitted(offline); err != nil {
+			return err
+		}
+		offlineBase.Audit = unconfirmed
+		log.ReplayRest(offline)
+		return nil
+	})
+	return errors.Join(err, b.Audit.AddUnconfirmed(b.shardIndex, unconfirmed))
 }
 
 // replayWithoutPanic is for a log that a restore discards, perhaps because an entry in it stops every controller.

@@ -40,6 +40,7 @@ type base struct {
 	position raftnode.Position
 	requests *requestlog.Log
 	hash     stateHash
+	lineage  lineage
 }
 
 // GetFeatureVersion returns the highest feature version of an applied entry, or 0 before the first command.
@@ -58,6 +59,7 @@ func (b *base) beginCommand(entry *raftnode.Entry, decoded command, updateCounte
 		b.hash.compareReport(report)
 		return
 	}
+	b.lineage.lastCommandIndex = entry.Index
 	if b.GetFeatureVersion() >= feature.Version3 {
 		previousTime := b.requests.GetLastEntryTime()
 		updateCounters(func(counter uint64) uint64 { return advanceCounter(counter, previousTime, entry.Time) })
@@ -74,7 +76,9 @@ func (b *base) hashChange(change []byte) {
 }
 
 // restoreBase installs what every snapshot has. The caller holds the mutex.
-func (b *base) restoreBase(position raftnode.Position, header *commandv1.SnapshotHeader, requests *requestlog.Log) {
+func (b *base) restoreBase(position raftnode.Position, snapshot *commandv1.SnapshotChunk, requests *requestlog.Log) {
+	header := snapshot.GetHeader()
+	b.lineage.ends = decodeLineageEnds(snapshot)
 	b.requests = requests
 	b.clockMs.Store(requests.GetClockMs())
 	b.featureVersion.Store(header.GetFeatureVersion())
@@ -83,9 +87,17 @@ func (b *base) restoreBase(position raftnode.Position, header *commandv1.Snapsho
 	b.hash.reset(header.GetStateHash())
 }
 
+// startEpoch is the part of raftnode.StateMachine.StartEpoch that both state machines have. The caller holds the mutex.
+func (b *base) startEpoch(position raftnode.Position) {
+	b.lineage.endEpoch(b.position.Epoch, b.requests.GetLastEntryTime())
+	b.resetPosition(position)
+}
+
 // resetPosition declares a position that does not continue the published changes.
 func (b *base) resetPosition(position raftnode.Position) {
 	b.position = position
+	b.lineage.lastCommandIndex = position.Index
+	b.Audit.SetLineage(b.shardIndex, &commandv1.ShardLineage{Epoch: position.Epoch, Ends: b.lineage.ends})
 	b.Audit.RecordApplied(b.getAuditProgress(position))
 	b.hash.reset(0)
 	b.publisher.Reset(b.shardIndex, b.shardCount, position.Epoch, position.Index)

@@ -109,6 +109,10 @@ func (r *replay) hashSnapshot(snapshot []byte) {
 			return
 		}
 		require.NoError(r.t, err)
+		if decodeLineageEnds(chunk) != nil {
+			// The last release skips this chunk, and no command depends on it.
+			continue
+		}
 		catalogChunk := &statev1.CatalogChunk{}
 		require.NoError(r.t, catalogChunk.UnmarshalVT(chunk.Catalog))
 		slices.SortFunc(catalogChunk.Settings, func(a, b *statev1.TenantSettings) int { return cmp.Compare(a.TenantId, b.TenantId) })

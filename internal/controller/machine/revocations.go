@@ -187,6 +187,7 @@ func (s *System) ApplyEpochPayload(payload []byte) {
 	revocations := decodeRevocations(payload)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.captureStateBeforePayload(revocations)
 	s.importFences(revocations)
 	ledger := &commandv1.RevocationLedger{
 		HostIds:         revocations.HostIds,

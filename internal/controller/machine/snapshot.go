@@ -32,6 +32,7 @@ func (b *base) newSnapshotFunc(
 	header.RequestClock = clock
 	header.StateHash = b.hash.value
 	chunks := []*commandv1.SnapshotChunk{{Header: header}}
+	chunks = append(chunks, b.lineage.encodeChunks()...)
 	for _, segment := range segments {
 		chunks = append(chunks, &commandv1.SnapshotChunk{RequestSegment: segment})
 	}

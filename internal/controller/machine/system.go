@@ -68,7 +68,9 @@ type System struct {
 	ledger             *commandv1.RevocationLedger
 	// payloadLedger has the revocations of the payloads that precede StartEpoch. It is equal on all replicas.
 	payloadLedger *commandv1.RevocationLedger
-	preview       epochPreview
+	// beforePayloads is nil except between ApplyEpochPayload and StartEpoch.
+	beforePayloads *stateBeforePayloads
+	preview        epochPreview
 }
 
 var errTokenRevoked = connect.NewError(
@@ -178,6 +180,8 @@ func (s *System) appendAuditEntry(entry *raftnode.Entry, command *commandv1.Syst
 	mustSucceed(err)
 	s.Audit.Append(&commandv1.AuditEntry{
 		Version:   entry.Index,
+		Epoch:     s.position.Epoch,
+		LogIndex:  entry.Index,
 		UnixMs:    entry.Time.UnixMilli(),
 		TokenId:   command.GetHeader().GetTokenId(),
 		Content:   encoded,
@@ -318,6 +322,7 @@ func (s *System) advancePacketKeys(command *commandv1.PacketKeyStep) (*statev1.R
 func (s *System) StartEpoch(position raftnode.Position) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.auditKeptRevocations(position)
 	s.registry.JumpEpoch(position.Epoch)
 	s.tokens.JumpEpoch(position.Epoch)
 	s.lastUncordonIndex = 0
@@ -330,7 +335,7 @@ func (s *System) StartEpoch(position raftnode.Position) {
 	} else {
 		s.previousEpochHosts = listPreviousEpochHosts(s.registry.Replica(), position.Epoch)
 	}
-	s.resetPosition(position)
+	s.startEpoch(position)
 }
 
 // Snapshot implements raftnode.StateMachine.
@@ -374,7 +379,7 @@ func (s *System) Restore(position raftnode.Position, snapshot io.Reader) error {
 	s.lastUncordonIndex = loaded.GetHeader().GetLastUncordonIndex()
 	s.previousEpochHosts = loadPreviousEpochHosts(
 		registry.Replica(), position.Epoch, loaded.GetHeader().GetPreviousEpochHosts())
-	s.restoreBase(position, loaded.GetHeader(), requests)
+	s.restoreBase(position, loaded, requests)
 	return nil
 }
 

@@ -294,6 +294,8 @@ func (t *Tenants) executeWrite(
 	t.Audit.Append(&commandv1.AuditEntry{
 		TenantId: result.TenantID,
 		Version:  result.Version,
+		Epoch:    t.position.Epoch,
+		LogIndex: entry.Index,
 		UnixMs:   entry.Time.UnixMilli(),
 		TokenId:  write.GetHeader().GetTokenId(),
 		Content:  write.GetRequest(),
@@ -353,7 +355,7 @@ func (t *Tenants) StartEpoch(position raftnode.Position) {
 	t.deletedTenants = deletedTenants{}
 	t.recentVersions = RecentVersions{}
 	t.replaceDepartures(t.Departures.capture(), position.Index)
-	t.resetPosition(position)
+	t.startEpoch(position)
 }
 
 // Snapshot implements raftnode.StateMachine.
@@ -403,7 +405,7 @@ func (t *Tenants) Restore(position raftnode.Position, snapshot io.Reader) error 
 	t.barriers = barrierList{loaded.GetHeader().GetBarrierRegistryIndex(), loaded.GetHeader().GetRecentBarriers()}
 	t.epochCounter = loaded.GetHeader().GetEpochCounter()
 	t.summaries.Store(summarizeTenants(restored))
-	t.restoreBase(position, loaded.GetHeader(), requests)
+	t.restoreBase(position, loaded, requests)
 	return nil
 }
 

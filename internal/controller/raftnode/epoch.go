@@ -42,7 +42,6 @@ func (e *engine) observeCluster(other *shardv1.Cluster) error {
 	}
 	e.recordRollbacks(other.Rollbacks...)
 	e.mergeEpochPayloads(other.EpochPayloads)
-	e.mergeArchivedProgress(other.ArchivedProgress)
 	e.observeMembership(other.Membership)
 	return context.Cause(e.ctx)
 }

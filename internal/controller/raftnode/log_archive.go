@@ -13,107 +13,72 @@ import (
 
 // LogArchiver is a state machine that derives records from its entries, and relies on a replay after a crash.
 type LogArchiver interface {
-	// ArchiveLog precedes the discarding of a log that is committed up to last. replay applies that part to an empty state machine.
-	ArchiveLog(last Position, replay func(StateMachine) error) error
+	// ArchiveLog precedes the discarding of log by a restore.
+	ArchiveLog(log ArchivedLog) error
 }
 
-// ArchiveRetractor is optional for a LogArchiver.
-type ArchiveRetractor interface {
-	// TrackUnconfirmed calls archive, and returns a function that undoes it for the entries after committed.
-	TrackUnconfirmed(committed Position, archive func() error) (retract func() error, _ error)
+// ArchivedLog is a log whose entries are known to be committed up to Committed. No stored data shows whether those from
+// there to Last were: they are either the last writes before a crash, or those of a deposed leader.
+type ArchivedLog struct {
+	Committed, Last Position
+	// ReplayCommitted brings an empty state machine to Committed, and ReplayRest continues from there to Last.
+	ReplayCommitted func(StateMachine) error
+	ReplayRest      func(StateMachine)
 }
 
-// archivedTail is the end of an archived log, after its commit index.
-type archivedTail struct {
-	// epoch and term are those of its last entry.
-	epoch, term uint64
-	retract     func() error
-}
-
-// archiveLogs offers the logs that the restore of next replaces to the state machines, and adds their committed terms
-// to next.ArchivedProgress. No store of directory may be open.
+// archiveLogs offers the logs that the restore of next replaces to the state machines. No store of directory may be open.
 func (n *Node) archiveLogs(directory *storage.Directory, next *shardv1.Cluster) {
-	for shardIndex := range n.replicas {
+	for shardIndex, replica := range n.replicas {
+		archiver, isArchiver := replica.stateMachine.(LogArchiver)
+		if !isArchiver {
+			continue
+		}
 		log, err := directory.ReadLog(shardIndex, func(*shardv1.Snapshot, io.Reader) error { return nil })
 		if err == nil && len(log.Entries) > 0 {
-			err = n.archiveLog(directory, shardIndex, log, next)
+			commitIndex, lastIndex := findArchivedIndexes(log, n.listKnownCommits(shardIndex, findLastEpoch(log, math.MaxUint64), next))
+			err = archiver.ArchiveLog(ArchivedLog{
+				Committed:       Position{Epoch: findLastEpoch(log, commitIndex), Index: commitIndex},
+				Last:            Position{Epoch: findLastEpoch(log, lastIndex), Index: lastIndex},
+				ReplayCommitted: func(empty StateMachine) error { return replayShard(directory, shardIndex, commitIndex, empty) },
+				ReplayRest:      func(stateMachine StateMachine) { replayEntries(stateMachine, log, commitIndex, lastIndex) },
+			})
 		}
 		if err != nil {
 			n.logger.Error("cannot replay a log that a restore discards", "shard", shardIndex, "error", err)
-			continue
 		}
-		next.ArchivedProgress = witness.MergeProgress(next.ArchivedProgress, findLastCommitted(log).NewProgress(shardIndex))
 	}
 }
 
-func (n *Node) archiveLog(directory *storage.Directory, shardIndex int, log storage.Log, next *shardv1.Cluster) error {
-	archiver, isArchiver := n.replicas[shardIndex].stateMachine.(LogArchiver)
-	if !isArchiver {
+// listKnownCommits returns the entries of the shard in epoch that the backup, the prepared member and this one know to
+// be committed. An element may be nil. After a rollback they prove nothing, because a later term then lacks entries
+// that were saved before it.
+func (n *Node) listKnownCommits(shardIndex int, epoch uint64, next *shardv1.Cluster) []*witnessv1.ShardProgress {
+	if slices.ContainsFunc(n.cluster.Load().Rollbacks, (&shardv1.Rollback{Epoch: epoch, ShardIndex: uint32(shardIndex)}).EqualVT) {
 		return nil
 	}
-	epoch := findLastEpoch(log, math.MaxUint64)
-	index := findLastArchivedIndex(log, witness.MergeShardProgress(
-		witness.GetShardProgress(next.ReplacedProgress, epoch, shardIndex), witness.GetShardProgress(next.ArchivedProgress, epoch, shardIndex)))
-	// After a rollback, a later term does not have the entries that were saved before it.
-	hasForked := slices.ContainsFunc(n.cluster.Load().Rollbacks, (&shardv1.Rollback{Epoch: epoch, ShardIndex: uint32(shardIndex)}).EqualVT)
-	if hasForked {
-		index = findLastArchivedIndex(log, nil)
-	}
-	archive := func() error {
-		last := Position{Epoch: findLastEpoch(log, index), Index: index}
-		return archiver.ArchiveLog(last, func(empty StateMachine) error { return replayShard(directory, shardIndex, index, empty) })
-	}
-	retractor, isRetractor := archiver.(ArchiveRetractor)
-	committed := findLastCommitted(log)
-	if !isRetractor || hasForked || index <= committed.Index {
-		return archive()
-	}
-	retract, err := retractor.TrackUnconfirmed(Position{Epoch: committed.Epoch, Index: committed.Index}, archive)
-	n.archivedTails.Store(shardIndex, &archivedTail{epoch, log.Entries[len(log.Entries)-1].GetTerm(), retract})
-	return err
-}
-
-func findLastCommitted(log storage.Log) witness.AcknowledgedEntry {
-	commit := log.HardState.GetCommit()
-	committed := witness.AcknowledgedEntry{Epoch: findLastEpoch(log, commit), Term: log.Snapshot.GetTerm(), Index: log.Snapshot.GetIndex()}
-	for _, entry := range log.Entries {
-		if entry.GetIndex() <= commit {
-			committed.Term, committed.Index = entry.GetTerm(), entry.GetIndex()
-		}
-	}
-	return committed
-}
-
-// mergeArchivedProgress learns what a peer in this epoch has archived, and retracts the tails that a later term has
-// superseded. All voters exchange hellos before the epoch starts. Any goroutine may call it.
-func (e *engine) mergeArchivedProgress(archived *witnessv1.Progress) {
-	if archived == nil {
-		return
-	}
-	e.mutex.Lock()
-	cluster := copyCluster(e.node.cluster.Load())
-	if merged := witness.MergeProgress(cluster.ArchivedProgress, archived); !merged.EqualVT(cluster.ArchivedProgress) {
-		cluster.ArchivedProgress = merged
-		e.node.cluster.Store(cluster)
-	}
-	e.mutex.Unlock()
-	for shardIndex, value := range e.node.archivedTails.Range {
-		tail := value.(*archivedTail)
-		if witness.GetShardProgress(archived, tail.epoch, shardIndex.(int)).GetTerm() <= tail.term ||
-			!e.node.archivedTails.CompareAndDelete(shardIndex, tail) {
-			continue
-		}
-		if err := tail.retract(); err != nil {
-			e.node.logger.Error("cannot delete the records of unsaved writes", "shard", shardIndex, "error", err)
-		}
+	return []*witnessv1.ShardProgress{
+		witness.GetShardProgress(next.ReplacedProgress, epoch, shardIndex),
+		witness.GetShardProgress(n.progress.GetProgress(), epoch, shardIndex),
 	}
 }
 
-// findLastArchivedIndex includes the entries after the commit index, because the last acknowledged write usually is one
-// of them, unless known shows that a later term has committed. That term's replicas then have those that were saved.
-func findLastArchivedIndex(log storage.Log, known *witnessv1.ShardProgress) uint64 {
-	if last := getEntryID(log.Entries[len(log.Entries)-1]); last.term >= known.GetTerm() {
-		return last.index
+// findArchivedIndexes returns the indexes of ArchivedLog for log, which has entries. Its own commit index is saved
+// late, but an entry is also committed if a later one of its term is in knownCommits. If a later term than the log's
+// has committed, that term's replicas have every entry that was saved, so the unconfirmed ones are left out.
+func findArchivedIndexes(log storage.Log, knownCommits []*witnessv1.ShardProgress) (commitIndex, lastIndex uint64) {
+	commitIndex = max(log.HardState.GetCommit(), log.Snapshot.GetIndex())
+	last := getEntryID(log.Entries[len(log.Entries)-1])
+	isSuperseded := false
+	for _, known := range knownCommits {
+		isSuperseded = isSuperseded || known.GetTerm() > last.term
+		for _, entry := range log.Entries {
+			if entry.GetTerm() == known.GetTerm() && entry.GetIndex() <= known.GetIndex() {
+				commitIndex = max(commitIndex, entry.GetIndex())
+			}
+		}
 	}
-	return log.HardState.GetCommit()
+	if isSuperseded {
+		return commitIndex, commitIndex
+	}
+	return commitIndex, last.index
 }

@@ -103,14 +103,20 @@ func replayShard(directory *storage.Directory, shardIndex int, maxIndex uint64, 
 	if comparer, ok := stateMachine.(systemLogComparer); ok && comparer.addSystemLog(findLogEnd(log), manifest.GetCluster()) {
 		maxIndex = log.HardState.GetCommit()
 	}
-	epoch := log.Snapshot.GetState().GetEpoch()
+	epoch := replayEntries(stateMachine, log, log.Snapshot.GetIndex(), maxIndex)
+	loadPendingEpoch(stateMachine, epoch, manifest.GetCluster())
+	return err
+}
+
+// replayEntries applies the entries of log after afterIndex, up to maxIndex, and returns the epoch of the last one.
+func replayEntries(stateMachine StateMachine, log storage.Log, afterIndex, maxIndex uint64) (epoch uint64) {
+	epoch = findLastEpoch(log, afterIndex)
 	for _, stored := range log.Entries {
-		if stored.GetIndex() > maxIndex {
-			break
-		}
 		entry := Entry{Index: stored.GetIndex()}
 		data := entryData(stored.Data)
 		switch {
+		case entry.Index <= afterIndex || entry.Index > maxIndex:
+			continue
 		case stored.GetType() != raftpb.EntryNormal:
 		case data.getKind() == kindEpoch && data.getSequence() > epoch:
 			epoch = data.getSequence()
@@ -122,8 +128,7 @@ func replayShard(directory *storage.Directory, shardIndex int, maxIndex uint64, 
 		}
 		stateMachine.Apply([]Entry{entry})
 	}
-	loadPendingEpoch(stateMachine, epoch, manifest.GetCluster())
-	return err
+	return epoch
 }
 
 // startEpoch applies an entry of kindEpoch, whose payload is a shardv1.EpochPayloads.

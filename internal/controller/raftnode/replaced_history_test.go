@@ -12,44 +12,6 @@ import (
 	"fathom.example/fathom/internal/controller/raftnode/storage"
 )
 
-type archiveRecorder struct {
-	StateMachine
-	positions chan<- Position
-}
-
-func (r archiveRecorder) ArchiveLog(last Position, _ func(StateMachine) error) error {
-	r.positions <- last
-	return nil
-}
-
-func TestRestoreArchivesNoEntryThatALaterTermHasDiscarded(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, clusterOptions{})
-	deposed, prepared := c.nodes[0], c.nodes[1]
-	c.write(deposed, 1)
-	c.stop(c.nodes...)
-	currentDisk := deposed.copyDisk()
-	uncommittedIndex := deposed.appendCommandOffline(dataDirectory, time.Now())
-	deposedDisk := deposed.disk
-	deposed.disk = currentDisk
-	c.start(c.nodes...)
-	c.write(prepared, 1)
-	backup := c.takeBackup(prepared)
-	c.stop(c.nodes...)
-	epoch := c.restore(prepared, backup)
-	c.start(c.getOtherNodes(deposed)...)
-
-	positions := make(chan Position, 1)
-	c.options.configure = func(_ *testNode, config *Config) {
-		config.StateMachines[tenantShard] = archiveRecorder{config.StateMachines[tenantShard], positions}
-	}
-	deposed.disk = deposedDisk
-	c.start(deposed)
-	c.waitForEpoch(epoch, c.nodes...)
-	require.Len(t, positions, 1)
-	require.Less(t, (<-positions).Index, uncommittedIndex)
-}
-
 // appendCommandOffline adds an uncommitted command to tenantShard in the directory at path, and returns its index.
 func (n *testNode) appendCommandOffline(path string, commandTime time.Time) uint64 {
 	t := n.cluster.t

@@ -36,7 +36,16 @@ type AuditEntry struct {
 	OperationField uint32 `protobuf:"varint,6,opt,name=operation_field,json=operationField,proto3" json:"operation_field,omitempty"`
 	OperationCount uint32 `protobuf:"varint,7,opt,name=operation_count,json=operationCount,proto3" json:"operation_count,omitempty"`
 	// Header.request_id of a SystemCommand.
-	RequestId     []byte `protobuf:"bytes,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId []byte `protobuf:"bytes,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The position of the log entry. log_index is 0 in an entry that an earlier release has written.
+	Epoch    uint64 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	LogIndex uint64 `protobuf:"varint,10,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// Set if a restore found the log entry after the last one that was known to be committed.
+	IsUnconfirmed bool `protobuf:"varint,11,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	// Set instead of content for the log entry that starts an epoch.
+	EpochChange *EpochChange `protobuf:"bytes,12,opt,name=epoch_change,json=epochChange,proto3" json:"epoch_change,omitempty"`
+	// Set in a page, and never stored, if the shard's state does not descend from the log entry. Another restore can undo that.
+	IsDiscarded   bool `protobuf:"varint,13,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +136,243 @@ func (x *AuditEntry) GetRequestId() []byte {
 	return nil
 }
 
+func (x *AuditEntry) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *AuditEntry) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *AuditEntry) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
+func (x *AuditEntry) GetEpochChange() *EpochChange {
+	if x != nil {
+		return x.EpochChange
+	}
+	return nil
+}
+
+func (x *AuditEntry) GetIsDiscarded() bool {
+	if x != nil {
+		return x.IsDiscarded
+	}
+	return false
+}
+
+// EpochChange is what the start of an epoch changes in the system shard. Its JSON form is part of the API.
+type EpochChange struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	KeepRevocations *KeptRevocations       `protobuf:"bytes,1,opt,name=keep_revocations,json=keepRevocations,proto3" json:"keep_revocations,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *EpochChange) Reset() {
+	*x = EpochChange{}
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochChange) ProtoMessage() {}
+
+func (x *EpochChange) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochChange.ProtoReflect.Descriptor instead.
+func (*EpochChange) Descriptor() ([]byte, []int) {
+	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EpochChange) GetKeepRevocations() *KeptRevocations {
+	if x != nil {
+		return x.KeepRevocations
+	}
+	return nil
+}
+
+// KeptRevocations is what a restore or recovery has taken over from the writes that it discards.
+type KeptRevocations struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each list of names may be shorter than its count.
+	FencedHosts              []string `protobuf:"bytes,1,rep,name=fenced_hosts,json=fencedHosts,proto3" json:"fenced_hosts,omitempty"`
+	FencedHostCount          uint32   `protobuf:"varint,2,opt,name=fenced_host_count,json=fencedHostCount,proto3" json:"fenced_host_count,omitempty"`
+	RevokedTokens            []string `protobuf:"bytes,3,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"`
+	RevokedTokenCount        uint32   `protobuf:"varint,4,opt,name=revoked_token_count,json=revokedTokenCount,proto3" json:"revoked_token_count,omitempty"`
+	AddedTokens              []string `protobuf:"bytes,5,rep,name=added_tokens,json=addedTokens,proto3" json:"added_tokens,omitempty"`
+	AddedTokenCount          uint32   `protobuf:"varint,6,opt,name=added_token_count,json=addedTokenCount,proto3" json:"added_token_count,omitempty"`
+	ReplacesPacketKeys       bool     `protobuf:"varint,7,opt,name=replaces_packet_keys,json=replacesPacketKeys,proto3" json:"replaces_packet_keys,omitempty"`
+	ChangesCertificatePolicy bool     `protobuf:"varint,8,opt,name=changes_certificate_policy,json=changesCertificatePolicy,proto3" json:"changes_certificate_policy,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
+}
+
+func (x *KeptRevocations) Reset() {
+	*x = KeptRevocations{}
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptRevocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptRevocations) ProtoMessage() {}
+
+func (x *KeptRevocations) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptRevocations.ProtoReflect.Descriptor instead.
+func (*KeptRevocations) Descriptor() ([]byte, []int) {
+	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *KeptRevocations) GetFencedHosts() []string {
+	if x != nil {
+		return x.FencedHosts
+	}
+	return nil
+}
+
+func (x *KeptRevocations) GetFencedHostCount() uint32 {
+	if x != nil {
+		return x.FencedHostCount
+	}
+	return 0
+}
+
+func (x *KeptRevocations) GetRevokedTokens() []string {
+	if x != nil {
+		return x.RevokedTokens
+	}
+	return nil
+}
+
+func (x *KeptRevocations) GetRevokedTokenCount() uint32 {
+	if x != nil {
+		return x.RevokedTokenCount
+	}
+	return 0
+}
+
+func (x *KeptRevocations) GetAddedTokens() []string {
+	if x != nil {
+		return x.AddedTokens
+	}
+	return nil
+}
+
+func (x *KeptRevocations) GetAddedTokenCount() uint32 {
+	if x != nil {
+		return x.AddedTokenCount
+	}
+	return 0
+}
+
+func (x *KeptRevocations) GetReplacesPacketKeys() bool {
+	if x != nil {
+		return x.ReplacesPacketKeys
+	}
+	return false
+}
+
+func (x *KeptRevocations) GetChangesCertificatePolicy() bool {
+	if x != nil {
+		return x.ChangesCertificatePolicy
+	}
+	return false
+}
+
+// ShardLineage says from which log entries the state of a shard in epoch descends.
+type ShardLineage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The last command of each earlier epoch from which the state descends, in ascending order. The first ones are
+	// missing if an earlier release has taken a snapshot since.
+	Ends          []*AuditPosition `protobuf:"bytes,2,rep,name=ends,proto3" json:"ends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardLineage) Reset() {
+	*x = ShardLineage{}
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardLineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardLineage) ProtoMessage() {}
+
+func (x *ShardLineage) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardLineage.ProtoReflect.Descriptor instead.
+func (*ShardLineage) Descriptor() ([]byte, []int) {
+	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ShardLineage) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ShardLineage) GetEnds() []*AuditPosition {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
 type AuditQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Selects one tenant's entries, newest first. 0 selects all entries, oldest hour first.
@@ -147,7 +393,7 @@ type AuditQuery struct {
 
 func (x *AuditQuery) Reset() {
 	*x = AuditQuery{}
-	mi := &file_fathom_command_v1_audit_proto_msgTypes[1]
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +405,7 @@ func (x *AuditQuery) String() string {
 func (*AuditQuery) ProtoMessage() {}
 
 func (x *AuditQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_audit_proto_msgTypes[1]
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +418,7 @@ func (x *AuditQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditQuery.ProtoReflect.Descriptor instead.
 func (*AuditQuery) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{1}
+	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AuditQuery) GetTenantId() uint64 {
@@ -227,13 +473,15 @@ type AuditPage struct {
 	// The shards of which the controller has a replica that is in contact with a quorum, and one that is not serving.
 	CurrentShards []uint32 `protobuf:"varint,4,rep,packed,name=current_shards,json=currentShards,proto3" json:"current_shards,omitempty"`
 	LoadingShards []uint32 `protobuf:"varint,5,rep,packed,name=loading_shards,json=loadingShards,proto3" json:"loading_shards,omitempty"`
+	// By shard index, for each shard that the controller has seen in an epoch above 0.
+	Lineages      map[uint32]*ShardLineage `protobuf:"bytes,6,rep,name=lineages,proto3" json:"lineages,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_fathom_command_v1_audit_proto_msgTypes[2]
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +493,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_audit_proto_msgTypes[2]
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +506,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{2}
+	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AuditPage) GetEntries() []*AuditEntry {
@@ -296,6 +544,13 @@ func (x *AuditPage) GetLoadingShards() []uint32 {
 	return nil
 }
 
+func (x *AuditPage) GetLineages() map[uint32]*ShardLineage {
+	if x != nil {
+		return x.Lineages
+	}
+	return nil
+}
+
 // AuditCoverage says which entries a store holds.
 type AuditCoverage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -318,7 +573,7 @@ type AuditCoverage struct {
 
 func (x *AuditCoverage) Reset() {
 	*x = AuditCoverage{}
-	mi := &file_fathom_command_v1_audit_proto_msgTypes[3]
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +585,7 @@ func (x *AuditCoverage) String() string {
 func (*AuditCoverage) ProtoMessage() {}
 
 func (x *AuditCoverage) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_audit_proto_msgTypes[3]
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +598,7 @@ func (x *AuditCoverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCoverage.ProtoReflect.Descriptor instead.
 func (*AuditCoverage) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{3}
+	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AuditCoverage) GetShards() []*ShardCoverage {
@@ -400,14 +655,16 @@ type ShardCoverage struct {
 	// The last position that the store has reached in each earlier epoch, in ascending order.
 	EpochEnds []*AuditPosition `protobuf:"bytes,5,rep,name=epoch_ends,json=epochEnds,proto3" json:"epoch_ends,omitempty"`
 	// Set once the entries need no comparison with the shard's state.
-	IsVerified    bool `protobuf:"varint,6,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsVerified bool `protobuf:"varint,6,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	// The position of the store's last unconfirmed entry, with the earliest time among those of its log.
+	LastUnconfirmed *AuditPosition `protobuf:"bytes,7,opt,name=last_unconfirmed,json=lastUnconfirmed,proto3" json:"last_unconfirmed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardCoverage) Reset() {
 	*x = ShardCoverage{}
-	mi := &file_fathom_command_v1_audit_proto_msgTypes[4]
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +676,7 @@ func (x *ShardCoverage) String() string {
 func (*ShardCoverage) ProtoMessage() {}
 
 func (x *ShardCoverage) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_audit_proto_msgTypes[4]
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +689,7 @@ func (x *ShardCoverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCoverage.ProtoReflect.Descriptor instead.
 func (*ShardCoverage) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{4}
+	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardCoverage) GetLast() *AuditPosition {
@@ -477,6 +734,13 @@ func (x *ShardCoverage) GetIsVerified() bool {
 	return false
 }
 
+func (x *ShardCoverage) GetLastUnconfirmed() *AuditPosition {
+	if x != nil {
+		return x.LastUnconfirmed
+	}
+	return nil
+}
+
 // AuditGap is a range of log entries whose audit entries a store has yet to copy from the others.
 type AuditGap struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -493,7 +757,7 @@ type AuditGap struct {
 
 func (x *AuditGap) Reset() {
 	*x = AuditGap{}
-	mi := &file_fathom_command_v1_audit_proto_msgTypes[5]
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +769,7 @@ func (x *AuditGap) String() string {
 func (*AuditGap) ProtoMessage() {}
 
 func (x *AuditGap) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_audit_proto_msgTypes[5]
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +782,7 @@ func (x *AuditGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditGap.ProtoReflect.Descriptor instead.
 func (*AuditGap) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{5}
+	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuditGap) GetAfter() *AuditPosition {
@@ -559,7 +823,7 @@ type AuditRange struct {
 
 func (x *AuditRange) Reset() {
 	*x = AuditRange{}
-	mi := &file_fathom_command_v1_audit_proto_msgTypes[6]
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +835,7 @@ func (x *AuditRange) String() string {
 func (*AuditRange) ProtoMessage() {}
 
 func (x *AuditRange) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_audit_proto_msgTypes[6]
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +848,7 @@ func (x *AuditRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRange.ProtoReflect.Descriptor instead.
 func (*AuditRange) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{6}
+	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditRange) GetAfter() *AuditPosition {
@@ -613,7 +877,7 @@ type AuditPosition struct {
 
 func (x *AuditPosition) Reset() {
 	*x = AuditPosition{}
-	mi := &file_fathom_command_v1_audit_proto_msgTypes[7]
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +889,7 @@ func (x *AuditPosition) String() string {
 func (*AuditPosition) ProtoMessage() {}
 
 func (x *AuditPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_audit_proto_msgTypes[7]
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +902,7 @@ func (x *AuditPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPosition.ProtoReflect.Descriptor instead.
 func (*AuditPosition) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{7}
+	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AuditPosition) GetEpoch() uint64 {
@@ -666,7 +930,7 @@ var File_fathom_command_v1_audit_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfathom/command/v1/audit.proto\x12\x11fathom.command.v1\"\x82\x02\n" +
+	"\x1dfathom/command/v1/audit.proto\x12\x11fathom.command.v1\"\xc2\x03\n" +
 	"\n" +
 	"AuditEntry\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x18\n" +
@@ -677,7 +941,27 @@ const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"\x0foperation_field\x18\x06 \x01(\rR\x0eoperationField\x12'\n" +
 	"\x0foperation_count\x18\a \x01(\rR\x0eoperationCount\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\b \x01(\fR\trequestId\"\xd4\x01\n" +
+	"request_id\x18\b \x01(\fR\trequestId\x12\x14\n" +
+	"\x05epoch\x18\t \x01(\x04R\x05epoch\x12\x1b\n" +
+	"\tlog_index\x18\n" +
+	" \x01(\x04R\blogIndex\x12%\n" +
+	"\x0eis_unconfirmed\x18\v \x01(\bR\risUnconfirmed\x12A\n" +
+	"\fepoch_change\x18\f \x01(\v2\x1e.fathom.command.v1.EpochChangeR\vepochChange\x12!\n" +
+	"\fis_discarded\x18\r \x01(\bR\visDiscarded\"\\\n" +
+	"\vEpochChange\x12M\n" +
+	"\x10keep_revocations\x18\x01 \x01(\v2\".fathom.command.v1.KeptRevocationsR\x0fkeepRevocations\"\xf6\x02\n" +
+	"\x0fKeptRevocations\x12!\n" +
+	"\ffenced_hosts\x18\x01 \x03(\tR\vfencedHosts\x12*\n" +
+	"\x11fenced_host_count\x18\x02 \x01(\rR\x0ffencedHostCount\x12%\n" +
+	"\x0erevoked_tokens\x18\x03 \x03(\tR\rrevokedTokens\x12.\n" +
+	"\x13revoked_token_count\x18\x04 \x01(\rR\x11revokedTokenCount\x12!\n" +
+	"\fadded_tokens\x18\x05 \x03(\tR\vaddedTokens\x12*\n" +
+	"\x11added_token_count\x18\x06 \x01(\rR\x0faddedTokenCount\x120\n" +
+	"\x14replaces_packet_keys\x18\a \x01(\bR\x12replacesPacketKeys\x12<\n" +
+	"\x1achanges_certificate_policy\x18\b \x01(\bR\x18changesCertificatePolicy\"Z\n" +
+	"\fShardLineage\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x124\n" +
+	"\x04ends\x18\x02 \x03(\v2 .fathom.command.v1.AuditPositionR\x04ends\"\xd4\x01\n" +
 	"\n" +
 	"AuditQuery\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x16\n" +
@@ -687,14 +971,18 @@ const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"shardIndex\x88\x01\x01\x12\x19\n" +
 	"\bstart_ms\x18\x05 \x01(\x03R\astartMs\x12*\n" +
 	"\x11orders_by_version\x18\x06 \x01(\bR\x0fordersByVersionB\x0e\n" +
-	"\f_shard_index\"\xf1\x01\n" +
+	"\f_shard_index\"\x97\x03\n" +
 	"\tAuditPage\x127\n" +
 	"\aentries\x18\x01 \x03(\v2\x1d.fathom.command.v1.AuditEntryR\aentries\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
 	"nextCursor\x12<\n" +
 	"\bcoverage\x18\x03 \x01(\v2 .fathom.command.v1.AuditCoverageR\bcoverage\x12%\n" +
 	"\x0ecurrent_shards\x18\x04 \x03(\rR\rcurrentShards\x12%\n" +
-	"\x0eloading_shards\x18\x05 \x03(\rR\rloadingShards\"\x96\x02\n" +
+	"\x0eloading_shards\x18\x05 \x03(\rR\rloadingShards\x12F\n" +
+	"\blineages\x18\x06 \x03(\v2*.fathom.command.v1.AuditPage.LineagesEntryR\blineages\x1a\\\n" +
+	"\rLineagesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x125\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.fathom.command.v1.ShardLineageR\x05value:\x028\x01\"\x96\x02\n" +
 	"\rAuditCoverage\x128\n" +
 	"\x06shards\x18\x01 \x03(\v2 .fathom.command.v1.ShardCoverageR\x06shards\x12*\n" +
 	"\x11expired_before_ms\x18\x02 \x01(\x03R\x0fexpiredBeforeMs\x12\x1f\n" +
@@ -702,7 +990,7 @@ const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"firstEpoch\x12#\n" +
 	"\rcounted_epoch\x18\x04 \x01(\x04R\fcountedEpoch\x12.\n" +
 	"\x13discarded_before_ms\x18\x05 \x01(\x03R\x11discardedBeforeMs\x12)\n" +
-	"\x10controller_count\x18\x06 \x01(\rR\x0fcontrollerCount\"\xc1\x02\n" +
+	"\x10controller_count\x18\x06 \x01(\rR\x0fcontrollerCount\"\x8e\x03\n" +
 	"\rShardCoverage\x124\n" +
 	"\x04last\x18\x01 \x01(\v2 .fathom.command.v1.AuditPositionR\x04last\x12-\n" +
 	"\x03gap\x18\x02 \x01(\v2\x1b.fathom.command.v1.AuditGapR\x03gap\x12$\n" +
@@ -711,7 +999,8 @@ const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"\n" +
 	"epoch_ends\x18\x05 \x03(\v2 .fathom.command.v1.AuditPositionR\tepochEnds\x12\x1f\n" +
 	"\vis_verified\x18\x06 \x01(\bR\n" +
-	"isVerified\"\xd4\x01\n" +
+	"isVerified\x12K\n" +
+	"\x10last_unconfirmed\x18\a \x01(\v2 .fathom.command.v1.AuditPositionR\x0flastUnconfirmed\"\xd4\x01\n" +
 	"\bAuditGap\x126\n" +
 	"\x05after\x18\x01 \x01(\v2 .fathom.command.v1.AuditPositionR\x05after\x12:\n" +
 	"\athrough\x18\x02 \x01(\v2 .fathom.command.v1.AuditPositionR\athrough\x12!\n" +
@@ -740,35 +1029,45 @@ func file_fathom_command_v1_audit_proto_rawDescGZIP() []byte {
 	return file_fathom_command_v1_audit_proto_rawDescData
 }
 
-var file_fathom_command_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fathom_command_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fathom_command_v1_audit_proto_goTypes = []any{
-	(*AuditEntry)(nil),    // 0: fathom.command.v1.AuditEntry
-	(*AuditQuery)(nil),    // 1: fathom.command.v1.AuditQuery
-	(*AuditPage)(nil),     // 2: fathom.command.v1.AuditPage
-	(*AuditCoverage)(nil), // 3: fathom.command.v1.AuditCoverage
-	(*ShardCoverage)(nil), // 4: fathom.command.v1.ShardCoverage
-	(*AuditGap)(nil),      // 5: fathom.command.v1.AuditGap
-	(*AuditRange)(nil),    // 6: fathom.command.v1.AuditRange
-	(*AuditPosition)(nil), // 7: fathom.command.v1.AuditPosition
+	(*AuditEntry)(nil),      // 0: fathom.command.v1.AuditEntry
+	(*EpochChange)(nil),     // 1: fathom.command.v1.EpochChange
+	(*KeptRevocations)(nil), // 2: fathom.command.v1.KeptRevocations
+	(*ShardLineage)(nil),    // 3: fathom.command.v1.ShardLineage
+	(*AuditQuery)(nil),      // 4: fathom.command.v1.AuditQuery
+	(*AuditPage)(nil),       // 5: fathom.command.v1.AuditPage
+	(*AuditCoverage)(nil),   // 6: fathom.command.v1.AuditCoverage
+	(*ShardCoverage)(nil),   // 7: fathom.command.v1.ShardCoverage
+	(*AuditGap)(nil),        // 8: fathom.command.v1.AuditGap
+	(*AuditRange)(nil),      // 9: fathom.command.v1.AuditRange
+	(*AuditPosition)(nil),   // 10: fathom.command.v1.AuditPosition
+	nil,                     // 11: fathom.command.v1.AuditPage.LineagesEntry
 }
 var file_fathom_command_v1_audit_proto_depIdxs = []int32{
-	0,  // 0: fathom.command.v1.AuditPage.entries:type_name -> fathom.command.v1.AuditEntry
-	3,  // 1: fathom.command.v1.AuditPage.coverage:type_name -> fathom.command.v1.AuditCoverage
-	4,  // 2: fathom.command.v1.AuditCoverage.shards:type_name -> fathom.command.v1.ShardCoverage
-	7,  // 3: fathom.command.v1.ShardCoverage.last:type_name -> fathom.command.v1.AuditPosition
-	5,  // 4: fathom.command.v1.ShardCoverage.gap:type_name -> fathom.command.v1.AuditGap
-	7,  // 5: fathom.command.v1.ShardCoverage.clock_rewind:type_name -> fathom.command.v1.AuditPosition
-	7,  // 6: fathom.command.v1.ShardCoverage.epoch_ends:type_name -> fathom.command.v1.AuditPosition
-	7,  // 7: fathom.command.v1.AuditGap.after:type_name -> fathom.command.v1.AuditPosition
-	7,  // 8: fathom.command.v1.AuditGap.through:type_name -> fathom.command.v1.AuditPosition
-	6,  // 9: fathom.command.v1.AuditGap.held:type_name -> fathom.command.v1.AuditRange
-	7,  // 10: fathom.command.v1.AuditRange.after:type_name -> fathom.command.v1.AuditPosition
-	7,  // 11: fathom.command.v1.AuditRange.through:type_name -> fathom.command.v1.AuditPosition
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	1,  // 0: fathom.command.v1.AuditEntry.epoch_change:type_name -> fathom.command.v1.EpochChange
+	2,  // 1: fathom.command.v1.EpochChange.keep_revocations:type_name -> fathom.command.v1.KeptRevocations
+	10, // 2: fathom.command.v1.ShardLineage.ends:type_name -> fathom.command.v1.AuditPosition
+	0,  // 3: fathom.command.v1.AuditPage.entries:type_name -> fathom.command.v1.AuditEntry
+	6,  // 4: fathom.command.v1.AuditPage.coverage:type_name -> fathom.command.v1.AuditCoverage
+	11, // 5: fathom.command.v1.AuditPage.lineages:type_name -> fathom.command.v1.AuditPage.LineagesEntry
+	7,  // 6: fathom.command.v1.AuditCoverage.shards:type_name -> fathom.command.v1.ShardCoverage
+	10, // 7: fathom.command.v1.ShardCoverage.last:type_name -> fathom.command.v1.AuditPosition
+	8,  // 8: fathom.command.v1.ShardCoverage.gap:type_name -> fathom.command.v1.AuditGap
+	10, // 9: fathom.command.v1.ShardCoverage.clock_rewind:type_name -> fathom.command.v1.AuditPosition
+	10, // 10: fathom.command.v1.ShardCoverage.epoch_ends:type_name -> fathom.command.v1.AuditPosition
+	10, // 11: fathom.command.v1.ShardCoverage.last_unconfirmed:type_name -> fathom.command.v1.AuditPosition
+	10, // 12: fathom.command.v1.AuditGap.after:type_name -> fathom.command.v1.AuditPosition
+	10, // 13: fathom.command.v1.AuditGap.through:type_name -> fathom.command.v1.AuditPosition
+	9,  // 14: fathom.command.v1.AuditGap.held:type_name -> fathom.command.v1.AuditRange
+	10, // 15: fathom.command.v1.AuditRange.after:type_name -> fathom.command.v1.AuditPosition
+	10, // 16: fathom.command.v1.AuditRange.through:type_name -> fathom.command.v1.AuditPosition
+	3,  // 17: fathom.command.v1.AuditPage.LineagesEntry.value:type_name -> fathom.command.v1.ShardLineage
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_audit_proto_init() }
@@ -776,14 +1075,14 @@ func file_fathom_command_v1_audit_proto_init() {
 	if File_fathom_command_v1_audit_proto != nil {
 		return
 	}
-	file_fathom_command_v1_audit_proto_msgTypes[1].OneofWrappers = []any{}
+	file_fathom_command_v1_audit_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_command_v1_audit_proto_rawDesc), len(file_fathom_command_v1_audit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

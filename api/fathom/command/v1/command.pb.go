@@ -1483,12 +1483,14 @@ type AuditLog struct {
 	Older      []byte `protobuf:"bytes,2,opt,name=older,proto3" json:"older,omitempty"`
 	Newer      []byte `protobuf:"bytes,3,opt,name=newer,proto3" json:"newer,omitempty"`
 	NewerCount uint32 `protobuf:"varint,4,opt,name=newer_count,json=newerCount,proto3" json:"newer_count,omitempty"`
-	// The only field in a snapshot of the system shard. Earlier releases skip it here; in a chunk they would refuse it.
+	// The system shard. Earlier releases skip it here; in a chunk they would refuse it.
 	RevocationLedger *RevocationLedger `protobuf:"bytes,5,opt,name=revocation_ledger,json=revocationLedger,proto3" json:"revocation_ledger,omitempty"`
 	// Tenant shards. It is here for the same reason.
 	DeletedTenants *DeletedTenants `protobuf:"bytes,70,opt,name=deleted_tenants,json=deletedTenants,proto3" json:"deleted_tenants,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// All shards: ShardLineage.ends. It is here for the same reason.
+	LineageEnds   []*AuditPosition `protobuf:"bytes,71,rep,name=lineage_ends,json=lineageEnds,proto3" json:"lineage_ends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditLog) Reset() {
@@ -1559,6 +1561,13 @@ func (x *AuditLog) GetRevocationLedger() *RevocationLedger {
 func (x *AuditLog) GetDeletedTenants() *DeletedTenants {
 	if x != nil {
 		return x.DeletedTenants
+	}
+	return nil
+}
+
+func (x *AuditLog) GetLineageEnds() []*AuditPosition {
+	if x != nil {
+		return x.LineageEnds
 	}
 	return nil
 }
@@ -1682,7 +1691,7 @@ var File_fathom_command_v1_command_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffathom/command/v1/command.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\"fathom/command/v1/departures.proto\x1a#fathom/command/v1/revocations.proto\x1a\x1ffathom/v1/cluster_service.proto\x1a\x1cfathom/v1/host_service.proto\x1a\x1ffathom/v1/network_service.proto\"\xcc\x02\n" +
+	"\x1ffathom/command/v1/command.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\x1dfathom/command/v1/audit.proto\x1a\"fathom/command/v1/departures.proto\x1a#fathom/command/v1/revocations.proto\x1a\x1ffathom/v1/cluster_service.proto\x1a\x1cfathom/v1/host_service.proto\x1a\x1ffathom/v1/network_service.proto\"\xcc\x02\n" +
 	"\x06Header\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fcontent_hash\x18\x02 \x01(\x06R\vcontentHash\x12\x19\n" +
@@ -1814,7 +1823,7 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x0eRequestSegment\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\x92\x02\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\xd7\x02\n" +
 	"\bAuditLog\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x14\n" +
 	"\x05older\x18\x02 \x01(\fR\x05older\x12\x14\n" +
@@ -1822,7 +1831,8 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\vnewer_count\x18\x04 \x01(\rR\n" +
 	"newerCount\x12P\n" +
 	"\x11revocation_ledger\x18\x05 \x01(\v2#.fathom.command.v1.RevocationLedgerR\x10revocationLedger\x12J\n" +
-	"\x0fdeleted_tenants\x18F \x01(\v2!.fathom.command.v1.DeletedTenantsR\x0edeletedTenants\"P\n" +
+	"\x0fdeleted_tenants\x18F \x01(\v2!.fathom.command.v1.DeletedTenantsR\x0edeletedTenants\x12C\n" +
+	"\flineage_ends\x18G \x03(\v2 .fathom.command.v1.AuditPositionR\vlineageEnds\"P\n" +
 	"\x0eDeletedTenants\x12\x1f\n" +
 	"\vmin_counter\x18\x01 \x01(\x04R\n" +
 	"minCounter\x12\x1d\n" +
@@ -1882,6 +1892,7 @@ var file_fathom_command_v1_command_proto_goTypes = []any{
 	(*v1.UpdateCertificatePolicyResponse)(nil),  // 31: fathom.v1.UpdateCertificatePolicyResponse
 	(*v1.Token)(nil),                            // 32: fathom.v1.Token
 	(*RevocationLedger)(nil),                    // 33: fathom.command.v1.RevocationLedger
+	(*AuditPosition)(nil),                       // 34: fathom.command.v1.AuditPosition
 }
 var file_fathom_command_v1_command_proto_depIdxs = []int32{
 	20, // 0: fathom.command.v1.Header.refusal:type_name -> fathom.v1.WriteError
@@ -1920,11 +1931,12 @@ var file_fathom_command_v1_command_proto_depIdxs = []int32{
 	4,  // 33: fathom.command.v1.SnapshotHeader.recent_barriers:type_name -> fathom.command.v1.HostBarrier
 	33, // 34: fathom.command.v1.AuditLog.revocation_ledger:type_name -> fathom.command.v1.RevocationLedger
 	17, // 35: fathom.command.v1.AuditLog.deleted_tenants:type_name -> fathom.command.v1.DeletedTenants
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	34, // 36: fathom.command.v1.AuditLog.lineage_ends:type_name -> fathom.command.v1.AuditPosition
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_command_proto_init() }
@@ -1932,6 +1944,7 @@ func file_fathom_command_v1_command_proto_init() {
 	if File_fathom_command_v1_command_proto != nil {
 		return
 	}
+	file_fathom_command_v1_audit_proto_init()
 	file_fathom_command_v1_departures_proto_init()
 	file_fathom_command_v1_revocations_proto_init()
 	file_fathom_command_v1_command_proto_msgTypes[0].OneofWrappers = []any{}

@@ -636,6 +636,13 @@ func (m *AuditLog) CloneVT() *AuditLog {
 		copy(tmpBytes, rhs)
 		r.Newer = tmpBytes
 	}
+	if rhs := m.LineageEnds; rhs != nil {
+		tmpContainer := make([]*AuditPosition, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LineageEnds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1594,6 +1601,23 @@ func (this *AuditLog) EqualVT(that *AuditLog) bool {
 	}
 	if !this.DeletedTenants.EqualVT(that.DeletedTenants) {
 		return false
+	}
+	if len(this.LineageEnds) != len(that.LineageEnds) {
+		return false
+	}
+	for i, vx := range this.LineageEnds {
+		vy := that.LineageEnds[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &AuditPosition{}
+			}
+			if q == nil {
+				q = &AuditPosition{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3217,6 +3241,20 @@ func (m *AuditLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LineageEnds) > 0 {
+		for iNdEx := len(m.LineageEnds) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LineageEnds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xba
+		}
+	}
 	if m.DeletedTenants != nil {
 		size, err := m.DeletedTenants.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4066,6 +4104,12 @@ func (m *AuditLog) SizeVT() (n int) {
 	if m.DeletedTenants != nil {
 		l = m.DeletedTenants.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.LineageEnds) > 0 {
+		for _, e := range m.LineageEnds {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8085,6 +8129,40 @@ func (m *AuditLog) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.DeletedTenants = &DeletedTenants{}
 			}
 			if err := m.DeletedTenants.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LineageEnds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LineageEnds = append(m.LineageEnds, &AuditPosition{})
+			if err := m.LineageEnds[len(m.LineageEnds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -544,10 +544,8 @@ type Cluster struct {
 	ReplacedProgress *v1.Progress `protobuf:"bytes,11,opt,name=replaced_progress,json=replacedProgress,proto3" json:"replaced_progress,omitempty"`
 	// The last entries, committed or not, of the data directories that the restore has read.
 	ReplacedLogEnds *v1.Progress `protobuf:"bytes,12,opt,name=replaced_log_ends,json=replacedLogEnds,proto3" json:"replaced_log_ends,omitempty"`
-	// The latest committed terms in the replaced logs of the members that have adopted the restore.
-	ArchivedProgress *v1.Progress `protobuf:"bytes,13,opt,name=archived_progress,json=archivedProgress,proto3" json:"archived_progress,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -660,13 +658,6 @@ func (x *Cluster) GetReplacedProgress() *v1.Progress {
 func (x *Cluster) GetReplacedLogEnds() *v1.Progress {
 	if x != nil {
 		return x.ReplacedLogEnds
-	}
-	return nil
-}
-
-func (x *Cluster) GetArchivedProgress() *v1.Progress {
-	if x != nil {
-		return x.ArchivedProgress
 	}
 	return nil
 }
@@ -1158,7 +1149,7 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\x12\x1b\n" +
 	"\tvoter_ids\x18\x04 \x03(\x04R\bvoterIds\x12\x1f\n" +
 	"\vlearner_ids\x18\x05 \x03(\x04R\n" +
-	"learnerIds\"\xe5\x05\n" +
+	"learnerIds\"\xa1\x05\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1176,8 +1167,7 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\x14restored_member_name\x18\n" +
 	" \x01(\tR\x12restoredMemberName\x12H\n" +
 	"\x11replaced_progress\x18\v \x01(\v2\x1b.fathom.witness.v1.ProgressR\x10replacedProgress\x12G\n" +
-	"\x11replaced_log_ends\x18\f \x01(\v2\x1b.fathom.witness.v1.ProgressR\x0freplacedLogEnds\x12H\n" +
-	"\x11archived_progress\x18\r \x01(\v2\x1b.fathom.witness.v1.ProgressR\x10archivedProgress\"A\n" +
+	"\x11replaced_log_ends\x18\f \x01(\v2\x1b.fathom.witness.v1.ProgressR\x0freplacedLogEndsJ\x04\b\r\x10\x0e\"A\n" +
 	"\bRollback\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_index\x18\x02 \x01(\rR\n" +
@@ -1257,18 +1247,17 @@ var file_fathom_shard_v1_storage_proto_depIdxs = []int32{
 	7,  // 8: fathom.shard.v1.Cluster.rollbacks:type_name -> fathom.shard.v1.Rollback
 	14, // 9: fathom.shard.v1.Cluster.replaced_progress:type_name -> fathom.witness.v1.Progress
 	14, // 10: fathom.shard.v1.Cluster.replaced_log_ends:type_name -> fathom.witness.v1.Progress
-	14, // 11: fathom.shard.v1.Cluster.archived_progress:type_name -> fathom.witness.v1.Progress
-	6,  // 12: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
-	2,  // 13: fathom.shard.v1.Manifest.inherited_servers:type_name -> fathom.shard.v1.Server
-	5,  // 14: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
-	1,  // 15: fathom.shard.v1.ShardState.membership:type_name -> fathom.shard.v1.Membership
-	10, // 16: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
-	11, // 17: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	6,  // 11: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
+	2,  // 12: fathom.shard.v1.Manifest.inherited_servers:type_name -> fathom.shard.v1.Server
+	5,  // 13: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
+	1,  // 14: fathom.shard.v1.ShardState.membership:type_name -> fathom.shard.v1.Membership
+	10, // 15: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
+	11, // 16: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_fathom_shard_v1_storage_proto_init() }

@@ -230,13 +230,6 @@ func (m *Cluster) CloneVT() *Cluster {
 			r.ReplacedLogEnds = proto.Clone(rhs).(*v1.Progress)
 		}
 	}
-	if rhs := m.ArchivedProgress; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Progress }); ok {
-			r.ArchivedProgress = vtpb.CloneVT()
-		} else {
-			r.ArchivedProgress = proto.Clone(rhs).(*v1.Progress)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -727,13 +720,6 @@ func (this *Cluster) EqualVT(that *Cluster) bool {
 			return false
 		}
 	} else if !proto.Equal(this.ReplacedLogEnds, that.ReplacedLogEnds) {
-		return false
-	}
-	if equal, ok := interface{}(this.ArchivedProgress).(interface{ EqualVT(*v1.Progress) bool }); ok {
-		if !equal.EqualVT(that.ArchivedProgress) {
-			return false
-		}
-	} else if !proto.Equal(this.ArchivedProgress, that.ArchivedProgress) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1445,28 +1431,6 @@ func (m *Cluster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ArchivedProgress != nil {
-		if vtmsg, ok := interface{}(m.ArchivedProgress).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.ArchivedProgress)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-		}
-		i--
-		dAtA[i] = 0x6a
 	}
 	if m.ReplacedLogEnds != nil {
 		if vtmsg, ok := interface{}(m.ReplacedLogEnds).(interface {
@@ -2252,16 +2216,6 @@ func (m *Cluster) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.ReplacedLogEnds)
-		}
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ArchivedProgress != nil {
-		if size, ok := interface{}(m.ArchivedProgress).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.ArchivedProgress)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -4241,50 +4195,6 @@ func (m *Cluster) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ReplacedLogEnds); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
-		case 13:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedProgress", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.ArchivedProgress == nil {
-				m.ArchivedProgress = &v1.Progress{}
-			}
-			if unmarshal, ok := interface{}(m.ArchivedProgress).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ArchivedProgress); err != nil {
 					return err
 				}
 			}

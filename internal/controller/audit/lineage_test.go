@@ -1,0 +1,65 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+)
+
+func TestEntryIsDiscardedUnlessTheStateDescendsFromIt(t *testing.T) {
+	// The epochs are 10, 20, 30 and 40 ms after the Unix epoch. The state has left out the third.
+	lineage := &commandv1.ShardLineage{Epoch: 40_000, Ends: []*commandv1.AuditPosition{
+		{Epoch: 10_000, Index: 5, UnixMs: 15}, {Epoch: 20_000, Index: 8, UnixMs: 25},
+	}}
+	for _, test := range []struct {
+		epoch, logIndex uint64
+		unixMs          int64
+		expected        bool
+	}{
+		{0, 9, 5, false}, // The lineage does not reach back that far.
+		{10_000, 5, 15, false},
+		{10_000, 6, 16, true},
+		{20_000, 7, 21, false},
+		{20_000, 9, 26, true},
+		{30_000, 2, 31, true},
+		{40_000, 9, 41, false},
+		{50_000, 1, 51, false},
+	} {
+		positioned := &commandv1.AuditEntry{Epoch: test.epoch, LogIndex: test.logIndex}
+		require.Equal(t, test.expected, isDiscarded(positioned, lineage), "%v", positioned)
+		ofEarlierRelease := &commandv1.AuditEntry{UnixMs: test.unixMs}
+		require.Equal(t, test.expected, isDiscarded(ofEarlierRelease, lineage), "%v", ofEarlierRelease)
+		require.False(t, isDiscarded(positioned, nil))
+	}
+}
+
+func TestMergeUsesTheLatestLineageOfAnyController(t *testing.T) {
+	holder, replica := openStore(t, vfs.NewMem()), openStore(t, vfs.NewMem())
+	for index := range uint64(3) {
+		holder.Append(&commandv1.AuditEntry{TenantId: testTenantID, Version: index + 1, LogIndex: index + 1})
+	}
+	older := &commandv1.ShardLineage{Epoch: 1, Ends: []*commandv1.AuditPosition{{Index: 1}}}
+	holder.SetLineage(testShard, older)
+	replica.SetLineage(testShard, &commandv1.ShardLineage{Epoch: 2, Ends: []*commandv1.AuditPosition{{Index: 2}}})
+	replica.SetLineage(testShard, older)
+	listFlags := func(query *commandv1.AuditQuery, others ...*Store) (flags []bool) {
+		page, err := holder.ReadPage(query)
+		require.NoError(t, err)
+		for _, other := range others {
+			otherPage, err := other.ReadPage(query)
+			require.NoError(t, err)
+			page = MergePages(query, []*commandv1.AuditPage{page, otherPage})
+		}
+		for _, entry := range page.Entries {
+			flags = append(flags, entry.IsDiscarded)
+		}
+		return flags
+	}
+	require.Equal(t, []bool{false, true, true}, listFlags(&commandv1.AuditQuery{Limit: 9}))
+	require.Equal(t, []bool{false, false, true}, listFlags(&commandv1.AuditQuery{Limit: 9}, replica))
+	require.Equal(t, []bool{false, false, false}, listFlags(&commandv1.AuditQuery{Limit: 9, ShardIndex: new(uint32(testShard))}),
+		"a copy must not store the flag")
+}
