@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"fathom.example/fathom/internal/network/underlay"
+	"fathom.example/fathom/test/addresses"
 )
 
 func TestMTUProbeIgnoresOnlyALearnedPathMTU(t *testing.T) {
@@ -48,11 +49,14 @@ func TestMTUProbeIgnoresOnlyALearnedPathMTU(t *testing.T) {
 	runScript(host, `ip link set eth0 up; ip address add 192.0.2.2/24 dev eth0; ip address add fd00:1::2/64 dev eth0
 		ip route add default via 192.0.2.1; ip route add default via fd00:1::1`)
 	runScript(gateway, "ip link set eth0 up; ip address add 198.51.100.2/24 dev eth0; ip address add fd00:2::2/64 dev eth0")
+	for _, namespace := range namespaces {
+		runScript(namespace, addresses.BuildWaitCommand("fd00::/16", "fe80::/64"))
+	}
 
 	payload := make([]byte, 1452)
-	for _, addresses := range [][3]string{{"192.0.2.2", "192.0.2.1", "198.51.100.2"}, {"fd00:1::2", "fd00:1::1", "fd00:2::2"}} {
-		source := netip.MustParseAddr(addresses[0])
-		destination := netip.AddrPortFrom(netip.MustParseAddr(addresses[2]), 6081)
+	for _, hops := range [][3]string{{"192.0.2.2", "192.0.2.1", "198.51.100.2"}, {"fd00:1::2", "fd00:1::1", "fd00:2::2"}} {
+		source := netip.MustParseAddr(hops[0])
+		destination := netip.AddrPortFrom(netip.MustParseAddr(hops[2]), 6081)
 		runScript(gateway, "")
 		receiver, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(destination))
 		require.NoError(t, err)
@@ -74,7 +78,7 @@ func TestMTUProbeIgnoresOnlyALearnedPathMTU(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, len(payload), length)
 
-		runScript(host, "ip route add "+addresses[2]+" via "+addresses[1]+" mtu 1450")
+		runScript(host, "ip route add "+hops[2]+" via "+hops[1]+" mtu 1450")
 		require.ErrorIs(t, underlay.SendMTUProbe(source, destination, payload), unix.EMSGSIZE)
 	}
 }

@@ -36,6 +36,7 @@ func TestSpoofedPacketsAreDroppedAndCounted(t *testing.T) {
 		for index, address := range server.listAddresses() {
 			source := owner.listAddresses()[index]
 			client.run("ip address add %s dev eth0 nodad preferred_lft 0", source)
+			client.waitForAddresses("fd00::/64")
 			client.requirePing(address)
 			initialCount := client.getCounter("dropped_spoofed_source")
 			client.requireNoPingReply(address, "-I", source)

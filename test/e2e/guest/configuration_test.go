@@ -19,6 +19,8 @@ func TestEachAddressOfAPortHasItsOwnMAC(t *testing.T) {
 	vm.run("ip link add eth1 link eth0 netns %s type macvlan", container.name)
 	vm.run("ip address add 10.0.0.11/24 dev eth0 && ip address add fd00::11/64 dev eth0 nodad")
 	container.run("ip link set eth1 up && ip address add 10.0.0.12/24 dev eth1 && ip address add fd00::12/64 dev eth1 nodad")
+	vm.waitForAddresses("fd00::11")
+	container.waitForAddresses("fd00::12")
 	requireAllReachable := func() {
 		for _, address := range strings.Fields("10.0.0.11 10.0.0.12 fd00::11 fd00::12 10.0.0.11") {
 			peer.run("ping -n -i 0.01 -c 3 -w 10 %s", address)
@@ -58,7 +60,7 @@ func TestDHCPClientsGetDNSSettingsAndLoseRemovedAddresses(t *testing.T) {
 	script := writeEventScript(t, logPath)
 	vm.startDaemon("udhcpc -i eth0 -f -O search -p /run/%s.pid -s %s", vm.name, script)
 	vm.waitForSuccess("grep 'bound 10.0.0.10 10.0.0.53 10.0.1.53 corp.example corp.example' %s", logPath)
-	vm.waitForSuccess("ip -6 address show dev eth0 -tentative | grep fe80::")
+	vm.waitForAddresses("fe80::/64")
 	vm.startDaemon("dhclient -6 -d --no-pid -cf /dev/null -lf /run/%s.leases -sf %s eth0", vm.name, script)
 	vm.waitForSuccess("grep 'BOUND6 fd00::53 six.example' %s && ip -6 route | grep default", logPath)
 

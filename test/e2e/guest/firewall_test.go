@@ -169,8 +169,11 @@ func connectRouter(router *guest, outside namespace, number int) {
 		echo 1 | tee /proc/sys/net/ipv4/ip_forward /proc/sys/net/ipv6/conf/all/forwarding`, number, outside.name)
 	outside.run(`set -e; ip address replace 198.51.100.7 dev lo; ip address replace 2001:db8::7 dev lo nodad
 		ip address add 172.16.%[1]d.2/24 dev link%[1]d; ip address add fc00:%[1]d::2/64 dev link%[1]d nodad
-		echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter
-		ip route replace default via 172.16.%[1]d.1 src 198.51.100.7; ip -6 route replace default via fc00:%[1]d::1 src 2001:db8::7`, number)
+		echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter`, number)
+	// A router resolves the next hop of a forwarded packet from its link-local address.
+	router.waitForAddresses("fc00::/16", "fe80::/64")
+	outside.waitForAddresses("fc00::/16", "2001:db8::7")
+	outside.run("ip route replace default via 172.16.%[1]d.1 src 198.51.100.7 && ip -6 route replace default via fc00:%[1]d::1 src 2001:db8::7", number)
 }
 
 func TestRouterErrorsAndAsymmetricRepliesPassAllowLists(t *testing.T) {

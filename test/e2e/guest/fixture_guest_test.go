@@ -100,10 +100,10 @@ func (g *guest) configureByDHCP() {
 	script, err := filepath.Abs("testdata/dhcp-script")
 	require.NoError(g.t, err)
 	g.run("udhcpc -i eth0 -f -q -n -s %s", script)
-	g.waitForSuccess("ip -6 address show dev eth0 -tentative | grep fe80::")
+	g.waitForAddresses("fe80::/64")
 	g.startDaemon("dhclient -6 -d --no-pid -cf /dev/null -lf /run/%s.leases -sf %s eth0", g.name, script)
-	g.waitForSuccess("ip -6 address show dev eth0 -tentative | grep %s/128 && ip -6 route | grep 'default via fe80::1'",
-		g.ipv6)
+	g.waitForAddresses(g.ipv6.String())
+	g.waitForSuccess("ip -6 address show dev eth0 | grep %s/128 && ip -6 route | grep 'default via fe80::1'", g.ipv6)
 }
 
 func (g *guest) getCounter(name string) uint64 {

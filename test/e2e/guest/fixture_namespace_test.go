@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/vishvananda/netns"
+
+	"fathom.example/fathom/test/addresses"
 )
 
 // namespace is a named network namespace or, without a name, that of the cluster.
@@ -66,6 +68,12 @@ func (n namespace) waitForSuccess(format string, arguments ...any) {
 		_, err := n.try(format, arguments...)
 		return err == nil
 	})
+}
+
+// waitForAddresses returns when the namespace's IPv6 addresses in prefixes are usable.
+func (n namespace) waitForAddresses(prefixes ...string) {
+	n.t.Helper()
+	n.run("%s", addresses.BuildWaitCommand(prefixes...))
 }
 
 // readKernelCounters returns the namespace's SNMP counters, such as TcpRetransSegs.

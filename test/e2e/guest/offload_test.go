@@ -80,6 +80,7 @@ func setSocketOption(t *testing.T, connection *net.UDPConn, level, option, value
 func TestTunnelSegmentationOffload(t *testing.T) {
 	c := startCluster(t, "")
 	guests := []*guest{c.hosts[0].startGuest(10), c.hosts[1].startGuest(11)}
+	defer captureResolution(guests...)()
 	for family, checksum := range []string{"noudpcsum", "udpcsum"} {
 		for index, g := range guests {
 			g.run("ethtool -K eth0 tx-udp_tnl-segmentation on tx-udp_tnl-csum-segmentation on")

@@ -119,6 +119,7 @@ func TestRestartKeepsTheGuestsOwnSettings(t *testing.T) {
 func TestGrownSubnetKeepsTheGuestsSourceAddress(t *testing.T) {
 	c, vm := startGrowingTenant(t)
 	vm.run("ip address add fd00::11/64 dev eth0 nodad")
+	vm.waitForAddresses("fd00::11")
 	expected := vm.run("ip route get 2001:db8::1")
 	c.runFathom("subnet update subnet-2 --tenant growing --prefix fd00::/60 --wait")
 	vm.attachNamespace() // It returns after the configuration.

@@ -5,13 +5,15 @@ import (
 	"net/netip"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
+// The test measures the start of another tenant's guest in packets that the slow guest receives meanwhile. A start that
+// waits for their delivery takes all of them on any machine, whereas load slows the delivery as much as the start.
 func TestHeldPacketsOfASlowGuestDelayNoUpdate(t *testing.T) {
+	const heldCount = 4000
 	c := startCluster(t, "")
 	c.createTenant("other")
 	h := c.hosts[0]
@@ -21,7 +23,7 @@ func TestHeldPacketsOfASlowGuestDelayNoUpdate(t *testing.T) {
 	slow.run(`{ echo 'table ip guest { chain rules {'; yes 'udp sport 1 drop' | head -n 1000
 		echo '}; chain input { type filter hook input priority 0'; yes 'udp dport 9 jump rules' | head -n 1000; echo '}; }'; } | nft -f -`)
 	portID := c.runFathom("port create slow --tenant acme --host %s --address 10.0.0.10 --wait", h.Name)["id"]
-	for range 4000 {
+	for range heldCount {
 		_, err := sender.WriteToUDPAddrPort(make([]byte, 1000), netip.MustParseAddrPort("10.0.0.10:9"))
 		require.NoError(t, err)
 	}
@@ -33,7 +35,7 @@ func TestHeldPacketsOfASlowGuestDelayNoUpdate(t *testing.T) {
 		assert.NoError(t, err)
 	})
 	slow.waitForSuccess("ip route | grep default")
-	startedAt := time.Now()
+	initialCount := slow.readKernelCounters()["UdpNoPorts"]
 	h.createGuest("other", 0, 10).attachNamespace()
-	require.Less(t, time.Since(startedAt), 8*time.Second)
+	require.Less(t, slow.readKernelCounters()["UdpNoPorts"]-initialCount, heldCount/10, "packets delivered during the other guest's start")
 }

@@ -37,6 +37,7 @@ func TestAddressStaysWithItsStationUntilThatLeaves(t *testing.T) {
 	output, _ := second.try("udhcpc -i eth0 -f -q -n -t 2 -T 1 -s /bin/true")
 	require.Contains(t, output, "no lease")
 	second.run("ip address add %s/24 dev eth0 && ip address add %s/64 dev eth0 nodad", vm.ipv4, vm.ipv6)
+	second.waitForAddresses(vm.ipv6.String())
 	for _, address := range peer.listAddresses() {
 		_, _ = second.try("ping -c 2 -i 0.2 -W 0.2 %s", address) // The owner gets the replies.
 	}
@@ -54,6 +55,7 @@ func TestContainersOfAGuestKeepTheirOwnNeighbors(t *testing.T) {
 	client, server := vm.createContainer(), vm.createContainer()
 	for index, container := range []*guest{client, server} {
 		container.run("ip address add 172.30.0.%[1]d/24 dev eth0 && ip address add fd30::%[1]d/64 dev eth0 nodad", index+1)
+		container.waitForAddresses("fd30::/64")
 	}
 	serverMAC := server.run("cat /sys/class/net/eth0/address")
 	for _, address := range []string{"172.30.0.2", "fd30::2"} {

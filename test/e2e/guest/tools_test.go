@@ -81,6 +81,7 @@ func TestTAPDevice(t *testing.T) {
 func TestTunnelInsideGuest(t *testing.T) {
 	c := startCluster(t, "")
 	guests := []*guest{c.hosts[0].startGuest(10), c.hosts[1].startGuest(11)}
+	defer captureResolution(guests...)()
 	for index, g := range guests {
 		g.run("ip link add tunnel up type vxlan id 1 dstport 4789 remote %s dev eth0 && ip address add 192.168.0.%d/24 dev tunnel", guests[1-index].ipv4, index+1)
 	}
