@@ -2,9 +2,10 @@ package daemon
 
 import (
 	"bytes"
+	"context"
+	"fmt"
 	"io"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -14,46 +15,59 @@ const (
 	logWriteTimeout      = 100 * time.Millisecond
 	maxQueuedRecordCount = 4096
 	logFlushTimeout      = 20 * time.Second
-	// maxAuditOverflowBytes holds about 400,000 audit records.
-	maxAuditOverflowBytes = 64 << 20
+	// requiredRecordTimeout is short enough for a client to try another process within its own timeout.
+	requiredRecordTimeout = time.Second
 )
 
-// AuditMessage is the message of the records that a full queue does not drop, because some have no other copy.
-const AuditMessage = "audit"
+var errLogBlocked = fmt.Errorf("the log's output has been blocked for %s", requiredRecordTimeout)
 
 var defaultLogWriter atomic.Pointer[logWriter]
 
 // FlushLog waits, for at most logFlushTimeout, until the queued records of the logger of ConfigureLogging are written.
 func FlushLog() { defaultLogWriter.Load().flushRecords() }
 
+// WriteRequiredRecord returns nil only once the log's output has accepted record, whatever the log's level is.
+// After an error the record is not written later, unless the output was already taking it.
+func WriteRequiredRecord(ctx context.Context, record slog.Record) error {
+	handler := slog.Default().Handler()
+	if writer := defaultLogWriter.Load(); writer != nil {
+		// A handler serializes its writes, so a shared one would add up the timeouts of concurrent records.
+		handler = slog.NewJSONHandler(requiredWriter{writer}, nil)
+	}
+	return handler.Handle(ctx, record)
+}
+
 // logWriter keeps a hanging disk or pipe from stopping the process. While the output works, Write returns after it, so
 // that the last records before an exit are not lost. It is safe for concurrent use.
 type logWriter struct {
-	records   chan logRecord
-	isBlocked atomic.Bool
-
-	mutex        sync.Mutex
-	droppedCount uint64
-	// auditOverflow has the records with AuditMessage that did not fit into records.
-	auditOverflow []byte
+	records      chan *logRecord
+	isBlocked    atomic.Bool
+	droppedCount atomic.Uint64
 }
 
 type logRecord struct {
 	content []byte
-	written chan struct{}
+	// written gets the result of the output. It has room for that.
+	written chan error
+	// isWithdrawn is set when the record must no longer be written.
+	isWithdrawn atomic.Bool
+}
+
+func newLogRecord(content []byte) *logRecord {
+	return &logRecord{content: bytes.Clone(content), written: make(chan error, 1)}
 }
 
 func newLogWriter() *logWriter {
-	return &logWriter{records: make(chan logRecord, maxQueuedRecordCount)}
+	return &logWriter{records: make(chan *logRecord, maxQueuedRecordCount)}
 }
 
-// Write drops content if maxQueuedRecordCount records are waiting, unless it has AuditMessage.
+// Write drops content if maxQueuedRecordCount records are waiting.
 func (w *logWriter) Write(content []byte) (int, error) {
-	record := logRecord{bytes.Clone(content), make(chan struct{})}
+	record := newLogRecord(content)
 	select {
 	case w.records <- record:
 	default:
-		w.addOverflow(content)
+		w.droppedCount.Add(1)
 		return len(content), nil
 	}
 	if !w.isBlocked.Load() {
@@ -66,58 +80,57 @@ func (w *logWriter) Write(content []byte) (int, error) {
 	return len(content), nil
 }
 
-func (w *logWriter) addOverflow(content []byte) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if bytes.Contains(content, []byte(`"msg":"`+AuditMessage+`"`)) && len(w.auditOverflow) < maxAuditOverflowBytes {
-		w.auditOverflow = append(w.auditOverflow, content...)
-	} else {
-		w.droppedCount++
+// writeAndWait waits for room in the queue, and then for the output's result, for timeout in all.
+func (w *logWriter) writeAndWait(record *logRecord, timeout time.Duration) error {
+	expired := time.After(timeout)
+	select {
+	case w.records <- record:
+	case <-expired:
+		return errLogBlocked
+	}
+	select {
+	case err := <-record.written:
+		return err
+	case <-expired:
+		record.isWithdrawn.Store(true)
+		return errLogBlocked
 	}
 }
 
-// writeOverflow writes the audit records that did not fit into the queue, and the number of dropped records.
-func (w *logWriter) writeOverflow(output io.Writer) {
-	w.mutex.Lock()
-	auditRecords, droppedCount := w.auditOverflow, w.droppedCount
-	w.auditOverflow, w.droppedCount = nil, 0
-	w.mutex.Unlock()
-	for record := range bytes.Lines(auditRecords) {
-		_, _ = output.Write(record)
-	}
-	if droppedCount > 0 {
-		slog.New(slog.NewJSONHandler(output, nil)).Error("records were dropped while the log was blocked", "record_count", droppedCount)
-	}
-}
+func (w *logWriter) flushRecords() { _ = w.writeAndWait(newLogRecord(nil), logFlushTimeout) }
 
-func (w *logWriter) flushRecords() {
-	marker, timeout := logRecord{written: make(chan struct{})}, time.After(logFlushTimeout)
-	select {
-	case w.records <- marker:
-	case <-timeout:
-		return
+// requiredWriter fails where its logWriter would drop a record, or return before the output has it.
+type requiredWriter struct{ writer *logWriter }
+
+func (r requiredWriter) Write(content []byte) (int, error) {
+	if err := r.writer.writeAndWait(newLogRecord(content), requiredRecordTimeout); err != nil {
+		return 0, err
 	}
-	select {
-	case <-marker.written:
-	case <-timeout:
-	}
+	return len(content), nil
 }
 
 // copyRecords writes to output until records is closed.
 func (w *logWriter) copyRecords(output io.Writer) {
 	recordCount := 0
 	for record := range w.records {
+		var err error
 		isFlush := len(record.content) == 0
-		if !isFlush {
-			_, _ = output.Write(record.content) // A failure cannot be logged.
+		if !isFlush && !record.isWithdrawn.Load() {
+			_, err = output.Write(record.content)
 		}
 		// The queue of a slow output may never become empty.
 		if recordCount++; isFlush || len(w.records) == 0 || recordCount%maxQueuedRecordCount == 0 {
-			w.writeOverflow(output)
+			w.reportDroppedRecords(output)
 		}
 		if len(w.records) == 0 {
 			w.isBlocked.Store(false)
 		}
-		close(record.written)
+		record.written <- err
+	}
+}
+
+func (w *logWriter) reportDroppedRecords(output io.Writer) {
+	if count := w.droppedCount.Swap(0); count > 0 {
+		slog.New(slog.NewJSONHandler(output, nil)).Error("records were dropped while the log was blocked", "record_count", count)
 	}
 }

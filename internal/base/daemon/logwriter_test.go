@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,26 +51,33 @@ func TestFlushWaitsForABlockedLogUntilItsTimeout(t *testing.T) {
 	})
 }
 
-func TestBlockedLogDropsNoAuditRecord(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		reader, output := io.Pipe()
-		writer := newLogWriter()
-		go func() {
-			writer.copyRecords(output)
-			output.Close()
-		}()
-		logger := slog.New(slog.NewJSONHandler(writer, nil))
-		for range 1 + maxQueuedRecordCount {
-			logger.Info("queued")
-		}
-		logger.Info(AuditMessage, "action", "BackupRequest")
-		logger.Info("dropped", "name", `"msg":"audit"`)
-		close(writer.records)
-		content, err := io.ReadAll(reader)
-		require.NoError(t, err)
-		require.Equal(t, 1, strings.Count(string(content), `"msg":"audit","action":"BackupRequest"}`+"\n"))
-		require.Equal(t, 1, strings.Count(string(content), `"record_count":1}`))
-	})
+func TestRequiredRecordIsEitherWrittenOrRefused(t *testing.T) {
+	for _, queuedCount := range []int{1, 1 + maxQueuedRecordCount} {
+		synctest.Test(t, func(t *testing.T) {
+			reader, output := io.Pipe()
+			writer := newLogWriter()
+			go writer.copyRecords(output)
+			defer close(writer.records)
+			for range queuedCount {
+				_, _ = writer.Write([]byte("."))
+			}
+			startedAt := time.Now()
+			_, err := requiredWriter{writer}.Write([]byte("refused"))
+			require.ErrorIs(t, err, errLogBlocked)
+			require.Equal(t, requiredRecordTimeout, time.Since(startedAt))
+
+			var content strings.Builder
+			time.AfterFunc(requiredRecordTimeout/2, func() { _, _ = io.Copy(&content, reader) })
+			_, err = requiredWriter{writer}.Write([]byte("written"))
+			require.NoError(t, err)
+			synctest.Wait()
+			require.Equal(t, strings.Repeat(".", queuedCount)+"written", content.String())
+
+			require.NoError(t, reader.CloseWithError(syscall.ENOSPC))
+			_, err = requiredWriter{writer}.Write([]byte("failed"))
+			require.ErrorIs(t, err, syscall.ENOSPC)
+		})
+	}
 }
 
 func TestSlowLogReportsItsLossBeforeTheQueueIsEmpty(t *testing.T) {

@@ -3,6 +3,7 @@ package admin
 import (
 	"bufio"
 	"context"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -21,9 +22,12 @@ const (
 // backupWriter sends each write as messages of at most backupChunkSize.
 type backupWriter struct {
 	stream *connect.ServerStream[fathomv1.BackupResponse]
+	// recordBackup writes the audit line at its first call. No data may leave without it.
+	recordBackup func() error
 }
 
 func (w backupWriter) Write(data []byte) (written int, err error) {
+	err = w.recordBackup()
 	for written < len(data) && err == nil {
 		chunk := data[written:min(written+backupChunkSize, len(data))]
 		if err = w.stream.Send(&fathomv1.BackupResponse{Data: chunk}); err == nil {
@@ -42,10 +46,10 @@ func (s *Cluster) Backup(
 			maxConcurrentBackups)
 	}
 	defer s.backupSlots.Release(1)
-	output := bufio.NewWriterSize(backupWriter{stream}, backupChunkSize)
+	recordBackup := sync.OnceValue(func() error { return access.RecordAction(ctx, request) })
+	output := bufio.NewWriterSize(backupWriter{stream, recordBackup}, backupChunkSize)
 	if err := s.shards.Node.Backup(ctx, output); err != nil {
 		return machine.ConvertError(err)
 	}
-	access.LogAuditEvent(ctx, request)
 	return output.Flush()
 }

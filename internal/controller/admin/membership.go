@@ -25,13 +25,22 @@ import (
 // confirmationTimeout bounds the wait of ConfirmControllers for shard 0 to start, so that the caller learns why it did not.
 const confirmationTimeout = 2 * time.Second
 
-// logMembershipChange logs request unless err, the result of its proposal, shows that it has no effect.
-func logMembershipChange(ctx context.Context, request proto.Message, target string, err error) {
-	if err == nil {
-		access.LogAuditEvent(ctx, request, "target", target)
-	} else if !errors.Is(err, raftnode.ErrNotSaved) {
-		access.LogAuditEvent(ctx, request, "target", target, "outcome", "unknown")
+// changeMembership calls change after the audit line of request, and adds a line with the outcome if change fails.
+// Its error has that outcome.
+func changeMembership(ctx context.Context, request proto.Message, target string, change func(context.Context) error) error {
+	if err := access.RecordAction(ctx, request, "target", target); err != nil {
+		return apierror.ConvertWriteError(apierror.NewNotSaved(err))
 	}
+	err := change(ctx)
+	if err == nil {
+		return nil
+	}
+	failure, outcome := apierror.NewProposalError(err), "unknown"
+	if failure.GetOutcome() == fathomv1.Outcome_OUTCOME_NOT_SAVED {
+		outcome = "not_saved"
+	}
+	access.LogAuditEvent(ctx, request, "target", target, "outcome", outcome)
+	return apierror.ConvertWriteError(failure)
 }
 
 // refuseDelayedAttempt fails a request that may have been sent before the controller with this name was last added or
@@ -67,12 +76,9 @@ func (s *Cluster) AddController(
 	if err := s.refuseDelayedAttempt(ctx, name); err != nil {
 		return nil, err
 	}
-	err = s.shards.Node.AddMember(ctx, raftnode.Member{Name: name, PeerAddress: address.String()})
-	logMembershipChange(ctx, request, name, err)
-	if err != nil {
-		return nil, apierror.ConvertWriteError(apierror.NewProposalError(err))
-	}
-	return &fathomv1.AddControllerResponse{}, nil
+	return &fathomv1.AddControllerResponse{}, changeMembership(ctx, request, name, func(ctx context.Context) error {
+		return s.shards.Node.AddMember(ctx, raftnode.Member{Name: name, PeerAddress: address.String()})
+	})
 }
 
 // RemoveController implements ClusterService.
@@ -86,16 +92,20 @@ func (s *Cluster) RemoveController(
 	if err := s.refuseDelayedAttempt(ctx, name); err != nil {
 		return nil, err
 	}
-	err = s.shards.Node.RemoveMember(ctx, name, func(err error) { logMembershipChange(ctx, request, name, err) })
-	if errors.Is(err, raftnode.ErrInvalidArgument) && s.wasControllerRemoved(name) {
-		// A recovery may have dropped a later member of this name, whose certificate is still valid.
-		identity := auth.Identity{Role: auth.RoleController, Name: name}
-		err = s.issuer.RevokeIdentity(ctx, identity.String(), func(*certificatev1.Policy) bool { return s.wasControllerRemoved(name) })
+	return &fathomv1.RemoveControllerResponse{}, changeMembership(ctx, request, name, func(ctx context.Context) error {
+		return s.removeMember(ctx, name)
+	})
+}
+
+// removeMember also succeeds for a controller that has been removed before.
+func (s *Cluster) removeMember(ctx context.Context, name string) error {
+	err := s.shards.Node.RemoveMember(ctx, name)
+	if !errors.Is(err, raftnode.ErrInvalidArgument) || !s.wasControllerRemoved(name) {
+		return err
 	}
-	if err != nil {
-		return nil, apierror.ConvertWriteError(apierror.NewProposalError(err))
-	}
-	return &fathomv1.RemoveControllerResponse{}, nil
+	// A recovery may have dropped a later member of this name, whose certificate is still valid.
+	identity := auth.Identity{Role: auth.RoleController, Name: name}
+	return s.issuer.RevokeIdentity(ctx, identity.String(), func(*certificatev1.Policy) bool { return s.wasControllerRemoved(name) })
 }
 
 // wasControllerRemoved reports whether name is that of a former member. A removal revokes the member's certificate, which
@@ -121,12 +131,10 @@ func (s *Cluster) ConfirmControllers(
 		}
 		names = append(names, name)
 	}
-	confirmContext, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
-	err := s.shards.Node.ConfirmMembership(confirmContext, names)
-	logMembershipChange(ctx, request, strings.Join(names, ","), err)
-	if err != nil {
-		return nil, apierror.ConvertWriteError(apierror.NewProposalError(err))
+	confirm := func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+		defer cancel()
+		return s.shards.Node.ConfirmMembership(ctx, names)
 	}
-	return &fathomv1.ConfirmControllersResponse{}, nil
+	return &fathomv1.ConfirmControllersResponse{}, changeMembership(ctx, request, strings.Join(names, ","), confirm)
 }

@@ -59,7 +59,9 @@ func (m *Manager) IssueCertificate(
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	access.LogAuditEvent(ctx, request, "target", identity.String())
+	if err := access.RecordAction(ctx, request, "target", identity.String()); err != nil {
+		return nil, err
+	}
 	return &fathomv1.IssueCertificateResponse{Certificate: certificate}, nil
 }
 
@@ -80,7 +82,9 @@ func (m *Manager) renewCertificate(
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	access.LogAuditEvent(ctx, request, "target", current.Subject.CommonName)
+	if err := access.RecordAction(ctx, request, "target", current.Subject.CommonName); err != nil {
+		return nil, err
+	}
 	return &fathomv1.IssueCertificateResponse{Certificate: renewed}, nil
 }
 

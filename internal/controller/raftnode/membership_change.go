@@ -34,10 +34,9 @@ func (n *Node) AddMember(ctx context.Context, member Member) error {
 
 // RemoveMember moves a member's replicas to others, and returns when it is gone
 // from Members. It refuses a removal that would leave no reachable quorum.
-// Before it waits, it calls onProposed with the result of starting the removal. Errors are as for Propose.
-func (n *Node) RemoveMember(ctx context.Context, name string, onProposed func(error)) error {
+// Errors are as for Propose.
+func (n *Node) RemoveMember(ctx context.Context, name string) error {
 	id, err := n.markLeaving(ctx, name)
-	onProposed(err)
 	for err == nil && findMemberByID(n.cluster.Load().Membership, id) != nil {
 		if err := notify.Sleep(ctx, membershipPollInterval); err != nil {
 			return newOutcomeUnknownError(fmt.Errorf("the removal of member %q continues: %w", name, err))

@@ -45,7 +45,7 @@ func TestReplaceEveryMemberWhileServing(t *testing.T) {
 		added := c.nodes[i+3]
 		c.addMember(removed, added)
 		c.waitForVoters(c.nodes[i : i+4]...)
-		require.NoError(t, added.getProcess().RemoveMember(t.Context(), removed.member.Name, func(error) {}))
+		require.NoError(t, added.getProcess().RemoveMember(t.Context(), removed.member.Name))
 		c.waitForReason(removed, "is not a member")
 		c.stop(removed)
 	}
@@ -68,7 +68,7 @@ func TestRemoveADeadMemberAndAddItAgain(t *testing.T) {
 	c.write(c.nodes[0], 5)
 	c.crash(c.nodes[2])
 	c.write(c.nodes[0], 5)
-	require.NoError(t, c.nodes[0].getProcess().RemoveMember(t.Context(), "controller-3", func(error) {}))
+	require.NoError(t, c.nodes[0].getProcess().RemoveMember(t.Context(), "controller-3"))
 	c.addMember(c.nodes[1], c.nodes[2])
 	c.start(c.nodes[2])
 	c.waitForVoters(c.nodes...)
@@ -95,13 +95,13 @@ func TestGrowFromOneMemberAndShrinkBack(t *testing.T) {
 	c.verify(c.nodes...)
 
 	last := c.nodes[2]
-	require.NoError(t, last.getProcess().RemoveMember(t.Context(), "controller-1", func(error) {}))
-	require.NoError(t, last.getProcess().RemoveMember(t.Context(), "controller-2", func(error) {}))
+	require.NoError(t, last.getProcess().RemoveMember(t.Context(), "controller-1"))
+	require.NoError(t, last.getProcess().RemoveMember(t.Context(), "controller-2"))
 	c.crash(c.nodes...)
 	c.start(last)
 	c.write(last, 5)
 	c.verify(last)
-	require.ErrorContains(t, last.getProcess().RemoveMember(t.Context(), "controller-3", func(error) {}), "would leave 0 voters")
+	require.ErrorContains(t, last.getProcess().RemoveMember(t.Context(), "controller-3"), "would leave 0 voters")
 }
 
 func TestInvalidMembershipChangesAreRefused(t *testing.T) {
@@ -117,8 +117,8 @@ func TestInvalidMembershipChangesAreRefused(t *testing.T) {
 	})
 	c.write(c.nodes[0], 1)
 	for expected, err := range map[string]error{
-		"would leave 2 voters of which 1 are reachable": process.RemoveMember(t.Context(), "controller-2", func(error) {}),
-		`no member is named "other"`:                    process.RemoveMember(t.Context(), "other", func(error) {}),
+		"would leave 2 voters of which 1 are reachable": process.RemoveMember(t.Context(), "controller-2"),
+		`no member is named "other"`:                    process.RemoveMember(t.Context(), "other"),
 		`conflicts with member "controller-2"`: process.AddMember(t.Context(),
 			Member{Name: "controller-2", PeerAddress: "127.0.0.1:9"}),
 		`peer_address "nowhere"`: process.AddMember(t.Context(), Member{Name: "other", PeerAddress: "nowhere"}),
