@@ -124,8 +124,7 @@ func TestKnownIssueRestoreWaitsForAControllerThatLacksTheActivatedAuthority(t *t
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, c.WaitUntilReady(ctx, "controller-2")) })
 }
 
-// See journal/bugs/credentials/gateway-of-a-lost-authority.md.
-func TestKnownIssueStatusOmitsAGatewayThatRenewedUnderALostAuthority(t *testing.T) {
+func TestStatusListsAGatewayThatRenewedUnderALostAuthority(t *testing.T) {
 	const name = "controller-1"
 	c := startCluster(t, 1, 0)
 	t.Chdir(c.Directory)
@@ -153,11 +152,9 @@ func TestKnownIssueStatusOmitsAGatewayThatRenewedUnderALostAuthority(t *testing.
 		require.Contains(collect, string(log), "refused a peer's certificate")
 	})
 	c.mustWrite(t, "acme", newTenantCreation("10.0.0.0/24"))
-	knownissues.ExpectFailure(t, func(expectation require.TestingT) {
-		require.EventuallyWithT(expectation, func(collect *assert.CollectT) {
-			status, err := c.client.GetStatus(t.Context(), &fathomv1.GetStatusRequest{})
-			require.NoError(collect, err)
-			require.Contains(collect, status.String(), "gateway-1")
-		}, 3*time.Second, 100*time.Millisecond)
+	waitUntil(t, func(collect *assert.CollectT) {
+		status, err := c.client.GetStatus(t.Context(), &fathomv1.GetStatusRequest{})
+		require.NoError(collect, err)
+		require.Regexp(collect, `TLS handshakes from 127\.[0-9.]+ fail.*gateway-1.*unknown authority`, status.Problems)
 	})
 }

@@ -142,7 +142,7 @@ func (i *certificateInspector) restoreLocalPolicy(ctx context.Context) {
 	})
 }
 
-// AddToStatus adds the result of the last inspection to response.
+// AddToStatus adds the result of the last inspection, and the peers that are being refused, to response.
 func (m *Manager) AddToStatus(response *fathomv1.GetStatusResponse) {
 	latest := cmp.Or(m.inspector.latest.Load(), &inspection{expireTime: m.issuer.Credentials.Certificate().NotAfter})
 	response.CertificateExpireTime = latest.expireTime.UTC().Format(time.RFC3339)
@@ -153,6 +153,19 @@ func (m *Manager) AddToStatus(response *fathomv1.GetStatusResponse) {
 				count, response.CertificateExpireTime, apierror.JoinExamples(latest.overdue)),
 		)
 	}
+	response.Problems = append(response.Problems, describeRefusals(m.issuer.Credentials.Refusals.ListRefusals())...)
+}
+
+// describeRefusals reports processes that appear nowhere else in the status, because a refused peer has no trusted name.
+func describeRefusals(refusals []auth.Refusal) (problems []string) {
+	listedCount := min(len(refusals), apierror.MaxNameCount)
+	for _, refusal := range refusals[:listedCount] {
+		problems = append(problems, fmt.Sprintf("TLS handshakes from %s fail: %s", refusal.Address, refusal.Reason))
+	}
+	if len(refusals) > listedCount {
+		problems = append(problems, fmt.Sprintf("TLS handshakes from at least %d more peers fail", len(refusals)-listedCount))
+	}
+	return problems
 }
 
 // GetCertificateStatus implements ClusterService.

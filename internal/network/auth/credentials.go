@@ -24,6 +24,9 @@ const reloadTimeout = 250 * time.Millisecond
 // Credentials are the certificate and key of one process, with its cluster's trust.
 // Credentials loaded from a directory pick up a renewed certificate at the next handshake.
 type Credentials struct {
+	// Refusals has the failed handshakes of the listeners that use these credentials.
+	Refusals RefusalTable
+
 	trust     *Trust
 	identity  Identity
 	directory string

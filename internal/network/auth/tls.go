@@ -36,10 +36,11 @@ func (c *Credentials) NewMutualConfig(protocol string, peerRoles ...Role) *tls.C
 			}
 			certificate := state.PeerCertificates[0]
 			_, err := c.trust.VerifyCertificateAt(certificate, GetPeerVerificationTime(certificate), peerRoles...)
-			if err != nil {
-				refusalLog.Do(func() { slog.Warn("refused a peer's certificate", "error", err) })
+			if err == nil {
+				return nil
 			}
-			return err
+			refusalLog.Do(func() { slog.Warn("refused a peer's certificate", "error", err) })
+			return &certificateError{err, certificate.Subject.CommonName}
 		},
 	}
 }

@@ -189,8 +189,10 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handle func
 			finishHandshake(err == nil)
 			if err != nil {
 				slog.Debug("connection refused", "error", err)
+				e.credentials.Refusals.RecordFailure(socket.RemoteAddr(), err)
 				return
 			}
+			e.credentials.Refusals.RecordSuccess(socket.RemoteAddr(), conn.stream.ConnectionState().PeerCertificates[0].Subject.CommonName)
 			handlers.Go(func() {
 				defer conn.Close()
 				defer context.AfterFunc(ctx, func() { conn.Close() })()

@@ -5,4 +5,8 @@ They refused a gateway that had renewed. For the 15 s that it watched, `status` 
 
 **Cause.** The restored cluster has never known the new CA, so the refusal is right, and the controller logs it. `status` lists the gateways that are connected, and a refused handshake has no trusted name.
 
-**Not fixed.** No fix was tried. `TestKnownIssueStatusOmitsAGatewayThatRenewedUnderALostAuthority` is expected to fail.
+**Fix.** Each listener records the peers whose handshakes fail for a certificate, at either end, and `status` lists them by address under `Problems`.
+A peer appears after 1 s of failures, since a change of the policy causes shorter ones, and disappears with its next success or 5 s after its last attempt.
+Anyone who reaches the port can add to the table, so it holds 256 peers, and `status` shows 10.
+
+**Test.** `TestStatusListsAGatewayThatRenewedUnderALostAuthority`.
