@@ -13,10 +13,10 @@ import (
 // attemptedNameKey names the private state that holds the new name of the last rename whose outcome was unknown.
 const attemptedNameKey = "attempted_name"
 
-// recordAttemptedName follows an update whose outcome is unknown.
-func (o outcome) recordAttemptedName(ctx context.Context, update change) {
-	if !update.planned.hasSameName(update.prior) {
-		o.savePrivate(ctx, attemptedNameKey, update.planned.getString("name"))
+// recordAttemptedName follows an update whose outcome is unknown. A resource that keeps its ID is found by that.
+func (r *managedResource) recordAttemptedName(ctx context.Context, plan *resourcePlan) {
+	if r.kind.isRecreatedByRename && !plan.planned.hasSameName(plan.prior) {
+		plan.result.savePrivate(ctx, attemptedNameKey, plan.planned.getString("name"))
 	}
 }
 

@@ -80,6 +80,21 @@ func (a attributes) selectChanged(prior attributes, names ...string) attributes 
 	return changed
 }
 
+// addNewName adds the field new_name of an update if planned and prior have different names.
+func (a attributes) addNewName(planned, prior attributes) {
+	if !planned.hasSameName(prior) {
+		a["new_name"] = planned["name"]
+	}
+}
+
+func newStringList(texts []string) types.List {
+	elements := make([]attr.Value, len(texts))
+	for index, text := range texts {
+		elements[index] = types.StringValue(text)
+	}
+	return types.ListValueMust(types.StringType, elements)
+}
+
 func (a attributes) listNames() []string { return slices.Sorted(maps.Keys(a)) }
 
 // fillMessage sets each field of message for which values has a known attribute, and returns message.

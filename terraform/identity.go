@@ -37,6 +37,10 @@ func getMessageID(resource proto.Message) uint64 {
 	return resource.(interface{ GetId() uint64 }).GetId()
 }
 
+func getMessageName(resource proto.Message) string {
+	return resource.(interface{ GetName() string }).GetName()
+}
+
 // getNumericID returns the cluster's ID of the resource, or 0 before its creation or import.
 func (a attributes) getNumericID() uint64 { return parseReference(a.getString(idAttribute)).id }
 
@@ -49,6 +53,6 @@ func (a attributes) formatImportID() string {
 	return strings.TrimPrefix(parseReference(a.getString("tenant")).name+"/"+input.Trim(a.getString("name")), "/")
 }
 
-func (a attributes) setID(resource proto.Message) {
-	a[idAttribute] = types.StringValue(fmt.Sprintf("%s/%d", a.formatImportID(), getMessageID(resource)))
+func (a attributes) setID(numericID uint64) {
+	a[idAttribute] = types.StringValue(fmt.Sprintf("%s/%d", a.formatImportID(), numericID))
 }

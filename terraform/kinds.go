@@ -4,123 +4,51 @@ import (
 	"context"
 
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
-	"github.com/hashicorp/terraform-plugin-framework/resource/schema/stringdefault"
-	"github.com/hashicorp/terraform-plugin-framework/types"
 	"google.golang.org/protobuf/proto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/model/input"
 )
 
+// resourceKinds has the descriptor of each resource type. A descriptor is in the file that is named after its kind.
 var resourceKinds = []*resourceKind{tenantKind, subnetKind, portKind, ruleKind, routeKind}
 
+// resourceKind is what differs between the types of resources.
+type resourceKind struct {
+	name string
+	// definitions holds the attributes other than id, name and in_force.
+	definitions   map[string]schema.Attribute
+	get           func(ctx context.Context, fathom *client.Client, request *fathomv1.GetRequest) (proto.Message, error)
+	buildCreation func(planned attributes) []*fathomv1.Operation
+	// buildUpdate returns no operation if the attributes that differ have no effect on the cluster.
+	buildUpdate   func(planned, prior attributes) []*fathomv1.Operation
+	buildDeletion func(name string) *fathomv1.Operation
+
+	// The remaining fields are optional.
+
+	// isRecreatedByRename is set if the API cannot rename the kind. One write then deletes and creates the resource,
+	// so that no packet is processed without either of them.
+	isRecreatedByRename bool
+	// listNames adds one page of resources to namesByID. It is set if a rename keeps the resource's ID.
+	listNames func(
+		ctx context.Context, fathom *client.Client, request *fathomv1.ListRequest, namesByID map[uint64]string,
+	) (nextPageToken string, _ error)
+	// planRename reports whether a new name replaces the resource. Without it, a new name is an update.
+	planRename func(ctx context.Context, provider *fathomProvider, plan *resourcePlan) (isReplacement bool, _ error)
+	// completePlan plans the attributes that the configuration does not determine. It also runs if no attribute changes.
+	completePlan func(ctx context.Context, fathom *client.Client, plan *resourcePlan) error
+	// sendChange makes one attempt to apply plan, in place of a write of managedResource.buildOperations.
+	sendChange func(ctx context.Context, r *managedResource, plan *resourcePlan) (*fathomv1.WriteResponse, error)
+	// addWrittenValues completes plan.planned and canonical from written, the result of the change.
+	addWrittenValues func(ctx context.Context, plan *resourcePlan, written proto.Message, canonical canonicalForm)
+	// readOther completes a refresh whose result of get is current. It adds to values the attributes that current lacks.
+	readOther func(ctx context.Context, fathom *client.Client, values attributes, current proto.Message, result outcome) error
+	// checkDeletion returns an error to keep the resource. It may add a condition to deletion.
+	checkDeletion func(ctx context.Context, fathom *client.Client, deletion *fathomv1.WriteRequest, result outcome) error
+	// isInUse reports whether err refuses an update or deletion because another resource uses this one. Such a write is
+	// retried, and inUseAdvice follows its last error.
+	isInUse     func(err error) bool
+	inUseAdvice string
+}
+
 var tenantAttribute = newRequiredString("The id or name of the tenant. With the id, replacing the tenant replaces this too.")
-
-var subnetKind = &resourceKind{
-	name:        "subnet",
-	isRenamable: true,
-	definitions: map[string]schema.Attribute{
-		"tenant":         tenantAttribute,
-		"prefix":         newRequiredString("An IPv4 or IPv6 prefix. A subnet with ports can only grow."),
-		"router_address": schema.StringAttribute{Computed: true, Description: "The address of the virtual router."},
-		"dns_servers": schema.ListAttribute{
-			Optional:    true,
-			ElementType: types.StringType,
-			Description: "The guests' DNS servers.",
-		},
-		"search_domain": schema.StringAttribute{Optional: true, Description: "The guests' DNS search domain."},
-	},
-	get: func(ctx context.Context, fathom *client.Client, request *fathomv1.GetRequest) (proto.Message, error) {
-		return fathom.GetSubnet(ctx, request)
-	},
-	buildCreation: func(planned attributes) []*fathomv1.Operation {
-		subnet := fillMessage(&fathomv1.Subnet{}, planned)
-		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreateSubnet{CreateSubnet: subnet}}}
-	},
-	buildUpdate: func(planned, prior attributes) []*fathomv1.Operation {
-		changed := planned.selectChanged(prior, "prefix", "dns_servers", "search_domain")
-		update := &fathomv1.UpdateSubnet{Name: prior.getString("name"), UpdateFields: changed.listNames()}
-		if !planned.hasSameName(prior) {
-			update.NewName, update.UpdateFields = planned.getString("name"), append(update.UpdateFields, "new_name")
-		}
-		fillMessage(update, changed)
-		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateSubnet{UpdateSubnet: update}}}
-	},
-	buildDeletion: func(name string) *fathomv1.Operation {
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteSubnet{DeleteSubnet: &fathomv1.DeleteResource{Name: name}}}
-	},
-}
-
-var ruleKind = &resourceKind{
-	name:        "rule",
-	isRenamable: true,
-	completePlan: func(_ context.Context, _ *client.Client, plan *resourcePlan) error {
-		if input.Trim(plan.planned.getString("name")) == input.DefaultRuleName {
-			return input.NewInvalidError("name", input.DefaultRuleName,
-				"belongs to fathom_tenant; set its delete_default_rule, and give this rule another name")
-		}
-		return nil
-	},
-	definitions: map[string]schema.Attribute{
-		"tenant":    tenantAttribute,
-		"direction": newRequiredString(`"ingress" or "egress".`),
-		"action":    newRequiredString(`"allow" or "deny".`),
-		"priority":  newNumber("The lowest number wins, and deny wins a tie.", 1000, 65535),
-		"protocol": refuseEmptyString(schema.StringAttribute{
-			Optional:    true,
-			Computed:    true,
-			Default:     stringdefault.StaticString("any"),
-			Description: "The name or number of an IP protocol.",
-		}),
-		"ports":           newMatchSet(`Destination ports, such as "22" or "8000-8999".`),
-		"remote_prefixes": newMatchSet(`The peer's prefixes; "internal" stands for the tenant's subnets.`),
-		"remote_tags":     newMatchSet("The peer's tags."),
-		"target_tags":     newMatchSet("The tags of the ports that the rule applies to."),
-	},
-	get: func(ctx context.Context, fathom *client.Client, request *fathomv1.GetRequest) (proto.Message, error) {
-		return fathom.GetRule(ctx, request)
-	},
-	buildCreation: func(planned attributes) []*fathomv1.Operation {
-		rule := fillMessage(&fathomv1.FirewallRule{}, planned)
-		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}}
-	},
-	buildUpdate: func(planned, prior attributes) []*fathomv1.Operation {
-		changed := planned.selectSettings().selectChanged(prior)
-		rule := fillMessage(&fathomv1.FirewallRule{Name: planned.getString("name")}, changed)
-		// The schema refuses an empty set, so a cleared match list is one that the configuration omits.
-		update := &fathomv1.UpdateRule{Rule: rule, UpdateFields: changed.listNames(), AllowMatchAll: true}
-		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: update}}}
-	},
-	buildDeletion: func(name string) *fathomv1.Operation {
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: name}}}
-	},
-}
-
-var routeKind = &resourceKind{
-	name:        "route",
-	isRenamable: true,
-	definitions: map[string]schema.Attribute{
-		"tenant":   tenantAttribute,
-		"prefix":   newRequiredString("The destination prefix."),
-		"next_hop": newRequiredString(`The id or name of a port, or "drop". With the id, the route follows a replacement of the port.`),
-	},
-	get: func(ctx context.Context, fathom *client.Client, request *fathomv1.GetRequest) (proto.Message, error) {
-		return fathom.GetRoute(ctx, request)
-	},
-	buildCreation: func(planned attributes) []*fathomv1.Operation {
-		route := fillMessage(&fathomv1.Route{}, planned)
-		nextHop := parseReference(route.NextHop)
-		route.NextHop = nextHop.name
-		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreateRoute{CreateRoute: route}, ExpectedNextHopId: nextHop.id}}
-	},
-	buildUpdate: func(planned, prior attributes) []*fathomv1.Operation {
-		update := fillMessage(&fathomv1.UpdateRoute{Name: planned.getString("name")}, planned.selectSettings().selectChanged(prior))
-		nextHop := parseReference(update.NextHop)
-		update.NextHop = nextHop.name
-		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateRoute{UpdateRoute: update}, ExpectedNextHopId: nextHop.id}}
-	},
-	buildDeletion: func(name string) *fathomv1.Operation {
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: name}}}
-	},
-}

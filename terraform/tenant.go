@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 
-	"connectrpc.com/connect"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/types"
 	"google.golang.org/protobuf/proto"
@@ -16,7 +15,10 @@ import (
 	"fathom.example/fathom/internal/model/input"
 )
 
-const defaultRuleAttribute = "default_rule"
+const (
+	defaultRuleAttribute  = "default_rule"
+	forceReplaceAttribute = "force_replace"
+)
 
 var defaultRule = input.NewDefaultRule(feature.Latest)
 
@@ -28,6 +30,11 @@ var tenantKind = &resourceKind{
 			Computed:    true,
 			Description: `The fields of the rule allow-internal, or "" if it is deleted. An apply restores them.`,
 		},
+		// Without a default, a state that lacks this attribute equals a configuration that omits it.
+		forceReplaceAttribute: schema.BoolAttribute{
+			Optional:    true,
+			Description: "Permits a new name although the tenant has ports. That deletes and recreates all of its resources.",
+		},
 		"max_subnets":           newQuota(),
 		"max_ports":             newQuota(),
 		"max_rules":             newQuota(),
@@ -37,12 +44,13 @@ var tenantKind = &resourceKind{
 	get: func(ctx context.Context, fathom *client.Client, request *fathomv1.GetRequest) (proto.Message, error) {
 		return fathom.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: request.Name})
 	},
-	readOther: func(ctx context.Context, fathom *client.Client, values attributes, _ proto.Message) error {
+	readOther: func(ctx context.Context, fathom *client.Client, values attributes, _ proto.Message, _ outcome) error {
 		rule, err := findDefaultRule(ctx, fathom, values.getString("name"))
 		values["delete_default_rule"] = types.BoolValue(rule == nil)
 		values[defaultRuleAttribute] = describeRule(rule)
 		return err
 	},
+	planRename: planTenantRename,
 	completePlan: func(_ context.Context, _ *client.Client, plan *resourcePlan) error {
 		switch {
 		case !plan.planned.isKnown("delete_default_rule"):
@@ -63,15 +71,27 @@ var tenantKind = &resourceKind{
 	buildDeletion: func(string) *fathomv1.Operation {
 		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}
 	},
+	checkDeletion: requireEmptyTenant,
+}
+
+// planTenantRename replaces the tenant, because its name selects its shard. Terraform deletes the tenant's ports before
+// it can learn whether the replacement succeeds, so that needs force_replace.
+func planTenantRename(ctx context.Context, provider *fathomProvider, plan *resourcePlan) (isReplacement bool, _ error) {
+	if plan.planned.getBool(forceReplaceAttribute) {
+		return true, nil
+	}
+	tenant, err := provider.client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: plan.prior.getString("name")})
+	if err != nil || tenant.PortCount == 0 {
+		return true, ignoreNotFound(err)
+	}
+	return true, fmt.Errorf("name %s: a new name replaces tenant %q and deletes its %d ports; keep the name, or set "+
+		"%s = true", plan.planned["name"], tenant.Name, tenant.PortCount, forceReplaceAttribute)
 }
 
 // findDefaultRule returns nil if the tenant lacks the rule.
 func findDefaultRule(ctx context.Context, fathom *client.Client, tenant string) (*fathomv1.FirewallRule, error) {
 	rule, err := fathom.GetRule(ctx, &fathomv1.GetRequest{Tenant: tenant, Name: input.DefaultRuleName})
-	if connect.CodeOf(err) == connect.CodeNotFound {
-		return nil, nil
-	}
-	return rule, err
+	return rule, ignoreNotFound(err)
 }
 
 // describeRule returns the fields that rule sets, or "" if it is nil.
@@ -108,7 +128,7 @@ func buildTenantUpdate(planned, prior attributes) (operations []*fathomv1.Operat
 
 // requireEmptyTenant makes deletion conditional on a version at which the tenant has no resource but its default rule.
 // Terraform deletes the resources in its plan first, so any others are not in the plan.
-func requireEmptyTenant(ctx context.Context, fathom *client.Client, deletion *fathomv1.WriteRequest) error {
+func requireEmptyTenant(ctx context.Context, fathom *client.Client, deletion *fathomv1.WriteRequest, _ outcome) error {
 	tenant, err := fathom.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: deletion.Tenant})
 	if err != nil {
 		return err
