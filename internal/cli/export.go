@@ -9,8 +9,11 @@ import (
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/cli/kinds"
 	"fathom.example/fathom/internal/cli/manifest"
 )
 
@@ -77,14 +80,12 @@ func (r *tenantReader) readTenant(ctx context.Context, readPorts portReader) (*f
 	if err != nil {
 		return nil, nil, err
 	}
-	var previous []pageResponse
+	var previous *manifest.Manifest
 	previousVersion := tenant.Version
 	for range maxConflictAttemptCount {
-		lists := make([]pageResponse, 3)
-		for index, fetch := range []pageFunc{r.fetchSubnets, r.fetchRules, r.fetchRoutes} {
-			if lists[index], err = fetchAllPages(ctx, fetch); err != nil {
-				return nil, nil, err
-			}
+		resources, err := r.listResourcesExceptPorts(ctx)
+		if err != nil {
+			return nil, nil, err
 		}
 		latest, err := r.client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: r.tenant})
 		if err != nil {
@@ -93,20 +94,39 @@ func (r *tenantReader) readTenant(ctx context.Context, readPorts portReader) (*f
 		if latest.Id != tenant.Id {
 			break
 		}
-		if r.ignoresConcurrentWrites || latest.Version == previousVersion ||
-			previous != nil && reflect.DeepEqual(buildManifest(tenant, nil, lists), buildManifest(tenant, nil, previous)) {
+		withoutPorts := manifest.FromResources(tenant, resources)
+		if r.ignoresConcurrentWrites || latest.Version == previousVersion || reflect.DeepEqual(withoutPorts, previous) {
 			r.latestVersion = latest.Version
-			return tenant, buildManifest(tenant, ports, lists), nil
+			for _, port := range ports {
+				resources = append(resources, port)
+			}
+			return tenant, manifest.FromResources(tenant, resources), nil
 		}
-		previous, previousVersion = lists, latest.Version
+		previous, previousVersion = withoutPorts, latest.Version
 	}
 	return nil, nil, fmt.Errorf("tenant %q changed during each read; %s", r.tenant, ignoreWritesHint)
 }
 
-// buildManifest takes the subnets, rules and routes from lists.
-func buildManifest(tenant *fathomv1.Tenant, ports []*fathomv1.Port, lists []pageResponse) *manifest.Manifest {
-	return manifest.FromResources(tenant, lists[0].(*fathomv1.ListSubnetsResponse).Subnets, ports,
-		lists[1].(*fathomv1.ListRulesResponse).Rules, lists[2].(*fathomv1.ListRoutesResponse).Routes)
+// listResourcesExceptPorts treats a kind that the controller's release lacks as having no resources. None can be created
+// until every controller has been upgraded.
+func (r *tenantReader) listResourcesExceptPorts(ctx context.Context) (resources []proto.Message, _ error) {
+	for _, kind := range kinds.All {
+		if kind == kinds.Port {
+			continue
+		}
+		response, err := fetchAllPages(ctx, r.makeResourceFetcher(kind))
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		fields := response.ProtoReflect().Descriptor().Fields()
+		list := response.ProtoReflect().Get(fields.ByName(protoreflect.Name(kind.Plural))).List()
+		for index := range list.Len() {
+			resources = append(resources, list.Get(index).Message().Interface())
+		}
+	}
+	return resources, nil
 }
 
 func newTenantExportCommand() *cobra.Command {

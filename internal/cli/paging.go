@@ -11,15 +11,13 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/cli/kinds"
 	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/model/input"
 )
 
 // pageResponse is the response of a list call.
-type pageResponse interface {
-	proto.Message
-	GetNextPageToken() string
-}
+type pageResponse = kinds.Page
 
 // pageFunc fetches one page of a list.
 type pageFunc func(ctx context.Context, size uint32, token string) (pageResponse, error)
@@ -100,18 +98,6 @@ func (s *session) fetchHosts(ctx context.Context, size uint32, token string) (pa
 	return s.client.ListHosts(ctx, &fathomv1.ListHostsRequest{PageSize: size, PageToken: token})
 }
 
-func (s *session) fetchSubnets(ctx context.Context, size uint32, token string) (pageResponse, error) {
-	return s.client.ListSubnets(ctx, s.makeListRequest(size, token))
-}
-
 func (s *session) fetchPorts(ctx context.Context, size uint32, token string) (pageResponse, error) {
 	return s.client.ListPorts(ctx, s.makeListRequest(size, token))
-}
-
-func (s *session) fetchRules(ctx context.Context, size uint32, token string) (pageResponse, error) {
-	return s.client.ListRules(ctx, s.makeListRequest(size, token))
-}
-
-func (s *session) fetchRoutes(ctx context.Context, size uint32, token string) (pageResponse, error) {
-	return s.client.ListRoutes(ctx, s.makeListRequest(size, token))
 }

@@ -5,28 +5,19 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/cli/kinds"
 	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/model/input"
 )
-
-var portKind = resourceKind{
-	noun:      "port",
-	columns:   "name id addresses mac tags ip_forwarding host generation",
-	fetchPage: (*session).fetchPorts,
-	get: func(s *session, ctx context.Context, request *fathomv1.GetRequest) (proto.Message, error) {
-		return s.client.GetPort(ctx, request)
-	},
-}
 
 func newPortCommand() *cobra.Command {
 	return newGroupCommand(
 		"port",
 		"Manage ports, the network interfaces of VMs",
 		newPortCreateCommand(),
-		portKind.newGetCommand(),
+		newResourceGetCommand(kinds.Port),
 		newPortListCommand(),
 		newPortUpdateCommand(),
 		newPortMoveCommand(),
@@ -58,7 +49,7 @@ func (s *session) addRateLimitFlags(bitsPerSecond, packetsPerSecond *uint64) {
 func newPortCreateCommand() *cobra.Command {
 	w := &writer{waitsForPort: true}
 	create := &fathomv1.CreatePort{}
-	command := portKind.newWriteCommand(w, "create", "Create a port", func(name string) (*fathomv1.Operation, error) {
+	command := w.newResourceWriteCommand(kinds.Port, "create", "Create a port", func(name string) (*fathomv1.Operation, error) {
 		create.Name = name
 		return &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: create}}, nil
 	})
@@ -69,24 +60,24 @@ func newPortCreateCommand() *cobra.Command {
 	w.addPortFlags(&create.Addresses, &create.Tags, &create.Mac, &create.IpForwarding)
 	w.addRateLimitFlags(&create.MaxBitsPerSecond, &create.MaxPacketsPerSecond)
 	w.flags.StringSliceVar(&create.Subnets, "subnet", nil, "`names` of subnets to allocate one address from each")
-	w.completeFlag(command, "subnet", "subnets", w.fetchSubnets)
+	w.completeFlag(command, "subnet", "subnets", w.makeResourceFetcher(kinds.Subnet))
 	return command
 }
 
 func newPortUpdateCommand() *cobra.Command {
-	fields := []flagField{
-		{flag: "new-name", field: "new_name"},
-		{flag: "address", field: "addresses"},
-		{flag: "mac", field: "mac", isClearable: true},
-		{flag: "tag", field: "tags", isClearable: true},
-		{flag: "ip-forwarding", field: "ip_forwarding", isClearable: true},
-		{flag: "max-bits-per-second", field: "max_bits_per_second", isClearable: true},
-		{flag: "max-packets-per-second", field: "max_packets_per_second", isClearable: true},
+	fields := []kinds.FlagField{
+		{Flag: "new-name", Field: "new_name"},
+		{Flag: "address", Field: "addresses"},
+		{Flag: "mac", Field: "mac", IsClearable: true},
+		{Flag: "tag", Field: "tags", IsClearable: true},
+		{Flag: "ip-forwarding", Field: "ip_forwarding", IsClearable: true},
+		{Flag: "max-bits-per-second", Field: "max_bits_per_second", IsClearable: true},
+		{Flag: "max-packets-per-second", Field: "max_packets_per_second", IsClearable: true},
 	}
 	w := &writer{}
 	update := &fathomv1.UpdatePort{}
-	command := portKind.newWriteCommand(
-		w,
+	command := w.newResourceWriteCommand(
+		kinds.Port,
 		"update",
 		"Replace the given fields of a port",
 		func(name string) (_ *fathomv1.Operation, err error) {
@@ -123,8 +114,8 @@ func newPortMoveCommand() *cobra.Command {
 	w := &writer{}
 	move := &fathomv1.MovePort{}
 	var getBinding bindingFunc
-	command := portKind.newWriteCommand(
-		w,
+	command := w.newResourceWriteCommand(
+		kinds.Port,
 		"move",
 		"Bind a port to another host (not with a tenant token)",
 		func(name string) (*fathomv1.Operation, error) {
@@ -144,8 +135,8 @@ func newPortMoveCommand() *cobra.Command {
 func newPortDeleteCommand() *cobra.Command {
 	w := &writer{}
 	var getBinding bindingFunc
-	command := portKind.newWriteCommand(
-		w,
+	command := w.newResourceWriteCommand(
+		kinds.Port,
 		"delete",
 		"Delete a port and free its addresses",
 		func(name string) (*fathomv1.Operation, error) {
@@ -162,7 +153,7 @@ func newPortListCommand() *cobra.Command {
 	s := &session{}
 	var host string
 	const summary = "List a tenant's ports, or a host's ports with their attachment state"
-	command := s.newListCommand(summary, portKind.getListTable(), s.fetchPorts)
+	command := s.newListCommand(summary, getListTable(kinds.Port), s.fetchPorts)
 	s.addTenantFlag(command)
 	s.addHostFlag(command, &host, "`name` of the host (not with a tenant token)")
 	command.MarkFlagsOneRequired("tenant", "host")

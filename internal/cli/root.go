@@ -22,6 +22,7 @@ func NewRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(daemons.NewCommands()...)
+	root.AddCommand(newResourceCommands()...)
 	root.AddCommand(
 		newAgentCommand(),
 		newApplyCommand(),
@@ -35,10 +36,7 @@ func NewRootCommand() *cobra.Command {
 		newKeyCommand(),
 		newPortCommand(),
 		newQuotaCommand(),
-		newRouteCommand(),
-		newRuleCommand(),
 		newStatusCommand(),
-		newSubnetCommand(),
 		newTenantCommand(),
 		newTokenCommand(),
 		newTraceCommand(),

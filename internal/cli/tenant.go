@@ -7,13 +7,21 @@ import (
 	"github.com/spf13/pflag"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/cli/kinds"
 	"fathom.example/fathom/internal/cli/output"
 )
 
-const (
-	tenantColumns = "name id version subnet_count port_count rule_count route_count"
-	quotaColumns  = "name quota.max_subnets quota.max_ports quota.max_rules quota.max_routes quota.max_writes_per_second"
-)
+var tenantColumns, quotaColumns = listTenantColumns()
+
+func listTenantColumns() (tenant, quota string) {
+	tenant, quota = "name id version", "name"
+	for _, kind := range kinds.All {
+		tenant, quota = tenant+" "+kind.Name+"_count", quota+" quota.max_"+kind.Plural
+	}
+	return tenant, quota + " quota.max_writes_per_second"
+}
+
+func getQuotaFlag(kind *kinds.Kind) string { return kinds.FormatForCommandLine("max_" + kind.Plural) }
 
 func newTenantCommand() *cobra.Command {
 	lister := &session{}
@@ -31,16 +39,19 @@ func newTenantCommand() *cobra.Command {
 }
 
 func addQuotaFlags(flags *pflag.FlagSet, quota *fathomv1.Quota) {
-	addDecimalFlag(flags, &quota.MaxSubnets, "max-subnets", "quota of subnets")
-	addDecimalFlag(flags, &quota.MaxPorts, "max-ports", "quota of ports")
-	addDecimalFlag(flags, &quota.MaxRules, "max-rules", "quota of firewall rules")
-	addDecimalFlag(flags, &quota.MaxRoutes, "max-routes", "quota of routes")
+	for _, kind := range kinds.All {
+		addDecimalFlag(flags, kind.SelectQuotaField(quota), getQuotaFlag(kind), "quota of "+kind.Description)
+	}
 	addDecimalFlag(flags, &quota.MaxWritesPerSecond, "max-writes-per-second", "limit on the write rate")
 }
 
 // countQuotaFlags returns the number of quota flags set. It refuses 0, which the API reads as "unchanged".
 func countQuotaFlags(flags *pflag.FlagSet) (count int, err error) {
-	for _, name := range []string{"max-subnets", "max-ports", "max-rules", "max-routes", "max-writes-per-second"} {
+	var names []string
+	for _, kind := range kinds.All {
+		names = append(names, getQuotaFlag(kind))
+	}
+	for _, name := range append(names, "max-writes-per-second") {
 		if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == "0" {
 			return 0, newUsageError(`--%s "0": must be at least 1`, name)
 		} else if flag.Changed {

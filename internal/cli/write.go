@@ -15,6 +15,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli/conditional"
+	"fathom.example/fathom/internal/cli/kinds"
 	"fathom.example/fathom/internal/cli/output"
 )
 
@@ -186,22 +187,16 @@ func newWaitCommand() *cobra.Command {
 	return command
 }
 
-// flagField pairs a flag of an update command with the API field that it replaces.
-type flagField struct {
-	flag, field string
-	isClearable bool
-}
-
-func listClearableFlags(fields []flagField) (flags []string) {
+func listClearableFlags(fields []kinds.FlagField) (flags []string) {
 	for _, field := range fields {
-		if field.isClearable {
-			flags = append(flags, field.flag)
+		if field.IsClearable {
+			flags = append(flags, field.Flag)
 		}
 	}
 	return flags
 }
 
-func (w *writer) addClearFlag(command *cobra.Command, fields []flagField) {
+func (w *writer) addClearFlag(command *cobra.Command, fields []kinds.FlagField) {
 	flags := listClearableFlags(fields)
 	usage := "`flags` to reset to their defaults: " + strings.Join(flags, ", ")
 	w.flags.StringSliceVar(&w.clearedFlags, "clear", nil, usage)
@@ -209,7 +204,7 @@ func (w *writer) addClearFlag(command *cobra.Command, fields []flagField) {
 }
 
 // listUpdateFields returns the API fields whose flags are set or cleared.
-func (w *writer) listUpdateFields(fields []flagField) ([]string, error) {
+func (w *writer) listUpdateFields(fields []kinds.FlagField) ([]string, error) {
 	clearable := listClearableFlags(fields)
 	for _, flag := range w.clearedFlags {
 		if !slices.Contains(clearable, flag) || w.flags.Changed(flag) {
@@ -220,8 +215,8 @@ func (w *writer) listUpdateFields(fields []flagField) ([]string, error) {
 	}
 	var selected []string
 	for _, field := range fields {
-		if w.flags.Changed(field.flag) || slices.Contains(w.clearedFlags, field.flag) {
-			selected = append(selected, field.field)
+		if w.flags.Changed(field.Flag) || slices.Contains(w.clearedFlags, field.Flag) {
+			selected = append(selected, field.Field)
 		}
 	}
 	if len(selected) == 0 {

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/cli/kinds"
 )
 
 // Baseline describes the tenant as the author of a file last saw it, so that the author's edits can be told from
@@ -20,12 +21,12 @@ type Baseline struct {
 	// TenantID is decimal. As a JSON number it could exceed 2^53.
 	TenantID string `yaml:"tenant_id,omitempty"`
 	// Version makes the baselines of two exports differ if the tenant changed between them.
-	Version uint64 `yaml:"version,omitempty"`
-	// Subnets, Rules and Routes are fingerprints of whole sections. So is Ports, which only format version 1 has.
-	Subnets string `yaml:"subnets,omitempty"`
-	Rules   string `yaml:"rules,omitempty"`
-	Routes  string `yaml:"routes,omitempty"`
-	Ports   string `yaml:"ports,omitempty"`
+	Version              uint64 `yaml:"version,omitempty"`
+	ReleasedFingerprints `yaml:",inline"`
+	// Sections has the fingerprints of the other sections, except that of ports, by the name of their kind.
+	Sections map[string]string `yaml:"sections,omitempty" json:",omitempty"`
+	// Ports is the fingerprint of the whole section, which only format version 1 has.
+	Ports string `yaml:"ports,omitempty"`
 	// EachPort is set if TenantID is.
 	EachPort portFingerprints `yaml:"each_port,omitempty" json:",omitempty"`
 	// Original is the baseline in the file, if this is that of a later apply.
@@ -65,9 +66,40 @@ func computeDigest(value any) [sha256.Size]byte {
 
 func fingerprintSection[T resource[T]](section *[]T) string {
 	sorted := slices.SortedFunc(slices.Values(*section), func(a, b T) int {
-		return strings.Compare(a.getName(), b.getName())
+		return strings.Compare(a.GetName(), b.GetName())
 	})
 	return fmt.Sprintf("sha256-%.8x", computeDigest(sorted))
+}
+
+// fingerprintSections returns the fingerprint of each section that m has, except that of ports, by the name of its kind.
+func (m *Manifest) fingerprintSections() map[string]string {
+	fingerprints := map[string]string{}
+	if m.Subnets != nil {
+		fingerprints[kinds.Subnet.Name] = fingerprintSection(m.Subnets)
+	}
+	if m.Rules != nil {
+		fingerprints[kinds.Rule.Name] = fingerprintSection(m.Rules)
+	}
+	for kind, elements := range m.sections {
+		fingerprints[kind.Name] = fingerprintSection(elements)
+	}
+	return fingerprints
+}
+
+// getFingerprint returns "" if the baseline has none for the section.
+func (b *Baseline) getFingerprint(kindName string) string {
+	return *cmp.Or(b.selectField(kindName), new(b.Sections[kindName]))
+}
+
+func (b *Baseline) setFingerprint(kindName, fingerprint string) {
+	switch field := b.selectField(kindName); {
+	case field != nil:
+		*field = fingerprint
+	case b.Sections == nil:
+		b.Sections = map[string]string{kindName: fingerprint}
+	default:
+		b.Sections[kindName] = fingerprint
+	}
 }
 
 func fingerprintPortEntry(port Port) string { return fmt.Sprintf("%.4x", computeDigest(port)) }
@@ -115,14 +147,9 @@ func (p *Plan) Advance(file *Manifest, tenantID uint64, results []*fathomv1.Oper
 		return nil
 	}
 	baseline := *file.Exported
-	if file.Subnets != nil {
-		baseline.Subnets = fingerprintSection(file.Subnets)
-	}
-	if file.Rules != nil {
-		baseline.Rules = fingerprintSection(file.Rules)
-	}
-	if file.Routes != nil {
-		baseline.Routes = fingerprintSection(file.Routes)
+	baseline.Sections = maps.Clone(baseline.Sections)
+	for kindName, fingerprint := range file.fingerprintSections() {
+		baseline.setFingerprint(kindName, fingerprint)
 	}
 	if file.Ports == nil {
 		if baseline.TenantID != "" {

@@ -75,11 +75,9 @@ func keepPortsOfOthers(current, file *Manifest) (_ *Manifest, kept []Difference)
 func (p *Plan) checkConflicts(file *Manifest) error {
 	var outdated, disruptive []string
 	baseline := cmp.Or(file.Exported, &Baseline{})
-	isSectionOutdated := map[string]bool{
-		"subnet": baseline.Subnets != "" && baseline.Subnets != fingerprintSection(p.current.Subnets),
-		"rule":   baseline.Rules != "" && baseline.Rules != fingerprintSection(p.current.Rules),
-		"route":  baseline.Routes != "" && baseline.Routes != fingerprintSection(p.current.Routes),
-		"port":   baseline.Ports != "" && baseline.Ports != p.current.fingerprintVersion1Ports(),
+	isSectionOutdated := map[string]bool{"port": baseline.Ports != "" && baseline.Ports != p.current.fingerprintVersion1Ports()}
+	for kindName, current := range p.current.fingerprintSections() {
+		isSectionOutdated[kindName] = cmp.Or(baseline.getFingerprint(kindName), current) != current
 	}
 	// A tenant's token sees no hosts, so for it every port that was ever bound counts as bound.
 	showsHosts := slices.ContainsFunc(*p.current.Ports, func(port Port) bool { return port.Host != "" })
@@ -91,7 +89,7 @@ func (p *Plan) checkConflicts(file *Manifest) error {
 		switch {
 		case isSectionOutdated[difference.Kind]:
 			outdated = append(outdated, description)
-		case difference.Kind == "route" && difference.Action != "create" && file.mayBeTruncated():
+		case difference.Kind == lastVersion1Kind.Name && difference.Action != "create" && file.mayBeTruncated():
 			return fmt.Errorf("the file would %s: %w", description, errMayBeTruncated)
 		case difference.Kind != "port" || baseline.Ports != "" && hasDefaultMAC(port):
 		case baseline.TenantID != "":
@@ -149,14 +147,10 @@ func (p *Plan) ListChangedPorts() (names []string) {
 // IsValidFor reports whether what the plan changes is the same in latest as when the plan was computed. latest needs
 // only those ports that ListChangedPorts names.
 func (p *Plan) IsValidFor(latest *Manifest) bool {
-	isUnchanged := map[string]bool{
-		"subnet": fingerprintSection(latest.Subnets) == fingerprintSection(p.current.Subnets),
-		"rule":   fingerprintSection(latest.Rules) == fingerprintSection(p.current.Rules),
-		"route":  fingerprintSection(latest.Routes) == fingerprintSection(p.current.Routes),
-	}
+	latestSections, plannedSections := latest.fingerprintSections(), p.current.fingerprintSections()
 	return latest.tenantID == p.current.tenantID && !slices.ContainsFunc(p.Differences, func(d Difference) bool {
 		if d.Kind != "port" {
-			return !isUnchanged[d.Kind]
+			return latestSections[d.Kind] != plannedSections[d.Kind]
 		}
 		return d.Action != "keep" && !latest.portMessages[d.Name].EqualVT(p.current.portMessages[d.Name])
 	})

@@ -6,12 +6,15 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
+	"google.golang.org/protobuf/proto"
 
+	"fathom.example/fathom/internal/cli/kinds"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
@@ -29,6 +32,10 @@ func mustParse(t *testing.T, text string) *Manifest {
 	return manifest
 }
 
+func toMessages[M proto.Message](messages []M) []proto.Message {
+	return convertEach(messages, func(message M) proto.Message { return message })
+}
+
 // exportTenant returns the manifest of "acme", or nil if the tenant does not exist.
 func exportTenant(t *testing.T, shard *catalog.Shard) *Manifest {
 	tenant, err := shard.GetTenant("acme")
@@ -43,7 +50,7 @@ func exportTenant(t *testing.T, shard *catalog.Shard) *Manifest {
 	for _, port := range ports {
 		port.Host = fmt.Sprint("host-", port.HostId)
 	}
-	exported := FromResources(tenant, subnets, ports, rules, routes)
+	exported := FromResources(tenant, slices.Concat(toMessages(subnets), toMessages(ports), toMessages(rules), toMessages(routes)))
 	exported.AddBaseline()
 	return exported
 }
@@ -71,7 +78,7 @@ func TestApplyConverges(t *testing.T) {
 	shard := catalog.NewShard(1)
 	sample := readSample(t)
 	require.Len(t, applyText(t, shard, sample), 8)
-	require.Equal(t, stringList{"10.0.0.3", "fd00::2"}, (*exportTenant(t, shard).Ports)[0].Addresses)
+	require.Equal(t, kinds.StringList{"10.0.0.3", "fd00::2"}, (*exportTenant(t, shard).Ports)[0].Addresses)
 
 	exchanged := strings.NewReplacer("10.0.0.2]", "10.0.0.10]", "10.0.0.10]", "10.0.0.2]", "host-2", "host-1",
 		"    target_tags: [web]\n", "", "next_hop: nat", "next_hop: drop", "10.0.0.0/16", "10.0.0.0/15").Replace(sample)
@@ -113,7 +120,7 @@ func TestNewTenantGetsTheListedRulesAtEveryFeatureVersion(t *testing.T) {
 	for _, clusterVersion := range []feature.Version{feature.Version1, feature.Latest} {
 		for _, exportVersion := range []feature.Version{feature.Version1, feature.Latest} {
 			rules := []Rule{convertRule(input.NewDefaultRule(exportVersion))}
-			plan, err := ComputePlan(nil, &Manifest{Tenant: "acme", Rules: &rules})
+			plan, err := ComputePlan(nil, &Manifest{Head: Head{Tenant: "acme", Rules: &rules}})
 			require.NoError(t, err)
 			shard := catalog.NewShard(1)
 			_, err = shard.Write(catalog.Request{

@@ -3,27 +3,38 @@ package manifest
 import (
 	"cmp"
 	"fmt"
+	"reflect"
+
+	"google.golang.org/protobuf/proto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/cli/kinds"
 	"fathom.example/fathom/internal/model/input"
 )
 
 // resource is an element of a section.
 type resource[T any] interface {
-	getName() string
-	// normalize returns the resource with the spellings that the API returns.
-	normalize() (T, error)
+	GetName() string
+	// Normalize returns the resource with the spellings that the API returns.
+	Normalize() (T, error)
 }
 
-func (s Subnet) getName() string { return s.Name }
-func (p Port) getName() string   { return p.Name }
-func (r Rule) getName() string   { return r.Name }
-func (r Route) getName() string  { return r.Name }
+// GetName returns the field Name.
+func (s Subnet) GetName() string { return s.Name }
+
+// GetName returns the field Name.
+func (p Port) GetName() string { return p.Name }
+
+// GetName returns the field Name.
+func (r Rule) GetName() string { return r.Name }
 
 func (m *Manifest) normalize() (err error) {
 	m.Tenant, err = input.NormalizeName("tenant", m.Tenant)
-	return cmp.Or(err, normalizeSection("subnets", m.Subnets), normalizeSection("ports", m.Ports),
-		normalizeSection("rules", m.Rules), normalizeSection("routes", m.Routes))
+	err = cmp.Or(err, normalizeSection("subnets", m.Subnets), normalizeSection("ports", m.Ports), normalizeSection("rules", m.Rules))
+	for kind := range iterateSectionKinds() {
+		err = cmp.Or(err, normalizeSection(kind.Plural, m.sections[kind]))
+	}
+	return err
 }
 
 func normalizeSection[T resource[T]](field string, section *[]T) error {
@@ -32,26 +43,21 @@ func normalizeSection[T resource[T]](field string, section *[]T) error {
 	}
 	isListed := map[string]bool{}
 	for i, element := range *section {
-		normalized, err := element.normalize()
+		normalized, err := element.Normalize()
 		if err != nil {
 			return fmt.Errorf("%s[%d].%w", field, i, err)
 		}
-		if isListed[normalized.getName()] {
-			return fmt.Errorf("%s[%d].name %q: is listed twice", field, i, normalized.getName())
+		if isListed[normalized.GetName()] {
+			return fmt.Errorf("%s[%d].name %q: is listed twice", field, i, normalized.GetName())
 		}
 		(*section)[i] = normalized
-		isListed[normalized.getName()] = true
+		isListed[normalized.GetName()] = true
 	}
 	return nil
 }
 
-func (r Route) normalize() (Route, error) {
-	base, err := Subnet{Name: r.Name, Prefix: r.Prefix}.normalize()
-	nextHop, nextHopErr := input.NormalizeNextHop(r.NextHop)
-	return Route{base.Name, base.Prefix, nextHop}, cmp.Or(err, nextHopErr)
-}
-
-func (r Rule) normalize() (Rule, error) {
+// Normalize returns the resource with the spellings that the API returns.
+func (r Rule) Normalize() (Rule, error) {
 	if err := r.checkEmptyMatches(); err != nil {
 		return r, err
 	}
@@ -93,8 +99,8 @@ func convertRule(r *fathomv1.FirewallRule) Rule {
 		Name:           r.Name,
 		Direction:      r.Direction,
 		Action:         r.Action,
-		Priority:       (*decimal)(r.Priority),
-		Protocol:       nonEmptyString(r.Protocol),
+		Priority:       (*kinds.Decimal)(r.Priority),
+		Protocol:       kinds.NonEmptyString(r.Protocol),
 		Ports:          r.Ports,
 		RemotePrefixes: r.RemotePrefixes,
 		RemoteTags:     r.RemoteTags,
@@ -111,42 +117,42 @@ func convertEach[From, To any](elements []From, convert func(From) To) []To {
 }
 
 // FromResources returns the manifest, with every section, of resources read from the API.
-func FromResources(
-	tenant *fathomv1.Tenant, subnets []*fathomv1.Subnet, ports []*fathomv1.Port, rules []*fathomv1.FirewallRule,
-	routes []*fathomv1.Route,
-) *Manifest {
+func FromResources(tenant *fathomv1.Tenant, resources []proto.Message) *Manifest {
 	manifest := &Manifest{
-		FormatVersion: FormatVersion,
-		Tenant:        tenant.Name,
-		Subnets:       new(convertEach(subnets, convertSubnet)),
-		Ports:         new(convertEach(ports, convertPort)),
-		Rules:         new(convertEach(rules, convertRule)),
-		Routes: new(convertEach(routes, func(r *fathomv1.Route) Route {
-			return Route{r.Name, r.Prefix, r.NextHop}
-		})),
-		Exported:     &Baseline{Version: tenant.Version},
-		End:          true,
+		Head:         Head{FormatVersion, tenant.Name, new([]Subnet), new([]Port), new([]Rule)},
+		sections:     map[*kinds.Kind]*[]kinds.Element{},
+		Tail:         Tail{Exported: &Baseline{Version: tenant.Version}, End: true},
 		tenantID:     tenant.Id,
 		portMessages: map[string]*fathomv1.Port{},
 		resourceIDs:  map[resourceKey]uint64{},
 	}
-	for _, port := range ports {
-		manifest.portMessages[port.Name] = port
+	kindsByMessage := map[reflect.Type]*kinds.Kind{}
+	for kind := range iterateSectionKinds() {
+		manifest.sections[kind], kindsByMessage[kind.Section.MessageType] = new([]kinds.Element), kind
 	}
-	addResourceIDs(manifest, "subnet", subnets)
-	addResourceIDs(manifest, "port", ports)
-	addResourceIDs(manifest, "rule", rules)
-	addResourceIDs(manifest, "route", routes)
+	for _, message := range resources {
+		var kind *kinds.Kind
+		switch message := message.(type) {
+		case *fathomv1.Subnet:
+			kind, *manifest.Subnets = kinds.Subnet, append(*manifest.Subnets, convertSubnet(message))
+		case *fathomv1.Port:
+			kind, *manifest.Ports = kinds.Port, append(*manifest.Ports, convertPort(message))
+			manifest.portMessages[message.Name] = message
+		case *fathomv1.FirewallRule:
+			kind, *manifest.Rules = kinds.Rule, append(*manifest.Rules, convertRule(message))
+		default:
+			kind = kindsByMessage[reflect.TypeOf(message)]
+			*manifest.sections[kind] = append(*manifest.sections[kind], kind.Section.Convert(message))
+		}
+		identity := message.(identifiedMessage)
+		manifest.resourceIDs[resourceKey{kind.Name, identity.GetName()}] = identity.GetId()
+	}
 	return manifest
 }
 
-func addResourceIDs[T interface {
+type identifiedMessage interface {
 	GetName() string
 	GetId() uint64
-}](manifest *Manifest, kind string, resources []T) {
-	for _, resource := range resources {
-		manifest.resourceIDs[resourceKey{kind, resource.GetName()}] = resource.GetId()
-	}
 }
 
 // AddBaseline completes a result of FromResources as an export.

@@ -7,7 +7,10 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/cli/kinds"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 )
@@ -32,43 +35,26 @@ type Plan struct {
 	isPortOutdated map[string]bool
 }
 
-// sectionDiff holds the resources of one section that differ.
-type sectionDiff[T any] struct {
-	created, deleted []T
-	updated          []revision[T]
-}
-
-type revision[T any] struct{ current, desired T }
-
 // ComputePlan returns the write that turns current, which is nil if the tenant
 // does not exist, into desired. current needs the sections that desired has.
 func ComputePlan(current, desired *Manifest) (*Plan, error) {
 	plan := &Plan{}
 	isNewTenant := current == nil
 	if isNewTenant {
-		rules := []*fathomv1.FirewallRule{input.NewDefaultRule(feature.Latest)}
-		current = FromResources(&fathomv1.Tenant{Name: desired.Tenant}, nil, nil, rules, nil)
+		current = FromResources(&fathomv1.Tenant{Name: desired.Tenant}, []proto.Message{input.NewDefaultRule(feature.Latest)})
 		plan.add(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{}}})
 		plan.Differences = []Difference{{Action: "create", Kind: "tenant", Name: desired.Tenant}}
 	}
 	plan.current = current
-	if err := checkNextHops(desired); err != nil {
+	if err := desired.checkReferences(); err != nil {
 		return nil, err
 	}
-	subnets, ports, rules, routes := plan.compareManifests(desired)
+	diff := plan.compareManifests(desired)
 	if isNewTenant && desired.Rules != nil {
 		// The default rule depends on the cluster's feature version, so it is replaced even if it seems to match.
-		rules = sectionDiff[Rule]{deleted: *current.Rules, created: *desired.Rules}
+		diff.rules = kinds.Diff[Rule]{Deleted: *current.Rules, Created: *desired.Rules}
 	}
-
-	// The API validates each operation against the result of those before it, so
-	// names, prefixes, addresses and quota are all released before any is claimed.
-	plan.releaseRoutes(routes)
-	plan.releasePorts(ports)
-	plan.changeSubnets(subnets)
-	plan.claimPorts(ports)
-	plan.claimRoutes(routes)
-	plan.changeRules(rules)
+	plan.addOperations(diff)
 	plan.addExpectedIDs()
 	if count := len(plan.Operations); count > input.MaxOperationsPerWrite {
 		return nil, fmt.Errorf(
@@ -80,37 +66,49 @@ func ComputePlan(current, desired *Manifest) (*Plan, error) {
 	return plan, nil
 }
 
+// manifestDiff holds the resources that differ between two manifests.
+type manifestDiff struct {
+	subnets  kinds.Diff[Subnet]
+	ports    kinds.Diff[Port]
+	rules    kinds.Diff[Rule]
+	sections map[*kinds.Kind]kinds.Diff[kinds.Element]
+}
+
+// addOperations adds those that apply diff. The API validates each operation against the result of those before it, so
+// names, prefixes, addresses and quota are all released before any is claimed.
+func (p *Plan) addOperations(diff manifestDiff) {
+	steps := planSections(diff.sections)
+	p.add(steps.BeforePorts...)
+	p.releasePorts(diff.ports)
+	p.changeSubnets(diff.subnets)
+	p.add(steps.AfterSubnets...)
+	p.claimPorts(diff.ports)
+	p.add(steps.AfterPorts...)
+	p.changeRules(diff.rules)
+	p.add(steps.AfterRules...)
+}
+
 // compareManifests sets Differences.
-func (p *Plan) compareManifests(
-	desired *Manifest,
-) (sectionDiff[Subnet], sectionDiff[Port], sectionDiff[Rule], sectionDiff[Route]) {
+func (p *Plan) compareManifests(desired *Manifest) manifestDiff {
 	completePort := func(current, port Port) Port {
 		return keepAssignedFields(current, desired.Exported.omitExportedHost(p.current.portMessages[port.Name], port))
 	}
-	return compareSections(p, "subnet", p.current.Subnets, desired.Subnets, nil),
-		compareSections(p, "port", p.current.Ports, desired.Ports, completePort),
-		compareSections(p, "rule", p.current.Rules, desired.Rules, nil),
-		compareSections(p, "route", p.current.Routes, desired.Routes, nil)
-}
-
-// checkNextHops refuses a route to a port that the manifest deletes, which would drop.
-func checkNextHops(desired *Manifest) error {
-	if desired.Ports == nil || desired.Routes == nil {
-		return nil
+	diff := manifestDiff{
+		subnets:  compareSections(p, kinds.Subnet.Name, p.current.Subnets, desired.Subnets, nil),
+		ports:    compareSections(p, kinds.Port.Name, p.current.Ports, desired.Ports, completePort),
+		rules:    compareSections(p, kinds.Rule.Name, p.current.Rules, desired.Rules, nil),
+		sections: map[*kinds.Kind]kinds.Diff[kinds.Element]{},
 	}
-	ports := indexByName(*desired.Ports)
-	for i, route := range *desired.Routes {
-		if _, found := ports[route.NextHop]; !found && route.NextHop != input.DropNextHop {
-			return fmt.Errorf("routes[%d].next_hop %q: is not listed in ports", i, route.NextHop)
-		}
+	for kind := range iterateSectionKinds() {
+		diff.sections[kind] = compareSections(p, kind.Name, p.current.sections[kind], desired.sections[kind], nil)
 	}
-	return nil
+	return diff
 }
 
 func indexByName[T resource[T]](elements []T) map[string]T {
 	index := make(map[string]T, len(elements))
 	for _, element := range elements {
-		index[element.getName()] = element
+		index[element.GetName()] = element
 	}
 	return index
 }
@@ -118,14 +116,14 @@ func indexByName[T resource[T]](elements []T) map[string]T {
 // compareSections adds the differences to plan. complete, unless nil, fills omitted fields of an existing resource.
 func compareSections[T resource[T]](
 	plan *Plan, kind string, current, desired *[]T, complete func(current, desired T) T,
-) (diff sectionDiff[T]) {
+) (diff kinds.Diff[T]) {
 	if desired == nil {
 		return diff
 	}
 	remaining := indexByName(*current)
 	for _, element := range *desired {
-		existing, exists := remaining[element.getName()]
-		delete(remaining, element.getName())
+		existing, exists := remaining[element.GetName()]
+		delete(remaining, element.GetName())
 		if exists && complete != nil {
 			element = complete(existing, element)
 		}
@@ -133,18 +131,18 @@ func compareSections[T resource[T]](
 			continue
 		}
 		if !exists {
-			details := describeFields(existing, element, newValues)
-			diff.created = append(diff.created, element)
-			plan.Differences = append(plan.Differences, Difference{"create", kind, element.getName(), details})
+			details := describeFields(reflect.Zero(reflect.TypeOf(element)).Interface(), element, newValues)
+			diff.Created = append(diff.Created, element)
+			plan.Differences = append(plan.Differences, Difference{"create", kind, element.GetName(), details})
 		} else if details := describeFields(existing, element, oldAndNewValues); details != "" {
-			diff.updated = append(diff.updated, revision[T]{existing, element})
-			plan.Differences = append(plan.Differences, Difference{"update", kind, element.getName(), details})
+			diff.Updated = append(diff.Updated, kinds.Revision[T]{Current: existing, Desired: element})
+			plan.Differences = append(plan.Differences, Difference{"update", kind, element.GetName(), details})
 		}
 	}
 	for _, existing := range *current {
-		if _, isUnlisted := remaining[existing.getName()]; isUnlisted {
-			diff.deleted = append(diff.deleted, existing)
-			plan.Differences = append(plan.Differences, Difference{"delete", kind, existing.getName(), ""})
+		if _, isUnlisted := remaining[existing.GetName()]; isUnlisted {
+			diff.Deleted = append(diff.Deleted, existing)
+			plan.Differences = append(plan.Differences, Difference{"delete", kind, existing.GetName(), ""})
 		}
 	}
 	return diff
@@ -183,76 +181,57 @@ func describeFields(before, after any, detail fieldDetail) string {
 	return strings.Join(details, "; ")
 }
 
-func (p *Plan) add(operation *fathomv1.Operation) { p.Operations = append(p.Operations, operation) }
-
-func (p *Plan) releaseRoutes(routes sectionDiff[Route]) {
-	// An updated route is recreated, so that routes can exchange prefixes.
-	updated := convertEach(routes.updated, func(r revision[Route]) Route { return r.current })
-	for _, route := range slices.Concat(routes.deleted, updated) {
-		p.add(&fathomv1.Operation{
-			Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: route.Name}},
-		})
-	}
+func (p *Plan) add(operations ...*fathomv1.Operation) {
+	p.Operations = append(p.Operations, operations...)
 }
 
-func (p *Plan) claimRoutes(routes sectionDiff[Route]) {
-	updated := convertEach(routes.updated, func(r revision[Route]) Route { return r.desired })
-	for _, route := range slices.Concat(routes.created, updated) {
-		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateRoute{
-			CreateRoute: &fathomv1.Route{Name: route.Name, Prefix: route.Prefix, NextHop: route.NextHop},
-		}})
-	}
-}
-
-func (p *Plan) releasePorts(ports sectionDiff[Port]) {
-	for _, port := range ports.deleted {
+func (p *Plan) releasePorts(ports kinds.Diff[Port]) {
+	for _, port := range ports.Deleted {
 		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: port.Name}}})
 	}
-	for _, port := range ports.updated {
-		if !slices.Equal(port.current.Addresses, port.desired.Addresses) {
+	for _, port := range ports.Updated {
+		if !slices.Equal(port.Current.Addresses, port.Desired.Addresses) {
 			p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{
-				UpdatePort: &fathomv1.UpdatePort{Name: port.current.Name, UpdateFields: []string{"addresses"}},
+				UpdatePort: &fathomv1.UpdatePort{Name: port.Current.Name, UpdateFields: []string{"addresses"}},
 			}})
 		}
 	}
 }
 
-func (p *Plan) claimPorts(ports sectionDiff[Port]) {
-	for _, update := range ports.updated {
-		port := update.desired
-		if port.Host != update.current.Host {
+func (p *Plan) claimPorts(ports kinds.Diff[Port]) {
+	for _, update := range ports.Updated {
+		port := update.Desired
+		if port.Host != update.Current.Host {
 			p.add(&fathomv1.Operation{
 				Kind: &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: port.Name, Host: string(port.Host)}},
 			})
 		}
-		port.Host = update.current.Host
-		if describeFields(update.current, port, oldAndNewValues) != "" {
-			p.add(port.buildUpdate(update.current))
+		port.Host = update.Current.Host
+		if describeFields(update.Current, port, oldAndNewValues) != "" {
+			p.add(port.buildUpdate(update.Current))
 		}
 	}
 	// Requested addresses are claimed first, so that allocation does not take them. The order of default MACs
 	// is that of IDs, so the ports of a copied tenant are created in their original order.
-	slices.SortStableFunc(ports.created, func(a, b Port) int {
+	slices.SortStableFunc(ports.Created, func(a, b Port) int {
 		return cmp.Or(min(len(b.Addresses), 1)-min(len(a.Addresses), 1), cmp.Compare(a.MAC, b.MAC))
 	})
-	for _, port := range ports.created {
+	for _, port := range ports.Created {
 		p.add(port.buildCreation())
 	}
 }
 
-func (p *Plan) changeRules(rules sectionDiff[Rule]) {
-	for _, rule := range rules.deleted {
-		p.add(&fathomv1.Operation{
-			Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: rule.Name}},
-		})
+func (p *Plan) changeRules(rules kinds.Diff[Rule]) {
+	for _, rule := range rules.Deleted {
+		p.add(kinds.BuildRuleDeletion(rule.Name))
 	}
-	for _, rule := range rules.updated {
-		update := &fathomv1.UpdateRule{Rule: rule.desired.toMessage(), UpdateFields: input.RuleFields}
+	for _, rule := range rules.Updated {
+		update := &fathomv1.UpdateRule{Rule: rule.Desired.toMessage(), UpdateFields: input.RuleFields}
 		// A file cannot have an empty list, so its author has removed the key.
-		update.AllowMatchAll = input.FindEmptiedMatchList(rule.current.toMessage(), update.Rule) != ""
+		update.AllowMatchAll = input.FindEmptiedMatchList(rule.Current.toMessage(), update.Rule) != ""
 		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: update}})
 	}
-	for _, rule := range rules.created {
+	for _, rule := range rules.Created {
 		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule.toMessage()}})
 	}
 }

@@ -8,17 +8,18 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/cli/kinds"
 	"fathom.example/fathom/internal/model/input"
 )
 
 // Port is an element of Manifest.Ports. An omitted host, address list, MAC or rate limit keeps the assigned value.
 type Port struct {
-	Name         string         `yaml:"name"`
-	Host         nonEmptyString `yaml:"host,omitempty"`
-	Addresses    stringList     `yaml:"addresses,flow,omitempty"`
-	MAC          nonEmptyString `yaml:"mac,omitempty"`
-	Tags         stringList     `yaml:"tags,flow,omitempty"`
-	IPForwarding bool           `yaml:"ip_forwarding,omitempty"`
+	Name         string               `yaml:"name"`
+	Host         kinds.NonEmptyString `yaml:"host,omitempty"`
+	Addresses    kinds.StringList     `yaml:"addresses,flow,omitempty"`
+	MAC          kinds.NonEmptyString `yaml:"mac,omitempty"`
+	Tags         kinds.StringList     `yaml:"tags,flow,omitempty"`
+	IPForwarding bool                 `yaml:"ip_forwarding,omitempty"`
 
 	MaxBitsPerSecond    *rateLimit `yaml:"max_bits_per_second,omitempty"`
 	MaxPacketsPerSecond *rateLimit `yaml:"max_packets_per_second,omitempty"`
@@ -27,7 +28,7 @@ type Port struct {
 // rateLimit is 0 for no limit.
 type rateLimit uint64
 
-func (l *rateLimit) UnmarshalYAML(node *yaml.Node) error { return decodeDecimal(node, l) }
+func (l *rateLimit) UnmarshalYAML(node *yaml.Node) error { return kinds.DecodeDecimal(node, l) }
 
 // convertRateLimit returns nil for no limit.
 func convertRateLimit(value uint64) *rateLimit {
@@ -42,9 +43,9 @@ func (l *rateLimit) getValue() uint64 { return uint64(*cmp.Or(l, new(rateLimit))
 func convertPort(p *fathomv1.Port) Port {
 	return Port{
 		Name:                p.Name,
-		Host:                nonEmptyString(p.Host),
+		Host:                kinds.NonEmptyString(p.Host),
 		Addresses:           p.Addresses,
-		MAC:                 nonEmptyString(p.Mac),
+		MAC:                 kinds.NonEmptyString(p.Mac),
 		Tags:                p.Tags,
 		IPForwarding:        p.IpForwarding,
 		MaxBitsPerSecond:    convertRateLimit(p.MaxBitsPerSecond),
@@ -52,7 +53,8 @@ func convertPort(p *fathomv1.Port) Port {
 	}
 }
 
-func (p Port) normalize() (_ Port, err error) {
+// Normalize returns the resource with the spellings that the API returns.
+func (p Port) Normalize() (_ Port, err error) {
 	p.Name, err = input.NormalizeName("name", p.Name)
 	if err != nil {
 		return p, err
@@ -62,14 +64,14 @@ func (p Port) normalize() (_ Port, err error) {
 		if err != nil {
 			return p, err
 		}
-		p.Host = nonEmptyString(host)
+		p.Host = kinds.NonEmptyString(host)
 	}
 	if p.MAC != "" {
 		mac, err := input.ParseMAC("mac", string(p.MAC))
 		if err != nil {
 			return p, err
 		}
-		p.MAC = nonEmptyString(mac.String())
+		p.MAC = kinds.NonEmptyString(mac.String())
 	}
 	if p.Addresses != nil && len(p.Addresses) == 0 {
 		return p, input.NewInvalidError("addresses", "[]", "a port needs an address; omit the key to keep or allocate one")

@@ -3,10 +3,10 @@ package manifest
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/cli/kinds"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -15,11 +15,6 @@ var (
 	ErrOtherContent   = errors.New("it has other content than the file")
 	ErrContentUnknown = errors.New("other writes hide whether it had the file's content; compare with --dry-run")
 )
-
-// Fingerprint identifies the tenant and the sections of a file.
-func (m *Manifest) Fingerprint() string {
-	return fmt.Sprintf("%.8X", computeDigest([]any{m.Tenant, m.Subnets, m.Ports, m.Rules, m.Routes}))
-}
 
 // SavedWrite is a write in a tenant's audit log.
 type SavedWrite struct {
@@ -37,7 +32,7 @@ func (p *Plan) MarkOutdatedPorts(laterOperations []*fathomv1.Operation) {
 	p.isPortOutdated = map[string]bool{}
 	for _, operation := range laterOperations {
 		if existing, introduced := findTarget(operation); existing.kind == "port" {
-			p.isPortOutdated[cmp.Or(existing.name, introduced.name)] = true
+			p.isPortOutdated[existing.name], p.isPortOutdated[introduced.name] = true, true
 		}
 	}
 }
@@ -55,13 +50,7 @@ func RecoverPlan(current, file *Manifest, write SavedWrite) (*Plan, error) {
 		existing, introduced := findTarget(operation)
 		existedAfterWrite[introduced], existedAfterWrite[existing] = false, true
 	}
-	for _, route := range *cmp.Or(file.Routes, new([]Route)) {
-		// The deletion of a port changes the routes to it.
-		key := resourceKey{"route", route.Name}
-		if _, hasChanged := existedAfterWrite[key]; !hasChanged && existedAfterWrite[resourceKey{"port", route.NextHop}] {
-			existedAfterWrite[key] = true
-		}
-	}
+	file.markIndirectChanges(existedAfterWrite)
 	plan := &Plan{current: current, isPortKept: map[string]bool{}}
 	plan.MarkOutdatedPorts(write.LaterOperations)
 	_, kept := keepPortsOfOthers(current, file)
@@ -101,6 +90,20 @@ func RecoverPlan(current, file *Manifest, write SavedWrite) (*Plan, error) {
 	return plan, err
 }
 
+// markIndirectChanges adds the resources of m that refer to a changed one, whose deletion or renaming changes them too.
+func (m *Manifest) markIndirectChanges(existedAfterWrite map[resourceKey]bool) {
+	for kind := range iterateSectionKinds() {
+		for _, element := range m.getElements(kind) {
+			key := resourceKey{kind.Name, element.GetName()}
+			for _, target := range element.ListReferences() {
+				if _, hasChanged := existedAfterWrite[key]; !hasChanged && existedAfterWrite[resourceKey{target.Kind.Name, target.Name}] {
+					existedAfterWrite[key] = true
+				}
+			}
+		}
+	}
+}
+
 // omitHiddenHosts returns m without the hosts that a tenant's token cannot see, of the ports that saved has updated.
 func (m *Manifest) omitHiddenHosts(current *Manifest, saved map[resourceKey]*fathomv1.Operation) *Manifest {
 	visible := *m
@@ -129,10 +132,14 @@ func convertToCreation(operation *fathomv1.Operation) *fathomv1.Operation {
 
 func (m *Manifest) indexCreations() map[resourceKey]*fathomv1.Operation {
 	plan := &Plan{}
-	plan.changeSubnets(sectionDiff[Subnet]{created: *cmp.Or(m.Subnets, new([]Subnet))})
-	plan.claimPorts(sectionDiff[Port]{created: slices.Clone(*cmp.Or(m.Ports, new([]Port)))})
-	plan.claimRoutes(sectionDiff[Route]{created: *cmp.Or(m.Routes, new([]Route))})
-	plan.changeRules(sectionDiff[Rule]{created: *cmp.Or(m.Rules, new([]Rule))})
+	diff := manifestDiff{sections: map[*kinds.Kind]kinds.Diff[kinds.Element]{}}
+	diff.subnets.Created = *cmp.Or(m.Subnets, new([]Subnet))
+	diff.ports.Created = slices.Clone(*cmp.Or(m.Ports, new([]Port)))
+	diff.rules.Created = *cmp.Or(m.Rules, new([]Rule))
+	for kind, elements := range m.sections {
+		diff.sections[kind] = kinds.Diff[kinds.Element]{Created: slices.Clone(*elements)}
+	}
+	plan.addOperations(diff)
 	creations := map[resourceKey]*fathomv1.Operation{}
 	for _, operation := range plan.Operations {
 		_, introduced := findTarget(operation)

@@ -7,30 +7,32 @@ import (
 	"slices"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/cli/kinds"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 )
 
 // Subnet is an element of Manifest.Subnets.
 type Subnet struct {
-	Name         string         `yaml:"name"`
-	Prefix       string         `yaml:"prefix"`
-	DNSServers   stringList     `yaml:"dns_servers,flow,omitempty"`
-	SearchDomain nonEmptyString `yaml:"search_domain,omitempty"`
+	Name         string               `yaml:"name"`
+	Prefix       string               `yaml:"prefix"`
+	DNSServers   kinds.StringList     `yaml:"dns_servers,flow,omitempty"`
+	SearchDomain kinds.NonEmptyString `yaml:"search_domain,omitempty"`
 }
 
 func convertSubnet(s *fathomv1.Subnet) Subnet {
-	return Subnet{Name: s.Name, Prefix: s.Prefix, DNSServers: s.DnsServers, SearchDomain: nonEmptyString(s.SearchDomain)}
+	return Subnet{Name: s.Name, Prefix: s.Prefix, DNSServers: s.DnsServers, SearchDomain: kinds.NonEmptyString(s.SearchDomain)}
 }
 
-func (s Subnet) normalize() (Subnet, error) {
+// Normalize returns the resource with the spellings that the API returns.
+func (s Subnet) Normalize() (Subnet, error) {
 	name, nameErr := input.NormalizeName("name", s.Name)
 	prefix, prefixErr := input.ParsePrefix("prefix", s.Prefix)
 	servers, serversErr := input.ParseDNSServers(prefix, s.DNSServers)
 	domain, domainErr := input.NormalizeSearchDomain(string(s.SearchDomain), feature.Latest)
 	normalized := Subnet{
 		Name: name, Prefix: prefix.String(), DNSServers: convertEach(servers, netip.Addr.String),
-		SearchDomain: nonEmptyString(domain),
+		SearchDomain: kinds.NonEmptyString(domain),
 	}
 	return normalized, cmp.Or(nameErr, prefixErr, serversErr, domainErr)
 }
@@ -38,10 +40,6 @@ func (s Subnet) normalize() (Subnet, error) {
 func (s Subnet) buildCreation() *fathomv1.Operation {
 	subnet := &fathomv1.Subnet{Name: s.Name, Prefix: s.Prefix, DnsServers: s.DNSServers, SearchDomain: string(s.SearchDomain)}
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateSubnet{CreateSubnet: subnet}}
-}
-
-func (s Subnet) buildDeletion() *fathomv1.Operation {
-	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteSubnet{DeleteSubnet: &fathomv1.DeleteResource{Name: s.Name}}}
 }
 
 // buildUpdate returns the operation that turns current into s. It uses update_fields only for DNS settings, because a
@@ -66,11 +64,11 @@ func (s Subnet) buildUpdate(current Subnet) *fathomv1.Operation {
 }
 
 // pairSubnets moves each subnet of previous and the first one of next with the same key to the result.
-func pairSubnets(previous, next *[]Subnet, getKey func(Subnet) string) (pairs []revision[Subnet]) {
+func pairSubnets(previous, next *[]Subnet, getKey func(Subnet) string) (pairs []kinds.Revision[Subnet]) {
 	*previous = slices.DeleteFunc(*previous, func(current Subnet) bool {
 		index := slices.IndexFunc(*next, func(desired Subnet) bool { return getKey(desired) == getKey(current) })
 		if index >= 0 {
-			pairs = append(pairs, revision[Subnet]{current, (*next)[index]})
+			pairs = append(pairs, kinds.Revision[Subnet]{Current: current, Desired: (*next)[index]})
 			*next = slices.Delete(*next, index, index+1)
 		}
 		return index >= 0
@@ -79,15 +77,15 @@ func pairSubnets(previous, next *[]Subnet, getKey func(Subnet) string) (pairs []
 }
 
 // changeSubnets identifies a subnet by its prefix before its name, because ports may be using the prefix.
-func (p *Plan) changeSubnets(subnets sectionDiff[Subnet]) {
-	deleted, created := subnets.deleted, subnets.created
-	for _, subnet := range subnets.updated {
-		deleted, created = append(deleted, subnet.current), append(created, subnet.desired)
+func (p *Plan) changeSubnets(subnets kinds.Diff[Subnet]) {
+	deleted, created := subnets.Deleted, subnets.Created
+	for _, subnet := range subnets.Updated {
+		deleted, created = append(deleted, subnet.Current), append(created, subnet.Desired)
 	}
 	withSamePrefix := pairSubnets(&deleted, &created, func(subnet Subnet) string { return subnet.Prefix })
-	withSameName := pairSubnets(&deleted, &created, Subnet.getName)
+	withSameName := pairSubnets(&deleted, &created, Subnet.GetName)
 	for _, subnet := range deleted {
-		p.add(subnet.buildDeletion())
+		p.add(kinds.BuildSubnetDeletion(subnet.Name))
 	}
 	p.renameSubnets(withSamePrefix)
 	for _, subnet := range slices.Concat(p.changePrefixes(withSameName), created) {
@@ -97,27 +95,27 @@ func (p *Plan) changeSubnets(subnets sectionDiff[Subnet]) {
 
 // changePrefixes updates each subnet after those that are leaving its new prefix. It breaks a cycle by deleting a subnet,
 // which it returns. That subnet does not grow, so its update too would require it to be empty.
-func (p *Plan) changePrefixes(subnets []revision[Subnet]) (recreated []Subnet) {
+func (p *Plan) changePrefixes(subnets []kinds.Revision[Subnet]) (recreated []Subnet) {
 	// The zero prefix, which overlaps none, replaces that of a subnet that is updated or deleted.
-	occupied := convertEach(subnets, func(r revision[Subnet]) netip.Prefix { return netip.MustParsePrefix(r.current.Prefix) })
+	occupied := convertEach(subnets, func(r kinds.Revision[Subnet]) netip.Prefix { return netip.MustParsePrefix(r.Current.Prefix) })
 	isVisited := make([]bool, len(subnets))
 	var releasePrefix func(index int)
 	releasePrefix = func(index int) {
 		subnet := subnets[index]
 		if isVisited[index] {
-			p.add(subnet.current.buildDeletion())
-			recreated, occupied[index] = append(recreated, subnet.desired), netip.Prefix{}
+			p.add(kinds.BuildSubnetDeletion(subnet.Current.Name))
+			recreated, occupied[index] = append(recreated, subnet.Desired), netip.Prefix{}
 			return
 		}
 		isVisited[index] = true
-		desired := netip.MustParsePrefix(subnet.desired.Prefix)
+		desired := netip.MustParsePrefix(subnet.Desired.Prefix)
 		for otherIndex := range subnets {
 			if otherIndex != index && occupied[otherIndex].Overlaps(desired) {
 				releasePrefix(otherIndex)
 			}
 		}
 		if occupied[index].IsValid() {
-			p.add(subnet.desired.buildUpdate(subnet.current))
+			p.add(subnet.Desired.buildUpdate(subnet.Current))
 			occupied[index] = netip.Prefix{}
 		}
 	}
@@ -130,16 +128,16 @@ func (p *Plan) changePrefixes(subnets []revision[Subnet]) (recreated []Subnet) {
 }
 
 // renameSubnets gives a temporary name to a subnet whose name an earlier element of subnets takes.
-func (p *Plan) renameSubnets(subnets []revision[Subnet]) {
+func (p *Plan) renameSubnets(subnets []kinds.Revision[Subnet]) {
 	for index := range subnets {
 		subnet, remaining := subnets[index], subnets[index+1:]
-		holdsName := func(other revision[Subnet]) bool { return other.current.Name == subnet.desired.Name }
+		holdsName := func(other kinds.Revision[Subnet]) bool { return other.Current.Name == subnet.Desired.Name }
 		if holderIndex := slices.IndexFunc(remaining, holdsName); holderIndex >= 0 {
-			holder := &remaining[holderIndex].current
+			holder := &remaining[holderIndex].Current
 			previous := *holder
 			holder.Name = fmt.Sprint("renamed-", p.current.resourceIDs[resourceKey{"subnet", holder.Name}])
 			p.add(holder.buildUpdate(previous))
 		}
-		p.add(subnet.desired.buildUpdate(subnet.current))
+		p.add(subnet.Desired.buildUpdate(subnet.Current))
 	}
 }

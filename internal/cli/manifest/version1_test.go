@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"fathom.example/fathom/internal/cli/kinds"
 	"fathom.example/fathom/internal/controller/catalog"
 )
 
@@ -16,7 +17,7 @@ func TestVersion1ExportKeepsARecreatedPort(t *testing.T) {
 	applyText(t, shard, string(content))
 	port := indexByName(*exportTenant(t, shard).Ports)["db"]
 	port.Host = "host-3"
-	recreation, ports := &Plan{}, sectionDiff[Port]{deleted: []Port{port}, created: []Port{port}}
+	recreation, ports := &Plan{}, kinds.Diff[Port]{Deleted: []Port{port}, Created: []Port{port}}
 	recreation.releasePorts(ports)
 	recreation.claimPorts(ports)
 	_, err = shard.Write(catalog.Request{
