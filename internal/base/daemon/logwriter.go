@@ -47,14 +47,15 @@ type logWriter struct {
 
 type logRecord struct {
 	content []byte
-	// written gets the result of the output. It has room for that.
-	written chan error
+	// written is closed once err is the result of the output.
+	written chan struct{}
+	err     error
 	// isWithdrawn is set when the record must no longer be written.
 	isWithdrawn atomic.Bool
 }
 
 func newLogRecord(content []byte) *logRecord {
-	return &logRecord{content: bytes.Clone(content), written: make(chan error, 1)}
+	return &logRecord{content: bytes.Clone(content), written: make(chan struct{})}
 }
 
 func newLogWriter() *logWriter {
@@ -89,8 +90,8 @@ func (w *logWriter) writeAndWait(record *logRecord, timeout time.Duration) error
 		return errLogBlocked
 	}
 	select {
-	case err := <-record.written:
-		return err
+	case <-record.written:
+		return record.err
 	case <-expired:
 		record.isWithdrawn.Store(true)
 		return errLogBlocked
@@ -113,10 +114,9 @@ func (r requiredWriter) Write(content []byte) (int, error) {
 func (w *logWriter) copyRecords(output io.Writer) {
 	recordCount := 0
 	for record := range w.records {
-		var err error
 		isFlush := len(record.content) == 0
 		if !isFlush && !record.isWithdrawn.Load() {
-			_, err = output.Write(record.content)
+			_, record.err = output.Write(record.content)
 		}
 		// The queue of a slow output may never become empty.
 		if recordCount++; isFlush || len(w.records) == 0 || recordCount%maxQueuedRecordCount == 0 {
@@ -125,7 +125,7 @@ func (w *logWriter) copyRecords(output io.Writer) {
 		if len(w.records) == 0 {
 			w.isBlocked.Store(false)
 		}
-		record.written <- err
+		close(record.written)
 	}
 }
 
