@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
@@ -50,6 +51,31 @@ func TestFlowsLeaveADirectPathThatDropsEverything(t *testing.T) {
 		}
 		l.requireNoLoss(fallbackTime)
 	})
+}
+
+func TestDiagnosticsShowThePathThatAFlowTakes(t *testing.T) {
+	c := startCluster(t, devcluster.Size{})
+	n := c.createTenant("acme", c.newPlacement(0, directPath))
+	connection := n.startFlow(n.newServerFlow(80))
+	requirePath := func(path history.Path) {
+		connection.waitForPath(n.server, path)
+		trace := c.runCommand(0, "trace", "--tenant", n.name, "--from", "client", "--to", "server", "--protocol", "tcp", "--port", "80")
+		require.Equal(t, path.String(), trace["path"])
+		expectedRule := map[string]any{"port": "client", "peer_port": "server", "path": path.String()}
+		rules := c.runCommand(0, "host", "get", formatHostName(n.clientHost))["direct_rules"].([]any)
+		require.Len(t, rules, 1)
+		require.Subset(t, rules[0], expectedRule)
+		c.waitUntil(func(t *assert.CollectT) {
+			flows := n.listDirectRules(t)
+			require.Len(t, flows, 1)
+			require.Equal(t, path.String(), flows[0].Path)
+		})
+	}
+	requirePath(history.PathDirect)
+	n.setHostFault(&simv1.HostFault{CutDirect: true}, n.serverHost)
+	requirePath(history.PathGateway)
+	n.setHostFault(nil, n.serverHost)
+	requirePath(history.PathDirect)
 }
 
 // Each gateway in turn is the only one that works, so every flow meets a failed one.

@@ -72,7 +72,8 @@ func (s *Service) ListFlows(
 	return response, nil
 }
 
-// mergeRules sorts rules by descending rate, and returns the heavier rule of each flow.
+// mergeRules sorts rules by descending rate, and returns one rule of each flow with the higher rate of its two.
+// It prefers the rule whose path is first in pathPrecedence, and then the heavier one.
 func mergeRules(rules []*queryv1.Flow) (flows []*queryv1.Flow) {
 	type endpoint struct {
 		portID uint64
@@ -81,13 +82,17 @@ func mergeRules(rules []*queryv1.Flow) (flows []*queryv1.Flow) {
 	slices.SortFunc(rules, func(a, b *queryv1.Flow) int {
 		return cmp.Compare(b.GetBytesPerSecond(), a.GetBytesPerSecond())
 	})
-	isListed := make(map[[2]endpoint]bool, len(rules))
+	getRank := func(rule *queryv1.Flow) int { return slices.Index(pathPrecedence, describePath(rule)) }
+	indexByEndpoints := make(map[[2]endpoint]int, len(rules))
 	for _, rule := range rules {
 		local := endpoint{rule.GetPortId(), decodePrefix(rule.GetLocalPrefix())}
 		remote := endpoint{rule.GetPeerPortId(), decodePrefix(rule.GetRemotePrefix())}
-		if !isListed[[2]endpoint{remote, local}] {
-			isListed[[2]endpoint{local, remote}] = true
+		if index, isListed := indexByEndpoints[[2]endpoint{remote, local}]; !isListed {
+			indexByEndpoints[[2]endpoint{local, remote}] = len(flows)
 			flows = append(flows, rule)
+		} else if getRank(rule) < getRank(flows[index]) {
+			rule.BytesPerSecond = flows[index].GetBytesPerSecond()
+			flows[index] = rule
 		}
 	}
 	return flows
@@ -153,6 +158,7 @@ func (s *Service) describeFlows(ctx context.Context, flows []*queryv1.Flow) (des
 			RemotePrefix:   decodePrefix(flow.GetRemotePrefix()).String(),
 			BytesPerSecond: flow.GetBytesPerSecond(),
 			AgeMs:          flow.GetAgeMs(),
+			Path:           describePath(flow),
 		})
 	}
 	return described

@@ -35,6 +35,12 @@ func (s *Service) GetHost(ctx context.Context, request *fathomv1.GetHostRequest)
 		DropCounters:        s.describeDropCounters(ctx, drops),
 		StalenessMs:         s.getStalenessMs(answer),
 	}
+	if !session.GetIsConfirmed() {
+		// The host's last report may be outdated.
+		for _, rule := range response.DirectRules {
+			rule.Path = unknownPath
+		}
+	}
 	for _, shardAnswer := range shardAnswers {
 		response.PortCount += uint32(len(shardAnswer.GetPorts()))
 		response.StalenessMs = max(response.StalenessMs, shardAnswer.GetStalenessMs())

@@ -57,8 +57,8 @@ func (s *Service) Trace(ctx context.Context, request *fathomv1.TraceRequest) (*f
 	isLocal := response.Path == localPath
 	s.limitVerdictToFence(response, "source", packet.sourceHostID)
 	s.limitVerdictToFence(response, "destination", packet.destinationHostID)
-	if !isLocal && response.GetReason() == "" && slices.ContainsFunc(source.Response.GetHost().GetFlows(), packet.matchesFlow) {
-		response.Path = "direct"
+	if !isLocal && response.GetVerdict() != "drop" {
+		response.Path = packet.findPath(source.Response.GetHost())
 	}
 	limitVerdictToHost(response, "source", packet.sourcePortID, source.Response.GetHost())
 	if !isLocal {
@@ -155,7 +155,7 @@ func (p *tracedPacket) evaluate(state *catalog.Shard, tenant *model.Tenant) *fat
 	explanation := path.Explain(policy.Traffic{Service: p.service})
 	response := &fathomv1.TraceResponse{
 		Verdict:     "drop",
-		Path:        "gateway",
+		Path:        gatewayPath,
 		Version:     tenant.Version(),
 		Source:      &fathomv1.TraceEndpoint{Port: state.PortName(p.sourcePortID), Address: p.sourceAddress.String()},
 		Destination: &fathomv1.TraceEndpoint{Address: p.destinationAddress.String()},
@@ -228,12 +228,6 @@ func limitVerdictToHost(response *fathomv1.TraceResponse, end string, portID uin
 		response.Verdict = "unknown"
 		response.Reason = end + "_host_" + session.UnderlayFault
 	}
-}
-
-func (p *tracedPacket) matchesFlow(flow *queryv1.Flow) bool {
-	return flow.GetPortId() == p.sourcePortID &&
-		decodePrefix(flow.GetLocalPrefix()).Contains(p.sourceAddress) &&
-		decodePrefix(flow.GetRemotePrefix()).Contains(p.destinationAddress)
 }
 
 // describeTraceHost fills the host's fields of endpoint, and returns its frontend's answer.
