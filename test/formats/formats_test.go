@@ -149,15 +149,25 @@ func requireIncluded(t *testing.T, expected, actual any, path string) {
 
 func TestClusterDirectoryReplaysToTheSameState(t *testing.T) { runForEachRelease(t, checkReplay) }
 
-func checkReplay(t *testing.T, c storedCluster) {
+func checkReplay(_ *testing.T, c storedCluster) {
 	c.start()
 	c.requireRecordedOutputs("*")
 	c.requireOutput("apply -f acme.yaml", `{"changes": []}`)
 	c.requireEnforcement()
-	require.Equal(t, json.Number(fmt.Sprint(c.release)), c.runCommand("status")["feature_version"])
-	require.Equal(t, json.Number(fmt.Sprint(feature.Latest)), c.runCommand("cluster finalize")["feature_version"])
-	c.requireOutput("port delete added -t acme --wait --timeout 30s", `{"in_force": true}`)
-	c.requireOutput("status", fmt.Sprintf(`{"feature_version": %d}`, feature.Latest))
+	c.requireFinalization()
+}
+
+// requireFinalization requires that the cluster serves at the oldest supported version until the operator raises it.
+func (c storedCluster) requireFinalization() {
+	c.requireFeatureVersion(max(c.release, feature.OldestSupported))
+	c.requireOutput("cluster finalize", fmt.Sprintf(`{"feature_version": %d}`, feature.Latest))
+	c.requireOutput("port update added -t acme --new-name renamed --wait --timeout 30s", `{"in_force": true}`)
+	c.requireFeatureVersion(feature.Latest)
+}
+
+func (c storedCluster) requireFeatureVersion(expected feature.Version) {
+	c.t.Helper()
+	c.requireOutput("status", fmt.Sprintf(`{"feature_version": %d}`, expected))
 }
 
 func TestBackupRestoresTheSameResources(t *testing.T) { runForEachRelease(t, checkRestore) }
@@ -171,6 +181,7 @@ func checkRestore(t *testing.T, c storedCluster) {
 		c.requireRecordedOutputs(noun+"-list.txt", "version")
 	}
 	c.requireEnforcement()
+	c.requireFinalization()
 }
 
 func TestAgentAddressesLoad(t *testing.T) {

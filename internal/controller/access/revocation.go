@@ -112,8 +112,11 @@ func EnforceRevocation(ctx context.Context, set *shards.Set, revoked *fathomv1.T
 	if err := notify.Sleep(ctx, tokenLease); err != nil || revoked.GetAccess() == token.AccessReadOnly {
 		return err
 	}
-	query := set.Queries.NewBarrierQuery(barrier)
-	_, err := set.Queries.QueryShards(ctx, func(shardIndex int) *commandv1.ShardQuery {
+	query, err := set.Queries.NewBarrierQuery(barrier)
+	if err != nil {
+		return err
+	}
+	_, err = set.Queries.QueryShards(ctx, func(shardIndex int) *commandv1.ShardQuery {
 		if revoked.GetTenantId() != 0 && model.ShardOfID(revoked.GetTenantId()) != shardIndex {
 			return nil
 		}

@@ -26,7 +26,8 @@ type featureUpgrader struct {
 	members *fleet.Querier
 }
 
-// describeOutdatedProcesses returns one sentence for each role and release that does not support feature.Latest.
+// describeOutdatedProcesses returns one sentence for each role and release that does not support feature.Latest,
+// and for each server that is refused for its release.
 func (u *featureUpgrader) describeOutdatedProcesses(health fleet.HostHealth) (sentences []string) {
 	type group struct{ role, release string }
 	namesByGroup := map[group][]string{}
@@ -52,7 +53,7 @@ func (u *featureUpgrader) describeOutdatedProcesses(health fleet.HostHealth) (se
 			fmt.Sprintf("%d %ss run the earlier release %s: %s", len(names), key.role, key.release, apierror.JoinExamples(names)))
 	}
 	slices.Sort(sentences)
-	return sentences
+	return append(sentences, u.members.Hub.DescribeRefusedReleases()...)
 }
 
 func (u *featureUpgrader) listMembers() []link.Member {
@@ -62,8 +63,12 @@ func (u *featureUpgrader) listMembers() []link.Member {
 // ListUpgradeProblems says what remains of an upgrade.
 func (s *Cluster) ListUpgradeProblems(health fleet.HostHealth) []string {
 	problems := s.upgrader.describeOutdatedProcesses(health)
-	if version := s.shards.System.GetFeatureVersion(); len(problems) == 0 && version != 0 && version < feature.Latest {
-		return []string{"the upgrade is not finalized; run 'fathom cluster finalize'"}
+	switch version := s.shards.System.GetFeatureVersion(); {
+	case version == 0 || version == feature.Latest:
+	case version < feature.OldestSupported:
+		problems = append(problems, s.shards.DescribeUnsupportedVersion(version))
+	case len(problems) == 0:
+		problems = append(problems, "the upgrade is not finalized; run 'fathom cluster finalize'")
 	}
 	return problems
 }

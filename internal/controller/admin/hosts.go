@@ -152,7 +152,11 @@ func (s *Hosts) DeleteHost(
 
 // proposeHostBarrier saves barrier in every tenant shard.
 func (s *Hosts) proposeHostBarrier(ctx context.Context, barrier *commandv1.HostBarrier) ([]*commandv1.ShardAnswer, error) {
-	return s.shards.Queries.QueryAllShards(ctx, s.shards.Queries.NewBarrierQuery(barrier))
+	query, err := s.shards.Queries.NewBarrierQuery(barrier)
+	if err != nil {
+		return nil, err
+	}
+	return s.shards.Queries.QueryAllShards(ctx, query)
 }
 
 // ListHosts implements HostService.

@@ -8,7 +8,6 @@ import (
 
 	"fathom.example/fathom/internal/controller/catalog/packedmap"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/model/resource"
 )
@@ -169,8 +168,6 @@ type Page struct {
 	After string
 	// Limit is at most input.MaxPageSize; 0 means input.DefaultPageSize.
 	Limit int
-	// FeatureVersion selects the form of the cursor. Zero selects feature.Latest.
-	FeatureVersion feature.Version
 }
 
 func newPageTokenError(token string) error {

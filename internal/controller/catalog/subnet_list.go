@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/resource"
 )
 
@@ -16,10 +15,9 @@ import (
 const idCursorPrefix = "~"
 
 // ListSubnets returns a page of a tenant's subnets and the next page's cursor, or "". A subnet can be renamed between
-// pages, so the cursor has the listed IDs instead of the last name. Controllers before feature version 4 accept only a name.
+// pages, so the cursor has the listed IDs instead of the last name. The previous release returns a name in an unfinalized cluster.
 func (s *Shard) ListSubnets(tenantName string, page Page) (subnets []*fathomv1.Subnet, cursor string, _ error) {
-	if cmp.Or(page.FeatureVersion, feature.Latest) < feature.Version4 && page.After == "" ||
-		page.After != "" && !strings.HasPrefix(page.After, idCursorPrefix) {
+	if page.After != "" && !strings.HasPrefix(page.After, idCursorPrefix) {
 		return ListResources[fathomv1.Subnet](s, tenantName, page)
 	}
 	tenant, tenantErr := s.FindTenant(tenantName)

@@ -16,7 +16,6 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/feature"
 )
 
 // Reader answers the Get and List methods of NetworkService.
@@ -60,7 +59,6 @@ func listResources[T any](
 ) (resourcePage[T], error) {
 	page := resourcePage[T]{nextToken: request.GetPageToken()}
 	limit, err := apicall.ParseLimit("page_size", request.GetPageSize())
-	version, _ := s.GetFeatureVersion() // An unknown version selects the oldest form of cursor.
 	var tenantID uint64
 	isComplete := false
 	readStep := func(state machine.TenantState, tenant *model.Tenant) error {
@@ -72,7 +70,6 @@ func listResources[T any](
 		for startTime := time.Now(); !isComplete &&
 			(len(page.items) == 0 || time.Since(startTime) < maxReadStepDuration); {
 			chunk := catalog.Page{After: page.nextToken, Limit: min(listChunkLength, limit-len(page.items))}
-			chunk.FeatureVersion = max(version, feature.Version1)
 			items, nextToken, err := list(state.Catalog, request.GetTenant(), chunk)
 			if err != nil {
 				return err

@@ -123,7 +123,9 @@ func New(config Config) *Server {
 
 		forwardedConnections: make(chan forwardedConnection),
 	}
-	s.tasks = []func(context.Context){set.Audit.RepairGaps, certificates.Run, pipeline.Run, waiter.Run, s.network.watchLeaders}
+	s.tasks = []func(context.Context){
+		set.RaiseUnsupportedVersion, set.Audit.RepairGaps, certificates.Run, pipeline.Run, waiter.Run, s.network.watchLeaders,
+	}
 	set.Node.AddPeerProtocol(forwardingProtocol, s.handleForwardedConnection)
 	return s
 }

@@ -87,8 +87,12 @@ func (r bindingRepairer) repairShard(ctx context.Context, tenants *TenantShard, 
 		return nil
 	}
 	// Every replica proposes, because the leader may run an earlier release. The writes' expected versions exclude repeats.
-	if _, err := r.shards.Node.ReadBarrier(ctx, tenants.Index); err == nil {
-		command := &commandv1.TenantCommand{FeatureVersion: uint32(r.shards.System.GetFeatureVersion())}
+	version, err := r.shards.GetFeatureVersion()
+	if err == nil {
+		_, err = r.shards.Node.ReadBarrier(ctx, tenants.Index)
+	}
+	if err == nil {
+		command := &commandv1.TenantCommand{FeatureVersion: uint32(version)}
 		tenants.Read(func(state machine.TenantState) { command.Writes = newUnbindWrites(state, hostIDs) })
 		slog.Warn("unbinding ports whose host does not exist; the tenants' audit records name them",
 			"shard", tenants.Index, "host_ids", hostIDs, "tenant_count", len(command.Writes))

@@ -25,7 +25,8 @@ func (s *Set) CheckReadiness() error {
 	if !s.System.HasPacketKey() {
 		return errors.New("the cluster has no packet key yet")
 	}
-	return s.checkPolicyMerged(model.SystemShard)
+	_, err := s.GetFeatureVersion()
+	return cmp.Or(err, s.checkPolicyMerged(model.SystemShard))
 }
 
 // CheckAllServing returns an error unless every local replica is serving.

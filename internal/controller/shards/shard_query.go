@@ -166,9 +166,13 @@ func (q Querier) findLastDeparture(shardIndex int, encodedBarrier []byte) *comma
 }
 
 // NewBarrierQuery returns the query that saves barrier in a shard's log.
-func (q Querier) NewBarrierQuery(barrier *commandv1.HostBarrier) *commandv1.ShardQuery {
-	command := &commandv1.TenantCommand{FeatureVersion: uint32(q.shards.System.GetFeatureVersion()), HostBarrier: barrier}
-	return &commandv1.ShardQuery{HostBarrier: apicall.MustMarshal(command)}
+func (q Querier) NewBarrierQuery(barrier *commandv1.HostBarrier) (*commandv1.ShardQuery, error) {
+	version, err := q.shards.GetFeatureVersion()
+	if err != nil {
+		return nil, err
+	}
+	command := &commandv1.TenantCommand{FeatureVersion: uint32(version), HostBarrier: barrier}
+	return &commandv1.ShardQuery{HostBarrier: apicall.MustMarshal(command)}, nil
 }
 
 // QueryControllers calls fetch for all controllers at once. It returns their answers by name, with nil for a failure.
