@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // A log of feature version 1 must replay with the results that it had, whether they were refusals or not.
@@ -54,7 +55,7 @@ func TestValidationFollowsTheFeatureVersion(t *testing.T) {
 			if expectedError == "" {
 				require.NoError(t, err, "version %d: %s", version, test.operation)
 			} else {
-				require.ErrorContains(t, err, expectedError, "version %d: %s", version, test.operation)
+				require.ErrorContains(t, input.SelectReason(err, version), expectedError, "version %d: %s", version, test.operation)
 			}
 		}
 	}

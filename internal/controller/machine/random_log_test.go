@@ -21,6 +21,8 @@ type randomLog struct {
 	// nameCount bounds the names of each kind. With few names most operations conflict, and with many the tables grow.
 	nameCount  int
 	writeCount int
+	// routesByName has the last result for each route, of any tenant.
+	routesByName map[string]*fathomv1.Route
 }
 
 var (
@@ -76,7 +78,7 @@ func (l *randomLog) drawOperation() string {
 func (l *randomLog) addExpectedIDs(state *catalog.Shard, tenant string, operation *fathomv1.Operation) {
 	port, _ := state.GetPort(tenant, operation.GetCreateRoute().GetNextHop()+operation.GetUpdateRoute().GetNextHop()+
 		operation.GetMovePort().GetName())
-	route, _ := state.GetRoute(tenant, operation.GetUpdateRoute().GetName()+operation.GetDeleteRoute().GetName())
+	route := l.routesByName[operation.GetUpdateRoute().GetName()+operation.GetDeleteRoute().GetName()]
 	switch l.IntN(40) {
 	case 0:
 		operation.ExpectedId = 1 + port.GetId()

@@ -29,8 +29,8 @@ import (
 )
 
 // Each line of testdata/replay.txt names a random log of feature versions 1 to 4, and has the digests that release
-// 563cfc69 computes for it. To compare more logs, copy this file and random_log_test.go into that release's source, and
-// run the test there with -write-replay-digests and then here, both with the same -replay-file.
+// 563cfc69 computes for it. To compare more logs, copy this file and random_log_test.go into that release's source, so
+// both must compile there. Run the test there with -write-replay-digests and then here, both with the same -replay-file.
 var (
 	replayFilePath      = flag.String("replay-file", "testdata/replay.txt", "logs to replay, with their digests")
 	writesReplayDigests = flag.Bool("write-replay-digests", false, "replace the digests in -replay-file")
@@ -94,6 +94,9 @@ func (r *replay) applyEntry(version feature.Version) {
 	r.tenants.catalog.RunDeferredWork()
 	for _, result := range entries[0].Result.(*TenantCommandResult).Writes {
 		r.hashMessage(r.resultDigest, result)
+		for _, written := range result.GetWrite().GetResults() {
+			r.log.routesByName[written.GetRoute().GetName()] = written.GetRoute()
+		}
 	}
 	fmt.Fprint(r.feedDigest, r.tenants.hash.value)
 }
@@ -109,8 +112,8 @@ func (r *replay) hashSnapshot(snapshot []byte) {
 			return
 		}
 		require.NoError(r.t, err)
-		if decodeLineageEnds(chunk) != nil {
-			// The last release skips this chunk, and no command depends on it.
+		if len(chunk.AuditLogs) > 0 && chunk.AuditLogs[0].DeletedTenants == nil {
+			// This chunk has the lineage. The last release skips it, and no command depends on it.
 			continue
 		}
 		catalogChunk := &statev1.CatalogChunk{}
@@ -151,7 +154,7 @@ func (r *replay) takeSnapshots() {
 // replayLog returns the line of the replay file for a log.
 func replayLog(t *testing.T, seed uint64, nameCount, entryCount int) string {
 	r := &replay{
-		t: t, log: randomLog{Rand: rand.New(rand.NewPCG(seed, 0)), nameCount: nameCount},
+		t: t, log: randomLog{Rand: rand.New(rand.NewPCG(seed, 0)), nameCount: nameCount, routesByName: map[string]*fathomv1.Route{}},
 		replica: model.NewShard(1, model.Options{}), now: time.Unix(1_800_000_000, 0),
 		resultDigest: sha256.New(), feedDigest: sha256.New(), snapshotDigest: sha256.New(),
 	}

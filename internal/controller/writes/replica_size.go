@@ -3,13 +3,13 @@ package writes
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/apierror"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/replication/link"
 )
 
@@ -61,29 +61,11 @@ func (l *replicaSizeLimit) checkGrowth(operations []*fathomv1.Operation) error {
 	isFull := int(l.sizeMiB.Load()) >= l.maxMiB
 	for index, operation := range operations {
 		isRule := operation.GetCreateRule() != nil || operation.GetUpdateRule() != nil
-		if isRule && operation.SizeVT() > maxNarrowRuleBytes || isFull && (isCreation(operation) || addsLists(operation)) {
+		if isRule && operation.SizeVT() > maxNarrowRuleBytes || isFull && catalog.EnlargesReplica(operation) {
 			return apierror.New(connect.CodeResourceExhausted, "operations[%d]: %s", index, shortage)
 		}
 	}
 	return nil
-}
-
-func isCreation(operation *fathomv1.Operation) bool {
-	return operation.GetCreateTenant() != nil || operation.GetCreateSubnet() != nil || operation.GetCreatePort() != nil ||
-		operation.GetCreateRule() != nil || operation.GetCreateRoute() != nil
-}
-
-// maxInlineTagCount is the number of tags that a port of a replica holds without an overflow record.
-const maxInlineTagCount = 4
-
-// addsLists reports whether operation gives a subnet DNS settings, or a port an overflow record.
-func addsLists(operation *fathomv1.Operation) bool {
-	subnet, port := operation.GetUpdateSubnet(), operation.GetUpdatePort()
-	addresses := port.GetAddresses()
-	repeatsFamily := len(addresses) > 2 ||
-		len(addresses) == 2 && strings.Contains(addresses[0], ":") == strings.Contains(addresses[1], ":")
-	return len(subnet.GetDnsServers()) > 0 || subnet.GetSearchDomain() != "" || repeatsFamily ||
-		len(port.GetTags()) > maxInlineTagCount
 }
 
 // DescribeReplicaShortage returns "" unless some writes are refused for the size of the replicas.

@@ -28,3 +28,17 @@ func TestSubnetUpdateKeepsTheFieldsThatItOmits(t *testing.T) {
 	require.Empty(t, result.Violations)
 	require.Empty(t, result.Exemptions)
 }
+
+// A new kind needs its own model here, which shares no code with the product.
+func TestReferenceModelKnowsEveryOperation(t *testing.T) {
+	t.Parallel()
+	cases := (&fathomv1.Operation{}).ProtoReflect().Descriptor().Oneofs().ByName("kind").Fields()
+	result := &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Port{Port: &fathomv1.Port{}}}
+	unknownErr := newReplayer(&tenant{}, 1).applyOperation(&fathomv1.Operation{}, result)
+	require.Error(t, unknownErr)
+	for index := range cases.Len() {
+		operation := &fathomv1.Operation{}
+		operation.ProtoReflect().Mutable(cases.Get(index))
+		require.NotEqual(t, unknownErr, newReplayer(&tenant{}, 1).applyOperation(operation, result), cases.Get(index).Name())
+	}
+}
