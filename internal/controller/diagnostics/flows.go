@@ -189,7 +189,7 @@ func (s *Service) ListDropCounters(
 	} {
 		for answer := range s.members.QueryMembers(ctx, role, query) {
 			answers = append(answers, answer)
-			sums.add(access.GetCaller(ctx), location, answer.Response.GetDropCounters().GetCounters())
+			sums.addCounters(access.GetCaller(ctx), location, answer.Response.GetDropCounters().GetCounters())
 		}
 	}
 	response := &fathomv1.ListDropCountersResponse{
@@ -208,8 +208,8 @@ type dropKey struct {
 // dropSums holds packet counts.
 type dropSums map[dropKey]uint64
 
-// add keeps hosts apart only for an operator.
-func (d dropSums) add(caller access.Caller, location string, counters []*queryv1.DropCounter) dropSums {
+// addCounters keeps hosts apart only for an operator.
+func (d dropSums) addCounters(caller access.Caller, location string, counters []*queryv1.DropCounter) dropSums {
 	for _, counter := range counters {
 		key := dropKey{
 			tenantID: counter.GetTenantId(),

@@ -25,7 +25,7 @@ func (s *Service) GetHost(ctx context.Context, request *fathomv1.GetHostRequest)
 	if err != nil {
 		return nil, err
 	}
-	drops := dropSums{}.add(access.GetCaller(ctx), locationHost, session.GetDropCounters())
+	drops := dropSums{}.addCounters(access.GetCaller(ctx), locationHost, session.GetDropCounters())
 	response := &fathomv1.GetHostResponse{
 		Host:                catalog.DescribeHost(host),
 		Connected:           session.GetConnected(),

@@ -27,7 +27,7 @@ type tracedPacket struct {
 	tenantID, sourcePortID            uint64
 	sourceAddress, destinationAddress netip.Addr
 	service                           policy.Service
-	// These are set by evaluate; 0 if there is none.
+	// These are set by evaluatePolicy; 0 if there is none.
 	sourceHostID, destinationHostID, destinationPortID uint64
 }
 
@@ -45,7 +45,7 @@ func (s *Service) Trace(ctx context.Context, request *fathomv1.TraceRequest) (*f
 		if err := packet.parseService(request); err != nil {
 			return err
 		}
-		response = packet.evaluate(state.Catalog, tenant)
+		response = packet.evaluatePolicy(state.Catalog, tenant)
 		return nil
 	}
 	if err := access.ReadTenant(ctx, s.shards, s.shards.AcceptStale, request.GetTenant(), evaluatePacket); err != nil {
@@ -149,8 +149,8 @@ func (p *tracedPacket) parseService(request *fathomv1.TraceRequest) error {
 	return nil
 }
 
-// evaluate describes what the source's agent or a gateway does with the packet.
-func (p *tracedPacket) evaluate(state *catalog.Shard, tenant *model.Tenant) *fathomv1.TraceResponse {
+// evaluatePolicy describes what the source's agent or a gateway does with the packet.
+func (p *tracedPacket) evaluatePolicy(state *catalog.Shard, tenant *model.Tenant) *fathomv1.TraceResponse {
 	path := policy.Resolve(tenant, p.sourcePortID, p.sourceAddress, p.destinationAddress)
 	explanation := path.Explain(policy.Traffic{Service: p.service})
 	response := &fathomv1.TraceResponse{

@@ -36,13 +36,13 @@ type certificateInspector struct {
 	issuer  *Issuer
 	members *fleet.Querier
 	// latest is the result of the last periodic inspection, or nil.
-	latest atomic.Pointer[inspection]
+	latest atomic.Pointer[clusterInspection]
 	// isPolicyCompared has a bool for each policyComparison that was attempted.
 	isPolicyCompared sync.Map
 }
 
-// inspection describes the certificates of the whole cluster. Its lists of ROLE/NAME are sorted.
-type inspection struct {
+// clusterInspection describes the certificates of the whole cluster. Its lists of ROLE/NAME are sorted.
+type clusterInspection struct {
 	expireTime time.Time
 	overdue    []string
 	// outdated holds the processes that lack the policy or a certificate of the signing authority, or did not answer.
@@ -65,8 +65,8 @@ func (i *certificateInspector) listServers() map[string]string {
 	return addresses
 }
 
-func (i *certificateInspector) inspectCluster(ctx context.Context) *inspection {
-	result := &inspection{expireTime: i.issuer.Credentials.Certificate().NotAfter}
+func (i *certificateInspector) inspectCluster(ctx context.Context) *clusterInspection {
+	result := &clusterInspection{expireTime: i.issuer.Credentials.Certificate().NotAfter}
 	policyVersion := i.issuer.Authority.GetPolicy().GetVersion()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
@@ -144,7 +144,7 @@ func (i *certificateInspector) restoreLocalPolicy(ctx context.Context) {
 
 // AddToStatus adds the result of the last inspection, and the peers that are being refused, to response.
 func (m *Manager) AddToStatus(response *fathomv1.GetStatusResponse) {
-	latest := cmp.Or(m.inspector.latest.Load(), &inspection{expireTime: m.issuer.Credentials.Certificate().NotAfter})
+	latest := cmp.Or(m.inspector.latest.Load(), &clusterInspection{expireTime: m.issuer.Credentials.Certificate().NotAfter})
 	response.CertificateExpireTime = latest.expireTime.UTC().Format(time.RFC3339)
 	if count := len(latest.overdue); count > 0 {
 		response.Problems = append(

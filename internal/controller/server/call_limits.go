@@ -23,7 +23,7 @@ const (
 // callLimiter admits the calls that have a valid token, and bounds those in progress.
 type callLimiter struct {
 	authenticator *access.Authenticator
-	metrics       *metrics
+	metrics       *callMetrics
 	admission     *admission.Controller
 	// callCounts, requestBytes and responseBytes hold what each account has in progress.
 	callCounts, requestBytes, responseBytes admission.Counter

@@ -28,8 +28,8 @@ import (
 	"fathom.example/fathom/internal/network/apicodec"
 )
 
-// forwarder passes the calls of a tenant whose shard is not local to a controller that has a replica.
-type forwarder struct {
+// callForwarder passes the calls of a tenant whose shard is not local to a controller that has a replica.
+type callForwarder struct {
 	shards         *shards.Set
 	reader         *reads.Reader
 	tokenKey       token.Key
@@ -37,14 +37,14 @@ type forwarder struct {
 	streamedWrites forwardingQueue
 }
 
-func newForwarder(config Config, reader *reads.Reader) *forwarder {
-	return &forwarder{
+func newCallForwarder(config Config, reader *reads.Reader) *callForwarder {
+	return &callForwarder{
 		shards: config.Shards, reader: reader, tokenKey: config.TokenKey, httpClient: newForwarderTransport(config.Credentials),
 	}
 }
 
 // findShard returns the shard of the tenant that request concerns, or the system shard if it names no valid one.
-func (f *forwarder) findShard(ctx context.Context, request any) int {
+func (f *callForwarder) findShard(ctx context.Context, request any) int {
 	if wait, isWait := request.(*fathomv1.WaitForVersionRequest); isWait && wait.GetTenantId() != 0 {
 		if shardIndex := model.ShardOfID(wait.GetTenantId()); shardIndex < len(f.shards.Tenants) {
 			return shardIndex
@@ -65,7 +65,7 @@ func (f *forwarder) findShard(ctx context.Context, request any) int {
 	return f.shards.GetTenantShard(name).Index
 }
 
-func (f *forwarder) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
+func (f *callForwarder) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		startTime := time.Now()
 		shardIndex := f.findShard(ctx, request.Any())
@@ -100,10 +100,10 @@ func (f *forwarder) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 }
 
 // forwardUnary forwards a call that was received at startTime.
-func (f *forwarder) forwardUnary(
+func (f *callForwarder) forwardUnary(
 	ctx context.Context, shardIndex int, request connect.AnyRequest, startTime time.Time,
 ) (connect.AnyResponse, error) {
-	encoded, failure := f.forward(ctx, shardIndex, request.Spec(), func() []byte {
+	encoded, failure := f.forwardToReplicas(ctx, shardIndex, request.Spec(), func() []byte {
 		return apicall.MustMarshal(reduceWaitTimeout(request.Any().(apicall.GeneratedMessage), time.Since(startTime)))
 	})
 	switch {
@@ -133,7 +133,7 @@ func convertReadError(failure *fathomv1.WriteError) error {
 }
 
 // getTenant is GetTenant for a tenant of any shard.
-func (f *forwarder) getTenant(ctx context.Context, name string) (*fathomv1.Tenant, error) {
+func (f *callForwarder) getTenant(ctx context.Context, name string) (*fathomv1.Tenant, error) {
 	request := &fathomv1.GetTenantRequest{Name: name}
 	shardIndex := f.findShard(ctx, request)
 	if f.shards.IsLocal(shardIndex) {
@@ -145,7 +145,7 @@ func (f *forwarder) getTenant(ctx context.Context, name string) (*fathomv1.Tenan
 	spec := connect.Spec{
 		Procedure: fathomv1connect.NetworkServiceGetTenantProcedure, IdempotencyLevel: connect.IdempotencyNoSideEffects,
 	}
-	encoded, failure := f.forward(ctx, shardIndex, spec, func() []byte { return apicall.MustMarshal(request) })
+	encoded, failure := f.forwardToReplicas(ctx, shardIndex, spec, func() []byte { return apicall.MustMarshal(request) })
 	if failure != nil {
 		return nil, convertReadError(failure)
 	}
@@ -153,8 +153,8 @@ func (f *forwarder) getTenant(ctx context.Context, name string) (*fathomv1.Tenan
 	return tenant, tenant.UnmarshalVT(encoded)
 }
 
-// forward tries the shard's replicas in turn, as long as the call has certainly had no effect.
-func (f *forwarder) forward(
+// forwardToReplicas tries the shard's replicas in turn, as long as the call has certainly had no effect.
+func (f *callForwarder) forwardToReplicas(
 	ctx context.Context, shardIndex int, spec connect.Spec, encodeRequest func() []byte,
 ) ([]byte, *fathomv1.WriteError) {
 	failure := apierror.NewNotSaved(
@@ -176,7 +176,7 @@ func (f *forwarder) forward(
 }
 
 // callReplica has no timeout, because a wait can be long. It ends the call when the replica stops responding.
-func (f *forwarder) callReplica(
+func (f *callForwarder) callReplica(
 	ctx context.Context, shardIndex int, replica raftnode.Member, procedure string, encoded encodedMessage,
 ) ([]byte, error) {
 	isReplica := func(member raftnode.Member) bool { return member.ID == replica.ID }

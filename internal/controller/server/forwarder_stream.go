@@ -83,7 +83,7 @@ func (q *forwardingQueue) removeWrite(caller access.Caller, byteCount int) {
 }
 
 // startWrite forwards a streamed write without blocking. The replica admits it, and charges it to the tenant.
-func (f *forwarder) startWrite(
+func (f *callForwarder) startWrite(
 	ctx context.Context, shardIndex int, request *fathomv1.WriteRequest, done func(*commandv1.Result),
 ) {
 	encoded := apicall.MustMarshal(request)
@@ -107,10 +107,10 @@ func (f *forwarder) startWrite(
 	}()
 }
 
-func (f *forwarder) forwardStreamedWrite(ctx context.Context, shardIndex int, encodedRequest []byte) *commandv1.Result {
+func (f *callForwarder) forwardStreamedWrite(ctx context.Context, shardIndex int, encodedRequest []byte) *commandv1.Result {
 	ctx = context.WithValue(ctx, streamedWriteKey{}, true)
 	spec := connect.Spec{Procedure: fathomv1connect.NetworkServiceWriteProcedure}
-	encoded, failure := f.forward(ctx, shardIndex, spec, func() []byte { return encodedRequest })
+	encoded, failure := f.forwardToReplicas(ctx, shardIndex, spec, func() []byte { return encodedRequest })
 	if failure != nil {
 		return &commandv1.Result{Error: failure}
 	}

@@ -23,7 +23,7 @@ import (
 
 func TestStreamedWriteAboveTheByteLimitIsNotForwarded(t *testing.T) {
 	const tenantID = 7
-	var forwarder forwarder
+	var forwarder callForwarder
 	ctx := access.WithCaller(t.Context(), access.Caller{Token: &fathomv1.Token{TenantId: tenantID}})
 	require.NotNil(t, forwarder.streamedWrites.addWrite(access.GetCaller(ctx), maxForwardingBytes))
 	var failure *fathomv1.WriteError
@@ -42,7 +42,7 @@ func TestForwardedWaitKeepsItsDeadline(t *testing.T) {
 func TestForwardedStreamedWritesAreNotLimitedAsCalls(t *testing.T) {
 	set := apitest.StartControllerAtVersion(t, feature.Latest)
 	tokenKey := make(token.Key, 32)
-	limiter := &callLimiter{authenticator: access.NewAuthenticator(set, tokenKey, nil, 0), metrics: newMetrics(prometheus.NewRegistry(), set)}
+	limiter := &callLimiter{authenticator: access.NewAuthenticator(set, tokenKey, nil, 0), metrics: newCallMetrics(prometheus.NewRegistry(), set)}
 	require.True(t, limiter.callCounts.Acquire(0, maxOperatorCalls, maxOperatorCalls))
 	handler := limiter.requireToken(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), connect.NewErrorWriter())
 	for socket, expectedStatus := range map[net.Conn]int{&forwardingSocket{}: http.StatusOK, &tls.Conn{}: http.StatusTooManyRequests} {

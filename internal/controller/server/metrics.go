@@ -15,13 +15,13 @@ import (
 
 const metricPrefix = "fathom_controller_"
 
-// metrics has no label that a client can choose.
-type metrics struct {
+// callMetrics has no label that a client can choose.
+type callMetrics struct {
 	calls, rejectedCalls *prometheus.CounterVec
 	callDuration         *prometheus.HistogramVec
 }
 
-func newMetrics(registerer prometheus.Registerer, s *shards.Set) *metrics {
+func newCallMetrics(registerer prometheus.Registerer, s *shards.Set) *callMetrics {
 	factory := promauto.With(registerer)
 	addGauge := func(name, help string, labels prometheus.Labels, getValue func() int) {
 		factory.NewGaugeFunc(
@@ -47,7 +47,7 @@ func newMetrics(registerer prometheus.Registerer, s *shards.Set) *metrics {
 		})
 		addGauge("request_log_bytes", "Size of the results retained for retries.", labels, tenants.GetRequestLogSize)
 	}
-	return &metrics{
+	return &callMetrics{
 		calls: factory.NewCounterVec(
 			prometheus.CounterOpts{Name: "calls_total", Help: "Unary API calls."}, []string{"method", "code"},
 		),
@@ -69,7 +69,7 @@ func newMetrics(registerer prometheus.Registerer, s *shards.Set) *metrics {
 	}
 }
 
-func (m *metrics) observeCall(procedure string, err error, duration time.Duration) {
+func (m *callMetrics) observeCall(procedure string, err error, duration time.Duration) {
 	method := path.Base(procedure)
 	code := "ok"
 	if err != nil {

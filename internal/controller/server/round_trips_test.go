@@ -28,7 +28,7 @@ func TestStreamOfADistantControllerNeedsNoReadBarrierPerMessage(t *testing.T) {
 		shards:        set,
 		Pipeline:      writes.NewPipeline(writes.Config{Shards: set, Hub: &link.Hub{}, Usage: new(usage.Meter)}),
 		authenticator: access.NewAuthenticator(set, nil, authtest.NewAuthority(t).Trust, 0),
-		forwarder:     &forwarder{shards: set},
+		forwarder:     &callForwarder{shards: set},
 	}
 	go service.Pipeline.Run(t.Context())
 	ctx, cancel := context.WithTimeout(t.Context(), apitest.Timeout)

@@ -53,7 +53,7 @@ type networkService struct {
 	*diagnostics.Service
 	shards        *shards.Set
 	authenticator *access.Authenticator
-	forwarder     *forwarder
+	forwarder     *callForwarder
 	leaders       leaderList
 }
 
@@ -73,7 +73,7 @@ type clusterService struct {
 // Server serves the API of one controller.
 type Server struct {
 	config      Config
-	metrics     *metrics
+	metrics     *callMetrics
 	limiter     *callLimiter
 	admitRead   connect.UnaryInterceptorFunc
 	network     *networkService
@@ -93,7 +93,7 @@ func New(config Config) *Server {
 	members := fleet.NewQuerier(config.Hub, set.Node)
 	authenticator := access.NewAuthenticator(set, config.TokenKey, config.Issuer.Authority.Trust, config.Credentials.GetMinPolicyVersion())
 	reader := reads.NewReader(set)
-	forwarder := newForwarder(config, reader)
+	forwarder := newCallForwarder(config, reader)
 	pipeline := writes.NewPipeline(writes.Config{
 		Shards: set, Hub: config.Hub, Usage: set.Usage, Registerer: registerer, MaxReplicaMiB: config.MaxReplicaMiB,
 	})
@@ -107,7 +107,7 @@ func New(config Config) *Server {
 	reports := diagnostics.NewService(diagnostics.Config{
 		Shards: set, Members: members, Writes: pipeline, Certificates: certificates, Cluster: cluster,
 	})
-	metrics := newMetrics(registerer, set)
+	metrics := newCallMetrics(registerer, set)
 	s := &Server{
 		config:    config,
 		metrics:   metrics,

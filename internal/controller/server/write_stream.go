@@ -79,7 +79,7 @@ type resultBuffer struct {
 	results []finishedWrite
 }
 
-func (b *resultBuffer) add(finished finishedWrite) {
+func (b *resultBuffer) addResult(finished finishedWrite) {
 	b.mutex.Lock()
 	b.results = append(b.results, finished)
 	b.mutex.Unlock()
@@ -90,8 +90,8 @@ func (b *resultBuffer) wakeSender() {
 	notify.Wake(b.hasResults)
 }
 
-// take removes the results of one response message, and returns them with their weight.
-func (b *resultBuffer) take() (results []*fathomv1.StreamedResult, weight int64) {
+// takeResults removes the results of one response message, and returns them with their weight.
+func (b *resultBuffer) takeResults() (results []*fathomv1.StreamedResult, weight int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for len(b.results) > 0 && weight < maxResponseOperations {
@@ -150,7 +150,7 @@ func (s *networkService) receiveWrites(ctx context.Context, stream *writeStream,
 			}
 			done := func(result *commandv1.Result) {
 				streamed := &fathomv1.StreamedResult{Sequence: sequence, Response: result.GetWrite(), Error: result.GetError()}
-				buffer.add(finishedWrite{streamed, weight})
+				buffer.addResult(finishedWrite{streamed, weight})
 			}
 			if callerErr != nil {
 				done(&commandv1.Result{Error: apierror.NewNotSaved(callerErr)})
@@ -174,7 +174,7 @@ func (s *networkService) sendResults(ctx context.Context, stream *writeStream, b
 	isClosing := false
 	for {
 		leadersChanged := s.leaders.changed.Next()
-		results, weight := buffer.take()
+		results, weight := buffer.takeResults()
 		response := &fathomv1.StreamWritesResponse{Results: results, Closing: isClosing}
 		if leaders := s.leaders.addresses.Load(); leaders != sentLeaders {
 			response.LeaderAddresses = *leaders

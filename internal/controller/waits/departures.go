@@ -15,8 +15,8 @@ import (
 const (
 	departurePruneInterval = time.Second
 	// These are multiples of departurePruneInterval.
-	followerDelayRoundCount = 2
-	claimPruneRoundCount    = 10
+	followerDelayIterationCount = 2
+	claimPruneIterationCount    = 10
 	// tenantLoggingTimeout bounds the delay that logTenantDepartures adds to a wait.
 	tenantLoggingTimeout = 250 * time.Millisecond
 )
@@ -34,8 +34,8 @@ func (v *Waiter) pruneDepartures(ctx context.Context) {
 	for _, tenants := range v.shards.Tenants[1:] {
 		pruners = append(pruners, &departurePruner{waiter: v, tenants: tenants})
 	}
-	for round := 1; notify.Sleep(ctx, departurePruneInterval) == nil; round++ {
-		if round%claimPruneRoundCount == 0 {
+	for iteration := 1; notify.Sleep(ctx, departurePruneInterval) == nil; iteration++ {
+		if iteration%claimPruneIterationCount == 0 {
 			v.claims.removeHosts(v.shards.System.IsHostDeleted)
 		}
 		var running sync.WaitGroup
@@ -52,9 +52,9 @@ func (v *Waiter) pruneDepartures(ctx context.Context) {
 type departurePruner struct {
 	waiter  *Waiter
 	tenants *shards.TenantShard
-	// firstIndex has been that of the first settled departure for unchangedRoundCount rounds.
-	firstIndex          uint64
-	unchangedRoundCount int
+	// firstIndex has been that of the first settled departure for unchangedIterationCount iterations.
+	firstIndex              uint64
+	unchangedIterationCount int
 }
 
 // pruneShard goes through the log, because a replay restores the departures, and the claims do not outlive the frontends.
@@ -66,16 +66,16 @@ func (p *departurePruner) pruneShard(ctx context.Context, hasSaved settlementChe
 		return hasSaved(hostID, p.tenants.Index, status.Applied.Epoch, index) || p.waiter.hasHostStopped(hostID)
 	}
 	settled, firstIndex := departures.ListSettled(status.Applied.Epoch, isSettled)
-	if p.unchangedRoundCount++; firstIndex != p.firstIndex {
-		p.firstIndex, p.unchangedRoundCount = firstIndex, 0
+	if p.unchangedIterationCount++; firstIndex != p.firstIndex {
+		p.firstIndex, p.unchangedIterationCount = firstIndex, 0
 	}
 	switch {
 	case settled == nil:
 		departures.Prune(func(_, _ uint64) bool { return false }) // It removes the repeated ones.
-	case status.IsLeader || p.unchangedRoundCount >= followerDelayRoundCount:
+	case status.IsLeader || p.unchangedIterationCount >= followerDelayIterationCount:
 		ctx, cancel := context.WithTimeout(ctx, departurePruneInterval)
 		defer cancel()
-		_ = p.waiter.proposeSettled(ctx, p.tenants.Index, settled) // The next round repeats a proposal that fails.
+		_ = p.waiter.proposeSettled(ctx, p.tenants.Index, settled) // The next iteration repeats a proposal that fails.
 	}
 }
 

@@ -77,12 +77,12 @@ func (v *Waiter) startWatch(wait *versionWait) *hostWatch {
 	go func() {
 		w.pendingIDs = v.listAwaitedHosts(wait)
 		w.mutex.Unlock()
-		w.run(ctx)
+		w.followClaims(ctx)
 	}()
 	return w
 }
 
-func (w *hostWatch) run(ctx context.Context) {
+func (w *hostWatch) followClaims(ctx context.Context) {
 	claims := w.waiter.claims
 	defer claims.removeWatcher(&w.watcher)
 	for isFirst := true; ; isFirst = false {

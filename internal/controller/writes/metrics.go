@@ -20,15 +20,15 @@ var outcomeLabels = map[fathomv1.Outcome]string{
 	fathomv1.Outcome_OUTCOME_REFUSED:   "refused",
 }
 
-// metrics has no label that a client can choose.
-type metrics struct {
+// writeMetrics has no label that a client can choose.
+type writeMetrics struct {
 	failedWrites  *prometheus.CounterVec
 	writeDuration prometheus.Histogram
 	operations    prometheus.Counter
 }
 
-func newMetrics(factory promauto.Factory) *metrics {
-	return &metrics{
+func newWriteMetrics(factory promauto.Factory) *writeMetrics {
+	return &writeMetrics{
 		failedWrites: factory.NewCounterVec(
 			prometheus.CounterOpts{Name: "failed_writes_total", Help: "Write attempts that returned an error."},
 			[]string{"outcome", "code"},
@@ -66,7 +66,7 @@ func (p *Pipeline) addWriteGauges(factory promauto.Factory) {
 	}
 }
 
-func (m *metrics) observeWrite(failure *fathomv1.WriteError, operationCount int, duration time.Duration) {
+func (m *writeMetrics) observeWrite(failure *fathomv1.WriteError, operationCount int, duration time.Duration) {
 	if failure != nil {
 		m.failedWrites.WithLabelValues(outcomeLabels[failure.GetOutcome()],
 			connect.Code(failure.GetCode()).String()).Inc()

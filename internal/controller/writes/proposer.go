@@ -39,8 +39,8 @@ const (
 )
 
 const (
-	// maxRoundInterval bounds the time between two rounds of proposals. See journal/shared-rounds.md.
-	maxRoundInterval = 5 * time.Millisecond
+	// maxBatchInterval bounds the time between two batches of proposals. See journal/shared-rounds.md.
+	maxBatchInterval = 5 * time.Millisecond
 	// commitSmoothing is the number of commits over which their duration is averaged.
 	commitSmoothing = 64
 
@@ -54,8 +54,8 @@ var (
 	errStopping  = apierror.New(connect.CodeUnavailable, "the controller is stopping")
 )
 
-// proposal is one log entry of writes, or one dry run.
-type proposal struct {
+// pendingProposal is one log entry of writes, or one dry run.
+type pendingProposal struct {
 	writes []*pendingWrite
 	cost   time.Duration
 	queue  *writeQueue
@@ -66,7 +66,7 @@ type writeQueue struct {
 	fairqueue.Queue[*pendingWrite]
 	// window holds the costs of the proposed writes.
 	window        inflight.Window
-	lastRoundTime time.Time
+	lastBatchTime time.Time
 }
 
 func newWriteQueue() writeQueue {
@@ -75,16 +75,16 @@ func newWriteQueue() writeQueue {
 
 func (q *writeQueue) canPropose(now time.Time) bool { return q.Len() > 0 && q.window.HasRoom(now) }
 
-// popRound removes one round of writes, refuses the expired ones, and adds the others to the window.
-func (q *writeQueue) popRound(now time.Time) (writes []*pendingWrite) {
-	elapsed := now.Sub(q.lastRoundTime)
-	q.lastRoundTime = now
+// popBatch removes one batch of writes, refuses the expired ones, and adds the others to the window.
+func (q *writeQueue) popBatch(now time.Time) (writes []*pendingWrite) {
+	elapsed := now.Sub(q.lastBatchTime)
+	q.lastBatchTime = now
 	if !q.canPropose(now) {
 		return nil
 	}
 	for write := range q.PopRound(int(pacingFactor * min(elapsed, maxQuantum/pacingFactor))) {
 		if now.Sub(write.receiptTime)-write.preparationDuration > MaxQueueDelay {
-			write.fail(apierror.NewNotSaved(ErrQueueFull))
+			write.failAttempt(apierror.NewNotSaved(ErrQueueFull))
 			continue
 		}
 		writes = append(writes, write)
@@ -96,8 +96,8 @@ func (q *writeQueue) popRound(now time.Time) (writes []*pendingWrite) {
 	return writes
 }
 
-// proposer packs the writes of one shard into log entries, in an order that is fair between tenants.
-type proposer struct {
+// shardProposer packs the writes of one shard into log entries, in an order that is fair between tenants.
+type shardProposer struct {
 	propose     func(command []byte, done func(raftnode.Result, error))
 	checkQuorum func() error
 	// hasWork is shared by the proposers of all shards.
@@ -106,20 +106,20 @@ type proposer struct {
 	mutex sync.Mutex
 	// sharedWrites share an entry, and each of separateWrites has its own. Neither keeps the other out of the log.
 	sharedWrites, separateWrites writeQueue
-	proposals                    map[*proposal]struct{}
+	proposals                    map[*pendingProposal]struct{}
 	isStopped                    bool
 }
 
-func newProposer(
+func newShardProposer(
 	propose func([]byte, func(raftnode.Result, error)), checkQuorum func() error, hasWork *notify.Signal,
-) *proposer {
-	return &proposer{
+) *shardProposer {
+	return &shardProposer{
 		propose:        propose,
 		checkQuorum:    checkQuorum,
 		hasWork:        hasWork,
 		sharedWrites:   newWriteQueue(),
 		separateWrites: newWriteQueue(),
-		proposals:      map[*proposal]struct{}{},
+		proposals:      map[*pendingProposal]struct{}{},
 	}
 }
 
@@ -127,8 +127,8 @@ func getScheduledCost(write *pendingWrite) time.Duration {
 	return min(write.admitted.Cost, maxScheduledCost)
 }
 
-// submit queues write without blocking. After an error, the caller must answer it.
-func (p *proposer) submit(write *pendingWrite) error {
+// enqueueWrite queues write without blocking. After an error, the caller must answer it.
+func (p *shardProposer) enqueueWrite(write *pendingWrite) error {
 	if err := p.checkQuorum(); err != nil {
 		return err
 	}
@@ -151,13 +151,13 @@ func (p *proposer) submit(write *pendingWrite) error {
 	return nil
 }
 
-func (p *proposer) getQueueLength() int {
+func (p *shardProposer) getQueueLength() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.sharedWrites.Len() + p.separateWrites.Len()
 }
 
-func (p *proposer) isIdle() bool {
+func (p *shardProposer) isIdle() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.sharedWrites.Len()+p.separateWrites.Len()+len(p.proposals) == 0
@@ -167,21 +167,21 @@ func (p *proposer) isIdle() bool {
 func (p *Pipeline) proposeCommand(shardIndex int, command []byte, done func(raftnode.Result, error)) {
 	startTime := time.Now()
 	p.shards.Node.ProposeAsync(shardIndex, command, func(result raftnode.Result, err error) {
-		sample := int64(min(time.Since(startTime), maxRoundInterval))
+		sample := int64(min(time.Since(startTime), maxBatchInterval))
 		p.commitDuration.Add((sample - p.commitDuration.Load()) / commitSmoothing)
 		done(result, err)
 	})
 }
 
 // runProposers proposes the queued writes of all shards together, so that they share packets and fsyncs, until ctx
-// ends. A round lasts as long as an average commit, so a client that sends one write at a time hardly waits.
+// ends. The interval between batches is as long as an average commit, so a client that sends one write at a time hardly waits.
 func (p *Pipeline) runProposers(ctx context.Context) {
 	quorumChecks := time.NewTicker(shards.QuorumCheckInterval)
 	defer quorumChecks.Stop()
 	var sends []func()
 	for ctx.Err() == nil {
 		hasWork := p.hasQueuedWrites.Next()
-		roundTime := time.Now()
+		batchTime := time.Now()
 		for _, proposer := range p.proposers[1:] {
 			sends = proposer.prepareProposals(sends)
 		}
@@ -194,7 +194,7 @@ func (p *Pipeline) runProposers(ctx context.Context) {
 		case <-quorumChecks.C:
 		case <-ctx.Done():
 		}
-		time.Sleep(time.Until(roundTime.Add(time.Duration(p.commitDuration.Load()))))
+		time.Sleep(time.Until(batchTime.Add(time.Duration(p.commitDuration.Load()))))
 	}
 	for _, proposer := range p.proposers[1:] {
 		proposer.failAll(errStopping)
@@ -203,7 +203,7 @@ func (p *Pipeline) runProposers(ctx context.Context) {
 
 // prepareProposals encodes the entries that may enter the log now, and appends
 // to sends a function that proposes each. Without a quorum it fails all writes.
-func (p *proposer) prepareProposals(sends []func()) []func() {
+func (p *shardProposer) prepareProposals(sends []func()) []func() {
 	if p.isIdle() {
 		return sends
 	}
@@ -218,22 +218,22 @@ func (p *proposer) prepareProposals(sends []func()) []func() {
 	return sends
 }
 
-// startProposals dequeues one round of writes. The small ones share the first entry.
-func (p *proposer) startProposals(now time.Time) (started []*proposal) {
+// startProposals dequeues one batch of writes. The small ones share the first entry.
+func (p *shardProposer) startProposals(now time.Time) (started []*pendingProposal) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	startProposal := func(queue *writeQueue, writes ...*pendingWrite) {
-		next := &proposal{writes: writes, queue: queue}
+		next := &pendingProposal{writes: writes, queue: queue}
 		for _, write := range writes {
 			next.cost += getScheduledCost(write)
 		}
 		p.proposals[next] = struct{}{}
 		started = append(started, next)
 	}
-	if writes := p.sharedWrites.popRound(now); len(writes) > 0 {
+	if writes := p.sharedWrites.popBatch(now); len(writes) > 0 {
 		startProposal(&p.sharedWrites, writes...)
 	}
-	for _, write := range p.separateWrites.popRound(now) {
+	for _, write := range p.separateWrites.popBatch(now) {
 		startProposal(&p.separateWrites, write)
 	}
 	if p.sharedWrites.canPropose(now) || p.separateWrites.canPropose(now) {
@@ -242,7 +242,7 @@ func (p *proposer) startProposals(now time.Time) (started []*proposal) {
 	return started
 }
 
-func (p *proposer) encodeProposal(next *proposal) (send func()) {
+func (p *shardProposer) encodeProposal(next *pendingProposal) (send func()) {
 	if write := next.writes[0]; write.runDry != nil {
 		return func() { go p.answerDryRun(next) }
 	}
@@ -258,16 +258,16 @@ func (p *proposer) encodeProposal(next *proposal) (send func()) {
 }
 
 // answerDryRun charges at least the estimate, because the result of a refused dry run does not show its work.
-func (p *proposer) answerDryRun(started *proposal) {
+func (p *shardProposer) answerDryRun(started *pendingProposal) {
 	write := started.writes[0]
 	result := write.runDry()
 	if p.finishProposal(started, time.Now()) {
 		work := admission.WriteWork{OperationCount: write.operationCount, ApplyDuration: write.dryRunDuration}
-		write.finish(result, max(write.admitted.Cost, work.ComputeCost()))
+		write.finishAttempt(result, max(write.admitted.Cost, work.ComputeCost()))
 	}
 }
 
-func (p *proposer) answerWrites(finished *proposal, result raftnode.Result, err error) {
+func (p *shardProposer) answerWrites(finished *pendingProposal, result raftnode.Result, err error) {
 	if !p.finishProposal(finished, time.Now()) {
 		return
 	}
@@ -275,18 +275,18 @@ func (p *proposer) answerWrites(finished *proposal, result raftnode.Result, err 
 	for index, write := range finished.writes {
 		switch {
 		case err != nil:
-			write.fail(apierror.NewProposalError(err))
+			write.failAttempt(apierror.NewProposalError(err))
 		case applied.Writes[index].GetError() != nil:
 			// The last operation may have failed, after all the work of the others.
-			write.finish(applied.Writes[index], max(write.admitted.Cost, applied.Costs[index]))
+			write.finishAttempt(applied.Writes[index], max(write.admitted.Cost, applied.Costs[index]))
 		default:
-			write.finish(applied.Writes[index], applied.Costs[index])
+			write.finishAttempt(applied.Writes[index], applied.Costs[index])
 		}
 	}
 }
 
 // finishProposal returns false if failAll has already answered the writes of finished.
-func (p *proposer) finishProposal(finished *proposal, now time.Time) bool {
+func (p *shardProposer) finishProposal(finished *pendingProposal, now time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if _, ok := p.proposals[finished]; !ok {
@@ -301,18 +301,18 @@ func (p *proposer) finishProposal(finished *proposal, now time.Time) bool {
 }
 
 // failAll answers every write now, so that its client can retry on another controller.
-func (p *proposer) failAll(cause error) {
+func (p *shardProposer) failAll(cause error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, queue := range []*writeQueue{&p.sharedWrites, &p.separateWrites} {
 		for write := range queue.PopRound(math.MaxInt) {
-			write.fail(apierror.NewNotSaved(cause))
+			write.failAttempt(apierror.NewNotSaved(cause))
 		}
 	}
 	for abandoned := range p.proposals {
 		abandoned.queue.window.AbandonWork(int64(abandoned.cost))
 		for _, write := range abandoned.writes {
-			write.fail(machine.NewWriteError(fathomv1.Outcome_OUTCOME_UNKNOWN, cause))
+			write.failAttempt(machine.NewWriteError(fathomv1.Outcome_OUTCOME_UNKNOWN, cause))
 		}
 	}
 	clear(p.proposals)

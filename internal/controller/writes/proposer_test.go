@@ -22,7 +22,7 @@ import (
 
 // testProposer is a proposer whose log commits an entry when the test says so.
 type testProposer struct {
-	*proposer
+	*shardProposer
 	t         *testing.T
 	quorumErr error
 	// commits and writeCounts have an element for each proposed entry.
@@ -32,7 +32,7 @@ type testProposer struct {
 
 func newTestProposer(t *testing.T) *testProposer {
 	p := &testProposer{t: t}
-	p.proposer = newProposer(func(encoded []byte, done func(raftnode.Result, error)) {
+	p.shardProposer = newShardProposer(func(encoded []byte, done func(raftnode.Result, error)) {
 		var command commandv1.TenantCommand
 		require.NoError(t, command.UnmarshalVT(encoded))
 		result := &machine.TenantCommandResult{}
@@ -54,13 +54,13 @@ func (p *testProposer) submitWrite(tenant string, cost time.Duration, receiptTim
 func (p *testProposer) submitRequest(request admission.Request, receiptTime time.Time) *[]*commandv1.Result {
 	results := new([]*commandv1.Result)
 	done := func(result *commandv1.Result) { *results = append(*results, result) }
-	pipeline := &Pipeline{metrics: newMetrics(promauto.With(nil))}
+	pipeline := &Pipeline{metrics: newWriteMetrics(promauto.With(nil))}
 	write := &pendingWrite{pipeline: pipeline, receiptTime: receiptTime, done: done, command: &commandv1.Write{}}
 	write.admitted = request
 	var err error
 	write.ticket, err = pipeline.Admission.Admit(write.admitted, receiptTime)
 	require.NoError(p.t, err)
-	require.NoError(p.t, p.submit(write))
+	require.NoError(p.t, p.enqueueWrite(write))
 	return results
 }
 
@@ -83,7 +83,7 @@ func TestLargeWriteSharesNoEntryAndDelaysOnlyItsTenant(t *testing.T) {
 	require.Equal(t, []int{2, 1}, p.writeCounts)
 	p.commits[1]()
 	require.Len(t, *first, 1)
-	p.separateWrites.lastRoundTime = time.Time{}
+	p.separateWrites.lastBatchTime = time.Time{}
 	p.sendProposals()
 	require.Equal(t, []int{2, 1, 1}, p.writeCounts)
 }
@@ -96,7 +96,7 @@ func TestOperatorsWriteOvertakesItsTenantsBacklog(t *testing.T) {
 	request := admission.Request{Tenant: "acme", Cost: time.Second, WritesPerSecond: 1, Priority: admission.OperatorPriority}
 	results := p.submitRequest(request, futureTime)
 	for index := range 2 {
-		p.separateWrites.lastRoundTime = time.Time{}
+		p.separateWrites.lastBatchTime = time.Time{}
 		p.sendProposals()
 		p.commits[index]()
 	}
@@ -125,10 +125,10 @@ func TestQuorumLossAnswersEachWriteOnce(t *testing.T) {
 	require.Equal(t, fathomv1.Outcome_OUTCOME_UNKNOWN, (*proposed)[0].Error.Outcome)
 	require.Len(t, *queued, 1)
 	require.Equal(t, fathomv1.Outcome_OUTCOME_NOT_SAVED, (*queued)[0].Error.Outcome)
-	require.ErrorIs(t, p.submit(&pendingWrite{}), p.quorumErr)
+	require.ErrorIs(t, p.enqueueWrite(&pendingWrite{}), p.quorumErr)
 }
 
-func TestQuorumLossAnswersWritesBeyondOneRound(t *testing.T) {
+func TestQuorumLossAnswersWritesBeyondOneBatch(t *testing.T) {
 	p := newTestProposer(t)
 	var writes []*[]*commandv1.Result
 	for range 3 {
@@ -164,7 +164,7 @@ func TestApplyBacklogRefusesOnlyNewWrites(t *testing.T) {
 	p.quorumErr = shards.ErrApplyBacklog
 	p.sendProposals()
 	require.Empty(t, *proposed)
-	require.ErrorIs(t, p.submit(&pendingWrite{}), p.quorumErr)
+	require.ErrorIs(t, p.enqueueWrite(&pendingWrite{}), p.quorumErr)
 	p.commits[0]()
 	require.Nil(t, (*proposed)[0].GetError())
 }
@@ -177,11 +177,11 @@ func TestUnappliedBacklogFollowsTheRealApplyRate(t *testing.T) {
 		for range 40 {
 			p.submitWrite("flood", cost, futureTime)
 		}
-		var unapplied []*proposal
+		var unapplied []*pendingProposal
 		maxCount := 0
 		startTime := time.Now()
 		applyStartTime := startTime
-		for now := startTime; p.getQueueLength() > 0; now = now.Add(maxRoundInterval) {
+		for now := startTime; p.getQueueLength() > 0; now = now.Add(maxBatchInterval) {
 			if now.Sub(applyStartTime) >= slowdownFactor*cost {
 				require.True(t, p.finishProposal(unapplied[0], now))
 				unapplied = unapplied[1:]

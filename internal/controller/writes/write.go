@@ -40,7 +40,7 @@ const (
 	// unless it concerns an existing rule, whose lists it need not repeat.
 	resultOverheadBytes = 150
 	maxRuleResultBytes  = 2700
-	// maxResubmissionCount bounds the attempts of a write that one barrier after another overtakes.
+	// maxResubmissionCount bounds the attempts of a write that one host barrier after another overtakes.
 	maxResubmissionCount = 8
 )
 
@@ -50,13 +50,13 @@ var outdatedAttemptFailure = apierror.NewNotSaved(machine.ErrOutdatedAttempt)
 type Pipeline struct {
 	shards      *shards.Set
 	hub         *link.Hub
-	metrics     *metrics
+	metrics     *writeMetrics
 	usage       *usage.Meter
 	Hops        hoptrace.Recorder
 	Admission   admission.Controller
 	replicaSize replicaSizeLimit
 	// proposers is indexed by shard index; element 0 is nil.
-	proposers       []*proposer
+	proposers       []*shardProposer
 	hasQueuedWrites notify.Signal
 	// commitDuration is the recent average time from a proposal to its result, in nanoseconds.
 	commitDuration atomic.Int64
@@ -76,11 +76,11 @@ type Config struct {
 
 // NewPipeline returns a pipeline that proposes no tenant write until Run is called.
 func NewPipeline(config Config) *Pipeline {
-	p := &Pipeline{shards: config.Shards, hub: config.Hub, usage: config.Usage, proposers: []*proposer{nil}}
+	p := &Pipeline{shards: config.Shards, hub: config.Hub, usage: config.Usage, proposers: []*shardProposer{nil}}
 	p.replicaSize.maxMiB = cmp.Or(config.MaxReplicaMiB, DefaultMaxReplicaMiB)
 	for _, tenants := range p.shards.Tenants[1:] {
 		tenants.OnWrite = p.chargeAppliedWrite
-		p.proposers = append(p.proposers, newProposer(
+		p.proposers = append(p.proposers, newShardProposer(
 			func(command []byte, done func(raftnode.Result, error)) {
 				p.proposeCommand(tenants.Index, command, done)
 			},
@@ -89,7 +89,7 @@ func NewPipeline(config Config) *Pipeline {
 		))
 	}
 	factory := promauto.With(config.Registerer)
-	p.metrics = newMetrics(factory)
+	p.metrics = newWriteMetrics(factory)
 	p.addWriteGauges(factory)
 	return p
 }
@@ -156,12 +156,12 @@ func (p *Pipeline) StartWrite(
 	spelling := getFormerRequestID(request.GetRequestId())
 	encoded, err := encodeWrite(request)
 	if err != nil {
-		write.answer(&commandv1.Result{Error: apierror.NewRefusal(err)})
+		write.deliverResult(&commandv1.Result{Error: apierror.NewRefusal(err)})
 		return
 	}
 	tenants := p.shards.GetTenantShard(request.GetTenant())
 	if err := p.admitWrite(write, caller, tenants, request, encoded); err != nil {
-		write.answer(&commandv1.Result{Error: apierror.NewNotSaved(err)})
+		write.deliverResult(&commandv1.Result{Error: apierror.NewNotSaved(err)})
 		return
 	}
 	write.sizeError = p.replicaSize.checkGrowth(request.GetOperations())
@@ -175,17 +175,17 @@ func (p *Pipeline) StartWrite(
 	if spelling != request.GetRequestId() && !request.GetDryRun() {
 		write.addFormerKey(spelling)
 	}
-	write.submitAfterBarrier = func() { p.submitAfterBarrier(ctx, write, tenants, request) }
+	write.submitAfterReadBarrier = func() { p.submitAfterReadBarrier(ctx, write, tenants, request) }
 	if access.HasTokenLease(p.shards) && p.resolveHosts(write.command, request) && !request.GetDryRun() {
 		p.submitWrite(ctx, write, tenants)
 		return
 	}
 	// A stale system shard must neither accept a token nor refuse a host. The writes of a stream wait concurrently.
-	go write.submitAfterBarrier()
+	go write.submitAfterReadBarrier()
 }
 
-// submitAfterBarrier submits write with the hosts and tokens of the current system shard.
-func (p *Pipeline) submitAfterBarrier(
+// submitAfterReadBarrier submits write with the hosts and tokens of the current system shard.
+func (p *Pipeline) submitAfterReadBarrier(
 	ctx context.Context, write *pendingWrite, tenants *shards.TenantShard, request *fathomv1.WriteRequest,
 ) {
 	err := p.shards.WaitForShard(ctx, model.SystemShard)
@@ -194,7 +194,7 @@ func (p *Pipeline) submitAfterBarrier(
 		write.runDry = func() *commandv1.Result { return p.runDry(write, tenants, request) }
 	}
 	if err != nil {
-		write.fail(apierror.NewNotSaved(err))
+		write.failAttempt(apierror.NewNotSaved(err))
 		return
 	}
 	write.preparationDuration = time.Since(write.receiptTime)
@@ -205,10 +205,10 @@ func (p *Pipeline) submitAfterBarrier(
 func (p *Pipeline) submitWrite(ctx context.Context, write *pendingWrite, tenants *shards.TenantShard) {
 	_, systemIndex, err := access.FindCaller(p.shards, write.command.GetHeader().GetTokenId())
 	if err != nil {
-		write.fail(apierror.NewNotSaved(err))
+		write.failAttempt(apierror.NewNotSaved(err))
 		return
 	}
-	// The write fails behind the barrier of a revocation that follows systemIndex.
+	// The write fails behind the host barrier of a revocation that follows systemIndex.
 	write.command.AuthenticationIndex = &systemIndex
 	movesPort := func(operation *fathomv1.Operation) bool { return operation.GetMovePort() != nil }
 	if slices.ContainsFunc(write.request.GetOperations(), movesPort) {
@@ -220,8 +220,8 @@ func (p *Pipeline) submitWrite(ctx context.Context, write *pendingWrite, tenants
 		write.command.Header.Refusal = apierror.NewRefusal(write.sizeError)
 	}
 	apicall.GetConnection(ctx).SetEarliestSendTime(write.command.Header, tenants.GetClockMs())
-	if err := p.proposers[tenants.Index].submit(write); err != nil {
-		write.fail(apierror.NewNotSaved(err))
+	if err := p.proposers[tenants.Index].enqueueWrite(write); err != nil {
+		write.failAttempt(apierror.NewNotSaved(err))
 	}
 }
 
@@ -254,37 +254,37 @@ type pendingWrite struct {
 	// runDry is set for a dry run, which takes its turn in the queue but does not enter the log.
 	runDry         func() *commandv1.Result
 	dryRunDuration time.Duration
-	// submitAfterBarrier blocks. It has been called resubmissionCount times for machine.ErrOutdatedAttempt.
-	submitAfterBarrier func()
-	resubmissionCount  int
+	// submitAfterReadBarrier blocks. It has been called resubmissionCount times for machine.ErrOutdatedAttempt.
+	submitAfterReadBarrier func()
+	resubmissionCount      int
 	// preparationDuration is the time after receiptTime that does not count as a wait in the queue.
 	preparationDuration time.Duration
 }
 
-func (w *pendingWrite) answer(result *commandv1.Result) {
+func (w *pendingWrite) deliverResult(result *commandv1.Result) {
 	w.pipeline.metrics.observeWrite(result.GetError(), w.operationCount, time.Since(w.receiptTime))
 	w.done(result)
 }
 
-// finish answers an admitted write, and charges cost to its tenant.
-func (w *pendingWrite) finish(result *commandv1.Result, cost time.Duration) {
+// finishAttempt answers an admitted write, and charges cost to its tenant.
+func (w *pendingWrite) finishAttempt(result *commandv1.Result, cost time.Duration) {
 	if result.GetError().EqualVT(outdatedAttemptFailure) && w.resubmissionCount < maxResubmissionCount {
-		// The barrier may be that of another host or token.
+		// The host barrier may be that of another host or token.
 		w.resubmissionCount++
-		go w.submitAfterBarrier()
+		go w.submitAfterReadBarrier()
 		return
 	}
 	w.ticket.Finish(cost, time.Now())
 	if result.GetWrite() != nil && w.runDry == nil {
 		w.pipeline.recordHops(result.GetWrite(), w.receiptTime)
 	}
-	w.answer(result)
+	w.deliverResult(result)
 }
 
-// fail answers an admitted write that the state machine has not answered.
-func (w *pendingWrite) fail(failure *fathomv1.WriteError) {
+// failAttempt answers an admitted write that the state machine has not answered.
+func (w *pendingWrite) failAttempt(failure *fathomv1.WriteError) {
 	w.ticket.Abort(admission.ComputeMessageCost(len(w.command.GetRequest())), time.Now())
-	w.answer(&commandv1.Result{Error: failure})
+	w.deliverResult(&commandv1.Result{Error: failure})
 }
 
 // encodeWrite performs the checks that need no state, normalizes the tenant name and request ID, and encodes request.
