@@ -11,7 +11,7 @@ import (
 
 // A request cannot have been sent before its connection was accepted, and nothing else bounds the time that it
 // spent in the network. Connections are therefore replaced so often that every request of a working client is read
-// within maxConnectionAge, which is below requestlog.MaxAttemptDelay. See journal/request-retention.md.
+// within maxConnectionAge, which is below requestlog.MaxAttemptDelay. See journal/decisions/request-retention.md.
 const (
 	// connectionRenewalAge is the age from which a response tells the client to use a new connection.
 	connectionRenewalAge = 15 * time.Second

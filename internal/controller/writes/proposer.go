@@ -39,7 +39,7 @@ const (
 )
 
 const (
-	// maxBatchInterval bounds the time between two batches of proposals. See journal/shared-rounds.md.
+	// maxBatchInterval bounds the time between two batches of proposals. See journal/decisions/shared-rounds.md.
 	maxBatchInterval = 5 * time.Millisecond
 	// commitSmoothing is the number of commits over which their duration is averaged.
 	commitSmoothing = 64
