@@ -149,6 +149,7 @@ var churnMutations = []mutation{
 	{"claim_covers_abandoned_session", "frontend/core/settlement.go", "s.settlement.requiredCutNumber != 0", makeFalse, "waits"},
 	{"claim_covers_forgotten_session", "frontend/core/settlement.go", "latest == nil", makeFalse, "waits"},
 	{"tick_of_removed_tenant", "frontend/core/ticks.go", "!isHeld", makeFalse, "enforcement"},
+	{"fence_confirmed_before_save", "agent/core/fence.go", "s.changes.durable >= s.fenceChange", makeTrue, "reports"},
 }
 
 const mutationVariable = "SIMULATION_MUTATION"
