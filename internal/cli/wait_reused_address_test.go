@@ -40,7 +40,7 @@ func TestWaitOfCreationIgnoresAFencedFormerOwner(t *testing.T) {
 		"host enroll silent --underlay-address 127.0.0.1:9 --credentials " + t.TempDir() + "/silent",
 		"port create old -t acme --host silent --address 10.0.0.10",
 		"port update old -t acme --address 10.0.0.20",
-		"host fence silent",
+		"host fence silent --stopped",
 	} {
 		requireSuccess(t, commandLine, "{}")
 	}

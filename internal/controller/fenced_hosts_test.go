@@ -2,10 +2,10 @@ package controller_test
 
 import (
 	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -16,7 +16,7 @@ import (
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/harness/simhost/simclient"
 	"fathom.example/fathom/internal/network/auth"
-	"fathom.example/fathom/test/knownissues"
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 func (c *testCluster) newFirstSimulatorClient(t *testing.T) *simclient.Client {
@@ -77,13 +77,24 @@ func TestHostWithoutFrontendForwardsForNoDeletedPortAfterItsFence(t *testing.T) 
 
 	setFirstHostFault(t, simulator, &simv1.HostFault{CutControlIn: true, CutControlOut: true})
 	deletion := c.mustWrite(t, "acme", newPortDeletion("web"), newPortDeletion("db"))
-	var fence sync.WaitGroup
-	defer fence.Wait()
-	fence.Go(func() {
-		assert.NoError(t, getError(c.client.UpdateHost(t.Context(), &fathomv1.UpdateHostRequest{Name: "host-1", Fence: true})))
+	c.mustRunCommand(t, "host", "fence", "host-1")
+	require.Zero(t, sendPings().Received, "a gateway has told the host")
+	// The host still has its ports, and would accept the first packets from a gateway without a feed.
+	c.requireUnconfirmedFence(t, deletion, "host-1")
+}
+
+// requireUnconfirmedFence requires that a wait for written names only hostName, and the reason.
+func (c *testCluster) requireUnconfirmedFence(t *testing.T, written *fathomv1.WriteResponse, hostName string) {
+	t.Helper()
+	response, err := c.client.WaitForVersion(t.Context(), &fathomv1.WaitForVersionRequest{
+		TenantId: written.TenantId, Version: written.Version, WaitForUnreachableHosts: true,
+		// This outlasts the delay that stands for a confirmation before finalization.
+		TimeoutMs: uint32((geneve.FenceNoticeDelay + time.Second).Milliseconds()),
 	})
-	c.requireInForce(t, deletion)
-	require.Zero(t, sendPings().Received)
+	require.NoError(t, err)
+	require.False(t, response.InForce)
+	require.Equal(t, []string{hostName}, response.PendingHosts)
+	require.Equal(t, []string{hostName}, response.UnconfirmedFenceHosts)
 }
 
 // newFlow returns a flow above the offload threshold between the two ports that created has made on host-1.
@@ -94,16 +105,49 @@ func newFlow(created *fathomv1.WriteResponse, packetCount uint32) *simv1.Flow {
 	}
 }
 
-func TestKnownIssueIsolatedHostRunsADeletedPortAfterItsFence(t *testing.T) {
+func TestIsolatedHostIsPendingUntilItConfirmsItsFence(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1)
 	c.requireInForce(t, c.mustWrite(t, "acme", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1")))
 	simulator := c.newFirstSimulatorClient(t)
 	setFirstHostFault(t, simulator, &simv1.HostFault{CutControlIn: true, CutControlOut: true, CutDataIn: true, CutDataOut: true})
-	c.mustRunCommand(t, "host", "fence", "host-1")
-	c.requireInForce(t, c.mustWrite(t, "acme", newPortDeletion("web")))
-	vmCount := countVMs(t, simulator)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, vmCount) })
+	require.Equal(t, true, c.mustRunCommand(t, "host", "fence", "host-1")["fence_unconfirmed"])
+	deletion := c.mustWrite(t, "acme", newPortDeletion("web"))
+	c.requireUnconfirmedFence(t, deletion, "host-1")
+	require.EqualValues(t, 1, countVMs(t, simulator))
+
+	// No controller receives the host's first confirmations.
+	require.NoError(t, c.Kill("controller-1"))
+	setFirstHostFault(t, simulator, &simv1.HostFault{})
+	waitUntil(t, func(collect *assert.CollectT) { require.Zero(collect, countVMs(t, simulator)) })
+	require.NoError(t, c.Start("controller-1"))
+	require.NoError(t, c.WaitUntilReady(t.Context(), "controller-1"))
+	c.requireInForce(t, deletion)
+	require.Equal(t, false, c.mustRunCommand(t, "host", "get", "host-1")["fence_unconfirmed"])
+	c.mustRunCommand(t, "host", "delete", "host-1")
+}
+
+// Only the host knows which of its ports a restore has discarded, so it is pending for a tenant without a port on it too.
+func TestUnconfirmedFenceIsPendingAfterARestore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1)
+	c.mustWrite(t, "acme", newTenantCreation("10.0.0.0/24"))
+	c.enrollHost(t, "silent", "127.0.0.1:9")
+	c.enrollHost(t, "stopped", "127.0.0.1:10")
+	c.mustRunCommand(t, "host", "fence", "silent")
+	c.mustRunCommand(t, "host", "fence", "stopped", "--stopped")
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	c.mustRunCommand(t, "cluster", "backup", backupPath)
+	c.restoreOnlyController(t, backupPath)
+	c.startAll(t)
+
+	written := c.mustWrite(t, "acme", newPortCreation("web", "host-1"))
+	c.requireInForce(t, written, "web")
+	c.requireUnconfirmedFence(t, written, "silent")
+	requireError(t, getError(c.client.DeleteHost(t.Context(), &fathomv1.DeleteHostRequest{Name: "silent"})),
+		connect.CodeFailedPrecondition, "--stopped")
+	c.mustRunCommand(t, "host", "fence", "silent", "--stopped")
+	c.requireInForce(t, written)
 }
 
 func TestDrainedHostIsNotPendingAfterAllProcessesStopAtOnce(t *testing.T) {

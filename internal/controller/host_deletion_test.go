@@ -10,7 +10,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 )
 
-func TestHostThatMayStillRunAPortIsDeletedOnlyAfterItsFence(t *testing.T) {
+func TestHostThatMayStillRunAPortIsDeletedOnlyAfterItHasStopped(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 2)
 	c.requireInForce(t, c.mustWrite(t, "acme",
@@ -22,13 +22,15 @@ func TestHostThatMayStillRunAPortIsDeletedOnlyAfterItsFence(t *testing.T) {
 		return getError(c.client.DeleteHost(t.Context(), &fathomv1.DeleteHostRequest{Name: name}))
 	}
 	waitUntil(t, func(collect *assert.CollectT) { require.NoError(collect, deleteHost("host-1")) })
-	requireError(t, deleteHost("host-2"), connect.CodeFailedPrecondition, "fence it first")
+	requireError(t, deleteHost("host-2"), connect.CodeFailedPrecondition, "fathom host fence host-2 --stopped")
 	require.NoError(t, c.Kill("frontend-1", "controller-1"))
 	require.NoError(t, c.Start("frontend-1", "controller-1"))
 	require.NoError(t, c.WaitUntilReady(t.Context(), "frontend-1", "controller-1"))
-	requireError(t, deleteHost("host-2"), connect.CodeFailedPrecondition, "fence it first")
+	requireError(t, deleteHost("host-2"), connect.CodeFailedPrecondition, "fathom host fence host-2 --stopped")
 
 	c.mustRunCommand(t, "host", "fence", "host-2")
+	requireError(t, deleteHost("host-2"), connect.CodeFailedPrecondition, "fathom host fence host-2 --stopped")
+	c.mustRunCommand(t, "host", "fence", "host-2", "--stopped")
 	require.NoError(t, deleteHost("host-2"))
 	c.requireInForce(t, deletion)
 }

@@ -27,7 +27,7 @@ func TestRunningWaitEndsWhenDeadHostIsFencedAndEmptied(t *testing.T) {
 		responses <- response
 	}()
 
-	require.NoError(t, getError(c.client.UpdateHost(t.Context(), &fathomv1.UpdateHostRequest{Name: "host-2", Fence: true})))
+	c.mustRunCommand(t, "host", "fence", "host-2", "--stopped")
 	request.TimeoutMs = 200
 	response, err := c.client.WaitForVersion(t.Context(), request)
 	require.NoError(t, err)

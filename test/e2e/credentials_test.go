@@ -85,7 +85,7 @@ func TestFencedHostIsExcludedAfterKeyRotation(t *testing.T) {
 			Hosts:     []uint32{fencedHost},
 			StartTime: history.Now(),
 		})
-		l.runCommand(0, "host", "fence", formatHostName(fencedHost))
+		require.Equal(t, true, l.runCommand(0, "host", "fence", formatHostName(fencedHost))["fence_unconfirmed"])
 		// The host may have received the key of the rotation that was in progress, so a second one follows.
 		l.rotateKey()
 		l.rotateKey()
@@ -95,6 +95,7 @@ func TestFencedHostIsExcludedAfterKeyRotation(t *testing.T) {
 		l.setHostFault(nil, fencedHost)
 		l.waitUntil(func(t *assert.CollectT) { require.Zero(t, l.getSimulatedHost(t, fencedHost).VmCount) })
 		require.False(t, l.getSimulatedHost(t, fencedHost).Connected)
+		l.waitUntil(func(t *assert.CollectT) { require.False(t, l.getHost(t, fencedHost).Host.FenceUnconfirmed) })
 
 		for _, n := range tenants {
 			move := n.write(newPortMove("client", n.spareHost))

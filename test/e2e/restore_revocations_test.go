@@ -36,22 +36,26 @@ func TestRevocationsOutlastANewEpoch(t *testing.T) {
 			l := startCluster(t, devcluster.Size{}).startTraffic()
 			l.runCommand(0, "host", "enroll", "fenced", "--underlay-address", "127.0.0.2:6081")
 			l.runCommand(0, "host", "enroll", "deleted", "--underlay-address", "127.0.0.3:6081")
+			l.runCommand(0, "host", "enroll", "unconfirmed", "--underlay-address", "127.0.0.4:6081")
 			leaked := l.runCommand(0, "token", "create", "admin", "--operator")["secret"].(string)
 			startNewEpoch := saveState(l.cluster)
 
-			l.runCommand(0, "host", "fence", "fenced")
-			l.runCommand(0, "host", "fence", "deleted")
+			l.runCommand(0, "host", "fence", "fenced", "--stopped")
+			l.runCommand(0, "host", "fence", "unconfirmed")
+			l.runCommand(0, "host", "fence", "deleted", "--stopped")
 			l.runCommand(0, "host", "delete", "deleted")
 			l.runCommand(0, "token", "revoke", "admin")
 			replacement := l.runCommand(0, "token", "create", "admin", "--operator")["secret"].(string)
 			l.rotateKey()
 			startNewEpoch()
 
-			for _, name := range []string{"fenced", "deleted"} {
+			for _, name := range []string{"fenced", "deleted", "unconfirmed"} {
 				host, err := l.api.GetHost(t.Context(), &fathomv1.GetHostRequest{Name: name})
 				require.NoError(t, err)
 				require.True(t, host.Host.Fenced, name)
+				require.Equal(t, name == "unconfirmed", host.Host.FenceUnconfirmed, name)
 			}
+			l.runCommand(0, "host", "fence", "unconfirmed", "--stopped")
 			getKeys := func(token string) (*fathomv1.PacketKeyStatus, error) {
 				api := l.newClient(func(config *client.Config) { config.Token = token })
 				return api.GetPacketKeyStatus(t.Context(), &fathomv1.GetPacketKeyStatusRequest{})

@@ -13,12 +13,19 @@ import (
 	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
-// addHostProblems names the hosts that are neither healthy nor fenced.
+// fenceUnconfirmed stands for the state of a host that waits count although it is fenced.
+const fenceUnconfirmed = "fence_unconfirmed"
+
+// addHostProblems names the hosts that are not healthy, and have not stopped after a fence.
 func (s *Service) addHostProblems(health fleet.HostHealth, response *fathomv1.GetStatusResponse) {
 	namesByState := map[string][]string{}
 	s.shards.System.Read(func(system machine.SystemState) {
 		for host := range system.Registry.Replica().Hosts() {
-			if state := health.GetState(host.ID); state != fleet.HostConnected && !host.Fenced {
+			state := health.GetState(host.ID)
+			if host.IsFenceUnconfirmed {
+				state = fenceUnconfirmed
+			}
+			if state != fleet.HostConnected && !host.HasStopped() {
 				namesByState[state] = append(namesByState[state], host.Name)
 			}
 		}
@@ -27,6 +34,7 @@ func (s *Service) addHostProblems(health fleet.HostHealth, response *fathomv1.Ge
 		fleet.HostDisconnected: "are disconnected",
 		fleet.HostDiskFailed:   "cannot write their disk",
 		fleet.HostStateUnknown: "are not connected to a frontend that answers",
+		fenceUnconfirmed:       "have not confirmed their fence, and need 'fathom host fence NAME --stopped' if they are shut down",
 
 		sessioncodec.UnderlayNoGateway:          "get no answer from any gateway",
 		sessioncodec.UnderlayAddressUnreachable: "cannot be reached by gateways at their enrolled underlay address",

@@ -64,12 +64,12 @@ func (p *previousEpochHosts) removeHosts(epoch uint64, synchronized *commandv1.E
 }
 
 // ListPreviousEpochHosts returns the current epoch, and the hosts that are not recorded
-// to have a slice of it. Fenced and deleted hosts are left out, because they never get one.
+// to have a slice of it. Deleted hosts and those that have stopped after a fence are left out, because they hold none.
 func (s *System) ListPreviousEpochHosts() (epoch uint64, hostIDs []uint64) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, hostID := range s.previousEpochHosts.hostIDs {
-		if host, isRegistered := s.registry.Replica().Host(hostID); isRegistered && !host.Fenced {
+		if host, isRegistered := s.registry.Replica().Host(hostID); isRegistered && !host.HasStopped() {
 			hostIDs = append(hostIDs, hostID)
 		}
 	}

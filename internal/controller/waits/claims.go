@@ -85,7 +85,8 @@ type claimWatcher struct {
 type ClaimTable struct {
 	published notify.Signal
 	// linkStarted announces a change of linkCount.
-	linkStarted notify.Signal
+	linkStarted        notify.Signal
+	fenceConfirmations confirmationQueue
 
 	mutex      sync.Mutex
 	byFrontend map[auth.Identity]*frontendClaims
@@ -110,6 +111,7 @@ func NewClaimTable() *ClaimTable {
 
 // ApplySettlement takes a frontend's next queryv1.Settlement.
 func (t *ClaimTable) ApplySettlement(frontend auth.Identity, settlement *queryv1.Settlement) {
+	t.fenceConfirmations.addConfirmations(settlement.FenceConfirmations)
 	defer t.published.Broadcast()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

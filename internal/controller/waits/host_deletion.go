@@ -14,7 +14,7 @@ import (
 )
 
 // CheckHostIsEmpty returns the refusal of a host's deletion, given the shards' answers to its barrier. Waits do not count
-// a deleted host, so one that may have run must have confirmed that its ports left, or be fenced.
+// a deleted host, so one that may have run must have confirmed that its ports left, or have stopped after a fence.
 func (v *Waiter) CheckHostIsEmpty(ctx context.Context, host model.Host, answers []*commandv1.ShardAnswer) error {
 	var portCount uint64
 	for _, answer := range answers {
@@ -25,7 +25,7 @@ func (v *Waiter) CheckHostIsEmpty(ctx context.Context, host model.Host, answers 
 	}
 	epoch, previousEpochHostIDs := v.shards.System.ListPreviousEpochHosts()
 	mayHoldDiscardedState := slices.Contains(previousEpochHostIDs, host.ID)
-	if host.Fenced || !mayHoldDiscardedState && v.areAllFrontendsLinked() && !v.claims.mayHaveConnected(host.ID) {
+	if !mayHoldDiscardedState && v.areAllFrontendsLinked() && !v.claims.mayHaveConnected(host.ID) {
 		return nil
 	}
 	isUnconfirmed := func(answer *commandv1.ShardAnswer) bool {
@@ -34,9 +34,13 @@ func (v *Waiter) CheckHostIsEmpty(ctx context.Context, host model.Host, answers 
 	}
 	deadline := time.Now().Add(reconnectTimeout)
 	for slices.ContainsFunc(answers, isUnconfirmed) || mayHoldDiscardedState && !v.claims.hasSaved(host.ID, model.SystemShard, epoch, 0) {
+		if v.shards.System.FindHostByID(host.ID).HasStopped() {
+			return nil
+		}
 		if time.Now().After(deadline) || notify.Sleep(ctx, pendingListLifetime) != nil {
 			return apierror.New(connect.CodeFailedPrecondition,
-				"name %q: the host has not confirmed that its ports have left; if it is shut down, fence it first", host.Name)
+				"name %q: the host has not confirmed that its ports have left; "+
+					"if it is shut down, run 'fathom host fence %[1]s --stopped' first", host.Name)
 		}
 	}
 	return nil

@@ -30,9 +30,6 @@ import (
 // reconnectTimeout is how long a host may be without a session before it counts as unreachable.
 const reconnectTimeout = 2 * time.Second
 
-// failoverTimeout is how long a running host may stay with a frontend that is silent or cut from the controllers.
-const failoverTimeout = 5 * time.Second
-
 // Waiter finds out when a tenant version is in force.
 type Waiter struct {
 	shards  *shards.Set
@@ -51,7 +48,8 @@ func NewWaiter(set *shards.Set, members *fleet.Querier, claims *ClaimTable) *Wai
 
 // Run wakes the waits, and logs what the hosts have confirmed, until ctx ends.
 func (v *Waiter) Run(ctx context.Context) {
-	notify.RunAll(ctx, v.claims.wakeWatchers, v.pruneDepartures, v.pruneAddressReleases, v.recordEpochProgress)
+	notify.RunAll(ctx, v.claims.wakeWatchers, v.pruneDepartures, v.pruneAddressReleases, v.recordEpochProgress,
+		v.recordFenceConfirmations)
 }
 
 // versionWait is one WaitForVersion call.
@@ -122,6 +120,7 @@ func (v *Waiter) WaitForVersion(
 	}
 	if caller.IsOperator() {
 		response.PendingGateways = pendingGateways
+		response.UnconfirmedFenceHosts = access.ListHostNames(v.shards, caller, v.selectUnconfirmedFences(pending))
 	}
 	return response, nil
 }
@@ -203,17 +202,6 @@ func (v *Waiter) listTenantHosts(tenantID uint64) (hostIDs []uint64) {
 		}
 	})
 	return hostIDs
-}
-
-func (v *Waiter) isFenceRecent(hostID uint64) bool {
-	return v.shards.System.FenceTimes.GetNoticeDelay(hostID) > 0
-}
-
-// hasHostStopped reports whether a host is fenced or deleted, and no frontend or gateway has yet to tell it so.
-func (v *Waiter) hasHostStopped(hostID uint64) bool {
-	return v.shards.System.IsHostRetired(hostID) && !v.isFenceRecent(hostID) && !v.claims.hasClaim(hostID, func(claim hostClaim) bool {
-		return !claim.isFinal() && time.Since(claim.source.receivedAt) < failoverTimeout
-	})
 }
 
 // removeStoppedHosts removes from hostIDs, in place, those that have stopped and have no port of the tenant.
