@@ -19,7 +19,6 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/agent/agentclient"
-	"fathom.example/fathom/internal/cli/conditional"
 )
 
 const (
@@ -119,7 +118,7 @@ func (p *plugin) getPort(ctx context.Context, name string) (*fathomv1.Port, erro
 }
 
 func (p *plugin) writeOperations(ctx context.Context, operations ...*fathomv1.Operation) (*fathomv1.WriteResponse, error) {
-	return conditional.Write(ctx, p.cluster, &fathomv1.WriteRequest{
+	return p.cluster.Write(ctx, &fathomv1.WriteRequest{
 		Tenant:     p.config.Tenant,
 		Operations: operations,
 	})

@@ -14,7 +14,6 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/cli/conditional"
 	"fathom.example/fathom/internal/cli/kinds"
 	"fathom.example/fathom/internal/cli/output"
 )
@@ -91,7 +90,7 @@ func (w *writer) makeRequest(operations []*fathomv1.Operation) *fathomv1.WriteRe
 }
 
 func (w *writer) sendWrite(ctx context.Context, request *fathomv1.WriteRequest) (*fathomv1.WriteResponse, error) {
-	response, err := conditional.Write(ctx, w.client, request)
+	response, err := w.client.Write(ctx, request)
 	if err == nil && !request.DryRun {
 		openPortCache(w.getConfigDirectory(), request.Tenant).record(response.Results)
 	}
