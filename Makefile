@@ -7,11 +7,13 @@ build:
 
 # The stages run at the same time on disjoint cores, which the weights divide, or in turn on a small machine.
 test: test-setup
-	go run ./test/jobs test-e2e:12 test-guests:3 test-unit:6 test-terraform:3
+	go run ./test/jobs test-e2e:10 test-guests:4 test-unit:7 test-terraform:3
 
-# Compiling uses every core that it gets, so it precedes the tests that have real clocks.
+# Compiling uses every core that it gets, so it precedes the tests that have real clocks. Without the git history
+# there is no previous release, which only the upgrade tests need and report.
 test-setup:
 	test/setup.sh
+	-test/previousrelease/build.sh
 	go list -export -test -deps ./... >/dev/null
 	go list -C terraform -export -test -deps ./... >/dev/null
 
