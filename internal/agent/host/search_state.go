@@ -29,8 +29,8 @@ type searchState struct {
 	hasSeenUnavailable bool
 	// overloadPenalty grows by stableSessionDuration with each sign of overload, and shrinks by the duration of other sessions.
 	overloadPenalty time.Duration
-	// wasLastAttemptCheap is true if that attempt ended before a frontend had worked for it.
-	wasLastAttemptCheap bool
+	// wasLastAttemptUnprocessed is true if that attempt ended before a frontend had worked for it.
+	wasLastAttemptUnprocessed bool
 	// closerStartTimes has, by address, the start time of the frontend process that last closed a short session.
 	closerStartTimes map[string]int64
 	// lastAddress is the frontend that the host used last. It is tried after all others.
@@ -57,14 +57,14 @@ func (state *searchState) resetBackoff() {
 // getOverloadDelay takes the age of the current session, or 0 if there is none.
 func (state *searchState) getOverloadDelay(sessionAge time.Duration) time.Duration {
 	penalty := state.overloadPenalty - sessionAge
-	if penalty <= 0 || state.wasLastAttemptCheap {
+	if penalty <= 0 || state.wasLastAttemptUnprocessed {
 		return 0
 	}
 	return overloadDelays.GetDelay(int((penalty - 1) / stableSessionDuration))
 }
 
 func (state *searchState) recordOverload() {
-	state.wasLastAttemptCheap = false
+	state.wasLastAttemptUnprocessed = false
 	if state.getOverloadDelay(0) < overloadDelays.Max {
 		state.overloadPenalty += stableSessionDuration
 	}
@@ -73,13 +73,13 @@ func (state *searchState) recordOverload() {
 func (state *searchState) recordFailedAttempt(err error) {
 	state.failureCount++
 	state.fence = findFencedRefusal(err)
-	state.wasLastAttemptCheap = true
+	state.wasLastAttemptUnprocessed = true
 	switch {
 	case errors.Is(err, errHandshakeTimeout):
 		state.timeoutCount++
 	case errors.Is(err, errUnreachable):
 	case state.excuseUnavailability(err):
-		state.wasLastAttemptCheap = false
+		state.wasLastAttemptUnprocessed = false
 	default:
 		state.recordOverload()
 	}
@@ -87,7 +87,7 @@ func (state *searchState) recordFailedAttempt(err error) {
 
 func (state *searchState) recordSessionEnd(end sessionEnd) {
 	if end.duration >= stableSessionDuration || state.excuseShortSession(end) {
-		state.wasLastAttemptCheap = false
+		state.wasLastAttemptUnprocessed = false
 		state.overloadPenalty = max(0, state.overloadPenalty-end.duration)
 	} else {
 		state.recordOverload()

@@ -15,8 +15,8 @@ const (
 	// answer still keeps it, if it arrives before the other frontend's.
 	probeTimeout = 150 * time.Millisecond
 	// Only a fresh frontend is worth leaving for at once. One that lags, or a handshake unless mayDialEarly, would add to an
-	// overload that may be the cause of the silence, so they wait for the heartbeat's timeout and lastResortDelay.
-	lastResortDelay = 500 * time.Millisecond
+	// overload that may be the cause of the silence, so they wait for the heartbeat's timeout and fallbackDialDelay.
+	fallbackDialDelay = 500 * time.Millisecond
 	// minTickSilence keeps a short tick interval from making every scheduling delay cause probes.
 	minTickSilence = 375 * time.Millisecond
 )
@@ -85,7 +85,7 @@ func (s *session) isSilent() bool {
 
 // getLastResortDelay returns the time until the host may leave a silent frontend at any cost.
 func (s *session) getLastResortDelay() time.Duration {
-	return s.health.lastFrameAt + s.getHeartbeatTimeout() + lastResortDelay - s.instance.host.runtime.getTime()
+	return s.health.lastFrameAt + s.getHeartbeatTimeout() + fallbackDialDelay - s.instance.host.runtime.getTime()
 }
 
 func getSetting(milliseconds uint32, defaultValue time.Duration) time.Duration {

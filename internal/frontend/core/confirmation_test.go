@@ -40,8 +40,8 @@ func TestAbandonedSessionConfirmsNothingThatASnapshotSkipped(t *testing.T) {
 			TenantId: deletion.TenantID, Version: deletion.Version, HostIds: []uint64{moved.id, connected.id},
 		})
 		require.Equal(t, []uint64{connected.id}, response.ConfirmedHostIds)
-		require.Less(t, moved.session.settlement.settled.cut.Indexes[shard], c.state.Positions.Indexes[shard])
-		require.Equal(t, c.state.Positions.Indexes, connected.session.settlement.settled.cut.Indexes)
+		require.Less(t, moved.session.settlement.settled.snapshot.Indexes[shard], c.state.Positions.Indexes[shard])
+		require.Equal(t, c.state.Positions.Indexes, connected.session.settlement.settled.snapshot.Indexes)
 		require.Equal(t, c.state.Positions.Indexes, connected.positions.Indexes, "a lagging frontend could still send it the port")
 	}
 }

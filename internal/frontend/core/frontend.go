@@ -119,7 +119,7 @@ func New(config Config, state *model.State) *Frontend {
 	f.balancer.frontend = f
 	f.stable.reset(state.Positions)
 	f.settlement.frontend = f
-	f.settlement.advanceCut(state.Positions, &f.stable)
+	f.settlement.advancePositionSnapshot(state.Positions, &f.stable)
 	for index := range config.LoopCount {
 		f.loops = append(f.loops, newLoop(f, index))
 	}
@@ -236,7 +236,7 @@ func (f *Frontend) HandleStatus(status model.FeedStatus) {
 	f.monitorGateways()
 }
 
-// advanceStableVersions brings the tenants' stable versions, and the cut that describes them, up to date.
+// advanceStableVersions brings the tenants' stable versions, and the position snapshot that describes them, up to date.
 func (f *Frontend) advanceStableVersions() {
 	affectsAllTenants := f.stable.advance(f.state.Positions, f.refreshStableVersion)
 	if affectsAllTenants {
@@ -245,9 +245,9 @@ func (f *Frontend) advanceStableVersions() {
 				loop.versions.refreshStableVersion(loop.tenants.byID[tenantID], f.state.GetTenant(tenantID))
 			}
 		}
-		f.settlement.restartCuts()
+		f.settlement.restartPositionSnapshots()
 	}
-	f.settlement.advanceCut(f.state.Positions, &f.stable)
+	f.settlement.advancePositionSnapshot(f.state.Positions, &f.stable)
 }
 
 func (f *Frontend) refreshStableVersion(tenantID uint64) {

@@ -108,7 +108,7 @@ func (l *Loop) handleChange(delta *model.Delta) {
 func (l *Loop) markParts(session *Session, parts partSet) {
 	session.dirtyParts |= parts
 	if parts&urgentParts != 0 {
-		l.scheduler.enqueueUpkeep(session)
+		l.scheduler.enqueueMaintenance(session)
 	}
 }
 
@@ -165,7 +165,7 @@ func (l *Loop) Poll(now time.Duration) (output Output, hasRun bool) {
 	case next.job != nil:
 		next.job()
 	case next.entry == nil && next.class == classVersions:
-		output = l.serveUpkeep(next)
+		output = l.runMaintenanceTask(next)
 	default:
 		output = l.serveTask(next)
 	}
@@ -215,8 +215,8 @@ func (l *Loop) chargeStep(queue *workQueue, output Output) {
 	}
 }
 
-func (l *Loop) serveUpkeep(next task) Output {
-	next.session.isUpkeepQueued = false
+func (l *Loop) runMaintenanceTask(next task) Output {
+	next.session.isMaintenanceQueued = false
 	if next.session.phase == phaseClosed {
 		return Output{}
 	}

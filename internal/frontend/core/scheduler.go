@@ -157,10 +157,10 @@ func (s *scheduler) enqueueSession(session *Session) {
 	}
 }
 
-// enqueueUpkeep sends session what is due on its connection, after all other work of no tenant.
-func (s *scheduler) enqueueUpkeep(session *Session) {
-	if !session.isUpkeepQueued {
-		session.isUpkeepQueued = true
+// enqueueMaintenance sends session what is due on its connection, after all other work of no tenant.
+func (s *scheduler) enqueueMaintenance(session *Session) {
+	if !session.isMaintenanceQueued {
+		session.isMaintenanceQueued = true
 		s.enqueueTask(sessionQueueID, task{class: classVersions, session: session})
 	}
 }

@@ -46,9 +46,9 @@ type Session struct {
 	member     groupMember
 	settlement sessionSettlement
 	phase      phase
-	// isQueued and isUpkeepQueued are true while the session has a task of enqueueSession or enqueueUpkeep.
-	isQueued       bool
-	isUpkeepQueued bool
+	// isQueued and isMaintenanceQueued are true while the session has a task of enqueueSession or enqueueMaintenance.
+	isQueued            bool
+	isMaintenanceQueued bool
 
 	// What the next sequenced update must cover.
 	needsReplace  bool

@@ -27,8 +27,8 @@ const (
 	// the frontend has about maxClosedSessionCount newer ones.
 	closedSessionRetention = time.Hour
 	maxClosedSessionCount  = 20_000
-	// maxForgottenSessionCount bounds the duration of RunTimers.
-	maxForgottenSessionCount = 200
+	// maxEvictedSessionCount bounds the duration of RunTimers.
+	maxEvictedSessionCount = 200
 )
 
 // sessionTable takes the sessions through their phases.
@@ -165,7 +165,7 @@ func (t *sessionTable) tryActivateSession(session *Session) bool {
 		t.loop.unblockTasks(session)
 	}
 	if session.phase != previousPhase && session.phase == phaseAwaitingBarrier {
-		t.loop.scheduler.enqueueUpkeep(session)
+		t.loop.scheduler.enqueueMaintenance(session)
 	}
 	return session.phase >= phaseActive
 }
@@ -200,7 +200,7 @@ func (t *sessionTable) markWholeSlice(session *Session) {
 // markShards makes the session's next update cover the host's ports in tenant shards, and any new packet keys.
 func (t *sessionTable) markShards(session *Session, shards []int) {
 	state := t.frontend.state
-	session.settlement.requiredCutNumber = t.frontend.settlement.cutCount + 1
+	session.settlement.requiredPositionNumber = t.frontend.settlement.snapshotCount + 1
 	for _, tenantID := range sortIDs(&session.tenants) {
 		if slices.Contains(shards, model.ShardOfID(tenantID)) {
 			session.tenants.Get(tenantID).markAllPorts()
@@ -291,7 +291,7 @@ func (t *sessionTable) checkAcknowledgementTimeout(session *Session) {
 }
 
 func (t *sessionTable) forgetOldSessions() {
-	for range min(len(t.closed), maxForgottenSessionCount) {
+	for range min(len(t.closed), maxEvictedSessionCount) {
 		oldest := t.closed[0]
 		hasCapacity := len(t.closed) <= maxClosedSessionCount/t.frontend.config.LoopCount
 		if hasCapacity && t.loop.scheduler.now-oldest.times.phaseChangedAt < closedSessionRetention {

@@ -10,53 +10,54 @@ import (
 )
 
 const (
-	// The shared claim is the latest cut that all but 1/lateHostDivisor of the hosts have reached, so one late host
-	// delays only the waits that include it. A host whose cut is older than maxSharedCutAge is not counted.
-	lateHostDivisor = 100
-	maxSharedCutAge = time.Second
+	// The shared claim is the latest position snapshot that all but 1/lateHostDivisor of the hosts have reached, so one late host
+	// delays only the waits that include it. A host whose position snapshot is older than maxSharedSnapshotAge is not counted.
+	lateHostDivisor      = 100
+	maxSharedSnapshotAge = time.Second
 )
 
-// cut holds the positions from which the tenants' stable versions were taken at some time. They never change.
-type cut struct {
+// positionSnapshot holds the positions from which the tenants' stable versions were taken at some time. They never change.
+type positionSnapshot struct {
 	model.Positions
-	// number orders the cuts. usedAt is the last time at which this one was current.
+	// number orders the snapshots. usedAt is the last time at which this one was current.
 	number uint64
 	usedAt time.Duration
-	// hostCount is valid during selectSharedCut.
+	// hostCount is valid during selectSharedSnapshot.
 	hostCount int
 }
 
-// claim is a queryv1.Claim of one host, with its exceptions. cut is nil if the host has none.
-type claim struct {
-	cut        *cut
+// progressReport is a queryv1.Claim of one host, with its exceptions. snapshot is nil if the host has none.
+type progressReport struct {
+	snapshot   *positionSnapshot
 	exceptions []uint64
 }
 
 // sessionSettlement says how far a host has come.
 type sessionSettlement struct {
-	settled claim
-	// requiredCutNumber is that of the first cut after the last snapshot of a tenant shard, or 0 once that is settled.
-	requiredCutNumber uint64
+	settled progressReport
+	// requiredPositionNumber is the number of the first position snapshot after the frontend last loaded a tenant
+	// shard, or 0 once that is settled.
+	requiredPositionNumber uint64
 	// The host is published as covered by the shared claim if isCovered is true, and otherwise with published.
 	isPublished bool
 	isCovered   bool
-	published   claim
-	// The acknowledgement of proposedSequence settles the host at proposedCut, which is nil if no update proposes one.
-	proposedCut      *cut
+	published   progressReport
+	// The acknowledgement of proposedSequence settles the host at proposedSnapshot, which is nil if no update proposes one.
+	proposedSnapshot *positionSnapshot
 	proposedSequence uint64
 	proposedTargets  []versionTarget
 }
 
-// settle records that the host has saved its ports at reached, and has reported the stable versions at that cut of all
+// settle records that the host has saved its ports at reached, and has reported the stable versions at that position snapshot of all
 // tenants, except maybe those of targets.
-func (s *Session) settle(reached *cut, targets []versionTarget) {
+func (s *Session) settle(reached *positionSnapshot, targets []versionTarget) {
 	settled := &s.settlement.settled
-	if settled.cut != nil && settled.cut.number > reached.number {
+	if settled.snapshot != nil && settled.snapshot.number > reached.number {
 		return
 	}
-	*settled = claim{cut: reached}
-	if reached.number >= s.settlement.requiredCutNumber {
-		s.settlement.requiredCutNumber = 0
+	*settled = progressReport{snapshot: reached}
+	if reached.number >= s.settlement.requiredPositionNumber {
+		s.settlement.requiredPositionNumber = 0
 	}
 	for _, target := range targets {
 		if entry := target.entry; entry.reportedVersion < target.version {
@@ -67,13 +68,13 @@ func (s *Session) settle(reached *cut, targets []versionTarget) {
 
 // mayBeAbandoned reports whether the host has acknowledged no update since a snapshot. Until it has saved the snapshot's
 // positions, another frontend may send it a port whose creation and deletion the snapshot skipped.
-func (s *Session) mayBeAbandoned() bool { return s.settlement.requiredCutNumber != 0 }
+func (s *Session) mayBeAbandoned() bool { return s.settlement.requiredPositionNumber != 0 }
 
 func (s *Session) settleByAcknowledgement() {
 	state := &s.settlement
-	if state.proposedCut != nil && s.acknowledgedSequence >= state.proposedSequence {
-		s.settle(state.proposedCut, state.proposedTargets)
-		state.proposedCut = nil
+	if state.proposedSnapshot != nil && s.acknowledgedSequence >= state.proposedSequence {
+		s.settle(state.proposedSnapshot, state.proposedTargets)
+		state.proposedSnapshot = nil
 		state.proposedTargets = nil
 	}
 }
@@ -81,27 +82,27 @@ func (s *Session) settleByAcknowledgement() {
 // settlementTracker turns the sessions' claims into the queryv1.Settlement messages with which controllers answer waits.
 type settlementTracker struct {
 	frontend *Frontend
-	// current has positions. It is nil only between restartCuts and advanceCut.
-	positions model.Positions
-	current   *cut
-	cutCount  uint64
-	// Among the cuts from firstCutNumber on, a later one covers an earlier one.
-	firstCutNumber uint64
+	// current has positions. It is nil only between restartPositionSnapshots and advancePositionSnapshot.
+	positions     model.Positions
+	current       *positionSnapshot
+	snapshotCount uint64
+	// Among the snapshots from firstSnapshotNumber on, a later one covers an earlier one.
+	firstSnapshotNumber uint64
 	// shared is nil while no host is covered.
-	shared *cut
+	shared *positionSnapshot
 }
 
-// restartCuts is called when stable versions may have fallen.
-func (t *settlementTracker) restartCuts() {
+// restartPositionSnapshots is called when stable versions may have fallen.
+func (t *settlementTracker) restartPositionSnapshots() {
 	t.current = nil
-	t.firstCutNumber = t.cutCount + 1
+	t.firstSnapshotNumber = t.snapshotCount + 1
 }
 
-// advanceCut is called when the stable versions are up to date.
-func (t *settlementTracker) advanceCut(replica model.Positions, stable *stableTracker) {
+// advancePositionSnapshot is called when the stable versions are up to date.
+func (t *settlementTracker) advancePositionSnapshot(replica model.Positions, stable *stableTracker) {
 	if t.positions.Epoch != replica.Epoch || len(t.positions.Indexes) != len(replica.Indexes) {
 		t.positions = model.Positions{Epoch: replica.Epoch, Indexes: make([]uint64, len(replica.Indexes))}
-		t.restartCuts()
+		t.restartPositionSnapshots()
 	}
 	for shard, index := range replica.Indexes {
 		if stable.isKnown {
@@ -115,18 +116,18 @@ func (t *settlementTracker) advanceCut(replica model.Positions, stable *stableTr
 		}
 	}
 	if t.current == nil {
-		t.cutCount++
-		t.current = &cut{Positions: t.positions.Clone(), number: t.cutCount, usedAt: t.frontend.now}
+		t.snapshotCount++
+		t.current = &positionSnapshot{Positions: t.positions.Clone(), number: t.snapshotCount, usedAt: t.frontend.now}
 	}
 }
 
 // proposeByUpdate lets the acknowledgement of the update that was just sent settle its host, unless an earlier one will.
 func (t *settlementTracker) proposeByUpdate(session *Session) {
 	state := &session.settlement
-	if state.proposedCut != nil || session.hasPortChange {
+	if state.proposedSnapshot != nil || session.hasPortChange {
 		return
 	}
-	state.proposedCut = t.current
+	state.proposedSnapshot = t.current
 	state.proposedSequence = session.sentSequence
 	for _, element := range session.tenants.Entries() {
 		if entry := element.Value; entry.lacksStableVersion() {
@@ -135,30 +136,30 @@ func (t *settlementTracker) proposeByUpdate(session *Session) {
 	}
 }
 
-func (t *settlementTracker) canShare(settled claim) bool {
-	return settled.cut != nil && settled.cut.number >= t.firstCutNumber && len(settled.exceptions) == 0
+func (t *settlementTracker) canShare(settled progressReport) bool {
+	return settled.snapshot != nil && settled.snapshot.number >= t.firstSnapshotNumber && len(settled.exceptions) == 0
 }
 
-func (t *settlementTracker) selectSharedCut() *cut {
-	var cuts []*cut
+func (t *settlementTracker) selectSharedSnapshot() *positionSnapshot {
+	var snapshots []*positionSnapshot
 	var hostCount int
 	for _, loop := range t.frontend.loops {
 		for _, session := range loop.sessions.open {
 			settled := session.settlement.settled
-			if !t.canShare(settled) || t.frontend.now-settled.cut.usedAt > maxSharedCutAge+loop.groups.interval {
+			if !t.canShare(settled) || t.frontend.now-settled.snapshot.usedAt > maxSharedSnapshotAge+loop.groups.interval {
 				continue
 			}
-			if settled.cut.hostCount == 0 {
-				cuts = append(cuts, settled.cut)
+			if settled.snapshot.hostCount == 0 {
+				snapshots = append(snapshots, settled.snapshot)
 			}
-			settled.cut.hostCount++
+			settled.snapshot.hostCount++
 			hostCount++
 		}
 	}
-	slices.SortFunc(cuts, func(a, b *cut) int { return cmp.Compare(a.number, b.number) })
-	var shared *cut
+	slices.SortFunc(snapshots, func(a, b *positionSnapshot) int { return cmp.Compare(a.number, b.number) })
+	var shared *positionSnapshot
 	var lateCount int
-	for _, candidate := range cuts {
+	for _, candidate := range snapshots {
 		if lateCount <= hostCount/lateHostDivisor {
 			shared = candidate
 		}
@@ -172,7 +173,7 @@ func (t *settlementTracker) selectSharedCut() *cut {
 func (f *Frontend) PublishSettlement() *queryv1.Settlement {
 	t := &f.settlement
 	t.current.usedAt = f.now
-	t.shared = t.selectSharedCut()
+	t.shared = t.selectSharedSnapshot()
 	encoder := newSettlementEncoder(t.shared)
 	for _, loop := range f.loops {
 		t.publishSessions(&loop.sessions, encoder)
@@ -194,7 +195,7 @@ func (t *settlementTracker) publishSessions(sessions *sessionTable, encoder sett
 	sessions.newlyClosed = nil
 	for _, session := range sessions.open {
 		state := &session.settlement
-		isCovered := t.shared != nil && t.canShare(state.settled) && state.settled.cut.number >= t.shared.number
+		isCovered := t.shared != nil && t.canShare(state.settled) && state.settled.snapshot.number >= t.shared.number
 		if state.isPublished && state.isCovered == isCovered && (isCovered || state.published.equals(state.settled)) {
 			continue
 		}
@@ -219,21 +220,21 @@ func (f *Frontend) DescribeSettlement() *queryv1.Settlement {
 	return encoder.message
 }
 
-func (c claim) equals(other claim) bool {
-	return c.cut == other.cut && slices.Equal(c.exceptions, other.exceptions)
+func (c progressReport) equals(other progressReport) bool {
+	return c.snapshot == other.snapshot && slices.Equal(c.exceptions, other.exceptions)
 }
 
 // settlementEncoder lists hosts by their published claims.
 type settlementEncoder struct {
-	message *queryv1.Settlement
-	byCut   map[*cut]*queryv1.HostClaims
+	message    *queryv1.Settlement
+	bySnapshot map[*positionSnapshot]*queryv1.HostClaims
 }
 
-func newSettlementEncoder(shared *cut) settlementEncoder {
-	return settlementEncoder{&queryv1.Settlement{Shared: shared.encode()}, map[*cut]*queryv1.HostClaims{}}
+func newSettlementEncoder(shared *positionSnapshot) settlementEncoder {
+	return settlementEncoder{&queryv1.Settlement{Shared: shared.encode()}, map[*positionSnapshot]*queryv1.HostClaims{}}
 }
 
-func (c *cut) encode() *queryv1.Claim {
+func (c *positionSnapshot) encode() *queryv1.Claim {
 	if c == nil {
 		return nil
 	}
@@ -246,10 +247,10 @@ func (e settlementEncoder) addSession(session *Session) {
 		e.message.CoveredHostIds = append(e.message.CoveredHostIds, session.hostID)
 		return
 	}
-	claims := e.byCut[state.published.cut]
+	claims := e.bySnapshot[state.published.snapshot]
 	if claims == nil {
-		claims = &queryv1.HostClaims{Claim: state.published.cut.encode()}
-		e.byCut[state.published.cut] = claims
+		claims = &queryv1.HostClaims{Claim: state.published.snapshot.encode()}
+		e.bySnapshot[state.published.snapshot] = claims
 		e.message.Others = append(e.message.Others, claims)
 	}
 	claims.Hosts = append(claims.Hosts, &queryv1.HostClaim{

@@ -25,9 +25,9 @@ type versionTarget struct {
 
 // sentTick is a bundle whose receipts may still arrive.
 type sentTick struct {
-	sentAt  time.Duration
-	cut     *cut
-	members []sentMember
+	sentAt   time.Duration
+	snapshot *positionSnapshot
+	members  []sentMember
 	// versions holds those of all members.
 	versions     []versionTarget
 	receiptCount int
@@ -41,7 +41,7 @@ type sentMember struct {
 	token   sessiontick.Token
 	// versionEnd is the index in sentTick.versions after the member's last version.
 	versionEnd int32
-	// If isSettling is true, the receipt settles the host at the tick's cut, but for the tenants in heldBack.
+	// If isSettling is true, the receipt settles the host at the tick's position snapshot, but for the tenants in heldBack.
 	isSettling bool
 	heldBack   []versionTarget
 }
@@ -87,8 +87,8 @@ func (t *tickSender) tickGroup(due *group) []Datagram {
 		// An earlier retry would end the silence before the host has noticed it.
 		isRetried := due.tickCount%tickRetryPeriod == 0 && session.member.omittedCount >= minOmittedTickCount
 		lacksVersion := t.tickMember(session, session.usesTicks() || isRetried)
-		if l.builder.needsUpkeep(session, lacksVersion) {
-			l.scheduler.enqueueUpkeep(session)
+		if l.builder.needsMaintenance(session, lacksVersion) {
+			l.scheduler.enqueueMaintenance(session)
 		}
 	}
 	t.finishBundle()
@@ -103,7 +103,7 @@ func (t *tickSender) tickMember(session *Session, isIncluded bool) (lacksVersion
 	if !lacksVersion && sent.isSettling && session.isIdle() {
 		session.settle(t.loop.frontend.settlement.current, sent.heldBack)
 	}
-	if session.mayBeAbandoned() && session.settlement.proposedCut == nil {
+	if session.mayBeAbandoned() && session.settlement.proposedSnapshot == nil {
 		session.times.connectionCheckAt = 0
 	}
 	member := &session.member
@@ -223,7 +223,7 @@ func (t *tickSender) startBundle() {
 		t.current = &sentTick{}
 	}
 	t.current.sentAt = l.scheduler.now
-	t.current.cut = l.frontend.settlement.current
+	t.current.snapshot = l.frontend.settlement.current
 	t.current.isPadded = t.isPadded
 	t.sealer.Start(&sessiontick.Header{
 		Number:      t.firstNumber + uint64(len(t.sent)),
@@ -307,7 +307,7 @@ func (t *tickSender) creditReceipt(tick *sentTick, index int) {
 		recordPaddedReceipt(session, tick.relay)
 	}
 	if sent.isSettling {
-		session.settle(tick.cut, sent.heldBack)
+		session.settle(tick.snapshot, sent.heldBack)
 	}
 	if len(session.waits) > 0 {
 		t.loop.waits.handleProgress(session)

@@ -83,8 +83,8 @@ func (b *updateBuilder) isHeartbeatDue(session *Session) bool {
 	return !session.usesTicks() && b.loop.scheduler.now+b.loop.groups.interval > session.times.heartbeatAt
 }
 
-// needsUpkeep reports whether a message is due on the connection, for lack of ticks or as a check.
-func (b *updateBuilder) needsUpkeep(session *Session, lacksVersion bool) bool {
+// needsMaintenance reports whether a message is due on the connection, for lack of ticks or as a check.
+func (b *updateBuilder) needsMaintenance(session *Session, lacksVersion bool) bool {
 	now := b.loop.scheduler.now
 	isUpdateDue := now >= session.times.connectionCheckAt || session.dirtyParts&urgentParts != 0 ||
 		lacksVersion && now >= session.times.versionAt

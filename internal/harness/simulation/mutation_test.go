@@ -134,7 +134,7 @@ var mutations = []mutation{
 	{"receipt_below_slice_version", "agent/core/ticks.go", "case !isReportable:", "case !MUTATED && !isReportable:", "waits"},
 	{"claim_ignores_unsent_port", "frontend/core/ticks.go", "!session.hasPortChange", makeTrue, "waits"},
 	{"claim_ignores_exceptions", "frontend/core/settlement.go", "len(settled.exceptions) == 0", makeTrue, "waits"},
-	{"claim_covers_late_host", "frontend/core/settlement.go", "state.settled.cut.number >= t.shared.number", makeTrue, "waits"},
+	{"claim_covers_late_host", "frontend/core/settlement.go", "state.settled.snapshot.number >= t.shared.number", makeTrue, "waits"},
 	{"restart_without_linearizable_read", "frontend/core/sessions.go", "hello.Restarted", makeFalse, "reports"},
 	{"unread_shard_reported", "agent/core/update.go", "s.unreadShards = update.UnreadShards", skip, "reports"},
 	{"restart_below_slice_version", "agent/core/update.go", "t.minReportedVersion = versions.Slice", skip, "reports"},
@@ -146,7 +146,7 @@ var mutations = []mutation{
 
 // churnMutations are caught by TestChurnHistories.
 var churnMutations = []mutation{
-	{"claim_covers_abandoned_session", "frontend/core/settlement.go", "s.settlement.requiredCutNumber != 0", makeFalse, "waits"},
+	{"claim_covers_abandoned_session", "frontend/core/settlement.go", "s.settlement.requiredPositionNumber != 0", makeFalse, "waits"},
 	{"claim_covers_forgotten_session", "frontend/core/settlement.go", "latest == nil", makeFalse, "waits"},
 	{"tick_of_removed_tenant", "frontend/core/ticks.go", "!isHeld", makeFalse, "enforcement"},
 	{"fence_confirmed_before_save", "agent/core/fence.go", "s.changes.durable >= s.fenceChange", makeTrue, "reports"},
