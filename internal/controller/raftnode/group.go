@@ -257,9 +257,8 @@ func (g *group) flush() {
 	g.isDirty = false
 }
 
-// processReady follows the library's contract for AsyncStorageWrites: messages to
-// peers leave at once, and each local storage queue is processed in order before
-// the acknowledgements that it carries are delivered.
+// processReady drives the library with AsyncStorageWrites: messages to peers leave at once, and each local storage queue
+// is processed in order. appendToLog departs from the library's contract in one respect.
 func (g *group) processReady() {
 	for g.raft != nil && g.raft.HasReady() {
 		ready := g.raft.Ready()
@@ -289,8 +288,15 @@ func (g *group) processReady() {
 	g.completeRejoinIfCaughtUp()
 }
 
-// appendToLog queues a MsgStorageAppend for the log writer. Acknowledgements and votes, this replica's own included,
-// wait for the fsync. Nothing else does: entries that a quorum of other replicas has saved are applied at once.
+// appendToLog queues a MsgStorageAppend for the log writer.
+//
+// The library requires that all responses of that message follow a durable write. That holds for acknowledgements and
+// votes, this replica's own included, so only durable copies count toward a commit or an election. It deliberately does
+// not hold for the MsgStorageAppendResp, which is stepped at once. That one only makes the library read the entries
+// from g.log, which has them already, and lets it apply them once they are committed. A replica thus applies what a
+// quorum of others has saved, and its slow disk delays no result. If it then crashes, it has applied entries that its log
+// lacks. That is safe, because the state machine is in memory, a snapshot's record is queued behind those entries, and
+// a restarted replica neither votes nor serves until it has caught up (see rejoin.go).
 func (g *group) appendToLog(message *raftpb.Message, mustSync bool) {
 	update := storage.Update{Entries: message.Entries, MustSync: mustSync}
 	if message.Term != nil {

@@ -84,16 +84,24 @@ func TestLeavingMembersKeepTheirReplicasUntilASuccessorRuns(t *testing.T) {
 	require.Len(t, b.membership.Members, 1)
 }
 
-// stallDisk blocks the log's fsyncs on n until the test ends, and returns once one has taken minDuration.
-func (c *testCluster) stallDisk(n *testNode, minDuration time.Duration) {
+// blockSyncs blocks the log's fsyncs on nodes until release is called, or the test ends.
+func (c *testCluster) blockSyncs(nodes ...*testNode) (release func()) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 	c.t.Cleanup(cancel)
-	n.diskFault.Store(new(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileSyncData {
-			<-ctx.Done()
-		}
-		return nil
-	}))
+	for _, n := range nodes {
+		n.diskFault.Store(new(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSyncData {
+				<-ctx.Done()
+			}
+			return nil
+		}))
+	}
+	return cancel
+}
+
+// stallDisk blocks the log's fsyncs on n until the test ends, and returns once one has taken minDuration.
+func (c *testCluster) stallDisk(n *testNode, minDuration time.Duration) {
+	c.blockSyncs(n)
 	c.write(c.getOtherNodes(n)[0], 1)
 	timer := &n.getProcess().engine.Load().syncTimer
 	require.Eventually(c.t, func() bool { return timer.getDelay(time.Now()) > minDuration }, testTimeout, testPollInterval)
