@@ -2,11 +2,9 @@ package raftnode
 
 import (
 	"bytes"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,10 +51,14 @@ type payloadRecorder struct {
 
 func (r payloadRecorder) ApplyEpochPayload(payload []byte) { r.sizes.Store(len(payload), true) }
 
+// smallFrameSize is the frame limit of startClusterWithPayloads. It has room for a fragment of a batch.
+const smallFrameSize = 2 * fragmentSize
+
 // startClusterWithPayloads also returns a function that lists the sizes of the payloads that the first node has applied.
-func startClusterWithPayloads(t *testing.T, electionTimeout time.Duration) (c *testCluster, listSizes func() []int) {
+func startClusterWithPayloads(t *testing.T) (c *testCluster, listSizes func() []int) {
 	var sizes sync.Map
-	c = startTestCluster(t, clusterOptions{electionTimeout: electionTimeout, configure: func(n *testNode, config *Config) {
+	c = startTestCluster(t, clusterOptions{configure: func(n *testNode, config *Config) {
+		config.maxFrameSize = smallFrameSize
 		recorder := payloadRecorder{config.StateMachines[systemShard], new(sync.Map)}
 		if n == n.cluster.nodes[0] {
 			recorder.sizes = &sizes
@@ -75,7 +77,7 @@ func TestRecoveryOnEachSurvivorKeepsAllLogsAndPayloads(t *testing.T) {
 	for name, currentIndex := range map[string]int{"current survivor first": 0, "current survivor last": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, listPayloadSizes := startClusterWithPayloads(t, DefaultElectionTimeout)
+			c, listPayloadSizes := startClusterWithPayloads(t)
 			survivors := c.nodes[:2]
 			c.crash(survivors[1-currentIndex])
 			c.write(survivors[currentIndex], 5)
@@ -92,13 +94,10 @@ func TestRecoveryOnEachSurvivorKeepsAllLogsAndPayloads(t *testing.T) {
 }
 
 func TestEpochStartsWithPayloadsAboveTheFrameLimit(t *testing.T) {
-	// Each election would copy the payload again, which takes seconds under the race detector.
-	c, listPayloadSizes := startClusterWithPayloads(t, 3*time.Second)
-	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		c.extraTimeout = 5 * time.Minute // The detector's work on the payload's copies can exceed testTimeout.
-	}
+	t.Parallel()
+	c, listPayloadSizes := startClusterWithPayloads(t)
 	c.stop(c.nodes...)
-	size := peerProtocol.MaxFrameSize + 1<<20
+	const size = 2 * smallFrameSize
 	epoch := c.prepareRecovery(c.nodes[1], make([]byte, size), c.nodes[:2]...)
 	c.start(c.nodes[:2]...)
 	c.waitForEpoch(epoch, c.nodes[:2]...)

@@ -151,6 +151,9 @@ type Config struct {
 	// SnapshotThreshold is the size in bytes of one shard's log at which it is
 	// compacted, unless the last snapshot is larger.
 	SnapshotThreshold uint64
+
+	// maxFrameSize is that of the peer connections, in bytes. It must be equal on all nodes, so only tests set it.
+	maxFrameSize int
 }
 
 // validate checks the configuration and fills in defaults.
@@ -158,6 +161,7 @@ func (c *Config) validate() error {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.FS = cmp.Or(c.FS, vfs.Default)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
+	c.maxFrameSize = cmp.Or(c.maxFrameSize, defaultMaxFrameSize)
 	if c.CountDeletions == nil {
 		c.CountDeletions = func() uint64 { return 0 }
 	}

@@ -17,8 +17,8 @@ import (
 
 const (
 	maxEpochPayloadsSize = 1 << 30
-	// maxInlinePayloadsSize is the size up to which payloads are part of a hello, where earlier releases expect them.
-	maxInlinePayloadsSize = MaxCommandSize
+	// Payloads of up to one part in inlinePayloadsDivisor of a frame are part of a hello, where earlier releases expect them.
+	inlinePayloadsDivisor = 4
 )
 
 // copyCluster returns a shallow copy, because payloads can be large.
@@ -66,7 +66,7 @@ func (e *engine) mergeEpochPayloads(payloads *shardv1.EpochPayloads) {
 // writeHello modifies hello. It sends large payloads in chunks, and none once the log has them.
 func (e *engine) writeHello(conn *wire.Conn, hello *shardv1.Hello) error {
 	var encoded []byte
-	if payloads := hello.Cluster.EpochPayloads; payloads.SizeVT() > maxInlinePayloadsSize {
+	if payloads := hello.Cluster.EpochPayloads; payloads.SizeVT() > e.node.config.maxFrameSize/inlinePayloadsDivisor {
 		hello.Cluster = replaceEpochPayloads(hello.Cluster, nil)
 		if !e.hasEpochStarted() {
 			encoded = mustEncode(payloads.MarshalVT())

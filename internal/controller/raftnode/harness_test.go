@@ -49,9 +49,6 @@ type clusterOptions struct {
 // testCluster runs nodes in this process, each on its own loopback address and
 // crashable file system. Only the test's goroutine may start and stop them.
 type testCluster struct {
-	// extraTimeout is added to testTimeout in waitUntil.
-	extraTimeout time.Duration
-
 	t         testing.TB
 	options   clusterOptions
 	authority *auth.Authority
@@ -272,8 +269,7 @@ func (n *testNode) getProcess() *testProcess { return n.process.Load() }
 // waitUntil polls check until it returns nil.
 func (c *testCluster) waitUntil(check func() error) {
 	c.t.Helper()
-	timeout := testTimeout + c.extraTimeout
-	deadline := time.Now().Add(timeout)
+	deadline := time.Now().Add(testTimeout)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
 			for _, n := range c.nodes {
@@ -281,7 +277,7 @@ func (c *testCluster) waitUntil(check func() error) {
 					c.t.Logf("%s: %+v", n.member.Name, process.Status())
 				}
 			}
-			c.t.Fatalf("timeout after %s: %v", timeout, err)
+			c.t.Fatalf("timeout after %s: %v", testTimeout, err)
 		}
 		time.Sleep(testPollInterval)
 	}

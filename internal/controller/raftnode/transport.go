@@ -17,9 +17,9 @@ import (
 	"fathom.example/fathom/internal/network/wire"
 )
 
-var peerProtocol = wire.Protocol{Name: "fathom-shard/1", MaxFrameSize: 4 * MaxCommandSize}
-
 const (
+	peerProtocolName    = "fathom-shard/1"
+	defaultMaxFrameSize = 4 * MaxCommandSize
 	// peerStatusInterval separates the heartbeats of a connection.
 	peerStatusInterval = 250 * time.Millisecond
 	// peerTimeout bounds a handshake, and the silence of a connection.
