@@ -136,6 +136,7 @@ func (s *Service) describeAuditPage(
 				return nil, err
 			}
 		}
+		s.checkVersionGaps(entry)
 		record, err := audit.DescribeEntry(entry)
 		if err != nil {
 			return nil, err
@@ -144,4 +145,19 @@ func (s *Service) describeAuditPage(
 		response.Records = append(response.Records, record)
 	}
 	return response, nil
+}
+
+// checkVersionGaps corrects entry.IsDiscarded by the versions that epochs have skipped in its tenant, if a local replica
+// has that. They cover the entries and the restores of earlier releases, of which the shard's lineage knows too little.
+func (s *Service) checkVersionGaps(entry *commandv1.AuditEntry) {
+	shardIndex := model.ShardOfID(entry.GetTenantId())
+	if shardIndex == model.SystemShard || s.shards.CheckServing(shardIndex) != nil {
+		return
+	}
+	s.shards.Tenants[shardIndex].Read(func(state machine.TenantState) {
+		if state.Catalog.Replica().Tenant(entry.GetTenantId()) != nil {
+			hasPosition := entry.GetLogIndex() != 0
+			entry.IsDiscarded = hasPosition && entry.IsDiscarded || state.Catalog.IsVersionDiscarded(entry.TenantId, entry.Version)
+		}
+	})
 }

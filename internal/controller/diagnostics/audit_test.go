@@ -11,6 +11,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/apicall"
 	"fathom.example/fathom/internal/controller/apitest"
+	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model/feature"
 )
@@ -62,4 +63,27 @@ func TestAuditListIsInOrderOfVersionWhateverTheClocksOfItsLeaders(t *testing.T) 
 		}
 		require.Equal(t, expected, versions, pageSize)
 	}
+}
+
+func TestAuditListMarksTheVersionsThatTheRestoreOfAnEarlierReleaseDiscarded(t *testing.T) {
+	set := apitest.StartControllerAtVersion(t, feature.Latest)
+	apitest.CommitWrite(t, set, apitest.NewTenantCreation("acme"))
+	summary, _ := set.Tenants[1].FindSummary("acme")
+	const epoch = 1 << 50
+	// The snapshots of that release have no lineage, and its entries have no position.
+	set.Tenants[1].Read(func(state machine.TenantState) { state.Catalog.JumpEpoch(epoch) })
+	for _, version := range []uint64{2, epoch + 1} {
+		set.System.Audit.Append(&commandv1.AuditEntry{TenantId: summary.ID, Version: version, UnixMs: time.Now().UnixMilli(), OperationField: 1})
+	}
+	var response *fathomv1.ListAuditRecordsResponse
+	apitest.RetryCall(t, func() (err error) {
+		ctx := apitest.NewCallContext(t.Context(), token.InitialID)
+		response, err = (&Service{shards: set}).ListAuditRecords(ctx, &fathomv1.ListRequest{Tenant: "acme"})
+		return err
+	})
+	discardedByVersion := map[uint64]bool{}
+	for _, record := range response.Records {
+		discardedByVersion[record.Version] = record.Discarded
+	}
+	require.Equal(t, map[uint64]bool{1: false, 2: true, epoch + 1: false}, discardedByVersion)
 }
