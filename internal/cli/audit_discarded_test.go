@@ -116,8 +116,11 @@ func TestRetriedApplyDoesNotReportADiscardedWriteAsSaved(t *testing.T) {
 	const command = "apply -f acme.yaml --request-id retried --expected-version 1"
 	requireSuccess(t, command, `{"version": 2}`)
 	restoreBackup(t, cluster, "backup", "old")
+	// Another write gives the tenant the content that the discarded one had saved.
+	requireSuccess(t, "port create web -t acme", `{}`)
 	retried := runCommand(t, command, "")
 	require.Equal(t, ExitNotSaved, retried.exitCode, "%s%s", retried.stdout, retried.stderr)
+	require.NotContains(t, retried.stderr, "version 2")
 }
 
 func TestAuditTableShowsAnUnconfirmedRecord(t *testing.T) {
