@@ -1,17 +1,18 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/base/processors"
 	"fathom.example/fathom/internal/controller/access"
 	"fathom.example/fathom/internal/controller/apicall"
@@ -20,6 +21,7 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/pki"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
 )
@@ -82,34 +84,49 @@ func (s *Hosts) UpdateHost(
 	if err := input.RefuseBroadcastAddress("underlay_address", request.GetUnderlayAddress()); err != nil {
 		return nil, apierror.ConvertWriteError(apierror.NewRefusal(err))
 	}
-	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_UpdateHost{UpdateHost: request}}
+	if request.GetStopped() && !request.GetFence() {
+		err := apierror.New(connect.CodeInvalidArgument, "stopped true: needs fence, also for a host that is already fenced")
+		return nil, apierror.ConvertWriteError(apierror.NewRefusal(err))
+	}
+	response, err := s.saveHostUpdate(ctx, request, s.shards.System.GetFeatureVersion())
+	if err != nil || !request.GetCordoned() && !request.GetFence() {
+		return response, err
+	}
+	savedAt, hostID := time.Now(), response.GetHost().GetId()
+	answers, err := s.proposeHostBarrier(ctx, &commandv1.HostBarrier{HostId: hostID, RegistryIndex: s.shards.System.GetIndex()})
+	if err == nil && request.GetFence() {
+		err = cmp.Or(access.WaitForHostTokens(ctx, s.shards, hostID), s.waiter.WaitForFence(ctx, hostID, answers, savedAt))
+	}
+	if err != nil {
+		return nil, apierror.NewIncomplete(err)
+	}
+	response.Host.FenceUnconfirmed = s.shards.System.FindHostByID(hostID).IsFenceUnconfirmed
+	return response, nil
+}
+
+// saveHostUpdate takes the feature version that this controller has applied. Below feature.Version5 every fence assumes
+// that the host has stopped, so stopped is accepted, and only kept out of the log that the previous release reads.
+func (s *Hosts) saveHostUpdate(
+	ctx context.Context, request *fathomv1.UpdateHostRequest, version feature.Version,
+) (*fathomv1.HostWriteResponse, error) {
+	logged := request
+	if request.GetStopped() && version < feature.Version5 {
+		logged = request.CloneVT()
+		logged.Stopped = false
+	}
+	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_UpdateHost{UpdateHost: logged}}
 	result, err := s.writes.WriteSystem(ctx, request, request.GetName(), command, nil)
 	if err != nil {
 		return nil, err
 	}
-	if request.GetCordoned() || request.GetFence() {
-		barrier := &commandv1.HostBarrier{HostId: result.GetHost().GetHost().GetId(), RegistryIndex: s.shards.System.GetIndex()}
-		answers, err := s.proposeHostBarrier(ctx, barrier)
-		if err == nil && request.GetFence() {
-			err = s.waitForFence(ctx, barrier.GetHostId(), answers)
-		}
-		if err != nil {
+	if host := result.GetHost().GetHost(); request.GetStopped() && host.GetFenceUnconfirmed() {
+		// The upgrade was finalized before the entry was applied.
+		epoch := s.shards.Node.ShardStatus(model.SystemShard).Applied.Epoch
+		if err := s.waiter.ConfirmFences(ctx, epoch, host.GetId()); err != nil {
 			return nil, apierror.NewIncomplete(err)
 		}
 	}
 	return result.GetHost(), nil
-}
-
-// waitForFence returns once a fence has ended the host's tokens and, if the shards' answers to its barrier say that it may
-// run a port, the host has had the time to learn of it.
-func (s *Hosts) waitForFence(ctx context.Context, hostID uint64, answers []*commandv1.ShardAnswer) error {
-	mayRunPort := slices.ContainsFunc(answers, func(answer *commandv1.ShardAnswer) bool {
-		return answer.GetHostPortCount() > 0 || answer.GetLastDeparture() != nil
-	})
-	if err := access.WaitForHostTokens(ctx, s.shards, hostID); err != nil || !mayRunPort {
-		return err
-	}
-	return notify.Sleep(ctx, s.shards.System.FenceTimes.GetNoticeDelay(hostID))
 }
 
 // DeleteHost implements HostService. A bind that was resolved before the cordon

@@ -1,0 +1,81 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/cli"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/harness/simhost/simclient"
+	"fathom.example/fathom/test/previousrelease"
+)
+
+func TestFencesDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	previousCommand := []string{previousrelease.Load(t).Program}
+	processes, err := devcluster.Create(filepath.Join(t.ArtifactDir(), "cluster"), devcluster.Size{
+		Controllers: 1, Frontends: 1, Gateways: 1, Hosts: 4, HostsPerSimhost: 1, TenantShardCount: 2,
+	})
+	require.NoError(t, err)
+	currentCommand := processes.Command
+	c := &cluster{Cluster: processes, t: t, simulators: map[string]*simclient.Client{}}
+	t.Cleanup(c.killProcesses)
+	c.Command = previousCommand
+	require.NoError(t, c.Up(t.Context()))
+	c.connectClients()
+	restartAs := func(command []string, names ...string) {
+		c.Command = command
+		require.NoError(t, c.Stop(names...))
+		require.NoError(t, c.Start(names...))
+		require.NoError(t, c.WaitUntilReady(t.Context(), c.ListNames(inventory.Controller, inventory.Frontend)...))
+		require.NoError(t, c.WaitUntilReady(t.Context(), names...))
+		c.Command = currentCommand
+	}
+	// Each host has one port, of a tenant with its name.
+	fenceHost := func(name string, arguments ...string) (isUnconfirmed any) {
+		return c.runCommand(0, append([]string{"host", "fence", name}, arguments...)...)["fence_unconfirmed"]
+	}
+	deletePort := func(expectedExitCode int, name, timeout string) map[string]any {
+		return c.runCommand(expectedExitCode, "port", "delete", "vm", "--tenant", name, "--wait", "--timeout", timeout)
+	}
+	for index := range uint32(4) {
+		name := formatHostName(index + 1)
+		c.runCommand(0, "tenant", "create", name, "--subnet", "10.0.0.0/24")
+		c.runCommand(0, "port", "create", "vm", "--tenant", name, "--host", name, "--wait", "--timeout", waitTimeout.String())
+	}
+
+	t.Log("before finalization --stopped is accepted, and the previous release reads the log afterwards")
+	restartAs(currentCommand, "controller-1")
+	require.NoError(t, c.Kill("simhost-1"))
+	require.Equal(t, false, fenceHost("host-1", "--stopped"))
+	deletePort(0, "host-1", waitTimeout.String())
+	restartAs(previousCommand, "controller-1")
+
+	t.Log("a new agent and frontend work with a controller of the previous release")
+	restartAs(currentCommand, "gateway-1", "frontend-1", "simhost-2", "simhost-3", "simhost-4")
+	require.Equal(t, false, fenceHost("host-2"))
+	deletePort(0, "host-2", waitTimeout.String())
+
+	restartAs(currentCommand, "controller-1")
+	c.waitUntil(func(t *assert.CollectT) {
+		require.Equal(t, []string{"the upgrade is not finalized; run 'fathom cluster finalize'"}, c.getStatus(t, c.api).Problems)
+	})
+	c.runCommand(0, "cluster", "finalize")
+	require.False(t, c.getHost(t, 1).Host.FenceUnconfirmed, "an earlier fence counts as confirmed")
+
+	t.Log("a new agent confirms")
+	fenceHost("host-3")
+	deletePort(0, "host-3", waitTimeout.String())
+
+	t.Log("a late agent of the previous release removes its ports, but cannot confirm")
+	restartAs(previousCommand, "simhost-4")
+	require.Equal(t, true, fenceHost("host-4"))
+	c.waitUntil(func(t *assert.CollectT) { require.Zero(t, c.getSimulatedHost(t, 4).VmCount) })
+	require.Equal(t, []any{"host-4"}, deletePort(cli.ExitHostsPending, "host-4", "1s")["unconfirmed_fence_hosts"])
+	require.Equal(t, false, fenceHost("host-4", "--stopped"))
+	c.runCommand(0, "wait", "--tenant", "host-4", "--timeout", waitTimeout.String())
+}
