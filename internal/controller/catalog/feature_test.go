@@ -27,7 +27,7 @@ func TestValidationFollowsTheFeatureVersion(t *testing.T) {
 		{makeRule(`"protocol": "1", "remote_prefixes": ["0.0.0.0/0", "::/0"]`), "", "for IPv6 use icmpv6"},
 		{makeRule(`"protocol": "icmpv6", "remote_prefixes": ["10.0.0.0/8"]`), "", "for IPv4 use icmp"},
 		{makeRule(`"protocol": "44"`), "", "IPv6 extension header"},
-		{makeRule(`"remote_prefixes": ["0.0.0.0/32"]`), "", "use 0.0.0.0/0"},
+		{makeRule(`"remote_prefixes": ["0.0.0.0/32"]`), "", "is the unspecified address"},
 		{makeRule(`"remote_prefixes": ["ff02::/16"]`), "", "multicast"},
 		{makeRule(`"remote_prefixes": ["0.0.0.0/0", "224.0.0.0/3", "::/0"]`), "", ""},
 		{makeRule(`"protocol": "ESP"`), "protocol", ""},
