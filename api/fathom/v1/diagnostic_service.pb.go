@@ -230,10 +230,9 @@ func (x *GetStatusResponse) GetWitnesses() []string {
 }
 
 type HostRelease struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for hosts whose frontend runs c72763b.
-	Release       string `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
-	HostCount     uint64 `protobuf:"varint,2,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Release       string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	HostCount     uint64                 `protobuf:"varint,2,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

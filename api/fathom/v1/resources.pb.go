@@ -685,7 +685,7 @@ type Host struct {
 	State string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	// Why the agent cannot save its state. Such a host forwards packets, but reports no version.
 	DiskError string `protobuf:"bytes,7,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
-	// The agent's release; empty if the host is not connected, or its frontend runs c72763b.
+	// The agent's release; empty if the host is not connected.
 	Release string `protobuf:"bytes,8,opt,name=release,proto3" json:"release,omitempty"`
 	// The host is fenced, but may still forward packets, so waits count it. This ends when the host confirms that it
 	// has removed its ports, or when the operator states that it is shut down.

@@ -616,11 +616,11 @@ type Hello struct {
 	AcceptsTicks bool `protobuf:"varint,40,opt,name=accepts_ticks,json=acceptsTicks,proto3" json:"accepts_ticks,omitempty"`
 	// A hash that the host shares with its neighbors in the underlay.
 	RackKey uint64 `protobuf:"fixed64,41,opt,name=rack_key,json=rackKey,proto3" json:"rack_key,omitempty"`
-	// True if the host knows Update.permission_sets and unread_shards. Otherwise its release is too old, and it is refused.
+	// Always true. Only frontends of the previous release read this field, accepts_large_updates and accepts_kept_ports.
 	AcceptsPermissionSets bool `protobuf:"varint,8,opt,name=accepts_permission_sets,json=acceptsPermissionSets,proto3" json:"accepts_permission_sets,omitempty"`
-	// The highest cluster feature version that the agent supports; 0 stands for 2.
+	// The highest cluster feature version that the agent supports. An agent below version 4 is refused.
 	FeatureVersion uint32 `protobuf:"varint,20,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
-	// As `fathom --version` prints it; empty for c72763b.
+	// As `fathom --version` prints it.
 	Release string `protobuf:"bytes,21,opt,name=release,proto3" json:"release,omitempty"`
 	// True if the host knows PortAddress.repeats_dns, and reads frames of up to MaxUpdateSize.
 	AcceptsLargeUpdates bool `protobuf:"varint,22,opt,name=accepts_large_updates,json=acceptsLargeUpdates,proto3" json:"accepts_large_updates,omitempty"`

@@ -92,6 +92,7 @@ type NetworkServiceClient interface {
 	GetSubnet(context.Context, *v1.GetRequest) (*v1.Subnet, error)
 	ListSubnets(context.Context, *v1.ListRequest) (*v1.ListSubnetsResponse, error)
 	GetPort(context.Context, *v1.GetRequest) (*v1.Port, error)
+	// A page_token from before a rename of one of the tenant's ports gets ABORTED. List from the first page again.
 	ListPorts(context.Context, *v1.ListRequest) (*v1.ListPortsResponse, error)
 	GetRule(context.Context, *v1.GetRequest) (*v1.FirewallRule, error)
 	ListRules(context.Context, *v1.ListRequest) (*v1.ListRulesResponse, error)
@@ -368,6 +369,7 @@ type NetworkServiceHandler interface {
 	GetSubnet(context.Context, *v1.GetRequest) (*v1.Subnet, error)
 	ListSubnets(context.Context, *v1.ListRequest) (*v1.ListSubnetsResponse, error)
 	GetPort(context.Context, *v1.GetRequest) (*v1.Port, error)
+	// A page_token from before a rename of one of the tenant's ports gets ABORTED. List from the first page again.
 	ListPorts(context.Context, *v1.ListRequest) (*v1.ListPortsResponse, error)
 	GetRule(context.Context, *v1.GetRequest) (*v1.FirewallRule, error)
 	ListRules(context.Context, *v1.ListRequest) (*v1.ListRulesResponse, error)
