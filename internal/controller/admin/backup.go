@@ -11,6 +11,7 @@ import (
 	"fathom.example/fathom/internal/controller/access"
 	"fathom.example/fathom/internal/controller/apierror"
 	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model"
 )
 
 const (
@@ -46,6 +47,10 @@ func (s *Cluster) Backup(
 			maxConcurrentBackups)
 	}
 	defer s.backupSlots.Release(1)
+	// A controller that has just lost its quorum fails here sooner than in the capture of the shards.
+	if err := s.shards.WaitForShard(ctx, model.SystemShard); err != nil {
+		return err
+	}
 	recordBackup := sync.OnceValue(func() error { return access.RecordAction(ctx, request) })
 	output := bufio.NewWriterSize(backupWriter{stream, recordBackup}, backupChunkSize)
 	if err := s.shards.Node.Backup(ctx, output); err != nil {

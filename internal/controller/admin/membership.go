@@ -46,7 +46,7 @@ func changeMembership(ctx context.Context, request proto.Message, target string,
 // refuseDelayedAttempt fails a request that may have been sent before the controller with this name was last added or
 // removed, and would undo that. A client that still waits repeats it on a new connection.
 func (s *Cluster) refuseDelayedAttempt(ctx context.Context, name string) error {
-	if _, err := s.shards.Node.ReadBarrier(ctx, model.SystemShard); err != nil {
+	if err := s.shards.WaitForShard(ctx, model.SystemShard); err != nil {
 		return apierror.ConvertWriteError(apierror.NewNotSaved(err))
 	}
 	if s.shards.Node.GetChangeTime(name).Before(apicall.GetConnection(ctx).AcceptTime) {
@@ -77,8 +77,12 @@ func (s *Cluster) AddController(
 		return nil, err
 	}
 	return &fathomv1.AddControllerResponse{}, changeMembership(ctx, request, name, func(ctx context.Context) error {
-		return s.shards.Node.AddMember(ctx, raftnode.Member{Name: name, PeerAddress: address.String()})
+		return s.addMember(ctx, raftnode.Member{Name: name, PeerAddress: address.String()})
 	})
+}
+
+func (s *Cluster) addMember(ctx context.Context, member raftnode.Member) error {
+	return s.shards.RunWithQuorum(ctx, model.SystemShard, func(ctx context.Context) error { return s.shards.Node.AddMember(ctx, member) })
 }
 
 // RemoveController implements ClusterService.
@@ -99,7 +103,11 @@ func (s *Cluster) RemoveController(
 
 // removeMember also succeeds for a controller that has been removed before.
 func (s *Cluster) removeMember(ctx context.Context, name string) error {
-	err := s.shards.Node.RemoveMember(ctx, name)
+	err := s.shards.RunWithQuorum(ctx, model.SystemShard, func(ctx context.Context) error { return s.shards.Node.RemoveMember(ctx, name) })
+	if errors.Is(err, raftnode.ErrOutcomeUnknown) && s.wasControllerRemoved(name) {
+		// A controller that removes itself loses its quorum with that success.
+		return nil
+	}
 	if !errors.Is(err, raftnode.ErrInvalidArgument) || !s.wasControllerRemoved(name) {
 		return err
 	}

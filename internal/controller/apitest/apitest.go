@@ -41,19 +41,21 @@ const Timeout = 40 * time.Second
 
 // StartControllers returns the serving shards of a new cluster that has no command in its logs.
 func StartControllers(t testing.TB, controllerCount int) []*shards.Set {
-	return startWrappedControllers(t, controllerCount, func(listener net.Listener) net.Listener { return listener })
+	return StartDelayedControllers(t, controllerCount, nil)
 }
 
-func startWrappedControllers(
-	t testing.TB, controllerCount int, wrapListener func(net.Listener) net.Listener,
-) (controllers []*shards.Set) {
+// StartDelayedControllers is StartControllers with messages that take delay nanoseconds, unless that is nil.
+func StartDelayedControllers(t testing.TB, controllerCount int, delay *atomic.Int64) (controllers []*shards.Set) {
 	authority := authtest.NewAuthority(t)
 	bootstrap := raftnode.Bootstrap{ClusterID: authority.ClusterID(), ShardCount: 2}
 	var listeners []net.Listener
 	for index := range controllerCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		listeners = append(listeners, wrapListener(listener))
+		if delay != nil {
+			listener = wiretest.NewDelayingListener(listener, delay)
+		}
+		listeners = append(listeners, listener)
 		member := raftnode.Member{Name: fmt.Sprint("controller-", index), PeerAddress: listener.Addr().String()}
 		bootstrap.Members = append(bootstrap.Members, member)
 	}
@@ -142,9 +144,7 @@ const distantRoundTrip = 400 * time.Millisecond
 // StartDistantFollower returns a follower of the system shard, in a cluster with long round trips and the tenant "acme".
 func StartDistantFollower(t testing.TB) *shards.Set {
 	var delay atomic.Int64
-	controllers := startWrappedControllers(t, 3, func(listener net.Listener) net.Listener {
-		return wiretest.NewDelayingListener(listener, &delay)
-	})
+	controllers := StartDelayedControllers(t, 3, &delay)
 	CommitFirstEntry(t, controllers[0])
 	follower := controllers[slices.IndexFunc(controllers, func(set *shards.Set) bool {
 		return !set.Node.ShardStatus(model.SystemShard).IsLeader

@@ -12,7 +12,11 @@ func (s *Set) Propose(ctx context.Context, shardIndex int, command []byte) (raft
 	if err := s.CheckQuorumContact(shardIndex); err != nil {
 		return raftnode.Result{}, apierror.ConvertWriteError(apierror.NewNotSaved(err))
 	}
-	result, err := s.Node.Propose(ctx, shardIndex, command)
+	var result raftnode.Result
+	err := s.RunWithQuorum(ctx, shardIndex, func(ctx context.Context) (err error) {
+		result, err = s.Node.Propose(ctx, shardIndex, command)
+		return err
+	})
 	if err != nil {
 		return result, apierror.ConvertWriteError(apierror.NewProposalError(err))
 	}

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"fathom.example/fathom/internal/controller/apicall"
 	"fathom.example/fathom/internal/controller/apierror"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/replication/feed"
@@ -77,13 +78,32 @@ func (s *Set) CheckWritable(shardIndex int) error {
 	return err
 }
 
+// hasLostQuorum reports whether no quorum of the shard has confirmed this replica recently. An apply backlog does not count.
+func (s *Set) hasLostQuorum(shardIndex int) bool {
+	return time.Since(s.Node.ShardStatus(shardIndex).LastQuorumConfirmation) > s.getStalenessLimit(shardIndex)
+}
+
+const lostQuorumFormat = "%s has no contact with a quorum of shard %d"
+
 // newStalenessError distinguishes an apply backlog, which is an overload, from the loss of a quorum.
 func (s *Set) newStalenessError(shardIndex int) error {
-	if time.Since(s.Node.ShardStatus(shardIndex).LastQuorumConfirmation) > s.getStalenessLimit(shardIndex) {
-		return apierror.New(connect.CodeUnavailable, "%s has no contact with a quorum of shard %d", s.ControllerName,
-			shardIndex)
+	if s.hasLostQuorum(shardIndex) {
+		return apierror.New(connect.CodeUnavailable, lostQuorumFormat, s.ControllerName, shardIndex)
 	}
 	return apierror.New(connect.CodeResourceExhausted, "%s, shard %d: %w", s.ControllerName, shardIndex, ErrApplyBacklog)
+}
+
+// RunWithQuorum calls run with a context that also ends when this controller loses contact with the shard's quorum.
+// The node would wait for seconds, during which another controller could serve the client's retry. The result wraps
+// the error of run, and so keeps its outcome.
+func (s *Set) RunWithQuorum(ctx context.Context, shardIndex int, run func(context.Context) error) error {
+	runContext, stopPolling := apicall.CancelOnCondition(ctx, QuorumCheckInterval, func() bool { return s.hasLostQuorum(shardIndex) })
+	defer stopPolling()
+	err := run(runContext)
+	if err != nil && runContext.Err() != nil && ctx.Err() == nil {
+		return apierror.New(connect.CodeUnavailable, lostQuorumFormat+": %w", s.ControllerName, shardIndex, err)
+	}
+	return err
 }
 
 // IsTransient reports whether err is a failure of CheckQuorumContact or WaitForShard, which a retry may not meet.
