@@ -24,26 +24,38 @@ func (m hookedStateMachine) Snapshot() SnapshotFunc {
 	return m.StateMachine.Snapshot()
 }
 
-// Each command of the system shard stands for a deletion.
-func TestBackupCapturesShardsAgainAfterADeletion(t *testing.T) {
+// deletingStateMachine takes each command of the system shard for a deletion.
+type deletingStateMachine struct {
+	*listStateMachine
+	hasDanglingReference func() bool
+}
+
+func (m deletingStateMachine) CountDeletions() uint64 { return uint64(len(m.getValues())) }
+
+func (m deletingStateMachine) HasDanglingReference(func(int, StateMachine) error) (bool, error) {
+	return m.hasDanglingReference(), nil
+}
+
+// Each capture overlaps a deletion, but only the first has a dangling reference.
+func TestBackupCapturesShardsAgainOnlyAfterADanglingReference(t *testing.T) {
 	for name, memberCount := range map[string]int{"local shard": 3, "remote shard": 6} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var captureCount atomic.Int64
-			captureCount.Store(1) // Nodes capture their empty states.
+			var checkCount atomic.Int64
+			var isStarted atomic.Bool // Nodes capture their empty states.
 			c := startPlacedCluster(t, clusterOptions{memberCount: memberCount, configure: func(n *testNode, config *Config) {
 				system := config.StateMachines[systemShard].(*listStateMachine)
-				config.CountDeletions = func() uint64 { return uint64(len(system.getValues())) }
+				config.StateMachines[systemShard] = deletingStateMachine{system, func() bool { return checkCount.Add(1) == 1 }}
 				config.StateMachines[tenantShard] = hookedStateMachine{config.StateMachines[tenantShard], func() {
-					for isDue := captureCount.Add(1) == 1; isDue && t.Context().Err() == nil; {
+					for isDue := isStarted.Load(); isDue && t.Context().Err() == nil; {
 						isDue = n.cluster.ledger.propose(t.Context(), n.getProcess(), systemShard) != nil
 					}
 				}}
 			}})
-			first := c.nodes[0]
-			captureCount.Store(0)
-			c.waitUntil(func() error { return first.getProcess().Backup(t.Context(), new(bytes.Buffer)) })
-			require.GreaterOrEqual(t, captureCount.Load(), int64(2))
+			isStarted.Store(true)
+			c.waitUntil(func() error { return c.nodes[0].getProcess().Backup(t.Context(), new(bytes.Buffer)) })
+			isStarted.Store(false)
+			require.EqualValues(t, 2, checkCount.Load())
 		})
 	}
 }

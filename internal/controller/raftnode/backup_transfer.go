@@ -12,11 +12,8 @@ import (
 	"fathom.example/fathom/internal/network/wire"
 )
 
-const (
-	// stagingTimeout bounds the time that another member takes to encode one shard for a backup.
-	stagingTimeout     = time.Minute
-	maxCaptureAttempts = 10
-)
+// stagingTimeout bounds the time that another member takes to encode one shard for a backup.
+const stagingTimeout = time.Minute
 
 // stageFunc writes a captured state to a file, which the caller removes.
 type stageFunc func() (*shardv1.Snapshot, error)
@@ -27,28 +24,21 @@ type remoteStagingError struct {
 	memberID uint64
 }
 
-// captureShards captures all shards at once, and then the system shard. It repeats that if the system shard has deleted
-// something meanwhile that the others may refer to. The captures are valid until ctx ends.
-func (e *engine) captureShards(ctx context.Context, excludedIDs []uint64) ([]stageFunc, error) {
-	captures := make([]stageFunc, len(e.groups))
-	for range maxCaptureAttempts {
-		deletionCount := e.node.config.CountDeletions()
-		var tasks errgroup.Group
-		for shardIndex := systemShard + 1; shardIndex < len(captures); shardIndex++ {
-			tasks.Go(func() (err error) {
-				captures[shardIndex], err = e.captureShard(ctx, shardIndex, excludedIDs)
-				return err
-			})
-		}
-		err := tasks.Wait()
-		if err == nil {
-			captures[systemShard], err = e.captureLocalShard(ctx, systemShard)
-		}
-		if err != nil || e.node.config.CountDeletions() == deletionCount {
-			return captures, err
-		}
+// captureShards captures all shards at once, and then the system shard, which therefore lacks nothing that the others
+// refer to unless it has deleted that meanwhile. The captures are valid until ctx ends.
+func (e *engine) captureShards(ctx context.Context, excludedIDs []uint64) (captures []stageFunc, err error) {
+	captures = make([]stageFunc, len(e.groups))
+	var tasks errgroup.Group
+	for shardIndex := systemShard + 1; shardIndex < len(captures); shardIndex++ {
+		tasks.Go(func() (err error) {
+			captures[shardIndex], err = e.captureShard(ctx, shardIndex, excludedIDs)
+			return err
+		})
 	}
-	return nil, newUnavailableError("each of %d attempts to capture the shards overlapped a deletion", maxCaptureAttempts)
+	if err = tasks.Wait(); err == nil {
+		captures[systemShard], err = e.captureLocalShard(ctx, systemShard)
+	}
+	return captures, err
 }
 
 func (e *engine) captureShard(ctx context.Context, shardIndex int, excludedIDs []uint64) (stageFunc, error) {

@@ -6,7 +6,6 @@ package shards
 import (
 	"context"
 	"crypto/rand"
-	"io"
 	"log/slog"
 	"maps"
 	"slices"
@@ -29,30 +28,6 @@ const (
 	// maxUnbindCount bounds the ports of one command.
 	maxUnbindCount = 500
 )
-
-// hostDeletionCounter is the system shard's state machine. It counts the entries and snapshots that may have deleted a host.
-type hostDeletionCounter struct {
-	*machine.System
-	countHosts func() int
-	count      atomic.Uint64
-}
-
-// Apply implements raftnode.StateMachine.
-func (c *hostDeletionCounter) Apply(entries []raftnode.Entry) {
-	for entry := range slices.Chunk(entries, 1) {
-		hostCount := c.countHosts()
-		c.System.Apply(entry)
-		if c.countHosts() < hostCount {
-			c.count.Add(1)
-		}
-	}
-}
-
-// Restore implements raftnode.StateMachine.
-func (c *hostDeletionCounter) Restore(position raftnode.Position, snapshot io.Reader) error {
-	defer c.count.Add(1)
-	return c.System.Restore(position, snapshot)
-}
 
 // bindingRepairer unbinds the ports of deleted hosts.
 type bindingRepairer struct{ shards *Set }
@@ -81,7 +56,7 @@ func RepairBindings(ctx context.Context, set *Set) error {
 
 // repairShard takes one step of RepairBindings. It fails only if ctx ends.
 func (r bindingRepairer) repairShard(ctx context.Context, tenants *TenantShard, status raftnode.ReplicaStatus) error {
-	hostIDs := r.listDeletedHosts(tenants)
+	hostIDs := listDeletedHosts(r.shards.System.System, tenants.Tenants)
 	if len(hostIDs) == 0 {
 		tenants.repairedEpoch.Store(status.Applied.Epoch)
 		return nil
@@ -103,7 +78,7 @@ func (r bindingRepairer) repairShard(ctx context.Context, tenants *TenantShard, 
 }
 
 // listDeletedHosts returns the deleted hosts that have ports in a shard.
-func (r bindingRepairer) listDeletedHosts(tenants *TenantShard) (hostIDs []uint64) {
+func listDeletedHosts(system *machine.System, tenants *machine.Tenants) (hostIDs []uint64) {
 	isUsed := map[uint64]bool{}
 	tenants.Read(func(state machine.TenantState) {
 		for tenant := range state.Catalog.Replica().Tenants() {
@@ -112,7 +87,7 @@ func (r bindingRepairer) listDeletedHosts(tenants *TenantShard) (hostIDs []uint6
 			}
 		}
 	})
-	r.shards.System.Read(func(state machine.SystemState) {
+	system.Read(func(state machine.SystemState) {
 		maps.DeleteFunc(isUsed, func(id uint64, _ bool) bool { return id == 0 || !state.Registry.Replica().IsDeleted(id) })
 	})
 	return slices.Sorted(maps.Keys(isUsed))

@@ -14,7 +14,7 @@ func RepairShardAsFollower(ctx context.Context, set *Set, tenants *TenantShard) 
 }
 
 func ListDeletedHosts(set *Set, tenants *TenantShard) []uint64 {
-	return bindingRepairer{set}.listDeletedHosts(tenants)
+	return listDeletedHosts(set.System.System, tenants.Tenants)
 }
 
 func CompareStatesAtInterval(ctx context.Context, set *Set, reportInterval time.Duration) error {
@@ -23,4 +23,8 @@ func CompareStatesAtInterval(ctx context.Context, set *Set, reportInterval time.
 
 func ProposeStateReport(set *Set, shardIndex int) {
 	stateComparer{set}.proposeStateReport(shardIndex)
+}
+
+func NewReferenceChecker(set *Set) raftnode.ReferenceChecker {
+	return &hostReferenceChecker{shards: set}
 }

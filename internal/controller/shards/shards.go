@@ -56,9 +56,7 @@ func (s *Set) Open(config raftnode.Config, publisher machine.Publisher) (node *r
 	s.Queries = Querier{s}
 	s.Audit = AuditStores{s}
 	s.Tenants = make([]*TenantShard, shardCount)
-	deletions := &hostDeletionCounter{System: s.System.System, countHosts: s.System.CountHosts}
-	config.CountDeletions = deletions.count.Load
-	config.StateMachines = []raftnode.StateMachine{deletions}
+	config.StateMachines = []raftnode.StateMachine{&hostReferenceChecker{System: s.System.System, shards: s}}
 	for index := 1; index < shardCount; index++ {
 		tenants := machine.NewTenants(index, shardCount, publisher)
 		config.StateMachines = append(config.StateMachines, tenants)

@@ -4,7 +4,7 @@
 
 **Cause.** Each shard was captured when the client had read the one before, and shard 0 last. That order covers new hosts, but not deleted ones.
 
-**Fix.** All tenant shards are captured at once in memory, also on other controllers, and then shard 0. If a host was deleted in those milliseconds, the capture is repeated.
+**Fix.** All tenant shards are captured at once in memory, also on other controllers, and then shard 0. If a host was deleted in those milliseconds and a captured port is on it, the capture is [repeated](../../decisions/backup-reference-check.md).
 A port's host is the only reference between shards that must resolve. Stopping all shards for an exact instant would have paused writes.
 A restore of an older backup [unbinds such ports](recover-leaves-ports-on-deleted-host.md).
 
@@ -14,6 +14,6 @@ The result is the state of a run in which the missing writes were never sent, ex
 
 My first version no longer tried another replica if one could not write its captured shard, which a model reviewing it noticed. The backup now starts again without that member.
 
-**Tests.** `TestBackupCapturesShardsAgainAfterADeletion`, `TestBackupUsesAnotherReplicaIfOneCannotStageItsShard`.
+**Tests.** `TestBackupCapturesShardsAgainOnlyAfterADanglingReference`, `TestBackupUsesAnotherReplicaIfOneCannotStageItsShard`.
 
 **Cost.** The controller needs disk space for the whole backup instead of one shard, and the download starts after all shards are encoded.
