@@ -56,7 +56,7 @@ func exportWidgets(names ...string) *Manifest {
 func TestRegisteredSectionIsExportedAndProtectedFromOtherWriters(t *testing.T) {
 	registerWidgets(t)
 	exported := formatYAML(t, exportWidgets("a"))
-	require.Regexp(t, `(?s)routes: \[\]\nwidgets:\n  - name: a\n    subnet: main\nexported: .*sections:\s+\{widget: sha256-.*end: true\n$`, exported)
+	require.Regexp(t, `(?s)routes: \[\]\n.*widgets:\n  - name: a\n    subnet: main\nexported: .*sections:\s+\{.*widget: sha256-.*end: true\n$`, exported)
 	edited := mustParse(t, strings.Replace(exported, "name: a\n", "name: b\n", 1))
 	plan, err := ComputeSafePlan(exportWidgets("a"), edited)
 	require.NoError(t, err)
@@ -102,7 +102,7 @@ func TestReleasedFingerprintsDoNotDependOnLaterKinds(t *testing.T) {
 	shard := catalog.NewShard(1)
 	applyText(t, shard, readSample(t))
 	baseline := exportTenant(t, shard).Exported
-	baseline.EachPort = nil
+	baseline.EachPort, baseline.Sections = nil, nil
 	record, err := json.Marshal(baseline)
 	require.NoError(t, err)
 	require.JSONEq(t, `{"TenantID": "257", "Version": 1, "Subnets": "sha256-731fe0a0d59454d4", "Rules": "sha256-601335cf3899db87",

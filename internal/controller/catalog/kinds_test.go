@@ -177,7 +177,12 @@ func TestSnapshotsAndTheFeedCarryEveryOperation(t *testing.T) {
 		require.NoError(t, err)
 		expected := dumpState(t, shard)
 		require.Equal(t, expected, dumpState(t, loadChunks(t, shard.Capture().Chunks(), NewLoader(1))), "a later snapshot")
-		require.NoError(t, replica.Apply(result.Change, &model.Delta{}))
+		var delta model.Delta
+		require.NoError(t, replica.Apply(result.Change, &delta))
+		if len(result.Change.Mutations) > 0 {
+			selectsFlows := delta.AffectsAllFlows || len(delta.Ports)+len(delta.Rules)+len(delta.Prefixes) > 0
+			require.True(t, selectsFlows, "the change has no effect, so direct rules would outlive it")
+		}
 		require.Equal(t, dumpReplica(shard.Replica()), dumpReplica(replica))
 
 		follower := loadChunks(t, snapshot.Chunks(), NewLoader(1))

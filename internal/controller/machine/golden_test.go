@@ -37,8 +37,9 @@ import (
 var goldenNameToCreate = flag.String("create-golden", "", "name of a directory to add to testdata")
 
 const (
-	goldenMemberName = "controller-1"
-	testTimeout      = 30 * time.Second
+	lastGoldenQuotaField = 5
+	goldenMemberName     = "controller-1"
+	testTimeout          = 30 * time.Second
 )
 
 var goldenBootstrap = raftnode.Bootstrap{
@@ -172,6 +173,12 @@ func (n *goldenNode) describeState() []byte {
 				auditRecords = append(auditRecords,
 					fmt.Sprint(record.Version, entry.UnixMs, record.TokenId, record.OperationCount,
 						" ", record.Operation))
+			}
+			// The stored states lack the quotas of the kinds that later releases add.
+			for field := range tenant.Quota.ProtoReflect().Range {
+				if field.Number() > lastGoldenQuotaField {
+					tenant.Quota.ProtoReflect().Clear(field)
+				}
 			}
 			described[name] = map[string]any{
 				"id":         tenant.Id,
