@@ -125,7 +125,7 @@ func TestTwoAliasesCannotGiveOneNameToTwoPorts(t *testing.T) {
 	const ports = `
 	provider "fathom" {
 		alias        = "second"
-		wait_timeout = "1s"
+		wait_timeout = %q
 	}
 	resource "fathom_port" "first" {
 		tenant = "acme"
@@ -136,8 +136,8 @@ func TestTwoAliasesCannotGiveOneNameToTwoPorts(t *testing.T) {
 		tenant   = "acme"
 		name     = %q
 	}`
-	w.applyConfiguration(fmt.Sprintf(ports, "a", "b"))
-	w.requireFailure(fmt.Sprintf(ports, "c", "c"), "already exists")
+	w.applyConfiguration(fmt.Sprintf(ports, defaultWaitTimeout, "a", "b"))
+	w.requireFailure(fmt.Sprintf(ports, shortWaitTimeout, "c", "c"), "already exists")
 }
 
 func TestRestrictedTokensRenameAPort(t *testing.T) {
