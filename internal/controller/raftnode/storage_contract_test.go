@@ -4,6 +4,7 @@ package raftnode
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -56,13 +57,14 @@ func TestEntryIsNotCommittedBeforeAQuorumHasSyncedIt(t *testing.T) {
 				blocked[0] = leader
 			}
 			release := c.blockSyncs(blocked...)
-			done := make(chan error, 1)
-			go func() { done <- c.ledger.propose(t.Context(), leader.getProcess(), tenantShard) }()
+			var proposer sync.WaitGroup
+			// Any outcome is valid, and the ledger compares it with the state.
+			proposer.Go(func() { _ = c.ledger.propose(t.Context(), leader.getProcess(), tenantShard) })
 			require.Never(t, func() bool {
 				return slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.countValues() > 0 })
 			}, observationPeriod, testPollInterval)
 			release()
-			<-done // The ledger checks each outcome against the state.
+			proposer.Wait()
 			c.write(leader, 1)
 			c.verify(c.nodes...)
 		})
