@@ -126,8 +126,6 @@ type Config struct {
 	HasServed bool
 	// IsCopying, if set, reports whether a replica still fetches data that its snapshots lack. A move waits for that.
 	IsCopying func(shardIndex int) bool
-	// CountDeletions, if set, increases when the system shard applies the deletion of something that other shards refer to.
-	CountDeletions func() uint64
 	// BeforeRemoval, if set, must succeed before a member without replicas leaves the membership. It may be repeated.
 	BeforeRemoval func(context.Context, Member) error
 	// Witnesses, if set, protects the system shard against the return of former voters. See witnesses.go.
@@ -162,9 +160,6 @@ func (c *Config) validate() error {
 	c.FS = cmp.Or(c.FS, vfs.Default)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
 	c.maxFrameSize = cmp.Or(c.maxFrameSize, defaultMaxFrameSize)
-	if c.CountDeletions == nil {
-		c.CountDeletions = func() uint64 { return 0 }
-	}
 	logSizePerShard := maxTotalLogSize / uint64(max(1, c.Bootstrap.ShardCount))
 	c.SnapshotThreshold = cmp.Or(c.SnapshotThreshold, min(DefaultSnapshotThreshold, logSizePerShard))
 	if err := c.Bootstrap.Validate(); err != nil {
