@@ -112,7 +112,7 @@ func EnforceRevocation(ctx context.Context, set *shards.Set, revoked *fathomv1.T
 	if err := notify.Sleep(ctx, tokenLease); err != nil || revoked.GetAccess() == token.AccessReadOnly {
 		return err
 	}
-	query, err := set.Queries.NewBarrierQuery(barrier)
+	query, err := set.Queries.NewHostBarrierQuery(barrier)
 	if err != nil {
 		return err
 	}

@@ -169,7 +169,7 @@ func (s *Hosts) DeleteHost(
 
 // proposeHostBarrier saves barrier in every tenant shard.
 func (s *Hosts) proposeHostBarrier(ctx context.Context, barrier *commandv1.HostBarrier) ([]*commandv1.ShardAnswer, error) {
-	query, err := s.shards.Queries.NewBarrierQuery(barrier)
+	query, err := s.shards.Queries.NewHostBarrierQuery(barrier)
 	if err != nil {
 		return nil, err
 	}

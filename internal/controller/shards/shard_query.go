@@ -159,14 +159,14 @@ func readAnswer(state machine.TenantState, query *commandv1.ShardQuery) (*comman
 }
 
 // findLastDeparture returns the host's latest departure in a shard, or nil.
-func (q Querier) findLastDeparture(shardIndex int, encodedBarrier []byte) *commandv1.Departure {
+func (q Querier) findLastDeparture(shardIndex int, encodedHostBarrier []byte) *commandv1.Departure {
 	var command commandv1.TenantCommand
-	_ = command.UnmarshalVT(encodedBarrier) // The shard has just applied it.
+	_ = command.UnmarshalVT(encodedHostBarrier) // The shard has just applied it.
 	return q.shards.Tenants[shardIndex].Departures.FindLast(command.GetHostBarrier().GetHostId())
 }
 
-// NewBarrierQuery returns the query that saves barrier in a shard's log.
-func (q Querier) NewBarrierQuery(barrier *commandv1.HostBarrier) (*commandv1.ShardQuery, error) {
+// NewHostBarrierQuery returns the query that saves barrier in a shard's log.
+func (q Querier) NewHostBarrierQuery(barrier *commandv1.HostBarrier) (*commandv1.ShardQuery, error) {
 	version, err := q.shards.GetFeatureVersion()
 	if err != nil {
 		return nil, err

@@ -62,7 +62,7 @@ func hasReached(claim *queryv1.Claim, shard int, epoch, index uint64) bool {
 	return claim.GetEpoch() == epoch && shard < len(claim.GetIndexes()) && claim.Indexes[shard] >= index
 }
 
-func (c hostClaim) confirms(target versionTarget) bool {
+func (c hostClaim) confirmsTarget(target versionTarget) bool {
 	if !hasReached(c.getClaim(), model.ShardOfID(target.tenantID), target.epoch, target.index) {
 		return false
 	}
@@ -172,7 +172,7 @@ func (t *ClaimTable) hasSaved(hostID uint64, shard int, epoch, index uint64) boo
 }
 
 func (t *ClaimTable) isConfirmed(hostID uint64, target versionTarget) bool {
-	return slices.ContainsFunc(t.byHost[hostID], func(claim hostClaim) bool { return claim.confirms(target) })
+	return slices.ContainsFunc(t.byHost[hostID], func(claim hostClaim) bool { return claim.confirmsTarget(target) })
 }
 
 // trimConfirmed removes hosts from the end of hostIDs, up to the first that has not confirmed target.
