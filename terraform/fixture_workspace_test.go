@@ -122,7 +122,14 @@ func (w *workspace) tryCommand(commandLine string) (string, error) {
 		"FATHOM_CONFIG="+w.cluster.getConfigPath(), "TF_CLI_CONFIG_FILE=tofurc", "TF_CLI_ARGS=-no-color",
 		// Each run of OpenTofu starts the provider several times, and would generate two TLS keys for each.
 		"TF_DISABLE_PLUGIN_TLS=1")
-	output, err := command.CombinedOutput()
+	// If the test binary is killed, a write to a pipe would kill OpenTofu before it has stopped its providers.
+	outputFile, err := os.Create(filepath.Join(w.directory, "output.log"))
+	require.NoError(w.t, err)
+	defer outputFile.Close()
+	command.Stdout, command.Stderr = outputFile, outputFile
+	err = command.Run()
+	output, readErr := os.ReadFile(outputFile.Name())
+	require.NoError(w.t, readErr)
 	return strings.ReplaceAll(strings.Join(strings.Fields(string(output)), " "), w.tenant, tenantPlaceholder), err
 }
 

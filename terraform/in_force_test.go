@@ -88,3 +88,12 @@ func TestInForceCoversEveryHost(t *testing.T) {
 	requirePending("fathom_port.db")
 	requirePending("fathom_rule.deny")
 }
+
+func TestWarningSaysHowToConfirmAFence(t *testing.T) {
+	w := newExclusiveWorkspace(t).withDualStackTenant()
+	w.runCommand("fathom port create web -t acme --host host-1 --wait")
+	w.killHosts()
+	w.writeFile("main.tf", denyRule)
+	w.runCommand("fathom host fence host-1")
+	require.Contains(t, w.runCommand("tofu apply -auto-approve"), "--stopped")
+}
