@@ -22,7 +22,7 @@ const (
 
 // underlayChecker names the faults of the host's underlay, for operators; no packet's path depends on it. In a check, a
 // gateway relays one datagram of the full MTU to the host's enrolled address. If that does not arrive, shorter requests
-// show why. The host checks a new address once, and then when its frontend asks. See journal/underlay-faults.md.
+// show why. The host checks a new address once, and then when its frontend asks. See journal/decisions/underlay-faults.md.
 type underlayChecker struct {
 	*hostTables
 	selector *pathSelector

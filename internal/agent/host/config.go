@@ -30,7 +30,7 @@ type RuntimeConfig struct {
 	PollerCount int
 	// PollInterval, if positive, is the minimum time between two polls of the sockets, and so the longest delay that
 	// it adds to a datagram. With thousands of hosts it saves the wake-up that nearly every datagram would otherwise
-	// cause; a single host should leave it 0. See journal/agent-runtime.md.
+	// cause; a single host should leave it 0. See journal/decisions/agent-runtime.md.
 	PollInterval time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
@@ -48,7 +48,7 @@ type Config struct {
 	// other. The default is the block of 64 addresses around UnderlayAddress.
 	Rack string
 	// SkipsStandby saves the file of a standby connection, and makes each failover wait for a handshake. It is for a
-	// process with more hosts than it has three files for; see journal/frontend-failover.md.
+	// process with more hosts than it has three files for; see journal/decisions/frontend-failover.md.
 	SkipsStandby bool
 	// Dial opens the TCP connection of a session. The default dials from the IP address of UnderlayAddress.
 	Dial func(ctx context.Context, address string) (net.Conn, error)

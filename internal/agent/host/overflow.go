@@ -15,7 +15,7 @@ import (
 
 // Receive offload can combine datagrams for several ports into one message, which the kernel queues or drops by the
 // first. So each datagram is passed to the queue of its own port, and a long queue of combined messages is moved
-// from the kernel to those queues' backlogs. See journal/receive-offload-mixes-ports.md.
+// from the kernel to those queues' backlogs. See journal/bugs/packets/receive-offload-mixes-ports.md.
 const (
 	// maxSocketDelay is about the longest time for which a combined message waits in the socket of a busy port.
 	maxSocketDelay = 10 * time.Millisecond

@@ -22,7 +22,7 @@ const (
 )
 
 // standbyState is the host's greeted connection to a second frontend, which makes a failover cost no handshake. Nobody
-// reads it between probes. host.mutex guards the state. journal/frontend-failover.md compares it with the alternatives.
+// reads it between probes. host.mutex guards the state. journal/decisions/frontend-failover.md compares it with the alternatives.
 type standbyState struct {
 	// conn is nil while there is none, and while a goroutine uses it.
 	conn *connection

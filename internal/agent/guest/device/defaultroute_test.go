@@ -165,7 +165,7 @@ func TestRoutesThatTheGuestAddsAfterAFlapGetNoOthers(t *testing.T) {
 	require.Regexp(t, "^default dev uplink .*\ndefault via fe80::2 .*\n$", n.runCommand(listDefaultRoutesCommand))
 }
 
-// The alias has no room for the route. See journal/link-flap-replaces-default-routes.md.
+// The alias has no room for the route. See journal/bugs/guests/link-flap-replaces-default-routes.md.
 func TestKnownIssueRouteWithAttributesIsLostInAFlapDuringARestart(t *testing.T) {
 	n, i := createDualStackInterface(t, "ip route replace default via 10.0.0.200 mtu 1290")
 	n.reloadDevice(i)
@@ -175,14 +175,14 @@ func TestKnownIssueRouteWithAttributesIsLostInAFlapDuringARestart(t *testing.T) 
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Regexp(t, "via 10.0.0.200 .*mtu 1290", routes) })
 }
 
-// The agent reads the routes after a notification. See journal/link-flap-replaces-default-routes.md.
+// The agent reads the routes after a notification. See journal/bugs/guests/link-flap-replaces-default-routes.md.
 func TestKnownIssueRouteThatChangesRightBeforeAFlapReturnsAsItWas(t *testing.T) {
 	n, i := createDualStackInterface(t, applianceCommand+"; "+flapCommand)
 	routes := n.runCommand("ip route show default dev %s", i.device.Interface)
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, routes, "via 10.0.0.1 ") })
 }
 
-// See journal/link-flap-replaces-default-routes.md.
+// See journal/bugs/guests/link-flap-replaces-default-routes.md.
 func TestKnownIssueSecondInterfaceDoesNotTakeOverALostDefaultRoute(t *testing.T) {
 	n, first := createDualStackInterface(t, "true")
 	second := n.createInterface(buildPort("10.1.0.10/24"))

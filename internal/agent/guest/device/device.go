@@ -3,7 +3,7 @@
 // A guest is behind a TAP device, whose descriptor its hypervisor holds, or behind a veth pair into its network
 // namespace. The agent uses a packet socket on the host's side, so its restart changes nothing that a guest can see.
 // The device's alias records the attachment, which therefore lasts exactly as long as the device.
-// journal/guest-attachment.md has the alternatives.
+// journal/decisions/guest-attachment.md has the alternatives.
 package device
 
 import (

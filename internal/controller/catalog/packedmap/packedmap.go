@@ -1,7 +1,7 @@
 // Package packedmap is an ordered map of short byte strings. Records are packed
 // into leaves without pointers, so the garbage collector does not scan them, and
 // leaves are copy-on-write, so a capture does not copy them.
-// See journal/controller-write-path.md.
+// See journal/decisions/controller-write-path.md.
 package packedmap
 
 import (
