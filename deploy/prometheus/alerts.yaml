@@ -93,6 +93,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Hosts that are not fenced and have no session: {{ $value }}. `fathom host list` names them."
+      - alert: FathomFenceUnconfirmed
+        expr: max(fathom_controller_unconfirmed_fences) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Fenced hosts that waits still count: {{ $value }}. Run `fathom host fence NAME --stopped` for each that is shut down."
       - alert: FathomAgentWithoutSession
         expr: fathom_agent_session_up == 0
         for: 2m

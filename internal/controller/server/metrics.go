@@ -31,6 +31,7 @@ func newCallMetrics(registerer prometheus.Registerer, s *shards.Set) *callMetric
 	}
 	addGauge("hosts", "Enrolled hosts.", nil, s.System.CountHosts)
 	addGauge("fenced_hosts", "Enrolled hosts that are fenced.", nil, s.System.CountFencedHosts)
+	addGauge("unconfirmed_fences", "Fenced hosts that may still forward packets.", nil, s.System.CountUnconfirmedFences)
 	factory.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "staleness_seconds", Help: "Time since every shard was known to be current."},
 		func() float64 { return s.GetClusterStaleness().Seconds() },

@@ -44,10 +44,19 @@ func (s SystemShard) CountHosts() (hostCount int) {
 }
 
 // CountFencedHosts returns the number of enrolled hosts that are fenced.
-func (s SystemShard) CountFencedHosts() (hostCount int) {
+func (s SystemShard) CountFencedHosts() int {
+	return s.countMatchingHosts(func(host model.Host) bool { return host.Fenced })
+}
+
+// CountUnconfirmedFences returns the number of fenced hosts that waits still count.
+func (s SystemShard) CountUnconfirmedFences() int {
+	return s.countMatchingHosts(func(host model.Host) bool { return host.IsFenceUnconfirmed })
+}
+
+func (s SystemShard) countMatchingHosts(matches func(model.Host) bool) (hostCount int) {
 	s.Read(func(state machine.SystemState) {
 		for host := range state.Registry.Replica().Hosts() {
-			if host.Fenced {
+			if matches(host) {
 				hostCount++
 			}
 		}
