@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"google.golang.org/protobuf/proto"
 
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/cli/kinds"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/model/feature"
@@ -45,7 +46,7 @@ func exportTenant(t *testing.T, shard *catalog.Shard) *Manifest {
 	subnets, _, subnetErr := shard.ListSubnets("acme", catalog.Page{})
 	ports, _, portErr := shard.ListPorts("acme", catalog.Page{})
 	rules, _, ruleErr := shard.ListRules("acme", catalog.Page{})
-	routes, _, routeErr := shard.ListRoutes("acme", catalog.Page{})
+	routes, _, routeErr := catalog.ListResources[fathomv1.Route](shard, "acme", catalog.Page{})
 	require.NoError(t, cmp.Or(subnetErr, portErr, ruleErr, routeErr))
 	for _, port := range ports {
 		port.Host = fmt.Sprint("host-", port.HostId)

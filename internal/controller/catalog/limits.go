@@ -6,7 +6,6 @@ import (
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/kinds/route"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 )
@@ -28,8 +27,6 @@ const (
 	MaxPortQuota       = 1_000_000
 	DefaultRuleQuota   = 2000
 	MaxRuleQuota       = 10_000
-	DefaultRouteQuota  = route.DefaultQuota
-	MaxRouteQuota      = route.MaxQuota
 	DefaultWriteRate   = 20_000
 	MaxWriteRate       = 1_000_000
 )

@@ -25,7 +25,7 @@ func TestRenamedPortKeepsItsIDBindingAndRoutes(t *testing.T) {
 	require.True(t, expected.EqualVT(result.Results[0].GetPort()), result.Results[0])
 	require.Empty(t, result.LeftHostIDs)
 	require.True(t, expected.EqualVT(shard.GetPortByID(expected.Id)))
-	route, err := shard.GetRoute("acme", "default")
+	route, err := GetResource[fathomv1.Route](shard, "acme", "default")
 	require.NoError(t, err)
 	require.Equal(t, "new", route.NextHop)
 	require.NotEqual(t, expected.Id, createPort(t, shard, "old").Id)

@@ -39,11 +39,6 @@ func (s *Shard) RuleName(tenantID, ruleID uint64) string {
 	return s.GetResourceName(tenantID, resource.Rule, ruleID)
 }
 
-// RouteName returns the name of a route or subnet, or "" if it does not exist.
-func (s *Shard) RouteName(tenantID uint64, route model.Route) string {
-	return s.GetResourceName(tenantID, route.GetKind(), route.ID)
-}
-
 func (s *Shard) describeTenantEntry(entry nameEntry) *fathomv1.Tenant {
 	return s.newView(s.replica.Tenant(entry.id)).describeTenant(entry.name, feature.Latest)
 }
@@ -114,16 +109,6 @@ func (s *Shard) GetRule(tenant, name string) (*fathomv1.FirewallRule, error) {
 // ListRules returns a page of a tenant's firewall rules and the next page's cursor, or "".
 func (s *Shard) ListRules(tenant string, page Page) ([]*fathomv1.FirewallRule, string, error) {
 	return ListResources[fathomv1.FirewallRule](s, tenant, page)
-}
-
-// GetRoute returns a tenant's route.
-func (s *Shard) GetRoute(tenant, name string) (*fathomv1.Route, error) {
-	return GetResource[fathomv1.Route](s, tenant, name)
-}
-
-// ListRoutes returns a page of a tenant's routes and the next page's cursor, or "".
-func (s *Shard) ListRoutes(tenant string, page Page) ([]*fathomv1.Route, string, error) {
-	return ListResources[fathomv1.Route](s, tenant, page)
 }
 
 // GetPortByID returns the port with this ID, or nil.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"fathom.example/fathom/internal/controller/kinds/route"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -48,8 +49,8 @@ func TestWriteTimeOfALargeRoutingTable(t *testing.T) {
 		assert.Less(t, measureDryRun(t, large, template), 15*measureDryRun(t, small, template), template)
 	}
 	mustWrite(t, large,
-		fmt.Sprintf(`{"update_tenant": {"quota": {"max_routes": %d, "max_subnets": %d}}}`, MaxRouteQuota, MaxSubnetQuota))
-	for first := 0; first < MaxRouteQuota; first += 1000 {
+		fmt.Sprintf(`{"update_tenant": {"quota": {"max_routes": %d, "max_subnets": %d}}}`, route.MaxQuota, MaxSubnetQuota))
+	for first := 0; first < route.MaxQuota; first += 1000 {
 		mustWrite(t, large, formatOperations(
 			`{"create_route": {"name": "route-INDEX", "prefix": "9.OCTETS.0/24", "next_hop": "drop"}}`, first, 1000)...)
 	}

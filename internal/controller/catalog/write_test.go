@@ -237,7 +237,7 @@ func TestRouteDropsAfterItsNextHopIsRecreated(t *testing.T) {
 		`{"create_route": {"name": "out", "prefix": "0.0.0.0/0", "next_hop": "nat"}}`,
 		`{"delete_port": {"name": "nat"}}`, `{"create_port": {"name": "nat"}}`,
 	)
-	route, err := shard.GetRoute("acme", "out")
+	route, err := GetResource[fathomv1.Route](shard, "acme", "out")
 	require.NoError(t, err)
 	require.Equal(t, input.DropNextHop, route.NextHop)
 	require.True(t, route.NextHopDeleted)

@@ -167,10 +167,10 @@ func (p *tracedPacket) evaluatePolicy(state *catalog.Shard, tenant *model.Tenant
 		return response
 	}
 	if route := path.Route; route.ID != 0 {
-		response.Route = state.RouteName(p.tenantID, route)
+		response.Route = state.GetResourceName(p.tenantID, route.GetKind(), route.ID)
 		response.RoutePrefix = route.Prefix.String()
 	} else if subnet, ok := tenant.MatchRoute(p.destinationAddress); ok && path.Destination.Exists() {
-		response.Route = state.RouteName(p.tenantID, subnet)
+		response.Route = state.GetResourceName(p.tenantID, subnet.GetKind(), subnet.ID)
 		response.RoutePrefix = subnet.Prefix.String()
 	}
 	if path.Destination.Exists() {

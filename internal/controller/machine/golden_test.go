@@ -188,7 +188,7 @@ func (n *goldenNode) describeState() []byte {
 				"subnets":    describePage(state.Catalog.ListSubnets(name, catalog.Page{})),
 				"ports":      describePage(state.Catalog.ListPorts(name, catalog.Page{})),
 				"rules":      describePage(state.Catalog.ListRules(name, catalog.Page{})),
-				"routes":     describePage(state.Catalog.ListRoutes(name, catalog.Page{})),
+				"routes":     describePage(catalog.ListResources[fathomv1.Route](state.Catalog, name, catalog.Page{})),
 			}
 		})
 		described["retries-"+round] = n.runCommands(round)

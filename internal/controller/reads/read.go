@@ -183,13 +183,13 @@ func (r *Reader) ListRules(
 
 // GetRoute implements NetworkService.
 func (r *Reader) GetRoute(ctx context.Context, request *fathomv1.GetRequest) (*fathomv1.Route, error) {
-	return getResource(ctx, r.shards, request, (*catalog.Shard).GetRoute)
+	return getResource(ctx, r.shards, request, catalog.GetResource[fathomv1.Route])
 }
 
 // ListRoutes implements NetworkService.
 func (r *Reader) ListRoutes(
 	ctx context.Context, request *fathomv1.ListRequest,
 ) (*fathomv1.ListRoutesResponse, error) {
-	page, err := listResources(ctx, r.shards, request, (*catalog.Shard).ListRoutes)
+	page, err := listResources(ctx, r.shards, request, catalog.ListResources[fathomv1.Route])
 	return &fathomv1.ListRoutesResponse{Routes: page.items, NextPageToken: page.nextToken, Version: page.version}, err
 }

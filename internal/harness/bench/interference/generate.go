@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/controller/kinds/route"
 	"fathom.example/fathom/internal/harness/bench/workload"
 	"fathom.example/fathom/internal/model/input"
 )
@@ -101,7 +102,7 @@ func (g *generator) addRules() {
 	}
 }
 
-func (g *generator) addRoutes() { g.tenant.Routes = new(catalog.DefaultRouteQuota) }
+func (g *generator) addRoutes() { g.tenant.Routes = new(route.DefaultQuota) }
 
 func (g *generator) addOffloadedFlows() {
 	class := workload.TrafficClass{

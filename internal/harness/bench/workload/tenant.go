@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/controller/kinds/route"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -57,7 +58,7 @@ func (q Quota) ApplyDefaults() Quota {
 	return Quota{
 		MaxPorts:           cmp.Or(q.MaxPorts, catalog.DefaultPortQuota),
 		MaxRules:           cmp.Or(q.MaxRules, catalog.DefaultRuleQuota),
-		MaxRoutes:          cmp.Or(q.MaxRoutes, catalog.DefaultRouteQuota),
+		MaxRoutes:          cmp.Or(q.MaxRoutes, route.DefaultQuota),
 		MaxWritesPerSecond: cmp.Or(q.MaxWritesPerSecond, catalog.DefaultWriteRate),
 	}
 }
@@ -113,7 +114,7 @@ type TransientTenants struct {
 func (v *validator) checkNamedTenant(field string, tenant NamedTenant) {
 	checkRange(v, field+".max_ports", tenant.MaxPorts, 0, catalog.MaxPortQuota)
 	checkRange(v, field+".max_rules", tenant.MaxRules, 0, catalog.MaxRuleQuota)
-	checkRange(v, field+".max_routes", tenant.MaxRoutes, 0, catalog.MaxRouteQuota)
+	checkRange(v, field+".max_routes", tenant.MaxRoutes, 0, route.MaxQuota)
 	checkRange(v, field+".max_writes_per_second", tenant.MaxWritesPerSecond, 0, catalog.MaxWriteRate)
 	quota := tenant.ApplyDefaults()
 	checkRange(v, field+".ports", tenant.Ports, MinimumTenantPorts, maxPorts)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/controller/kinds/route"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/geneve"
 )
@@ -152,7 +153,7 @@ func (v *validator) checkPopulation(w *Workload) {
 	}
 	v.checkKeyword("addresses.reuse", w.Addresses.Reuse, "immediate", "last")
 	v.checkDistribution("policy.firewall_rules", w.Policy.FirewallRules, 0, catalog.DefaultRuleQuota)
-	v.checkDistribution("policy.routes", w.Policy.Routes, 0, catalog.DefaultRouteQuota)
+	v.checkDistribution("policy.routes", w.Policy.Routes, 0, route.DefaultQuota)
 	v.checkRuleWidth("policy.rule_width", w.Policy.RuleWidth)
 	checkRange(v, "policy.allow_list_share", w.Policy.AllowListShare, 0, 1)
 	checkRange(v, "policy.tagged_share", w.Policy.TaggedShare, 0, 1)
