@@ -26,6 +26,8 @@ type resourceKind struct {
 
 	// The remaining fields are optional.
 
+	// placeholders stand for strings that are unknown until apply, so that the other attributes are still validated.
+	placeholders attributes
 	// isRecreatedByRename is set if the API cannot rename the kind. One write then deletes and creates the resource,
 	// so that no packet is processed without either of them.
 	isRecreatedByRename bool

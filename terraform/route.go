@@ -4,10 +4,12 @@ import (
 	"context"
 
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
+	"github.com/hashicorp/terraform-plugin-framework/types"
 	"google.golang.org/protobuf/proto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/model/input"
 )
 
 var routeKind = &resourceKind{
@@ -17,6 +19,7 @@ var routeKind = &resourceKind{
 		"prefix":   newRequiredString("The destination prefix."),
 		"next_hop": newRequiredString(`The id or name of a port, or "drop". With the id, the route follows a replacement of the port.`),
 	},
+	placeholders: attributes{"prefix": types.StringValue("192.0.2.0/24"), "next_hop": types.StringValue(input.DropNextHop)},
 	get: func(ctx context.Context, fathom *client.Client, request *fathomv1.GetRequest) (proto.Message, error) {
 		return fathom.GetRoute(ctx, request)
 	},

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/stringdefault"
+	"github.com/hashicorp/terraform-plugin-framework/types"
 	"google.golang.org/protobuf/proto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -29,6 +30,9 @@ var ruleKind = &resourceKind{
 		"remote_prefixes": newMatchSet(`The peer's prefixes; "internal" stands for the tenant's subnets.`),
 		"remote_tags":     newMatchSet("The peer's tags."),
 		"target_tags":     newMatchSet("The tags of the ports that the rule applies to."),
+	},
+	placeholders: attributes{
+		"direction": types.StringValue("ingress"), "action": types.StringValue("allow"), "protocol": types.StringValue("tcp"),
 	},
 	get: func(ctx context.Context, fathom *client.Client, request *fathomv1.GetRequest) (proto.Message, error) {
 		return fathom.GetRule(ctx, request)

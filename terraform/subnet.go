@@ -31,6 +31,7 @@ var subnetKind = &resourceKind{
 		},
 		"search_domain": schema.StringAttribute{Optional: true, Description: "The guests' DNS search domain."},
 	},
+	placeholders: attributes{"prefix": types.StringValue("192.0.2.0/24")},
 	get: func(ctx context.Context, fathom *client.Client, request *fathomv1.GetRequest) (proto.Message, error) {
 		return fathom.GetSubnet(ctx, request)
 	},

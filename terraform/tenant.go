@@ -24,7 +24,7 @@ var defaultRule = input.NewDefaultRule(feature.Latest)
 
 var tenantKind = &resourceKind{
 	name: "tenant",
-	definitions: map[string]schema.Attribute{
+	definitions: addQuotas(map[string]schema.Attribute{
 		"delete_default_rule": newFlag("Deletes the rule allow-internal, so that only the tenant's own rules admit traffic."),
 		defaultRuleAttribute: schema.StringAttribute{
 			Computed:    true,
@@ -35,12 +35,7 @@ var tenantKind = &resourceKind{
 			Optional:    true,
 			Description: "Permits a new name although the tenant has ports. That deletes and recreates all of its resources.",
 		},
-		"max_subnets":           newQuota(),
-		"max_ports":             newQuota(),
-		"max_rules":             newQuota(),
-		"max_routes":            newQuota(),
-		"max_writes_per_second": newQuota(),
-	},
+	}),
 	get: func(ctx context.Context, fathom *client.Client, request *fathomv1.GetRequest) (proto.Message, error) {
 		return fathom.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: request.Name})
 	},
@@ -72,6 +67,22 @@ var tenantKind = &resourceKind{
 		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}
 	},
 	checkDeletion: requireEmptyTenant,
+}
+
+// listQuotaNames returns the fields of a quota in the API, each of which is an attribute of a tenant.
+func listQuotaNames() (names []string) {
+	fields := (&fathomv1.Quota{}).ProtoReflect().Descriptor().Fields()
+	for index := range fields.Len() {
+		names = append(names, string(fields.Get(index).Name()))
+	}
+	return names
+}
+
+func addQuotas(definitions map[string]schema.Attribute) map[string]schema.Attribute {
+	for _, name := range listQuotaNames() {
+		definitions[name] = newQuota()
+	}
+	return definitions
 }
 
 // planTenantRename replaces the tenant, because its name selects its shard. Terraform deletes the tenant's ports before
@@ -107,8 +118,7 @@ func describeRule(rule *fathomv1.FirewallRule) types.String {
 }
 
 func buildTenantUpdate(planned, prior attributes) (operations []*fathomv1.Operation) {
-	quotas := planned.selectChanged(prior, "max_subnets", "max_ports", "max_rules", "max_routes",
-		"max_writes_per_second")
+	quotas := planned.selectChanged(prior, listQuotaNames()...)
 	if len(quotas) > 0 {
 		update := &fathomv1.UpdateTenant{Quota: fillMessage(&fathomv1.Quota{}, quotas)}
 		operations = append(operations,
@@ -140,10 +150,27 @@ func requireEmptyTenant(ctx context.Context, fathom *client.Client, deletion *fa
 	}
 	// The write answers NOT_FOUND for a tenant with another ID.
 	isOther := deletion.ExpectedTenantId != 0 && deletion.ExpectedTenantId != tenant.Id
-	if err != nil || isOther || tenant.SubnetCount+tenant.PortCount+tenant.RuleCount+tenant.RouteCount == 0 {
+	counts, totalCount := describeResourceCounts(tenant)
+	if err != nil || isOther || totalCount == 0 {
 		return err
 	}
-	return fmt.Errorf("tenant %q: has %d subnets, %d ports, %d rules and %d routes that the plan does not delete; "+
-		"delete them, or set their tenant attribute to the id of fathom_tenant", tenant.Name,
-		tenant.SubnetCount, tenant.PortCount, tenant.RuleCount, tenant.RouteCount)
+	return fmt.Errorf("tenant %q: has %s that the plan does not delete; "+
+		"delete them, or set their tenant attribute to the id of fathom_tenant", tenant.Name, counts)
+}
+
+// describeResourceCounts returns a phrase such as "1 subnets, 2 ports and 0 rules", and the sum of its numbers. It reads
+// every field KIND_count, so that the resources of a new kind prevent a deletion too.
+func describeResourceCounts(tenant *fathomv1.Tenant) (_ string, totalCount uint64) {
+	var counts []string
+	fields := tenant.ProtoReflect().Descriptor().Fields()
+	for index := range fields.Len() {
+		if noun, isCount := strings.CutSuffix(string(fields.Get(index).Name()), "_count"); isCount {
+			count := tenant.ProtoReflect().Get(fields.Get(index)).Uint()
+			if strings.HasSuffix(noun, "s") {
+				noun += "e"
+			}
+			counts, totalCount = append(counts, fmt.Sprintf("%d %ss", count, strings.ReplaceAll(noun, "_", " "))), totalCount+count
+		}
+	}
+	return strings.Join(counts[:len(counts)-1], ", ") + " and " + counts[len(counts)-1], totalCount
 }
