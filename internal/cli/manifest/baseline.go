@@ -119,20 +119,23 @@ func fingerprintPortState(port *fathomv1.Port) string {
 	return fmt.Sprintf("%.6x", computeDigest(append(describePortState(port), port.Id, port.BoundVersion)))
 }
 
+// fingerprintUnmovedPortState is the fingerprint of a port that has not moved since Baseline.Version. Any later move, also
+// one after a restore, has a higher bound version. The previous release uses it for every port, and can read no other.
+func fingerprintUnmovedPortState(port *fathomv1.Port) string {
+	return fmt.Sprintf("%.5x", computeDigest(append(describePortState(port), port.Id)))
+}
+
 // hasPortState reports whether the port with this name, which is nil if it does not exist, is as in the baseline.
 func (b *Baseline) hasPortState(name string, port *fathomv1.Port) bool {
 	state := b.EachPort[name].state
 	if isEqual := state == fingerprintPortState(port); isEqual || port == nil {
 		return isEqual
 	}
-	// The exports of earlier releases have shorter fingerprints, without the bound version or also without the ID.
-	if state == fmt.Sprintf("%.5x", computeDigest(append(describePortState(port), port.Id))) {
-		return true
-	}
-	// Without the ID, only the version of its binding shows that a port was created again. Version does not cover
-	// a port that an apply has changed since the export.
+	// Version does not cover a port that an apply of an earlier release has changed since the export.
 	wasApplied := b.Original != nil && b.Original.EachPort[name].state != state
-	return (wasApplied || port.BoundVersion <= b.Version) && state == fmt.Sprintf("%.4x", computeDigest(describePortState(port)))
+	// The shortest fingerprint, of still earlier releases, lacks the ID. The bound version then also shows a new creation.
+	return (wasApplied || port.BoundVersion <= b.Version) &&
+		(state == fingerprintUnmovedPortState(port) || state == fmt.Sprintf("%.4x", computeDigest(describePortState(port))))
 }
 
 // GetExportedTenantID returns the tenant ID in the file's baseline, or 0 if it has none.
@@ -163,7 +166,14 @@ func (p *Plan) Advance(file *Manifest, tenantID uint64, results []*fathomv1.Oper
 	}
 	baseline.TenantID, baseline.Ports, baseline.EachPort = fmt.Sprint(tenantID), "", portFingerprints{}
 	for _, port := range *file.Ports {
-		state := fingerprintPortState(cmp.Or(written[port.Name], p.current.portMessages[port.Name]))
+		message := cmp.Or(written[port.Name], p.current.portMessages[port.Name])
+		state := fingerprintPortState(message)
+		if message != nil && message.BoundVersion <= baseline.Version {
+			// A changed port keeps the long fingerprint, because hasPortState does not compare its bound version.
+			if short := fingerprintUnmovedPortState(message); file == p.current || short == file.Exported.EachPort[port.Name].state {
+				state = short
+			}
+		}
 		if p.isPortOutdated[port.Name] {
 			state = "outdated" // This matches no port.
 		}
