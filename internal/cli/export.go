@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"reflect"
@@ -45,8 +46,24 @@ func (r *tenantReader) addIgnoreWritesFlag() {
 type portReader func(context.Context) ([]*fathomv1.Port, error)
 
 func (r *tenantReader) listPorts(ctx context.Context) ([]*fathomv1.Port, error) {
-	list, err := fetchAllPages(ctx, r.fetchPorts)
-	return list.(*fathomv1.ListPortsResponse).GetPorts(), err
+	return fetchPortsWithUniqueNames(ctx, r.fetchPorts)
+}
+
+// fetchPortsWithUniqueNames returns all ports in order of name. It starts again if a port has taken the name with which
+// an earlier page listed another, because a manifest identifies a port by its name.
+func fetchPortsWithUniqueNames(ctx context.Context, fetch pageFunc) ([]*fathomv1.Port, error) {
+	for range maxConflictAttemptCount {
+		list, err := fetchAllPages(ctx, fetch)
+		if err != nil {
+			return nil, err
+		}
+		ports := list.(*fathomv1.ListPortsResponse).GetPorts()
+		slices.SortFunc(ports, func(a, b *fathomv1.Port) int { return cmp.Compare(a.Name, b.Name) })
+		if len(slices.CompactFunc(ports, func(a, b *fathomv1.Port) bool { return a.Name == b.Name })) == len(ports) {
+			return ports, nil
+		}
+	}
+	return nil, fmt.Errorf("ports took each other's names during each of %d reads; repeat the command", maxConflictAttemptCount)
 }
 
 // selectPorts returns a reader of those of the named ports that exist.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
 )
 
@@ -27,7 +26,7 @@ func TestRenamedPortIsKnownByItsNewName(t *testing.T) {
 	}
 	requireFailure(t, "port get web -t acme", ExitFailure, "no such port")
 	requireFailure(t, "port update front -t acme --new-name peer", ExitNotSaved, `new_name "peer"`)
-	requireFailure(t, fmt.Sprintf("port list -t acme --page-token %s", pageToken), ExitFailure, "aborted")
+	requireTable(t, fmt.Sprintf("port list -t acme --page-token %s", pageToken), `front .* host-1`)
 	requireSuccess(t, "route get egress -t acme", `{"next_hop": "front"}`)
 	requireSuccess(t, "wait -t acme --port front", `{"in_force": true}`)
 	requireTable(t, "port list --host host-1", `front .* attached`)
@@ -45,15 +44,15 @@ func TestRenamedPortIsKnownByItsNewName(t *testing.T) {
 	s.client, err = client.New(config)
 	require.NoError(t, err)
 	isRenamed := false
-	list, err := fetchAllPages(t.Context(), func(ctx context.Context, _ uint32, token string) (pageResponse, error) {
+	ports, err := fetchPortsWithUniqueNames(t.Context(), func(ctx context.Context, _ uint32, token string) (pageResponse, error) {
 		if token != "" && !isRenamed {
 			isRenamed = true
-			requireSuccess(t, "port update peer -t acme --new-name back", "{}")
+			requireSuccess(t, "port update front -t acme --new-name back", "{}")
+			requireSuccess(t, "port update peer -t acme --new-name front", "{}")
 		}
 		return s.fetchPorts(ctx, 1, token)
 	})
 	require.NoError(t, err)
-	ports := list.(*fathomv1.ListPortsResponse).Ports
 	require.Len(t, ports, 2)
 	require.Equal(t, []string{"back", "front"}, []string{ports[0].Name, ports[1].Name})
 }

@@ -242,7 +242,9 @@ func (w *write) renamePort(entry *nameEntry, newName string) error {
 	if err := w.renameResource(entry, newName); err != nil || entry.name == previousName {
 		return err
 	}
-	w.editSettings().PortRenameVersion = w.tenant.Version()
+	settings := w.editSettings()
+	w.portRenames = append(w.portRenames, portRename{w.tenant.ID(), entry.id, previousName, settings.PortRenameVersion})
+	settings.PortRenameVersion = w.tenant.Version()
 	return checkPortName("new_name", entry.name)
 }
 

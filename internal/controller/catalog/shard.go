@@ -28,6 +28,8 @@ type Shard struct {
 	usages map[uint64]*tenantUsage
 	// deletedTenantIDs lists the deleted tenants whose resources still have entries in names.
 	deletedTenantIDs []uint64
+	// recentRenames is in the order of the writes. It is in no snapshot, so it may differ between replicas, and only lists use it.
+	recentRenames []portRename
 }
 
 var replicaOptions = model.Options{IndexHosts: true}

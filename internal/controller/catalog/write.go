@@ -53,6 +53,7 @@ type write struct {
 	tenantEntry  nameEntry
 	leftHostIDs  []uint64
 	releases     []AddressRelease
+	portRenames  []portRename
 	hostIDs      map[string]uint64
 	tokenHostID  uint64
 	epochCounter uint64
@@ -104,6 +105,7 @@ func (s *Shard) Write(request Request) (Result, error) {
 	} else {
 		result.LeftHostIDs = w.leftHostIDs
 		w.addressReleases.add(w.releases)
+		w.recordRenames(w.portRenames)
 		w.usage.indexHostsIfLarge(w.tenant)
 	}
 	result.Change = w.transaction.Commit()

@@ -92,7 +92,8 @@ type NetworkServiceClient interface {
 	GetSubnet(context.Context, *v1.GetRequest) (*v1.Subnet, error)
 	ListSubnets(context.Context, *v1.ListRequest) (*v1.ListSubnetsResponse, error)
 	GetPort(context.Context, *v1.GetRequest) (*v1.Port, error)
-	// A page_token from before a rename of one of the tenant's ports gets ABORTED. List from the first page again.
+	// A port that is renamed after the first page keeps its position. If the controller no longer knows the former name,
+	// the page_token gets ABORTED. List from the first page again.
 	ListPorts(context.Context, *v1.ListRequest) (*v1.ListPortsResponse, error)
 	GetRule(context.Context, *v1.GetRequest) (*v1.FirewallRule, error)
 	ListRules(context.Context, *v1.ListRequest) (*v1.ListRulesResponse, error)
@@ -369,7 +370,8 @@ type NetworkServiceHandler interface {
 	GetSubnet(context.Context, *v1.GetRequest) (*v1.Subnet, error)
 	ListSubnets(context.Context, *v1.ListRequest) (*v1.ListSubnetsResponse, error)
 	GetPort(context.Context, *v1.GetRequest) (*v1.Port, error)
-	// A page_token from before a rename of one of the tenant's ports gets ABORTED. List from the first page again.
+	// A port that is renamed after the first page keeps its position. If the controller no longer knows the former name,
+	// the page_token gets ABORTED. List from the first page again.
 	ListPorts(context.Context, *v1.ListRequest) (*v1.ListPortsResponse, error)
 	GetRule(context.Context, *v1.GetRequest) (*v1.FirewallRule, error)
 	ListRules(context.Context, *v1.ListRequest) (*v1.ListRulesResponse, error)
