@@ -1,4 +1,4 @@
-# The rules use the job names of prometheus.yaml. docs/operations.md says what to do about each symptom.
+# The rules use the job names of prometheus.yaml. docs/troubleshooting.md says what to do about each symptom.
 groups:
   - name: fathom
     rules:

@@ -160,7 +160,7 @@ func (h *Host) logUnderlayFault(fault string) {
 		if fault == "" {
 			logger.Info("the underlay works again")
 		} else {
-			logger.Error("the underlay has a fault; see 'Underlay faults' in docs/operations.md", "fault", fault)
+			logger.Error("the underlay has a fault; see 'Underlay faults' in docs/troubleshooting.md", "fault", fault)
 		}
 	})
 }
