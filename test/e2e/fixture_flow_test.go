@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -89,17 +90,16 @@ func (f *flow) checkDelivery(packet exchange, receiver *fathomv1.Port) error {
 func (f *flow) waitForPath(receiver *fathomv1.Port, expectedPath history.Path) (startTime int64) {
 	f.t.Helper()
 	callTime := history.Now()
-	// Each attempt adds the newest packets as a sample. Those are still in transit, so a sample is judged again by
-	// later attempts, until its transit time has ended.
+	// Each attempt adds the newest packets as a sample. Only later attempts judge it, until its transit time has ended,
+	// because its packets, or copies of them on another path or to another port, may still be in transit.
 	type sample struct{ startTime, endTime int64 }
 	var samples []sample
 	f.waitUntil(func(t *assert.CollectT) {
 		exchanges := f.listExchanges(t, callTime, history.Now())
 		require.GreaterOrEqual(t, len(exchanges), sampleSize, "packets sent by flow %v", f.definition)
 		newest := sample{exchanges[len(exchanges)-sampleSize].sendTime, exchanges[len(exchanges)-1].sendTime}
-		samples = slices.Compact(append(samples, newest))
-		var mismatch error
-		for _, candidate := range slices.Backward(samples) {
+		mismatch := errors.New("no earlier attempt has taken a sample")
+		for _, candidate := range samples {
 			mismatch = f.checkPath(f.listExchanges(t, candidate.startTime-1, candidate.endTime), receiver, expectedPath)
 			if mismatch == nil {
 				startTime = candidate.startTime
@@ -107,6 +107,7 @@ func (f *flow) waitForPath(receiver *fathomv1.Port, expectedPath history.Path) (
 			}
 		}
 		samples = slices.DeleteFunc(samples, func(s sample) bool { return s.endTime+int64(maxTransitTime) < newest.endTime })
+		samples = slices.Compact(append(samples, newest))
 		require.NoError(t, mismatch)
 	})
 	return startTime

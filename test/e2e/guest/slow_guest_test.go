@@ -37,5 +37,8 @@ func TestHeldPacketsOfASlowGuestDelayNoUpdate(t *testing.T) {
 	slow.waitForSuccess("ip route | grep default")
 	initialCount := slow.readKernelCounters()["UdpNoPorts"]
 	h.createGuest("other", 0, 10).attachNamespace()
-	require.Less(t, slow.readKernelCounters()["UdpNoPorts"]-initialCount, heldCount/10, "packets delivered during the other guest's start")
+	finalCount := slow.readKernelCounters()["UdpNoPorts"]
+	require.Less(t, finalCount-initialCount, heldCount/10, "packets delivered during the other guest's start")
+	// A low count proves nothing if the packets were dropped, or if their delivery had ended before the start.
+	waitUntil(t, "the delivery continues", func() bool { return slow.readKernelCounters()["UdpNoPorts"] > finalCount })
 }
