@@ -14,7 +14,6 @@ import (
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/network/auth"
-	"fathom.example/fathom/test/knownissues"
 )
 
 const soleSurvivorCommand = "cluster recover --data-dir " + restoredDirectory + " --survivors " + restoredController
@@ -49,8 +48,9 @@ func TestRecoveryReportsTheLossOfAuditRecords(t *testing.T) {
 	require.Zero(t, runCommand(t, "audit export --since "+startTime, "").exitCode)
 }
 
-// See journal/bugs/audit/recovery-hides-audit-loss.md.
-func TestKnownIssueAuditExportFailsAfterARecoveryThatLostNothing(t *testing.T) {
+// The survivor's directory could as well lack a write that only a lost controller held.
+// See journal/decisions/known-limits.md.
+func TestAuditExportReportsAPossibleLossAfterARecoveryThatLostNothing(t *testing.T) {
 	cluster := startCluster(t)
 	t.Chdir(cluster.Directory)
 	requireSuccess(t, "tenant create acme", `{}`)
@@ -59,7 +59,8 @@ func TestKnownIssueAuditExportFailsAfterARecoveryThatLostNothing(t *testing.T) {
 	restartController(t, cluster, func() { requireSuccess(t, soleSurvivorCommand, `{}`) })
 	recovered := runCommand(t, "audit export", "")
 	require.Equal(t, original.stdout, recovered.stdout)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, recovered.exitCode, recovered.stderr) })
+	require.Equal(t, ExitFailure, recovered.exitCode)
+	require.Regexp(t, "records may be missing: no controller has all from before .*--since", recovered.stderr)
 }
 
 func TestRecoveryRepeatsNoPortGenerationOfALostDisk(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 	"fathom.example/fathom/internal/controller/raftnode/storage"
-	"fathom.example/fathom/test/knownissues"
 )
 
 // editSystemLog applies the result of edit, which may also change cluster, to shard 0 of a stopped controller.
@@ -68,12 +67,10 @@ func TestRestoreImportsNoRevocationThatALaterTermHasDiscarded(t *testing.T) {
 	requireSuccess(t, command, `{"revoked_token_count": 1}`)
 }
 
-// See journal/bugs/restore/restore-applies-discarded-revocation.md.
-func TestKnownIssueRestoreFromADeposedLeaderAloneImportsItsDiscardedRevocation(t *testing.T) {
+// The directory would be the same if the revocation had been acknowledged. See journal/decisions/known-limits.md.
+func TestRestoreFromADeposedLeaderAloneImportsItsUnsavedRevocation(t *testing.T) {
 	createDeposedDirectory(t)
-	result := runCommand(t, restoreCommand+"deposed -o json", "")
-	require.Zero(t, result.exitCode)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Regexp(t, `"revoked_token_count": *0`, result.stdout) })
+	requireSuccess(t, restoreCommand+"deposed", `{"revoked_token_count": 1}`)
 }
 
 func TestRecoveryReadsTheSurvivorsLogBeyondItsCommitIndex(t *testing.T) {

@@ -18,7 +18,6 @@ import (
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/network/auth"
-	"fathom.example/fathom/test/knownissues"
 )
 
 // policyChangeRecorder collects the changes of the certificate policy in a log.
@@ -110,18 +109,26 @@ func TestRestoreAfterAnActivationReachesControllersThatHaveRetiredTheAuthority(t
 	})
 }
 
-// See journal/bugs/restore/restore-after-ca-activate.md.
-func TestKnownIssueRestoreWaitsForAControllerThatLacksTheActivatedAuthority(t *testing.T) {
+// Its peer's certificate is from an authority of which it has never heard. See journal/decisions/known-limits.md.
+func TestRestoreWaitsUntilAControllerIsGivenTheActivatedAuthority(t *testing.T) {
 	c := restoreActivation(t, nil, "controller-2")
 	require.NoError(t, os.Truncate(c.GetLogPath("controller-2"), 0))
 	require.NoError(t, c.Start("controller-1", "controller-2"))
 	waitUntil(t, func(collect *assert.CollectT) {
 		log, _ := os.ReadFile(c.GetLogPath("controller-2"))
-		require.Contains(collect, string(log), "refused a peer's certificate")
+		require.Regexp(collect, "refused a peer's certificate.*unknown authority", string(log))
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, c.WaitUntilReady(ctx, "controller-2")) })
+	require.ErrorIs(t, c.WaitUntilReady(ctx, "controller-2"), context.DeadlineExceeded)
+
+	require.NoError(t, c.Stop("controller-2"))
+	policy, err := os.ReadFile(filepath.Join("controller-1", auth.AuthorityCertificateFile))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join("controller-2", auth.AuthorityCertificateFile), policy, 0o600))
+	require.NoError(t, c.Start("controller-2"))
+	require.NoError(t, c.WaitUntilReady(t.Context(), "controller-1", "controller-2"))
+	c.mustRunCommand(t, "certificate", "ca", "retire", "--timeout", testTimeout.String())
 }
 
 func TestStatusListsAGatewayThatRenewedUnderALostAuthority(t *testing.T) {

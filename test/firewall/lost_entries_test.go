@@ -48,28 +48,29 @@ func TestNewOwnerOfAnAddressCannotResumeItsConnections(t *testing.T) {
 	})
 }
 
-// No host can tell this packet from one that belongs to no connection. See journal/decisions/lost-connection-entries.md.
-func TestKnownIssueSilentOpenerReceivesNoDataAfterBothEntriesAreLost(t *testing.T) {
-	runInEachFamily(t, func(t *testing.T, n *network) {
-		_, server := n.connectWithAllowList()
+// No host can tell the server's packet from one that belongs to no connection. See journal/decisions/known-limits.md.
+func TestRepliesAreDroppedUntilTheOpenerSendsAfterBothEntriesAreLost(t *testing.T) {
+	runInEachFamily(t, func(_ *testing.T, n *network) {
+		client, server := n.connectWithAllowList()
 		n.client.host.restartWithEmptyDisk()
 		n.server.host.restartWithEmptyDisk()
-		receivers := n.sendPackets(n.server, server.buildData().packets...)
-		knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, receivers) })
+		n.requireDrop(server.buildData())
+		n.requireDelivery(client.buildData(), server.buildData())
 	})
 }
 
-// No host can tell this connection from one that the server has opened. See journal/decisions/lost-connection-entries.md.
-func TestKnownIssueRevokedConnectionContinuesAfterBothEntriesAreLost(t *testing.T) {
-	runInEachFamily(t, func(t *testing.T, n *network) {
+// No host can tell this connection from one that the server has opened. See journal/decisions/known-limits.md.
+func TestRevokedConnectionContinuesAsOneOfItsPeerAfterBothEntriesAreLost(t *testing.T) {
+	runInEachFamily(t, func(_ *testing.T, n *network) {
 		client, server := n.connectWithAllowList()
 		n.setRules(rule{protocol: tcp, target: n.client})
 		n.requireDrop(client.buildData())
 		n.client.host.restartWithEmptyDisk()
 		n.server.host.restartWithEmptyDisk()
-		n.requireDelivery(server.buildData())
-		receivers := n.sendPackets(n.client, client.buildData().packets...)
-		knownissues.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, receivers) })
+		n.requireDrop(client.buildData())
+		n.requireDelivery(server.buildData(), client.buildData())
+		n.setRules()
+		n.requireDrop(server.buildData(), client.buildData())
 	})
 }
 

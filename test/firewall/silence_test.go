@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/network/packet"
-	"fathom.example/fathom/test/knownissues"
 )
 
 // In each case the client keeps sending for 2 s, and no entry of its current host shows that.
@@ -107,16 +106,20 @@ func TestRevokedOpenerThatOnlyAnswersStaysRevokedAfterARestart(t *testing.T) {
 	})
 }
 
-// The host cannot tell this reply from a request of an opener that never paused. See journal/bugs/packets/unobserved-silence.md.
-func TestKnownIssueIdleOpenerIsNotReplacedRightAfterARestart(t *testing.T) {
-	runInEachFamily(t, func(t *testing.T, n *network) {
+// The host cannot tell the client's reply from a request of an opener that never paused. See journal/decisions/known-limits.md.
+func TestRevokedOpenerThatSendsRightAfterARestartIsDroppedUntilItPauses(t *testing.T) {
+	runInEachFamily(t, func(_ *testing.T, n *network) {
 		client, server := n.pairAllowedUDPSockets()
 		n.requireDelivery(client.buildData(), server.buildData())
 		n.setRules(rule{target: n.client})
 		n.advanceTime(4 * time.Second)
 		n.client.host.start()
-		n.requireDelivery(server.buildData())
-		receivers := n.sendPackets(n.client, client.buildData().packets...)
-		knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, receivers) })
+		for range 3 {
+			n.requireDelivery(server.buildData())
+			n.requireDrop(client.buildData())
+			n.advanceTime(900 * time.Millisecond)
+		}
+		n.advanceTime(200 * time.Millisecond)
+		n.requireDelivery(server.buildData(), client.buildData())
 	})
 }

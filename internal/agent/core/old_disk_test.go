@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"fathom.example/fathom/internal/agent/agenttest"
 	"fathom.example/fathom/internal/network/geneve"
-	"fathom.example/fathom/test/knownissues"
 )
 
 // receiveDecidedAtStartVersion takes a packet from client to server that a gateway has permitted.
@@ -18,7 +18,9 @@ func (h *testHost) receiveDecidedAtStartVersion() {
 	h.receive(header, client.BuildUDP(40000, server, 53, 0))
 }
 
-func TestHostOnAnOldDiskEnforcesItsLastReport(t *testing.T) {
+// A rolled-back disk equals that of a host that stopped at its version, and such a host must forward without a frontend.
+// See journal/decisions/known-limits.md.
+func TestHostOnAnOldDiskEnforcesThatDisksVersionUntilItIsUpdated(t *testing.T) {
 	host := newHost(t, serverHostAddress, server)
 	host.save()
 	oldDisk := host.disk
@@ -27,11 +29,14 @@ func TestHostOnAnOldDiskEnforcesItsLastReport(t *testing.T) {
 	require.Equal(t, []uint64{tenantID, startVersion + 1}, host.takeReport().Versions)
 	host.restart()
 	host.receiveDecidedAtStartVersion()
-	require.Empty(t, host.takeDeliveries())
+	require.Empty(t, host.takeDeliveries(), "on the current disk")
 
 	host.disk = oldDisk
 	host.restart()
 	host.receiveDecidedAtStartVersion()
-	deliveries := host.takeDeliveries()
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, deliveries) })
+	require.Len(t, host.takeDeliveries(), 1, "on the old disk")
+
+	host.startSession(agenttest.BuildSlice(startVersion+1, gateways, server))
+	host.receiveDecidedAtStartVersion()
+	require.Empty(t, host.takeDeliveries(), "after the update")
 }

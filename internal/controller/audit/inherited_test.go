@@ -14,7 +14,6 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model/feature"
-	"fathom.example/fathom/test/knownissues"
 )
 
 // reportsInheritedLoss upgrades a store that lacks lostVersions of a tenant whose version 3 is its deletion.
@@ -45,10 +44,9 @@ func TestInheritedLossOfADeletedTenantIsReported(t *testing.T) {
 	}
 }
 
-// See journal/bugs/audit/audit-losses-before-upgrade.md.
-func TestKnownIssueInheritedLossOfAWholeTenantIsNotReported(t *testing.T) {
-	isReported := reportsInheritedLoss(t, 1, 2, 3)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, isReported) })
+// The store equals that of a cluster that never had the tenant. See journal/decisions/known-limits.md.
+func TestInheritedLossOfEveryRecordOfADeletedTenantIsNotReported(t *testing.T) {
+	require.False(t, reportsInheritedLoss(t, 1, 2, 3))
 }
 
 func TestLossThatThePreviousReleaseHasMergedIsReported(t *testing.T) {

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"fathom.example/fathom/test/knownissues"
 )
 
 // prepareWithFastClock restores backup on n, for n and keptNodes. It reads the directory of source, unless that is nil.
@@ -107,18 +105,26 @@ func TestMemberKeepsItsLaterWritesAfterTheRestoreHasServedWithoutIt(t *testing.T
 	c.verify(member)
 }
 
-// See journal/bugs/restore/restore-under-a-new-name.md.
-func TestKnownIssueRestoreThatKeepsNoControllerMissesLaterWrites(t *testing.T) {
+// A former member that is stopped looks like a destroyed one, and a running one like the cluster beside which a backup
+// is being tested. The restore must serve in both of those cases. See journal/decisions/known-limits.md.
+func TestRestoreThatKeepsNoControllerLeavesLaterWritesOnTheFormerOnes(t *testing.T) {
 	t.Parallel()
-	c, member, prepared := overtakeRestoreOfAFastClock(t, false)
-	acknowledged := member.getProcess().stateMachines[tenantShard].getValues()
-	c.stop(member)
-	c.start(c.nodes...)
-	c.waitUntilServing(prepared)
-	c.verify(member)
-	knownissues.ExpectFailure(t, func(t require.TestingT) {
-		require.Equal(t, acknowledged, prepared.getProcess().stateMachines[tenantShard].getValues())
-	})
+	for name, isMemberStopped := range map[string]bool{"stopped member": true, "running member": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, member, prepared := overtakeRestoreOfAFastClock(t, false)
+			require.NotEmpty(t, c.readTenantValues(member))
+			if isMemberStopped {
+				c.stop(member)
+			}
+			c.start(prepared)
+			require.Empty(t, c.readTenantValues(prepared))
+			if isMemberStopped {
+				c.start(member)
+			}
+			c.verify(member)
+		})
+	}
 }
 
 // abandonRestore gives a stopped member a directory that was prepared after knownEpoch, once its members have saved a

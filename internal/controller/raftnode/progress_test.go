@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/replication/witness"
-	"fathom.example/fathom/test/knownissues"
 )
 
 const tenantShard = 1
@@ -29,6 +28,15 @@ func (c *testCluster) writeWitnessed(n *testNode) {
 		}
 		return nil
 	})
+}
+
+// readTenantValues waits until n serves a read of tenantShard, and does not compare the result with the ledger.
+func (c *testCluster) readTenantValues(n *testNode) []uint64 {
+	c.waitUntil(func() error {
+		_, err := n.getProcess().ReadBarrier(c.t.Context(), tenantShard)
+		return err
+	})
+	return n.getProcess().stateMachines[tenantShard].getValues()
 }
 
 func TestTenantShardOnOldDisksWaitsForTheCurrentOnes(t *testing.T) {
@@ -56,8 +64,9 @@ func TestTenantShardOnOldDisksWaitsForTheCurrentOnes(t *testing.T) {
 	c.verify(c.nodes...)
 }
 
-// See journal/bugs/restore/current-disks-refused-after-rollback.md.
-func TestKnownIssueCurrentDisksAreRefusedAfterTheSystemShardServedFromOldOnes(t *testing.T) {
+// The current disks lack what the system shard has committed meanwhile, which could be revocations.
+// See journal/decisions/known-limits.md.
+func TestCurrentDisksNeedARecoveryAfterTheSystemShardServedFromOldOnes(t *testing.T) {
 	c := startWitnessedCluster(t, 3)
 	n := c.nodes[0]
 	c.waitUntilPlacementsRecorded(n)
@@ -82,12 +91,12 @@ func TestKnownIssueCurrentDisksAreRefusedAfterTheSystemShardServedFromOldOnes(t 
 	c.stop(c.nodes...)
 	loadCurrentDisks()
 	c.start(c.nodes...)
-	var status ReplicaStatus
-	require.Eventually(t, func() bool {
-		status = n.getProcess().ShardStatus(systemShard)
-		return status.IsServing || status.WaitReason == oldDisksReason
-	}, testTimeout, testPollInterval)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, status.IsServing, status.WaitReason) })
+	require.Eventually(t, func() bool { return n.getProcess().ShardStatus(systemShard).WaitReason == oldDisksReason },
+		testTimeout, testPollInterval)
+	c.requireNotServing(c.nodes...)
+
+	c.waitForEpoch(c.recover(n, c.nodes...), c.nodes...)
+	c.verify(c.nodes...)
 }
 
 func TestLateWitnessStopsAShardThatStartedFromOldDisks(t *testing.T) {
@@ -144,21 +153,21 @@ func TestProgressOfALaterEpochStopsTheCluster(t *testing.T) {
 	c.waitForReason(c.nodes[0], reasonOldDisks)
 }
 
-// The node has no credentials directory, which equals one that is rolled back too. See journal/bugs/restore/rollback-of-all-servers.md.
-func TestKnownIssueRollbackThatNoProcessRemembersIsSilent(t *testing.T) {
+// Every process has the state that it would have after a power loss at the time of the image, from which it must serve.
+// The node has no credentials directory, which equals one that is rolled back too. See journal/decisions/known-limits.md.
+func TestRollbackThatNoProcessRemembersServesTheOldState(t *testing.T) {
 	c := startWitnessedCluster(t, 1)
 	n := c.nodes[0]
 	c.witnesses.setRunning(false, c.witnesses.processes...)
+	c.write(n, 1)
+	expected := c.readTenantValues(n)
 	image := n.takeImage()
 	c.write(n, 1)
-	acknowledged := n.getProcess().stateMachines[tenantShard].getValues()
+	require.NotEqual(t, expected, c.readTenantValues(n))
 	c.crash(n)
 	n.loadImage(image)
 	c.ledger = newLedger(t)
 	c.witnesses.setRunning(true, c.witnesses.processes...)
 	c.start(n)
-	c.waitUntilServing(n)
-	knownissues.ExpectFailure(t, func(t require.TestingT) {
-		require.Equal(t, acknowledged, n.getProcess().stateMachines[tenantShard].getValues())
-	})
+	require.Equal(t, expected, c.readTenantValues(n))
 }
