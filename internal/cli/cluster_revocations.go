@@ -27,7 +27,8 @@ import (
 // revocationImport carries revocations from the data directories of a discarded history into a new epoch.
 type revocationImport struct {
 	directories []string
-	// refusesLostRevocations refuses directories that are all outdated, or may lack the deletion of a host.
+	// refusesLostRevocations refuses directories that are all outdated, or may lack the deletion of a host or the
+	// retirement of a CA.
 	refusesLostRevocations bool
 	// credentials are those of the controller that is restored, and nil in a recovery.
 	credentials *auth.Credentials
@@ -92,7 +93,10 @@ func (r *revocationImport) buildPayload(
 	if err := r.checkCredentials(initial, revocations.PacketKeys); err != nil {
 		return nil, err
 	}
-	if err := r.checkUnexplainedHosts(initial.ListUnexplainedHosts(revocations, discarded...)); err != nil {
+	// One flag accepts both, so the refusal has to name both.
+	if err := errors.Join(
+		r.checkUnexplainedHosts(initial.ListUnexplainedHosts(revocations, discarded...)), r.checkAuthorityOrder(initial, discarded),
+	); err != nil {
 		return nil, err
 	}
 	r.fencedHostCount, r.revokedTokenCount = initial.CountRevoked(revocations)
@@ -107,7 +111,21 @@ func (r *revocationImport) checkUnexplainedHosts(names []string) error {
 	}
 	err := fmt.Errorf("--revocations-from %q lacks these hosts, and data from before feature version 4 does not show "+
 		"whether they were deleted, so they would return unfenced: %s", r.directories, strings.Join(names, ", "))
-	const remedy = "run 'fathom host fence' for each deleted one once the cluster serves"
+	return r.refuseOrWarn(err, "run 'fathom host fence' for each deleted one once the cluster serves")
+}
+
+// checkAuthorityOrder refuses to guess which CA is retired, or warns if the operator accepts that.
+func (r *revocationImport) checkAuthorityOrder(initial *machine.History, discarded []*machine.History) error {
+	if !initial.IsAuthorityOrderAmbiguous(discarded...) {
+		return nil
+	}
+	err := fmt.Errorf("--revocations-from %q: the certificate policy with the highest version has a CA with an earlier "+
+		"creation time than another policy's, and the data does not show which CA has replaced the other", r.directories)
+	return r.refuseOrWarn(err, "start the controllers only with credentials directories from after the last 'fathom certificate ca retire'")
+}
+
+// refuseOrWarn returns err with its remedy if r refuses lost revocations, and otherwise adds both to the warnings.
+func (r *revocationImport) refuseOrWarn(err error, remedy string) error {
 	if r.refusesLostRevocations {
 		return fmt.Errorf("%w; add --accept-lost-revocations, and %s", err, remedy)
 	}

@@ -35,31 +35,52 @@ func (s *System) setCertificatePolicy(
 	return &commandv1.Result{CertificatePolicy: response}, s.registry.SetCertificatePolicy(command.GetPolicy()), nil
 }
 
-// comparePolicies orders policies by their oldest authority, and then by version. The higher version can be from a
-// later epoch that has lost the retirement of an authority.
-func comparePolicies(a, b *certificatev1.Policy) int {
-	// The NotBefore of an authority that a2b6ac0 created can precede its predecessor's.
-	switch {
-	case hasRetiredAuthorityOf(a, b):
-		return 1
-	case hasRetiredAuthorityOf(b, a):
-		return -1
-	}
-	return cmp.Or(getOldestAuthorityTime(a).Compare(getOldestAuthorityTime(b)), cmp.Compare(a.GetVersion(), b.GetVersion()))
+// choosePolicy returns the first of the latest policies, which must not be empty. It orders them by their oldest
+// authority, and then by version, because a higher version can be from a history that has lost a retirement.
+//
+// The time of an authority that a2b6ac0 created can precede its predecessor's. So a policy that has both authorities
+// overrides their times, and without one the result isAmbiguous if the times and the versions disagree.
+func choosePolicy(policies []*certificatev1.Policy) (chosen *certificatev1.Policy, isAmbiguous bool) {
+	candidates := slices.DeleteFunc(slices.Clone(policies), func(policy *certificatev1.Policy) bool {
+		return isRetiredBy(getOldestAuthority(policy), policies)
+	})
+	chosen = slices.MaxFunc(candidates, func(a, b *certificatev1.Policy) int {
+		return cmp.Or(getOldestAuthorityTime(a).Compare(getOldestAuthorityTime(b)), cmp.Compare(a.GetVersion(), b.GetVersion()))
+	})
+	return chosen, slices.ContainsFunc(candidates, func(other *certificatev1.Policy) bool { return other.GetVersion() > chosen.GetVersion() })
 }
 
-// hasRetiredAuthorityOf reports whether the oldest authority of policy is the successor of that of other.
-func hasRetiredAuthorityOf(policy, other *certificatev1.Policy) bool {
-	return len(policy.GetAuthorities()) > 0 && len(other.GetAuthorities()) > 1 &&
-		bytes.Equal(policy.Authorities[0], other.Authorities[1])
+// IsAuthorityOrderAmbiguous reports whether an epoch from h and discarded could trust an authority that one has retired.
+func (h *History) IsAuthorityOrderAmbiguous(discarded ...*History) bool {
+	policies := []*certificatev1.Policy{h.getKeySet().GetCertificatePolicy()}
+	for _, history := range discarded {
+		policies = append(policies, history.getKeySet().GetCertificatePolicy())
+	}
+	_, isAmbiguous := choosePolicy(policies)
+	return isAmbiguous
+}
+
+// isRetiredBy reports whether one of policies names a successor of authority that is the oldest authority of another.
+func isRetiredBy(authority []byte, policies []*certificatev1.Policy) bool {
+	return slices.ContainsFunc(policies, func(replacement *certificatev1.Policy) bool {
+		pair := replacement.GetAuthorities()
+		return len(pair) > 1 && bytes.Equal(pair[0], authority) &&
+			slices.ContainsFunc(policies, func(later *certificatev1.Policy) bool { return bytes.Equal(getOldestAuthority(later), pair[1]) })
+	})
+}
+
+// getOldestAuthority returns nil if policy has no authority.
+func getOldestAuthority(policy *certificatev1.Policy) []byte {
+	if authorities := policy.GetAuthorities(); len(authorities) > 0 {
+		return authorities[0]
+	}
+	return nil
 }
 
 // getOldestAuthorityTime returns the zero time if policy has no valid authority.
 func getOldestAuthorityTime(policy *certificatev1.Policy) time.Time {
-	if authorities := policy.GetAuthorities(); len(authorities) > 0 {
-		if authority, err := x509.ParseCertificate(authorities[0]); err == nil {
-			return authority.NotBefore
-		}
+	if authority, err := x509.ParseCertificate(getOldestAuthority(policy)); err == nil {
+		return authority.NotBefore
 	}
 	return time.Time{}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -119,11 +120,11 @@ func (h *History) addPacketKeys(revocations *commandv1.Revocations, histories []
 			}
 		}
 	}
+	policies := []*certificatev1.Policy{chosen.CertificatePolicy}
 	for _, set := range sets {
-		if comparePolicies(set.CertificatePolicy, chosen.CertificatePolicy) > 0 {
-			chosen.CertificatePolicy = set.CertificatePolicy
-		}
+		policies = append(policies, set.CertificatePolicy)
 	}
+	chosen.CertificatePolicy, _ = choosePolicy(policies)
 	// ApplyEpochPayload compares the versions, because a recovery can start from a later state than h.
 	version := max(chosen.Version, h.getKeySet().Version+1)
 	chosen.Version = h.getKeySet().Version
