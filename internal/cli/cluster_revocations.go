@@ -27,8 +27,8 @@ import (
 // revocationImport carries revocations from the data directories of a discarded history into a new epoch.
 type revocationImport struct {
 	directories []string
-	// refusesLostRevocations refuses directories that are all outdated, or may lack the deletion of a host or the
-	// retirement of a CA.
+	// refusesLostRevocations refuses directories that are all outdated, or may lack the deletion of a host, the
+	// revocation of a token or the retirement of a CA.
 	refusesLostRevocations bool
 	// credentials are those of the controller that is restored, and nil in a recovery.
 	credentials *auth.Credentials
@@ -93,9 +93,11 @@ func (r *revocationImport) buildPayload(
 	if err := r.checkCredentials(initial, revocations.PacketKeys); err != nil {
 		return nil, err
 	}
-	// One flag accepts both, so the refusal has to name both.
+	// One flag accepts all of these, so the refusal has to name each.
 	if err := errors.Join(
-		r.checkUnexplainedHosts(initial.ListUnexplainedHosts(revocations, discarded...)), r.checkAuthorityOrder(initial, discarded),
+		r.checkUnexplainedHosts(initial.ListUnexplainedHosts(revocations, discarded...)),
+		r.checkUnexplainedTokens(initial.ListUnexplainedTokens(revocations, discarded...)),
+		r.checkAuthorityOrder(initial, discarded),
 	); err != nil {
 		return nil, err
 	}
@@ -112,6 +114,16 @@ func (r *revocationImport) checkUnexplainedHosts(names []string) error {
 	err := fmt.Errorf("--revocations-from %q lacks these hosts, and data from before feature version 4 does not show "+
 		"whether they were deleted, so they would return unfenced: %s", r.directories, strings.Join(names, ", "))
 	return r.refuseOrWarn(err, "run 'fathom host fence' for each deleted one once the cluster serves")
+}
+
+// checkUnexplainedTokens is checkUnexplainedHosts for tokens.
+func (r *revocationImport) checkUnexplainedTokens(names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	err := fmt.Errorf("--revocations-from %q lacks these tokens, and data from before feature version 4 does not show "+
+		"whether they were revoked, so they would be valid again: %s", r.directories, strings.Join(names, ", "))
+	return r.refuseOrWarn(err, "run 'fathom token revoke' for each revoked one once the cluster serves")
 }
 
 // checkAuthorityOrder refuses to guess which CA is retired, or warns if the operator accepts that.

@@ -59,9 +59,10 @@ func TestControllerRefusesTheDirectoryOfAnAbandonedRestore(t *testing.T) {
 	requireSuccess(t, "tenant get acme", `{}`)
 }
 
-func TestRestoreRefusesUnexplainedHostsUnlessTheOperatorAcceptsThem(t *testing.T) {
+func TestRestoreRefusesUnexplainedHostsAndTokensUnlessTheOperatorAcceptsThem(t *testing.T) {
 	revocations := &revocationImport{directories: []string{"old"}, refusesLostRevocations: true}
 	require.NoError(t, revocations.checkUnexplainedHosts(nil))
+	require.ErrorContains(t, revocations.checkUnexplainedTokens([]string{"c"}), "c; add --accept-lost-revocations, and run 'fathom token revoke'")
 	require.ErrorContains(t, revocations.checkUnexplainedHosts([]string{"a", "b"}), "a, b; add --accept-lost-revocations")
 	revocations.refusesLostRevocations = false
 	require.NoError(t, revocations.checkUnexplainedHosts([]string{"a", "b"}))

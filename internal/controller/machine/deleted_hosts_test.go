@@ -90,6 +90,27 @@ func TestRestoreNamesAHostWhoseImportedDeletionAnEarlierReleaseDropped(t *testin
 	require.Equal(t, []string{"host-1"}, backup.listUnexplainedHosts(survivor.cloneWithoutLedger().History))
 }
 
+func TestRestoreNamesATokenWhoseImportedRevocationAnEarlierReleaseDropped(t *testing.T) {
+	lost := newTestSystem(t, feature.Version3)
+	lost.runCommand(`create_token {name: "shared"}`)
+	survivor := lost.clone()
+	tokenID := lost.runCommand(`create_token {name: "leaked"}`).Token.Token.Id
+	backup := lost.clone()
+	lost.runCommand(`revoke_token_name: "leaked"`)
+	survivor.prepareRecovery(lost.History)
+	survivor.startPendingEpoch()
+	listUnexplainedTokens := func(discarded *testSystem) []string {
+		revocations, err := backup.CollectRevocations(discarded.History)
+		require.NoError(t, err)
+		return backup.ListUnexplainedTokens(revocations, discarded.History)
+	}
+	require.True(t, backup.prepareRestore(survivor.clone().History).tokens.Find(tokenID).Revoked)
+	require.Empty(t, listUnexplainedTokens(survivor.clone()))
+
+	require.False(t, backup.prepareRestore(survivor.cloneWithoutLedger().History).tokens.Find(tokenID).Revoked)
+	require.Equal(t, []string{"leaked"}, listUnexplainedTokens(survivor.cloneWithoutLedger()))
+}
+
 func TestHostThatARestoreWithASlowClockDiscardsIsRetired(t *testing.T) {
 	s := newTestSystem(t, feature.Latest)
 	backup := s.clone()

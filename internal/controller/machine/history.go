@@ -125,13 +125,19 @@ func (h *History) inferRevocations(other *History) *commandv1.RevocationLedger {
 	return ledger
 }
 
-// ListUnexplainedHosts returns the sorted names of the hosts that an epoch from h would trust in spite of revocations,
-// although one of the later histories in discarded lacks them. Either they were deleted, or a restore of an older backup
-// has discarded their enrollment. From feature version 4 on the ledger has every deletion, so it is the latter.
-func (h *History) ListUnexplainedHosts(revocations *commandv1.Revocations, discarded ...*History) (names []string) {
-	doubtful := slices.DeleteFunc(slices.Clone(discarded), func(later *History) bool {
+// listDoubtfulHistories returns the later ones of discarded in which an absent host or token of h has two explanations:
+// it was deleted or revoked, or an epoch from an older state has discarded its creation. From feature version 4 on the
+// ledger has every deletion and revocation, so it is the latter.
+func (h *History) listDoubtfulHistories(discarded []*History) []*History {
+	return slices.DeleteFunc(slices.Clone(discarded), func(later *History) bool {
 		return later.CheckIncludes(h) != nil || min(h.GetFeatureVersion(), later.GetFeatureVersion()) >= feature.Version4
 	})
+}
+
+// ListUnexplainedHosts returns the sorted names of the hosts that an epoch from h would trust in spite of revocations,
+// although they may have been deleted in one of discarded.
+func (h *History) ListUnexplainedHosts(revocations *commandv1.Revocations, discarded ...*History) (names []string) {
+	doubtful := h.listDoubtfulHistories(discarded)
 	for host := range h.registry.Replica().Hosts() {
 		lacksHost := func(later *History) bool {
 			_, exists := later.registry.Replica().Host(host.ID)
@@ -139,6 +145,20 @@ func (h *History) ListUnexplainedHosts(revocations *commandv1.Revocations, disca
 		}
 		if !host.Fenced && !containsSorted(revocations.HostIds, host.ID) && slices.ContainsFunc(doubtful, lacksHost) {
 			names = append(names, host.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// ListUnexplainedTokens is ListUnexplainedHosts for the tokens that may have been revoked.
+func (h *History) ListUnexplainedTokens(revocations *commandv1.Revocations, discarded ...*History) (names []string) {
+	doubtful := h.listDoubtfulHistories(discarded)
+	_, tokens := h.tokens.Capture()
+	for _, token := range tokens {
+		lacksToken := func(later *History) bool { return later.tokens.Find(token.GetId()) == nil }
+		if !token.GetRevoked() && !containsSorted(revocations.TokenIds, token.GetId()) && slices.ContainsFunc(doubtful, lacksToken) {
+			names = append(names, token.GetName())
 		}
 	}
 	slices.Sort(names)
