@@ -2,10 +2,13 @@ package manual
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 )
+
+const knownIssuesPath = "docs/known-issues.md"
 
 var (
 	testNamePattern     = regexp.MustCompile(`\b(?:Test|Benchmark|Fuzz)[A-Z]\w*`)
@@ -27,6 +30,15 @@ func TestTestsThatTheManualCitesExist(t *testing.T) {
 	for pageName, page := range readManual(t) {
 		for _, testName := range testNamePattern.FindAllString(page, -1) {
 			assert.True(t, isDefined[testName], "%s cites %s, which does not exist", pageName, testName)
+		}
+	}
+}
+
+func TestEveryKnownIssueIsListed(t *testing.T) {
+	listedNames := testNamePattern.FindAllString(readManual(t)[knownIssuesPath], -1)
+	for testName := range collectTestNames(t) {
+		if strings.HasPrefix(testName, "TestKnownIssue") {
+			assert.Contains(t, listedNames, testName, "%s must list every open bug", knownIssuesPath)
 		}
 	}
 }
