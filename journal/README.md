@@ -62,6 +62,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Memory layout of the replica](decisions/replica-layout.md)
 - [How diagnostics learn a host's session and paths](decisions/reported-state-of-hosts.md)
 - [Delayed requests and the size of their records](decisions/request-retention.md)
+- [A resource kind as a registered unit](decisions/resource-kinds.md)
 - [An abandoned restore cannot start](decisions/restore-marker.md)
 - [Rolling upgrades and finalization](decisions/rolling-upgrade.md)
 - [Firewall rule lookup](decisions/rule-lookup.md)

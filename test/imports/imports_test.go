@@ -19,7 +19,7 @@ var (
 	roleUsers    = []string{"cmd", "test", "internal/cli", "internal/harness"}
 	purePackages = []string{
 		"internal/model", "internal/controller/catalog", "internal/frontend/offload", "internal/network/packet",
-		"internal/network/geneve", "internal/agent/conntrack",
+		"internal/network/geneve", "internal/agent/conntrack", "internal/controller/kinds",
 		"internal/agent/core", "internal/frontend/core", "internal/gateway/core",
 	}
 )
@@ -90,7 +90,7 @@ func TestCheckerSharesNoLogicWithTheProduct(t *testing.T) {
 
 func TestClientsImportNoReplicatedState(t *testing.T) {
 	imports := listDependencies(t, "Imports")
-	for _, path := range []string{"client", "internal/cli", "internal/cli/manifest", "internal/model/input"} {
+	for _, path := range []string{"client", "internal/cli", "internal/cli/kinds", "internal/cli/manifest", "internal/model/input"} {
 		assert.NotEmpty(t, imports[path], path)
 		assert.NotContains(t, imports[path], "internal/model", path)
 		assert.NotContains(t, imports[path], "internal/controller/catalog", path)
