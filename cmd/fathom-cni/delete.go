@@ -34,11 +34,12 @@ func (p *plugin) deleteContainer(ctx context.Context) error {
 	return errors.Join(interfaceErr, p.deleteInterface(port), p.deletePort(ctx, port, p.portName))
 }
 
-// findOwnPort returns the container's port. If an operator has renamed it, only its record's ID identifies it.
+// findOwnPort returns the container's port. If an operator has renamed it, only its record's ID identifies it, and
+// another port may have its name.
 func (p *plugin) findOwnPort(ctx context.Context) (*fathomv1.Port, error) {
 	portID := p.loadRecord(p.portName)
 	port, err := p.getPort(ctx, p.portName)
-	if portID == 0 || connect.CodeOf(err) != connect.CodeNotFound {
+	if portID == 0 || port.GetId() == portID || ignoreNotFound(err) != nil {
 		return port, err
 	}
 	bound, listErr := p.cluster.ListHostPorts(ctx, &fathomv1.GetHostRequest{Name: p.config.Host})
@@ -47,7 +48,7 @@ func (p *plugin) findOwnPort(ctx context.Context) (*fathomv1.Port, error) {
 			return entry.Port, nil
 		}
 	}
-	return nil, cmp.Or(listErr, err)
+	return port, cmp.Or(listErr, err)
 }
 
 // ignoreAbsentPort returns err, the error of a read of the port, unless the port is known not to exist.

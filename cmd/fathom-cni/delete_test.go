@@ -147,6 +147,19 @@ func TestDeletion(t *testing.T) {
 			require.Zero(t, p.loadRecord(p.portName))
 		}
 	})
+	t.Run("PortThatTookTheNameOfARenamedOneIsKept", func(t *testing.T) {
+		p, _ := startInvocation(t, cluster, "taken")
+		p.saveRecord(recreatePort(t, *p))
+		write, err := p.writeOperations(t.Context(),
+			&fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: &fathomv1.UpdatePort{Name: p.portName, NewName: "web"}}},
+			&fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{Name: p.portName, Host: "host-1"}}})
+		require.NoError(t, err)
+		require.NoError(t, p.deleteContainer(t.Context()))
+		requirePortCount(t, p, 1)
+		kept, err := p.getPort(t.Context(), p.portName)
+		require.NoError(t, err)
+		require.Equal(t, write.Results[1].GetPort().Id, kept.Id)
+	})
 	t.Run("GCWaitsForAnADDInProgress", func(t *testing.T) {
 		p, _ := startInvocation(t, cluster, "locked")
 		lock, err := p.lockPort(t.Context(), p.portName)
