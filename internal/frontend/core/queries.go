@@ -9,6 +9,7 @@ import (
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/session/sessioncodec"
@@ -20,6 +21,9 @@ const (
 	maxDropCounterCount = 10_000
 	// maxHostDropCounterCount is the number of counters that name their host. It covers all those of one host.
 	maxHostDropCounterCount = sessioncodec.MaxDropCounters
+	// A host reports a rule's rate in each interval with a packet, and the path "idle" within four intervals of the last.
+	// After maxActiveRuleReportAge without either, its reports do not arrive, although its session may last for a minute.
+	maxActiveRuleReportAge = 5 * offload.ReportInterval
 )
 
 // VisitSessions calls visit, from later calls of Poll, for the open and closed sessions that hold a tenant, or for all
@@ -187,14 +191,18 @@ func (l *FlowList) AddSession(session *Session) {
 			Initiator:      flow.Initiator,
 			BytesPerSecond: flow.Rate(l.Now),
 			AgeMs:          uint64(max(0, l.Now-flow.CreatedAt).Milliseconds()),
-			Path:           rule.getPath(),
+			Path:           rule.getPath(flow.GetReportAge(l.Now)),
 			Coverage:       rule.encodeSentCoverage(),
 		})
 	}
 }
 
 // getPath returns the path of the rule's outbound packets, which is unspecified if the host's agent reports none.
-func (r *directRule) getPath() sessionv1.RulePath {
+// reportAge is the time since the host reported the rule's rate.
+func (r *directRule) getPath(reportAge time.Duration) sessionv1.RulePath {
+	if reportAge > maxActiveRuleReportAge && r.reportedPath != sessionv1.RulePath_RULE_PATH_IDLE {
+		return sessionv1.RulePath_RULE_PATH_UNSPECIFIED
+	}
 	reportsPaths := r.entry.session.build.Value().Version >= feature.Version5
 	if !r.isHeld || reportsPaths && r.reportedPath == sessionv1.RulePath_RULE_PATH_UNSPECIFIED {
 		return sessionv1.RulePath_RULE_PATH_GATEWAY

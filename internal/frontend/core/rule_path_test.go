@@ -2,6 +2,7 @@ package core
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,4 +45,14 @@ func TestListedCoverageIsThatWhichTheHostHolds(t *testing.T) {
 	coverage := sessioncodec.DecodeServiceSet(f.getListedFlow().Coverage)
 	require.True(t, coverage.Contains(serviceSSH))
 	require.False(t, coverage.Contains(unsentService))
+}
+
+func TestPathIsUnknownWhileTheHostsReportsAreMissing(t *testing.T) {
+	f := newOffloadedFlow(t)
+	change := &sessionv1.RulePathChange{Key: f.key.Encode(), Path: sessionv1.RulePath_RULE_PATH_DIRECT}
+	f.hosts[0].sendReport(&sessionv1.Report{PathChanges: []*sessionv1.RulePathChange{change}})
+	flows := FlowList{Request: &queryv1.FlowsRequest{}, Now: f.now + 10*time.Second}
+	flows.AddSession(f.hosts[0].session)
+	require.Equal(t, sessionv1.RulePath_RULE_PATH_UNSPECIFIED, flows.Encode().Flows[0].Path)
+	require.Equal(t, sessionv1.RulePath_RULE_PATH_DIRECT, f.getListedFlow().Path)
 }

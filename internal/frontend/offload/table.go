@@ -62,6 +62,9 @@ func (f *Flow[V]) Rate(now time.Duration) uint64 {
 	return f.rate
 }
 
+// GetReportAge returns the time since the admission or the last reported rate.
+func (f *Flow[V]) GetReportAge(now time.Duration) time.Duration { return now - f.reportedAt }
+
 // withdrawal remembers a withdrawn flow, so that it is held longer if it returns.
 type withdrawal struct {
 	key  Key
