@@ -88,7 +88,7 @@ func addQuotas(definitions map[string]schema.Attribute) map[string]schema.Attrib
 // planTenantRename replaces the tenant, because its name selects its shard. Terraform deletes the tenant's ports before
 // it can learn whether the replacement succeeds, so that needs force_replace.
 func planTenantRename(ctx context.Context, provider *fathomProvider, plan *resourcePlan) (isReplacement bool, _ error) {
-	if plan.planned.getBool(forceReplaceAttribute) {
+	if plan.planned.getBool(forceReplaceAttribute) || isPlanDiscarded() {
 		return true, nil
 	}
 	tenant, err := provider.client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: plan.prior.getString("name")})
