@@ -143,3 +143,14 @@ func TestPortRequestsAnAddressThatItsSubnetGains(t *testing.T) {
 		})
 	}
 }
+
+func TestPortReturnsToASubnetThatAnotherWriterDeleted(t *testing.T) {
+	w := newWorkspace(t).withDualStackTenant()
+	configuration := formatSubnet("main", "10.1.0.0/24") + formatPort("null", "[fathom_subnet.main.name]")
+	w.applyConfiguration(configuration)
+	for _, configuration := range []string{configuration, editText(configuration, "subnets", `tags = ["web"]`+"\nsubnets")} {
+		w.runCommand("fathom port update db -t acme --address 10.0.0.5 && fathom subnet delete main -t acme && tofu refresh")
+		w.applyInPlace(configuration)
+		require.Contains(t, w.getPort("db").Addresses, "10.1.0.2")
+	}
+}
