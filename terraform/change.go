@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/hashicorp/terraform-plugin-framework/path"
@@ -86,7 +87,10 @@ func (r *managedResource) sendChange(ctx context.Context, plan *resourcePlan) (w
 			"exists outside Terraform, import it", err, r.kind.name)
 	case isTaken:
 		err = fmt.Errorf("%w\n\nThe %s is unchanged. If it only has a new index in the configuration, add a moved block. "+
+			"If resources take each other's values in a chain, set -parallelism to at least their number. "+
 			"To exchange values between two resources, apply an unused value first", err, r.kind.name)
+	case !plan.isCreation() && connect.CodeOf(err) == connect.CodePermissionDenied && strings.Contains(err.Error(), "a host token"):
+		err = fmt.Errorf("%w\n\nThe %s is unchanged. Use another token, or delete and recreate a port with -replace", err, r.kind.name)
 	}
 	return write, r.addInUseAdvice(err)
 }

@@ -113,6 +113,22 @@ func TestPortsTakeEachOthersNamesAndAddresses(t *testing.T) {
 	w.applyInPlace(fmt.Sprintf(ports, "5, 3, 4"))
 }
 
+func TestChainOfRenamesNeedsAWorkerForEachPort(t *testing.T) {
+	w := newWorkspace(t).withDualStackTenant()
+	const ports = `
+	resource "fathom_port" "vm" {
+		count  = 24
+		tenant = "acme"
+		name   = "vm-${count.index + %d}"
+	}`
+	w.applyConfiguration(fmt.Sprintf(ports, 0))
+	w.requireFailure(fmt.Sprintf(ports, 1), "-parallelism")
+	expectedIDs := w.listPortIDs()
+	w.runCommand("tofu apply -auto-approve -parallelism=24")
+	w.requireEmptyPlan()
+	require.Equal(t, expectedIDs, w.listPortIDs())
+}
+
 func TestAddressThatADependentUpdateReleasesTooLateIsRefused(t *testing.T) {
 	w := newWorkspace(t).withDualStackTenant()
 	other := editText(dualStackPort, "db", "web", "0.0.10", "0.0.%d", "}", "depends_on = [fathom_port.db]\n}")
@@ -162,7 +178,9 @@ func TestHostTokenReplacesAPortOnlyOnRequest(t *testing.T) {
 	w := newWorkspace(t).withDualStackTenant()
 	w.useToken("host", "--host host-1 --tenant acme")
 	w.applyConfiguration(dualStackPort)
-	w.requireRefusal(editText(dualStackPort, `= "db"`, `= "sql"`), "a host token may only")
+	for _, edit := range [][]string{{"subnet-2", "subnet-1", "0.0.10", "0.0.11"}, {`= "db"`, `= "sql"`}} {
+		require.Contains(t, w.requireRefusal(editText(dualStackPort, edit...), "a host token may only"), "with -replace")
+	}
 	w.runCommand("tofu apply -auto-approve -replace fathom_port.db && fathom port get sql -t acme")
 
 	t.Log("the token may not create the replacement on its host")
@@ -180,4 +198,12 @@ func TestRunsOfATestFileRenameAPort(t *testing.T) {
 	output := w.runCommand("tofu test -verbose")
 	require.Contains(t, output, "4 passed")
 	require.Contains(t, output, "0 to add, 1 to change, 0 to destroy")
+}
+
+func TestPlanWarnsOfARenameToAUsedName(t *testing.T) {
+	w := newWorkspace(t).withDualStackTenant()
+	w.applyConfiguration(dualStackPort)
+	w.writeFile("main.tf", editText(dualStackPort, `= "db"`, `= "sql"`))
+	require.NotContains(t, w.runCommand("tofu plan"), "is in use")
+	require.Contains(t, w.runCommand("fathom port create sql -t acme && tofu plan"), `another port has the name "sql"`)
 }

@@ -33,6 +33,9 @@ func (r *managedResource) findRenamedResource(ctx context.Context, values attrib
 			return r.listNames(ctx, key.tenant)
 		}))
 		namesByID, err := shared.(func() (map[uint64]string, error))()
+		if host := values.getString("host"); host != "" && connect.CodeOf(err) == connect.CodePermissionDenied {
+			namesByID, err = r.listPortNamesOnHost(ctx, host)
+		}
 		switch code := connect.CodeOf(err); {
 		case code == connect.CodeAborted: // A rename has invalidated the page token.
 		case code == connect.CodePermissionDenied:
@@ -54,6 +57,16 @@ func (r *managedResource) findRenamedResource(ctx context.Context, values attrib
 	}
 	return nil, fmt.Errorf("%s %q: concurrent renames in tenant %q invalidated %d listings; try again", r.kind.name,
 		values.getString("name"), key.tenant, maxListingCount)
+}
+
+// listPortNamesOnHost serves a host token, which can list only the ports of its host.
+func (r *managedResource) listPortNamesOnHost(ctx context.Context, host string) (namesByID map[uint64]string, _ error) {
+	bound, err := r.provider.client.ListHostPorts(ctx, &fathomv1.GetHostRequest{Name: host})
+	namesByID = map[uint64]string{}
+	for _, entry := range bound.GetPorts() {
+		namesByID[entry.GetPort().GetId()] = entry.GetPort().GetName()
+	}
+	return namesByID, err
 }
 
 func (r *managedResource) listNames(ctx context.Context, tenant string) (namesByID map[uint64]string, err error) {

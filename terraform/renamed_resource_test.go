@@ -72,3 +72,14 @@ func TestSharedListingHasAllPagesAndIsRenewedAfterARename(t *testing.T) {
 	require.NoError(t, err)
 	require.Nil(t, renamed)
 }
+
+func TestHostTokenFindsARenamedPort(t *testing.T) {
+	w := newWorkspace(t).withDualStackTenant()
+	w.useToken("host", "--host host-1 --tenant acme")
+	w.applyConfiguration(dualStackPort)
+	w.runCommand("fathom port update db -t acme --new-name sql")
+	require.Contains(t, w.runCommand("tofu plan"), "0 to add, 1 to change")
+	w.applyInPlace(editText(dualStackPort, `= "db"`, `= "sql"`))
+	w.runCommand("fathom port update sql -t acme --new-name postgres && tofu destroy -auto-approve")
+	require.Empty(t, w.listPortIDs())
+}
