@@ -45,12 +45,18 @@ A gateway reaches ports only through their tenant, so removing the tenant hides 
 
 | Area | What was checked |
 |---|---|
-| Raft | Responses follow their write. Snapshot, truncation, entries and hard state are one batch. A configuration change is ignored or applied alike on all replicas. A read needs a committed entry of the term, also with one voter. |
+| Raft | Votes and acknowledgements follow their write; see the deviation below. Snapshot, truncation, entries and hard state are one batch. A configuration change is ignored or applied alike on all replicas. A read needs a committed entry of the term, also with one voter. |
 | Pebble | Batches and iterators are closed, and values are copied first. Snapshots and the manifest sync their directory. |
 | Outcomes | "Not saved" is returned only for a proposal that is in no log, or that a later committed term excludes. The client never downgrades "unknown" without a refusal that covers all attempts. |
 | Nonces | A packet codec counts from a random 96-bit value. A session key has one codec per end, and a direction bit separates their counters. |
 | TLS and tokens | Mutual TLS has no resumption, and verifies chain, role and protocol. Tokens and tags are compared in constant time. Each call open to a tenant token checks the tenant's ID. |
 | Sockets | Partial `sendmmsg`, lengths reset after `recvmmsg`, the segment limits of GSO, the GRO control message, wake-ups of the poller |
+
+## One deliberate deviation
+
+With asynchronous storage writes, Raft requires that every response of an append follows its fsync. The storage response (`MsgStorageAppendResp`) does not: `appendToLog` in `raftnode/group.go`
+steps it at once, so that a replica applies what a quorum of others has saved, and its slow disk delays no result. Only durable copies count toward a commit or an election.
+A replica that crashes can thus have applied entries that its log lacks. Its state machine is in memory, and it neither votes nor serves until it has caught up.
 
 ## The simulation's oracle
 
