@@ -20,5 +20,11 @@ discarded later writes. In the other direction, a restore that met the served ep
 - A restore yielded to its own earlier attempt if a peer had adopted that, and to a prepared recovery of the other history. It refuses both.
 - The command ignored the epoch of the `--revocations-from` directories. It now exceeds it, which avoids the repetition in the common case.
 
-**What stays.** Of two restores that are prepared on different controllers and have not started, the later epoch wins: operators do run the command on every member.
-`overtaken_restore.go` still protects writes when the restore has no marker. Cutting it down broke three scenarios that work.
+**A restore that is given up halfway.** A peer that had met the prepared directory kept its epoch, and passed it on. With the previous directory back in place, that one peer made four intact
+controllers discard their logs, although nobody had the backup's data any more. Until a restore has served, a member therefore adopts it only from the prepared member. A controller that the restore
+leaves out still learns of it from any peer, because it must stop serving. Refusing the marker's abandoned epochs instead would have saved only the prepared controller's logs.
+
+**Two prepared restores.** Operators do run the command on every member, so the later epoch wins if the backups' digests are equal. At first it won in any case: a mistaken restore under a fast clock
+then silently replaced the intended one. Now the member with the lower epoch refuses, and the operator removes one of the two.
+
+**What stays.** `overtaken_restore.go` still protects writes when the restore has no marker. Cutting it down broke three scenarios that work.

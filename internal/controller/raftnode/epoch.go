@@ -20,9 +20,9 @@ func (c *identityChange) Error() string {
 	)
 }
 
-// observeCluster learns from a peer's record. It returns an error unless this
+// observeCluster learns from the record of the peer with peerName. It returns an error unless this
 // engine and the peer are in the same epoch of the same cluster.
-func (e *engine) observeCluster(other *shardv1.Cluster) error {
+func (e *engine) observeCluster(peerName string, other *shardv1.Cluster) error {
 	own := e.node.cluster.Load()
 	switch {
 	case other.GetMembership() == nil || other.InitialMembership == nil:
@@ -32,7 +32,12 @@ func (e *engine) observeCluster(other *shardv1.Cluster) error {
 			other.ClusterId, other.ShardCount, own.ClusterId, own.ShardCount)
 	case other.Membership.Epoch != e.epoch:
 		if other.Membership.Epoch > max(e.epoch, e.node.refusal.Load().getEpoch()) {
+			if err := e.node.checkRestoreSource(peerName, other); err != nil {
+				return err
+			}
 			e.stop(&identityChange{other})
+		} else if other.Membership.Epoch < e.epoch && isUnservedRestore(own) && peerName == own.RestoredMemberName {
+			return newUnstartedRestoreError(e.node.name, own)
 		}
 		return fmt.Errorf("the peer is in epoch %d, expected %d", other.Membership.Epoch, e.epoch)
 	case e.node.refusal.Load() != nil:

@@ -162,6 +162,7 @@ func TestMembershipThatOnlyALearnerKeptCanBeChanged(t *testing.T) {
 }
 
 func TestEpochWhoseOnlyCopyIsErasedDoesNotServe(t *testing.T) {
+	expectedReasons := map[string]string{"restore": "repeat `fathom cluster restore`", "recovery": "no member has a replica"}
 	for name, prepare := range map[string]func(*testCluster, *bytes.Buffer){
 		"restore": func(c *testCluster, backup *bytes.Buffer) {
 			c.restore(c.nodes[0], backup)
@@ -188,7 +189,7 @@ func TestEpochWhoseOnlyCopyIsErasedDoesNotServe(t *testing.T) {
 			c.crash(c.nodes[0])
 			c.nodes[0].wipeDisk()
 			c.start(c.nodes[0], c.nodes[2])
-			c.waitForReason(c.nodes[1], "no member has a replica")
+			c.waitForReason(c.nodes[1], expectedReasons[name])
 			c.requireNotServing(c.nodes...)
 		})
 	}

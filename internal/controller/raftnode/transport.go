@@ -94,7 +94,7 @@ func (e *engine) newHello(recipientID uint64) *shardv1.Hello {
 // checkHello learns from hello, and verifies that its sender is the member that
 // the certificate names and that it addresses this member.
 func (e *engine) checkHello(conn *wire.Conn, hello *shardv1.Hello) error {
-	if err := e.observeCluster(hello.Cluster); hello.EpochRefusal != "" {
+	if err := e.observeCluster(conn.Peer.Name, hello.Cluster); hello.EpochRefusal != "" {
 		return errors.New(hello.EpochRefusal)
 	} else if err != nil {
 		return err

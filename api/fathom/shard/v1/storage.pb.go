@@ -544,8 +544,10 @@ type Cluster struct {
 	ReplacedProgress *v1.Progress `protobuf:"bytes,11,opt,name=replaced_progress,json=replacedProgress,proto3" json:"replaced_progress,omitempty"`
 	// The last entries, committed or not, of the data directories that the restore has read.
 	ReplacedLogEnds *v1.Progress `protobuf:"bytes,12,opt,name=replaced_log_ends,json=replacedLogEnds,proto3" json:"replaced_log_ends,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The SHA-256 digest of that restore's backup. It is empty if an earlier release has prepared the restore.
+	BackupDigest  []byte `protobuf:"bytes,14,opt,name=backup_digest,json=backupDigest,proto3" json:"backup_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -658,6 +660,13 @@ func (x *Cluster) GetReplacedProgress() *v1.Progress {
 func (x *Cluster) GetReplacedLogEnds() *v1.Progress {
 	if x != nil {
 		return x.ReplacedLogEnds
+	}
+	return nil
+}
+
+func (x *Cluster) GetBackupDigest() []byte {
+	if x != nil {
+		return x.BackupDigest
 	}
 	return nil
 }
@@ -1149,7 +1158,7 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\x12\x1b\n" +
 	"\tvoter_ids\x18\x04 \x03(\x04R\bvoterIds\x12\x1f\n" +
 	"\vlearner_ids\x18\x05 \x03(\x04R\n" +
-	"learnerIds\"\xa1\x05\n" +
+	"learnerIds\"\xc6\x05\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1167,7 +1176,8 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\x14restored_member_name\x18\n" +
 	" \x01(\tR\x12restoredMemberName\x12H\n" +
 	"\x11replaced_progress\x18\v \x01(\v2\x1b.fathom.witness.v1.ProgressR\x10replacedProgress\x12G\n" +
-	"\x11replaced_log_ends\x18\f \x01(\v2\x1b.fathom.witness.v1.ProgressR\x0freplacedLogEndsJ\x04\b\r\x10\x0e\"A\n" +
+	"\x11replaced_log_ends\x18\f \x01(\v2\x1b.fathom.witness.v1.ProgressR\x0freplacedLogEnds\x12#\n" +
+	"\rbackup_digest\x18\x0e \x01(\fR\fbackupDigestJ\x04\b\r\x10\x0e\"A\n" +
 	"\bRollback\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_index\x18\x02 \x01(\rR\n" +

@@ -230,6 +230,11 @@ func (m *Cluster) CloneVT() *Cluster {
 			r.ReplacedLogEnds = proto.Clone(rhs).(*v1.Progress)
 		}
 	}
+	if rhs := m.BackupDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.BackupDigest = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -720,6 +725,9 @@ func (this *Cluster) EqualVT(that *Cluster) bool {
 			return false
 		}
 	} else if !proto.Equal(this.ReplacedLogEnds, that.ReplacedLogEnds) {
+		return false
+	}
+	if string(this.BackupDigest) != string(that.BackupDigest) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1431,6 +1439,13 @@ func (m *Cluster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BackupDigest) > 0 {
+		i -= len(m.BackupDigest)
+		copy(dAtA[i:], m.BackupDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BackupDigest)))
+		i--
+		dAtA[i] = 0x72
 	}
 	if m.ReplacedLogEnds != nil {
 		if vtmsg, ok := interface{}(m.ReplacedLogEnds).(interface {
@@ -2217,6 +2232,10 @@ func (m *Cluster) SizeVT() (n int) {
 		} else {
 			l = proto.Size(m.ReplacedLogEnds)
 		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.BackupDigest)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4197,6 +4216,40 @@ func (m *Cluster) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ReplacedLogEnds); err != nil {
 					return err
 				}
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BackupDigest = append(m.BackupDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.BackupDigest == nil {
+				m.BackupDigest = []byte{}
 			}
 			iNdEx = postIndex
 		default:
