@@ -11,19 +11,35 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/model"
 )
 
 // partitionRoles drops all packets between the processes with role and those with any of otherRoles.
 func (c *cluster) partitionRoles(role inventory.Role, otherRoles ...inventory.Role) {
+	for _, name := range c.ListNames(role) {
+		c.partitionProcess(name, otherRoles...)
+	}
+}
+
+// partitionProcess drops all packets between the named process and those with any of otherRoles.
+func (c *cluster) partitionProcess(name string, otherRoles ...inventory.Role) {
 	var expressions []string
 	for _, other := range c.ListNames(otherRoles...) {
 		address := c.getProcess(other).IP
 		expressions = append(expressions,
 			fmt.Sprint("ip saddr $process ip daddr ", address), fmt.Sprint("ip daddr $process ip saddr ", address))
 	}
-	for _, name := range c.ListNames(role) {
-		c.dropPackets(name, expressions...)
-	}
+	c.dropPackets(name, expressions...)
+}
+
+// partitionSystemLeader returns when the leader of shard 0 reaches its peers, but no frontend, not even through a gateway.
+func (c *cluster) partitionSystemLeader() {
+	var leader string
+	c.waitUntil(func(t *assert.CollectT) {
+		leader = c.getStatus(t, c.api).Shards[model.SystemShard].Leader
+		require.NotEmpty(t, leader)
+	})
+	c.partitionProcess(leader, inventory.Frontend, inventory.Gateway)
 }
 
 func (c *cluster) crashAndRestartAgent(host uint32) {
@@ -46,6 +62,25 @@ func TestChangesTakeEffectWhileOneRoleIsCutFromTheControllers(t *testing.T) {
 			l.requireEnforcement()
 		})
 	}
+}
+
+func TestFenceIsConfirmedWhileTheSystemLeaderIsCutFromTheServers(t *testing.T) {
+	const fencedHost = 1
+	c := startCluster(t, devcluster.Size{Hosts: 2})
+	c.partitionSystemLeader()
+	c.runCommand(0, "host", "fence", formatHostName(fencedHost))
+	c.waitUntil(func(t *assert.CollectT) { require.False(t, c.getHost(t, fencedHost).Host.FenceUnconfirmed) })
+}
+
+func TestHostJoinsANewEpochWhileTheSystemLeaderIsCutFromTheServers(t *testing.T) {
+	c := startCluster(t, devcluster.Size{Hosts: 4})
+	n := c.createTenant("acme", c.newPlacement(0, packetPaths[0]))
+	c.takeBackup()
+	c.setHostFault(controlPartition, n.clientHost)
+	c.restoreBackup()
+	c.partitionSystemLeader()
+	c.setHostFault(nil, n.clientHost)
+	n.enforce(newTagChange("client", "restored"))
 }
 
 func TestGatewaysRestartFromEachOther(t *testing.T) {

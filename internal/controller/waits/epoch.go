@@ -21,26 +21,30 @@ const epochPollInterval = 250 * time.Millisecond
 // log can keep that: a host that goes offline later must not become pending when the frontends restart.
 func (v *Waiter) recordEpochProgress(ctx context.Context) {
 	for notify.Sleep(ctx, epochPollInterval) == nil {
-		version, err := v.shards.GetFeatureVersion()
-		if err != nil || !v.shards.Node.ShardStatus(model.SystemShard).IsLeader {
-			continue
-		}
-		epoch, pendingIDs := v.shards.System.ListPreviousEpochHosts()
-		if len(pendingIDs) == 0 {
-			continue
-		}
-		synchronized := &commandv1.EpochHosts{Epoch: epoch}
-		for _, hostID := range pendingIDs {
-			if v.claims.hasSaved(hostID, model.SystemShard, epoch, 0) {
-				synchronized.HostIds = append(synchronized.HostIds, hostID)
-			}
-		}
-		if len(synchronized.HostIds) > 0 {
-			command := &commandv1.SystemCommand{FeatureVersion: uint32(version), SynchronizedHosts: synchronized}
-			// The next iteration repeats a proposal that fails.
-			_, _ = v.shards.Propose(ctx, model.SystemShard, apicall.MustMarshal(command))
+		epoch, hostIDs := v.shards.System.ListPreviousEpochHosts()
+		hostIDs = slices.DeleteFunc(hostIDs, func(hostID uint64) bool { return !v.claims.hasSaved(hostID, model.SystemShard, epoch, 0) })
+		if len(hostIDs) > 0 && v.yieldToLeader(ctx) == nil {
+			_ = v.proposeSynchronized(ctx, epoch, hostIDs) // The next iteration repeats a proposal that fails.
 		}
 	}
+}
+
+// proposeSynchronized logs that hostIDs, which are sorted, have a slice of epoch. It leaves out those that the log has.
+func (v *Waiter) proposeSynchronized(ctx context.Context, epoch uint64, hostIDs []uint64) error {
+	currentEpoch, pendingIDs := v.shards.System.ListPreviousEpochHosts()
+	pendingIDs = slices.DeleteFunc(pendingIDs, func(hostID uint64) bool {
+		_, isSynchronized := slices.BinarySearch(hostIDs, hostID)
+		return !isSynchronized
+	})
+	version, err := v.shards.GetFeatureVersion()
+	if err != nil || currentEpoch != epoch || len(pendingIDs) == 0 {
+		return err
+	}
+	command := &commandv1.SystemCommand{
+		FeatureVersion: uint32(version), SynchronizedHosts: &commandv1.EpochHosts{Epoch: epoch, HostIds: pendingIDs},
+	}
+	_, err = v.shards.Propose(ctx, model.SystemShard, apicall.MustMarshal(command))
+	return err
 }
 
 // waitForEpoch returns the hosts that matter to wait and may still hold the state of a previous epoch.

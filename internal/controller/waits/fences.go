@@ -25,6 +25,8 @@ const (
 	failoverTimeout = 5 * time.Second
 	// minConfirmationInterval separates the log entries of confirmations, so that those of a fenced rack share few.
 	minConfirmationInterval = 10 * time.Millisecond
+	// followerProposalDelay is how long yieldToLeader delays a follower.
+	followerProposalDelay = time.Second
 )
 
 // confirmationQueue holds the confirmations of fences that frontends have passed on. It is safe for concurrent use.
@@ -57,18 +59,27 @@ func (q *confirmationQueue) takeHostIDs() map[uint64][]uint64 {
 	return hostIDsByEpoch
 }
 
-// recordFenceConfirmations logs the hosts' confirmations until ctx ends. Every controller receives them, so only the
-// leader proposes. A host repeats a confirmation that a failure or a change of leader loses.
+// recordFenceConfirmations logs the hosts' confirmations until ctx ends. Every controller receives them, so a follower
+// proposes only those that the leader does not. A host repeats a confirmation that a failure loses.
 func (v *Waiter) recordFenceConfirmations(ctx context.Context) {
 	queue := &v.claims.fenceConfirmations
 	_ = queue.added.RunCoalesced(ctx, minConfirmationInterval, time.Hour, func() error {
 		for epoch, hostIDs := range queue.takeHostIDs() {
-			if status := v.shards.Node.ShardStatus(model.SystemShard); status.IsLeader && status.Applied.Epoch == epoch {
+			if v.yieldToLeader(ctx) == nil && v.shards.Node.ShardStatus(model.SystemShard).Applied.Epoch == epoch {
 				_ = v.ConfirmFences(ctx, epoch, hostIDs...)
 			}
 		}
 		return nil
 	})
+}
+
+// yieldToLeader gives the leader of shard 0 the time to log what hosts have confirmed, and returns at once on that leader.
+// A follower must then propose what remains, because the leader can be cut from the frontends and keep its quorum.
+func (v *Waiter) yieldToLeader(ctx context.Context) error {
+	if v.shards.Node.ShardStatus(model.SystemShard).IsLeader {
+		return nil
+	}
+	return notify.Sleep(ctx, followerProposalDelay)
 }
 
 // ConfirmFences logs that hostIDs have stopped in epoch. It writes nothing for a host without an unconfirmed fence, and so
