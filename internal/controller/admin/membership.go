@@ -13,10 +13,12 @@ import (
 
 	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/access"
 	"fathom.example/fathom/internal/controller/apicall"
 	"fathom.example/fathom/internal/controller/apierror"
 	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
@@ -104,8 +106,7 @@ func (s *Cluster) RemoveController(
 // removeMember also succeeds for a controller that has been removed before.
 func (s *Cluster) removeMember(ctx context.Context, name string) error {
 	err := s.shards.RunWithQuorum(ctx, model.SystemShard, func(ctx context.Context) error { return s.shards.Node.RemoveMember(ctx, name) })
-	if errors.Is(err, raftnode.ErrOutcomeUnknown) && s.wasControllerRemoved(name) {
-		// A controller that removes itself loses its quorum with that success.
+	if errors.Is(err, raftnode.ErrOutcomeUnknown) && name == s.shards.ControllerName && s.waitForOwnRemoval(ctx) {
 		return nil
 	}
 	if !errors.Is(err, raftnode.ErrInvalidArgument) || !s.wasControllerRemoved(name) {
@@ -114,6 +115,20 @@ func (s *Cluster) removeMember(ctx context.Context, name string) error {
 	// A recovery may have dropped a later member of this name, whose certificate is still valid.
 	identity := auth.Identity{Role: auth.RoleController, Name: name}
 	return s.issuer.RevokeIdentity(ctx, identity.String(), func(*certificatev1.Policy) bool { return s.wasControllerRemoved(name) })
+}
+
+// waitForOwnRemoval reports whether this controller has left the cluster, after it has waited for a removal in progress.
+// The others stop replicating to a removed controller, so that loses its quorum before it learns of the removal.
+func (s *Cluster) waitForOwnRemoval(ctx context.Context) bool {
+	isLeaving := func(member raftnode.MemberStatus) bool {
+		return member.Name == s.shards.ControllerName && member.IsLeaving
+	}
+	for slices.ContainsFunc(s.shards.Node.Status().Members, isLeaving) {
+		if notify.Sleep(ctx, shards.QuorumCheckInterval) != nil {
+			return false
+		}
+	}
+	return !s.shards.Node.IsMember()
 }
 
 // wasControllerRemoved reports whether name is that of a former member. A removal revokes the member's certificate, which
