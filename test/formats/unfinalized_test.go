@@ -114,3 +114,13 @@ func TestUpgradeOfTheLastControllerRaisesAnUnfinalizedCluster(t *testing.T) {
 	c.start()
 	c.requireEnforcement()
 }
+
+func TestRemovalOfTheLastEarlierControllerRaisesAnUnfinalizedCluster(t *testing.T) {
+	c := startUnfinalizedCluster(t)
+	c.restartAs(c.currentCommand, "controller-2")
+	c.waitForRefusal("controller-2", "upgrade controller-3, or")
+	require.NoError(t, c.Kill("controller-3"))
+	c.runCommand("cluster remove controller-3 --timeout 40s")
+	c.requireFeatureVersion(feature.OldestSupported)
+	c.requireEnforcement()
+}

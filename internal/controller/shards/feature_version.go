@@ -60,11 +60,12 @@ func (s *Set) DescribeUnsupportedVersion(version feature.Version) string {
 
 // listEarlierControllers returns the other controllers that last ran an earlier release, and whether all of them support
 // feature.OldestSupported. One that has not started since a restore has declared no release, and must not delay the restore.
+// Nor may one that is being removed delay the raise, because its removal ends with a write.
 func (s *Set) listEarlierControllers() (names []string, areSupported bool) {
 	areSupported = true
-	for _, controller := range s.Node.Members() {
-		build := DecodeMetadata(controller).GetBuild()
-		if controller.Name != s.ControllerName && build.Version != 0 && build.Version < feature.Latest {
+	for _, controller := range s.Node.Status().Members {
+		build := DecodeMetadata(controller.Member).GetBuild()
+		if controller.Name != s.ControllerName && !controller.IsLeaving && build.Version != 0 && build.Version < feature.Latest {
 			names, areSupported = append(names, controller.Name), areSupported && build.CheckSupported() == nil
 		}
 	}
