@@ -39,6 +39,9 @@ func (p *plugin) deleteContainer(ctx context.Context) error {
 func (p *plugin) findOwnPort(ctx context.Context) (*fathomv1.Port, error) {
 	portID := p.loadRecord(p.portName)
 	port, err := p.getPort(ctx, p.portName)
+	if err == nil && port.Id != portID && p.isRecordedForAnother(port.Id) {
+		port, err = nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("port %q belongs to another container", p.portName))
+	}
 	if portID == 0 || port.GetId() == portID || ignoreNotFound(err) != nil {
 		return port, err
 	}

@@ -159,6 +159,15 @@ func TestDeletion(t *testing.T) {
 		kept, err := p.getPort(t.Context(), p.portName)
 		require.NoError(t, err)
 		require.Equal(t, write.Results[1].GetPort().Id, kept.Id)
+
+		t.Log("a repeated DEL has no record, and the port is another container's")
+		other := *p
+		other.portName = p.config.getPortName("other", "eth0")
+		other.saveRecord(kept.Id)
+		require.NoError(t, p.deleteContainer(t.Context()))
+		requirePortCount(t, p, 1)
+		require.NoError(t, other.deleteContainer(t.Context()))
+		requirePortCount(t, p, 0)
 	})
 	t.Run("GCWaitsForAnADDInProgress", func(t *testing.T) {
 		p, _ := startInvocation(t, cluster, "locked")

@@ -2,7 +2,10 @@ package main
 
 import (
 	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 
 	"fathom.example/fathom/internal/agent/agentclient"
 )
@@ -25,6 +28,16 @@ func (p *plugin) loadRecord(portName string) uint64 {
 	content, _ := os.ReadFile(p.getRecordPath(portName))
 	portID, _ := strconv.ParseUint(string(content), 10, 64)
 	return portID
+}
+
+// isRecordedForAnother reports whether the record of another of this network's containers has portID.
+func (p *plugin) isRecordedForAnother(portID uint64) bool {
+	directory, filePrefix := filepath.Split(p.getRecordPath(""))
+	files, _ := os.ReadDir(filepath.Clean(directory))
+	return slices.ContainsFunc(files, func(file os.DirEntry) bool {
+		name, isRecord := strings.CutPrefix(file.Name(), filePrefix)
+		return isRecord && strings.HasPrefix(name, p.config.getPortNamePrefix()) && name != p.portName && p.loadRecord(name) == portID
+	})
 }
 
 func (p *plugin) removeRecord(portName string) { _ = os.Remove(p.getRecordPath(portName)) }
