@@ -52,7 +52,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Writing only at feature version 4 or later](decisions/oldest-supported-feature-version.md)
 - [The second packet format](decisions/packet-format-2.md)
 - [Packet format and authentication](decisions/packet-format.md)
-- [A port rename invalidates page tokens](decisions/port-rename-and-page-tokens.md)
+- [A renamed port keeps its position in a list](decisions/port-rename-and-page-tokens.md)
 - [The election timeout](decisions/raft-elections.md)
 - [Packets between controllers](decisions/raft-packets.md)
 - [Storing the Raft logs](decisions/raft-storage.md)
@@ -90,6 +90,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 ## measurements
 
 - [The baseline](measurements/baseline.md)
+- [An independent check of the clients at feature version 5](measurements/check-of-clients.md)
 - [Checks that could not see a bug](measurements/checks-that-missed-bugs.md)
 - [Measurements that were not repeated](measurements/earlier-measurements.md)
 - [What the fault workloads found](measurements/fault-tests.md)
@@ -273,6 +274,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A slow guest stalled the updates of its host](bugs/guests/slow-guest-stalls-updates.md)
 - [Slow guests delayed other tenants' packets and boots](bugs/guests/slow-guests-delay-other-tenants.md)
 - [Growing a subnet lost packets and deleted a guest's routes](bugs/guests/subnet-growth-deletes-routes.md)
+- [A tunnel test once failed to resolve its peer](bugs/guests/tunnel-test-arp-timeout.md)
 - [A BusyBox guest follows its port only after 12 hours](bugs/guests/udhcpc-ignores-renewal-time.md)
 
 ## bugs/packets
