@@ -201,9 +201,15 @@ var changesTable = output.Table{List: "changes", Columns: "action kind name deta
 func (r *applier) applyManifest(ctx context.Context, desired *manifest.Manifest, record applyRecord) error {
 	desired.Exported = record.loadBaseline()
 	plan, response, requestID, err := r.saveManifest(ctx, desired)
-	if err != nil && r.requestID != "" && !r.isDryRun {
+	if r.requestID != "" && !r.isDryRun && (err != nil || len(plan.Operations) == 0) {
+		// This command has saved nothing, so only reads show the outcome of an earlier one.
 		requestID = r.requestID
-		plan, response, err = r.resolveRetry(ctx, desired, err)
+		if err != nil {
+			plan, response, err = r.resolveRetry(ctx, desired, err)
+		}
+		if err == nil {
+			err = r.confirmEarlierWrites(ctx)
+		}
 	}
 	if err != nil {
 		return err

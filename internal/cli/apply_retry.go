@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -63,6 +64,25 @@ func (r *applier) resolveRetry(
 		r.printWarning("an earlier attempt saved the file as version %d; the tenant has changed since", records[0].Version)
 	}
 	return plan, &fathomv1.WriteResponse{TenantId: records[0].TenantId, Version: records[0].Version}, err
+}
+
+// confirmEarlierWrites returns nil once the tenant's writes are as safe as acknowledged ones. Reads also show a write that
+// no controller has recorded beside its credentials, and whose loss in a rollback would go unnoticed. A refusal by the
+// shard is recorded like any other result, and covers the log before it, so this sends a write that no version permits.
+func (r *applier) confirmEarlierWrites(ctx context.Context) error {
+	_, err := r.client.Write(ctx, &fathomv1.WriteRequest{
+		Tenant:          r.tenant,
+		RequestId:       client.NewRequestID(),
+		ExpectedVersion: new(uint64(math.MaxUint64)),
+		Operations:      []*fathomv1.Operation{{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: "none"}}}},
+	})
+	switch connect.CodeOf(err) {
+	case connect.CodeAborted, connect.CodeNotFound:
+		return nil
+	case connect.CodePermissionDenied:
+		return nil // A token that may only read has made no earlier attempt.
+	}
+	return newOutcomeUnknownError(fmt.Errorf("the tenant has the file's changes, but they are not confirmed: %s", fmt.Sprint(err)))
 }
 
 func decodeOperations(records []*fathomv1.AuditRecord) (operations []*fathomv1.Operation, _ error) {
