@@ -12,13 +12,19 @@ import (
 	"fathom.example/fathom/internal/replication/witness"
 )
 
-func TestUnwritableCredentialsDirectoryFailsReadinessAndWrites(t *testing.T) {
-	cluster := startCluster(t)
-	t.Chdir(cluster.Directory)
+// breakCredentialsDirectory keeps the controller from recording writes until the returned function is called.
+func breakCredentialsDirectory(t *testing.T) (repairDirectory func()) {
 	// Permissions do not stop root, but nobody can write to a directory in the place of the file.
 	path := filepath.Join(restoredController, witness.AcknowledgedFileName)
 	require.NoError(t, os.Symlink(t.TempDir(), "fault"))
 	require.NoError(t, os.Rename("fault", path))
+	return func() { require.NoError(t, os.Remove(path)) }
+}
+
+func TestUnwritableCredentialsDirectoryFailsReadinessAndWrites(t *testing.T) {
+	cluster := startCluster(t)
+	t.Chdir(cluster.Directory)
+	repairDirectory := breakCredentialsDirectory(t)
 	process, err := cluster.GetProcess(restoredController)
 	require.NoError(t, err)
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
@@ -27,9 +33,38 @@ func TestUnwritableCredentialsDirectoryFailsReadinessAndWrites(t *testing.T) {
 	const command = "tenant create acme --request-id first"
 	requireFailure(t, command+" --timeout 3s", ExitOutcomeUnknown, "in its credentials directory")
 
-	require.NoError(t, os.Remove(path))
+	repairDirectory()
 	require.NoError(t, cluster.WaitUntilReady(t.Context(), restoredController))
 	requireSuccess(t, command, `{"version": 1}`)
+}
+
+func TestRetriedApplyDoesNotReportAnUnrecordedWriteAsSaved(t *testing.T) {
+	cluster := startCluster(t)
+	t.Chdir(cluster.Directory)
+	require.NoError(t, os.WriteFile("acme.yaml", []byte("tenant: acme\nsubnets:\n  - {name: a, prefix: 10.0.0.0/24}\n"), 0o600))
+	repairDirectory := breakCredentialsDirectory(t)
+	const command = "apply -f acme.yaml --request-id first"
+	for range 2 {
+		requireFailure(t, command+" --timeout 2s", ExitOutcomeUnknown, "outcome unknown")
+		requireSuccess(t, "tenant get acme", `{"version": 1}`)
+	}
+	repairDirectory()
+	requireSuccess(t, command, `{"version": 1}`)
+	requireSuccess(t, "tenant get acme", `{"version": 1}`)
+}
+
+func TestStatusNamesAControllerThatCannotRecordWrites(t *testing.T) {
+	cluster := startCluster(t)
+	t.Chdir(cluster.Directory)
+	const problem = "controller " + restoredController + " cannot record acknowledged writes"
+	repairDirectory := breakCredentialsDirectory(t)
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		assert.Contains(collect, runCommand(t, "status", "").stdout, problem)
+	}, time.Minute, 50*time.Millisecond)
+	repairDirectory()
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		assert.NotContains(collect, runCommand(t, "status", "").stdout, problem)
+	}, time.Minute, 50*time.Millisecond)
 }
 
 func TestControllerRefusesTheDirectoryOfAnAbandonedRestore(t *testing.T) {

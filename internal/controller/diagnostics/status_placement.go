@@ -42,6 +42,8 @@ func describeControllers(status raftnode.Status, addProblem func(string, ...any)
 			addProblem("controller %s is unreachable", member.Name)
 		} else if member.IsDiskStalled {
 			addProblem("the disk of controller %s has stalled", member.Name)
+		} else if member.HasUnwritableCredentials {
+			addProblem("controller %s cannot record acknowledged writes in its credentials directory", member.Name)
 		} else if member.IsLoading && status.WaitReason == "" {
 			addProblem("controller %s is copying data from the others", member.Name)
 		}

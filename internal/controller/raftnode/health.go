@@ -96,6 +96,7 @@ func (e *engine) handleReport(senderID uint64, report *shardv1.NodeReport) {
 func (e *engine) exchangeReports(now time.Time) {
 	e.updateHealth(now)
 	ledShards, loadingShards := e.reportShards()
+	hasUnwritableCredentials := e.node.CheckCredentialsDirectory() != nil
 	newReport := func() *shardv1.NodeReport {
 		return &shardv1.NodeReport{
 			SendTimeUs:      e.getClock(now),
@@ -104,6 +105,8 @@ func (e *engine) exchangeReports(now time.Time) {
 			IsImpaired:      e.health.isImpaired,
 			LedShards:       ledShards,
 			LoadingShards:   loadingShards,
+
+			HasUnwritableCredentials: hasUnwritableCredentials,
 		}
 	}
 	for id, p := range e.peers {

@@ -64,6 +64,8 @@ type MemberStatus struct {
 	// IsLoading is set while a replica with which the member votes is not serving, or is still copying data,
 	// and while a shard lacks the member's vote.
 	IsLoading bool
+	// HasUnwritableCredentials is set if the member cannot record acknowledged writes in its credentials directory.
+	HasUnwritableCredentials bool
 }
 
 // Status is this node's view of the cluster.
@@ -120,6 +122,7 @@ func (n *Node) Status() Status {
 			IsDiskStalled: view.members[member.Id].isDiskStalled,
 			IsLeaving:     member.IsLeaving,
 		}
+		described.HasUnwritableCredentials = view.members[member.Id].hasUnwritableCredentials
 		described.IsLearner = !isVoter[member.Name] || isTarget[member.Name]
 		described.IsLoading = slices.ContainsFunc(view.members[member.Id].loadingShards, func(shardIndex uint32) bool {
 			return slices.Contains(status.Placements[shardIndex].Voters, member.Name)

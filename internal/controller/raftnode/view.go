@@ -38,6 +38,8 @@ type memberView struct {
 	ledCount int
 	// loadingShards is that of the last report.
 	loadingShards []uint32
+	// hasUnwritableCredentials is set if Node.CheckCredentialsDirectory fails on the member.
+	hasUnwritableCredentials bool
 }
 
 func (m memberView) isRunning() bool { return m.isResponsive && !m.isDiskStalled }
@@ -90,6 +92,8 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 		isDiskStalled: reportsStalledDisk(ownReport),
 		commitDelay:   e.health.commitDelay,
 		loadingShards: ownReport.LoadingShards,
+
+		hasUnwritableCredentials: ownReport.HasUnwritableCredentials,
 	}
 	view.addLedShards(e.selfID, ownReport, now)
 	for id, p := range e.peers {
@@ -105,6 +109,8 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 			isImpaired:    now.Sub(p.health.impairedTime) < impairmentHoldTime,
 			loadingShards: p.health.report.GetLoadingShards(),
 			isLost:        now.Sub(p.health.echoTime) > lossTimeout && now.Sub(e.startTime) > lossTimeout,
+
+			hasUnwritableCredentials: isResponsive && p.health.report.GetHasUnwritableCredentials(),
 		}
 		if isResponsive {
 			view.addLedShards(id, p.health.report, now)

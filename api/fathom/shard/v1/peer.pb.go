@@ -521,8 +521,10 @@ type NodeReport struct {
 	LedShards       []*ShardReport `protobuf:"bytes,7,rep,name=led_shards,json=ledShards,proto3" json:"led_shards,omitempty"`
 	// The shards of which the sender has a replica that is not serving.
 	LoadingShards []uint32 `protobuf:"varint,8,rep,packed,name=loading_shards,json=loadingShards,proto3" json:"loading_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set while the sender cannot record acknowledged writes in its credentials directory.
+	HasUnwritableCredentials bool `protobuf:"varint,9,opt,name=has_unwritable_credentials,json=hasUnwritableCredentials,proto3" json:"has_unwritable_credentials,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -609,6 +611,13 @@ func (x *NodeReport) GetLoadingShards() []uint32 {
 		return x.LoadingShards
 	}
 	return nil
+}
+
+func (x *NodeReport) GetHasUnwritableCredentials() bool {
+	if x != nil {
+		return x.HasUnwritableCredentials
+	}
+	return false
 }
 
 // ShardReport is a leader's view of its shard.
@@ -1152,7 +1161,7 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	" \x01(\v2\x15.fathom.shard.v1.CallH\x00R\n" +
 	"callResult\x12<\n" +
 	"\rsave_progress\x18\v \x01(\v2\x15.fathom.shard.v1.CallH\x00R\fsaveProgressB\t\n" +
-	"\apayload\"\xd0\x02\n" +
+	"\apayload\"\x8e\x03\n" +
 	"\n" +
 	"NodeReport\x12 \n" +
 	"\fsend_time_us\x18\x01 \x01(\x03R\n" +
@@ -1165,7 +1174,8 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"isImpaired\x12;\n" +
 	"\n" +
 	"led_shards\x18\a \x03(\v2\x1c.fathom.shard.v1.ShardReportR\tledShards\x12%\n" +
-	"\x0eloading_shards\x18\b \x03(\rR\rloadingShards\"\xa6\x01\n" +
+	"\x0eloading_shards\x18\b \x03(\rR\rloadingShards\x12<\n" +
+	"\x1ahas_unwritable_credentials\x18\t \x01(\bR\x18hasUnwritableCredentials\"\xa6\x01\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +

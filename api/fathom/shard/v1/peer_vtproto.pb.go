@@ -240,6 +240,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.CommitDelayUs = m.CommitDelayUs
 	r.ResponsiveCount = m.ResponsiveCount
 	r.IsImpaired = m.IsImpaired
+	r.HasUnwritableCredentials = m.HasUnwritableCredentials
 	if rhs := m.LedShards; rhs != nil {
 		tmpContainer := make([]*ShardReport, len(rhs))
 		for k, v := range rhs {
@@ -863,6 +864,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HasUnwritableCredentials != that.HasUnwritableCredentials {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1621,6 +1625,16 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUnwritableCredentials {
+		i--
+		if m.HasUnwritableCredentials {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.LoadingShards) > 0 {
 		var pksize2 int
@@ -2422,6 +2436,9 @@ func (m *NodeReport) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HasUnwritableCredentials {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3924,6 +3941,26 @@ func (m *NodeReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LoadingShards", wireType)
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnwritableCredentials", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnwritableCredentials = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
