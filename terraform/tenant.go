@@ -86,9 +86,10 @@ func addQuotas(definitions map[string]schema.Attribute) map[string]schema.Attrib
 }
 
 // planTenantRename replaces the tenant, because its name selects its shard. Terraform deletes the tenant's ports before
-// it can learn whether the replacement succeeds, so that needs force_replace.
+// it can learn whether the replacement succeeds, so that needs force_replace. The commands "destroy" and
+// "refresh" also plan the configuration first, and the protocol does not name the command, so they get the error too.
 func planTenantRename(ctx context.Context, provider *fathomProvider, plan *resourcePlan) (isReplacement bool, _ error) {
-	if plan.planned.getBool(forceReplaceAttribute) || isPlanDiscarded() {
+	if plan.planned.getBool(forceReplaceAttribute) {
 		return true, nil
 	}
 	tenant, err := provider.client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: plan.prior.getString("name")})
@@ -96,7 +97,7 @@ func planTenantRename(ctx context.Context, provider *fathomProvider, plan *resou
 		return true, ignoreNotFound(err)
 	}
 	return true, fmt.Errorf("name %s: a new name replaces tenant %q and deletes its %d ports; keep the name, or set "+
-		"%s = true", plan.planned["name"], tenant.Name, tenant.PortCount, forceReplaceAttribute)
+		"%s = true; to destroy it, add -refresh=false", plan.planned["name"], tenant.Name, tenant.PortCount, forceReplaceAttribute)
 }
 
 // findDefaultRule returns nil if the tenant lacks the rule.

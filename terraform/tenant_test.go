@@ -121,14 +121,12 @@ func TestDefaultRuleIsRestored(t *testing.T) {
 	require.NotContains(t, w.runCommand("fathom rule get allow-internal --tenant acme"), "0.0.0.0/0")
 }
 
-func TestRefusedTenantRenameBlocksNeitherRefreshNorDestroy(t *testing.T) {
+func TestTenantWhoseRenameIsRefusedCanBeRefreshedAndDestroyed(t *testing.T) {
 	w := newWorkspace(t)
 	w.applyConfiguration(formatNetwork("acme", ""))
 	w.writeFile("main.tf", formatNetwork("acme-new", ""))
-	w.runCommand("tofu refresh && tofu plan -destroy && TF_CLI_ARGS_plan=-destroy tofu -chdir=. plan")
-	for _, arguments := range []string{"-destroy=false", "-destroy -destroy=false", "-out destroy"} {
-		require.Contains(t, w.runCommand("! tofu plan "+arguments), forceReplace)
-	}
+	require.Contains(t, w.runCommand("! tofu destroy -auto-approve"), "-refresh=false")
+	w.runCommand("tofu apply -refresh-only -auto-approve")
 	require.Len(t, w.listPortIDs(), 2)
-	require.Contains(t, w.runCommand("tofu destroy -auto-approve"), "5 destroyed")
+	require.Contains(t, w.runCommand("tofu destroy -refresh=false -auto-approve"), "5 destroyed")
 }

@@ -48,3 +48,8 @@ So the non-empty plan that was once reported after a rename did not occur.
 
 Each test used to start eight daemons, for over 420 s in all on two cores. Now the tests share one cluster of four, with a tenant each, and only those that stop a process start their own.
 The daemons are children of the test binary, and get `SIGKILL` when it exits.
+
+## A refused rename also stops `destroy` and `refresh`
+
+Both plan the configuration first. A fix that read the parent's command line from `/proc` worked, and was removed again: it is the mechanism that this redesign deleted, and it has to
+follow Terraform's flag parsing. Any other invalid configuration stops those commands too, nothing is lost, and the error names `-refresh=false`.
