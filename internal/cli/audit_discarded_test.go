@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"os"
 	"strings"
@@ -8,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/harness/devcluster"
 )
@@ -126,4 +130,21 @@ func TestRetriedApplyDoesNotReportADiscardedWriteAsSaved(t *testing.T) {
 func TestAuditTableShowsAnUnconfirmedRecord(t *testing.T) {
 	require.Equal(t, "unconfirmed", describeAuditStatus(output.Object{"unconfirmed": true, "discarded": false}))
 	require.Equal(t, "discarded,unconfirmed", describeAuditStatus(output.Object{"unconfirmed": true, "discarded": true}))
+}
+
+// auditedController answers every query for audit records with records.
+type auditedController struct {
+	fathomv1connect.NetworkServiceClient
+	records []*fathomv1.AuditRecord
+}
+
+func (c auditedController) ListAuditRecords(context.Context, *fathomv1.ListRequest) (*fathomv1.ListAuditRecordsResponse, error) {
+	return &fathomv1.ListAuditRecordsResponse{Records: c.records}, nil
+}
+
+func TestRetriedApplyDoesNotRelyOnAnUnconfirmedRecord(t *testing.T) {
+	r := &applier{}
+	r.client = &client.Client{NetworkServiceClient: auditedController{records: []*fathomv1.AuditRecord{{Version: 3, Unconfirmed: true}}}}
+	_, err := r.listRecordsSince(t.Context(), func(*fathomv1.AuditRecord) bool { return true })
+	require.ErrorContains(t, err, "version 3 is unconfirmed")
 }

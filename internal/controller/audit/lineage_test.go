@@ -63,3 +63,18 @@ func TestMergeUsesTheLatestLineageOfAnyController(t *testing.T) {
 	require.Equal(t, []bool{false, false, false}, listFlags(&commandv1.AuditQuery{Limit: 9, ShardIndex: new(uint32(testShard))}),
 		"a copy must not store the flag")
 }
+
+// Without a position, only the time could show whether the write is discarded.
+func TestMergePrefersTheCopyThatHasAPosition(t *testing.T) {
+	lineages := map[uint32]*commandv1.ShardLineage{testShard: {Epoch: 9000, Ends: []*commandv1.AuditPosition{{Index: 1, UnixMs: 5}}}}
+	for _, logIndexes := range [][]uint64{{0, 2}, {2, 0}} {
+		var pages []*commandv1.AuditPage
+		for _, logIndex := range logIndexes {
+			entry := &commandv1.AuditEntry{TenantId: testTenantID, Version: 2, UnixMs: 5, LogIndex: logIndex}
+			pages = append(pages, &commandv1.AuditPage{Entries: []*commandv1.AuditEntry{entry}, Lineages: lineages})
+		}
+		merged := MergePages(&commandv1.AuditQuery{Limit: 9}, pages)
+		require.Len(t, merged.Entries, 1)
+		require.True(t, merged.Entries[0].IsDiscarded, "log indexes %v", logIndexes)
+	}
+}

@@ -101,6 +101,22 @@ func (r *replay) applyEntry(version feature.Version) {
 	fmt.Fprint(r.feedDigest, r.tenants.hash.value)
 }
 
+// hasOnlyLineage reports whether chunk has AuditLog.lineage_ends and nothing else. The last release skips that field, and
+// no command depends on it. It is found by its name, because that release does not declare it.
+func hasOnlyLineage(chunk *commandv1.SnapshotChunk) bool {
+	if len(chunk.AuditLogs) != 1 {
+		return false
+	}
+	remaining := chunk.CloneVT()
+	log := remaining.AuditLogs[0].ProtoReflect()
+	field := log.Descriptor().Fields().ByName("lineage_ends")
+	if field == nil || !log.Has(field) {
+		return false
+	}
+	log.Clear(field)
+	return remaining.EqualVT(&commandv1.SnapshotChunk{AuditLogs: []*commandv1.AuditLog{{}}})
+}
+
 // hashSnapshot sorts the lists that a snapshot has in the order of a Go map.
 func (r *replay) hashSnapshot(snapshot []byte) {
 	var departures []string
@@ -112,8 +128,7 @@ func (r *replay) hashSnapshot(snapshot []byte) {
 			return
 		}
 		require.NoError(r.t, err)
-		if len(chunk.AuditLogs) > 0 && chunk.AuditLogs[0].DeletedTenants == nil {
-			// This chunk has the lineage. The last release skips it, and no command depends on it.
+		if hasOnlyLineage(chunk) {
 			continue
 		}
 		catalogChunk := &statev1.CatalogChunk{}

@@ -10,6 +10,7 @@ import (
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
 	"fathom.example/fathom/internal/controller/raftnode/storage"
+	"fathom.example/fathom/internal/replication/witness"
 )
 
 // replayedCommands has the commands of the two parts of an ArchivedLog.
@@ -108,4 +109,14 @@ func TestKnownCommitsConfirmTheEndOfALog(t *testing.T) {
 		commitIndex, lastIndex := findArchivedIndexes(log, []*witnessv1.ShardProgress{test.known})
 		require.Equal(t, test.expected, [2]uint64{commitIndex, lastIndex}, name)
 	}
+}
+
+func TestKnownCommitsOfARolledBackShardProveNothing(t *testing.T) {
+	const epoch = 7
+	n := &Node{progress: new(witness.ProgressStore)}
+	n.cluster.Store(&shardv1.Cluster{Rollbacks: []*shardv1.Rollback{{Epoch: epoch, ShardIndex: tenantShard}}})
+	next := &shardv1.Cluster{ReplacedProgress: witness.AcknowledgedEntry{Epoch: epoch, Term: 3, Index: 5}.NewProgress(tenantShard)}
+	require.Empty(t, n.listKnownCommits(tenantShard, epoch, next))
+	n.cluster.Store(&shardv1.Cluster{})
+	require.EqualValues(t, 3, n.listKnownCommits(tenantShard, epoch, next)[0].GetTerm())
 }
