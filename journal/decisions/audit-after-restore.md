@@ -16,12 +16,15 @@ Separately, a restore guessed whether the end of a discarded log had been saved,
 The lineage is the last command of each epoch from which the state descends. The index before the epoch's first entry would be wrong: the new leader appends an empty entry there, at the index
 of the first discarded command. Pages carry the lineage, because the store that holds an entry may have no replica of its shard.
 
+An index alone was not enough. A recovery can continue a deposed leader's log, whose last entries have the indexes of writes that the lost controllers saved. When one of those returned, its
+records appeared current. Entries and ends therefore have the term too, and a later term than the end's is discarded. The times could not decide that, because both leaders append for a while.
+
 Entries of earlier releases have no position, and their snapshots no lineage. For live tenants the version gaps decide; otherwise the time does, or the record stays unmarked.
 
 A discarded fence or revocation can remain in force through `--revocations-from`. Deciding for each record whether its effect survived was rejected: records name hosts and tokens, names are reused,
 and a key step does not say which key it made. Instead the epoch's first entry gets one record of what its payloads changed. The previous release shows it without an operation.
 
-**Cost.** Two varints in each entry, and about 25 bytes per epoch in each shard's snapshot.
+**Cost.** Three varints in each entry, and about 25 bytes per epoch in each shard's snapshot.
 
 ## Unconfirmed writes
 

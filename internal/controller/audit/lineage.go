@@ -63,7 +63,9 @@ func isDiscarded(entry *commandv1.AuditEntry, lineage *commandv1.ShardLineage) b
 		if index+1 < len(lineage.Ends) {
 			nextEpoch = lineage.Ends[index+1].Epoch
 		}
-		if entry.LogIndex != 0 && comparePositions(position, end) > 0 && entry.Epoch < nextEpoch ||
+		// A recovery can continue the log of a deposed leader, which has other entries at the indexes of saved ones.
+		isReplaced := entry.Epoch == end.Epoch && end.Term != 0 && entry.LogTerm > end.Term
+		if entry.LogIndex != 0 && (comparePositions(position, end) > 0 || isReplaced) && entry.Epoch < nextEpoch ||
 			entry.LogIndex == 0 && entry.UnixMs > end.UnixMs && entry.UnixMs <= int64(nextEpoch/1000) {
 			return true
 		}

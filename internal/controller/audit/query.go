@@ -219,7 +219,7 @@ func truncateEntries(entries []*commandv1.AuditEntry, limit int) []*commandv1.Au
 }
 
 // IsWithoutGaps reports whether page, an answer to a query for a tenant at currentVersion, lacks no entry.
-// An unconfirmed entry counts as a gap, because another store may have the confirmed one.
+// An unconfirmed or discarded entry counts as a gap, because another store may have the write that has its version now.
 func IsWithoutGaps(query *commandv1.AuditQuery, page *commandv1.AuditPage, currentVersion uint64) bool {
 	expectedVersion := currentVersion
 	if cursor := query.GetCursor(); len(cursor) >= 8 {
@@ -228,7 +228,7 @@ func IsWithoutGaps(query *commandv1.AuditQuery, page *commandv1.AuditPage, curre
 		expectedVersion = max(expectedVersion, page.GetEntries()[0].GetVersion())
 	}
 	for _, entry := range page.GetEntries() {
-		if entry.GetVersion() != expectedVersion || entry.GetIsUnconfirmed() {
+		if entry.GetVersion() != expectedVersion || entry.GetIsUnconfirmed() || entry.GetIsDiscarded() {
 			return false
 		}
 		expectedVersion--

@@ -16,10 +16,12 @@ type lineage struct {
 	// lastCommandIndex is the last entry that can have an audit entry, or the index of a later snapshot. An epoch's first
 	// leader appends other entries before the one that starts it, at the indexes of discarded commands.
 	lastCommandIndex uint64
+	// lastCommandTerm is the term of that entry, or 0 if it is in a snapshot.
+	lastCommandTerm uint64
 }
 
 func (l *lineage) endEpoch(epoch uint64, lastCommandTime time.Time) {
-	end := &commandv1.AuditPosition{Epoch: epoch, Index: l.lastCommandIndex, UnixMs: lastCommandTime.UnixMilli()}
+	end := &commandv1.AuditPosition{Epoch: epoch, Index: l.lastCommandIndex, Term: l.lastCommandTerm, UnixMs: lastCommandTime.UnixMilli()}
 	l.ends = append(slices.Clone(l.ends), end)
 }
 

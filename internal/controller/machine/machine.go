@@ -59,7 +59,7 @@ func (b *base) beginCommand(entry *raftnode.Entry, decoded command, updateCounte
 		b.hash.compareReport(report)
 		return
 	}
-	b.lineage.lastCommandIndex = entry.Index
+	b.lineage.lastCommandIndex, b.lineage.lastCommandTerm = entry.Index, entry.Term
 	if b.GetFeatureVersion() >= feature.Version3 {
 		previousTime := b.requests.GetLastEntryTime()
 		updateCounters(func(counter uint64) uint64 { return advanceCounter(counter, previousTime, entry.Time) })
@@ -96,7 +96,7 @@ func (b *base) startEpoch(position raftnode.Position) {
 // resetPosition declares a position that does not continue the published changes.
 func (b *base) resetPosition(position raftnode.Position) {
 	b.position = position
-	b.lineage.lastCommandIndex = position.Index
+	b.lineage.lastCommandIndex, b.lineage.lastCommandTerm = position.Index, 0
 	b.Audit.SetLineage(b.shardIndex, &commandv1.ShardLineage{Epoch: position.Epoch, Ends: b.lineage.ends})
 	b.Audit.RecordApplied(b.getAuditProgress(position))
 	b.hash.reset(0)

@@ -182,6 +182,7 @@ func (s *System) appendAuditEntry(entry *raftnode.Entry, command *commandv1.Syst
 		Version:   entry.Index,
 		Epoch:     s.position.Epoch,
 		LogIndex:  entry.Index,
+		LogTerm:   entry.Term,
 		UnixMs:    entry.Time.UnixMilli(),
 		TokenId:   command.GetHeader().GetTokenId(),
 		Content:   encoded,

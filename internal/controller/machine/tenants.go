@@ -296,6 +296,7 @@ func (t *Tenants) executeWrite(
 		Version:  result.Version,
 		Epoch:    t.position.Epoch,
 		LogIndex: entry.Index,
+		LogTerm:  entry.Term,
 		UnixMs:   entry.Time.UnixMilli(),
 		TokenId:  write.GetHeader().GetTokenId(),
 		Content:  write.GetRequest(),

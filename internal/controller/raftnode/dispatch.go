@@ -41,7 +41,7 @@ func (g *group) dispatchCommitted(entries []*raftpb.Entry, responses []*raftpb.M
 }
 
 func (g *group) dispatchEntry(entry *raftpb.Entry) committedEntry {
-	committed := committedEntry{Entry: Entry{Index: entry.GetIndex()}}
+	committed := committedEntry{Entry: Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}}
 	if entry.GetType() == raftpb.EntryConfChange {
 		g.applyConfigurationChange(entry.Data)
 		return committed

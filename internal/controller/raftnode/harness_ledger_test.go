@@ -36,6 +36,9 @@ func (m *listStateMachine) Apply(entries []Entry) {
 		m.advance(Position{m.position.Epoch, entry.Index})
 		var value uint64
 		if entry.Command != nil {
+			if entry.Term == 0 {
+				m.ledger.t.Errorf("the command at index %d has no term", entry.Index)
+			}
 			value = binary.BigEndian.Uint64(entry.Command)
 			entries[i].Result = len(m.values)
 			m.values = append(m.values, value)

@@ -112,7 +112,7 @@ func replayShard(directory *storage.Directory, shardIndex int, maxIndex uint64, 
 func replayEntries(stateMachine StateMachine, log storage.Log, afterIndex, maxIndex uint64) (epoch uint64) {
 	epoch = findLastEpoch(log, afterIndex)
 	for _, stored := range log.Entries {
-		entry := Entry{Index: stored.GetIndex()}
+		entry := Entry{Index: stored.GetIndex(), Term: stored.GetTerm()}
 		data := entryData(stored.Data)
 		switch {
 		case entry.Index <= afterIndex || entry.Index > maxIndex:

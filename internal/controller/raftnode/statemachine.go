@@ -16,6 +16,8 @@ type Position struct {
 // Entry is one committed log entry.
 type Entry struct {
 	Index uint64
+	// Term is that of the leader that appended the entry.
+	Term uint64
 	// Time is the leader's wall clock when it appended the entry. It is equal
 	// on all replicas, but can decrease when the leader changes. It is zero if
 	// Command is nil.

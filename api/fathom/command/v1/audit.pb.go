@@ -45,7 +45,9 @@ type AuditEntry struct {
 	// Set instead of content for the log entry that starts an epoch.
 	EpochChange *EpochChange `protobuf:"bytes,12,opt,name=epoch_change,json=epochChange,proto3" json:"epoch_change,omitempty"`
 	// Set in a page, and never stored, if the shard's state does not descend from the log entry. Another restore can undo that.
-	IsDiscarded   bool `protobuf:"varint,13,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
+	IsDiscarded bool `protobuf:"varint,13,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
+	// The term of the log entry, or 0.
+	LogTerm       uint64 `protobuf:"varint,14,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +171,13 @@ func (x *AuditEntry) GetIsDiscarded() bool {
 		return x.IsDiscarded
 	}
 	return false
+}
+
+func (x *AuditEntry) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
 }
 
 // EpochChange is what the start of an epoch changes in the system shard. Its JSON form is part of the API.
@@ -867,10 +876,12 @@ func (x *AuditRange) GetThrough() *AuditPosition {
 
 // AuditPosition is a position in a shard's log, with the time of the last command up to it.
 type AuditPosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	UnixMs        int64                  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Epoch  uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Index  uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	UnixMs int64                  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// Set only in ShardLineage.ends, and only if the command is not in a snapshot.
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,11 +937,18 @@ func (x *AuditPosition) GetUnixMs() int64 {
 	return 0
 }
 
+func (x *AuditPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 var File_fathom_command_v1_audit_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfathom/command/v1/audit.proto\x12\x11fathom.command.v1\"\xc2\x03\n" +
+	"\x1dfathom/command/v1/audit.proto\x12\x11fathom.command.v1\"\xdd\x03\n" +
 	"\n" +
 	"AuditEntry\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x18\n" +
@@ -947,7 +965,8 @@ const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	" \x01(\x04R\blogIndex\x12%\n" +
 	"\x0eis_unconfirmed\x18\v \x01(\bR\risUnconfirmed\x12A\n" +
 	"\fepoch_change\x18\f \x01(\v2\x1e.fathom.command.v1.EpochChangeR\vepochChange\x12!\n" +
-	"\fis_discarded\x18\r \x01(\bR\visDiscarded\"\\\n" +
+	"\fis_discarded\x18\r \x01(\bR\visDiscarded\x12\x19\n" +
+	"\blog_term\x18\x0e \x01(\x04R\alogTerm\"\\\n" +
 	"\vEpochChange\x12M\n" +
 	"\x10keep_revocations\x18\x01 \x01(\v2\".fathom.command.v1.KeptRevocationsR\x0fkeepRevocations\"\xf6\x02\n" +
 	"\x0fKeptRevocations\x12!\n" +
@@ -1009,11 +1028,12 @@ const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"\n" +
 	"AuditRange\x126\n" +
 	"\x05after\x18\x01 \x01(\v2 .fathom.command.v1.AuditPositionR\x05after\x12:\n" +
-	"\athrough\x18\x02 \x01(\v2 .fathom.command.v1.AuditPositionR\athrough\"T\n" +
+	"\athrough\x18\x02 \x01(\v2 .fathom.command.v1.AuditPositionR\athrough\"h\n" +
 	"\rAuditPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMsB\xc0\x01\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04termB\xc0\x01\n" +
 	"\x15com.fathom.command.v1B\n" +
 	"AuditProtoP\x01Z5fathom.example/fathom/api/fathom/command/v1;commandv1\xa2\x02\x03FCX\xaa\x02\x11Fathom.Command.V1\xca\x02\x11Fathom\\Command\\V1\xe2\x02\x1dFathom\\Command\\V1\\GPBMetadata\xea\x02\x13Fathom::Command::V1b\x06proto3"
 
