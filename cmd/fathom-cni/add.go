@@ -122,7 +122,7 @@ func (p *plugin) attachPort(ctx context.Context, port *fathomv1.Port, result *cu
 	}
 	previousRouteCount := len(result.Routes)
 	return p.runOnInterface(func(handle *netlink.Handle, link netlink.Link) error {
-		if err := errors.Join(p.markInterface(handle, link), extendResult(result, attached),
+		if err := errors.Join(p.markInterface(handle, link), extendResult(result, attached), occupyIngressQdisc(attached.Device),
 			limitIngress(attached.Device, p.config.RuntimeConfig.Bandwidth.IngressRate)); err != nil {
 			return err
 		}

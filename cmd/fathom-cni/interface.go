@@ -120,6 +120,24 @@ func containsRoute(routes []netlink.Route, route *types.Route) bool {
 	})
 }
 
+// occupyIngressQdisc makes a later plugin fail if it adds an ingress qdisc to the host's end of the interface, as the
+// bandwidth plugin does for an egress limit. The agent reads the container's frames before any qdisc, so that limit would
+// be accepted and have no effect. Tools that only add filters can share the clsact qdisc.
+func occupyIngressQdisc(device string) error {
+	link, err := netlink.LinkByName(device)
+	if err != nil {
+		return err
+	}
+	err = netlink.QdiscAdd(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{
+		LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_CLSACT, Handle: netlink.MakeHandle(0xffff, 0),
+	}})
+	// The agent may have added the qdisc for its filter. A kernel without the qdisc refuses the later plugin itself.
+	if err != nil && !errors.Is(err, unix.EEXIST) && !errors.Is(err, unix.ENOENT) {
+		return fmt.Errorf("add clsact qdisc to device %q: %w", device, err)
+	}
+	return nil
+}
+
 // limitIngress shapes what the agent sends on the host's end of the interface. A bitsPerSecond of 0 is no limit.
 func limitIngress(device string, bitsPerSecond uint64) error {
 	if bitsPerSecond == 0 {

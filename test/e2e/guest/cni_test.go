@@ -221,6 +221,11 @@ func TestCNIPluginInAChain(t *testing.T) {
 	require.Contains(t, r.run("tc qdisc show dev %s", result.Interfaces[1].Name), "rate 8Mbit")
 	port := c.runFathom("port list --tenant acme")["ports"].([]any)[0].(map[string]any)
 	require.EqualValues(t, 4_000_000, port["max_bits_per_second"])
+
+	// This is the first step of the bandwidth plugin's egress limit, which the agent would not enforce.
+	output, err := r.try("tc qdisc add dev %s ingress", result.Interfaces[1].Name)
+	require.Error(t, err)
+	require.Regexp(t, "Exclusivity flag on|File exists", output)
 }
 
 func TestCNIPluginFollowsAReplacedCA(t *testing.T) {
