@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/cilium/ebpf"
@@ -60,19 +61,33 @@ func TestHostStackIgnoresGuest(t *testing.T) {
 
 	vm.requireNoPingReply(hostAddress)
 	require.NoError(t, c.Kill(vm.host.Name))
-	underlay.run("tc qdisc add dev %[1]s clsact && tc filter add dev %[1]s ingress prio 1 bpf direct-action bytecode '1,6 0 0 0'", device)
 	vm.requireNoPingReply(hostAddress)
-	underlay.run("tc qdisc delete dev %s clsact", device)
-	vm.requireNoPingReply(hostAddress)
+	removeHook := func() { underlay.run("tc qdisc delete dev %s clsact", device) }
+	hasHook := func() bool { return strings.Contains(underlay.run("tc filter show dev %s ingress", device), "bytecode") }
+	if hasTCX() {
+		underlay.run("tc qdisc add dev %[1]s clsact && tc filter add dev %[1]s ingress prio 1 bpf direct-action bytecode '1,6 0 0 0'", device)
+		vm.requireNoPingReply(hostAddress)
+		underlay.run("tc qdisc delete dev %s clsact", device)
+		vm.requireNoPingReply(hostAddress)
+		removeHook = func() { detachIngressProgram(t, device) }
+		hasHook = func() bool { return len(listIngressPrograms(t, device)) == 1 }
+	}
 
-	detachIngressProgram(t, device) // This shows that only the agent's program dropped the requests.
+	removeHook() // This shows that only the agent's hook dropped the requests.
 	vm.requirePing(hostAddress)
 	c.startProcesses(vm.host.Name)
 	for range 2 {
-		waitUntil(t, "the agent restores its program", func() bool { return len(listIngressPrograms(t, device)) == 1 })
+		waitUntil(t, "the agent restores its hook", hasHook)
 		vm.requireNoPingReply(hostAddress)
-		detachIngressProgram(t, device)
+		removeHook()
 	}
+}
+
+// hasTCX reports whether the kernel lets the test use tcx programs. Otherwise the agent isolates guests with a tc filter.
+func hasTCX() bool {
+	const loopbackIndex = 1
+	_, err := link.QueryPrograms(link.QueryOptions{Target: loopbackIndex, Attach: ebpf.AttachTCXIngress})
+	return err == nil
 }
 
 func getLinkIndex(t *testing.T, device string) int {

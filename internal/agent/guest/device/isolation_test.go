@@ -89,21 +89,26 @@ func (f *isolationFixture) isHostReachable() bool {
 	return err == nil
 }
 
-func requireTCX(t *testing.T) {
-	if !canAttachPrograms() {
-		t.Skip("the test needs Linux 6.6 and CAP_SYS_ADMIN")
-	}
+// hasTCX reports whether the kernel lets the test use tcx programs. It does not ask canAttachPrograms, which is under test.
+func hasTCX() bool {
+	const loopbackIndex = 1
+	_, err := listIngressPrograms(loopbackIndex)
+	return err == nil
 }
 
 func TestQdiscsAndFiltersOfOtherToolsDoNotExposeTheHost(t *testing.T) {
-	requireTCX(t)
 	for name, command := range interferingCommands {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newIsolationFixture(t)
-			f.attachDevice()
-			f.runCommand("tc qdisc add dev tap0 clsact; " + command)
-			require.False(t, f.isHostReachable())
+			device := f.attachDevice()
+			if hasTCX() {
+				f.runCommand("tc qdisc add dev tap0 clsact; " + command)
+				require.False(t, f.isHostReachable())
+			} else {
+				f.runCommand(command)
+				f.requireIsolation(device, true)
+			}
 		})
 	}
 }
@@ -138,7 +143,6 @@ func TestDropFilterKeepsTheFiltersOfOtherTools(t *testing.T) {
 }
 
 func TestDeviceWithTheFilterOfAnEarlierReleaseIsTakenOver(t *testing.T) {
-	requireTCX(t)
 	f := newIsolationFixture(t)
 	f.runCommand(earlierIsolationCommand + `; ip link set tap0 alias '{"fathom":1,"owner":1,"port":2,"tap":"tap0","adopted":true}'`)
 	wasMissing, err := ensureDropFilter(f.index)
@@ -148,19 +152,26 @@ func TestDeviceWithTheFilterOfAnEarlierReleaseIsTakenOver(t *testing.T) {
 		devices, err := List(1)
 		require.NoError(t, err)
 		f.requireIsolation(devices[0], false)
-		f.runCommand("tc qdisc add dev tap0 clsact; tc qdisc delete dev tap0 clsact")
-		require.False(t, f.isHostReachable())
+		if hasTCX() {
+			f.runCommand("tc qdisc add dev tap0 clsact; tc qdisc delete dev tap0 clsact")
+			require.False(t, f.isHostReachable())
+			programIDs, err := listIngressPrograms(f.index)
+			require.NoError(t, err)
+			require.Len(t, programIDs, 1)
+		}
 	}
-	programIDs, err := listIngressPrograms(f.index)
-	require.NoError(t, err)
-	require.Len(t, programIDs, 1)
 }
 
-func TestDropProgramIsRestoredAheadOfOtherPrograms(t *testing.T) {
-	requireTCX(t)
+func TestHookIsRestoredAheadOfThoseOfOtherTools(t *testing.T) {
 	f := newIsolationFixture(t)
 	device := f.attachDevice()
 	f.requireIsolation(device, false)
+	if !hasTCX() {
+		f.runCommand(interferingCommands["preceding filter"])
+		require.True(t, f.isHostReachable())
+		f.requireIsolation(device, true)
+		return
+	}
 	require.NoError(t, detachDropPrograms(f.index, []ebpf.ProgramID{device.isolation.programID}))
 	require.True(t, f.isHostReachable())
 	f.requireIsolation(device, true)
