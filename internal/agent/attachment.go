@@ -117,9 +117,6 @@ func (a *attachment) ProcessBatch(batch *frameBatch, turn worker.Turn) {
 		}
 	}
 	a.writeRouterFrames(decoded)
-	for _, frame := range decoded.DeferredFrames {
-		a.deferFrame(frame)
-	}
 	if len(decoded.Packets) > 0 {
 		a.endpoint.SendBatch(host.Batch{Packets: decoded.Packets, HasValidChecksums: !decoded.HasGuestChecksums, Turn: turn})
 	}
@@ -131,13 +128,16 @@ func (a *attachment) ProcessBatch(batch *frameBatch, turn worker.Turn) {
 	a.writer.releasePackets()
 }
 
-// writeRouterFrames sends the virtual router's probes and replies in decoded.
+// writeRouterFrames sends the virtual router's probes and replies in decoded, and schedules the deferred replies.
 func (a *attachment) writeRouterFrames(decoded *guest.Batch) {
 	if len(decoded.Probes) > 0 {
 		a.socket.WriteFrames(decoded.Probes)
 	}
 	if len(decoded.Replies) > 0 {
 		a.countDrops(packet.DropGuestQueue, a.socket.WriteFrames(decoded.Replies))
+	}
+	for _, frame := range decoded.DeferredFrames {
+		a.deferFrame(frame)
 	}
 }
 
@@ -151,7 +151,7 @@ func (a *attachment) deferFrame(frame []byte) {
 	}
 	saved := slices.Clone(frame)
 	time.AfterFunc(guest.ProbeTimeout, func() {
-		defer a.deferredCount.Add(-1)
+		a.deferredCount.Add(-1)
 		var decoded guest.Batch
 		a.link.Decode(saved, &decoded)
 		a.writeRouterFrames(&decoded)

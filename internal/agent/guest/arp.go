@@ -26,10 +26,16 @@ func (l *Link) answerARP(port *core.Port, source MAC, message []byte, batch *Bat
 	}
 	sender := netip.AddrFrom4([4]byte(message[14:]))
 	target := netip.AddrFrom4([4]byte(message[24:]))
-	if isAnnouncement := sender == target; isAnnouncement {
+	basis := basisEstablished
+	switch isAnnouncement := sender == target; {
+	case isAnnouncement:
 		l.Neighbors.transferAddress(sender, source)
+	case sender.IsUnspecified():
+		l.Neighbors.recordConflictCheck(target, source)
+	case message[len(arpPrefix)] == arpReply:
+		basis = basisARPReply
 	}
-	l.Neighbors.learnMAC(sender, source, batch)
+	l.Neighbors.learnMAC(sender, source, basis, batch)
 	if message[len(arpPrefix)] == arpRequest && isNeighborQuery(port, sender, target) {
 		batch.Replies = append(batch.Replies, buildARP(arpReply, target, source, sender))
 	}

@@ -59,6 +59,9 @@ func answerNeighborSolicitation(r *request) ([]byte, packet.DropReason) {
 		return nil, packet.DropMalformed
 	}
 	target := netip.AddrFrom16([16]byte(r.body))
+	if r.info.Source.IsUnspecified() {
+		r.link.Neighbors.recordConflictCheck(target, r.sourceMAC)
+	}
 	isRouted := target == LinkLocalRouter || target.IsGlobalUnicast() && !target.Is4In6()
 	if !isRouted || !isNeighborQuery(r.port, r.info.Source, target) {
 		return nil, packet.DropNone
@@ -82,7 +85,7 @@ func receiveNeighborAdvertisement(r *request) ([]byte, packet.DropReason) {
 	if isAnnouncement := flags&(neighborFlagSolicited|neighborFlagOverride) == neighborFlagOverride; isAnnouncement {
 		r.link.Neighbors.transferAddress(target, r.sourceMAC)
 	}
-	r.link.Neighbors.learnMAC(target, r.sourceMAC, r.batch)
+	r.link.Neighbors.learnMAC(target, r.sourceMAC, basisEstablished, r.batch)
 	return nil, packet.DropNone
 }
 

@@ -55,7 +55,7 @@ type Batch struct {
 	// Probes ask the guest who has one of its addresses. They are to be sent before Replies.
 	Probes []Frame
 	// DeferredFrames are the decoded frames whose reply depends on the answer to a probe. The caller should decode a
-	// copy of each again after ProbeTimeout.
+	// copy of each again after ProbeTimeout, which may defer it again.
 	DeferredFrames [][]byte
 	// memory holds the elements of Packets.
 	memory []byte
@@ -85,7 +85,7 @@ func (l *Link) Decode(frame []byte, batch *Batch) packet.DropReason {
 	}
 	if header.etherType != etherTypeIPv4 && header.etherType != etherTypeIPv6 {
 		// A hypervisor announces the MAC of a migrated VM in a RARP frame.
-		l.Neighbors.learnMAC(netip.Addr{}, header.source, batch)
+		l.Neighbors.learnMAC(netip.Addr{}, header.source, basisEstablished, batch)
 		return packet.DropUnsupported
 	}
 	var info packet.Info
@@ -93,7 +93,7 @@ func (l *Link) Decode(frame []byte, batch *Batch) packet.DropReason {
 	if err != nil || getEtherType(data) != header.etherType {
 		return packet.DropMalformed
 	}
-	l.Neighbors.learnMAC(info.Source, header.source, batch)
+	l.Neighbors.learnMAC(info.Source, header.source, basisEstablished, batch)
 	body := data[info.PayloadOffset:]
 	answer := findService(port, header.source, &info, body)
 	switch {

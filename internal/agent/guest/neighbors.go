@@ -63,13 +63,14 @@ func (t *NeighborTable) findNeighbor(address netip.Addr) *neighbor {
 	return nil
 }
 
-// learnMAC records that the guest has sent a frame from address and mac. It may add a probe to batch.
-func (t *NeighborTable) learnMAC(address netip.Addr, mac MAC, batch *Batch) {
+// learnMAC records that the guest has sent a frame from address and mac. basis is basisARPReply or basisEstablished,
+// depending on the frame. It may add a probe to batch.
+func (t *NeighborTable) learnMAC(address netip.Addr, mac MAC, basis ownershipBasis, batch *Batch) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	mac = t.translateMAC(mac)
 	t.firstMAC = cmp.Or(t.firstMAC, mac)
-	if sender := t.findNeighbor(address); sender != nil && t.acceptSender(sender, mac, batch) {
+	if sender := t.findNeighbor(address); sender != nil && t.acceptSender(sender, mac, basis, batch) {
 		sender.mac = mac
 		sender.state = neighborLearned
 		sender.wasSource = true

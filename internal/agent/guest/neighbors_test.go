@@ -13,11 +13,11 @@ func TestPacketsFollowAReplacedMAC(t *testing.T) {
 		require.True(t, isResolved)
 		require.Equal(t, expected, mac)
 	}
-	neighbors.learnMAC(guestIPv4, guestMAC, new(Batch))
+	neighbors.learnMAC(guestIPv4, guestMAC, basisEstablished, new(Batch))
 	neighbors.ReplaceMAC(guestMAC, testPort.MAC)
 	requireMAC(testPort.MAC)
 	for _, expected := range []MAC{testPort.MAC, testPort.MAC, guestMAC} {
-		neighbors.learnMAC(guestIPv4, guestMAC, new(Batch))
+		neighbors.learnMAC(guestIPv4, guestMAC, basisEstablished, new(Batch))
 		requireMAC(expected)
 		neighbors.BuildRefreshQueries()
 	}

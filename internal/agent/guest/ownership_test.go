@@ -1,7 +1,9 @@
 package guest
 
 import (
+	"bytes"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,8 +22,10 @@ type stationFixture struct {
 	link    *Link
 	address netip.Addr
 	// holders are the stations that answer probes for address.
-	holders []MAC
+	holders atomic.Value
 }
+
+func (f *stationFixture) setHolders(holders ...MAC) { f.holders.Store(holders) }
 
 func runForEachFamily(t *testing.T, test func(t *testing.T, f *stationFixture)) {
 	for _, address := range testPort.Addresses {
@@ -37,9 +41,10 @@ func (f *stationFixture) sendFrame(frame []byte) []Frame {
 	f.link.Decode(frame, &batch)
 	for _, probe := range batch.Probes {
 		destination := MAC(decodeIndependently(f.t, probe).LinkLayer().LinkFlow().Dst().Raw())
-		for _, holder := range f.holders {
+		holders, _ := f.holders.Load().([]MAC)
+		for _, holder := range holders {
 			if isGroup := destination[0]&1 != 0; isGroup || destination == holder {
-				f.useAddress(holder)
+				f.answerQuery(holder)
 			}
 		}
 	}
@@ -53,6 +58,17 @@ func (f *stationFixture) sendFrame(frame []byte) []Frame {
 
 func (f *stationFixture) useAddress(mac MAC) {
 	f.sendFrame(buildNeighborQuery(mac, f.address, f.address.Next()))
+}
+
+// answerQuery sends the answer of the station at mac to a query of the router.
+func (f *stationFixture) answerQuery(mac MAC) {
+	if f.address.Is6() {
+		f.useAddress(mac)
+		return
+	}
+	frame := buildNeighborQuery(mac, f.address, testPort.Routers[0])
+	frame[bytes.Index(frame, arpPrefix)+len(arpPrefix)] = arpReply
+	f.sendFrame(frame)
 }
 
 // requestLease reports whether the client at mac gets the address, and requires that this takes expectedDuration.
@@ -91,7 +107,7 @@ func (f *stationFixture) requireReceiver(expected MAC) {
 func TestSecondDHCPClientGetsNoAddressThatIsInUse(t *testing.T) {
 	runForEachFamily(t, func(t *testing.T, f *stationFixture) {
 		require.True(t, f.requestLease(guestMAC, 0))
-		f.holders = []MAC{guestMAC}
+		f.setHolders(guestMAC)
 		for range 2 { // At first the guest has sent nothing from its address.
 			require.Empty(t, f.sendDiscovery(secondMAC))
 			require.False(t, f.requestLease(secondMAC, 0))
@@ -104,7 +120,7 @@ func TestSecondDHCPClientGetsNoAddressThatIsInUse(t *testing.T) {
 
 func TestSilentStationKeepsItsAddressFromTheFirstDHCPClient(t *testing.T) {
 	runForEachFamily(t, func(t *testing.T, f *stationFixture) {
-		f.holders = []MAC{guestMAC}
+		f.setHolders(guestMAC)
 		f.sendDiscovery(secondMAC)
 		require.False(t, f.requestLease(secondMAC, ProbeTimeout))
 		f.requireReceiver(guestMAC)
@@ -125,7 +141,7 @@ func TestGuestThatReturnsWithAnotherMACGetsItsLease(t *testing.T) {
 func TestGuestWithAnotherMACKeepsItsAddressFromAThirdStation(t *testing.T) {
 	runForEachFamily(t, func(t *testing.T, f *stationFixture) {
 		f.useAddress(guestMAC)
-		f.holders = []MAC{secondMAC}
+		f.setHolders(secondMAC)
 		f.useAddress(secondMAC)
 		f.requireReceiver(secondMAC)
 		time.Sleep(time.Hour)
@@ -136,14 +152,14 @@ func TestGuestWithAnotherMACKeepsItsAddressFromAThirdStation(t *testing.T) {
 
 func TestOwnerKeepsItsPacketsUntilItStopsAnswering(t *testing.T) {
 	runForEachFamily(t, func(_ *testing.T, f *stationFixture) {
-		f.holders = []MAC{secondMAC, guestMAC}
+		f.setHolders(secondMAC, guestMAC)
 		f.useAddress(guestMAC)
 		for range 20 {
 			f.useAddress(secondMAC)
 			f.requireReceiver(guestMAC)
 			time.Sleep(ProbeTimeout)
 		}
-		f.holders = f.holders[:1]
+		f.setHolders(secondMAC)
 		time.Sleep(confirmationLifetime)
 		for _, expected := range []MAC{guestMAC, secondMAC} {
 			f.useAddress(secondMAC)
@@ -155,7 +171,7 @@ func TestOwnerKeepsItsPacketsUntilItStopsAnswering(t *testing.T) {
 
 func TestAnnouncementMovesAnAddressAtOnce(t *testing.T) {
 	runForEachFamily(t, func(_ *testing.T, f *stationFixture) {
-		f.holders = []MAC{guestMAC, secondMAC}
+		f.setHolders(guestMAC, secondMAC)
 		f.useAddress(guestMAC)
 		f.useAddress(secondMAC)
 		announcement := buildGuestFrame(offloadHeader{}, buildDiscoveryPacket(
@@ -172,7 +188,8 @@ func TestAnnouncementMovesAnAddressAtOnce(t *testing.T) {
 
 func TestDHCPv6LeasesTheAddressesThatNoOtherStationHas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &stationFixture{t: t, link: new(Link), address: guestIPv6, holders: []MAC{guestMAC}}
+		f := &stationFixture{t: t, link: new(Link), address: guestIPv6}
+		f.setHolders(guestMAC)
 		f.link.SetPort(buildPort("fd00::10/64", "fd00::11/64"))
 		f.useAddress(guestMAC)
 		reply, err := dhcpv6.MessageFromBytes(decodeIndependently(t, f.sendDiscovery(secondMAC)[0]).TransportLayer().LayerPayload())
@@ -183,4 +200,50 @@ func TestDHCPv6LeasesTheAddressesThatNoOtherStationHas(t *testing.T) {
 		}
 		require.Equal(t, map[string]bool{"fd00::10": false, "fd00::11": true}, isValid)
 	})
+}
+
+func TestLeaseIsReservedWhileItsClientConfiguresIt(t *testing.T) {
+	for name, checkCount := range map[string]int{"slow script": 0, "conflict detection": 3} {
+		t.Run(name, func(t *testing.T) {
+			runForEachFamily(t, func(t *testing.T, f *stationFixture) {
+				require.True(t, f.requestLease(guestMAC, 0))
+				isConfigured := make(chan struct{})
+				go func() {
+					defer close(isConfigured)
+					time.Sleep(time.Second)
+					for range checkCount { // These are the longest intervals of RFC 5227.
+						f.sendFrame(buildNeighborQuery(guestMAC, netip.PrefixFrom(f.address, 0).Masked().Addr(), f.address))
+						time.Sleep(2 * time.Second)
+					}
+					f.setHolders(guestMAC)
+				}()
+				replies := f.sendDiscovery(secondMAC)
+				<-isConfigured
+				require.Empty(t, replies)
+				f.requireReceiver(guestMAC)
+			})
+		})
+	}
+}
+
+// Linux answers an ARP request on each interface that receives it, such as a macvlan interface and its parent. After a
+// restart the agent knows only these answers, and the first may come from the interface without the address.
+func TestFirstARPReplyDoesNotTakeTheAddressFromAnotherInterface(t *testing.T) {
+	for _, hasSentPacket := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := &stationFixture{t: t, link: newActiveLink(), address: guestIPv4}
+			f.setHolders(secondMAC, guestMAC)
+			f.answerQuery(secondMAC)
+			if hasSentPacket {
+				f.useAddress(guestMAC)
+				f.requireReceiver(guestMAC)
+			} else {
+				f.answerQuery(guestMAC)
+			}
+			require.True(t, f.requestLease(guestMAC, 0))
+			f.answerQuery(secondMAC)
+			f.requireReceiver(guestMAC)
+			require.Empty(t, f.sendDiscovery(thirdMAC))
+		})
+	}
 }

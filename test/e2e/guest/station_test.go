@@ -49,6 +49,16 @@ func TestAddressStaysWithItsStationUntilThatLeaves(t *testing.T) {
 	requireReceiver(second)
 }
 
+// The second client's only request must be answered, although it is deferred for as long as the first lease is reserved.
+func TestUnusedLeaseGoesToTheNextDHCPClient(t *testing.T) {
+	c := startCluster(t, "")
+	vm := c.hosts[0].createGuest("acme", 0, 10)
+	vm.attachTAP(allTAPOffloads)
+	for _, client := range []*guest{vm.createContainer(), vm.createContainer()} {
+		client.run("udhcpc -i eth0 -f -q -n -t 1 -T 20 -s /bin/true")
+	}
+}
+
 func TestContainersOfAGuestKeepTheirOwnNeighbors(t *testing.T) {
 	c := startCluster(t, "")
 	vm := c.hosts[0].startGuest(10)
