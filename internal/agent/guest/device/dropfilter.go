@@ -36,12 +36,28 @@ func ensureDropFilter(linkIndex int) (wasMissing bool, err error) {
 	return true, installDropFilter(linkIndex)
 }
 
-// removeDropFilter deletes the ingress qdisc if it has the drop filter.
+// removeDropFilter deletes the drop filter, and with it the qdisc unless that has filters of other tools.
 func removeDropFilter(linkIndex int) (wasPresent bool, err error) {
 	if position, err := findDropFilter(linkIndex); err != nil || position < 0 {
 		return false, err
 	}
+	if err := deleteDropFilterPriority(linkIndex); err != nil {
+		return true, fmt.Errorf("delete ingress filter: %w", err)
+	}
+	for _, parent := range []uint32{netlink.HANDLE_MIN_INGRESS, netlink.HANDLE_MIN_EGRESS} {
+		request := nl.NewNetlinkRequest(unix.RTM_GETTFILTER, unix.NLM_F_DUMP)
+		request.AddData(&nl.TcMsg{Ifindex: int32(linkIndex), Parent: parent})
+		if filters, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWTFILTER); err != nil || len(filters) > 0 {
+			return true, err
+		}
+	}
 	return true, deleteIngressQdisc(linkIndex)
+}
+
+// deleteDropFilterPriority deletes every ingress filter with the drop filter's priority.
+func deleteDropFilterPriority(linkIndex int) error {
+	_, err := buildFilterRequest(unix.RTM_DELTFILTER, unix.NLM_F_ACK, linkIndex, dropFilterPriority, 0).Execute(unix.NETLINK_ROUTE, 0)
+	return err
 }
 
 // buildIngressQdisc returns a clsact qdisc, which other tools can share. An ingress qdisc has the same parent and handle.
@@ -74,7 +90,7 @@ func installDropFilter(linkIndex int) error {
 		return fmt.Errorf("add clsact qdisc (CONFIG_NET_SCH_INGRESS): %w", err)
 	}
 	// All filters of one priority must have the same kind and protocol. If some remain, the addition reports that.
-	_, _ = buildFilterRequest(unix.RTM_DELTFILTER, unix.NLM_F_ACK, linkIndex, dropFilterPriority, 0).Execute(unix.NETLINK_ROUTE, 0)
+	_ = deleteDropFilterPriority(linkIndex)
 	request := buildFilterRequest(unix.RTM_NEWTFILTER, unix.NLM_F_CREATE|unix.NLM_F_EXCL|unix.NLM_F_ACK,
 		linkIndex, dropFilterPriority, unix.ETH_P_ALL)
 	request.AddData(nl.NewRtAttr(nl.TCA_KIND, nl.ZeroTerminated("bpf")))

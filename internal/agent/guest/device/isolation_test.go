@@ -142,6 +142,26 @@ func TestDropFilterKeepsTheFiltersOfOtherTools(t *testing.T) {
 	f.runCommand("for hook in ingress egress; do tc filter show dev tap0 $hook | grep 'pref 9'; done")
 }
 
+func TestRemovalOfTheDropFilterKeepsTheQdiscOnlyForOtherTools(t *testing.T) {
+	for _, hook := range []string{"ingress", "egress", ""} {
+		t.Run(hook, func(t *testing.T) {
+			t.Parallel()
+			f := newIsolationFixture(t)
+			_, err := ensureDropFilter(f.index)
+			require.NoError(t, err)
+			checkCommand := "! tc qdisc show dev tap0 | grep clsact"
+			if hook != "" {
+				f.runCommand("tc filter add dev tap0 " + hook + " prio 9 " + acceptFilter)
+				checkCommand = "tc filter show dev tap0 " + hook + " | grep 'pref 9'"
+			}
+			require.NoError(t, f.attachDevice().Remove())
+			f.runCommand(checkCommand)
+			f.runCommand("ip link set tap0 up")
+			require.True(t, f.isHostReachable())
+		})
+	}
+}
+
 func TestDeviceWithTheFilterOfAnEarlierReleaseIsTakenOver(t *testing.T) {
 	f := newIsolationFixture(t)
 	f.runCommand(earlierIsolationCommand + `; ip link set tap0 alias '{"fathom":1,"owner":1,"port":2,"tap":"tap0","adopted":true}'`)
