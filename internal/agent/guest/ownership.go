@@ -122,7 +122,7 @@ func (t *NeighborTable) claimLease(address netip.Addr, mac MAC, batch *Batch) cl
 		// This is a normal boot, which must not wait. If a station has the address and has been silent so far, its
 		// answer refuses the client's next message.
 		batch.Probes = append(batch.Probes, t.buildQuery(address, MAC{}))
-		owner.mac = mac
+		owner.mac, owner.basis = mac, basisAssumed
 	case owner.basis == basisARPReply && owner.otherResponder == mac:
 		*owner = ownership{mac: mac, basis: basisEstablished}
 		entry.mac = mac

@@ -63,7 +63,9 @@ func TestHostStackIgnoresGuest(t *testing.T) {
 	require.NoError(t, c.Kill(vm.host.Name))
 	vm.requireNoPingReply(hostAddress)
 	removeHook := func() { underlay.run("tc qdisc delete dev %s clsact", device) }
-	hasHook := func() bool { return strings.Contains(underlay.run("tc filter show dev %s ingress", device), "bytecode") }
+	hasHook := func() bool {
+		return strings.Contains(underlay.run("tc filter show dev %s ingress", device), "bytecode")
+	}
 	if hasTCX() {
 		underlay.run("tc qdisc add dev %[1]s clsact && tc filter add dev %[1]s ingress prio 1 bpf direct-action bytecode '1,6 0 0 0'", device)
 		vm.requireNoPingReply(hostAddress)
