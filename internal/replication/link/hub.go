@@ -194,6 +194,7 @@ func (h *Hub) handleRequest(current *memberLink, request *feedv1.Request) {
 		return
 	}
 	record.LastContact = time.Now()
+	record.excusedSilence = 0
 	for _, settlement := range request.Settlements {
 		if identity.Role == auth.RoleFrontend && h.config.HandleSettlement != nil {
 			h.config.HandleSettlement(identity, settlement)

@@ -34,7 +34,11 @@ func (h *Hub) runUpdates(ctx context.Context) {
 		controllers := h.config.ListControllers()
 		now := time.Now()
 		// After a stall, the members' reports are read before their silence is judged.
-		wasSkipped = !wasSkipped && now.Sub(lastUpdateAt) > stallThreshold
+		stallDuration := now.Sub(lastUpdateAt) - stallThreshold
+		if stallDuration > 0 {
+			h.excuseSilence(now, stallDuration)
+		}
+		wasSkipped = !wasSkipped && stallDuration > 0
 		lastUpdateAt = now
 		if wasSkipped {
 			continue
@@ -52,6 +56,16 @@ func (h *Hub) runUpdates(ctx context.Context) {
 		}
 		h.mutex.Unlock()
 		h.statusUpdatedAt.Store(&now)
+	}
+}
+
+// excuseSilence keeps a stall of this controller that ended at now from counting as the silence of a frontend. Whatever
+// stopped the controller may have stopped the frontend or the network too, so that no report is waiting to be read.
+func (h *Hub) excuseSilence(now time.Time, stallDuration time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, record := range h.members {
+		record.excusedSilence = min(record.excusedSilence+stallDuration, now.Sub(record.LastContact))
 	}
 }
 

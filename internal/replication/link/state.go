@@ -42,13 +42,15 @@ type memberRecord struct {
 	awaited model.Positions
 	// behindSince is the zero time while the member's lag is below its threshold.
 	behindSince, laggingUntil time.Time
+	// excusedSilence is the part of the time since LastContact during which this controller itself was stalled.
+	excusedSilence time.Duration
 }
 
 // computeLinkState returns the member's state without regard to its lag.
 func (r *memberRecord) computeLinkState(now time.Time) feedv1.MemberState {
 	silenceTimeout := gatewaySilenceTimeout
 	if r.Identity.Role == auth.RoleFrontend {
-		silenceTimeout = frontendSilenceTimeout
+		silenceTimeout = frontendSilenceTimeout + r.excusedSilence
 	}
 	switch {
 	case r.link == nil || now.Sub(r.LastContact) > silenceTimeout:
