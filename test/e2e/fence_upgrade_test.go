@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/cli"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
@@ -42,10 +43,17 @@ func TestFencesDuringAnUpgrade(t *testing.T) {
 	deletePort := func(expectedExitCode int, name, timeout string) map[string]any {
 		return c.runCommand(expectedExitCode, "port", "delete", "vm", "--tenant", name, "--wait", "--timeout", timeout)
 	}
+	// The flag --wait cannot tell an early answer of the previous release's controller from a timeout.
+	enforceOnPreviousController := func(name string, arguments ...string) {
+		c.hasPreviousController = true
+		defer func() { c.hasPreviousController = false }()
+		version := c.runCommand(0, append(arguments, "--tenant", name)...)["version"].(float64)
+		require.NoError(t, c.waitForVersion(&fathomv1.WaitForVersionRequest{Tenant: name, Version: uint64(version)}))
+	}
 	for index := range uint32(4) {
 		name := formatHostName(index + 1)
 		c.runCommand(0, "tenant", "create", name, "--subnet", "10.0.0.0/24")
-		c.runCommand(0, "port", "create", "vm", "--tenant", name, "--host", name, "--wait", "--timeout", waitTimeout.String())
+		enforceOnPreviousController(name, "port", "create", "vm", "--host", name)
 	}
 
 	t.Log("before finalization --stopped is accepted, and the previous release reads the log afterwards")
@@ -58,7 +66,7 @@ func TestFencesDuringAnUpgrade(t *testing.T) {
 	t.Log("a new agent and frontend work with a controller of the previous release")
 	restartAs(currentCommand, "gateway-1", "frontend-1", "simhost-2", "simhost-3", "simhost-4")
 	require.Equal(t, false, fenceHost("host-2"))
-	deletePort(0, "host-2", waitTimeout.String())
+	enforceOnPreviousController("host-2", "port", "delete", "vm")
 
 	restartAs(currentCommand, "controller-1")
 	c.waitUntil(func(t *assert.CollectT) {

@@ -3,7 +3,9 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/common/expfmt"
 	prometheusmodel "github.com/prometheus/common/model"
@@ -18,19 +20,28 @@ import (
 	"fathom.example/fathom/internal/model"
 )
 
+// waitForVersion returns an error unless the version of request comes into force within waitTimeout.
+func (c *cluster) waitForVersion(request *fathomv1.WaitForVersionRequest) error {
+	request.WaitForUnreachableHosts = true
+	for deadline := time.Now().Add(waitTimeout); ; {
+		request.TimeoutMs = uint32(max(0, time.Until(deadline).Milliseconds()))
+		response, err := c.api.WaitForVersion(c.t.Context(), request)
+		if err != nil || response.InForce {
+			return err
+		}
+		// A controller of release 4 may answer before the timeout if it has been paused for 300 ms. No other may.
+		if !c.hasPreviousController || !time.Now().Before(deadline) {
+			return fmt.Errorf("not in force: request %v: response %v", request, response)
+		}
+	}
+}
+
 // waitUntilInForce waits for the gateways, and for the hosts of portNames or else all hosts of the tenant.
 func (c *cluster) waitUntilInForce(written *fathomv1.WriteResponse, portNames ...string) {
 	c.t.Helper()
 	invokeTime := history.Now()
-	response, err := c.api.WaitForVersion(c.t.Context(), &fathomv1.WaitForVersionRequest{
-		TenantId:                written.TenantId,
-		Version:                 written.Version,
-		Ports:                   portNames,
-		TimeoutMs:               uint32(waitTimeout.Milliseconds()),
-		WaitForUnreachableHosts: true,
-	})
-	require.NoError(c.t, err)
-	require.True(c.t, response.InForce, "tenant %d, version %d: %v", written.TenantId, written.Version, response)
+	require.NoError(c.t, c.waitForVersion(
+		&fathomv1.WaitForVersionRequest{TenantId: written.TenantId, Version: written.Version, Ports: portNames}))
 	if len(portNames) == 0 {
 		c.recording.AddEvent(&simv1.Event{Event: &simv1.Event_Wait{Wait: &simv1.Wait{
 			InvokeTime: invokeTime, ReturnTime: history.Now(), TenantId: written.TenantId, Version: written.Version, InForce: true,

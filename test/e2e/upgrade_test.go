@@ -23,6 +23,7 @@ import (
 )
 
 // maxChangePause bounds the time from a write's call until it is in force, while a process is replaced.
+// It is measured by a runningClock, because a pause of the machine says nothing about the replacement.
 const maxChangePause = 2 * time.Second
 
 var upgradeOrder = []inventory.Role{inventory.Controller, inventory.Gateway, inventory.Frontend, inventory.Simhost}
@@ -35,6 +36,7 @@ type upgrade struct {
 	probes map[string]*tenant
 	// steadyTimes has, for each connection, the time at which it was on its path after the last restart of its agents.
 	steadyTimes []int64
+	clock       *runningClock
 }
 
 // The rollback also starts with the controllers, so that each role meets each other one in both releases.
@@ -104,9 +106,12 @@ func startPreviousRelease(t *testing.T, previous previousrelease.Release) *upgra
 		previousCommand: []string{previous.Program},
 		currentCommand:  processes.Command,
 		probes:          map[string]*tenant{},
+		clock:           startRunningClock(t),
 	}
 	processes.Command = u.previousCommand
-	u.load = startCreatedCluster(t, processes).startTraffic()
+	c := startCreatedCluster(t, processes)
+	c.hasPreviousController = true
+	u.load = c.startTraffic()
 	u.steadyTimes = slices.Repeat([]int64{u.waitForPaths()}, len(u.tenants))
 	for _, simulator := range u.ListByRole(inventory.Simhost) {
 		host := uint32(simulator.FirstHost)
@@ -120,6 +125,10 @@ func startPreviousRelease(t *testing.T, previous previousrelease.Release) *upgra
 func (u *upgrade) replaceProcesses(role inventory.Role, command []string) {
 	u.Command = command
 	u.t.Logf("restarting each %s as %s", role, command[0])
+	if role == inventory.Controller {
+		u.hasPreviousController = true
+		defer func() { u.hasPreviousController = slices.Equal(command, u.previousCommand) }()
+	}
 	for _, name := range u.ListNames(role) {
 		stopProbes := u.startProbes(name)
 		u.terminate(name)()
@@ -143,7 +152,7 @@ func (u *upgrade) startProbes(processName string) (stop func()) {
 			var longestPause time.Duration
 			for isLast := false; !isLast; {
 				isLast = notify.Sleep(ctx, writeInterval) != nil
-				pause, err := n.measureChange()
+				pause, err := n.measureChange(u.clock)
 				if err != nil {
 					return err
 				}
@@ -161,22 +170,18 @@ func (u *upgrade) startProbes(processName string) (stop func()) {
 }
 
 // measureChange boots and deletes a VM, and returns the longer time until one of the two writes was in force.
-func (n *tenant) measureChange() (longestPause time.Duration, err error) {
+func (n *tenant) measureChange(clock *runningClock) (longestPause time.Duration, err error) {
 	name := "vm-" + client.NewRequestID()
 	for _, operation := range []*fathomv1.Operation{newPortCreation(name, n.spareHost), newPortDeletion(name)} {
-		startTime := time.Now()
+		startTime := clock.getTime()
 		written, err := n.tryWrite(n.api, operation)
 		if err != nil {
 			return 0, err
 		}
-		response, err := n.api.WaitForVersion(n.t.Context(), &fathomv1.WaitForVersionRequest{
-			TenantId: n.id, Version: written.Version,
-			TimeoutMs: uint32(waitTimeout.Milliseconds()), WaitForUnreachableHosts: true,
-		})
-		if !response.GetInForce() {
-			return 0, fmt.Errorf("version %d of tenant %s is not in force: %v: %w", written.Version, n.name, response, err)
+		if err := n.waitForVersion(&fathomv1.WaitForVersionRequest{TenantId: n.id, Version: written.Version}); err != nil {
+			return 0, err
 		}
-		longestPause = max(longestPause, time.Since(startTime))
+		longestPause = max(longestPause, clock.getTime()-startTime)
 	}
 	return longestPause, nil
 }
