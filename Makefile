@@ -27,7 +27,7 @@ CPU_BOUND_PACKAGES := fathom.example/fathom/internal/harness/simulation
 TEST_FLAGS := -count 1 -timeout 60m
 
 test-unit:
-	$(GO_TEST) $(TEST_FLAGS) -p 4 $(UNIT_PACKAGES)
+	@$(GO_TEST) $(TEST_FLAGS) -p 4 $(UNIT_PACKAGES)
 	$(GO_TEST) $(TEST_FLAGS) $(CPU_BOUND_PACKAGES)
 
 test-race:

@@ -10,8 +10,22 @@ work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"
 
-# check_model EXPECTED MACRO... searches all states. EXPECTED is "safe", "violation" or "reachable".
+# The larger bounds need the memory of the machine.
+max_search_count=$(($(nproc) < 8 ? $(nproc) : 8))
+[[ ${1:-} == --full ]] && max_search_count=1
+search_count=0
+
+# check_model EXPECTED MACRO... starts search_states in the background, once fewer than max_search_count are running.
 check_model() {
+  while (($(jobs -rp | wc -l) >= max_search_count)); do
+    wait -n || true
+  done
+  search_count=$((search_count + 1))
+  (mkdir "$search_count" && cd "$search_count"; search_states "$@"; touch ../"$search_count.passed") &
+}
+
+# search_states EXPECTED MACRO... searches all states. EXPECTED is "safe", "violation" or "reachable".
+search_states() {
   local expected=$1 actual=incomplete optimization=-O0
   shift
   [[ $expected == safe ]] && optimization=-O2
@@ -25,7 +39,7 @@ check_model() {
   elif grep -q 'errors: 0' output.txt && ! grep -Eq 'not completed|depth too small' output.txt; then
     actual=safe
   fi
-  printf '%-10s %10s states  %s\n' "$actual" "$(awk '/states, stored/ { print $1 }' output.txt)" "$*"
+  printf '%-10s %10s states  %s\n' "$actual" "$(awk '/states, stored/ { print $1 }' output.txt)" "$model $*"
   if [[ $actual != "$expected" ]]; then
     cat output.txt
     echo "error: the result is $actual, expected $expected" >&2
@@ -97,3 +111,8 @@ if [[ ${1:-} == --full ]]; then
   check_model safe NODES=3 CANDIDATES=3 DAMAGEABLE=1 ROLLBACK=0 ASYNC_WRITES=0 MAX_TERM=3 MAX_LENGTH=2 MAX_RESTARTS=1
   check_model safe NODES=5 CANDIDATES=2 DAMAGEABLE=4 ROLLBACK=0 ASYNC_WRITES=0 MAX_TERM=2 MAX_LENGTH=1 MAX_RESTARTS=1
 fi
+
+wait
+passed_count=$(find . -name '*.passed' | wc -l)
+echo "$passed_count of $search_count searches had the expected result"
+((passed_count == search_count))
