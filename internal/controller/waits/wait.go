@@ -103,8 +103,15 @@ func (v *Waiter) WaitForVersion(
 	}
 	gatewayContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	wasCutFromServers := v.isCutFromServers()
+	if wasCutFromServers {
+		cancel()
+	}
 	shardIndex := model.ShardOfID(wait.tenantID)
 	pendingGateways, gatewayErr := v.members.Hub.WaitForGateways(gatewayContext, shardIndex, wait.epoch, wait.index)
+	if gatewayErr != nil && (wasCutFromServers || v.isCutFromServers()) {
+		return nil, apierror.New(connect.CodeUnavailable, "no frontend answers this controller, nor does a gateway")
+	}
 	pending.Add(v.waitForFormerOwners(ctx, wait, request, deadline)...)
 	if v.shards.Node.ShardStatus(shardIndex).Applied.Epoch != wait.epoch {
 		// The retry finds out whether the new epoch discarded the version.
@@ -230,7 +237,9 @@ func (v *Waiter) waitForHosts(
 	}()
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
-	for time.Now().Before(deadline) && !isUnreachable && v.members.Hub.HasResponsiveMember(auth.RoleFrontend) {
+	// The answer must use the value that ended the loop, or a frontend's return would make it a timeout before deadline.
+	hasFrontend := v.members.Hub.HasResponsiveMember(auth.RoleFrontend)
+	for time.Now().Before(deadline) && !isUnreachable && hasFrontend {
 		timer.Reset(min(time.Until(deadline), reconnectTimeout/4))
 		select {
 		case <-watch.confirmed:
@@ -240,10 +249,16 @@ func (v *Waiter) waitForHosts(
 		case <-timer.C:
 		}
 		isUnreachable = watch.getUnreachableTime() >= reconnectTimeout && !waitsForUnreachable
+		hasFrontend = v.members.Hub.HasResponsiveMember(auth.RoleFrontend)
 	}
 	pendingIDs = watch.listFinalPending(ctx)
-	if len(pendingIDs) > 0 && !v.members.Hub.HasResponsiveMember(auth.RoleFrontend) {
+	if len(pendingIDs) > 0 && !hasFrontend {
 		err = apierror.New(connect.CodeUnavailable, "no frontend answers this controller, so it knows no host's version")
 	}
 	return pendingIDs, isUnreachable, err
+}
+
+// isCutFromServers reports whether no frontend or gateway answers. Another controller may then know more of the gateways.
+func (v *Waiter) isCutFromServers() bool {
+	return !v.members.Hub.HasResponsiveMember(auth.RoleFrontend) && !v.members.Hub.HasResponsiveMember(auth.RoleGateway)
 }
