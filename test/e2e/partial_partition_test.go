@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/model"
@@ -81,6 +82,33 @@ func TestHostJoinsANewEpochWhileTheSystemLeaderIsCutFromTheServers(t *testing.T)
 	c.partitionSystemLeader()
 	c.setHostFault(nil, n.clientHost)
 	n.enforce(newTagChange("client", "restored"))
+}
+
+// No host is pending for a tenant without ports, so only the gateways show that the controller is cut off.
+func TestControllerThatIsCutFromTheServersLeavesAWaitToAnother(t *testing.T) {
+	c := startCluster(t, devcluster.Size{Hosts: 2})
+	c.partitionProcess("controller-1", inventory.Frontend, inventory.Gateway)
+	written := (&tenant{cluster: c, name: "acme"}).enforce(newTenantCreation(ipv4.subnet))
+	isolated := c.newPinnedClient("controller-1", time.Second)
+	c.waitUntil(func(t *assert.CollectT) {
+		request := &fathomv1.WaitForVersionRequest{TenantId: written.TenantId, Version: written.Version}
+		require.ErrorContains(t, getError(isolated.WaitForVersion(c.t.Context(), request)), "no frontend answers this controller")
+	})
+}
+
+// A frontend keeps the standby connection of a dead host for minutes, and with it a certificate of the previous CA.
+func TestFencedHostWithAStandbyConnectionBlocksNoReplacementOfTheCA(t *testing.T) {
+	c := startCluster(t, devcluster.Size{Hosts: 2})
+	c.waitUntil(func(t *assert.CollectT) {
+		const metricName = "fathom_frontend_standby_connections"
+		require.EqualValues(t, 2, c.getMetric(t, "frontend-1", metricName)+c.getMetric(t, "frontend-2", metricName))
+	})
+	c.partitionRoles(inventory.Frontend, inventory.Simhost)
+	c.runCommand(0, "host", "fence", "host-1", "--stopped")
+	c.runCommand(0, "host", "fence", "host-2", "--stopped")
+	for _, step := range []string{"add", "activate", "retire"} {
+		c.runCommand(0, "certificate", "ca", step, "--timeout", "30s")
+	}
 }
 
 func TestGatewaysRestartFromEachOther(t *testing.T) {

@@ -94,18 +94,31 @@ func (i *certificateInspector) inspectCluster(ctx context.Context) *clusterInspe
 		})
 	}
 	calls.Wait()
-	result.outdated = i.resolveHostNames(result.outdated)
-	result.overdue = i.resolveHostNames(result.overdue)
+	// A frontend keeps the standby connection of a dead host for minutes, also after its fence.
+	result.outdated = i.resolveHostNames(slices.DeleteFunc(result.outdated, i.isRetiredHost))
+	result.overdue = i.resolveHostNames(slices.DeleteFunc(result.overdue, i.isRetiredHost))
 	return result
+}
+
+// parseHostID returns 0 unless identity is host/ID.
+func parseHostID(identity string) uint64 {
+	hostID, err := strconv.ParseUint(strings.TrimPrefix(identity, "host/"), 10, 64)
+	if err != nil {
+		return 0
+	}
+	return hostID
+}
+
+func (i *certificateInspector) isRetiredHost(identity string) bool {
+	hostID := parseHostID(identity)
+	return hostID != 0 && i.issuer.Shards.System.IsHostRetired(hostID)
 }
 
 // resolveHostNames replaces the IDs of hosts with their names, and returns the identities sorted and without duplicates.
 func (i *certificateInspector) resolveHostNames(identities []string) []string {
 	for index, identity := range identities {
-		if hostID, err := strconv.ParseUint(strings.TrimPrefix(identity, "host/"), 10, 64); err == nil {
-			if host := i.issuer.Shards.System.FindHostByID(hostID); host.ID != 0 {
-				identities[index] = "host/" + host.Name
-			}
+		if host := i.issuer.Shards.System.FindHostByID(parseHostID(identity)); host.ID != 0 {
+			identities[index] = "host/" + host.Name
 		}
 	}
 	slices.Sort(identities)
