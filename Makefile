@@ -1,13 +1,16 @@
-.PHONY: build test test-setup test-unit test-race test-e2e test-guests test-terraform lint demo package provider generate
+.PHONY: build test test-setup test-unit test-race test-raft test-clusters test-libraries test-e2e test-integrations test-guests
+.PHONY: test-terraform lint demo package provider generate
 
 GO_TEST ?= go test
 
 build:
 	go build -o bin/ ./cmd/...
 
-# The stages run at the same time on disjoint cores, which the weights divide, or in turn on a small machine.
+# RUN_JOBS runs targets at the same time on disjoint cores, which the weights divide, or in turn on a small machine.
+RUN_JOBS := go run ./test/jobs
+
 test: test-setup
-	go run ./test/jobs test-e2e:10 test-guests:4 test-unit:7 test-terraform:3
+	$(RUN_JOBS) test-e2e:4 test-integrations:2 test-unit:3
 
 # Compiling uses every core that it gets, so it precedes the tests that have real clocks. Without the git history
 # there is no previous release, which only the upgrade tests need and report.
@@ -17,24 +20,36 @@ test-setup:
 	go list -export -test -deps ./... >/dev/null
 	go list -C terraform -export -test -deps ./... >/dev/null
 
-# The packages that take longest start first.
-SLOW_PACKAGES := $(addprefix fathom.example/fathom/,internal/controller internal/cli internal/controller/raftnode cmd/fathom-bench)
-UNIT_PACKAGES = $(SLOW_PACKAGES) $(filter-out $(SLOW_PACKAGES) $(CPU_BOUND_PACKAGES),$(shell go list ./... | grep -v /test/e2e))
-# These run after the others, whose daemons they would starve.
-CPU_BOUND_PACKAGES := fathom.example/fathom/internal/harness/simulation
-
 # The test cache is off, because it does not track the binaries that tests build.
 TEST_FLAGS := -count 1 -timeout 60m
 
+# Packages that run clusters in real time share no cores with those that compute, which would starve their daemons.
+RAFT_PACKAGE := ./internal/controller/raftnode
+CLUSTER_PACKAGES := ./internal/cli ./internal/controller ./cmd/fathom-bench ./test/formats
+SIMULATION_PACKAGE := ./internal/harness/simulation
+LIBRARY_PACKAGES = $(filter-out $(RAFT_PACKAGE) $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGE) ./test/e2e%,\
+	$(subst fathom.example/fathom,.,$(shell go list ./...)))
+
 test-unit:
-	@$(GO_TEST) $(TEST_FLAGS) -p 4 $(UNIT_PACKAGES)
-	$(GO_TEST) $(TEST_FLAGS) $(CPU_BOUND_PACKAGES)
+	$(RUN_JOBS) test-raft:3 test-clusters:6 test-libraries:5
 
 test-race:
-	$(MAKE) test-unit TEST_FLAGS='$(TEST_FLAGS) -race'
+	$(MAKE) --no-print-directory test-unit TEST_FLAGS='$(TEST_FLAGS) -race'
+
+test-raft:
+	$(GO_TEST) $(TEST_FLAGS) $(RAFT_PACKAGE)
+
+test-clusters:
+	$(GO_TEST) $(TEST_FLAGS) -p 3 -parallel 3 $(CLUSTER_PACKAGES)
+
+test-libraries:
+	@$(GO_TEST) $(TEST_FLAGS) $(LIBRARY_PACKAGES)
+	$(GO_TEST) $(TEST_FLAGS) $(SIMULATION_PACKAGE)
 
 test-e2e:
 	$(GO_TEST) $(TEST_FLAGS) ./test/e2e
+
+test-integrations: test-guests test-terraform
 
 test-guests:
 	$(GO_TEST) $(TEST_FLAGS) ./test/e2e/guest

@@ -13,8 +13,12 @@ import (
 	"fathom.example/fathom/internal/model/input"
 )
 
-// ListRules answers with page_size rules whose lists and names have the maximum lengths.
+// ListRules answers with page_size rules whose lists and names have the maximum lengths. Without a page_size, it
+// exceeds maxResponseSize with one string, which costs far less CPU time than the millions of strings of such rules.
 func (c *fakeCluster) ListRules(_ context.Context, request *fathomv1.ListRequest) (*fathomv1.ListRulesResponse, error) {
+	if request.PageSize == 0 {
+		return &fathomv1.ListRulesResponse{NextPageToken: strings.Repeat("a", maxResponseSize)}, nil
+	}
 	name := strings.Repeat("a", input.MaxNameLength)
 	tags := slices.Repeat([]string{name}, input.MaxTagsPerRule)
 	rule := &fathomv1.FirewallRule{
@@ -31,7 +35,7 @@ func TestLargestPageIsReadAndAnOversizedResponseIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, response.Rules, input.MaxPageSize)
 
-	_, err = cluster.client.ListRules(t.Context(), &fathomv1.ListRequest{PageSize: 5 * input.MaxPageSize})
+	_, err = cluster.client.ListRules(t.Context(), &fathomv1.ListRequest{})
 	require.ErrorContains(t, err, "is larger than configured max 134217728")
 	require.Equal(t, connect.CodeInternal, connect.CodeOf(err), "a code that is not retried")
 }
