@@ -54,7 +54,9 @@ func Open(path string) (*Client, error) {
 }
 
 // New returns a client. It connects at the first call.
-func New(config Config) (*Client, error) {
+func New(config Config) (*Client, error) { return newWithResponseLimit(config, maxResponseSize) }
+
+func newWithResponseLimit(config Config, responseLimit int) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
@@ -74,7 +76,7 @@ func New(config Config) (*Client, error) {
 	const baseURL = "https://" + auth.APIServerName
 	options := connect.WithClientOptions(
 		connect.WithCodec(apicodec.Binary{}),
-		connect.WithReadMaxBytes(maxResponseSize),
+		connect.WithReadMaxBytes(responseLimit),
 		connect.WithAcceptCompression("gzip", nil, nil),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.interceptUnary)),
 	)

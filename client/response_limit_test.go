@@ -13,12 +13,8 @@ import (
 	"fathom.example/fathom/internal/model/input"
 )
 
-// ListRules answers with page_size rules whose lists and names have the maximum lengths. Without a page_size, it
-// exceeds maxResponseSize with one string, which costs far less CPU time than the millions of strings of such rules.
+// ListRules answers with page_size rules whose lists and names have the maximum lengths.
 func (c *fakeCluster) ListRules(_ context.Context, request *fathomv1.ListRequest) (*fathomv1.ListRulesResponse, error) {
-	if request.PageSize == 0 {
-		return &fathomv1.ListRulesResponse{NextPageToken: strings.Repeat("a", maxResponseSize)}, nil
-	}
 	name := strings.Repeat("a", input.MaxNameLength)
 	tags := slices.Repeat([]string{name}, input.MaxTagsPerRule)
 	rule := &fathomv1.FirewallRule{
@@ -29,13 +25,22 @@ func (c *fakeCluster) ListRules(_ context.Context, request *fathomv1.ListRequest
 	return &fathomv1.ListRulesResponse{Rules: slices.Repeat([]*fathomv1.FirewallRule{rule}, int(request.PageSize))}, nil
 }
 
-func TestLargestPageIsReadAndAnOversizedResponseIsRefused(t *testing.T) {
-	cluster := startFakeCluster(t)
-	response, err := cluster.client.ListRules(t.Context(), &fathomv1.ListRequest{PageSize: input.MaxPageSize})
+func TestLargestPageIsBelowTheResponseLimit(t *testing.T) {
+	page, err := new(fakeCluster).ListRules(t.Context(), &fathomv1.ListRequest{PageSize: input.MaxPageSize})
 	require.NoError(t, err)
-	require.Len(t, response.Rules, input.MaxPageSize)
+	require.Less(t, page.SizeVT(), maxResponseSize)
+}
 
-	_, err = cluster.client.ListRules(t.Context(), &fathomv1.ListRequest{})
-	require.ErrorContains(t, err, "is larger than configured max 134217728")
+func TestOversizedResponseIsRefusedWithoutARetry(t *testing.T) {
+	const responseLimit = 100_000
+	limited, err := newWithResponseLimit(startFakeCluster(t).client.Config(), responseLimit)
+	require.NoError(t, err)
+	defer limited.Close()
+	response, err := limited.ListRules(t.Context(), &fathomv1.ListRequest{PageSize: 10})
+	require.NoError(t, err)
+	require.Greater(t, response.SizeVT(), responseLimit/2)
+
+	_, err = limited.ListRules(t.Context(), &fathomv1.ListRequest{PageSize: 20})
+	require.ErrorContains(t, err, "is larger than configured max 100000")
 	require.Equal(t, connect.CodeInternal, connect.CodeOf(err), "a code that is not retried")
 }
