@@ -27,7 +27,9 @@ func TestWaitReportsNoPendingHostBeforeItsDeadlineWhenAFrontendReturns(t *testin
 	set := apitest.StartControllers(t, 1)[0]
 	apitest.CommitFirstEntry(t, set)
 	authority := authtest.NewAuthority(t)
-	controller := linktest.StartController(t, authority, 2, feed.SourceConfig{})
+	controller := linktest.StartController(t, authority, 2, feed.SourceConfig{
+		CaptureShard: func(int) (feed.ShardSnapshot, error) { return feed.ShardSnapshot{}, errors.ErrUnsupported },
+	})
 	waiter := NewWaiter(set, fleet.NewQuerier(controller.Hub, set.Node), NewClaimTable())
 	wait := &versionWait{versionTarget: versionTarget{tenantID: model.MakeID(5, 1), version: 1}}
 
