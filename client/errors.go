@@ -35,8 +35,7 @@ type WriteError struct {
 
 // Error states the outcome and its cause.
 func (e *WriteError) Error() string {
-	// The controller names the outcome of the last attempt only.
-	message := strings.TrimPrefix(strings.TrimPrefix(e.Cause.Message(), "not saved: "), "outcome unknown: ")
+	message := e.describeCause()
 	if e.Outcome != fathomv1.Outcome_OUTCOME_UNKNOWN {
 		return fmt.Sprintf("%s: %s", ErrNotSaved, message)
 	}
@@ -44,6 +43,11 @@ func (e *WriteError) Error() string {
 		return fmt.Sprintf("%s: %s", ErrOutcomeUnknown, message)
 	}
 	return fmt.Sprintf("%s, retry with request ID %q: %s", ErrOutcomeUnknown, e.RequestID, message)
+}
+
+// describeCause omits the outcome that a controller names, because that is the outcome of one attempt only.
+func (e *WriteError) describeCause() string {
+	return strings.TrimPrefix(strings.TrimPrefix(e.Cause.Message(), "not saved: "), "outcome unknown: ")
 }
 
 // Unwrap returns the cause.

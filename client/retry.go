@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"reflect"
 	"time"
 
@@ -60,6 +61,7 @@ func (c *Client) runAttempts(
 		MaxInterval:         2 * MaxOverloadDelay,
 	}
 	remainingOverloadDelay := MaxOverloadDelay
+	var lastAnswer *WriteError
 	for {
 		failure := attempt()
 		if failure == nil {
@@ -72,6 +74,9 @@ func (c *Client) runAttempts(
 		}
 		if !failure.isRetryable() {
 			return failure
+		}
+		if connect.IsWireError(failure.Cause) {
+			lastAnswer = failure
 		}
 		delay := failoverDelays.NextBackOff()
 		if failure.Cause.Code() == connect.CodeResourceExhausted {
@@ -86,6 +91,11 @@ func (c *Client) runAttempts(
 			delay = max(delay, min(time.Since(startTime)/4, maxThrottledDelay))
 		}
 		if !sleep(ctx, min(delay, time.Until(deadline))) || !time.Now().Before(deadline) {
+			// The deadline may have cut the last attempt short, whose error then does not say why the call failed.
+			if lastAnswer != nil && lastAnswer != failure {
+				failure.Cause = connect.NewError(failure.Cause.Code(),
+					fmt.Errorf("%w; an earlier attempt was answered: %s", failure.Cause.Unwrap(), lastAnswer.describeCause()))
+			}
 			return failure
 		}
 	}

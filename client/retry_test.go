@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -51,4 +53,25 @@ func TestRetriesStayFrequentWithinTheBudgetAndDuringAnElection(t *testing.T) {
 	require.Less(t, duration, 10200*time.Millisecond)
 	_, duration = retryThroughOutage(t, 1000, 400*time.Millisecond)
 	require.Less(t, duration, 600*time.Millisecond)
+}
+
+func TestTimeoutDuringAnAttemptKeepsTheLastAnswerOfAController(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Client{throttle: newRetryThrottle()}
+		deadline := time.Now().Add(time.Second)
+		attemptCount := 0
+		failure := c.runAttempts(t.Context(), deadline, "acme", "id", func() *WriteError {
+			if attemptCount++; attemptCount == 1 {
+				return convertErrorDetail(&fathomv1.WriteError{
+					Outcome: fathomv1.Outcome_OUTCOME_NOT_SAVED, Code: uint32(connect.CodeUnavailable), Message: "not saved: the disk is full",
+				})
+			}
+			time.Sleep(time.Until(deadline))
+			return classifyError(context.DeadlineExceeded)
+		})
+		require.EqualError(t, failure,
+			`outcome unknown, retry with request ID "id": context deadline exceeded; an earlier attempt was answered: the disk is full`)
+		require.ErrorIs(t, failure, context.DeadlineExceeded)
+		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(failure))
+	})
 }
