@@ -3,6 +3,7 @@ package guest
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -80,13 +81,14 @@ func TestUnderlayFaultsHaveAName(t *testing.T) {
 
 			repair := test.inject(failing)
 			startTime := time.Now()
-			// Unlike 'host get' and 'trace', 'status' does not make the host check.
-			waitUntil(t, "the host has a fault", func() bool {
-				return strings.Contains(fmt.Sprint(c.runFathom("status")["problems"]), failing.Name)
+			// Unlike 'host get' and 'trace', 'status' does not make the host check. A pause of the machine can
+			// make it name the host in another problem first.
+			problemPattern := regexp.MustCompile(test.expectedProblem + ".*" + failing.Name)
+			waitUntil(t, "the host has its fault", func() bool {
+				return problemPattern.MatchString(fmt.Sprint(c.runFathom("status")["problems"]))
 			})
 			t.Log("detected after", time.Since(startTime))
 			require.Equal(t, test.expectedState, getState())
-			require.Regexp(t, test.expectedProblem+".*"+failing.Name, c.runFathom("status")["problems"])
 			require.Equal(t, "source_host_"+test.expectedState, runTrace()["reason"])
 			require.Equal(t, test.expectedState, failing.getStatus().UnderlayFault)
 			log, err := os.ReadFile(c.GetLogPath(failing.Name))
