@@ -247,3 +247,11 @@ func TestFirstARPReplyDoesNotTakeTheAddressFromAnotherInterface(t *testing.T) {
 		})
 	}
 }
+
+func TestOwnershipFollowsAReplacedMAC(t *testing.T) {
+	runForEachFamily(t, func(t *testing.T, f *stationFixture) {
+		f.useAddress(guestMAC)
+		f.link.Neighbors.ReplaceMAC(guestMAC, secondMAC)
+		require.True(t, f.requestLease(secondMAC, 0))
+	})
+}

@@ -69,6 +69,7 @@ type testCluster struct {
 type testFrontend struct {
 	address     string
 	stalenessMs atomic.Uint32
+	startTimeUs atomic.Int64
 	greetings   atomic.Int32
 	// refusal, if set, takes the place of each first Greeting.
 	refusal atomic.Pointer[sessionv1.Refusal]
@@ -139,7 +140,9 @@ func (c *testCluster) greetHost(ctx context.Context, frontend *testFrontend, con
 		return
 	}
 	for {
-		greeting := &sessionv1.Greeting{StalenessMs: frontend.stalenessMs.Load(), TickKey: tickKey, AcceptsStandby: true}
+		greeting := &sessionv1.Greeting{
+			StalenessMs: frontend.stalenessMs.Load(), TickKey: tickKey, AcceptsStandby: true, StartTimeUs: frontend.startTimeUs.Load(),
+		}
 		var message sessionv1.HostMessage
 		if conn.WriteMessage(&sessionv1.FrontendMessage{Greeting: greeting}) != nil || conn.ReadMessage(&message) != nil {
 			return

@@ -59,3 +59,16 @@ func TestSilentFrontendThatTheHostLeftIsDialedLast(t *testing.T) {
 		require.Equal(t, expected, plan.address)
 	}
 }
+
+func TestLateOrStaleFrontendIsStillASession(t *testing.T) {
+	s := newSessionWithStandbyDelay(t)
+	s.current = &connection{address: "a", hasSlice: true}
+	s.instance.session = s
+	agent := s.instance.host
+	agent.running.Store(s.instance)
+	s.health.probedAt = agent.runtime.getTime() - time.Minute
+	require.True(t, s.isSilent())
+	require.Equal(t, SessionStatus{Frontend: "a"}, agent.GetSessionStatus(), "the heartbeat's timeout has not passed")
+	s.health.staleness = s.getMaxStaleness() + 1
+	require.Equal(t, SessionStatus{Frontend: "a", IsUnresponsive: true}, agent.GetSessionStatus())
+}

@@ -3,6 +3,7 @@ package host_test
 import (
 	"context"
 	"net"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -48,4 +49,29 @@ func TestSessionStatusNamesTheFrontendAndTheDialError(t *testing.T) {
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		require.EqualError(t, agent.GetSessionStatus().Err, "frontend 192.0.2.1:1: unreachable: network is unreachable")
 	}, eventTimeout, time.Millisecond)
+}
+
+func TestRedirectsAndRestartsOfFrontendsAreNoOverload(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t, 2)
+	agent := cluster.newHost(host.Observer{})
+	replaceSession := func(end func()) (next *testSession) {
+		end()
+		next = receiveEvent(t, cluster.sessions)
+		next.applyUpdate(cluster.buildSlice(10))
+		require.False(t, agent.IsOverloadSuspected())
+		return next
+	}
+	for _, frontend := range cluster.frontends {
+		frontend.startTimeUs.Store(1)
+	}
+	session := cluster.startHost(agent)
+	for range 4 {
+		other := cluster.frontends[1-slices.Index(cluster.frontends, session.frontend)]
+		session = replaceSession(func() { session.sendUpdate(&sessionv1.Update{RedirectAddress: other.address}) })
+	}
+	for range 4 {
+		session.frontend.startTimeUs.Add(1)
+		session = replaceSession(func() { session.Close() })
+	}
 }

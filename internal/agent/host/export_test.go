@@ -1,0 +1,8 @@
+package host
+
+// IsOverloadSuspected reports whether the host's past sessions and attempts would delay its next handshake.
+func (h *Host) IsOverloadSuspected() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.running.Load().session.search.overloadPenalty > 0
+}
