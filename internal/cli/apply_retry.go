@@ -82,7 +82,12 @@ func (r *applier) confirmEarlierWrites(ctx context.Context) error {
 	case connect.CodePermissionDenied:
 		return nil // A token that may only read has made no earlier attempt.
 	}
-	return newOutcomeUnknownError(fmt.Errorf("the tenant has the file's changes, but they are not confirmed: %s", fmt.Sprint(err)))
+	// The failure would advise a retry with the request ID of this write, instead of the command's.
+	if failure, ok := errors.AsType[*client.WriteError](err); ok {
+		err = errors.New(failure.Cause.Message())
+	}
+	return newOutcomeUnknownError(fmt.Errorf("the tenant has the file's changes, but they are not confirmed; "+
+		"repeat the command with --request-id %q: %s", r.requestID, fmt.Sprint(err)))
 }
 
 func decodeOperations(records []*fathomv1.AuditRecord) (operations []*fathomv1.Operation, _ error) {

@@ -48,6 +48,10 @@ func TestRetriedApplyDoesNotReportAnUnrecordedWriteAsSaved(t *testing.T) {
 		requireFailure(t, command+" --timeout 2s", ExitOutcomeUnknown, "outcome unknown")
 		requireSuccess(t, "tenant get acme", `{"version": 1}`)
 	}
+	// The write that confirms the earlier attempt has a request ID of its own, with which no retry finds that attempt.
+	stderr := runCommand(t, command+" --timeout 2s", "").stderr
+	require.Contains(t, stderr, `repeat the command with --request-id "first"`)
+	require.NotContains(t, stderr, "retry with request ID")
 	repairDirectory()
 	requireSuccess(t, command, `{"version": 1}`)
 	requireSuccess(t, "tenant get acme", `{"version": 1}`)
