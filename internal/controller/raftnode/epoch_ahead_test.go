@@ -22,6 +22,7 @@ func (c *testCluster) stopInEpochOfAFastClock() (backup *bytes.Buffer, fastEpoch
 	fastEpoch = prepared.prepareWithFastClock(bytes.NewBuffer(backup.Bytes()), nil, c.getOtherNodes(prepared)...)
 	c.start(c.nodes...)
 	c.waitForEpoch(fastEpoch, c.nodes...)
+	c.waitForMetadata(c.nodes...)
 	c.stop(c.nodes...)
 	return backup, fastEpoch
 }

@@ -118,7 +118,24 @@ func startTestCluster(t testing.TB, options clusterOptions) *testCluster {
 	c := newTestCluster(t, options)
 	c.start(c.nodes...)
 	c.waitUntilServing(c.nodes...)
+	c.waitForMetadata(c.nodes...)
 	return c
+}
+
+// waitForMetadata waits until each of nodes has the metadata of every member. A member publishes it after it has started
+// to serve. Until then it counts as one that has never run, which changes the outcome of a cold start or a restore.
+func (c *testCluster) waitForMetadata(nodes ...*testNode) {
+	c.t.Helper()
+	for _, n := range nodes {
+		c.waitUntil(func() error {
+			for _, member := range n.getProcess().Members() {
+				if len(member.Metadata) == 0 {
+					return fmt.Errorf("%s lacks the metadata of %s", n.member.Name, member.Name)
+				}
+			}
+			return nil
+		})
+	}
 }
 
 // addNode creates a stopped node with an empty disk. It is not yet a member.
