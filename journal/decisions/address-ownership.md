@@ -35,3 +35,15 @@ in a subnet of the port, unless the port forwards.
 
 The first version of that rule broke `TestDHCPClientsGetDNSSettingsAndLoseRemovedAddresses`: a guest whose port had left its subnet could not resolve its former router, and so never got
 the refusal of its renewal. A list of former subnets would not survive a restart, so the first address of any IPv4 subnet of the sender is still resolved.
+
+## When a probe proves nothing
+
+[A later check](../measurements/check-of-guests-and-sessions.md) found two wrong assumptions.
+
+**A client that has just got its lease answers no probe.** dhcpcd checks the address for up to 7 s before it configures it, so a second client got it too. A fixed reservation of that length would
+delay every VM that returns quickly with a new MAC. The reservation therefore lasts 1.5 s, each of the client's own conflict checks extends it, and its first frame from the address ends it.
+Other requests are deferred meanwhile, not refused, because a client may wait several seconds before it repeats one.
+
+**An ARP reply does not identify the interface.** Linux replies on every interface of a network stack. After a restart, the parent of a macvlan interface replied first and became the owner.
+An owner that is known only from ARP replies now yields to a station that sends anything else from the address, and to a DHCP client that has replied too.
+The cost is that a container with a static copy of the address can take it from a VM that has sent nothing else since the agent started.

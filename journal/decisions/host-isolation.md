@@ -30,3 +30,9 @@ and adding the qdisc and the filter 2 ms, in five runs each.
 A device with the filter gets the program first and then loses the qdisc, so no frame passes during an upgrade. The previous release ignores the
 program, which keeps protecting the host after a rollback. It does not detach the program from an adopted TAP device that it releases. No hook can
 avoid that: the release consists of setting the link down and deleting the qdisc, which is what other tools do too.
+
+Using the filter on adopted devices until `cluster finalize` would avoid it. That was rejected: those devices would leak whenever a tool deletes the qdisc, and neither
+frontends nor agents know the cluster's feature version. The leftover program only drops frames, and an attach and a detach by a current agent remove it.
+
+Without the agent's qdisc, the CNI `bandwidth` plugin could add its own, whose egress limit never sees a frame. `fathom-cni` therefore adds an empty `clsact` qdisc, so that
+the plugin fails as it did before. The agent does not, because other tools must be able to add theirs.
