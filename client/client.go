@@ -24,8 +24,8 @@ import (
 )
 
 // maxResponseSize bounds the memory that a faulty controller or proxy can make a call allocate. The largest pages are those of
-// 5,000 tokens with 64 tenants each, at about 27 MB, and of 5,000 firewall rules, at about 30 MB.
-const maxResponseSize = 128 << 20
+// 5,000 tokens with 64 tenants each, at about 27 MB, and of 5,000 firewall rules, at about 30 MB. A test lowers it.
+var maxResponseSize = 128 << 20
 
 // Client has a method for every call of the API. It is safe for concurrent use.
 //
@@ -54,9 +54,7 @@ func Open(path string) (*Client, error) {
 }
 
 // New returns a client. It connects at the first call.
-func New(config Config) (*Client, error) { return newWithResponseLimit(config, maxResponseSize) }
-
-func newWithResponseLimit(config Config, responseLimit int) (*Client, error) {
+func New(config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
@@ -76,7 +74,7 @@ func newWithResponseLimit(config Config, responseLimit int) (*Client, error) {
 	const baseURL = "https://" + auth.APIServerName
 	options := connect.WithClientOptions(
 		connect.WithCodec(apicodec.Binary{}),
-		connect.WithReadMaxBytes(responseLimit),
+		connect.WithReadMaxBytes(maxResponseSize),
 		connect.WithAcceptCompression("gzip", nil, nil),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.interceptUnary)),
 	)

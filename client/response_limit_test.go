@@ -29,13 +29,14 @@ func TestLargestPageIsBelowTheResponseLimit(t *testing.T) {
 	page, err := new(fakeCluster).ListRules(t.Context(), &fathomv1.ListRequest{PageSize: input.MaxPageSize})
 	require.NoError(t, err)
 	require.Less(t, page.SizeVT(), maxResponseSize)
+	require.Equal(t, 128<<20, maxResponseSize, "the documented limit")
 }
 
 func TestOversizedResponseIsRefusedWithoutARetry(t *testing.T) {
 	const responseLimit = 100_000
-	limited, err := newWithResponseLimit(startFakeCluster(t).client.Config(), responseLimit)
-	require.NoError(t, err)
-	defer limited.Close()
+	defer func(original int) { maxResponseSize = original }(maxResponseSize)
+	maxResponseSize = responseLimit
+	limited := startFakeCluster(t).client
 	response, err := limited.ListRules(t.Context(), &fathomv1.ListRequest{PageSize: 10})
 	require.NoError(t, err)
 	require.Greater(t, response.SizeVT(), responseLimit/2)

@@ -39,4 +39,4 @@ Delaying the raise while it is reachable was not built, because it would block t
 | `TestEpochWhoseOnlyCopyIsErasedDoesNotServe/restore` | As strict. It still requires that no member serves. It no longer reaches "no member has a replica", because the erased members do not join; the case of a recovery does. |
 | `TestRestoreOfAFastClockDiscardsNoLaterWrite` | As strict. Only the prepared member's reason changed, and the writes are still verified. |
 | `TestReleasedLogsReplayToTheSameBytes` | Stricter. It skips only a chunk with nothing but the lineage. |
-| `client/response_limit_test.go` | Weaker. No test shows that `New` applies the limit or reads the largest page: with the limit 0 in `New`, its tests pass. The earlier test required the refusal at 134,217,728 bytes. |
+| `client/response_limit_test.go` | Weaker. No test shows that `New` applies the limit or reads the largest page: with the limit 0 in `New`, its tests pass. The earlier test required the refusal at 134,217,728 bytes. The test now goes through `New`, and fails with that mutation. |
