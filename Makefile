@@ -31,7 +31,7 @@ LIBRARY_PACKAGES = $(filter-out $(RAFT_PACKAGE) $(CLUSTER_PACKAGES) $(SIMULATION
 	$(subst fathom.example/fathom,.,$(shell go list ./...)))
 
 test-unit:
-	$(RUN_JOBS) test-raft:3 test-clusters:6 test-libraries:5
+	$(RUN_JOBS) test-raft:3 test-clusters:5 test-libraries:6
 
 test-race:
 	$(MAKE) --no-print-directory test-unit TEST_FLAGS='$(TEST_FLAGS) -race'
