@@ -90,6 +90,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 ## measurements
 
 - [The baseline](measurements/baseline.md)
+- [Tests that fail by chance on a machine that loses CPU time](measurements/chance-failures.md)
 - [An independent check of the clients at feature version 5](measurements/check-of-clients.md)
 - [Check of confirmed fences and of the upgrade to feature version 5](measurements/check-of-confirmed-fences-and-upgrade.md)
 - [Check of guests and sessions](measurements/check-of-guests-and-sessions.md)
