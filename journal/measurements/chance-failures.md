@@ -24,10 +24,10 @@ Each cell is one run, so the counts alone prove little. The evidence for a cause
 | | Test | Wrong | Cause | Remedy |
 |---|---|---|---|---|
 | 1 | `TestRollingUpgradeAndRollback` | Product | A wait gave up because no frontend was responsive, and checked again for its answer. If one had returned, it listed pending hosts long before its timeout. | The answer uses the value that ended the loop. Release 4 has the bug too, so the tests continue a wait that its controller ends early. |
-| 2 | `TestRemovedControllerLeavesStatusToTheOthers` | Both | After its own pause, a controller gave frontends 20 ms to report before it called them unresponsive. This is the likely trigger of 1. The test also forbade a true report of a paused frontend. | The controller's own stall is not a frontend's silence. The test checks which controller answers, and then waits for a status without problems. |
+| 2 | `TestRemovedControllerLeavesStatusToTheOthers` | Both | After its own pause, a controller gave frontends 20 ms to report before it called them unresponsive. This is the likely trigger of 1. The test also forbade a true report of a paused frontend. | The controller's own stall is not a frontend's silence. A version of the test that allowed transient problems of other roles was undone, as it was looser. The "after" run had it. |
 | 3 | `TestUnwritableCredentialsDirectoryFailsReadinessAndWrites` | Product | If the deadline falls into a call's last attempt, the error was "no response", without the cause that earlier attempts had got. This is by reading: 12 repetitions did not fail. | The error also has the last answer. |
 | 4 | `TestRestoreRefusesALaterEpochAndExceedsItWhenRepeated` | Test | It stopped the cluster before a member had published its metadata. 25 repetitions did not fail, but a delay of 700 ms in the publication failed it and two other tests. | The fixture waits for the metadata. All 148 tests pass with that delay. |
-| 5 | `TestEveryControllerAnswersForEveryShard`, at 30% | Test | A controller that has not heard from its quorum for 600 ms must refuse calls. | Only that refusal makes the test ask the same controller again. |
+| 5 | `TestEveryControllerAnswersForEveryShard`, at 30% | Test | A controller that has not heard from its quorum for 600 ms must refuse calls. | None. Asking again after that refusal was tried and undone, as it is a retry. |
 | 6 | `TestReplicasRestartFromPeersWithoutControllers`, at 30% | Product | 72 packets were lost when a gateway ended its drain after 2.8 of 5 s, without controllers. The gateway counts its own pause towards the idle second that ends a drain, but it is not shown that this happened. | None yet. |
 
 Reading found one more race. `TestUnderlayFaultsHaveAName` took any problem that named the host for the injected fault, and now waits for the expected one.

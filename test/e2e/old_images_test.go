@@ -123,14 +123,9 @@ func TestRemovedControllerLeavesStatusToTheOthers(t *testing.T) {
 			c.waitUntil(func(t *assert.CollectT) {
 				require.ErrorContains(t, getError(pinned.GetStatus(c.t.Context(), &fathomv1.GetStatusRequest{})), "not a member")
 			})
-			// A frontend or gateway that the machine has paused is a true problem, so only those must be absent at once
-			// that concern the removed controller.
 			for range 20 {
-				status := c.getStatus(t, c.newClient(func(*client.Config) {}))
-				require.NotEqual(t, removed, status.Controller)
-				require.NotContains(t, fmt.Sprint(status.Problems), "controller")
+				require.Empty(t, c.getStatus(t, c.newClient(func(*client.Config) {})).Problems)
 			}
-			c.waitUntilHealthy()
 		})
 	}
 }

@@ -100,12 +100,7 @@ func TestEveryControllerAnswersForEveryShard(t *testing.T) {
 				`"secret":"fathom_`,
 			},
 		} {
-			// After 600 ms without CPU time a controller must refuse calls, which says nothing about its forwarding.
-			var response string
-			c.waitUntil(func(t *assert.CollectT) {
-				response = c.postJSON(controller, call.method, call.body)
-				require.NotRegexp(t, `hasnocontactwithaquorum.*"outcome":"OUTCOME_NOT_SAVED"`, response)
-			})
+			response := c.postJSON(controller, call.method, call.body)
 			require.Contains(t, response, call.expected, "%s on %s", call.method, controller)
 			require.NotContains(t, response, `"#`, "an ID has no name")
 		}
