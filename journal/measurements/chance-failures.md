@@ -30,6 +30,10 @@ Each cell is one run, so the counts alone prove little. The evidence for a cause
 | 5 | `TestEveryControllerAnswersForEveryShard`, at 30% | Test | A controller that has not heard from its quorum for 600 ms must refuse calls. | None. Asking again after that refusal was tried and undone, as it is a retry. |
 | 6 | `TestReplicasRestartFromPeersWithoutControllers`, at 30% | Product | 72 packets were lost when a gateway ended its drain after 2.8 of 5 s, without controllers. The gateway counts its own pause towards the idle second that ends a drain, but it is not shown that this happened. | None yet. |
 
+A full CI run on an idle machine found a seventh, in the product. A member that had joined an unstarted restore named the remedy only in the error of the prepared member.
+If that one had answered before its disk was erased, the reason had no remedy, and `TestEpochWhoseOnlyCopyIsErasedDoesNotServe` timed out. A new test forces that order.
+Under the race detector on three shared cores, a Raft test and a client test that encoded 150 MB starved each other; Raft's tests now have their own cores, and the client's limit is injected.
+
 Reading found one more race. `TestUnderlayFaultsHaveAName` took any problem that named the host for the injected fault, and now waits for the expected one.
 
 ## The limit on a change during an upgrade

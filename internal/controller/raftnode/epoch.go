@@ -36,7 +36,7 @@ func (e *engine) observeCluster(peerName string, other *shardv1.Cluster) error {
 				return err
 			}
 			e.stop(&identityChange{other})
-		} else if other.Membership.Epoch < e.epoch && isUnservedRestore(own) && peerName == own.RestoredMemberName {
+		} else if other.Membership.Epoch < e.epoch && isUnservedRestore(own) && own.RestoredMemberName != e.node.name {
 			return newUnstartedRestoreError(e.node.name, own)
 		}
 		return fmt.Errorf("the peer is in epoch %d, expected %d", other.Membership.Epoch, e.epoch)

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -159,6 +161,30 @@ func TestMembershipThatOnlyALearnerKeptCanBeChanged(t *testing.T) {
 	defer cancel()
 	added := c.addNode()
 	c.waitUntil(func() error { return learner.getProcess().AddMember(ctx, added.member) })
+}
+
+// The prepared member has answered, so the wait reason names only the other one.
+func TestJoinedMemberNamesTheRemedyAfterThePreparedOneHasAnswered(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{electionTimeout: fastElectionTimeout})
+	prepared, joined, other := c.nodes[0], c.nodes[1], c.nodes[2]
+	backup := c.takeBackup(prepared)
+	c.crash(c.nodes...)
+	joined.wipeDisk()
+	other.wipeDisk()
+	c.restore(prepared, backup)
+	c.start(prepared, joined)
+	c.waitUntil(func() error {
+		if status := joined.getProcess().Status(); status.Epoch == 0 || !strings.Contains(status.WaitReason, "answer from controller-3") {
+			return fmt.Errorf("epoch %d, wait reason %q", status.Epoch, status.WaitReason)
+		}
+		return nil
+	})
+	c.crash(prepared)
+	prepared.wipeDisk()
+	c.start(prepared, other)
+	c.waitForReason(joined, "repeat `fathom cluster restore`")
+	c.requireNotServing(c.nodes...)
 }
 
 func TestEpochWhoseOnlyCopyIsErasedDoesNotServe(t *testing.T) {
