@@ -96,6 +96,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Check of guests and sessions](measurements/check-of-guests-and-sessions.md)
 - [An independent check of restores, acknowledgements and the audit log](measurements/check-of-restores.md)
 - [Checks that could not see a bug](measurements/checks-that-missed-bugs.md)
+- [What the restructuring and the fixes of feature version 5 cost](measurements/cost-of-version-5.md)
 - [Measurements that were not repeated](measurements/earlier-measurements.md)
 - [What the fault workloads found](measurements/fault-tests.md)
 - [Final check](measurements/final-check.md)
