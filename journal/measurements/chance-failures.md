@@ -32,6 +32,8 @@ Each cell is one run, so the counts alone prove little. The evidence for a cause
 
 A full CI run on an idle machine found a seventh, in the product. A member that had joined an unstarted restore named the remedy only in the error of the prepared member.
 If that one had answered before its disk was erased, the reason had no remedy, and `TestEpochWhoseOnlyCopyIsErasedDoesNotServe` timed out. A new test forces that order.
+Another run failed in `TestEntryIsAppliedBeforeItsOwnFsyncAndSurvivesACrash`, which blocked a follower's fsync right after an election. By reading, the leader then still probes that follower.
+With one write before the block, it hung in 0 of 240 runs under load, against 5 of 153.
 Under the race detector on three shared cores, a Raft test and a client test that encoded 150 MB starved each other; Raft's tests now have their own cores, and the client's limit is injected.
 
 Reading found one more race. `TestUnderlayFaultsHaveAName` took any problem that named the host for the injected fault, and now waits for the expected one.

@@ -28,10 +28,14 @@ func TestEntryIsAppliedBeforeItsOwnFsyncAndSurvivesACrash(t *testing.T) {
 			if !isLeaderBlocked {
 				blocked = c.getOtherNodes(blocked)[0]
 			}
+			// After an election, the leader streams entries only to a follower that has acknowledged one, which needs an
+			// fsync. So the first write of the term precedes the block.
+			c.write(blocked, 1)
+			formerCount := blocked.countValues()
 			image := blocked.copyDisk()
 			release := c.blockSyncs(blocked)
 			c.write(blocked, 1)
-			require.Positive(t, blocked.countValues())
+			require.Greater(t, blocked.countValues(), formerCount)
 			require.Eventually(t, func() bool {
 				return blocked.getProcess().engine.Load().syncTimer.getDelay(time.Now()) > DefaultElectionTimeout
 			}, testTimeout, testPollInterval, "the fsync must still be blocked")
