@@ -7,15 +7,19 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"fathom.example/fathom/internal/harness/bench/workload"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/session/sessiontick"
 )
 
 const (
 	maxLayoutHosts     = 2_000_000
 	maxLayoutProcesses = 5000
+	// minRacksPerSimhost makes the racks of a small fleet small, so that its hosts still spread over the frontends.
+	minRacksPerSimhost = 16
 )
 
 // scriptHeader starts those processes of a machine that are not running, or only the named ones.
@@ -133,10 +137,21 @@ func (l machineList) convert() (inventory.Layout, error) {
 	if processCount > maxLayoutProcesses {
 		return layout, fmt.Errorf("machines: %d processes exceed the limit of %d", processCount, maxLayoutProcesses)
 	}
-	if simhostCount := len(layout.Addresses[inventory.Simhost]); l.Hosts < simhostCount || l.Hosts > maxLayoutHosts {
+	simhostCount := len(layout.Addresses[inventory.Simhost])
+	if l.Hosts < simhostCount || l.Hosts > maxLayoutHosts {
 		return layout, fmt.Errorf("hosts: %d must be between %d and %d", l.Hosts, simhostCount, maxLayoutHosts)
 	}
+	// The flag comes first, so that the same flag in arguments replaces it.
+	layout.ExtraArguments[inventory.Simhost] = slices.Insert(layout.ExtraArguments[inventory.Simhost], 0,
+		"--rack-count", strconv.Itoa(countRacks(l.Hosts, simhostCount)))
 	return layout, nil
+}
+
+// countRacks returns the number of racks for hostCount hosts. Hosts join them in turn, so that each rack spans
+// simulators, and a relayed tick crosses the network as it does between real hosts.
+func countRacks(hostCount, simhostCount int) int {
+	fullRackCount := (hostCount + sessiontick.MaxMemberCount - 1) / sessiontick.MaxMemberCount
+	return max(fullRackCount, min(minRacksPerSimhost*simhostCount, hostCount/2))
 }
 
 func formatStartCommand(process inventory.Process) string {
