@@ -61,7 +61,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newRunCommand(), newCheckCommand(), newCompareCommand(), newSearchCommand(),
-		newLayoutCommand(), newProbeCommand(), newDatapathCommand())
+		newLayoutCommand(), newProbeCommand(), newDatapathCommand(), newLoadCommand())
 	return root
 }
 
