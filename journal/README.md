@@ -116,6 +116,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A second check of feature version 5](measurements/second-check-of-version-5.md)
 - [Controllers that lack CPU time](measurements/starved-controllers.md)
 - [Independent check after group ticks, standby connections and witnesses](measurements/third-independent-check.md)
+- [Where the time goes](measurements/where-the-time-goes.md)
 
 ## bugs/api
 

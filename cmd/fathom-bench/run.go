@@ -44,7 +44,8 @@ func addLocalRunFlags(command *cobra.Command, options *bench.Options) {
 		"empty `DIR` for the history, logs and report (default: results/NAME-TIME-SEED)")
 	flags.StringVar(&options.FathomPath, "fathom", "",
 		"`FILE` of the fathom binary (default: beside this binary, or in PATH)")
-	flags.BoolVar(&options.Profile, "profile", false, "save a CPU profile of the first process of each role")
+	flags.BoolVar(&options.Profile, "profile", false,
+		"save a CPU profile of the first process of each role, and timing.md, which shows where the time goes")
 }
 
 func newRunCommand() *cobra.Command {

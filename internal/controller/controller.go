@@ -138,6 +138,7 @@ func Run(ctx context.Context, config Config) error {
 		TokenKey:      config.Bootstrap.TokenKey,
 		Shards:        shardSet,
 		Hub:           hub,
+		Hops:          config.Monitor.Hops,
 		Registerer:    config.Monitor.Registry,
 		MaxReplicaMiB: config.MaxReplicaMiB,
 

@@ -31,7 +31,7 @@ type Monitor struct {
 	Registry *prometheus.Registry
 	// Usage receives the role's cost per tenant.
 	Usage *usage.Meter
-	// Hops receives the stages that changes and offloads pass in a frontend or gateway.
+	// Hops receives the stages that changes and offloads pass in a server.
 	Hops *hoptrace.Recorder
 
 	checkReadiness atomic.Pointer[func() error]
@@ -74,7 +74,7 @@ func (m *Monitor) ExportCertificateExpiry(credentials *auth.Credentials) {
 	}, func() float64 { return float64(credentials.Certificate().NotAfter.Unix()) }))
 }
 
-// Serve answers /healthz, /readyz, /metrics and /debug/pprof/ on listener until ctx ends.
+// Serve answers /healthz, /readyz, /metrics, /debug/timing and /debug/pprof/ on listener until ctx ends.
 func (m *Monitor) Serve(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
@@ -91,6 +91,7 @@ func (m *Monitor) Serve(ctx context.Context, listener net.Listener) error {
 		}
 	})
 	mux.Handle("/metrics", promhttp.HandlerFor(m.Registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc(TimingPath, m.serveTiming)
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)

@@ -81,14 +81,21 @@ func (t Timeline) AddProcess(name string, events []*queryv1.HopEvent, request *f
 	}
 }
 
-type sample struct {
+// Sample is one subject's hop that ended in Process.
+type Sample struct {
 	Event
-	process    string
-	durationMs float64
+	Process    string
+	DurationMs float64
+}
+
+// HopSamples holds the samples of one hop, the shortest first.
+type HopSamples struct {
+	Operation, Name string
+	Samples         []Sample
 }
 
 // listSamples measures from the start in the same process, or else from the first start in any.
-func (t Timeline) listSamples(measured hop) (samples []sample) {
+func (t Timeline) listSamples(measured hop) (samples []Sample) {
 	for event, endTimes := range t {
 		if event.Stage != measured.end {
 			continue
@@ -100,32 +107,39 @@ func (t Timeline) listSamples(measured hop) (samples []sample) {
 		firstStartTime := slices.Min(slices.Collect(maps.Values(startTimes)))
 		for process, endTime := range endTimes {
 			durationUs := endTime - cmp.Or(startTimes[process], firstStartTime)
-			samples = append(samples, sample{event, process, float64(durationUs) / 1000})
+			samples = append(samples, Sample{event, process, float64(durationUs) / 1000})
 		}
 	}
 	return samples
 }
 
+// ListHops returns each hop that has samples, in the order in which they happen.
+func (t Timeline) ListHops() (listed []HopSamples) {
+	for _, measured := range hops {
+		if samples := t.listSamples(measured); len(samples) > 0 {
+			slices.SortFunc(samples, func(a, b Sample) int { return cmp.Compare(a.DurationMs, b.DurationMs) })
+			listed = append(listed, HopSamples{measured.operation, measured.name, samples})
+		}
+	}
+	return listed
+}
+
 // Summarize returns the distribution of each hop that has samples.
 func (t Timeline) Summarize() (latencies []*fathomv1.HopLatency) {
-	for _, measured := range hops {
-		samples := t.listSamples(measured)
-		if len(samples) == 0 {
-			continue
-		}
-		slices.SortFunc(samples, func(a, b sample) int { return cmp.Compare(a.durationMs, b.durationMs) })
+	for _, measured := range t.ListHops() {
+		samples := measured.Samples
 		slowest := samples[len(samples)-1]
 		latency := &fathomv1.HopLatency{
-			Operation:       measured.operation,
-			Hop:             measured.name,
+			Operation:       measured.Operation,
+			Hop:             measured.Name,
 			Count:           uint32(len(samples)),
-			P50Ms:           samples[len(samples)/2].durationMs,
-			P99Ms:           samples[len(samples)*99/100].durationMs,
-			MaxMs:           slowest.durationMs,
-			SlowestProcess:  slowest.process,
+			P50Ms:           samples[len(samples)/2].DurationMs,
+			P99Ms:           samples[len(samples)*99/100].DurationMs,
+			MaxMs:           slowest.DurationMs,
+			SlowestProcess:  slowest.Process,
 			SlowestTenantId: slowest.TenantID,
 		}
-		if measured.operation != "offload" {
+		if measured.Operation != "offload" {
 			latency.SlowestVersion = slowest.Subject
 		}
 		latencies = append(latencies, latency)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/base/hoptrace"
 	"fathom.example/fathom/internal/controller/access"
 	"fathom.example/fathom/internal/controller/admin"
 	"fathom.example/fathom/internal/controller/diagnostics"
@@ -39,6 +40,7 @@ type Config struct {
 	// Claims must receive the settlements of Hub.
 	Claims     *waits.ClaimTable
 	Registerer prometheus.Registerer
+	Hops       *hoptrace.Recorder
 	// MaxReplicaMiB limits the memory of all tenants in each frontend and gateway; 0 selects DefaultMaxReplicaMiB.
 	MaxReplicaMiB int
 	// InitialUnderlayMTU is stored in the registry of a new cluster.
@@ -95,7 +97,8 @@ func New(config Config) *Server {
 	reader := reads.NewReader(set)
 	forwarder := newCallForwarder(config, reader)
 	pipeline := writes.NewPipeline(writes.Config{
-		Shards: set, Hub: config.Hub, Usage: set.Usage, Registerer: registerer, MaxReplicaMiB: config.MaxReplicaMiB,
+		Shards: set, Hub: config.Hub, Usage: set.Usage, Hops: config.Hops, Registerer: registerer,
+		MaxReplicaMiB: config.MaxReplicaMiB,
 	})
 	waiter := waits.NewWaiter(set, members, config.Claims)
 	certificates := pki.NewManager(config.Issuer, members, pipeline, config.InitialUnderlayMTU)

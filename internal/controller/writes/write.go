@@ -52,7 +52,7 @@ type Pipeline struct {
 	hub         *link.Hub
 	metrics     *writeMetrics
 	usage       *usage.Meter
-	Hops        hoptrace.Recorder
+	Hops        *hoptrace.Recorder
 	Admission   admission.Controller
 	replicaSize replicaSizeLimit
 	// proposers is indexed by shard index; element 0 is nil.
@@ -69,6 +69,7 @@ type Config struct {
 	// Hub reports the lag and the size of the frontends and gateways.
 	Hub        *link.Hub
 	Usage      *usage.Meter
+	Hops       *hoptrace.Recorder
 	Registerer prometheus.Registerer
 	// MaxReplicaMiB limits the memory of all tenants in each frontend and gateway; 0 selects DefaultMaxReplicaMiB.
 	MaxReplicaMiB int
@@ -76,7 +77,9 @@ type Config struct {
 
 // NewPipeline returns a pipeline that proposes no tenant write until Run is called.
 func NewPipeline(config Config) *Pipeline {
-	p := &Pipeline{shards: config.Shards, hub: config.Hub, usage: config.Usage, proposers: []*shardProposer{nil}}
+	p := &Pipeline{
+		shards: config.Shards, hub: config.Hub, usage: config.Usage, Hops: config.Hops, proposers: []*shardProposer{nil},
+	}
 	p.replicaSize.maxMiB = cmp.Or(config.MaxReplicaMiB, DefaultMaxReplicaMiB)
 	for _, tenants := range p.shards.Tenants[1:] {
 		tenants.OnWrite = p.chargeAppliedWrite

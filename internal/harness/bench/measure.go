@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"fmt"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -17,7 +16,6 @@ import (
 	"fathom.example/fathom/internal/harness/bench/record"
 	"fathom.example/fathom/internal/harness/bench/target"
 	"fathom.example/fathom/internal/harness/bench/workload"
-	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/harness/history"
 )
 
@@ -28,8 +26,6 @@ const (
 	recoveryTimeout = time.Minute
 	// callTimeout bounds a control call to all processes.
 	callTimeout = 15 * time.Second
-	// maxProfileDuration bounds a CPU profile, which otherwise covers the middle half of the run.
-	maxProfileDuration = 20 * time.Second
 )
 
 // getMinimumSamples returns the required sample count of each figure that w enables.
@@ -236,24 +232,11 @@ func (r *runner) startDisruptions(ctx context.Context, origin time.Time) (wait f
 	tasks.Go(func() { changeErr = r.runControllerChanges(ctx, origin) })
 	if r.Profile {
 		tasks.Go(func() { r.saveProfiles(ctx, origin) })
+		tasks.Go(func() { r.saveTiming(ctx, origin) })
 	}
 	return func() []error {
 		tasks.Wait()
 		return []error{faultErr, changeErr}
-	}
-}
-
-func (r *runner) saveProfiles(ctx context.Context, origin time.Time) {
-	var processes []inventory.Process
-	for _, role := range inventory.Roles {
-		processes = append(processes, r.target.ListByRole(role)[0])
-	}
-	_ = notify.Sleep(ctx, time.Until(origin.Add(r.Workload.Duration/4)))
-	path := fmt.Sprintf("/debug/pprof/profile?seconds=%.0f",
-		max(1, min(r.Workload.Duration/2, maxProfileDuration).Seconds()))
-	if err := monitor.SaveEndpoint(ctx, processes, path, filepath.Join(r.OutputDirectory, "profiles"),
-		".pprof"); err != nil {
-		r.logf("a profile is missing: %v", err)
 	}
 }
 

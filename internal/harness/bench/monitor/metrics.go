@@ -26,7 +26,7 @@ func ReadMetrics(ctx context.Context, processes []inventory.Process) map[string]
 	var scrapers sync.WaitGroup
 	for _, process := range processes {
 		scrapers.Go(func() {
-			if text, err := fetch(ctx, process, "/metrics"); err == nil {
+			if text, err := Fetch(ctx, process, "/metrics"); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				byName[process.Name] = parseUsage(string(text)).metrics

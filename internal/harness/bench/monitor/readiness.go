@@ -34,7 +34,7 @@ func watchProcess(ctx context.Context, process inventory.Process) (outages []rec
 	isReady := func() bool {
 		ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 		defer cancel()
-		_, err := fetch(ctx, process, "/readyz")
+		_, err := Fetch(ctx, process, "/readyz")
 		return err == nil
 	}
 	for notify.Sleep(ctx, readyInterval) == nil {

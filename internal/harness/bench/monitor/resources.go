@@ -126,7 +126,7 @@ func measureAll(ctx context.Context, cluster *target.Target, period time.Duratio
 		scrapers.Go(func() {
 			_ = notify.Sleep(ctx,
 				period*time.Duration(index+1)/time.Duration(len(uses))) // fetch fails if ctx has ended.
-			if metrics, err := fetch(ctx, process, "/metrics"); err == nil {
+			if metrics, err := Fetch(ctx, process, "/metrics"); err == nil {
 				uses[index] = parseUsage(string(metrics))
 				if process.DataDirectory != "" {
 					uses[index].diskBytes = measureDirectory(filepath.Join(cluster.Directory, process.DataDirectory))
@@ -208,7 +208,7 @@ func SaveEndpoint(ctx context.Context, processes []inventory.Process, urlPath, d
 	var group errgroup.Group
 	for _, process := range processes {
 		group.Go(func() error {
-			content, err := fetch(ctx, process, urlPath)
+			content, err := Fetch(ctx, process, urlPath)
 			if err != nil {
 				return err
 			}
@@ -218,7 +218,8 @@ func SaveEndpoint(ctx context.Context, processes []inventory.Process, urlPath, d
 	return group.Wait()
 }
 
-func fetch(ctx context.Context, process inventory.Process, urlPath string) ([]byte, error) {
+// Fetch returns the response of the process to a GET of urlPath.
+func Fetch(ctx context.Context, process inventory.Process, urlPath string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+process.MetricsAddress.String()+urlPath,
 		nil)
 	if err != nil {
