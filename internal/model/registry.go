@@ -33,12 +33,13 @@ func (h Host) Encode() *statev1.Host {
 	}
 }
 
-// Registry is the state of the system shard: hosts and packet keys.
+// Registry is the state of the system shard: hosts, packet keys and the server list.
 type Registry struct {
 	version, nextCounter uint64
 	hosts                slab[Host]
 	hostsByID            hashIndex
 	packetKeys           *statev1.PacketKeySet
+	servers              *ServerList
 	generic              resource.Tables
 	// fencedHostIDs is derived from hosts. It is small, so a lookup for each packet stays in the CPU cache.
 	fencedHostIDs map[uint64]bool
@@ -46,7 +47,7 @@ type Registry struct {
 
 // NewRegistry returns a registry without hosts or keys.
 func NewRegistry() *Registry {
-	return &Registry{nextCounter: 1, packetKeys: &statev1.PacketKeySet{}, fencedHostIDs: map[uint64]bool{}}
+	return &Registry{nextCounter: 1, packetKeys: &statev1.PacketKeySet{}, servers: &ServerList{}, fencedHostIDs: map[uint64]bool{}}
 }
 
 // Version returns the version of the last applied change.
@@ -57,6 +58,9 @@ func (r *Registry) NextCounter() uint64 { return r.nextCounter }
 
 // PacketKeys returns the key set, which is never nil. The caller may retain it but not modify it.
 func (r *Registry) PacketKeys() *statev1.PacketKeySet { return r.packetKeys }
+
+// Servers returns the server list, which is never nil. The caller may retain it. The pointer changes with the content.
+func (r *Registry) Servers() *ServerList { return r.servers }
 
 // GenericTables returns the argument of resource.GetTable, for kinds that belong to no tenant. The caller must not modify
 // the tables.
@@ -125,6 +129,7 @@ func (r *Registry) Apply(change *statev1.RegistryChange) error {
 	if change.PacketKeys != nil {
 		r.packetKeys = change.PacketKeys.CloneVT()
 	}
+	r.servers = r.servers.Apply(change.ServerList)
 	return nil
 }
 
@@ -186,12 +191,14 @@ func (r *Registry) AdvanceCounter(advance func(uint64) uint64) {
 	r.nextCounter = advance(r.nextCounter)
 }
 
-// JumpEpoch raises the ID counter, the version and the key set's version to at least epoch.
+// JumpEpoch raises the ID counter, the version and the key set's version to at least epoch. It empties the server
+// list, which lacks the servers that joined in the discarded history.
 func (r *Registry) JumpEpoch(epoch uint64) {
 	r.nextCounter = max(r.nextCounter, epoch)
 	r.version = max(r.version, epoch)
 	r.packetKeys = r.packetKeys.CloneVT()
 	r.packetKeys.Version = r.version
+	r.servers = &ServerList{}
 }
 
 // RegistrySnapshot is an immutable capture of a Registry.
@@ -211,7 +218,8 @@ func (r *Registry) Capture() *RegistrySnapshot {
 		RegistryVersion: r.version,
 		ResourceCount:   uint64(r.generic.Len()),
 	}
-	return &RegistrySnapshot{&statev1.RegistryChunk{Header: header, PacketKeys: r.packetKeys}, r.hosts.capture(), r.generic.Clone()}
+	firstChunk := &statev1.RegistryChunk{Header: header, PacketKeys: r.packetKeys, ServerList: r.servers.Encode()}
+	return &RegistrySnapshot{firstChunk, r.hosts.capture(), r.generic.Clone()}
 }
 
 // Chunks iterates over encoded statev1.RegistryChunk messages, which the caller
@@ -267,6 +275,7 @@ func (l *RegistryLoader) Load(encoded []byte) error {
 	if chunk.PacketKeys != nil {
 		l.registry.packetKeys = chunk.PacketKeys
 	}
+	l.registry.servers = l.registry.servers.Apply(chunk.ServerList)
 	return l.registry.putAll(chunk.Resources, chunk.Hosts)
 }
 

@@ -44,6 +44,7 @@ type Client struct {
 	progressStore                    *witness.ProgressStore
 	hostPositions                    hostPositions
 	startTime                        time.Time
+	processID                        uint64
 	// acknowledged and info are immutable, and replaced only when their content changes.
 	acknowledged atomic.Pointer[model.Positions]
 	info         atomic.Pointer[feedv1.MemberInfo]
@@ -69,6 +70,7 @@ func NewClient(config ClientConfig) *Client {
 		witnessStore:       witness.OpenStore(config.Credentials),
 		progressStore:      witness.OpenProgressStore(config.Credentials),
 		startTime:          time.Now(),
+		processID:          rand.Uint64() | 1,
 		routes:             map[string]*route{},
 	}
 	c.peerEndpoint.LocalAddress = config.LocalAddress
@@ -76,6 +78,9 @@ func NewClient(config ClientConfig) *Client {
 	c.acknowledged.Store(&model.Positions{})
 	return c
 }
+
+// GetProcessID returns the random number, never 0, by which the server list names this process.
+func (c *Client) GetProcessID() uint64 { return c.processID }
 
 // Acknowledge tells the controllers that positions are in force here. It does not block or retain positions.
 func (c *Client) Acknowledge(positions model.Positions) {

@@ -63,6 +63,9 @@ type Hub struct {
 	enforcedChanged notify.Signal
 	status          atomic.Pointer[hubStatus]
 	statusUpdatedAt atomic.Pointer[time.Time]
+	serverView      atomic.Pointer[ServerView]
+	// ServerViewChanged fires after each change of the result of GetServerView.
+	ServerViewChanged notify.Signal
 
 	mutex           sync.Mutex
 	members         map[auth.Identity]*memberRecord
@@ -70,7 +73,10 @@ type Hub struct {
 	releaseRefusals map[auth.Identity]releaseRefusal
 	awaitedGateways []*memberRecord
 	tracker         stableTracker
-	isWarm          bool
+	// serverList is nil until SetServerList. listEpoch is its epoch.
+	serverList *model.ServerList
+	listEpoch  uint64
+	isWarm     bool
 	// frontendsKnownSince is the start of the hub, or the last contact with a frontend that it has forgotten.
 	frontendsKnownSince time.Time
 }
@@ -195,6 +201,9 @@ func (h *Hub) handleRequest(current *memberLink, request *feedv1.Request) {
 	}
 	record.LastContact = time.Now()
 	record.excusedSilence = 0
+	if request.Listing != nil {
+		h.recordListing(record, request.Listing)
+	}
 	for _, settlement := range request.Settlements {
 		if identity.Role == auth.RoleFrontend && h.config.HandleSettlement != nil {
 			h.config.HandleSettlement(identity, settlement)
@@ -217,6 +226,7 @@ func (h *Hub) handleRequest(current *memberLink, request *feedv1.Request) {
 		if identity.Role == auth.RoleGateway {
 			h.advanceStable()
 			h.updateEnforced()
+			h.advanceServerView()
 		}
 	}
 }

@@ -124,6 +124,7 @@ func (h *Hub) updateStates(now time.Time, head model.Positions) (hasStateChanged
 
 func (h *Hub) forgetMember(record *memberRecord) {
 	delete(h.members, record.Identity)
+	h.rebuildServerView()
 	if record.Identity.Role == auth.RoleFrontend && record.LastContact.After(h.frontendsKnownSince) {
 		h.frontendsKnownSince = record.LastContact
 	}

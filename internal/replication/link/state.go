@@ -38,6 +38,8 @@ type memberRecord struct {
 	// lastConn is the connection of the latest link.
 	lastConn      *wire.Conn
 	previousState feedv1.MemberState
+	// listing is nil until the member reports one.
+	listing *feedv1.Listing
 	// awaited is what a gateway has been asked to acknowledge without delay.
 	awaited model.Positions
 	// behindSince is the zero time while the member's lag is below its threshold.

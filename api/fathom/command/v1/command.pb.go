@@ -10,7 +10,8 @@
 package commandv1
 
 import (
-	v11 "fathom.example/fathom/api/fathom/certificate/v1"
+	v12 "fathom.example/fathom/api/fathom/certificate/v1"
+	v11 "fathom.example/fathom/api/fathom/state/v1"
 	v1 "fathom.example/fathom/api/fathom/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -455,7 +456,8 @@ type SystemCommand struct {
 	// Fenced hosts that have stopped forwarding.
 	ConfirmedFences *EpochHosts `protobuf:"bytes,41,opt,name=confirmed_fences,json=confirmedFences,proto3" json:"confirmed_fences,omitempty"`
 	// With initial_packet_key: the MTU of the underlay, or 0 for the default.
-	UnderlayMtu uint32 `protobuf:"varint,45,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
+	UnderlayMtu uint32             `protobuf:"varint,45,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
+	ServerList  *ServerListCommand `protobuf:"bytes,46,opt,name=server_list,json=serverList,proto3" json:"server_list,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*SystemCommand_EnrollHosts
@@ -542,6 +544,13 @@ func (x *SystemCommand) GetUnderlayMtu() uint32 {
 		return x.UnderlayMtu
 	}
 	return 0
+}
+
+func (x *SystemCommand) GetServerList() *ServerListCommand {
+	if x != nil {
+		return x.ServerList
+	}
+	return nil
 }
 
 func (x *SystemCommand) GetKind() isSystemCommand_Kind {
@@ -692,6 +701,76 @@ func (*SystemCommand_SetCertificatePolicy) isSystemCommand_Kind() {}
 
 func (*SystemCommand_FinalizeUpgrade) isSystemCommand_Kind() {}
 
+// ServerListCommand changes the server list, in the order of its fields. It has no effect in another epoch.
+type ServerListCommand struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Requests []*v11.ListingRequest  `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Each is removed if its entry still has this process_id, and no valid stop_index.
+	SilentServers []*v11.ListedServer `protobuf:"bytes,3,rep,name=silent_servers,json=silentServers,proto3" json:"silent_servers,omitempty"`
+	Activate      bool                `protobuf:"varint,4,opt,name=activate,proto3" json:"activate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServerListCommand) Reset() {
+	*x = ServerListCommand{}
+	mi := &file_fathom_command_v1_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServerListCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServerListCommand) ProtoMessage() {}
+
+func (x *ServerListCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_command_v1_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServerListCommand.ProtoReflect.Descriptor instead.
+func (*ServerListCommand) Descriptor() ([]byte, []int) {
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ServerListCommand) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ServerListCommand) GetRequests() []*v11.ListingRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *ServerListCommand) GetSilentServers() []*v11.ListedServer {
+	if x != nil {
+		return x.SilentServers
+	}
+	return nil
+}
+
+func (x *ServerListCommand) GetActivate() bool {
+	if x != nil {
+		return x.Activate
+	}
+	return false
+}
+
 type EpochHosts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -702,7 +781,7 @@ type EpochHosts struct {
 
 func (x *EpochHosts) Reset() {
 	*x = EpochHosts{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[6]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +793,7 @@ func (x *EpochHosts) String() string {
 func (*EpochHosts) ProtoMessage() {}
 
 func (x *EpochHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[6]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +806,7 @@ func (x *EpochHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochHosts.ProtoReflect.Descriptor instead.
 func (*EpochHosts) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EpochHosts) GetEpoch() uint64 {
@@ -746,7 +825,7 @@ func (x *EpochHosts) GetHostIds() []uint64 {
 
 type SetCertificatePolicy struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Policy *v11.Policy            `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
+	Policy *v12.Policy            `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
 	// The command fails if the current policy is newer than this version.
 	BaseVersion uint64 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	// The private key of an authority that the policy adds, in PKCS #8 form.
@@ -757,7 +836,7 @@ type SetCertificatePolicy struct {
 
 func (x *SetCertificatePolicy) Reset() {
 	*x = SetCertificatePolicy{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[7]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +848,7 @@ func (x *SetCertificatePolicy) String() string {
 func (*SetCertificatePolicy) ProtoMessage() {}
 
 func (x *SetCertificatePolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[7]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,10 +861,10 @@ func (x *SetCertificatePolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCertificatePolicy.ProtoReflect.Descriptor instead.
 func (*SetCertificatePolicy) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *SetCertificatePolicy) GetPolicy() *v11.Policy {
+func (x *SetCertificatePolicy) GetPolicy() *v12.Policy {
 	if x != nil {
 		return x.Policy
 	}
@@ -818,7 +897,7 @@ type DeleteHost struct {
 
 func (x *DeleteHost) Reset() {
 	*x = DeleteHost{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[8]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +909,7 @@ func (x *DeleteHost) String() string {
 func (*DeleteHost) ProtoMessage() {}
 
 func (x *DeleteHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[8]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +922,7 @@ func (x *DeleteHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHost.ProtoReflect.Descriptor instead.
 func (*DeleteHost) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeleteHost) GetName() string {
@@ -883,7 +962,7 @@ type CreateToken struct {
 
 func (x *CreateToken) Reset() {
 	*x = CreateToken{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[9]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +974,7 @@ func (x *CreateToken) String() string {
 func (*CreateToken) ProtoMessage() {}
 
 func (x *CreateToken) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[9]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +987,7 @@ func (x *CreateToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateToken.ProtoReflect.Descriptor instead.
 func (*CreateToken) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateToken) GetName() string {
@@ -981,7 +1060,7 @@ type PacketKeyStep struct {
 
 func (x *PacketKeyStep) Reset() {
 	*x = PacketKeyStep{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[10]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1072,7 @@ func (x *PacketKeyStep) String() string {
 func (*PacketKeyStep) ProtoMessage() {}
 
 func (x *PacketKeyStep) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[10]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1085,7 @@ func (x *PacketKeyStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeyStep.ProtoReflect.Descriptor instead.
 func (*PacketKeyStep) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PacketKeyStep) GetStep() string {
@@ -1050,7 +1129,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[11]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1141,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[11]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1154,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Result) GetError() *v1.WriteError {
@@ -1158,7 +1237,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[12]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1249,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[12]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1262,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -1257,7 +1336,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[13]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1348,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[13]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1361,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotHeader) GetFeatureVersion() uint32 {
@@ -1379,7 +1458,7 @@ type RequestClock struct {
 
 func (x *RequestClock) Reset() {
 	*x = RequestClock{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[14]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1470,7 @@ func (x *RequestClock) String() string {
 func (*RequestClock) ProtoMessage() {}
 
 func (x *RequestClock) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[14]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1483,7 @@ func (x *RequestClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestClock.ProtoReflect.Descriptor instead.
 func (*RequestClock) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RequestClock) GetElapsedMs() int64 {
@@ -1433,7 +1512,7 @@ type RequestSegment struct {
 
 func (x *RequestSegment) Reset() {
 	*x = RequestSegment{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[15]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1524,7 @@ func (x *RequestSegment) String() string {
 func (*RequestSegment) ProtoMessage() {}
 
 func (x *RequestSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[15]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1537,7 @@ func (x *RequestSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestSegment.ProtoReflect.Descriptor instead.
 func (*RequestSegment) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{15}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RequestSegment) GetData() []byte {
@@ -1495,7 +1574,7 @@ type AuditLog struct {
 
 func (x *AuditLog) Reset() {
 	*x = AuditLog{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[16]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1586,7 @@ func (x *AuditLog) String() string {
 func (*AuditLog) ProtoMessage() {}
 
 func (x *AuditLog) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[16]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1599,7 @@ func (x *AuditLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditLog.ProtoReflect.Descriptor instead.
 func (*AuditLog) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{16}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AuditLog) GetTenantId() uint64 {
@@ -1584,7 +1663,7 @@ type DeletedTenants struct {
 
 func (x *DeletedTenants) Reset() {
 	*x = DeletedTenants{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[17]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1675,7 @@ func (x *DeletedTenants) String() string {
 func (*DeletedTenants) ProtoMessage() {}
 
 func (x *DeletedTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[17]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1688,7 @@ func (x *DeletedTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedTenants.ProtoReflect.Descriptor instead.
 func (*DeletedTenants) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{17}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeletedTenants) GetMinCounter() uint64 {
@@ -1638,7 +1717,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[18]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1729,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[18]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1742,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{18}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Departure) GetTenantId() uint64 {
@@ -1691,7 +1770,7 @@ var File_fathom_command_v1_command_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffathom/command/v1/command.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\x1dfathom/command/v1/audit.proto\x1a\"fathom/command/v1/departures.proto\x1a#fathom/command/v1/revocations.proto\x1a\x1ffathom/v1/cluster_service.proto\x1a\x1cfathom/v1/host_service.proto\x1a\x1ffathom/v1/network_service.proto\"\xcc\x02\n" +
+	"\x1ffathom/command/v1/command.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\x1dfathom/command/v1/audit.proto\x1a\"fathom/command/v1/departures.proto\x1a#fathom/command/v1/revocations.proto\x1a\x1dfathom/state/v1/servers.proto\x1a\x1ffathom/v1/cluster_service.proto\x1a\x1cfathom/v1/host_service.proto\x1a\x1ffathom/v1/network_service.proto\"\xcc\x02\n" +
 	"\x06Header\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fcontent_hash\x18\x02 \x01(\x06R\vcontentHash\x12\x19\n" +
@@ -1732,14 +1811,16 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\vHostBarrier\x12%\n" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x12\x17\n" +
 	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\x12\x19\n" +
-	"\btoken_id\x18\x03 \x01(\x04R\atokenId\"\xb5\a\n" +
+	"\btoken_id\x18\x03 \x01(\x04R\atokenId\"\xfc\a\n" +
 	"\rSystemCommand\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x121\n" +
 	"\x06header\x18\x02 \x01(\v2\x19.fathom.command.v1.HeaderR\x06header\x12A\n" +
 	"\fstate_report\x18\x1f \x01(\v2\x1e.fathom.command.v1.StateReportR\vstateReport\x12L\n" +
 	"\x12synchronized_hosts\x18( \x01(\v2\x1d.fathom.command.v1.EpochHostsR\x11synchronizedHosts\x12H\n" +
 	"\x10confirmed_fences\x18) \x01(\v2\x1d.fathom.command.v1.EpochHostsR\x0fconfirmedFences\x12!\n" +
-	"\funderlay_mtu\x18- \x01(\rR\vunderlayMtu\x12B\n" +
+	"\funderlay_mtu\x18- \x01(\rR\vunderlayMtu\x12E\n" +
+	"\vserver_list\x18. \x01(\v2$.fathom.command.v1.ServerListCommandR\n" +
+	"serverList\x12B\n" +
 	"\fenroll_hosts\x18\x03 \x01(\v2\x1d.fathom.v1.EnrollHostsRequestH\x00R\venrollHosts\x12?\n" +
 	"\vupdate_host\x18\x04 \x01(\v2\x1c.fathom.v1.UpdateHostRequestH\x00R\n" +
 	"updateHost\x12@\n" +
@@ -1751,7 +1832,12 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x0fpacket_key_step\x18\t \x01(\v2 .fathom.command.v1.PacketKeyStepH\x00R\rpacketKeyStep\x12_\n" +
 	"\x16set_certificate_policy\x182 \x01(\v2'.fathom.command.v1.SetCertificatePolicyH\x00R\x14setCertificatePolicy\x12+\n" +
 	"\x10finalize_upgrade\x18F \x01(\rH\x00R\x0ffinalizeUpgradeB\x06\n" +
-	"\x04kind\"=\n" +
+	"\x04kind\"\xc8\x01\n" +
+	"\x11ServerListCommand\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12;\n" +
+	"\brequests\x18\x02 \x03(\v2\x1f.fathom.state.v1.ListingRequestR\brequests\x12D\n" +
+	"\x0esilent_servers\x18\x03 \x03(\v2\x1d.fathom.state.v1.ListedServerR\rsilentServers\x12\x1a\n" +
+	"\bactivate\x18\x04 \x01(\bR\bactivate\"=\n" +
 	"\n" +
 	"EpochHosts\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
@@ -1856,7 +1942,7 @@ func file_fathom_command_v1_command_proto_rawDescGZIP() []byte {
 	return file_fathom_command_v1_command_proto_rawDescData
 }
 
-var file_fathom_command_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_fathom_command_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_fathom_command_v1_command_proto_goTypes = []any{
 	(*Header)(nil),                              // 0: fathom.command.v1.Header
 	(*TenantCommand)(nil),                       // 1: fathom.command.v1.TenantCommand
@@ -1864,79 +1950,85 @@ var file_fathom_command_v1_command_proto_goTypes = []any{
 	(*Write)(nil),                               // 3: fathom.command.v1.Write
 	(*HostBarrier)(nil),                         // 4: fathom.command.v1.HostBarrier
 	(*SystemCommand)(nil),                       // 5: fathom.command.v1.SystemCommand
-	(*EpochHosts)(nil),                          // 6: fathom.command.v1.EpochHosts
-	(*SetCertificatePolicy)(nil),                // 7: fathom.command.v1.SetCertificatePolicy
-	(*DeleteHost)(nil),                          // 8: fathom.command.v1.DeleteHost
-	(*CreateToken)(nil),                         // 9: fathom.command.v1.CreateToken
-	(*PacketKeyStep)(nil),                       // 10: fathom.command.v1.PacketKeyStep
-	(*Result)(nil),                              // 11: fathom.command.v1.Result
-	(*SnapshotChunk)(nil),                       // 12: fathom.command.v1.SnapshotChunk
-	(*SnapshotHeader)(nil),                      // 13: fathom.command.v1.SnapshotHeader
-	(*RequestClock)(nil),                        // 14: fathom.command.v1.RequestClock
-	(*RequestSegment)(nil),                      // 15: fathom.command.v1.RequestSegment
-	(*AuditLog)(nil),                            // 16: fathom.command.v1.AuditLog
-	(*DeletedTenants)(nil),                      // 17: fathom.command.v1.DeletedTenants
-	(*Departure)(nil),                           // 18: fathom.command.v1.Departure
-	nil,                                         // 19: fathom.command.v1.Write.HostIdsEntry
-	(*v1.WriteError)(nil),                       // 20: fathom.v1.WriteError
-	(*SettledDepartures)(nil),                   // 21: fathom.command.v1.SettledDepartures
-	(*v1.EnrollHostsRequest)(nil),               // 22: fathom.v1.EnrollHostsRequest
-	(*v1.UpdateHostRequest)(nil),                // 23: fathom.v1.UpdateHostRequest
-	(*v11.Policy)(nil),                          // 24: fathom.certificate.v1.Policy
-	(*v1.TokenTenant)(nil),                      // 25: fathom.v1.TokenTenant
-	(*v1.WriteResponse)(nil),                    // 26: fathom.v1.WriteResponse
-	(*v1.EnrollHostsResponse)(nil),              // 27: fathom.v1.EnrollHostsResponse
-	(*v1.HostWriteResponse)(nil),                // 28: fathom.v1.HostWriteResponse
-	(*v1.TokenWriteResponse)(nil),               // 29: fathom.v1.TokenWriteResponse
-	(*v1.AdvancePacketKeyRotationResponse)(nil), // 30: fathom.v1.AdvancePacketKeyRotationResponse
-	(*v1.UpdateCertificatePolicyResponse)(nil),  // 31: fathom.v1.UpdateCertificatePolicyResponse
-	(*v1.Token)(nil),                            // 32: fathom.v1.Token
-	(*RevocationLedger)(nil),                    // 33: fathom.command.v1.RevocationLedger
-	(*AuditPosition)(nil),                       // 34: fathom.command.v1.AuditPosition
+	(*ServerListCommand)(nil),                   // 6: fathom.command.v1.ServerListCommand
+	(*EpochHosts)(nil),                          // 7: fathom.command.v1.EpochHosts
+	(*SetCertificatePolicy)(nil),                // 8: fathom.command.v1.SetCertificatePolicy
+	(*DeleteHost)(nil),                          // 9: fathom.command.v1.DeleteHost
+	(*CreateToken)(nil),                         // 10: fathom.command.v1.CreateToken
+	(*PacketKeyStep)(nil),                       // 11: fathom.command.v1.PacketKeyStep
+	(*Result)(nil),                              // 12: fathom.command.v1.Result
+	(*SnapshotChunk)(nil),                       // 13: fathom.command.v1.SnapshotChunk
+	(*SnapshotHeader)(nil),                      // 14: fathom.command.v1.SnapshotHeader
+	(*RequestClock)(nil),                        // 15: fathom.command.v1.RequestClock
+	(*RequestSegment)(nil),                      // 16: fathom.command.v1.RequestSegment
+	(*AuditLog)(nil),                            // 17: fathom.command.v1.AuditLog
+	(*DeletedTenants)(nil),                      // 18: fathom.command.v1.DeletedTenants
+	(*Departure)(nil),                           // 19: fathom.command.v1.Departure
+	nil,                                         // 20: fathom.command.v1.Write.HostIdsEntry
+	(*v1.WriteError)(nil),                       // 21: fathom.v1.WriteError
+	(*SettledDepartures)(nil),                   // 22: fathom.command.v1.SettledDepartures
+	(*v1.EnrollHostsRequest)(nil),               // 23: fathom.v1.EnrollHostsRequest
+	(*v1.UpdateHostRequest)(nil),                // 24: fathom.v1.UpdateHostRequest
+	(*v11.ListingRequest)(nil),                  // 25: fathom.state.v1.ListingRequest
+	(*v11.ListedServer)(nil),                    // 26: fathom.state.v1.ListedServer
+	(*v12.Policy)(nil),                          // 27: fathom.certificate.v1.Policy
+	(*v1.TokenTenant)(nil),                      // 28: fathom.v1.TokenTenant
+	(*v1.WriteResponse)(nil),                    // 29: fathom.v1.WriteResponse
+	(*v1.EnrollHostsResponse)(nil),              // 30: fathom.v1.EnrollHostsResponse
+	(*v1.HostWriteResponse)(nil),                // 31: fathom.v1.HostWriteResponse
+	(*v1.TokenWriteResponse)(nil),               // 32: fathom.v1.TokenWriteResponse
+	(*v1.AdvancePacketKeyRotationResponse)(nil), // 33: fathom.v1.AdvancePacketKeyRotationResponse
+	(*v1.UpdateCertificatePolicyResponse)(nil),  // 34: fathom.v1.UpdateCertificatePolicyResponse
+	(*v1.Token)(nil),                            // 35: fathom.v1.Token
+	(*RevocationLedger)(nil),                    // 36: fathom.command.v1.RevocationLedger
+	(*AuditPosition)(nil),                       // 37: fathom.command.v1.AuditPosition
 }
 var file_fathom_command_v1_command_proto_depIdxs = []int32{
-	20, // 0: fathom.command.v1.Header.refusal:type_name -> fathom.v1.WriteError
+	21, // 0: fathom.command.v1.Header.refusal:type_name -> fathom.v1.WriteError
 	3,  // 1: fathom.command.v1.TenantCommand.writes:type_name -> fathom.command.v1.Write
 	4,  // 2: fathom.command.v1.TenantCommand.host_barrier:type_name -> fathom.command.v1.HostBarrier
 	2,  // 3: fathom.command.v1.TenantCommand.state_report:type_name -> fathom.command.v1.StateReport
-	21, // 4: fathom.command.v1.TenantCommand.settled_departures:type_name -> fathom.command.v1.SettledDepartures
+	22, // 4: fathom.command.v1.TenantCommand.settled_departures:type_name -> fathom.command.v1.SettledDepartures
 	0,  // 5: fathom.command.v1.Write.header:type_name -> fathom.command.v1.Header
-	19, // 6: fathom.command.v1.Write.host_ids:type_name -> fathom.command.v1.Write.HostIdsEntry
+	20, // 6: fathom.command.v1.Write.host_ids:type_name -> fathom.command.v1.Write.HostIdsEntry
 	0,  // 7: fathom.command.v1.SystemCommand.header:type_name -> fathom.command.v1.Header
 	2,  // 8: fathom.command.v1.SystemCommand.state_report:type_name -> fathom.command.v1.StateReport
-	6,  // 9: fathom.command.v1.SystemCommand.synchronized_hosts:type_name -> fathom.command.v1.EpochHosts
-	6,  // 10: fathom.command.v1.SystemCommand.confirmed_fences:type_name -> fathom.command.v1.EpochHosts
-	22, // 11: fathom.command.v1.SystemCommand.enroll_hosts:type_name -> fathom.v1.EnrollHostsRequest
-	23, // 12: fathom.command.v1.SystemCommand.update_host:type_name -> fathom.v1.UpdateHostRequest
-	8,  // 13: fathom.command.v1.SystemCommand.delete_host:type_name -> fathom.command.v1.DeleteHost
-	9,  // 14: fathom.command.v1.SystemCommand.create_token:type_name -> fathom.command.v1.CreateToken
-	10, // 15: fathom.command.v1.SystemCommand.packet_key_step:type_name -> fathom.command.v1.PacketKeyStep
-	7,  // 16: fathom.command.v1.SystemCommand.set_certificate_policy:type_name -> fathom.command.v1.SetCertificatePolicy
-	24, // 17: fathom.command.v1.SetCertificatePolicy.policy:type_name -> fathom.certificate.v1.Policy
-	25, // 18: fathom.command.v1.CreateToken.tenants:type_name -> fathom.v1.TokenTenant
-	20, // 19: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
-	26, // 20: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
-	27, // 21: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
-	28, // 22: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
-	29, // 23: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
-	30, // 24: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
-	31, // 25: fathom.command.v1.Result.certificate_policy:type_name -> fathom.v1.UpdateCertificatePolicyResponse
-	13, // 26: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
-	15, // 27: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
-	16, // 28: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
-	18, // 29: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
-	32, // 30: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
-	14, // 31: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
-	6,  // 32: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
-	4,  // 33: fathom.command.v1.SnapshotHeader.recent_barriers:type_name -> fathom.command.v1.HostBarrier
-	33, // 34: fathom.command.v1.AuditLog.revocation_ledger:type_name -> fathom.command.v1.RevocationLedger
-	17, // 35: fathom.command.v1.AuditLog.deleted_tenants:type_name -> fathom.command.v1.DeletedTenants
-	34, // 36: fathom.command.v1.AuditLog.lineage_ends:type_name -> fathom.command.v1.AuditPosition
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	7,  // 9: fathom.command.v1.SystemCommand.synchronized_hosts:type_name -> fathom.command.v1.EpochHosts
+	7,  // 10: fathom.command.v1.SystemCommand.confirmed_fences:type_name -> fathom.command.v1.EpochHosts
+	6,  // 11: fathom.command.v1.SystemCommand.server_list:type_name -> fathom.command.v1.ServerListCommand
+	23, // 12: fathom.command.v1.SystemCommand.enroll_hosts:type_name -> fathom.v1.EnrollHostsRequest
+	24, // 13: fathom.command.v1.SystemCommand.update_host:type_name -> fathom.v1.UpdateHostRequest
+	9,  // 14: fathom.command.v1.SystemCommand.delete_host:type_name -> fathom.command.v1.DeleteHost
+	10, // 15: fathom.command.v1.SystemCommand.create_token:type_name -> fathom.command.v1.CreateToken
+	11, // 16: fathom.command.v1.SystemCommand.packet_key_step:type_name -> fathom.command.v1.PacketKeyStep
+	8,  // 17: fathom.command.v1.SystemCommand.set_certificate_policy:type_name -> fathom.command.v1.SetCertificatePolicy
+	25, // 18: fathom.command.v1.ServerListCommand.requests:type_name -> fathom.state.v1.ListingRequest
+	26, // 19: fathom.command.v1.ServerListCommand.silent_servers:type_name -> fathom.state.v1.ListedServer
+	27, // 20: fathom.command.v1.SetCertificatePolicy.policy:type_name -> fathom.certificate.v1.Policy
+	28, // 21: fathom.command.v1.CreateToken.tenants:type_name -> fathom.v1.TokenTenant
+	21, // 22: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
+	29, // 23: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
+	30, // 24: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
+	31, // 25: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
+	32, // 26: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
+	33, // 27: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
+	34, // 28: fathom.command.v1.Result.certificate_policy:type_name -> fathom.v1.UpdateCertificatePolicyResponse
+	14, // 29: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
+	16, // 30: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
+	17, // 31: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
+	19, // 32: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
+	35, // 33: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
+	15, // 34: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
+	7,  // 35: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
+	4,  // 36: fathom.command.v1.SnapshotHeader.recent_barriers:type_name -> fathom.command.v1.HostBarrier
+	36, // 37: fathom.command.v1.AuditLog.revocation_ledger:type_name -> fathom.command.v1.RevocationLedger
+	18, // 38: fathom.command.v1.AuditLog.deleted_tenants:type_name -> fathom.command.v1.DeletedTenants
+	37, // 39: fathom.command.v1.AuditLog.lineage_ends:type_name -> fathom.command.v1.AuditPosition
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_command_proto_init() }
@@ -1966,7 +2058,7 @@ func file_fathom_command_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_command_v1_command_proto_rawDesc), len(file_fathom_command_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,7 +6,8 @@ package commandv1
 
 import (
 	binary "encoding/binary"
-	v11 "fathom.example/fathom/api/fathom/certificate/v1"
+	v12 "fathom.example/fathom/api/fathom/certificate/v1"
+	v11 "fathom.example/fathom/api/fathom/state/v1"
 	v1 "fathom.example/fathom/api/fathom/v1"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
@@ -180,6 +181,7 @@ func (m *SystemCommand) CloneVT() *SystemCommand {
 	r.SynchronizedHosts = m.SynchronizedHosts.CloneVT()
 	r.ConfirmedFences = m.ConfirmedFences.CloneVT()
 	r.UnderlayMtu = m.UnderlayMtu
+	r.ServerList = m.ServerList.CloneVT()
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isSystemCommand_Kind }).CloneVT()
 	}
@@ -291,6 +293,46 @@ func (m *SystemCommand_FinalizeUpgrade) CloneVT() isSystemCommand_Kind {
 	return r
 }
 
+func (m *ServerListCommand) CloneVT() *ServerListCommand {
+	if m == nil {
+		return (*ServerListCommand)(nil)
+	}
+	r := new(ServerListCommand)
+	r.Epoch = m.Epoch
+	r.Activate = m.Activate
+	if rhs := m.Requests; rhs != nil {
+		tmpContainer := make([]*v11.ListingRequest, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v11.ListingRequest }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v11.ListingRequest)
+			}
+		}
+		r.Requests = tmpContainer
+	}
+	if rhs := m.SilentServers; rhs != nil {
+		tmpContainer := make([]*v11.ListedServer, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v11.ListedServer }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v11.ListedServer)
+			}
+		}
+		r.SilentServers = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ServerListCommand) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *EpochHosts) CloneVT() *EpochHosts {
 	if m == nil {
 		return (*EpochHosts)(nil)
@@ -320,10 +362,10 @@ func (m *SetCertificatePolicy) CloneVT() *SetCertificatePolicy {
 	r := new(SetCertificatePolicy)
 	r.BaseVersion = m.BaseVersion
 	if rhs := m.Policy; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v11.Policy }); ok {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v12.Policy }); ok {
 			r.Policy = vtpb.CloneVT()
 		} else {
-			r.Policy = proto.Clone(rhs).(*v11.Policy)
+			r.Policy = proto.Clone(rhs).(*v12.Policy)
 		}
 	}
 	if rhs := m.AuthorityKey; rhs != nil {
@@ -919,6 +961,9 @@ func (this *SystemCommand) EqualVT(that *SystemCommand) bool {
 	if this.UnderlayMtu != that.UnderlayMtu {
 		return false
 	}
+	if !this.ServerList.EqualVT(that.ServerList) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1142,6 +1187,72 @@ func (this *SystemCommand_FinalizeUpgrade) EqualVT(thatIface isSystemCommand_Kin
 	return true
 }
 
+func (this *ServerListCommand) EqualVT(that *ServerListCommand) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Epoch != that.Epoch {
+		return false
+	}
+	if len(this.Requests) != len(that.Requests) {
+		return false
+	}
+	for i, vx := range this.Requests {
+		vy := that.Requests[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v11.ListingRequest{}
+			}
+			if q == nil {
+				q = &v11.ListingRequest{}
+			}
+			if equal, ok := interface{}(p).(interface {
+				EqualVT(*v11.ListingRequest) bool
+			}); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
+	if len(this.SilentServers) != len(that.SilentServers) {
+		return false
+	}
+	for i, vx := range this.SilentServers {
+		vy := that.SilentServers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v11.ListedServer{}
+			}
+			if q == nil {
+				q = &v11.ListedServer{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*v11.ListedServer) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
+	if this.Activate != that.Activate {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ServerListCommand) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ServerListCommand)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *EpochHosts) EqualVT(that *EpochHosts) bool {
 	if this == that {
 		return true
@@ -1176,7 +1287,7 @@ func (this *SetCertificatePolicy) EqualVT(that *SetCertificatePolicy) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if equal, ok := interface{}(this.Policy).(interface{ EqualVT(*v11.Policy) bool }); ok {
+	if equal, ok := interface{}(this.Policy).(interface{ EqualVT(*v12.Policy) bool }); ok {
 		if !equal.EqualVT(that.Policy) {
 			return false
 		}
@@ -2096,6 +2207,18 @@ func (m *SystemCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ServerList != nil {
+		size, err := m.ServerList.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.UnderlayMtu != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnderlayMtu))
 		i--
@@ -2365,6 +2488,102 @@ func (m *SystemCommand_FinalizeUpgrade) MarshalToSizedBufferVT(dAtA []byte) (int
 	dAtA[i] = 0xb0
 	return len(dAtA) - i, nil
 }
+func (m *ServerListCommand) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ServerListCommand) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ServerListCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Activate {
+		i--
+		if m.Activate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.SilentServers) > 0 {
+		for iNdEx := len(m.SilentServers) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.SilentServers[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.SilentServers[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if len(m.Requests) > 0 {
+		for iNdEx := len(m.Requests) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Requests[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Requests[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *EpochHosts) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3596,6 +3815,10 @@ func (m *SystemCommand) SizeVT() (n int) {
 	if m.UnderlayMtu != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnderlayMtu))
 	}
+	if m.ServerList != nil {
+		l = m.ServerList.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3725,6 +3948,46 @@ func (m *SystemCommand_FinalizeUpgrade) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.FinalizeUpgrade))
 	return n
 }
+func (m *ServerListCommand) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if len(m.Requests) > 0 {
+		for _, e := range m.Requests {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.SilentServers) > 0 {
+		for _, e := range m.SilentServers {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Activate {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *EpochHosts) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5733,6 +5996,42 @@ func (m *SystemCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 46:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServerList", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ServerList == nil {
+				m.ServerList = &ServerListCommand{}
+			}
+			if err := m.ServerList.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetCertificatePolicy", wireType)
@@ -5794,6 +6093,188 @@ func (m *SystemCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Kind = &SystemCommand_FinalizeUpgrade{FinalizeUpgrade: v}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ServerListCommand) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *ServerListCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ServerListCommand: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ServerListCommand: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Requests", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Requests = append(m.Requests, &v11.ListingRequest{})
+			if unmarshal, ok := interface{}(m.Requests[len(m.Requests)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Requests[len(m.Requests)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentServers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SilentServers = append(m.SilentServers, &v11.ListedServer{})
+			if unmarshal, ok := interface{}(m.SilentServers[len(m.SilentServers)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.SilentServers[len(m.SilentServers)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Activate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Activate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6037,7 +6518,7 @@ func (m *SetCertificatePolicy) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Policy == nil {
-				m.Policy = &v11.Policy{}
+				m.Policy = &v12.Policy{}
 			}
 			if unmarshal, ok := interface{}(m.Policy).(interface {
 				UnmarshalVT([]byte) error

@@ -14,6 +14,7 @@ package feedv1
 
 import (
 	v11 "fathom.example/fathom/api/fathom/query/v1"
+	v12 "fathom.example/fathom/api/fathom/state/v1"
 	v1 "fathom.example/fathom/api/fathom/witness/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -78,7 +79,7 @@ func (x Subscription_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Subscription_Kind.Descriptor instead.
 func (Subscription_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{2, 0}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Hello is the first message on a feed address.
@@ -88,7 +89,9 @@ type Hello struct {
 	// both directions. The sender then runs its own TLS handshake and link with that controller.
 	TunnelTarget string `protobuf:"bytes,2,opt,name=tunnel_target,json=tunnelTarget,proto3" json:"tunnel_target,omitempty"`
 	// The number of members that the tunnel has passed already.
-	HopCount      uint32 `protobuf:"varint,3,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
+	HopCount uint32 `protobuf:"varint,3,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
+	// If set, the receiving member answers with one PeerBarrier and closes the connection. Since feature version 5.
+	PeerBarrier   *PeerBarrierRequest `protobuf:"bytes,4,opt,name=peer_barrier,json=peerBarrier,proto3" json:"peer_barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +140,129 @@ func (x *Hello) GetHopCount() uint32 {
 	return 0
 }
 
+func (x *Hello) GetPeerBarrier() *PeerBarrierRequest {
+	if x != nil {
+		return x.PeerBarrier
+	}
+	return nil
+}
+
+// PeerBarrierRequest comes from a member that has started and reaches no quorum.
+type PeerBarrierRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// MemberInfo.address of the sender.
+	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// The latest ServerListChange.removal_index that the sender has saved or applied, and its epoch.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RemovalIndex  uint64 `protobuf:"varint,3,opt,name=removal_index,json=removalIndex,proto3" json:"removal_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerBarrierRequest) Reset() {
+	*x = PeerBarrierRequest{}
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerBarrierRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerBarrierRequest) ProtoMessage() {}
+
+func (x *PeerBarrierRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerBarrierRequest.ProtoReflect.Descriptor instead.
+func (*PeerBarrierRequest) Descriptor() ([]byte, []int) {
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PeerBarrierRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *PeerBarrierRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *PeerBarrierRequest) GetRemovalIndex() uint64 {
+	if x != nil {
+		return x.RemovalIndex
+	}
+	return 0
+}
+
+// PeerBarrier has the positions from which the requesting member may serve, or the reason for a refusal.
+type PeerBarrier struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Positions     *Positions             `protobuf:"bytes,1,opt,name=positions,proto3" json:"positions,omitempty"`
+	Refusal       string                 `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerBarrier) Reset() {
+	*x = PeerBarrier{}
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerBarrier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerBarrier) ProtoMessage() {}
+
+func (x *PeerBarrier) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerBarrier.ProtoReflect.Descriptor instead.
+func (*PeerBarrier) Descriptor() ([]byte, []int) {
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PeerBarrier) GetPositions() *Positions {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *PeerBarrier) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 // Request goes from a member to the other end of its link. Absent fields are unchanged.
 type Request struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -155,14 +281,16 @@ type Request struct {
 	// A frontend's publications since its previous Request.
 	Settlements []*v11.Settlement `protobuf:"bytes,30,rep,name=settlements,proto3" json:"settlements,omitempty"`
 	// The member's monotonic clock when it sent the request, or 0. It is also sent to other members.
-	SendTimeUs    uint64 `protobuf:"varint,7,opt,name=send_time_us,json=sendTimeUs,proto3" json:"send_time_us,omitempty"`
+	SendTimeUs uint64 `protobuf:"varint,7,opt,name=send_time_us,json=sendTimeUs,proto3" json:"send_time_us,omitempty"`
+	// It is read after acknowledged and settlements, and takes effect before them.
+	Listing       *Listing `protobuf:"bytes,40,opt,name=listing,proto3" json:"listing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[1]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -174,7 +302,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[1]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -187,7 +315,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{1}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Request) GetSubscriptions() []*Subscription {
@@ -267,6 +395,92 @@ func (x *Request) GetSendTimeUs() uint64 {
 	return 0
 }
 
+func (x *Request) GetListing() *Listing {
+	if x != nil {
+		return x.Listing
+	}
+	return nil
+}
+
+// Listing is what a member knows of its entry in the server list.
+type Listing struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId        uint64                 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	PeerBarrierCount uint64                 `protobuf:"varint,2,opt,name=peer_barrier_count,json=peerBarrierCount,proto3" json:"peer_barrier_count,omitempty"`
+	// The latest list that the member has applied, and whose removal_index it has saved.
+	Epoch     uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ListIndex uint64 `protobuf:"varint,4,opt,name=list_index,json=listIndex,proto3" json:"list_index,omitempty"`
+	// Present while the member needs a change of its entry.
+	Request       *v12.ListingRequest `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Listing) Reset() {
+	*x = Listing{}
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Listing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Listing) ProtoMessage() {}
+
+func (x *Listing) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Listing.ProtoReflect.Descriptor instead.
+func (*Listing) Descriptor() ([]byte, []int) {
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Listing) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *Listing) GetPeerBarrierCount() uint64 {
+	if x != nil {
+		return x.PeerBarrierCount
+	}
+	return 0
+}
+
+func (x *Listing) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Listing) GetListIndex() uint64 {
+	if x != nil {
+		return x.ListIndex
+	}
+	return 0
+}
+
+func (x *Listing) GetRequest() *v12.ListingRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 // Subscription replaces the link's previous subscription to a shard.
 type Subscription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -283,7 +497,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[2]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +509,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[2]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +522,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{2}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Subscription) GetKind() Subscription_Kind {
@@ -363,7 +577,7 @@ type RecordDigest struct {
 
 func (x *RecordDigest) Reset() {
 	*x = RecordDigest{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[3]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +589,7 @@ func (x *RecordDigest) String() string {
 func (*RecordDigest) ProtoMessage() {}
 
 func (x *RecordDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[3]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +602,7 @@ func (x *RecordDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordDigest.ProtoReflect.Descriptor instead.
 func (*RecordDigest) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{3}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordDigest) GetIndex() uint64 {
@@ -419,7 +633,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[4]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +645,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[4]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +658,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Barrier) GetId() uint64 {
@@ -512,7 +726,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[5]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +738,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[5]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +751,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Frame) GetRejections() []*Rejection {
@@ -664,7 +878,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[6]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +890,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[6]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +903,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Rejection) GetSubscriptionId() uint64 {
@@ -726,7 +940,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[7]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +952,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[7]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +965,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetIndex() uint64 {
@@ -788,7 +1002,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[8]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +1014,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[8]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +1027,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Batch) GetShard() uint32 {
@@ -859,7 +1073,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[9]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +1085,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[9]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1098,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{9}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotChunk) GetSubscriptionId() uint64 {
@@ -933,7 +1147,7 @@ type SnapshotStart struct {
 
 func (x *SnapshotStart) Reset() {
 	*x = SnapshotStart{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[10]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1159,7 @@ func (x *SnapshotStart) String() string {
 func (*SnapshotStart) ProtoMessage() {}
 
 func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[10]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1172,7 @@ func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStart.ProtoReflect.Descriptor instead.
 func (*SnapshotStart) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotStart) GetIndex() uint64 {
@@ -988,7 +1202,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[11]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1214,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[11]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1227,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{11}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Heartbeat) GetEpoch() uint64 {
@@ -1059,7 +1273,7 @@ type ShardOffer struct {
 
 func (x *ShardOffer) Reset() {
 	*x = ShardOffer{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[12]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1285,7 @@ func (x *ShardOffer) String() string {
 func (*ShardOffer) ProtoMessage() {}
 
 func (x *ShardOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[12]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1298,7 @@ func (x *ShardOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOffer.ProtoReflect.Descriptor instead.
 func (*ShardOffer) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{12}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardOffer) GetShard() uint32 {
@@ -1119,10 +1333,18 @@ var File_fathom_feed_v1_feed_proto protoreflect.FileDescriptor
 
 const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19fathom/feed/v1/feed.proto\x12\x0efathom.feed.v1\x1a\x1bfathom/feed/v1/member.proto\x1a\x1bfathom/query/v1/query.proto\x1a\x1ffathom/witness/v1/witness.proto\"O\n" +
+	"\x19fathom/feed/v1/feed.proto\x12\x0efathom.feed.v1\x1a\x1bfathom/feed/v1/member.proto\x1a\x1bfathom/query/v1/query.proto\x1a\x1dfathom/state/v1/servers.proto\x1a\x1ffathom/witness/v1/witness.proto\"\x96\x01\n" +
 	"\x05Hello\x12#\n" +
 	"\rtunnel_target\x18\x02 \x01(\tR\ftunnelTarget\x12\x1b\n" +
-	"\thop_count\x18\x03 \x01(\rR\bhopCountJ\x04\b\x01\x10\x02\"\xd7\x04\n" +
+	"\thop_count\x18\x03 \x01(\rR\bhopCount\x12E\n" +
+	"\fpeer_barrier\x18\x04 \x01(\v2\".fathom.feed.v1.PeerBarrierRequestR\vpeerBarrierJ\x04\b\x01\x10\x02\"i\n" +
+	"\x12PeerBarrierRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
+	"\rremoval_index\x18\x03 \x01(\x04R\fremovalIndex\"`\n" +
+	"\vPeerBarrier\x127\n" +
+	"\tpositions\x18\x01 \x01(\v2\x19.fathom.feed.v1.PositionsR\tpositions\x12\x18\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\"\x8a\x05\n" +
 	"\aRequest\x12B\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x1c.fathom.feed.v1.SubscriptionR\rsubscriptions\x123\n" +
 	"\bbarriers\x18\x02 \x03(\v2\x17.fathom.feed.v1.BarrierR\bbarriers\x12=\n" +
@@ -1135,8 +1357,17 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\x10is_status_source\x18\x06 \x01(\bH\x00R\x0eisStatusSource\x88\x01\x01\x12=\n" +
 	"\vsettlements\x18\x1e \x03(\v2\x1b.fathom.query.v1.SettlementR\vsettlements\x12 \n" +
 	"\fsend_time_us\x18\a \x01(\x04R\n" +
-	"sendTimeUsB\x13\n" +
-	"\x11_is_status_source\"\x98\x02\n" +
+	"sendTimeUs\x121\n" +
+	"\alisting\x18( \x01(\v2\x17.fathom.feed.v1.ListingR\alistingB\x13\n" +
+	"\x11_is_status_source\"\xc6\x01\n" +
+	"\aListing\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x06R\tprocessId\x12,\n" +
+	"\x12peer_barrier_count\x18\x02 \x01(\x04R\x10peerBarrierCount\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"list_index\x18\x04 \x01(\x04R\tlistIndex\x129\n" +
+	"\arequest\x18\x05 \x01(\v2\x1f.fathom.state.v1.ListingRequestR\arequest\"\x98\x02\n" +
 	"\fSubscription\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.fathom.feed.v1.Subscription.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -1230,61 +1461,69 @@ func file_fathom_feed_v1_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_feed_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fathom_feed_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fathom_feed_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_fathom_feed_v1_feed_proto_goTypes = []any{
-	(Subscription_Kind)(0), // 0: fathom.feed.v1.Subscription.Kind
-	(*Hello)(nil),          // 1: fathom.feed.v1.Hello
-	(*Request)(nil),        // 2: fathom.feed.v1.Request
-	(*Subscription)(nil),   // 3: fathom.feed.v1.Subscription
-	(*RecordDigest)(nil),   // 4: fathom.feed.v1.RecordDigest
-	(*Barrier)(nil),        // 5: fathom.feed.v1.Barrier
-	(*Frame)(nil),          // 6: fathom.feed.v1.Frame
-	(*Rejection)(nil),      // 7: fathom.feed.v1.Rejection
-	(*Record)(nil),         // 8: fathom.feed.v1.Record
-	(*Batch)(nil),          // 9: fathom.feed.v1.Batch
-	(*SnapshotChunk)(nil),  // 10: fathom.feed.v1.SnapshotChunk
-	(*SnapshotStart)(nil),  // 11: fathom.feed.v1.SnapshotStart
-	(*Heartbeat)(nil),      // 12: fathom.feed.v1.Heartbeat
-	(*ShardOffer)(nil),     // 13: fathom.feed.v1.ShardOffer
-	(*Positions)(nil),      // 14: fathom.feed.v1.Positions
-	(*MemberInfo)(nil),     // 15: fathom.feed.v1.MemberInfo
-	(*Answer)(nil),         // 16: fathom.feed.v1.Answer
-	(*v1.State)(nil),       // 17: fathom.witness.v1.State
-	(*v1.Progress)(nil),    // 18: fathom.witness.v1.Progress
-	(*v11.Settlement)(nil), // 19: fathom.query.v1.Settlement
-	(*Membership)(nil),     // 20: fathom.feed.v1.Membership
-	(*Query)(nil),          // 21: fathom.feed.v1.Query
+	(Subscription_Kind)(0),     // 0: fathom.feed.v1.Subscription.Kind
+	(*Hello)(nil),              // 1: fathom.feed.v1.Hello
+	(*PeerBarrierRequest)(nil), // 2: fathom.feed.v1.PeerBarrierRequest
+	(*PeerBarrier)(nil),        // 3: fathom.feed.v1.PeerBarrier
+	(*Request)(nil),            // 4: fathom.feed.v1.Request
+	(*Listing)(nil),            // 5: fathom.feed.v1.Listing
+	(*Subscription)(nil),       // 6: fathom.feed.v1.Subscription
+	(*RecordDigest)(nil),       // 7: fathom.feed.v1.RecordDigest
+	(*Barrier)(nil),            // 8: fathom.feed.v1.Barrier
+	(*Frame)(nil),              // 9: fathom.feed.v1.Frame
+	(*Rejection)(nil),          // 10: fathom.feed.v1.Rejection
+	(*Record)(nil),             // 11: fathom.feed.v1.Record
+	(*Batch)(nil),              // 12: fathom.feed.v1.Batch
+	(*SnapshotChunk)(nil),      // 13: fathom.feed.v1.SnapshotChunk
+	(*SnapshotStart)(nil),      // 14: fathom.feed.v1.SnapshotStart
+	(*Heartbeat)(nil),          // 15: fathom.feed.v1.Heartbeat
+	(*ShardOffer)(nil),         // 16: fathom.feed.v1.ShardOffer
+	(*Positions)(nil),          // 17: fathom.feed.v1.Positions
+	(*MemberInfo)(nil),         // 18: fathom.feed.v1.MemberInfo
+	(*Answer)(nil),             // 19: fathom.feed.v1.Answer
+	(*v1.State)(nil),           // 20: fathom.witness.v1.State
+	(*v1.Progress)(nil),        // 21: fathom.witness.v1.Progress
+	(*v11.Settlement)(nil),     // 22: fathom.query.v1.Settlement
+	(*v12.ListingRequest)(nil), // 23: fathom.state.v1.ListingRequest
+	(*Membership)(nil),         // 24: fathom.feed.v1.Membership
+	(*Query)(nil),              // 25: fathom.feed.v1.Query
 }
 var file_fathom_feed_v1_feed_proto_depIdxs = []int32{
-	3,  // 0: fathom.feed.v1.Request.subscriptions:type_name -> fathom.feed.v1.Subscription
-	5,  // 1: fathom.feed.v1.Request.barriers:type_name -> fathom.feed.v1.Barrier
-	14, // 2: fathom.feed.v1.Request.acknowledged:type_name -> fathom.feed.v1.Positions
-	15, // 3: fathom.feed.v1.Request.info:type_name -> fathom.feed.v1.MemberInfo
-	16, // 4: fathom.feed.v1.Request.answer:type_name -> fathom.feed.v1.Answer
-	17, // 5: fathom.feed.v1.Request.witness_state:type_name -> fathom.witness.v1.State
-	18, // 6: fathom.feed.v1.Request.progress:type_name -> fathom.witness.v1.Progress
-	19, // 7: fathom.feed.v1.Request.settlements:type_name -> fathom.query.v1.Settlement
-	0,  // 8: fathom.feed.v1.Subscription.kind:type_name -> fathom.feed.v1.Subscription.Kind
-	4,  // 9: fathom.feed.v1.Subscription.last_record:type_name -> fathom.feed.v1.RecordDigest
-	7,  // 10: fathom.feed.v1.Frame.rejections:type_name -> fathom.feed.v1.Rejection
-	10, // 11: fathom.feed.v1.Frame.snapshot_chunks:type_name -> fathom.feed.v1.SnapshotChunk
-	9,  // 12: fathom.feed.v1.Frame.batches:type_name -> fathom.feed.v1.Batch
-	12, // 13: fathom.feed.v1.Frame.heartbeat:type_name -> fathom.feed.v1.Heartbeat
-	5,  // 14: fathom.feed.v1.Frame.barrier_results:type_name -> fathom.feed.v1.Barrier
-	14, // 15: fathom.feed.v1.Frame.stable:type_name -> fathom.feed.v1.Positions
-	20, // 16: fathom.feed.v1.Frame.membership:type_name -> fathom.feed.v1.Membership
-	14, // 17: fathom.feed.v1.Frame.awaited:type_name -> fathom.feed.v1.Positions
-	21, // 18: fathom.feed.v1.Frame.queries:type_name -> fathom.feed.v1.Query
-	17, // 19: fathom.feed.v1.Frame.witness_update:type_name -> fathom.witness.v1.State
-	18, // 20: fathom.feed.v1.Frame.progress:type_name -> fathom.witness.v1.Progress
-	8,  // 21: fathom.feed.v1.Batch.records:type_name -> fathom.feed.v1.Record
-	11, // 22: fathom.feed.v1.SnapshotChunk.start:type_name -> fathom.feed.v1.SnapshotStart
-	13, // 23: fathom.feed.v1.Heartbeat.offers:type_name -> fathom.feed.v1.ShardOffer
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	2,  // 0: fathom.feed.v1.Hello.peer_barrier:type_name -> fathom.feed.v1.PeerBarrierRequest
+	17, // 1: fathom.feed.v1.PeerBarrier.positions:type_name -> fathom.feed.v1.Positions
+	6,  // 2: fathom.feed.v1.Request.subscriptions:type_name -> fathom.feed.v1.Subscription
+	8,  // 3: fathom.feed.v1.Request.barriers:type_name -> fathom.feed.v1.Barrier
+	17, // 4: fathom.feed.v1.Request.acknowledged:type_name -> fathom.feed.v1.Positions
+	18, // 5: fathom.feed.v1.Request.info:type_name -> fathom.feed.v1.MemberInfo
+	19, // 6: fathom.feed.v1.Request.answer:type_name -> fathom.feed.v1.Answer
+	20, // 7: fathom.feed.v1.Request.witness_state:type_name -> fathom.witness.v1.State
+	21, // 8: fathom.feed.v1.Request.progress:type_name -> fathom.witness.v1.Progress
+	22, // 9: fathom.feed.v1.Request.settlements:type_name -> fathom.query.v1.Settlement
+	5,  // 10: fathom.feed.v1.Request.listing:type_name -> fathom.feed.v1.Listing
+	23, // 11: fathom.feed.v1.Listing.request:type_name -> fathom.state.v1.ListingRequest
+	0,  // 12: fathom.feed.v1.Subscription.kind:type_name -> fathom.feed.v1.Subscription.Kind
+	7,  // 13: fathom.feed.v1.Subscription.last_record:type_name -> fathom.feed.v1.RecordDigest
+	10, // 14: fathom.feed.v1.Frame.rejections:type_name -> fathom.feed.v1.Rejection
+	13, // 15: fathom.feed.v1.Frame.snapshot_chunks:type_name -> fathom.feed.v1.SnapshotChunk
+	12, // 16: fathom.feed.v1.Frame.batches:type_name -> fathom.feed.v1.Batch
+	15, // 17: fathom.feed.v1.Frame.heartbeat:type_name -> fathom.feed.v1.Heartbeat
+	8,  // 18: fathom.feed.v1.Frame.barrier_results:type_name -> fathom.feed.v1.Barrier
+	17, // 19: fathom.feed.v1.Frame.stable:type_name -> fathom.feed.v1.Positions
+	24, // 20: fathom.feed.v1.Frame.membership:type_name -> fathom.feed.v1.Membership
+	17, // 21: fathom.feed.v1.Frame.awaited:type_name -> fathom.feed.v1.Positions
+	25, // 22: fathom.feed.v1.Frame.queries:type_name -> fathom.feed.v1.Query
+	20, // 23: fathom.feed.v1.Frame.witness_update:type_name -> fathom.witness.v1.State
+	21, // 24: fathom.feed.v1.Frame.progress:type_name -> fathom.witness.v1.Progress
+	11, // 25: fathom.feed.v1.Batch.records:type_name -> fathom.feed.v1.Record
+	14, // 26: fathom.feed.v1.SnapshotChunk.start:type_name -> fathom.feed.v1.SnapshotStart
+	16, // 27: fathom.feed.v1.Heartbeat.offers:type_name -> fathom.feed.v1.ShardOffer
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_fathom_feed_v1_feed_proto_init() }
@@ -1293,15 +1532,15 @@ func file_fathom_feed_v1_feed_proto_init() {
 		return
 	}
 	file_fathom_feed_v1_member_proto_init()
-	file_fathom_feed_v1_feed_proto_msgTypes[1].OneofWrappers = []any{}
-	file_fathom_feed_v1_feed_proto_msgTypes[5].OneofWrappers = []any{}
+	file_fathom_feed_v1_feed_proto_msgTypes[3].OneofWrappers = []any{}
+	file_fathom_feed_v1_feed_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_feed_v1_feed_proto_rawDesc), len(file_fathom_feed_v1_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

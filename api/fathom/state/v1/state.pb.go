@@ -987,7 +987,9 @@ type RegistryChange struct {
 	// If present, replaces the key set.
 	PacketKeys *PacketKeySet `protobuf:"bytes,4,opt,name=packet_keys,json=packetKeys,proto3" json:"packet_keys,omitempty"`
 	// Since feature version 5.
-	Resources     []*Resource `protobuf:"bytes,5,rep,name=resources,proto3" json:"resources,omitempty"`
+	Resources []*Resource `protobuf:"bytes,5,rep,name=resources,proto3" json:"resources,omitempty"`
+	// Since feature version 5.
+	ServerList    *ServerListChange `protobuf:"bytes,6,opt,name=server_list,json=serverList,proto3" json:"server_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1053,6 +1055,13 @@ func (x *RegistryChange) GetPacketKeys() *PacketKeySet {
 func (x *RegistryChange) GetResources() []*Resource {
 	if x != nil {
 		return x.Resources
+	}
+	return nil
+}
+
+func (x *RegistryChange) GetServerList() *ServerListChange {
+	if x != nil {
+		return x.ServerList
 	}
 	return nil
 }
@@ -1285,7 +1294,9 @@ type RegistryChunk struct {
 	PacketKeys *PacketKeySet          `protobuf:"bytes,2,opt,name=packet_keys,json=packetKeys,proto3" json:"packet_keys,omitempty"`
 	Hosts      []*Host                `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	// Since feature version 5.
-	Resources     []*Resource `protobuf:"bytes,4,rep,name=resources,proto3" json:"resources,omitempty"`
+	Resources []*Resource `protobuf:"bytes,4,rep,name=resources,proto3" json:"resources,omitempty"`
+	// In the first chunk, unless the list has never changed. Since feature version 5.
+	ServerList    *ServerListChange `protobuf:"bytes,5,opt,name=server_list,json=serverList,proto3" json:"server_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1344,6 +1355,13 @@ func (x *RegistryChunk) GetHosts() []*Host {
 func (x *RegistryChunk) GetResources() []*Resource {
 	if x != nil {
 		return x.Resources
+	}
+	return nil
+}
+
+func (x *RegistryChunk) GetServerList() *ServerListChange {
+	if x != nil {
+		return x.ServerList
 	}
 	return nil
 }
@@ -1842,7 +1860,7 @@ var File_fathom_state_v1_state_proto protoreflect.FileDescriptor
 
 const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfathom/state/v1/state.proto\x12\x0ffathom.state.v1\x1a'fathom/certificate/v1/certificate.proto\"\xc2\x01\n" +
+	"\x1bfathom/state/v1/state.proto\x12\x0ffathom.state.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\x1dfathom/state/v1/servers.proto\"\xc2\x01\n" +
 	"\x06Change\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -1924,14 +1942,16 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12+\n" +
 	"\x05rules\x18\x03 \x03(\v2\x15.fathom.state.v1.RuleR\x05rules\x12.\n" +
 	"\x06routes\x18\x04 \x03(\v2\x16.fathom.state.v1.RouteR\x06routes\x127\n" +
-	"\tresources\x18\x05 \x03(\v2\x19.fathom.state.v1.ResourceR\tresources\"\xff\x01\n" +
+	"\tresources\x18\x05 \x03(\v2\x19.fathom.state.v1.ResourceR\tresources\"\xc3\x02\n" +
 	"\x0eRegistryChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x122\n" +
 	"\tput_hosts\x18\x02 \x03(\v2\x15.fathom.state.v1.HostR\bputHosts\x12&\n" +
 	"\x0fdelete_host_ids\x18\x03 \x03(\x04R\rdeleteHostIds\x12>\n" +
 	"\vpacket_keys\x18\x04 \x01(\v2\x1d.fathom.state.v1.PacketKeySetR\n" +
 	"packetKeys\x127\n" +
-	"\tresources\x18\x05 \x03(\v2\x19.fathom.state.v1.ResourceR\tresources\"\xbb\x01\n" +
+	"\tresources\x18\x05 \x03(\v2\x19.fathom.state.v1.ResourceR\tresources\x12B\n" +
+	"\vserver_list\x18\x06 \x01(\v2!.fathom.state.v1.ServerListChangeR\n" +
+	"serverList\"\xbb\x01\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -1947,13 +1967,15 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\x12certificate_policy\x18\x05 \x01(\v2\x1d.fathom.certificate.v1.PolicyR\x11certificatePolicy\"3\n" +
 	"\tPacketKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\fR\x06secret\"\xee\x01\n" +
+	"\x06secret\x18\x02 \x01(\fR\x06secret\"\xb2\x02\n" +
 	"\rRegistryChunk\x127\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.fathom.state.v1.SnapshotHeaderR\x06header\x12>\n" +
 	"\vpacket_keys\x18\x02 \x01(\v2\x1d.fathom.state.v1.PacketKeySetR\n" +
 	"packetKeys\x12+\n" +
 	"\x05hosts\x18\x03 \x03(\v2\x15.fathom.state.v1.HostR\x05hosts\x127\n" +
-	"\tresources\x18\x04 \x03(\v2\x19.fathom.state.v1.ResourceR\tresources\"\xb2\x02\n" +
+	"\tresources\x18\x04 \x03(\v2\x19.fathom.state.v1.ResourceR\tresources\x12B\n" +
+	"\vserver_list\x18\x05 \x01(\v2!.fathom.state.v1.ServerListChangeR\n" +
+	"serverList\"\xb2\x02\n" +
 	"\fCatalogChunk\x12#\n" +
 	"\rreplica_chunk\x18\x01 \x01(\fR\freplicaChunk\x12+\n" +
 	"\x05names\x18\x02 \x03(\v2\x15.fathom.state.v1.NameR\x05names\x12;\n" +
@@ -2015,28 +2037,29 @@ func file_fathom_state_v1_state_proto_rawDescGZIP() []byte {
 
 var file_fathom_state_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_fathom_state_v1_state_proto_goTypes = []any{
-	(*Change)(nil),         // 0: fathom.state.v1.Change
-	(*Mutation)(nil),       // 1: fathom.state.v1.Mutation
-	(*Resource)(nil),       // 2: fathom.state.v1.Resource
-	(*Port)(nil),           // 3: fathom.state.v1.Port
-	(*Rule)(nil),           // 4: fathom.state.v1.Rule
-	(*Route)(nil),          // 5: fathom.state.v1.Route
-	(*DnsSettings)(nil),    // 6: fathom.state.v1.DnsSettings
-	(*ShardChunk)(nil),     // 7: fathom.state.v1.ShardChunk
-	(*SnapshotHeader)(nil), // 8: fathom.state.v1.SnapshotHeader
-	(*Tenant)(nil),         // 9: fathom.state.v1.Tenant
-	(*RegistryChange)(nil), // 10: fathom.state.v1.RegistryChange
-	(*Host)(nil),           // 11: fathom.state.v1.Host
-	(*PacketKeySet)(nil),   // 12: fathom.state.v1.PacketKeySet
-	(*PacketKey)(nil),      // 13: fathom.state.v1.PacketKey
-	(*RegistryChunk)(nil),  // 14: fathom.state.v1.RegistryChunk
-	(*CatalogChunk)(nil),   // 15: fathom.state.v1.CatalogChunk
-	(*AddressRelease)(nil), // 16: fathom.state.v1.AddressRelease
-	(*Name)(nil),           // 17: fathom.state.v1.Name
-	(*TenantSettings)(nil), // 18: fathom.state.v1.TenantSettings
-	(*KindQuota)(nil),      // 19: fathom.state.v1.KindQuota
-	(*VersionGap)(nil),     // 20: fathom.state.v1.VersionGap
-	(*v1.Policy)(nil),      // 21: fathom.certificate.v1.Policy
+	(*Change)(nil),           // 0: fathom.state.v1.Change
+	(*Mutation)(nil),         // 1: fathom.state.v1.Mutation
+	(*Resource)(nil),         // 2: fathom.state.v1.Resource
+	(*Port)(nil),             // 3: fathom.state.v1.Port
+	(*Rule)(nil),             // 4: fathom.state.v1.Rule
+	(*Route)(nil),            // 5: fathom.state.v1.Route
+	(*DnsSettings)(nil),      // 6: fathom.state.v1.DnsSettings
+	(*ShardChunk)(nil),       // 7: fathom.state.v1.ShardChunk
+	(*SnapshotHeader)(nil),   // 8: fathom.state.v1.SnapshotHeader
+	(*Tenant)(nil),           // 9: fathom.state.v1.Tenant
+	(*RegistryChange)(nil),   // 10: fathom.state.v1.RegistryChange
+	(*Host)(nil),             // 11: fathom.state.v1.Host
+	(*PacketKeySet)(nil),     // 12: fathom.state.v1.PacketKeySet
+	(*PacketKey)(nil),        // 13: fathom.state.v1.PacketKey
+	(*RegistryChunk)(nil),    // 14: fathom.state.v1.RegistryChunk
+	(*CatalogChunk)(nil),     // 15: fathom.state.v1.CatalogChunk
+	(*AddressRelease)(nil),   // 16: fathom.state.v1.AddressRelease
+	(*Name)(nil),             // 17: fathom.state.v1.Name
+	(*TenantSettings)(nil),   // 18: fathom.state.v1.TenantSettings
+	(*KindQuota)(nil),        // 19: fathom.state.v1.KindQuota
+	(*VersionGap)(nil),       // 20: fathom.state.v1.VersionGap
+	(*ServerListChange)(nil), // 21: fathom.state.v1.ServerListChange
+	(*v1.Policy)(nil),        // 22: fathom.certificate.v1.Policy
 }
 var file_fathom_state_v1_state_proto_depIdxs = []int32{
 	1,  // 0: fathom.state.v1.Change.mutations:type_name -> fathom.state.v1.Mutation
@@ -2054,22 +2077,24 @@ var file_fathom_state_v1_state_proto_depIdxs = []int32{
 	11, // 12: fathom.state.v1.RegistryChange.put_hosts:type_name -> fathom.state.v1.Host
 	12, // 13: fathom.state.v1.RegistryChange.packet_keys:type_name -> fathom.state.v1.PacketKeySet
 	2,  // 14: fathom.state.v1.RegistryChange.resources:type_name -> fathom.state.v1.Resource
-	13, // 15: fathom.state.v1.PacketKeySet.keys:type_name -> fathom.state.v1.PacketKey
-	21, // 16: fathom.state.v1.PacketKeySet.certificate_policy:type_name -> fathom.certificate.v1.Policy
-	8,  // 17: fathom.state.v1.RegistryChunk.header:type_name -> fathom.state.v1.SnapshotHeader
-	12, // 18: fathom.state.v1.RegistryChunk.packet_keys:type_name -> fathom.state.v1.PacketKeySet
-	11, // 19: fathom.state.v1.RegistryChunk.hosts:type_name -> fathom.state.v1.Host
-	2,  // 20: fathom.state.v1.RegistryChunk.resources:type_name -> fathom.state.v1.Resource
-	17, // 21: fathom.state.v1.CatalogChunk.names:type_name -> fathom.state.v1.Name
-	18, // 22: fathom.state.v1.CatalogChunk.settings:type_name -> fathom.state.v1.TenantSettings
-	16, // 23: fathom.state.v1.CatalogChunk.address_releases:type_name -> fathom.state.v1.AddressRelease
-	20, // 24: fathom.state.v1.TenantSettings.version_gaps:type_name -> fathom.state.v1.VersionGap
-	19, // 25: fathom.state.v1.TenantSettings.kind_quotas:type_name -> fathom.state.v1.KindQuota
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	21, // 15: fathom.state.v1.RegistryChange.server_list:type_name -> fathom.state.v1.ServerListChange
+	13, // 16: fathom.state.v1.PacketKeySet.keys:type_name -> fathom.state.v1.PacketKey
+	22, // 17: fathom.state.v1.PacketKeySet.certificate_policy:type_name -> fathom.certificate.v1.Policy
+	8,  // 18: fathom.state.v1.RegistryChunk.header:type_name -> fathom.state.v1.SnapshotHeader
+	12, // 19: fathom.state.v1.RegistryChunk.packet_keys:type_name -> fathom.state.v1.PacketKeySet
+	11, // 20: fathom.state.v1.RegistryChunk.hosts:type_name -> fathom.state.v1.Host
+	2,  // 21: fathom.state.v1.RegistryChunk.resources:type_name -> fathom.state.v1.Resource
+	21, // 22: fathom.state.v1.RegistryChunk.server_list:type_name -> fathom.state.v1.ServerListChange
+	17, // 23: fathom.state.v1.CatalogChunk.names:type_name -> fathom.state.v1.Name
+	18, // 24: fathom.state.v1.CatalogChunk.settings:type_name -> fathom.state.v1.TenantSettings
+	16, // 25: fathom.state.v1.CatalogChunk.address_releases:type_name -> fathom.state.v1.AddressRelease
+	20, // 26: fathom.state.v1.TenantSettings.version_gaps:type_name -> fathom.state.v1.VersionGap
+	19, // 27: fathom.state.v1.TenantSettings.kind_quotas:type_name -> fathom.state.v1.KindQuota
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_fathom_state_v1_state_proto_init() }
@@ -2077,6 +2102,7 @@ func file_fathom_state_v1_state_proto_init() {
 	if File_fathom_state_v1_state_proto != nil {
 		return
 	}
+	file_fathom_state_v1_servers_proto_init()
 	file_fathom_state_v1_state_proto_msgTypes[1].OneofWrappers = []any{
 		(*Mutation_PutPort)(nil),
 		(*Mutation_DeletePortId)(nil),

@@ -400,6 +400,7 @@ func (m *RegistryChange) CloneVT() *RegistryChange {
 	r := new(RegistryChange)
 	r.Version = m.Version
 	r.PacketKeys = m.PacketKeys.CloneVT()
+	r.ServerList = m.ServerList.CloneVT()
 	if rhs := m.PutHosts; rhs != nil {
 		tmpContainer := make([]*Host, len(rhs))
 		for k, v := range rhs {
@@ -518,6 +519,7 @@ func (m *RegistryChunk) CloneVT() *RegistryChunk {
 	r := new(RegistryChunk)
 	r.Header = m.Header.CloneVT()
 	r.PacketKeys = m.PacketKeys.CloneVT()
+	r.ServerList = m.ServerList.CloneVT()
 	if rhs := m.Hosts; rhs != nil {
 		tmpContainer := make([]*Host, len(rhs))
 		for k, v := range rhs {
@@ -1371,6 +1373,9 @@ func (this *RegistryChange) EqualVT(that *RegistryChange) bool {
 			}
 		}
 	}
+	if !this.ServerList.EqualVT(that.ServerList) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1531,6 +1536,9 @@ func (this *RegistryChunk) EqualVT(that *RegistryChunk) bool {
 				return false
 			}
 		}
+	}
+	if !this.ServerList.EqualVT(that.ServerList) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2740,6 +2748,16 @@ func (m *RegistryChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ServerList != nil {
+		size, err := m.ServerList.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if len(m.Resources) > 0 {
 		for iNdEx := len(m.Resources) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Resources[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3040,6 +3058,16 @@ func (m *RegistryChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ServerList != nil {
+		size, err := m.ServerList.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if len(m.Resources) > 0 {
 		for iNdEx := len(m.Resources) - 1; iNdEx >= 0; iNdEx-- {
@@ -3926,6 +3954,10 @@ func (m *RegistryChange) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ServerList != nil {
+		l = m.ServerList.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4037,6 +4069,10 @@ func (m *RegistryChunk) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ServerList != nil {
+		l = m.ServerList.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6755,6 +6791,42 @@ func (m *RegistryChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServerList", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ServerList == nil {
+				m.ServerList = &ServerListChange{}
+			}
+			if err := m.ServerList.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7461,6 +7533,42 @@ func (m *RegistryChunk) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Resources = append(m.Resources, &Resource{})
 			if err := m.Resources[len(m.Resources)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServerList", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ServerList == nil {
+				m.ServerList = &ServerListChange{}
+			}
+			if err := m.ServerList.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -1,0 +1,108 @@
+package link
+
+import (
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/network/auth"
+)
+
+// ServerView is an active server list that each of its awaited servers has confirmed. It is immutable.
+type ServerView struct {
+	List *model.ServerList
+	// Epoch is that of List.
+	Epoch uint64
+	// gateways holds the awaited gateways, and minimum what all of them have acknowledged.
+	gateways []*memberRecord
+	minimum  model.Positions
+}
+
+// CoversGateways reports whether no listed gateway will decide a packet before index of shard again.
+func (v *ServerView) CoversGateways(shard int, epoch, index uint64) bool {
+	return epoch == v.Epoch && (len(v.gateways) == 0 || hasReached(v.minimum, shard, epoch, index))
+}
+
+// GetServerView returns nil unless the list is active and every awaited server has confirmed it.
+//
+// A frontend's publication counts only if it comes from the listed process, and if a call after the publication was read
+// returns a view with the same List: a server that lets a peer start from its state withdraws its confirmation before
+// HubConfig.HandleSettlement receives its next publication.
+func (h *Hub) GetServerView() *ServerView { return h.serverView.Load() }
+
+// SetServerList takes the list of this controller's replica of shard 0, which belongs to epoch.
+func (h *Hub) SetServerList(epoch uint64, list *model.ServerList) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if list != h.serverList {
+		h.serverList, h.listEpoch = list, epoch
+		h.rebuildServerView()
+	}
+}
+
+// IsAwaited reports whether a wait needs the publications of server. A stopped frontend is awaited, because only it
+// knows the direct rules of the hosts that died in its sessions.
+func IsAwaited(list *model.ServerList, server *statev1.ListedServer) bool {
+	return server.Role == model.RoleFrontend || !list.IsStopped(server)
+}
+
+// IsConfirmed reports whether listing, which may be nil, lets the publications of server count under list of epoch. The
+// process must have seen the list, which proves that it was running after each peer barrier that the list records.
+func IsConfirmed(listing *feedv1.Listing, epoch uint64, list *model.ServerList, server *statev1.ListedServer) bool {
+	return listing.GetProcessId() == server.ProcessId && listing.GetPeerBarrierCount() == server.PeerBarrierCount &&
+		listing.GetEpoch() == epoch && listing.GetListIndex() >= list.Index
+}
+
+// recordListing requires h.mutex, as do the following methods.
+func (h *Hub) recordListing(record *memberRecord, listing *feedv1.Listing) {
+	if listing.ProcessId != record.listing.GetProcessId() {
+		// The request that names a new process also has its positions, unless it has none yet.
+		record.Acknowledged = model.Positions{}
+	}
+	record.listing = listing
+	h.rebuildServerView()
+}
+
+func (h *Hub) findRecord(server *statev1.ListedServer) *memberRecord {
+	return h.members[auth.Identity{ClusterID: h.config.Credentials.Identity().ClusterID, Role: auth.Role(server.Role), Name: server.Name}]
+}
+
+func (h *Hub) rebuildServerView() {
+	view := h.buildServerView()
+	if h.serverView.Swap(view) != view {
+		h.ServerViewChanged.Broadcast()
+	}
+}
+
+func (h *Hub) buildServerView() *ServerView {
+	list := h.serverList
+	if list == nil || !list.IsActive() {
+		return nil
+	}
+	view := &ServerView{List: list, Epoch: h.listEpoch}
+	for _, server := range list.Servers {
+		if !IsAwaited(list, server) {
+			continue
+		}
+		record := h.findRecord(server)
+		if record == nil || !IsConfirmed(record.listing, h.listEpoch, list, server) {
+			return nil
+		}
+		if server.Role == model.RoleGateway {
+			view.gateways = append(view.gateways, record)
+		}
+	}
+	view.minimum = computeMinAcknowledged(view.gateways)
+	return view
+}
+
+// advanceServerView is called after a gateway's acknowledgement.
+func (h *Hub) advanceServerView() {
+	view := h.serverView.Load()
+	if view == nil {
+		return
+	}
+	if minimum := computeMinAcknowledged(view.gateways); !view.minimum.Covers(minimum) {
+		h.serverView.Store(&ServerView{List: view.List, Epoch: view.Epoch, gateways: view.gateways, minimum: minimum})
+		h.ServerViewChanged.Broadcast()
+	}
+}
