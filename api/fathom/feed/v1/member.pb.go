@@ -166,7 +166,9 @@ type MemberInfo struct {
 	// As `fathom --version` prints it; empty for c72763b.
 	Release string `protobuf:"bytes,20,opt,name=release,proto3" json:"release,omitempty"`
 	// When the process started, in Unix microseconds of its own clock; 0 for earlier releases.
-	StartTimeUs   int64 `protobuf:"varint,21,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
+	StartTimeUs int64 `protobuf:"varint,21,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
+	// True if a frontend has stalled repeatedly within the last minute. It is sent no hosts for balance.
+	IsSlow        bool `protobuf:"varint,40,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *MemberInfo) GetStartTimeUs() int64 {
 		return x.StartTimeUs
 	}
 	return 0
+}
+
+func (x *MemberInfo) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
 }
 
 type Member struct {
@@ -535,7 +544,7 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"\x1bfathom/feed/v1/member.proto\x12\x0efathom.feed.v1\";\n" +
 	"\tPositions\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\x86\x03\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\x9f\x03\n" +
 	"\n" +
 	"MemberInfo\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
@@ -551,7 +560,8 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"\x11late_update_share\x18\x0e \x01(\x02R\x0flateUpdateShare\x12'\n" +
 	"\x0ffeature_version\x18\x0f \x01(\rR\x0efeatureVersion\x12\x18\n" +
 	"\arelease\x18\x14 \x01(\tR\arelease\x12\"\n" +
-	"\rstart_time_us\x18\x15 \x01(\x03R\vstartTimeUs\"\x7f\n" +
+	"\rstart_time_us\x18\x15 \x01(\x03R\vstartTimeUs\x12\x17\n" +
+	"\ais_slow\x18( \x01(\bR\x06isSlow\"\x7f\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x04info\x18\x02 \x01(\v2\x1a.fathom.feed.v1.MemberInfoR\x04info\x121\n" +

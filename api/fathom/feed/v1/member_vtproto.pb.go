@@ -60,6 +60,7 @@ func (m *MemberInfo) CloneVT() *MemberInfo {
 	r.FeatureVersion = m.FeatureVersion
 	r.Release = m.Release
 	r.StartTimeUs = m.StartTimeUs
+	r.IsSlow = m.IsSlow
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -239,6 +240,9 @@ func (this *MemberInfo) EqualVT(that *MemberInfo) bool {
 		return false
 	}
 	if this.StartTimeUs != that.StartTimeUs {
+		return false
+	}
+	if this.IsSlow != that.IsSlow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -472,6 +476,18 @@ func (m *MemberInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSlow {
+		i--
+		if m.IsSlow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.StartTimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTimeUs))
@@ -853,6 +869,9 @@ func (m *MemberInfo) SizeVT() (n int) {
 	}
 	if m.StartTimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartTimeUs))
+	}
+	if m.IsSlow {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1405,6 +1424,26 @@ func (m *MemberInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSlow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSlow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,13 +23,17 @@
 // instead of Hello, and then at least every minute. Each gets a Greeting or a Refusal. It sends Hello there if its
 // session ends, if its frontend answers no probe, or if that is stale while the other is fresh.
 //
+// Hints. If Greeting sets sends_hints, a probe with primary_address subscribes to Hint datagrams (package sessiontick)
+// until that connection ends or gets a Hello. They do not depend on the session's frontend, so they deliver a new port
+// while that one is slow, and show its failure sooner than missing ticks do.
+//
 // Ticks. If Greeting has a tick_key and Hello sets accepts_ticks, versions that leave the slice alone arrive as
 // UDP datagrams (package sessiontick) at the host's underlay address. The frontend sends one bundle per interval to a
 // group of hosts of one rack. One of them, the relay, passes each member its tick and returns their receipts.
 //  - A tick lists the tenants whose version the frontend has not seen the host report, so the next one covers a loss.
 //  - The host applies a tick only if it has applied the Update with the tick's sequence. It returns the receipt once
 //    all that is durable, and only if it may report every listed version. A receipt counts as that report.
-//  - A host that misses several receipts in a row gets its versions in Updates, until it returns one again.
+//  - A host that misses a receipt gets its versions in Updates, until it returns one again.
 //
 // All addresses are in netip's MarshalBinary form: 4 or 16 bytes for an Addr,
 // followed by 1 byte of length for a Prefix or 2 bytes of port for an AddrPort.
@@ -177,7 +181,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{3, 0}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type FlowReport_Kind int32
@@ -247,7 +251,7 @@ func (x FlowReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FlowReport_Kind.Descriptor instead.
 func (FlowReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{12, 0}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // FrontendMessage is one frame from the frontend. Exactly one field is set.
@@ -320,7 +324,7 @@ func (x *FrontendMessage) GetIsProbeAnswer() bool {
 	return false
 }
 
-// HostMessage is one frame from the host. Exactly one field is set.
+// HostMessage is one frame from the host. Exactly one of the fields 1 to 4 is set.
 type HostMessage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Report *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
@@ -328,8 +332,10 @@ type HostMessage struct {
 	// Asks for a sign of life.
 	IsProbe           bool               `protobuf:"varint,3,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	FenceConfirmation *FenceConfirmation `protobuf:"bytes,4,opt,name=fence_confirmation,json=fenceConfirmation,proto3" json:"fence_confirmation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With is_probe on a standby connection: the session address of the frontend that has the host's session.
+	PrimaryAddress string `protobuf:"bytes,10,opt,name=primary_address,json=primaryAddress,proto3" json:"primary_address,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HostMessage) Reset() {
@@ -390,6 +396,13 @@ func (x *HostMessage) GetFenceConfirmation() *FenceConfirmation {
 	return nil
 }
 
+func (x *HostMessage) GetPrimaryAddress() string {
+	if x != nil {
+		return x.PrimaryAddress
+	}
+	return ""
+}
+
 // Greeting lets a host judge a frontend before it leaves its current one.
 type Greeting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -400,7 +413,9 @@ type Greeting struct {
 	// True if the frontend knows standby connections.
 	AcceptsStandby bool `protobuf:"varint,4,opt,name=accepts_standby,json=acceptsStandby,proto3" json:"accepts_standby,omitempty"`
 	// The Unix time at which the frontend's process started, so that a host can recognize a restart. 0 if unknown.
-	StartTimeUs   int64 `protobuf:"varint,5,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
+	StartTimeUs int64 `protobuf:"varint,5,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
+	// True if the frontend sends hints under tick_key.
+	SendsHints    bool `protobuf:"varint,10,opt,name=sends_hints,json=sendsHints,proto3" json:"sends_hints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +478,168 @@ func (x *Greeting) GetStartTimeUs() int64 {
 	return 0
 }
 
+func (x *Greeting) GetSendsHints() bool {
+	if x != nil {
+		return x.SendsHints
+	}
+	return false
+}
+
+// Hint is what the standby frontend knows about a host. It is repeated until the host returns its receipt.
+type Hint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch of all indexes.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Ports that were bound to the host recently.
+	Ports []*HintedPort `protobuf:"bytes,2,rep,name=ports,proto3" json:"ports,omitempty"`
+	// The shard and Raft index of the latest change to one of the host's ports; changed_index is 0 if there is none. A host
+	// whose session does not reach that index soon probes its frontend.
+	ChangedShard uint32 `protobuf:"varint,3,opt,name=changed_shard,json=changedShard,proto3" json:"changed_shard,omitempty"`
+	ChangedIndex uint64 `protobuf:"varint,4,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
+	// HostMessage.primary_address while the controllers do not hear that frontend, and otherwise empty.
+	UnresponsiveAddress string `protobuf:"bytes,5,opt,name=unresponsive_address,json=unresponsiveAddress,proto3" json:"unresponsive_address,omitempty"`
+	// With unresponsive_address: many frontends are unresponsive, so the cause is unlikely to be a stall of one machine.
+	IsOutage bool `protobuf:"varint,6,opt,name=is_outage,json=isOutage,proto3" json:"is_outage,omitempty"`
+	// As in a tick.
+	SuspectedGateways []uint64 `protobuf:"fixed64,7,rep,packed,name=suspected_gateways,json=suspectedGateways,proto3" json:"suspected_gateways,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Hint) Reset() {
+	*x = Hint{}
+	mi := &file_fathom_session_v1_session_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hint) ProtoMessage() {}
+
+func (x *Hint) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_session_v1_session_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hint.ProtoReflect.Descriptor instead.
+func (*Hint) Descriptor() ([]byte, []int) {
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Hint) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Hint) GetPorts() []*HintedPort {
+	if x != nil {
+		return x.Ports
+	}
+	return nil
+}
+
+func (x *Hint) GetChangedShard() uint32 {
+	if x != nil {
+		return x.ChangedShard
+	}
+	return 0
+}
+
+func (x *Hint) GetChangedIndex() uint64 {
+	if x != nil {
+		return x.ChangedIndex
+	}
+	return 0
+}
+
+func (x *Hint) GetUnresponsiveAddress() string {
+	if x != nil {
+		return x.UnresponsiveAddress
+	}
+	return ""
+}
+
+func (x *Hint) GetIsOutage() bool {
+	if x != nil {
+		return x.IsOutage
+	}
+	return false
+}
+
+func (x *Hint) GetSuspectedGateways() []uint64 {
+	if x != nil {
+		return x.SuspectedGateways
+	}
+	return nil
+}
+
+// HintedPort is a port that is bound to the host at index of its tenant's shard. A host whose session is behind that index
+// adds it as a provisional port, which it neither saves nor lists in Hello, and which adds no version to its reports. The
+// first Update that lists the port confirms it. The first one that has reached index without listing it removes it.
+type HintedPort struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Port          *Port                  `protobuf:"bytes,1,opt,name=port,proto3" json:"port,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HintedPort) Reset() {
+	*x = HintedPort{}
+	mi := &file_fathom_session_v1_session_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HintedPort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HintedPort) ProtoMessage() {}
+
+func (x *HintedPort) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_session_v1_session_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HintedPort.ProtoReflect.Descriptor instead.
+func (*HintedPort) Descriptor() ([]byte, []int) {
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HintedPort) GetPort() *Port {
+	if x != nil {
+		return x.Port
+	}
+	return nil
+}
+
+func (x *HintedPort) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Refusal is the frontend's last frame of a session, and may take the place of Greeting.
 // The host tries another frontend, with backoff. It keeps its state, except after REASON_FENCED.
 type Refusal struct {
@@ -480,7 +657,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[3]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +669,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[3]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +682,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{3}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -555,7 +732,7 @@ type FenceConfirmation struct {
 
 func (x *FenceConfirmation) Reset() {
 	*x = FenceConfirmation{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[4]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +744,7 @@ func (x *FenceConfirmation) String() string {
 func (*FenceConfirmation) ProtoMessage() {}
 
 func (x *FenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[4]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +757,7 @@ func (x *FenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceConfirmation.ProtoReflect.Descriptor instead.
 func (*FenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{4}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FenceConfirmation) GetEpoch() uint64 {
@@ -616,6 +793,8 @@ type Hello struct {
 	AcceptsTicks bool `protobuf:"varint,40,opt,name=accepts_ticks,json=acceptsTicks,proto3" json:"accepts_ticks,omitempty"`
 	// A hash that the host shares with its neighbors in the underlay.
 	RackKey uint64 `protobuf:"fixed64,41,opt,name=rack_key,json=rackKey,proto3" json:"rack_key,omitempty"`
+	// True if the host knows Hint, and so needs no frequent ticks to detect the failure of its frontend.
+	AcceptsHints bool `protobuf:"varint,42,opt,name=accepts_hints,json=acceptsHints,proto3" json:"accepts_hints,omitempty"`
 	// Always true. Only frontends of the previous release read this field, accepts_large_updates and accepts_kept_ports.
 	AcceptsPermissionSets bool `protobuf:"varint,8,opt,name=accepts_permission_sets,json=acceptsPermissionSets,proto3" json:"accepts_permission_sets,omitempty"`
 	// The highest cluster feature version that the agent supports. An agent below version 4 is refused.
@@ -634,7 +813,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[5]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +825,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[5]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +838,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{5}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Hello) GetEpoch() uint64 {
@@ -718,6 +897,13 @@ func (x *Hello) GetRackKey() uint64 {
 	return 0
 }
 
+func (x *Hello) GetAcceptsHints() bool {
+	if x != nil {
+		return x.AcceptsHints
+	}
+	return false
+}
+
 func (x *Hello) GetAcceptsPermissionSets() bool {
 	if x != nil {
 		return x.AcceptsPermissionSets
@@ -772,7 +958,7 @@ type HeldPort struct {
 
 func (x *HeldPort) Reset() {
 	*x = HeldPort{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[6]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +970,7 @@ func (x *HeldPort) String() string {
 func (*HeldPort) ProtoMessage() {}
 
 func (x *HeldPort) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[6]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +983,7 @@ func (x *HeldPort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPort.ProtoReflect.Descriptor instead.
 func (*HeldPort) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{6}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HeldPort) GetTenantId() uint64 {
@@ -835,7 +1021,7 @@ type HeldFlow struct {
 
 func (x *HeldFlow) Reset() {
 	*x = HeldFlow{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[7]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +1033,7 @@ func (x *HeldFlow) String() string {
 func (*HeldFlow) ProtoMessage() {}
 
 func (x *HeldFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[7]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +1046,7 @@ func (x *HeldFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldFlow.ProtoReflect.Descriptor instead.
 func (*HeldFlow) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{7}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeldFlow) GetKey() *FlowKey {
@@ -902,7 +1088,7 @@ type RulePathChange struct {
 
 func (x *RulePathChange) Reset() {
 	*x = RulePathChange{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[8]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1100,7 @@ func (x *RulePathChange) String() string {
 func (*RulePathChange) ProtoMessage() {}
 
 func (x *RulePathChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[8]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1113,7 @@ func (x *RulePathChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RulePathChange.ProtoReflect.Descriptor instead.
 func (*RulePathChange) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{8}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RulePathChange) GetKey() *FlowKey {
@@ -1024,7 +1210,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[9]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1222,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[9]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1235,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{9}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Update) GetSequence() uint64 {
@@ -1235,7 +1421,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[10]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1433,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[10]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1446,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{10}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Settings) GetSilenceTimeoutMs() uint32 {
@@ -1350,7 +1536,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[11]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1548,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[11]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1561,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{11}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Report) GetAcknowledgedSequence() uint64 {
@@ -1470,7 +1656,7 @@ type FlowReport struct {
 
 func (x *FlowReport) Reset() {
 	*x = FlowReport{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[12]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1668,7 @@ func (x *FlowReport) String() string {
 func (*FlowReport) ProtoMessage() {}
 
 func (x *FlowReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[12]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1681,7 @@ func (x *FlowReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowReport.ProtoReflect.Descriptor instead.
 func (*FlowReport) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{12}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FlowReport) GetKind() FlowReport_Kind {
@@ -1551,7 +1737,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[13]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1749,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[13]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1762,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{13}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Attachment) GetPortId() uint64 {
@@ -1608,7 +1794,7 @@ type DropCounter struct {
 
 func (x *DropCounter) Reset() {
 	*x = DropCounter{}
-	mi := &file_fathom_session_v1_session_proto_msgTypes[14]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1806,7 @@ func (x *DropCounter) String() string {
 func (*DropCounter) ProtoMessage() {}
 
 func (x *DropCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_session_proto_msgTypes[14]
+	mi := &file_fathom_session_v1_session_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1819,7 @@ func (x *DropCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCounter.ProtoReflect.Descriptor instead.
 func (*DropCounter) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{14}
+	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DropCounter) GetTenantId() uint64 {
@@ -1666,17 +1852,34 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x06update\x18\x01 \x01(\v2\x19.fathom.session.v1.UpdateR\x06update\x127\n" +
 	"\bgreeting\x18\x02 \x01(\v2\x1b.fathom.session.v1.GreetingR\bgreeting\x124\n" +
 	"\arefusal\x18\x03 \x01(\v2\x1a.fathom.session.v1.RefusalR\arefusal\x12&\n" +
-	"\x0fis_probe_answer\x18\x04 \x01(\bR\risProbeAnswer\"\xe0\x01\n" +
+	"\x0fis_probe_answer\x18\x04 \x01(\bR\risProbeAnswer\"\x89\x02\n" +
 	"\vHostMessage\x121\n" +
 	"\x06report\x18\x01 \x01(\v2\x19.fathom.session.v1.ReportR\x06report\x12.\n" +
 	"\x05hello\x18\x02 \x01(\v2\x18.fathom.session.v1.HelloR\x05hello\x12\x19\n" +
 	"\bis_probe\x18\x03 \x01(\bR\aisProbe\x12S\n" +
-	"\x12fence_confirmation\x18\x04 \x01(\v2$.fathom.session.v1.FenceConfirmationR\x11fenceConfirmation\"\x9b\x01\n" +
+	"\x12fence_confirmation\x18\x04 \x01(\v2$.fathom.session.v1.FenceConfirmationR\x11fenceConfirmation\x12'\n" +
+	"\x0fprimary_address\x18\n" +
+	" \x01(\tR\x0eprimaryAddress\"\xbc\x01\n" +
 	"\bGreeting\x12!\n" +
 	"\fstaleness_ms\x18\x01 \x01(\rR\vstalenessMs\x12\x19\n" +
 	"\btick_key\x18\x03 \x01(\fR\atickKey\x12'\n" +
 	"\x0faccepts_standby\x18\x04 \x01(\bR\x0eacceptsStandby\x12\"\n" +
-	"\rstart_time_us\x18\x05 \x01(\x03R\vstartTimeUsJ\x04\b\x02\x10\x03\"\xe0\x02\n" +
+	"\rstart_time_us\x18\x05 \x01(\x03R\vstartTimeUs\x12\x1f\n" +
+	"\vsends_hints\x18\n" +
+	" \x01(\bR\n" +
+	"sendsHintsJ\x04\b\x02\x10\x03\"\x9a\x02\n" +
+	"\x04Hint\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
+	"\x05ports\x18\x02 \x03(\v2\x1d.fathom.session.v1.HintedPortR\x05ports\x12#\n" +
+	"\rchanged_shard\x18\x03 \x01(\rR\fchangedShard\x12#\n" +
+	"\rchanged_index\x18\x04 \x01(\x04R\fchangedIndex\x121\n" +
+	"\x14unresponsive_address\x18\x05 \x01(\tR\x13unresponsiveAddress\x12\x1b\n" +
+	"\tis_outage\x18\x06 \x01(\bR\bisOutage\x12-\n" +
+	"\x12suspected_gateways\x18\a \x03(\x06R\x11suspectedGateways\"O\n" +
+	"\n" +
+	"HintedPort\x12+\n" +
+	"\x04port\x18\x01 \x01(\v2\x17.fathom.session.v1.PortR\x04port\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe0\x02\n" +
 	"\aRefusal\x129\n" +
 	"\x06reason\x18\x01 \x01(\x0e2!.fathom.session.v1.Refusal.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x14\n" +
@@ -1692,7 +1895,7 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x0fREASON_PROTOCOL\x10\x05\x12\x14\n" +
 	"\x10REASON_OVERSIZED\x10\x06\")\n" +
 	"\x11FenceConfirmation\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xb4\x04\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xd9\x04\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1c\n" +
@@ -1701,7 +1904,8 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x05flows\x18\x05 \x03(\v2\x1b.fathom.session.v1.HeldFlowR\x05flows\x121\n" +
 	"\x06report\x18\x06 \x01(\v2\x19.fathom.session.v1.ReportR\x06report\x12#\n" +
 	"\raccepts_ticks\x18( \x01(\bR\facceptsTicks\x12\x19\n" +
-	"\brack_key\x18) \x01(\x06R\arackKey\x126\n" +
+	"\brack_key\x18) \x01(\x06R\arackKey\x12#\n" +
+	"\raccepts_hints\x18* \x01(\bR\facceptsHints\x126\n" +
 	"\x17accepts_permission_sets\x18\b \x01(\bR\x15acceptsPermissionSets\x12'\n" +
 	"\x0ffeature_version\x18\x14 \x01(\rR\x0efeatureVersion\x12\x18\n" +
 	"\arelease\x18\x15 \x01(\tR\arelease\x122\n" +
@@ -1817,7 +2021,7 @@ func file_fathom_session_v1_session_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_session_v1_session_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_fathom_session_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_fathom_session_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_fathom_session_v1_session_proto_goTypes = []any{
 	(RulePath)(0),             // 0: fathom.session.v1.RulePath
 	(Refusal_Reason)(0),       // 1: fathom.session.v1.Refusal.Reason
@@ -1825,62 +2029,66 @@ var file_fathom_session_v1_session_proto_goTypes = []any{
 	(*FrontendMessage)(nil),   // 3: fathom.session.v1.FrontendMessage
 	(*HostMessage)(nil),       // 4: fathom.session.v1.HostMessage
 	(*Greeting)(nil),          // 5: fathom.session.v1.Greeting
-	(*Refusal)(nil),           // 6: fathom.session.v1.Refusal
-	(*FenceConfirmation)(nil), // 7: fathom.session.v1.FenceConfirmation
-	(*Hello)(nil),             // 8: fathom.session.v1.Hello
-	(*HeldPort)(nil),          // 9: fathom.session.v1.HeldPort
-	(*HeldFlow)(nil),          // 10: fathom.session.v1.HeldFlow
-	(*RulePathChange)(nil),    // 11: fathom.session.v1.RulePathChange
-	(*Update)(nil),            // 12: fathom.session.v1.Update
-	(*Settings)(nil),          // 13: fathom.session.v1.Settings
-	(*Report)(nil),            // 14: fathom.session.v1.Report
-	(*FlowReport)(nil),        // 15: fathom.session.v1.FlowReport
-	(*Attachment)(nil),        // 16: fathom.session.v1.Attachment
-	(*DropCounter)(nil),       // 17: fathom.session.v1.DropCounter
-	(*FlowKey)(nil),           // 18: fathom.session.v1.FlowKey
-	(*Port)(nil),              // 19: fathom.session.v1.Port
-	(*Departure)(nil),         // 20: fathom.session.v1.Departure
-	(*DirectRule)(nil),        // 21: fathom.session.v1.DirectRule
-	(*GatewayPool)(nil),       // 22: fathom.session.v1.GatewayPool
-	(*FrontendList)(nil),      // 23: fathom.session.v1.FrontendList
-	(*PacketKeys)(nil),        // 24: fathom.session.v1.PacketKeys
-	(*Permissions)(nil),       // 25: fathom.session.v1.Permissions
+	(*Hint)(nil),              // 6: fathom.session.v1.Hint
+	(*HintedPort)(nil),        // 7: fathom.session.v1.HintedPort
+	(*Refusal)(nil),           // 8: fathom.session.v1.Refusal
+	(*FenceConfirmation)(nil), // 9: fathom.session.v1.FenceConfirmation
+	(*Hello)(nil),             // 10: fathom.session.v1.Hello
+	(*HeldPort)(nil),          // 11: fathom.session.v1.HeldPort
+	(*HeldFlow)(nil),          // 12: fathom.session.v1.HeldFlow
+	(*RulePathChange)(nil),    // 13: fathom.session.v1.RulePathChange
+	(*Update)(nil),            // 14: fathom.session.v1.Update
+	(*Settings)(nil),          // 15: fathom.session.v1.Settings
+	(*Report)(nil),            // 16: fathom.session.v1.Report
+	(*FlowReport)(nil),        // 17: fathom.session.v1.FlowReport
+	(*Attachment)(nil),        // 18: fathom.session.v1.Attachment
+	(*DropCounter)(nil),       // 19: fathom.session.v1.DropCounter
+	(*Port)(nil),              // 20: fathom.session.v1.Port
+	(*FlowKey)(nil),           // 21: fathom.session.v1.FlowKey
+	(*Departure)(nil),         // 22: fathom.session.v1.Departure
+	(*DirectRule)(nil),        // 23: fathom.session.v1.DirectRule
+	(*GatewayPool)(nil),       // 24: fathom.session.v1.GatewayPool
+	(*FrontendList)(nil),      // 25: fathom.session.v1.FrontendList
+	(*PacketKeys)(nil),        // 26: fathom.session.v1.PacketKeys
+	(*Permissions)(nil),       // 27: fathom.session.v1.Permissions
 }
 var file_fathom_session_v1_session_proto_depIdxs = []int32{
-	12, // 0: fathom.session.v1.FrontendMessage.update:type_name -> fathom.session.v1.Update
+	14, // 0: fathom.session.v1.FrontendMessage.update:type_name -> fathom.session.v1.Update
 	5,  // 1: fathom.session.v1.FrontendMessage.greeting:type_name -> fathom.session.v1.Greeting
-	6,  // 2: fathom.session.v1.FrontendMessage.refusal:type_name -> fathom.session.v1.Refusal
-	14, // 3: fathom.session.v1.HostMessage.report:type_name -> fathom.session.v1.Report
-	8,  // 4: fathom.session.v1.HostMessage.hello:type_name -> fathom.session.v1.Hello
-	7,  // 5: fathom.session.v1.HostMessage.fence_confirmation:type_name -> fathom.session.v1.FenceConfirmation
-	1,  // 6: fathom.session.v1.Refusal.reason:type_name -> fathom.session.v1.Refusal.Reason
-	9,  // 7: fathom.session.v1.Hello.ports:type_name -> fathom.session.v1.HeldPort
-	10, // 8: fathom.session.v1.Hello.flows:type_name -> fathom.session.v1.HeldFlow
-	14, // 9: fathom.session.v1.Hello.report:type_name -> fathom.session.v1.Report
-	18, // 10: fathom.session.v1.HeldFlow.key:type_name -> fathom.session.v1.FlowKey
-	0,  // 11: fathom.session.v1.HeldFlow.path:type_name -> fathom.session.v1.RulePath
-	18, // 12: fathom.session.v1.RulePathChange.key:type_name -> fathom.session.v1.FlowKey
-	0,  // 13: fathom.session.v1.RulePathChange.path:type_name -> fathom.session.v1.RulePath
-	19, // 14: fathom.session.v1.Update.ports:type_name -> fathom.session.v1.Port
-	20, // 15: fathom.session.v1.Update.departures:type_name -> fathom.session.v1.Departure
-	21, // 16: fathom.session.v1.Update.rules:type_name -> fathom.session.v1.DirectRule
-	18, // 17: fathom.session.v1.Update.removed_rules:type_name -> fathom.session.v1.FlowKey
-	22, // 18: fathom.session.v1.Update.gateways:type_name -> fathom.session.v1.GatewayPool
-	23, // 19: fathom.session.v1.Update.frontends:type_name -> fathom.session.v1.FrontendList
-	24, // 20: fathom.session.v1.Update.packet_keys:type_name -> fathom.session.v1.PacketKeys
-	13, // 21: fathom.session.v1.Update.settings:type_name -> fathom.session.v1.Settings
-	25, // 22: fathom.session.v1.Update.permission_sets:type_name -> fathom.session.v1.Permissions
-	15, // 23: fathom.session.v1.Report.flows:type_name -> fathom.session.v1.FlowReport
-	16, // 24: fathom.session.v1.Report.attachments:type_name -> fathom.session.v1.Attachment
-	17, // 25: fathom.session.v1.Report.drop_counters:type_name -> fathom.session.v1.DropCounter
-	11, // 26: fathom.session.v1.Report.path_changes:type_name -> fathom.session.v1.RulePathChange
-	2,  // 27: fathom.session.v1.FlowReport.kind:type_name -> fathom.session.v1.FlowReport.Kind
-	18, // 28: fathom.session.v1.FlowReport.key:type_name -> fathom.session.v1.FlowKey
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	8,  // 2: fathom.session.v1.FrontendMessage.refusal:type_name -> fathom.session.v1.Refusal
+	16, // 3: fathom.session.v1.HostMessage.report:type_name -> fathom.session.v1.Report
+	10, // 4: fathom.session.v1.HostMessage.hello:type_name -> fathom.session.v1.Hello
+	9,  // 5: fathom.session.v1.HostMessage.fence_confirmation:type_name -> fathom.session.v1.FenceConfirmation
+	7,  // 6: fathom.session.v1.Hint.ports:type_name -> fathom.session.v1.HintedPort
+	20, // 7: fathom.session.v1.HintedPort.port:type_name -> fathom.session.v1.Port
+	1,  // 8: fathom.session.v1.Refusal.reason:type_name -> fathom.session.v1.Refusal.Reason
+	11, // 9: fathom.session.v1.Hello.ports:type_name -> fathom.session.v1.HeldPort
+	12, // 10: fathom.session.v1.Hello.flows:type_name -> fathom.session.v1.HeldFlow
+	16, // 11: fathom.session.v1.Hello.report:type_name -> fathom.session.v1.Report
+	21, // 12: fathom.session.v1.HeldFlow.key:type_name -> fathom.session.v1.FlowKey
+	0,  // 13: fathom.session.v1.HeldFlow.path:type_name -> fathom.session.v1.RulePath
+	21, // 14: fathom.session.v1.RulePathChange.key:type_name -> fathom.session.v1.FlowKey
+	0,  // 15: fathom.session.v1.RulePathChange.path:type_name -> fathom.session.v1.RulePath
+	20, // 16: fathom.session.v1.Update.ports:type_name -> fathom.session.v1.Port
+	22, // 17: fathom.session.v1.Update.departures:type_name -> fathom.session.v1.Departure
+	23, // 18: fathom.session.v1.Update.rules:type_name -> fathom.session.v1.DirectRule
+	21, // 19: fathom.session.v1.Update.removed_rules:type_name -> fathom.session.v1.FlowKey
+	24, // 20: fathom.session.v1.Update.gateways:type_name -> fathom.session.v1.GatewayPool
+	25, // 21: fathom.session.v1.Update.frontends:type_name -> fathom.session.v1.FrontendList
+	26, // 22: fathom.session.v1.Update.packet_keys:type_name -> fathom.session.v1.PacketKeys
+	15, // 23: fathom.session.v1.Update.settings:type_name -> fathom.session.v1.Settings
+	27, // 24: fathom.session.v1.Update.permission_sets:type_name -> fathom.session.v1.Permissions
+	17, // 25: fathom.session.v1.Report.flows:type_name -> fathom.session.v1.FlowReport
+	18, // 26: fathom.session.v1.Report.attachments:type_name -> fathom.session.v1.Attachment
+	19, // 27: fathom.session.v1.Report.drop_counters:type_name -> fathom.session.v1.DropCounter
+	13, // 28: fathom.session.v1.Report.path_changes:type_name -> fathom.session.v1.RulePathChange
+	2,  // 29: fathom.session.v1.FlowReport.kind:type_name -> fathom.session.v1.FlowReport.Kind
+	21, // 30: fathom.session.v1.FlowReport.key:type_name -> fathom.session.v1.FlowKey
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_fathom_session_v1_session_proto_init() }
@@ -1889,14 +2097,14 @@ func file_fathom_session_v1_session_proto_init() {
 		return
 	}
 	file_fathom_session_v1_slice_proto_init()
-	file_fathom_session_v1_session_proto_msgTypes[11].OneofWrappers = []any{}
+	file_fathom_session_v1_session_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_session_v1_session_proto_rawDesc), len(file_fathom_session_v1_session_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
