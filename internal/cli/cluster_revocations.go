@@ -13,9 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/pflag"
 
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/cli/output"
+	"fathom.example/fathom/internal/controller/bootstrap"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/raftnode/storage"
@@ -73,8 +75,17 @@ func (r *revocationImport) buildPayload(
 	if err := cmp.Or(loadInitial(initial), loadInitial(comparedHistory{machine.NewOfflineSystem(), replaced})); err != nil {
 		return nil, err
 	}
+	servedVersion, err := r.readServedFeatureVersion()
+	if err != nil {
+		return nil, err
+	}
 	if len(r.directories) == 0 {
-		return nil, r.checkCredentials(initial, nil)
+		revocations := new(commandv1.Revocations)
+		machine.KeepFeatureVersion(revocations, servedVersion)
+		if err := r.checkCredentials(initial, nil); err != nil || revocations.SizeVT() == 0 {
+			return nil, err
+		}
+		return machine.EncodeEpochPayload(revocations, recoveryTime)
 	}
 	discarded, err := r.loadDirectories(clusterID, initial, replaced)
 	if err != nil {
@@ -90,6 +101,7 @@ func (r *revocationImport) buildPayload(
 		return nil, fmt.Errorf("--revocations-from %q: %w; start the cluster from that state, "+
 			"create another operator token, and repeat the command", r.directories, err)
 	}
+	machine.KeepFeatureVersion(revocations, servedVersion)
 	if err := r.checkCredentials(initial, revocations.PacketKeys); err != nil {
 		return nil, err
 	}
@@ -104,6 +116,19 @@ func (r *revocationImport) buildPayload(
 	r.fencedHostCount, r.revokedTokenCount = initial.CountRevoked(revocations)
 	r.replacesKeys = revocations.PacketKeys != nil
 	return machine.EncodeEpochPayload(revocations, recoveryTime)
+}
+
+// readServedFeatureVersion returns the version that the credentials directory records, or 0.
+func (r *revocationImport) readServedFeatureVersion() (feature.Version, error) {
+	if r.credentials == nil {
+		return 0, nil
+	}
+	version, err := bootstrap.ReadFeatureVersion(r.credentials)
+	if err == nil && version > feature.Latest {
+		err = fmt.Errorf("--credentials %q: the cluster has feature version %d: expected at most %d; use a later release",
+			r.credentials.Directory(), version, feature.Latest)
+	}
+	return version, err
 }
 
 // checkUnexplainedHosts refuses to trust the hosts with these names again, or warns if the operator accepts that.

@@ -152,6 +152,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return node.Run(nodeContext) })
 	group.Go(func() error { return auditStore.Run(ctx) })
 	group.Go(func() error { return shards.RepairBindings(ctx, shardSet) })
+	group.Go(func() error { return recordFeatureVersion(ctx, config.Credentials, shardSet) })
 	group.Go(func() error { return hub.Run(ctx, feedListener) })
 	group.Go(func() error {
 		defer stopNode()

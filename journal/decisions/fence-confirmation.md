@@ -39,9 +39,23 @@ unconfirmed hosts lets one outdated directory undo `--stopped`. A union of stopp
 `--accept-lost-revocations`, ran the host again. So the latest epoch in which the host may have run decides, and within an epoch any history proves a stop.
 The ledger keeps the bit of a host that the restored registry lacks.
 
+### A backup from before finalization
+
+Such a restore first returned the cluster to version 4, where the bit cannot be stored. Every fence then counted as confirmed, and a wait said `in_force` 3 s later
+while the host was isolated (`TestRestoreOfABackupFromBeforeFinalizationKeepsAFenceUnconfirmed`).
+
+| Option | Assessment |
+|---|---|
+| Refuse the restore while a fence is unconfirmed | It would block a restore for one dead host, and later fences would still get the timers. |
+| Keep the bit in the ledger at version 4 | The same later fences; and a second way to count a host. |
+| Start the epoch with the version that the cluster had reached | Chosen. Finalization already rules out a rollback, and this keeps every rule of version 5, not only fences. |
+
+The epoch's payload carries the version, so all replicas rise at one entry. It comes from the replaced data directories, and from a file in the credentials directory. Without that file,
+a restore after the loss of all disks would give the timers to exactly the fences that the operator has to repeat. A recovery names no credentials, so it knows only its directories.
+
 ## Upgrades
 
-- Below version 5 the log cannot hold the bit, so the timers stay. That includes a restore of a backup from before finalization.
+- Below version 5 the log cannot hold the bit, so the timers stay.
 - `--stopped` is accepted there and left out of the log, because every fence already assumes it. If finalization overtakes such an entry, the controller logs
   a confirmation after it. Deciding by the entry's own version was rejected: a controller that lags behind the finalization would then
   log fences with the old meaning.

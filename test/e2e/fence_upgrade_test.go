@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -9,9 +10,11 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/cli"
+	"fathom.example/fathom/internal/controller/bootstrap"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/harness/simhost/simclient"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/test/previousrelease"
 )
 
@@ -86,4 +89,57 @@ func TestFencesDuringAnUpgrade(t *testing.T) {
 	require.Equal(t, []any{"host-4"}, deletePort(cli.ExitHostsPending, "host-4", "1s")["unconfirmed_fence_hosts"])
 	require.Equal(t, false, fenceHost("host-4", "--stopped"))
 	c.runCommand(0, "wait", "--tenant", "host-4", "--timeout", waitTimeout.String())
+}
+
+// Feature version 4 would assume after 3 s that the isolated host has stopped.
+func TestRestoreOfABackupFromBeforeFinalizationKeepsAFenceUnconfirmed(t *testing.T) {
+	t.Parallel()
+	previousCommand := []string{previousrelease.Load(t).Program}
+	for name, hasDataDirectory := range map[string]bool{"data directory": true, "credentials only": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			processes, err := devcluster.Create(filepath.Join(t.ArtifactDir(), "cluster"), devcluster.Size{
+				Controllers: 1, Frontends: 1, Gateways: 1, Hosts: 1, HostsPerSimhost: 1, TenantShardCount: 2,
+			})
+			require.NoError(t, err)
+			currentCommand := processes.Command
+			c := &cluster{Cluster: processes, t: t, simulators: map[string]*simclient.Client{}}
+			t.Cleanup(c.killProcesses)
+			c.Command = previousCommand
+			c.startProcesses("controller-1")
+			require.NoError(t, c.Stop("controller-1"))
+			c.Command = currentCommand
+			require.NoError(t, c.Up(t.Context()))
+			c.connectClients()
+			c.runCommand(0, "tenant", "create", "acme", "--subnet", "10.0.0.0/24")
+			c.runCommand(0, "port", "create", "vm", "--tenant", "acme", "--host", "host-1", "--wait", "--timeout", waitTimeout.String())
+			backupPath := filepath.Join(t.TempDir(), "backup")
+			c.runCommand(0, "cluster", "backup", backupPath)
+			require.EqualValues(t, feature.Version4, c.getStatus(t, c.api).FeatureVersion)
+			c.waitUntil(func(t *assert.CollectT) { require.Len(t, c.getStatus(t, c.api).Problems, 1) })
+			c.runCommand(0, "cluster", "finalize")
+			require.NoError(t, c.Pause("simhost-1"))
+			require.Equal(t, true, c.runCommand(0, "host", "fence", "host-1")["fence_unconfirmed"])
+
+			require.NoError(t, c.Kill("controller-1"))
+			dataDirectory := c.getDataDirectory("controller-1")
+			require.NoError(t, os.Rename(dataDirectory, dataDirectory+".old"))
+			source := "--accept-lost-revocations"
+			if hasDataDirectory {
+				source = "--revocations-from=" + dataDirectory + ".old"
+				require.NoError(t, os.RemoveAll(filepath.Join(c.Directory, "controller-1", bootstrap.FeatureVersionFileName)))
+			}
+			c.runCommand(0, "cluster", "restore", backupPath, source,
+				"--credentials", filepath.Join(c.Directory, "controller-1"), "--data-dir", dataDirectory)
+			c.startProcesses("controller-1")
+			if !hasDataDirectory {
+				c.runCommand(0, "host", "fence", "host-1")
+			}
+			deletion := c.runCommand(cli.ExitHostsPending, "port", "delete", "vm", "--tenant", "acme", "--wait", "--timeout", "8s")
+			require.Equal(t, []any{"host-1"}, deletion["unconfirmed_fence_hosts"])
+
+			require.NoError(t, c.Resume("simhost-1"))
+			c.runCommand(0, "wait", "--tenant", "acme", "--timeout", waitTimeout.String())
+		})
+	}
 }

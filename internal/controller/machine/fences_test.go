@@ -139,7 +139,23 @@ func TestRestoreAcrossFinalization(t *testing.T) {
 	s.runCommand(fenceCommand)
 
 	restored := oldBackup.prepareRestore(s.History)
+	require.Equal(t, "unconfirmed", restored.describeFence(hostID))
+	require.Equal(t, feature.Version5, restored.clone().GetFeatureVersion())
+	require.Equal(t, "unconfirmed", oldBackup.prepareRestore(restored.History).describeFence(hostID))
+
+	unaware := oldBackup.prepareRestore().startPendingEpoch()
+	unaware.runCommand(fenceCommand)
+	require.Equal(t, "unconfirmed", s.prepareRestore(unaware.History).describeFence(hostID), "version 4 proves no stop")
+}
+
+func TestRestoreBeforeFinalizationKeepsTheFeatureVersion(t *testing.T) {
+	s := newTestSystem(t, feature.Version4)
+	hostID := s.enrollHost(1)
+	backup := s.clone()
+	s.runCommand(fenceCommand)
+
+	restored := backup.prepareRestore(s.History)
 	require.Equal(t, "stopped", restored.describeFence(hostID), "the previous release must be able to read the state")
 	require.Empty(t, restored.ledger.UnconfirmedHostIds)
-	require.Equal(t, "unconfirmed", s.prepareRestore(restored.History).describeFence(hostID), "that epoch proves no stop")
+	require.Equal(t, feature.Version4, restored.GetFeatureVersion())
 }

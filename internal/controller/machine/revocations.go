@@ -50,6 +50,9 @@ func (h *History) CollectRevocations(discarded ...*History) (*commandv1.Revocati
 		UnconfirmedHostIds: listUnconfirmedFences(ledger.HostIds, histories),
 		LatestEpoch:        histories[0].GetEpoch(),
 	}
+	for _, history := range histories {
+		KeepFeatureVersion(revocations, history.GetFeatureVersion())
+	}
 	if h.tokens.Merge(revocations.OperatorTokens, revocations.TokenIds).GetOldestPermanentOperator() == nil {
 		return nil, ErrNoOperator
 	}
@@ -62,6 +65,16 @@ func (h *History) CollectRevocations(discarded ...*History) (*commandv1.Revocati
 	}
 	h.addPacketKeys(revocations, histories)
 	return revocations, nil
+}
+
+// KeepFeatureVersion makes the epoch of revocations start with at least reachedVersion, which the cluster has had.
+// An earlier version cannot store all revocations, and its waits assume that every fenced host has stopped.
+// Versions below feature.Version5 are left to shards.Set.RaiseUnsupportedVersion, because the previous release may take
+// part in such an epoch, and would ignore the field.
+func KeepFeatureVersion(revocations *commandv1.Revocations, reachedVersion feature.Version) {
+	if reachedVersion >= feature.Version5 {
+		revocations.FeatureVersion = max(revocations.FeatureVersion, uint32(reachedVersion))
+	}
 }
 
 // EncodeEpochPayload encodes a result of CollectRevocations, or nil. recoveryTime is zero for a restore.
@@ -188,6 +201,7 @@ func (s *System) ApplyEpochPayload(payload []byte) {
 	revocations := decodeRevocations(payload)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.featureVersion.Store(max(s.featureVersion.Load(), revocations.FeatureVersion))
 	s.captureStateBeforePayload(revocations)
 	s.importFences(revocations)
 	ledger := &commandv1.RevocationLedger{
@@ -223,6 +237,11 @@ func (s *System) ApplyEpochPayload(payload []byte) {
 func decodeRevocations(payload []byte) *commandv1.Revocations {
 	revocations := new(commandv1.Revocations)
 	mustSucceed(revocations.UnmarshalVT(payload))
+	if version := revocations.FeatureVersion; version != 0 {
+		if err := checkFeatureVersion(version); err != nil {
+			panic(newUnknownContentError(err))
+		}
+	}
 	return revocations
 }
 

@@ -45,9 +45,11 @@ type Revocations struct {
 	// Those of host_ids that may still forward packets, sorted. A state below feature version 5 ignores them.
 	UnconfirmedHostIds []uint64 `protobuf:"varint,10,rep,packed,name=unconfirmed_host_ids,json=unconfirmedHostIds,proto3" json:"unconfirmed_host_ids,omitempty"`
 	// The latest epoch of the histories from which the revocations were collected.
-	LatestEpoch   uint64 `protobuf:"varint,11,opt,name=latest_epoch,json=latestEpoch,proto3" json:"latest_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LatestEpoch uint64 `protobuf:"varint,11,opt,name=latest_epoch,json=latestEpoch,proto3" json:"latest_epoch,omitempty"`
+	// The lowest feature version with which the epoch starts. It is 0 unless the cluster had reached version 5.
+	FeatureVersion uint32 `protobuf:"varint,12,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Revocations) Reset() {
@@ -157,6 +159,13 @@ func (x *Revocations) GetLatestEpoch() uint64 {
 	return 0
 }
 
+func (x *Revocations) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
+	}
+	return 0
+}
+
 // RevocationLedger has the revocations that the registry and the token table do not show.
 // No command's result may depend on it, because a replica that an earlier release has run lacks a part of it.
 type RevocationLedger struct {
@@ -262,7 +271,7 @@ var File_fathom_command_v1_revocations_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_revocations_proto_rawDesc = "" +
 	"\n" +
-	"#fathom/command/v1/revocations.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\x1bfathom/state/v1/state.proto\x1a\x1ffathom/v1/cluster_service.proto\"\xfa\x04\n" +
+	"#fathom/command/v1/revocations.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\x1bfathom/state/v1/state.proto\x1a\x1ffathom/v1/cluster_service.proto\"\xa3\x05\n" +
 	"\vRevocations\x12\x19\n" +
 	"\bhost_ids\x18\x01 \x03(\x04R\ahostIds\x12\x1b\n" +
 	"\ttoken_ids\x18\x02 \x03(\x04R\btokenIds\x129\n" +
@@ -276,7 +285,8 @@ const file_fathom_command_v1_revocations_proto_rawDesc = "" +
 	"\x10recovery_unix_ms\x18\t \x01(\x03R\x0erecoveryUnixMs\x120\n" +
 	"\x14unconfirmed_host_ids\x18\n" +
 	" \x03(\x04R\x12unconfirmedHostIds\x12!\n" +
-	"\flatest_epoch\x18\v \x01(\x04R\vlatestEpoch\x1aB\n" +
+	"\flatest_epoch\x18\v \x01(\x04R\vlatestEpoch\x12'\n" +
+	"\x0ffeature_version\x18\f \x01(\rR\x0efeatureVersion\x1aB\n" +
 	"\x14PortGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc1\x03\n" +

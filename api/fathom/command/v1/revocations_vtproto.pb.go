@@ -30,6 +30,7 @@ func (m *Revocations) CloneVT() *Revocations {
 	r := new(Revocations)
 	r.RecoveryUnixMs = m.RecoveryUnixMs
 	r.LatestEpoch = m.LatestEpoch
+	r.FeatureVersion = m.FeatureVersion
 	if rhs := m.HostIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -269,6 +270,9 @@ func (this *Revocations) EqualVT(that *Revocations) bool {
 	if this.LatestEpoch != that.LatestEpoch {
 		return false
 	}
+	if this.FeatureVersion != that.FeatureVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -396,6 +400,11 @@ func (m *Revocations) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FeatureVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureVersion))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.LatestEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestEpoch))
@@ -798,6 +807,9 @@ func (m *Revocations) SizeVT() (n int) {
 	}
 	if m.LatestEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestEpoch))
+	}
+	if m.FeatureVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1472,6 +1484,25 @@ func (m *Revocations) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LatestEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureVersion", wireType)
+			}
+			m.FeatureVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeatureVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
