@@ -14,7 +14,7 @@ const (
 	maxRetainedFrameBytes = 256 << 10
 )
 
-// outputBatch holds the messages of one iteration of the loop. Writing it needs no lock and never blocks.
+// outputBatch holds the messages of one iteration of the loop. Writing it needs no lock, and waits only for a full device queue.
 type outputBatch struct {
 	frames []queuedFrame
 	// encoded holds the bytes of all frames.

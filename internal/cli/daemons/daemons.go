@@ -15,6 +15,7 @@ import (
 	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/underlay"
 )
 
 // NewCommands returns the command of every role.
@@ -63,6 +64,7 @@ func newDaemonCommand(name, summary string, role auth.Role, run func(context.Con
 			}
 			defer daemon.FlushLog()
 			shared.Monitor = daemon.NewMonitor()
+			shared.Monitor.Registry.MustRegister(underlay.NewDeviceWaitCollector())
 			if role != "" {
 				shared.Credentials, err = auth.LoadCredentials(shared.CredentialsDirectory, role)
 				if err != nil {

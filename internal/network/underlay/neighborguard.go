@@ -89,7 +89,7 @@ func (guard *NeighborGuard) Divert(now time.Time, destination netip.AddrPort, da
 
 func (guard *NeighborGuard) checkSendQueue(now time.Time) {
 	guard.uncheckedBytes = 0
-	if 8*guard.socket.measureLongestSendQueue() > guard.queueLimitBytes {
+	if longestBytes, _ := guard.socket.measureSendQueues(); 8*longestBytes > guard.queueLimitBytes {
 		guard.activeUntil = now.Add(guardDuration)
 	}
 }
@@ -144,7 +144,7 @@ func (guard *NeighborGuard) CountDrops() uint64 {
 // Close releases the guard's own sockets.
 func (guard *NeighborGuard) Close() (err error) {
 	if guard.neighbors != nil {
-		err = unix.Close(guard.neighbors.fd)
+		err = guard.neighbors.socket.close()
 	}
 	for _, socket := range []*Socket{guard.starting, guard.retrying, guard.resolving} {
 		if socket != nil {

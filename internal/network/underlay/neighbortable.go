@@ -1,11 +1,9 @@
 package underlay
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -15,9 +13,8 @@ import (
 // neighborTable reads single entries of the kernel's neighbor table. Package netlink can only list all of them,
 // which is too slow for the packet path.
 type neighborTable struct {
-	fd             int
+	socket         *netlinkSocket
 	interfaceIndex int
-	response       [512]byte
 }
 
 // openNeighborTable returns the table of the interface that has localAddress. It is empty if none has it.
@@ -32,9 +29,8 @@ func openNeighborTable(localAddress netip.Addr) (*neighborTable, error) {
 			table.interfaceIndex = address.LinkIndex
 		}
 	}
-	table.fd, err = unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
-	if err != nil {
-		return nil, os.NewSyscallError("create netlink socket", err)
+	if table.socket, err = openNetlinkSocket(); err != nil {
+		return nil, err
 	}
 	return table, nil
 }
@@ -48,16 +44,11 @@ func (table *neighborTable) readState(address netip.Addr) int {
 	request := nl.NewNetlinkRequest(unix.RTM_GETNEIGH, 0)
 	request.AddData(header)
 	request.AddData(nl.NewRtAttr(netlink.NDA_DST, address.AsSlice()))
-	// The kernel queues its answer before the write returns.
-	if _, err := unix.Write(table.fd, request.Serialize()); err != nil {
+	response, err := table.socket.executeRequest(request.Serialize(), unix.RTM_NEWNEIGH)
+	if err != nil {
 		return unix.NUD_NONE
 	}
-	length, err := unix.Read(table.fd, table.response[:])
-	const typeOffset = 4
-	if err != nil || binary.NativeEndian.Uint16(table.response[typeOffset:]) != unix.RTM_NEWNEIGH {
-		return unix.NUD_NONE
-	}
-	neighbor, err := netlink.NeighDeserialize(table.response[unix.SizeofNlMsghdr:length])
+	neighbor, err := netlink.NeighDeserialize(response)
 	if err != nil {
 		return unix.NUD_NONE
 	}

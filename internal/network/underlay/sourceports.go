@@ -46,13 +46,14 @@ func (socket *Socket) closeSenders() (err error) {
 	return err
 }
 
-// measureLongestSendQueue returns the bytes in the fullest send queue of the socket's source ports.
-func (socket *Socket) measureLongestSendQueue() (longest int) {
+// measureSendQueues returns the bytes in the fullest send queue of the socket's source ports, and in all of them.
+func (socket *Socket) measureSendQueues() (longestBytes, totalBytes int) {
 	for index := range socket.sourcePorts {
 		if sender := socket.sourcePorts[index].Load(); sender != nil || index == 0 {
 			queuedBytes, _ := unix.IoctlGetInt(cmp.Or(sender, socket).fd, unix.SIOCOUTQ) // It is 0 after an error.
-			longest = max(longest, queuedBytes)
+			longestBytes = max(longestBytes, queuedBytes)
+			totalBytes += queuedBytes
 		}
 	}
-	return longest
+	return longestBytes, totalBytes
 }

@@ -37,10 +37,11 @@ type Writer struct {
 	// Deadline, unless it is zero, is the time after which queued datagrams count as refused and are not sent.
 	Deadline time.Time
 
-	socket  *Socket
-	arena   []byte
-	entries []writeEntry
-	groups  []writeGroup
+	backpressure *backpressure
+	socket       *Socket
+	arena        []byte
+	entries      []writeEntry
+	groups       []writeGroup
 	// groupTable maps a destination's hash to the index of the last group with that hash. Entries
 	// are never cleared: a stale one names no group, or a group with another destination.
 	groupTable [1 << groupTableBits]uint16
@@ -74,11 +75,12 @@ type writeGroup struct {
 // NewWriter returns an empty Writer.
 func NewWriter() *Writer {
 	return &Writer{
-		arena:    make([]byte, 0, arenaLength),
-		entries:  make([]writeEntry, 0, maxQueuedDatagrams),
-		groups:   make([]writeGroup, 0, maxQueuedDatagrams),
-		messages: make([]messageHeader, 0, maxQueuedDatagrams),
-		vectors:  make([]unix.Iovec, 0, maxQueuedDatagrams),
+		backpressure: &processBackpressure,
+		arena:        make([]byte, 0, arenaLength),
+		entries:      make([]writeEntry, 0, maxQueuedDatagrams),
+		groups:       make([]writeGroup, 0, maxQueuedDatagrams),
+		messages:     make([]messageHeader, 0, maxQueuedDatagrams),
+		vectors:      make([]unix.Iovec, 0, maxQueuedDatagrams),
 	}
 }
 
@@ -159,7 +161,7 @@ func hashDestination(destination netip.AddrPort) uint16 {
 	return uint16(fibonaccihash.GetBucket(value, groupTableBits))
 }
 
-// Flush hands every queued datagram to the kernel.
+// Flush hands every queued datagram to the kernel. It waits while the transmit queue of the device is half full.
 func (writer *Writer) Flush() {
 	var usedPortMask uint32
 	for index := range writer.entries {
@@ -230,17 +232,27 @@ func getEndAddress(vector *unix.Iovec) uintptr {
 func (writer *Writer) sendMessages(sender *Socket) {
 	mayWait := true
 	for index := 0; index < len(writer.messages); {
+		messageCount, packetCount := writer.backpressure.acquireCredit(writer.socket, writer.messageGroups[index:])
+		writer.sendMessageRange(sender, index, index+messageCount, &mayWait)
+		writer.backpressure.releaseCredit(packetCount)
+		index += messageCount
+	}
+}
+
+// sendMessageRange sends the messages from index to before endIndex. It clears mayWait when it waits for a full socket.
+func (writer *Writer) sendMessageRange(sender *Socket, index, endIndex int, mayWait *bool) {
+	for index < endIndex {
 		if !writer.Deadline.IsZero() && time.Until(writer.Deadline) < 0 {
 			writer.socket.sendErrorCount.Add(uint64(writer.messageGroups[index].count))
 			index++
 			continue
 		}
-		count, errno := transferMessages(unix.SYS_SENDMMSG, sender, writer.messages[index:])
+		count, errno := transferMessages(unix.SYS_SENDMMSG, sender, writer.messages[index:endIndex])
 		switch {
 		case errno == 0:
 			index += count
-		case errno == unix.EAGAIN && mayWait:
-			mayWait = false
+		case errno == unix.EAGAIN && *mayWait:
+			*mayWait = false
 			// The result does not matter: the next attempt shows whether there is capacity.
 			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(sender.fd), Events: unix.POLLOUT}}, sendTimeoutMilliseconds)
 		default:
