@@ -138,7 +138,7 @@ func decodeRule(message *sessionv1.DirectRule, added, held permissionSets) (rule
 		return ruleSpec{}, err
 	}
 	return ruleSpec{
-		key: flow.key, peerAddress: peerAddress,
+		key: flow.key, peerAddress: peerAddress, peerHostID: message.GetPeerHostId(),
 		local:    makeBinding(flow.portID, message.Generation),
 		peer:     makeBinding(message.PeerPortId, message.PeerGeneration),
 		outbound: outbound, inbound: inbound,

@@ -21,6 +21,8 @@ const (
 type Config struct {
 	// HostID is the ID about whose fence the host asks the gateways. With 0 it does not ask.
 	HostID uint64
+	// ProcessID must differ from that of every earlier Machine of the host. With 0, waits need the host's own report.
+	ProcessID uint64
 	// ConnectionLimit is the number of tracked connections per port. The default is conntrack.DefaultLimit.
 	ConnectionLimit int
 	// ReplyPort is the UDP port on which the host receives. If it is set, flows are spread over outer source ports.

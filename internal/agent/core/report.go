@@ -233,7 +233,9 @@ func (r *pendingReport) encodeDrops() (encoded []*sessionv1.DropCounter) {
 // tickKey.
 func (s *synchronizer) StartSession(tickKey []byte) *sessionv1.Hello {
 	s.ticks = tickState{key: sessiontick.NewKey(tickKey)}
+	s.sessionCount++
 	hello := &sessionv1.Hello{
+		AgentProcessId: s.config.ProcessID, SessionNumber: s.sessionCount,
 		Epoch: s.epoch, Indexes: slices.Clone(s.indexes),
 		Restarted: s.needsBarrier(), Report: &sessionv1.Report{}, AcceptsPermissionSets: true,
 		FeatureVersion: uint32(feature.Latest), Release: feature.GetRelease(),
@@ -264,6 +266,7 @@ func (s *synchronizer) StartSession(tickKey []byte) *sessionv1.Hello {
 		for rule := range p.rules.all() {
 			hello.Flows = append(hello.Flows, &sessionv1.HeldFlow{
 				Key: encodeFlowKey(p.ID, rule.key), Initiator: rule.isInitiator, PeerPortId: rule.peer.PortID, Path: rule.reportedPath,
+				PeerHostId: rule.peerHostID,
 			})
 			isListed = true
 		}

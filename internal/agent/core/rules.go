@@ -33,6 +33,7 @@ type ruleSpec struct {
 	key         flowKey
 	local, peer geneve.Binding
 	peerAddress netip.AddrPort
+	peerHostID  uint64
 	// outbound and inbound are nil if packets of that direction do not resolve to the other port.
 	outbound, inbound *policy.Permissions
 	// coverage is empty if the permissions are exact for all services.

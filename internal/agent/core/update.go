@@ -41,6 +41,8 @@ type synchronizer struct {
 	// attachedPorts includes ports that are not bound to the host.
 	attachedPorts densemap.Map[uint64, struct{}]
 
+	// sessionCount counts the calls of StartSession.
+	sessionCount uint64
 	// sequence is that of the session's last Update.
 	sequence progress
 	// changes counts the sequenced updates, the fences and the ticks that raised a version since the host's start.

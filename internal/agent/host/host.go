@@ -3,6 +3,7 @@ package host
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -47,7 +48,9 @@ func (h *Host) Start() error {
 	if h.running.Load() != nil {
 		return nil
 	}
-	machine := core.NewMachine(h.config.Limits)
+	machineConfig := h.config.Limits
+	machineConfig.ProcessID = rand.Uint64() | 1
+	machine := core.NewMachine(machineConfig)
 	state, err := h.runtime.store.Load(h.id)
 	hasSavedConnections := len(state.Connections) > 0
 	if h.runtime.store.Err() != nil {
@@ -59,7 +62,7 @@ func (h *Host) Start() error {
 	}
 	if err != nil {
 		h.runtime.logger.Error("saved state is unusable; starting without it", "host_id", h.id, "error", err)
-		machine = core.NewMachine(h.config.Limits)
+		machine = core.NewMachine(machineConfig)
 		_ = machine.Restore(h.runtime.getTime(), core.SavedState{}) // It loads only the connections, and cannot fail.
 	}
 	return startInstance(h, machine, hasSavedConnections)

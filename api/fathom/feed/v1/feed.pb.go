@@ -280,6 +280,8 @@ type Request struct {
 	IsStatusSource *bool `protobuf:"varint,6,opt,name=is_status_source,json=isStatusSource,proto3,oneof" json:"is_status_source,omitempty"`
 	// A frontend's publications since its previous Request.
 	Settlements []*v11.Settlement `protobuf:"bytes,30,rep,name=settlements,proto3" json:"settlements,omitempty"`
+	// A frontend's latest clearance, with the sessions that have changed since its previous Request.
+	Clearance *v11.Clearance `protobuf:"bytes,50,opt,name=clearance,proto3" json:"clearance,omitempty"`
 	// The member's monotonic clock when it sent the request, or 0. It is also sent to other members.
 	SendTimeUs uint64 `protobuf:"varint,7,opt,name=send_time_us,json=sendTimeUs,proto3" json:"send_time_us,omitempty"`
 	// It is read after acknowledged and settlements, and takes effect before them.
@@ -384,6 +386,13 @@ func (x *Request) GetIsStatusSource() bool {
 func (x *Request) GetSettlements() []*v11.Settlement {
 	if x != nil {
 		return x.Settlements
+	}
+	return nil
+}
+
+func (x *Request) GetClearance() *v11.Clearance {
+	if x != nil {
+		return x.Clearance
 	}
 	return nil
 }
@@ -720,8 +729,12 @@ type Frame struct {
 	Progress *v1.Progress `protobuf:"bytes,31,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Accompanies heartbeat: true if the controller has waited for the link's next Request for over 100 ms.
 	IsRequestOverdue bool `protobuf:"varint,13,opt,name=is_request_overdue,json=isRequestOverdue,proto3" json:"is_request_overdue,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A frontend sends its clearance without delay once that covers one of these.
+	AwaitedVersions []*v11.AwaitedVersion `protobuf:"bytes,50,rep,name=awaited_versions,json=awaitedVersions,proto3" json:"awaited_versions,omitempty"`
+	// Closed sessions of this frontend that a session elsewhere supersedes, without their rules. It may evict them.
+	SupersededSessions []*v11.SessionRecord `protobuf:"bytes,51,rep,name=superseded_sessions,json=supersededSessions,proto3" json:"superseded_sessions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
@@ -864,6 +877,20 @@ func (x *Frame) GetIsRequestOverdue() bool {
 		return x.IsRequestOverdue
 	}
 	return false
+}
+
+func (x *Frame) GetAwaitedVersions() []*v11.AwaitedVersion {
+	if x != nil {
+		return x.AwaitedVersions
+	}
+	return nil
+}
+
+func (x *Frame) GetSupersededSessions() []*v11.SessionRecord {
+	if x != nil {
+		return x.SupersededSessions
+	}
+	return nil
 }
 
 // Rejection ends a subscription.
@@ -1333,7 +1360,7 @@ var File_fathom_feed_v1_feed_proto protoreflect.FileDescriptor
 
 const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19fathom/feed/v1/feed.proto\x12\x0efathom.feed.v1\x1a\x1bfathom/feed/v1/member.proto\x1a\x1bfathom/query/v1/query.proto\x1a\x1dfathom/state/v1/servers.proto\x1a\x1ffathom/witness/v1/witness.proto\"\x96\x01\n" +
+	"\x19fathom/feed/v1/feed.proto\x12\x0efathom.feed.v1\x1a\x1bfathom/feed/v1/member.proto\x1a\x1ffathom/query/v1/clearance.proto\x1a\x1bfathom/query/v1/query.proto\x1a\x1dfathom/state/v1/servers.proto\x1a\x1ffathom/witness/v1/witness.proto\"\x96\x01\n" +
 	"\x05Hello\x12#\n" +
 	"\rtunnel_target\x18\x02 \x01(\tR\ftunnelTarget\x12\x1b\n" +
 	"\thop_count\x18\x03 \x01(\rR\bhopCount\x12E\n" +
@@ -1344,7 +1371,7 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\rremoval_index\x18\x03 \x01(\x04R\fremovalIndex\"`\n" +
 	"\vPeerBarrier\x127\n" +
 	"\tpositions\x18\x01 \x01(\v2\x19.fathom.feed.v1.PositionsR\tpositions\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal\"\x8a\x05\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\"\xc4\x05\n" +
 	"\aRequest\x12B\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x1c.fathom.feed.v1.SubscriptionR\rsubscriptions\x123\n" +
 	"\bbarriers\x18\x02 \x03(\v2\x17.fathom.feed.v1.BarrierR\bbarriers\x12=\n" +
@@ -1355,7 +1382,8 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\bprogress\x18\x10 \x01(\v2\x1b.fathom.witness.v1.ProgressR\bprogress\x12\x17\n" +
 	"\ais_last\x18\x11 \x01(\bR\x06isLast\x12-\n" +
 	"\x10is_status_source\x18\x06 \x01(\bH\x00R\x0eisStatusSource\x88\x01\x01\x12=\n" +
-	"\vsettlements\x18\x1e \x03(\v2\x1b.fathom.query.v1.SettlementR\vsettlements\x12 \n" +
+	"\vsettlements\x18\x1e \x03(\v2\x1b.fathom.query.v1.SettlementR\vsettlements\x128\n" +
+	"\tclearance\x182 \x01(\v2\x1a.fathom.query.v1.ClearanceR\tclearance\x12 \n" +
 	"\fsend_time_us\x18\a \x01(\x04R\n" +
 	"sendTimeUs\x121\n" +
 	"\alisting\x18( \x01(\v2\x17.fathom.feed.v1.ListingR\alistingB\x13\n" +
@@ -1387,7 +1415,7 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\x9e\a\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\xbb\b\n" +
 	"\x05Frame\x129\n" +
 	"\n" +
 	"rejections\x18\x01 \x03(\v2\x19.fathom.feed.v1.RejectionR\n" +
@@ -1409,7 +1437,9 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\aqueries\x18\f \x03(\v2\x15.fathom.feed.v1.QueryR\aqueries\x12?\n" +
 	"\x0ewitness_update\x18\x1e \x01(\v2\x18.fathom.witness.v1.StateR\rwitnessUpdate\x127\n" +
 	"\bprogress\x18\x1f \x01(\v2\x1b.fathom.witness.v1.ProgressR\bprogress\x12,\n" +
-	"\x12is_request_overdue\x18\r \x01(\bR\x10isRequestOverdueB#\n" +
+	"\x12is_request_overdue\x18\r \x01(\bR\x10isRequestOverdue\x12J\n" +
+	"\x10awaited_versions\x182 \x03(\v2\x1f.fathom.query.v1.AwaitedVersionR\x0fawaitedVersions\x12O\n" +
+	"\x13superseded_sessions\x183 \x03(\v2\x1e.fathom.query.v1.SessionRecordR\x12supersededSessionsB#\n" +
 	"!_needs_immediate_acknowledgements\"b\n" +
 	"\tRejection\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12\x14\n" +
@@ -1486,9 +1516,12 @@ var file_fathom_feed_v1_feed_proto_goTypes = []any{
 	(*v1.State)(nil),           // 20: fathom.witness.v1.State
 	(*v1.Progress)(nil),        // 21: fathom.witness.v1.Progress
 	(*v11.Settlement)(nil),     // 22: fathom.query.v1.Settlement
-	(*v12.ListingRequest)(nil), // 23: fathom.state.v1.ListingRequest
-	(*Membership)(nil),         // 24: fathom.feed.v1.Membership
-	(*Query)(nil),              // 25: fathom.feed.v1.Query
+	(*v11.Clearance)(nil),      // 23: fathom.query.v1.Clearance
+	(*v12.ListingRequest)(nil), // 24: fathom.state.v1.ListingRequest
+	(*Membership)(nil),         // 25: fathom.feed.v1.Membership
+	(*Query)(nil),              // 26: fathom.feed.v1.Query
+	(*v11.AwaitedVersion)(nil), // 27: fathom.query.v1.AwaitedVersion
+	(*v11.SessionRecord)(nil),  // 28: fathom.query.v1.SessionRecord
 }
 var file_fathom_feed_v1_feed_proto_depIdxs = []int32{
 	2,  // 0: fathom.feed.v1.Hello.peer_barrier:type_name -> fathom.feed.v1.PeerBarrierRequest
@@ -1501,29 +1534,32 @@ var file_fathom_feed_v1_feed_proto_depIdxs = []int32{
 	20, // 7: fathom.feed.v1.Request.witness_state:type_name -> fathom.witness.v1.State
 	21, // 8: fathom.feed.v1.Request.progress:type_name -> fathom.witness.v1.Progress
 	22, // 9: fathom.feed.v1.Request.settlements:type_name -> fathom.query.v1.Settlement
-	5,  // 10: fathom.feed.v1.Request.listing:type_name -> fathom.feed.v1.Listing
-	23, // 11: fathom.feed.v1.Listing.request:type_name -> fathom.state.v1.ListingRequest
-	0,  // 12: fathom.feed.v1.Subscription.kind:type_name -> fathom.feed.v1.Subscription.Kind
-	7,  // 13: fathom.feed.v1.Subscription.last_record:type_name -> fathom.feed.v1.RecordDigest
-	10, // 14: fathom.feed.v1.Frame.rejections:type_name -> fathom.feed.v1.Rejection
-	13, // 15: fathom.feed.v1.Frame.snapshot_chunks:type_name -> fathom.feed.v1.SnapshotChunk
-	12, // 16: fathom.feed.v1.Frame.batches:type_name -> fathom.feed.v1.Batch
-	15, // 17: fathom.feed.v1.Frame.heartbeat:type_name -> fathom.feed.v1.Heartbeat
-	8,  // 18: fathom.feed.v1.Frame.barrier_results:type_name -> fathom.feed.v1.Barrier
-	17, // 19: fathom.feed.v1.Frame.stable:type_name -> fathom.feed.v1.Positions
-	24, // 20: fathom.feed.v1.Frame.membership:type_name -> fathom.feed.v1.Membership
-	17, // 21: fathom.feed.v1.Frame.awaited:type_name -> fathom.feed.v1.Positions
-	25, // 22: fathom.feed.v1.Frame.queries:type_name -> fathom.feed.v1.Query
-	20, // 23: fathom.feed.v1.Frame.witness_update:type_name -> fathom.witness.v1.State
-	21, // 24: fathom.feed.v1.Frame.progress:type_name -> fathom.witness.v1.Progress
-	11, // 25: fathom.feed.v1.Batch.records:type_name -> fathom.feed.v1.Record
-	14, // 26: fathom.feed.v1.SnapshotChunk.start:type_name -> fathom.feed.v1.SnapshotStart
-	16, // 27: fathom.feed.v1.Heartbeat.offers:type_name -> fathom.feed.v1.ShardOffer
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	23, // 10: fathom.feed.v1.Request.clearance:type_name -> fathom.query.v1.Clearance
+	5,  // 11: fathom.feed.v1.Request.listing:type_name -> fathom.feed.v1.Listing
+	24, // 12: fathom.feed.v1.Listing.request:type_name -> fathom.state.v1.ListingRequest
+	0,  // 13: fathom.feed.v1.Subscription.kind:type_name -> fathom.feed.v1.Subscription.Kind
+	7,  // 14: fathom.feed.v1.Subscription.last_record:type_name -> fathom.feed.v1.RecordDigest
+	10, // 15: fathom.feed.v1.Frame.rejections:type_name -> fathom.feed.v1.Rejection
+	13, // 16: fathom.feed.v1.Frame.snapshot_chunks:type_name -> fathom.feed.v1.SnapshotChunk
+	12, // 17: fathom.feed.v1.Frame.batches:type_name -> fathom.feed.v1.Batch
+	15, // 18: fathom.feed.v1.Frame.heartbeat:type_name -> fathom.feed.v1.Heartbeat
+	8,  // 19: fathom.feed.v1.Frame.barrier_results:type_name -> fathom.feed.v1.Barrier
+	17, // 20: fathom.feed.v1.Frame.stable:type_name -> fathom.feed.v1.Positions
+	25, // 21: fathom.feed.v1.Frame.membership:type_name -> fathom.feed.v1.Membership
+	17, // 22: fathom.feed.v1.Frame.awaited:type_name -> fathom.feed.v1.Positions
+	26, // 23: fathom.feed.v1.Frame.queries:type_name -> fathom.feed.v1.Query
+	20, // 24: fathom.feed.v1.Frame.witness_update:type_name -> fathom.witness.v1.State
+	21, // 25: fathom.feed.v1.Frame.progress:type_name -> fathom.witness.v1.Progress
+	27, // 26: fathom.feed.v1.Frame.awaited_versions:type_name -> fathom.query.v1.AwaitedVersion
+	28, // 27: fathom.feed.v1.Frame.superseded_sessions:type_name -> fathom.query.v1.SessionRecord
+	11, // 28: fathom.feed.v1.Batch.records:type_name -> fathom.feed.v1.Record
+	14, // 29: fathom.feed.v1.SnapshotChunk.start:type_name -> fathom.feed.v1.SnapshotStart
+	16, // 30: fathom.feed.v1.Heartbeat.offers:type_name -> fathom.feed.v1.ShardOffer
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_fathom_feed_v1_feed_proto_init() }

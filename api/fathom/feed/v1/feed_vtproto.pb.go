@@ -133,6 +133,13 @@ func (m *Request) CloneVT() *Request {
 		}
 		r.Settlements = tmpContainer
 	}
+	if rhs := m.Clearance; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v11.Clearance }); ok {
+			r.Clearance = vtpb.CloneVT()
+		} else {
+			r.Clearance = proto.Clone(rhs).(*v11.Clearance)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -296,6 +303,28 @@ func (m *Frame) CloneVT() *Frame {
 		} else {
 			r.Progress = proto.Clone(rhs).(*v1.Progress)
 		}
+	}
+	if rhs := m.AwaitedVersions; rhs != nil {
+		tmpContainer := make([]*v11.AwaitedVersion, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v11.AwaitedVersion }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v11.AwaitedVersion)
+			}
+		}
+		r.AwaitedVersions = tmpContainer
+	}
+	if rhs := m.SupersededSessions; rhs != nil {
+		tmpContainer := make([]*v11.SessionRecord, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v11.SessionRecord }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v11.SessionRecord)
+			}
+		}
+		r.SupersededSessions = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -633,6 +662,13 @@ func (this *Request) EqualVT(that *Request) bool {
 	if !this.Listing.EqualVT(that.Listing) {
 		return false
 	}
+	if equal, ok := interface{}(this.Clearance).(interface{ EqualVT(*v11.Clearance) bool }); ok {
+		if !equal.EqualVT(that.Clearance) {
+			return false
+		}
+	} else if !proto.Equal(this.Clearance, that.Clearance) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -895,6 +931,50 @@ func (this *Frame) EqualVT(that *Frame) bool {
 		}
 	} else if !proto.Equal(this.Progress, that.Progress) {
 		return false
+	}
+	if len(this.AwaitedVersions) != len(that.AwaitedVersions) {
+		return false
+	}
+	for i, vx := range this.AwaitedVersions {
+		vy := that.AwaitedVersions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v11.AwaitedVersion{}
+			}
+			if q == nil {
+				q = &v11.AwaitedVersion{}
+			}
+			if equal, ok := interface{}(p).(interface {
+				EqualVT(*v11.AwaitedVersion) bool
+			}); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
+	if len(this.SupersededSessions) != len(that.SupersededSessions) {
+		return false
+	}
+	for i, vx := range this.SupersededSessions {
+		vy := that.SupersededSessions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v11.SessionRecord{}
+			}
+			if q == nil {
+				q = &v11.SessionRecord{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*v11.SessionRecord) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1305,6 +1385,30 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Clearance != nil {
+		if vtmsg, ok := interface{}(m.Clearance).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Clearance)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.Listing != nil {
 		size, err := m.Listing.MarshalToSizedBufferVT(dAtA[:i])
@@ -1744,6 +1848,58 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SupersededSessions) > 0 {
+		for iNdEx := len(m.SupersededSessions) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.SupersededSessions[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.SupersededSessions[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
+	if len(m.AwaitedVersions) > 0 {
+		for iNdEx := len(m.AwaitedVersions) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.AwaitedVersions[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.AwaitedVersions[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if m.Progress != nil {
 		if vtmsg, ok := interface{}(m.Progress).(interface {
@@ -2456,6 +2612,16 @@ func (m *Request) SizeVT() (n int) {
 		l = m.Listing.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Clearance != nil {
+		if size, ok := interface{}(m.Clearance).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Clearance)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2645,6 +2811,30 @@ func (m *Frame) SizeVT() (n int) {
 			l = proto.Size(m.Progress)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.AwaitedVersions) > 0 {
+		for _, e := range m.AwaitedVersions {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.SupersededSessions) > 0 {
+		for _, e := range m.SupersededSessions {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3644,6 +3834,50 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			if err := m.Listing.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clearance", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Clearance == nil {
+				m.Clearance = &v11.Clearance{}
+			}
+			if unmarshal, ok := interface{}(m.Clearance).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Clearance); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -4784,6 +5018,90 @@ func (m *Frame) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Progress); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedVersions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AwaitedVersions = append(m.AwaitedVersions, &v11.AwaitedVersion{})
+			if unmarshal, ok := interface{}(m.AwaitedVersions[len(m.AwaitedVersions)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AwaitedVersions[len(m.AwaitedVersions)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededSessions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SupersededSessions = append(m.SupersededSessions, &v11.SessionRecord{})
+			if unmarshal, ok := interface{}(m.SupersededSessions[len(m.SupersededSessions)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.SupersededSessions[len(m.SupersededSessions)-1]); err != nil {
 					return err
 				}
 			}

@@ -806,7 +806,11 @@ type Hello struct {
 	// True if the host knows Update.kept_port_buckets.
 	AcceptsKeptPorts bool `protobuf:"varint,23,opt,name=accepts_kept_ports,json=acceptsKeptPorts,proto3" json:"accepts_kept_ports,omitempty"`
 	// Set by a crowded host: two digests of the ports in each bucket, as package sessioncodec computes them.
-	PortDigests   []uint64 `protobuf:"fixed64,24,rep,packed,name=port_digests,json=portDigests,proto3" json:"port_digests,omitempty"`
+	PortDigests []uint64 `protobuf:"fixed64,24,rep,packed,name=port_digests,json=portDigests,proto3" json:"port_digests,omitempty"`
+	// Random for each start of the agent, and 0 for an agent before feature version 5.
+	AgentProcessId uint64 `protobuf:"fixed64,50,opt,name=agent_process_id,json=agentProcessId,proto3" json:"agent_process_id,omitempty"`
+	// 1, 2, 3, ... within that process. A frontend refuses a Hello that a later one has overtaken.
+	SessionNumber uint64 `protobuf:"varint,51,opt,name=session_number,json=sessionNumber,proto3" json:"session_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -946,6 +950,20 @@ func (x *Hello) GetPortDigests() []uint64 {
 	return nil
 }
 
+func (x *Hello) GetAgentProcessId() uint64 {
+	if x != nil {
+		return x.AgentProcessId
+	}
+	return 0
+}
+
+func (x *Hello) GetSessionNumber() uint64 {
+	if x != nil {
+		return x.SessionNumber
+	}
+	return 0
+}
+
 // HeldPort identifies a binding that the host holds.
 type HeldPort struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1012,9 +1030,11 @@ type HeldFlow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   *FlowKey               `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// As in DirectRule.
-	Initiator     bool     `protobuf:"varint,2,opt,name=initiator,proto3" json:"initiator,omitempty"`
-	PeerPortId    uint64   `protobuf:"varint,3,opt,name=peer_port_id,json=peerPortId,proto3" json:"peer_port_id,omitempty"`
-	Path          RulePath `protobuf:"varint,4,opt,name=path,proto3,enum=fathom.session.v1.RulePath" json:"path,omitempty"`
+	Initiator  bool     `protobuf:"varint,2,opt,name=initiator,proto3" json:"initiator,omitempty"`
+	PeerPortId uint64   `protobuf:"varint,3,opt,name=peer_port_id,json=peerPortId,proto3" json:"peer_port_id,omitempty"`
+	Path       RulePath `protobuf:"varint,4,opt,name=path,proto3,enum=fathom.session.v1.RulePath" json:"path,omitempty"`
+	// 0 from an agent before feature version 5.
+	PeerHostId    uint64 `protobuf:"varint,5,opt,name=peer_host_id,json=peerHostId,proto3" json:"peer_host_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1075,6 +1095,13 @@ func (x *HeldFlow) GetPath() RulePath {
 		return x.Path
 	}
 	return RulePath_RULE_PATH_UNSPECIFIED
+}
+
+func (x *HeldFlow) GetPeerHostId() uint64 {
+	if x != nil {
+		return x.PeerHostId
+	}
+	return 0
 }
 
 // RulePathChange is the latest path of a direct rule.
@@ -1895,7 +1922,7 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x0fREASON_PROTOCOL\x10\x05\x12\x14\n" +
 	"\x10REASON_OVERSIZED\x10\x06\")\n" +
 	"\x11FenceConfirmation\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xd9\x04\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xaa\x05\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1c\n" +
@@ -1911,19 +1938,23 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\arelease\x18\x15 \x01(\tR\arelease\x122\n" +
 	"\x15accepts_large_updates\x18\x16 \x01(\bR\x13acceptsLargeUpdates\x12,\n" +
 	"\x12accepts_kept_ports\x18\x17 \x01(\bR\x10acceptsKeptPorts\x12!\n" +
-	"\fport_digests\x18\x18 \x03(\x06R\vportDigestsJ\x04\b\a\x10\b\"`\n" +
+	"\fport_digests\x18\x18 \x03(\x06R\vportDigests\x12(\n" +
+	"\x10agent_process_id\x182 \x01(\x06R\x0eagentProcessId\x12%\n" +
+	"\x0esession_number\x183 \x01(\x04R\rsessionNumberJ\x04\b\a\x10\b\"`\n" +
 	"\bHeldPort\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\rR\n" +
-	"generation\"\xa9\x01\n" +
+	"generation\"\xcb\x01\n" +
 	"\bHeldFlow\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12\x1c\n" +
 	"\tinitiator\x18\x02 \x01(\bR\tinitiator\x12 \n" +
 	"\fpeer_port_id\x18\x03 \x01(\x04R\n" +
 	"peerPortId\x12/\n" +
-	"\x04path\x18\x04 \x01(\x0e2\x1b.fathom.session.v1.RulePathR\x04path\"o\n" +
+	"\x04path\x18\x04 \x01(\x0e2\x1b.fathom.session.v1.RulePathR\x04path\x12 \n" +
+	"\fpeer_host_id\x18\x05 \x01(\x04R\n" +
+	"peerHostId\"o\n" +
 	"\x0eRulePathChange\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12/\n" +
 	"\x04path\x18\x02 \x01(\x0e2\x1b.fathom.session.v1.RulePathR\x04path\"\xfc\a\n" +

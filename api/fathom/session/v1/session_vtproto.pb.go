@@ -195,6 +195,8 @@ func (m *Hello) CloneVT() *Hello {
 	r.Release = m.Release
 	r.AcceptsLargeUpdates = m.AcceptsLargeUpdates
 	r.AcceptsKeptPorts = m.AcceptsKeptPorts
+	r.AgentProcessId = m.AgentProcessId
+	r.SessionNumber = m.SessionNumber
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -258,6 +260,7 @@ func (m *HeldFlow) CloneVT() *HeldFlow {
 	r.Initiator = m.Initiator
 	r.PeerPortId = m.PeerPortId
 	r.Path = m.Path
+	r.PeerHostId = m.PeerHostId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -850,6 +853,12 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if this.AcceptsHints != that.AcceptsHints {
 		return false
 	}
+	if this.AgentProcessId != that.AgentProcessId {
+		return false
+	}
+	if this.SessionNumber != that.SessionNumber {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -901,6 +910,9 @@ func (this *HeldFlow) EqualVT(that *HeldFlow) bool {
 		return false
 	}
 	if this.Path != that.Path {
+		return false
+	}
+	if this.PeerHostId != that.PeerHostId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1863,6 +1875,21 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SessionNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionNumber))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.AgentProcessId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AgentProcessId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.AcceptsHints {
 		i--
 		if m.AcceptsHints {
@@ -2105,6 +2132,11 @@ func (m *HeldFlow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PeerHostId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerHostId))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Path != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Path))
@@ -3124,6 +3156,12 @@ func (m *Hello) SizeVT() (n int) {
 	if m.AcceptsHints {
 		n += 3
 	}
+	if m.AgentProcessId != 0 {
+		n += 10
+	}
+	if m.SessionNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SessionNumber))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3165,6 +3203,9 @@ func (m *HeldFlow) SizeVT() (n int) {
 	}
 	if m.Path != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Path))
+	}
+	if m.PeerHostId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeerHostId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5181,6 +5222,35 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.AcceptsHints = bool(v != 0)
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgentProcessId", wireType)
+			}
+			m.AgentProcessId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AgentProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionNumber", wireType)
+			}
+			m.SessionNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5446,6 +5516,25 @@ func (m *HeldFlow) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Path |= RulePath(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerHostId", wireType)
+			}
+			m.PeerHostId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerHostId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
