@@ -1,6 +1,7 @@
 # The second packet format
 
-Status: designed, not built. Public addresses, NAT and load balancers build it; encryption only has its room reserved.
+Status: built with `translate` and the NAT port. `balanced`, the attempt and the fields for encryption are reserved, so this release drops a packet that has them,
+as it must: it would deliver one that it should pass to the next backend.
 
 ## Problem
 
@@ -73,8 +74,8 @@ One GMAC key is shared by the fleet and rotated by hand. Its nonces count up fro
 S·N/2^96 for S codecs and N packets, which is 2^-31 for a million process starts and 35 trillion packets. 200,000 hosts at 10,000 packets/s send that many in five hours, and
 NIST SP 800-38D's general limit for random nonces is lower still. Keys per sender fix this, and the key kind and host ID above select them. Until then the bound depends on `key rotate`.
 
-## Tests that the first user must add
+## Tests
 
 - A golden format 1 datagram is unchanged, and the previous release's decoder refuses every format 2 datagram.
 - The fuzz target covers both types, and reserved bits are dropped.
-- The seeded simulation has the three cases above.
+- The second hole has tests in the cores of the gateway and the agent. The first and third need load balancers.

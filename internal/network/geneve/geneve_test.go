@@ -212,6 +212,9 @@ func FuzzOpen(f *testing.F) {
 	f.Add(sealPayload(ring, sampleHeader, ipv4Payload))
 	f.Add(sealPayload(ring, sampleHeader, ipv6Payload)[:HeaderLength-1])
 	f.Add(sealPayload(ring, Header{Control: ControlGatewayReply}, nil))
+	for _, header := range listFormat2Headers() {
+		f.Add(sealPayload(ring, header, ipv4Payload))
+	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var codec Codec
 		var header, reopened Header

@@ -16,13 +16,17 @@ const (
 	MaxHopCount = 16
 	// UnknownOpener is the OpenerPortID of a packet without FlagReply whose source host may have lost the connection's entry.
 	UnknownOpener = 1<<64 - 1
+	// ExternalPortID is the source port of a packet from the outside. No shard issues it.
+	ExternalPortID = 1<<64 - 2
 )
 
 // Byte offsets in the datagram. The exported ones are for kernel packet filters.
 const (
 	offsetReplyPort             = 4
 	offsetSubpathIndex          = 6
+	offsetServiceFlags          = 7
 	offsetOption                = 8
+	offsetOptionType            = 10
 	offsetKeyID                 = 12
 	OffsetTenantID              = 16
 	offsetVersion               = 24
@@ -31,6 +35,7 @@ const (
 	OffsetDestinationPortID     = 48
 	offsetToken                 = 56
 	offsetDestinationGeneration = 60
+	offsetNATPort               = 62
 	offsetOpenerPortID          = 64
 	OffsetFlags                 = 72
 	offsetHopCount              = 73
@@ -55,7 +60,11 @@ const (
 	// optionHeader has an experimental class, a critical type that is the format's version, and the data
 	// length in words.
 	optionHeader       = 0xff46<<16 | 0x81<<8 | (HeaderLength-offsetKeyID)/4
+	optionHeader2      = optionHeader + 1<<8
 	optionReservedBits = 0xe0
+
+	// translateBit is in the byte at offsetServiceFlags of format 2. The other bits are reserved.
+	translateBit = 0x80
 )
 
 // Flags is a set of per-packet flags.
@@ -134,6 +143,11 @@ const (
 	// ControlDetour checks a path from a gateway to a host. A peer gateway passes it on like a ControlRelay, and the host
 	// sends its Version and its body back through that peer. With FlagConfirm, it checks the path without a peer.
 	ControlDetour ControlType = 9
+	// ControlUplinkProbe asks a peer gateway whether its uplink is open. If so, the peer sends it back with FlagReply, and
+	// with Version 1 if its state is current.
+	ControlUplinkProbe ControlType = 13
+	// ControlOutsideFragment passes a fragment from the outside, its body, to the gateway that tracks its datagram.
+	ControlOutsideFragment ControlType = 14
 	// ControlFirstHostType is the first of the types that hosts define for messages between hosts.
 	ControlFirstHostType ControlType = 16
 )
@@ -183,8 +197,14 @@ type Header struct {
 	// SubpathIndex selects the outer source port, and so the route in a network with equal-cost multipath routing. It is
 	// below SubpathCount. An answer has the index of its request.
 	SubpathIndex uint8
+	// NeedsTranslation says that the inner destination is a public address, which the destination host rewrites. It
+	// selects format 2.
+	NeedsTranslation bool
 	// ReplyPort is the UDP port on which the sender receives, or 0 if that is its only source port.
 	ReplyPort uint16
+	// NATPort is the source port that the source host proposes in case the packet goes to the outside, or 0. It selects
+	// format 2. It occupies bytes of Destination.Generation, so a header with a destination binding cannot have it.
+	NATPort uint16
 }
 
 // ErrMalformed is returned for a datagram that is not Geneve with exactly this package's option.
@@ -204,9 +224,25 @@ func isWellFormed(datagram []byte) bool {
 	if len(datagram) < HeaderLength || len(datagram) > MaxDatagramLength {
 		return false
 	}
+	option := binary.BigEndian.Uint32(datagram[offsetOption:]) &^ optionReservedBits
 	return datagram[0] == versionAndOptionLength &&
-		binary.BigEndian.Uint32(datagram[offsetOption:])&^optionReservedBits == optionHeader &&
+		(option == optionHeader || option == optionHeader2 && hasValidFormat2Fields(datagram)) &&
 		(datagram[1]&controlBit != 0) == (ControlType(datagram[OffsetControl]) != ControlNone)
+}
+
+// hasValidFormat2Fields refuses every reserved bit, so that a later release can give those a meaning without a third format.
+func hasValidFormat2Fields(datagram []byte) bool {
+	data := (*[HeaderLength]byte)(datagram)
+	if data[offsetSubpathIndex] >= SubpathCount || ControlType(data[OffsetControl]) != ControlNone ||
+		[3]byte(data[offsetKeyID:]) != [3]byte{} || binary.BigEndian.Uint32(data[offsetSourceGeneration:]) != 0 {
+		return false
+	}
+	if data[offsetServiceFlags] != 0 {
+		return data[offsetServiceFlags] == translateBit
+	}
+	// The packet has a proposal. That of a returned packet would be the rest of a generation.
+	return binary.BigEndian.Uint64(data[OffsetDestinationPortID:]) == 0 && Flags(data[OffsetFlags])&FlagReturned == 0 &&
+		binary.BigEndian.Uint16(data[offsetDestinationGeneration:]) == 0 && binary.BigEndian.Uint16(data[offsetNATPort:]) != 0
 }
 
 // HaveEqualFields reports whether two well-formed datagrams have the same Header.
@@ -236,10 +272,24 @@ func (header *Header) Decode(datagram []byte) error {
 	header.Service = decodeService(data[offsetService:])
 	header.OpenerService = decodeService(data[offsetOpenerService:])
 	header.GatewayToken = uint16(data[offsetService])<<8 | uint16(data[offsetOpenerService])
+	header.NeedsTranslation, header.NATPort = false, 0
+	if data[offsetOptionType] == optionHeader2>>8&0xff {
+		header.NeedsTranslation = data[offsetServiceFlags] == translateBit
+		if !header.NeedsTranslation {
+			header.NATPort, header.Destination.Generation = binary.BigEndian.Uint16(data[offsetNATPort:]), 0
+		}
+	}
 	return nil
 }
 
-// encode writes all of datagram[:HeaderLength] except the key ID, the nonce and the tag.
+// EncodeUnsealed prepares a datagram of the caller's own for Decode. No receiver accepts it until it is sealed.
+func (header *Header) EncodeUnsealed(datagram []byte) {
+	header.encode(datagram)
+	clear(datagram[offsetKeyID:OffsetTenantID])
+}
+
+// encode writes all of datagram[:HeaderLength] except the key ID, the nonce and the tag. It selects format 2 only for a
+// packet that has one of its fields, so a receiver of an earlier release drops exactly what it would misread.
 func (header *Header) encode(datagram []byte) {
 	firstWord := uint32(versionAndOptionLength<<24 | criticalBit<<16)
 	switch {
@@ -272,6 +322,15 @@ func (header *Header) encode(datagram []byte) {
 	encodeService(data[offsetOpenerService:], header.OpenerService)
 	data[offsetService] = byte(header.GatewayToken >> 8)
 	data[offsetOpenerService] = byte(header.GatewayToken)
+	switch {
+	case header.Control != ControlNone: // An answer may repeat the header of a data packet.
+	case header.NeedsTranslation:
+		binary.BigEndian.PutUint32(data[offsetOption:], optionHeader2)
+		data[offsetServiceFlags] = translateBit
+	case header.NATPort != 0 && header.Destination == Binding{} && header.Flags&FlagReturned == 0:
+		binary.BigEndian.PutUint32(data[offsetOption:], optionHeader2)
+		binary.BigEndian.PutUint16(data[offsetNATPort:], header.NATPort)
+	}
 }
 
 func decodeService(data []byte) Service {

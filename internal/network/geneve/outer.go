@@ -36,8 +36,11 @@ func GetDestinationPortID(datagram []byte) uint64 {
 }
 
 func hasHeader(datagram []byte) bool {
-	return len(datagram) >= HeaderLength && datagram[0] == versionAndOptionLength &&
-		binary.BigEndian.Uint32(datagram[offsetOption:]) == optionHeader
+	if len(datagram) < HeaderLength || datagram[0] != versionAndOptionLength {
+		return false
+	}
+	option := binary.BigEndian.Uint32(datagram[offsetOption:])
+	return option == optionHeader || option == optionHeader2
 }
 
 // GetReplyAddress returns the address on which the sender of a datagram from source receives.

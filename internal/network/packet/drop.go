@@ -39,9 +39,15 @@ const (
 	DropGuestQueue         DropReason = 28 // The VM's interface refused the packet.
 	DropCongestionMark     DropReason = 29 // The underlay marked congestion on a packet that is not ECN-capable.
 	DropRateLimit          DropReason = 30 // The port exceeded its limit of bits or packets per second.
+	DropNoUplink           DropReason = 31 // No gateway has an open uplink.
+	DropNoPublicAddress    DropReason = 32 // The public address is not reserved for the tenant, or no port has it.
+	DropOutsideAddress     DropReason = 33 // The outside peer has a private or special address that the pool does not list.
+	DropBetweenTenants     DropReason = 34 // The outside peer is a pool address that the tenant does not hold.
+	DropNATExhausted       DropReason = 35 // The port's NAT block has no free port for this destination.
+	DropNoTranslation      DropReason = 36 // The packet belongs to no NAT mapping, and cannot create one.
 
 	// DropReasonCount is the length of an array indexed by DropReason.
-	DropReasonCount = 31
+	DropReasonCount = 37
 )
 
 var dropReasonNames = [DropReasonCount]string{
@@ -76,6 +82,12 @@ var dropReasonNames = [DropReasonCount]string{
 	DropGuestQueue:         "guest_queue",
 	DropCongestionMark:     "congestion_mark",
 	DropRateLimit:          "rate_limit",
+	DropNoUplink:           "no_uplink",
+	DropNoPublicAddress:    "no_public_address",
+	DropOutsideAddress:     "outside_address",
+	DropBetweenTenants:     "between_tenants",
+	DropNATExhausted:       "nat_exhausted",
+	DropNoTranslation:      "no_translation",
 }
 
 // String returns the reason's stable name.
