@@ -42,6 +42,10 @@ func HashPort(port *sessionv1.Port) (digest PortDigest) {
 	for _, address := range port.Addresses {
 		data = appendField(data, address.Prefix[:max(len(address.Prefix)-1, 0)]) // The last byte is the subnet's length.
 	}
+	if access := port.ExternalAccess; access != nil {
+		encoded, _ := access.MarshalVT() // It has no field that can fail.
+		data = appendField(data, encoded)
+	}
 	digest.Own = xxhash.Sum64(data)
 	digest.Complete = digest.Own
 	for _, address := range port.Addresses {

@@ -10,6 +10,11 @@ import (
 )
 
 func setNonzeroValue(message protoreflect.Message, field protoreflect.FieldDescriptor) {
+	if field.Message() != nil && !field.IsList() {
+		nested := message.Mutable(field).Message()
+		setNonzeroValue(nested, nested.Descriptor().Fields().Get(0))
+		return
+	}
 	values := map[protoreflect.Kind]any{
 		protoreflect.Uint64Kind: uint64(1), protoreflect.Uint32Kind: uint32(1), protoreflect.BoolKind: true,
 		protoreflect.BytesKind: []byte{1, 1}, protoreflect.StringKind: "a",

@@ -11,7 +11,7 @@ import (
 func TestCopyPortKeepsEveryField(t *testing.T) {
 	port := &sessionv1.Port{
 		TenantId: 1, PortId: 2, Generation: 3, BoundVersion: 4, Mac: []byte{5}, Addresses: []*sessionv1.PortAddress{{}},
-		IpForwarding: true, MaxBitsPerSecond: 8, MaxPacketsPerSecond: 9, UnderlayMtu: 10,
+		IpForwarding: true, MaxBitsPerSecond: 8, MaxPacketsPerSecond: 9, UnderlayMtu: 10, ExternalAccess: &sessionv1.ExternalAccess{NatFirstPort: 1},
 	}
 	fields := port.ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {

@@ -291,8 +291,10 @@ type Write struct {
 	AuthenticationIndex *uint64 `protobuf:"varint,20,opt,name=authentication_index,json=authenticationIndex,proto3,oneof" json:"authentication_index,omitempty"`
 	// A port that predates the epoch gets a higher generation than this one when it moves.
 	DiscardedGeneration uint32 `protobuf:"varint,21,opt,name=discarded_generation,json=discardedGeneration,proto3" json:"discarded_generation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// One for each create_public_address of the request, in order.
+	ReservedAddresses []*ReservedAddress `protobuf:"bytes,30,rep,name=reserved_addresses,json=reservedAddresses,proto3" json:"reserved_addresses,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
@@ -381,8 +383,16 @@ func (x *Write) GetDiscardedGeneration() uint32 {
 	return 0
 }
 
+func (x *Write) GetReservedAddresses() []*ReservedAddress {
+	if x != nil {
+		return x.ReservedAddresses
+	}
+	return nil
+}
+
 // HostBarrier makes the shard reject later writes whose hosts were resolved, or whose token was checked, before
 // registry_index. From feature version 4 it spares other hosts and tokens. Its result is the number of ports on host_id.
+// With host_id 2^64-1 it rejects the writes that have an address that was reserved before registry_index.
 type HostBarrier struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RegistryIndex uint64                 `protobuf:"varint,1,opt,name=registry_index,json=registryIndex,proto3" json:"registry_index,omitempty"`
@@ -456,8 +466,9 @@ type SystemCommand struct {
 	// Fenced hosts that have stopped forwarding.
 	ConfirmedFences *EpochHosts `protobuf:"bytes,41,opt,name=confirmed_fences,json=confirmedFences,proto3" json:"confirmed_fences,omitempty"`
 	// With initial_packet_key: the MTU of the underlay, or 0 for the default.
-	UnderlayMtu uint32             `protobuf:"varint,45,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
-	ServerList  *ServerListCommand `protobuf:"bytes,46,opt,name=server_list,json=serverList,proto3" json:"server_list,omitempty"`
+	UnderlayMtu  uint32              `protobuf:"varint,45,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
+	Reservations *ReservationCommand `protobuf:"bytes,79,opt,name=reservations,proto3" json:"reservations,omitempty"`
+	ServerList   *ServerListCommand  `protobuf:"bytes,46,opt,name=server_list,json=serverList,proto3" json:"server_list,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*SystemCommand_EnrollHosts
@@ -469,6 +480,11 @@ type SystemCommand struct {
 	//	*SystemCommand_PacketKeyStep
 	//	*SystemCommand_SetCertificatePolicy
 	//	*SystemCommand_FinalizeUpgrade
+	//	*SystemCommand_CreateAddressPool
+	//	*SystemCommand_UpdateAddressPool
+	//	*SystemCommand_DeleteAddressPoolName
+	//	*SystemCommand_CreateUplinkName
+	//	*SystemCommand_DeleteUplinkName
 	Kind          isSystemCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -544,6 +560,13 @@ func (x *SystemCommand) GetUnderlayMtu() uint32 {
 		return x.UnderlayMtu
 	}
 	return 0
+}
+
+func (x *SystemCommand) GetReservations() *ReservationCommand {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
 }
 
 func (x *SystemCommand) GetServerList() *ServerListCommand {
@@ -641,6 +664,51 @@ func (x *SystemCommand) GetFinalizeUpgrade() uint32 {
 	return 0
 }
 
+func (x *SystemCommand) GetCreateAddressPool() *v1.AddressPool {
+	if x != nil {
+		if x, ok := x.Kind.(*SystemCommand_CreateAddressPool); ok {
+			return x.CreateAddressPool
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetUpdateAddressPool() *v1.UpdateAddressPoolRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*SystemCommand_UpdateAddressPool); ok {
+			return x.UpdateAddressPool
+		}
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetDeleteAddressPoolName() string {
+	if x != nil {
+		if x, ok := x.Kind.(*SystemCommand_DeleteAddressPoolName); ok {
+			return x.DeleteAddressPoolName
+		}
+	}
+	return ""
+}
+
+func (x *SystemCommand) GetCreateUplinkName() string {
+	if x != nil {
+		if x, ok := x.Kind.(*SystemCommand_CreateUplinkName); ok {
+			return x.CreateUplinkName
+		}
+	}
+	return ""
+}
+
+func (x *SystemCommand) GetDeleteUplinkName() string {
+	if x != nil {
+		if x, ok := x.Kind.(*SystemCommand_DeleteUplinkName); ok {
+			return x.DeleteUplinkName
+		}
+	}
+	return ""
+}
+
 type isSystemCommand_Kind interface {
 	isSystemCommand_Kind()
 }
@@ -683,6 +751,26 @@ type SystemCommand_FinalizeUpgrade struct {
 	FinalizeUpgrade uint32 `protobuf:"varint,70,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
 }
 
+type SystemCommand_CreateAddressPool struct {
+	CreateAddressPool *v1.AddressPool `protobuf:"bytes,80,opt,name=create_address_pool,json=createAddressPool,proto3,oneof"`
+}
+
+type SystemCommand_UpdateAddressPool struct {
+	UpdateAddressPool *v1.UpdateAddressPoolRequest `protobuf:"bytes,81,opt,name=update_address_pool,json=updateAddressPool,proto3,oneof"`
+}
+
+type SystemCommand_DeleteAddressPoolName struct {
+	DeleteAddressPoolName string `protobuf:"bytes,82,opt,name=delete_address_pool_name,json=deleteAddressPoolName,proto3,oneof"`
+}
+
+type SystemCommand_CreateUplinkName struct {
+	CreateUplinkName string `protobuf:"bytes,83,opt,name=create_uplink_name,json=createUplinkName,proto3,oneof"`
+}
+
+type SystemCommand_DeleteUplinkName struct {
+	DeleteUplinkName string `protobuf:"bytes,84,opt,name=delete_uplink_name,json=deleteUplinkName,proto3,oneof"`
+}
+
 func (*SystemCommand_EnrollHosts) isSystemCommand_Kind() {}
 
 func (*SystemCommand_UpdateHost) isSystemCommand_Kind() {}
@@ -700,6 +788,16 @@ func (*SystemCommand_PacketKeyStep) isSystemCommand_Kind() {}
 func (*SystemCommand_SetCertificatePolicy) isSystemCommand_Kind() {}
 
 func (*SystemCommand_FinalizeUpgrade) isSystemCommand_Kind() {}
+
+func (*SystemCommand_CreateAddressPool) isSystemCommand_Kind() {}
+
+func (*SystemCommand_UpdateAddressPool) isSystemCommand_Kind() {}
+
+func (*SystemCommand_DeleteAddressPoolName) isSystemCommand_Kind() {}
+
+func (*SystemCommand_CreateUplinkName) isSystemCommand_Kind() {}
+
+func (*SystemCommand_DeleteUplinkName) isSystemCommand_Kind() {}
 
 // ServerListCommand changes the server list, in the order of its fields. It has no effect in another epoch.
 type ServerListCommand struct {
@@ -1123,6 +1221,10 @@ type Result struct {
 	// With error, from feature version 4: the write's token_host_id.
 	RefusedHostId     uint64                              `protobuf:"varint,8,opt,name=refused_host_id,json=refusedHostId,proto3" json:"refused_host_id,omitempty"`
 	CertificatePolicy *v1.UpdateCertificatePolicyResponse `protobuf:"bytes,50,opt,name=certificate_policy,json=certificatePolicy,proto3" json:"certificate_policy,omitempty"`
+	AddressPool       *v1.AddressPool                     `protobuf:"bytes,80,opt,name=address_pool,json=addressPool,proto3" json:"address_pool,omitempty"`
+	Uplink            *v1.Uplink                          `protobuf:"bytes,81,opt,name=uplink,proto3" json:"uplink,omitempty"`
+	// The result of a ReservationCommand, which is not retained.
+	ReservedAddresses []*ReservedAddress `protobuf:"bytes,82,rep,name=reserved_addresses,json=reservedAddresses,proto3" json:"reserved_addresses,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1216,6 +1318,27 @@ func (x *Result) GetRefusedHostId() uint64 {
 func (x *Result) GetCertificatePolicy() *v1.UpdateCertificatePolicyResponse {
 	if x != nil {
 		return x.CertificatePolicy
+	}
+	return nil
+}
+
+func (x *Result) GetAddressPool() *v1.AddressPool {
+	if x != nil {
+		return x.AddressPool
+	}
+	return nil
+}
+
+func (x *Result) GetUplink() *v1.Uplink {
+	if x != nil {
+		return x.Uplink
+	}
+	return nil
+}
+
+func (x *Result) GetReservedAddresses() []*ReservedAddress {
+	if x != nil {
+		return x.ReservedAddresses
 	}
 	return nil
 }
@@ -1770,7 +1893,7 @@ var File_fathom_command_v1_command_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffathom/command/v1/command.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\x1dfathom/command/v1/audit.proto\x1a\"fathom/command/v1/departures.proto\x1a#fathom/command/v1/revocations.proto\x1a\x1dfathom/state/v1/servers.proto\x1a\x1ffathom/v1/cluster_service.proto\x1a\x1cfathom/v1/host_service.proto\x1a\x1ffathom/v1/network_service.proto\"\xcc\x02\n" +
+	"\x1ffathom/command/v1/command.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\x1dfathom/command/v1/audit.proto\x1a\"fathom/command/v1/departures.proto\x1a$fathom/command/v1/reservations.proto\x1a#fathom/command/v1/revocations.proto\x1a\x1dfathom/state/v1/servers.proto\x1a\x1ffathom/v1/cluster_service.proto\x1a\x18fathom/v1/external.proto\x1a\x1cfathom/v1/host_service.proto\x1a\x1ffathom/v1/network_service.proto\"\xcc\x02\n" +
 	"\x06Header\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fcontent_hash\x18\x02 \x01(\x06R\vcontentHash\x12\x19\n" +
@@ -1794,7 +1917,7 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"controller\x18\x01 \x01(\tR\n" +
 	"controller\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\x06R\x04hash\"\xc9\x03\n" +
+	"\x04hash\x18\x03 \x01(\x06R\x04hash\"\x9c\x04\n" +
 	"\x05Write\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.fathom.command.v1.HeaderR\x06header\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12&\n" +
@@ -1803,7 +1926,8 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x0eregistry_index\x18\x05 \x01(\x04R\rregistryIndex\x12\"\n" +
 	"\rtoken_host_id\x18\x06 \x01(\x04R\vtokenHostId\x126\n" +
 	"\x14authentication_index\x18\x14 \x01(\x04H\x00R\x13authenticationIndex\x88\x01\x01\x121\n" +
-	"\x14discarded_generation\x18\x15 \x01(\rR\x13discardedGeneration\x1a:\n" +
+	"\x14discarded_generation\x18\x15 \x01(\rR\x13discardedGeneration\x12Q\n" +
+	"\x12reserved_addresses\x18\x1e \x03(\v2\".fathom.command.v1.ReservedAddressR\x11reservedAddresses\x1a:\n" +
 	"\fHostIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x17\n" +
@@ -1811,14 +1935,15 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\vHostBarrier\x12%\n" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x12\x17\n" +
 	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\x12\x19\n" +
-	"\btoken_id\x18\x03 \x01(\x04R\atokenId\"\xfc\a\n" +
+	"\btoken_id\x18\x03 \x01(\x04R\atokenId\"\x83\v\n" +
 	"\rSystemCommand\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x121\n" +
 	"\x06header\x18\x02 \x01(\v2\x19.fathom.command.v1.HeaderR\x06header\x12A\n" +
 	"\fstate_report\x18\x1f \x01(\v2\x1e.fathom.command.v1.StateReportR\vstateReport\x12L\n" +
 	"\x12synchronized_hosts\x18( \x01(\v2\x1d.fathom.command.v1.EpochHostsR\x11synchronizedHosts\x12H\n" +
 	"\x10confirmed_fences\x18) \x01(\v2\x1d.fathom.command.v1.EpochHostsR\x0fconfirmedFences\x12!\n" +
-	"\funderlay_mtu\x18- \x01(\rR\vunderlayMtu\x12E\n" +
+	"\funderlay_mtu\x18- \x01(\rR\vunderlayMtu\x12I\n" +
+	"\freservations\x18O \x01(\v2%.fathom.command.v1.ReservationCommandR\freservations\x12E\n" +
 	"\vserver_list\x18. \x01(\v2$.fathom.command.v1.ServerListCommandR\n" +
 	"serverList\x12B\n" +
 	"\fenroll_hosts\x18\x03 \x01(\v2\x1d.fathom.v1.EnrollHostsRequestH\x00R\venrollHosts\x12?\n" +
@@ -1831,7 +1956,12 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x12initial_packet_key\x18\b \x01(\fH\x00R\x10initialPacketKey\x12J\n" +
 	"\x0fpacket_key_step\x18\t \x01(\v2 .fathom.command.v1.PacketKeyStepH\x00R\rpacketKeyStep\x12_\n" +
 	"\x16set_certificate_policy\x182 \x01(\v2'.fathom.command.v1.SetCertificatePolicyH\x00R\x14setCertificatePolicy\x12+\n" +
-	"\x10finalize_upgrade\x18F \x01(\rH\x00R\x0ffinalizeUpgradeB\x06\n" +
+	"\x10finalize_upgrade\x18F \x01(\rH\x00R\x0ffinalizeUpgrade\x12H\n" +
+	"\x13create_address_pool\x18P \x01(\v2\x16.fathom.v1.AddressPoolH\x00R\x11createAddressPool\x12U\n" +
+	"\x13update_address_pool\x18Q \x01(\v2#.fathom.v1.UpdateAddressPoolRequestH\x00R\x11updateAddressPool\x129\n" +
+	"\x18delete_address_pool_name\x18R \x01(\tH\x00R\x15deleteAddressPoolName\x12.\n" +
+	"\x12create_uplink_name\x18S \x01(\tH\x00R\x10createUplinkName\x12.\n" +
+	"\x12delete_uplink_name\x18T \x01(\tH\x00R\x10deleteUplinkNameB\x06\n" +
 	"\x04kind\"\xc8\x01\n" +
 	"\x11ServerListCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12;\n" +
@@ -1863,7 +1993,7 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\rPacketKeyStep\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12&\n" +
 	"\x0fkey_set_version\x18\x02 \x01(\x04R\rkeySetVersion\x12\x16\n" +
-	"\x06secret\x18\x03 \x01(\fR\x06secret\"\x87\x04\n" +
+	"\x06secret\x18\x03 \x01(\fR\x06secret\"\xc0\x05\n" +
 	"\x06Result\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.fathom.v1.WriteErrorR\x05error\x12.\n" +
 	"\x05write\x18\x02 \x01(\v2\x18.fathom.v1.WriteResponseR\x05write\x12>\n" +
@@ -1876,7 +2006,10 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"packet_key\x18\x06 \x01(\v2+.fathom.v1.AdvancePacketKeyRotationResponseR\tpacketKey\x12*\n" +
 	"\x11refused_tenant_id\x18\a \x01(\x04R\x0frefusedTenantId\x12&\n" +
 	"\x0frefused_host_id\x18\b \x01(\x04R\rrefusedHostId\x12Y\n" +
-	"\x12certificate_policy\x182 \x01(\v2*.fathom.v1.UpdateCertificatePolicyResponseR\x11certificatePolicy\"\xd4\x02\n" +
+	"\x12certificate_policy\x182 \x01(\v2*.fathom.v1.UpdateCertificatePolicyResponseR\x11certificatePolicy\x129\n" +
+	"\faddress_pool\x18P \x01(\v2\x16.fathom.v1.AddressPoolR\vaddressPool\x12)\n" +
+	"\x06uplink\x18Q \x01(\v2\x11.fathom.v1.UplinkR\x06uplink\x12Q\n" +
+	"\x12reserved_addresses\x18R \x03(\v2\".fathom.command.v1.ReservedAddressR\x11reservedAddresses\"\xd4\x02\n" +
 	"\rSnapshotChunk\x129\n" +
 	"\x06header\x18\x01 \x01(\v2!.fathom.command.v1.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\fR\acatalog\x12J\n" +
@@ -1967,21 +2100,26 @@ var file_fathom_command_v1_command_proto_goTypes = []any{
 	nil,                                         // 20: fathom.command.v1.Write.HostIdsEntry
 	(*v1.WriteError)(nil),                       // 21: fathom.v1.WriteError
 	(*SettledDepartures)(nil),                   // 22: fathom.command.v1.SettledDepartures
-	(*v1.EnrollHostsRequest)(nil),               // 23: fathom.v1.EnrollHostsRequest
-	(*v1.UpdateHostRequest)(nil),                // 24: fathom.v1.UpdateHostRequest
-	(*v11.ListingRequest)(nil),                  // 25: fathom.state.v1.ListingRequest
-	(*v11.ListedServer)(nil),                    // 26: fathom.state.v1.ListedServer
-	(*v12.Policy)(nil),                          // 27: fathom.certificate.v1.Policy
-	(*v1.TokenTenant)(nil),                      // 28: fathom.v1.TokenTenant
-	(*v1.WriteResponse)(nil),                    // 29: fathom.v1.WriteResponse
-	(*v1.EnrollHostsResponse)(nil),              // 30: fathom.v1.EnrollHostsResponse
-	(*v1.HostWriteResponse)(nil),                // 31: fathom.v1.HostWriteResponse
-	(*v1.TokenWriteResponse)(nil),               // 32: fathom.v1.TokenWriteResponse
-	(*v1.AdvancePacketKeyRotationResponse)(nil), // 33: fathom.v1.AdvancePacketKeyRotationResponse
-	(*v1.UpdateCertificatePolicyResponse)(nil),  // 34: fathom.v1.UpdateCertificatePolicyResponse
-	(*v1.Token)(nil),                            // 35: fathom.v1.Token
-	(*RevocationLedger)(nil),                    // 36: fathom.command.v1.RevocationLedger
-	(*AuditPosition)(nil),                       // 37: fathom.command.v1.AuditPosition
+	(*ReservedAddress)(nil),                     // 23: fathom.command.v1.ReservedAddress
+	(*ReservationCommand)(nil),                  // 24: fathom.command.v1.ReservationCommand
+	(*v1.EnrollHostsRequest)(nil),               // 25: fathom.v1.EnrollHostsRequest
+	(*v1.UpdateHostRequest)(nil),                // 26: fathom.v1.UpdateHostRequest
+	(*v1.AddressPool)(nil),                      // 27: fathom.v1.AddressPool
+	(*v1.UpdateAddressPoolRequest)(nil),         // 28: fathom.v1.UpdateAddressPoolRequest
+	(*v11.ListingRequest)(nil),                  // 29: fathom.state.v1.ListingRequest
+	(*v11.ListedServer)(nil),                    // 30: fathom.state.v1.ListedServer
+	(*v12.Policy)(nil),                          // 31: fathom.certificate.v1.Policy
+	(*v1.TokenTenant)(nil),                      // 32: fathom.v1.TokenTenant
+	(*v1.WriteResponse)(nil),                    // 33: fathom.v1.WriteResponse
+	(*v1.EnrollHostsResponse)(nil),              // 34: fathom.v1.EnrollHostsResponse
+	(*v1.HostWriteResponse)(nil),                // 35: fathom.v1.HostWriteResponse
+	(*v1.TokenWriteResponse)(nil),               // 36: fathom.v1.TokenWriteResponse
+	(*v1.AdvancePacketKeyRotationResponse)(nil), // 37: fathom.v1.AdvancePacketKeyRotationResponse
+	(*v1.UpdateCertificatePolicyResponse)(nil),  // 38: fathom.v1.UpdateCertificatePolicyResponse
+	(*v1.Uplink)(nil),                           // 39: fathom.v1.Uplink
+	(*v1.Token)(nil),                            // 40: fathom.v1.Token
+	(*RevocationLedger)(nil),                    // 41: fathom.command.v1.RevocationLedger
+	(*AuditPosition)(nil),                       // 42: fathom.command.v1.AuditPosition
 }
 var file_fathom_command_v1_command_proto_depIdxs = []int32{
 	21, // 0: fathom.command.v1.Header.refusal:type_name -> fathom.v1.WriteError
@@ -1991,44 +2129,51 @@ var file_fathom_command_v1_command_proto_depIdxs = []int32{
 	22, // 4: fathom.command.v1.TenantCommand.settled_departures:type_name -> fathom.command.v1.SettledDepartures
 	0,  // 5: fathom.command.v1.Write.header:type_name -> fathom.command.v1.Header
 	20, // 6: fathom.command.v1.Write.host_ids:type_name -> fathom.command.v1.Write.HostIdsEntry
-	0,  // 7: fathom.command.v1.SystemCommand.header:type_name -> fathom.command.v1.Header
-	2,  // 8: fathom.command.v1.SystemCommand.state_report:type_name -> fathom.command.v1.StateReport
-	7,  // 9: fathom.command.v1.SystemCommand.synchronized_hosts:type_name -> fathom.command.v1.EpochHosts
-	7,  // 10: fathom.command.v1.SystemCommand.confirmed_fences:type_name -> fathom.command.v1.EpochHosts
-	6,  // 11: fathom.command.v1.SystemCommand.server_list:type_name -> fathom.command.v1.ServerListCommand
-	23, // 12: fathom.command.v1.SystemCommand.enroll_hosts:type_name -> fathom.v1.EnrollHostsRequest
-	24, // 13: fathom.command.v1.SystemCommand.update_host:type_name -> fathom.v1.UpdateHostRequest
-	9,  // 14: fathom.command.v1.SystemCommand.delete_host:type_name -> fathom.command.v1.DeleteHost
-	10, // 15: fathom.command.v1.SystemCommand.create_token:type_name -> fathom.command.v1.CreateToken
-	11, // 16: fathom.command.v1.SystemCommand.packet_key_step:type_name -> fathom.command.v1.PacketKeyStep
-	8,  // 17: fathom.command.v1.SystemCommand.set_certificate_policy:type_name -> fathom.command.v1.SetCertificatePolicy
-	25, // 18: fathom.command.v1.ServerListCommand.requests:type_name -> fathom.state.v1.ListingRequest
-	26, // 19: fathom.command.v1.ServerListCommand.silent_servers:type_name -> fathom.state.v1.ListedServer
-	27, // 20: fathom.command.v1.SetCertificatePolicy.policy:type_name -> fathom.certificate.v1.Policy
-	28, // 21: fathom.command.v1.CreateToken.tenants:type_name -> fathom.v1.TokenTenant
-	21, // 22: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
-	29, // 23: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
-	30, // 24: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
-	31, // 25: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
-	32, // 26: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
-	33, // 27: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
-	34, // 28: fathom.command.v1.Result.certificate_policy:type_name -> fathom.v1.UpdateCertificatePolicyResponse
-	14, // 29: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
-	16, // 30: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
-	17, // 31: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
-	19, // 32: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
-	35, // 33: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
-	15, // 34: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
-	7,  // 35: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
-	4,  // 36: fathom.command.v1.SnapshotHeader.recent_barriers:type_name -> fathom.command.v1.HostBarrier
-	36, // 37: fathom.command.v1.AuditLog.revocation_ledger:type_name -> fathom.command.v1.RevocationLedger
-	18, // 38: fathom.command.v1.AuditLog.deleted_tenants:type_name -> fathom.command.v1.DeletedTenants
-	37, // 39: fathom.command.v1.AuditLog.lineage_ends:type_name -> fathom.command.v1.AuditPosition
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	23, // 7: fathom.command.v1.Write.reserved_addresses:type_name -> fathom.command.v1.ReservedAddress
+	0,  // 8: fathom.command.v1.SystemCommand.header:type_name -> fathom.command.v1.Header
+	2,  // 9: fathom.command.v1.SystemCommand.state_report:type_name -> fathom.command.v1.StateReport
+	7,  // 10: fathom.command.v1.SystemCommand.synchronized_hosts:type_name -> fathom.command.v1.EpochHosts
+	7,  // 11: fathom.command.v1.SystemCommand.confirmed_fences:type_name -> fathom.command.v1.EpochHosts
+	24, // 12: fathom.command.v1.SystemCommand.reservations:type_name -> fathom.command.v1.ReservationCommand
+	6,  // 13: fathom.command.v1.SystemCommand.server_list:type_name -> fathom.command.v1.ServerListCommand
+	25, // 14: fathom.command.v1.SystemCommand.enroll_hosts:type_name -> fathom.v1.EnrollHostsRequest
+	26, // 15: fathom.command.v1.SystemCommand.update_host:type_name -> fathom.v1.UpdateHostRequest
+	9,  // 16: fathom.command.v1.SystemCommand.delete_host:type_name -> fathom.command.v1.DeleteHost
+	10, // 17: fathom.command.v1.SystemCommand.create_token:type_name -> fathom.command.v1.CreateToken
+	11, // 18: fathom.command.v1.SystemCommand.packet_key_step:type_name -> fathom.command.v1.PacketKeyStep
+	8,  // 19: fathom.command.v1.SystemCommand.set_certificate_policy:type_name -> fathom.command.v1.SetCertificatePolicy
+	27, // 20: fathom.command.v1.SystemCommand.create_address_pool:type_name -> fathom.v1.AddressPool
+	28, // 21: fathom.command.v1.SystemCommand.update_address_pool:type_name -> fathom.v1.UpdateAddressPoolRequest
+	29, // 22: fathom.command.v1.ServerListCommand.requests:type_name -> fathom.state.v1.ListingRequest
+	30, // 23: fathom.command.v1.ServerListCommand.silent_servers:type_name -> fathom.state.v1.ListedServer
+	31, // 24: fathom.command.v1.SetCertificatePolicy.policy:type_name -> fathom.certificate.v1.Policy
+	32, // 25: fathom.command.v1.CreateToken.tenants:type_name -> fathom.v1.TokenTenant
+	21, // 26: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
+	33, // 27: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
+	34, // 28: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
+	35, // 29: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
+	36, // 30: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
+	37, // 31: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
+	38, // 32: fathom.command.v1.Result.certificate_policy:type_name -> fathom.v1.UpdateCertificatePolicyResponse
+	27, // 33: fathom.command.v1.Result.address_pool:type_name -> fathom.v1.AddressPool
+	39, // 34: fathom.command.v1.Result.uplink:type_name -> fathom.v1.Uplink
+	23, // 35: fathom.command.v1.Result.reserved_addresses:type_name -> fathom.command.v1.ReservedAddress
+	14, // 36: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
+	16, // 37: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
+	17, // 38: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
+	19, // 39: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
+	40, // 40: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
+	15, // 41: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
+	7,  // 42: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
+	4,  // 43: fathom.command.v1.SnapshotHeader.recent_barriers:type_name -> fathom.command.v1.HostBarrier
+	41, // 44: fathom.command.v1.AuditLog.revocation_ledger:type_name -> fathom.command.v1.RevocationLedger
+	18, // 45: fathom.command.v1.AuditLog.deleted_tenants:type_name -> fathom.command.v1.DeletedTenants
+	42, // 46: fathom.command.v1.AuditLog.lineage_ends:type_name -> fathom.command.v1.AuditPosition
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_command_proto_init() }
@@ -2038,6 +2183,7 @@ func file_fathom_command_v1_command_proto_init() {
 	}
 	file_fathom_command_v1_audit_proto_init()
 	file_fathom_command_v1_departures_proto_init()
+	file_fathom_command_v1_reservations_proto_init()
 	file_fathom_command_v1_revocations_proto_init()
 	file_fathom_command_v1_command_proto_msgTypes[0].OneofWrappers = []any{}
 	file_fathom_command_v1_command_proto_msgTypes[3].OneofWrappers = []any{}
@@ -2051,6 +2197,11 @@ func file_fathom_command_v1_command_proto_init() {
 		(*SystemCommand_PacketKeyStep)(nil),
 		(*SystemCommand_SetCertificatePolicy)(nil),
 		(*SystemCommand_FinalizeUpgrade)(nil),
+		(*SystemCommand_CreateAddressPool)(nil),
+		(*SystemCommand_UpdateAddressPool)(nil),
+		(*SystemCommand_DeleteAddressPoolName)(nil),
+		(*SystemCommand_CreateUplinkName)(nil),
+		(*SystemCommand_DeleteUplinkName)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

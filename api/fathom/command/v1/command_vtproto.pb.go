@@ -140,6 +140,13 @@ func (m *Write) CloneVT() *Write {
 		tmpVal := *rhs
 		r.AuthenticationIndex = &tmpVal
 	}
+	if rhs := m.ReservedAddresses; rhs != nil {
+		tmpContainer := make([]*ReservedAddress, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ReservedAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -181,6 +188,7 @@ func (m *SystemCommand) CloneVT() *SystemCommand {
 	r.SynchronizedHosts = m.SynchronizedHosts.CloneVT()
 	r.ConfirmedFences = m.ConfirmedFences.CloneVT()
 	r.UnderlayMtu = m.UnderlayMtu
+	r.Reservations = m.Reservations.CloneVT()
 	r.ServerList = m.ServerList.CloneVT()
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isSystemCommand_Kind }).CloneVT()
@@ -290,6 +298,65 @@ func (m *SystemCommand_FinalizeUpgrade) CloneVT() isSystemCommand_Kind {
 	}
 	r := new(SystemCommand_FinalizeUpgrade)
 	r.FinalizeUpgrade = m.FinalizeUpgrade
+	return r
+}
+
+func (m *SystemCommand_CreateAddressPool) CloneVT() isSystemCommand_Kind {
+	if m == nil {
+		return (*SystemCommand_CreateAddressPool)(nil)
+	}
+	r := new(SystemCommand_CreateAddressPool)
+	if rhs := m.CreateAddressPool; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.AddressPool }); ok {
+			r.CreateAddressPool = vtpb.CloneVT()
+		} else {
+			r.CreateAddressPool = proto.Clone(rhs).(*v1.AddressPool)
+		}
+	}
+	return r
+}
+
+func (m *SystemCommand_UpdateAddressPool) CloneVT() isSystemCommand_Kind {
+	if m == nil {
+		return (*SystemCommand_UpdateAddressPool)(nil)
+	}
+	r := new(SystemCommand_UpdateAddressPool)
+	if rhs := m.UpdateAddressPool; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *v1.UpdateAddressPoolRequest
+		}); ok {
+			r.UpdateAddressPool = vtpb.CloneVT()
+		} else {
+			r.UpdateAddressPool = proto.Clone(rhs).(*v1.UpdateAddressPoolRequest)
+		}
+	}
+	return r
+}
+
+func (m *SystemCommand_DeleteAddressPoolName) CloneVT() isSystemCommand_Kind {
+	if m == nil {
+		return (*SystemCommand_DeleteAddressPoolName)(nil)
+	}
+	r := new(SystemCommand_DeleteAddressPoolName)
+	r.DeleteAddressPoolName = m.DeleteAddressPoolName
+	return r
+}
+
+func (m *SystemCommand_CreateUplinkName) CloneVT() isSystemCommand_Kind {
+	if m == nil {
+		return (*SystemCommand_CreateUplinkName)(nil)
+	}
+	r := new(SystemCommand_CreateUplinkName)
+	r.CreateUplinkName = m.CreateUplinkName
+	return r
+}
+
+func (m *SystemCommand_DeleteUplinkName) CloneVT() isSystemCommand_Kind {
+	if m == nil {
+		return (*SystemCommand_DeleteUplinkName)(nil)
+	}
+	r := new(SystemCommand_DeleteUplinkName)
+	r.DeleteUplinkName = m.DeleteUplinkName
 	return r
 }
 
@@ -521,6 +588,27 @@ func (m *Result) CloneVT() *Result {
 		} else {
 			r.CertificatePolicy = proto.Clone(rhs).(*v1.UpdateCertificatePolicyResponse)
 		}
+	}
+	if rhs := m.AddressPool; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.AddressPool }); ok {
+			r.AddressPool = vtpb.CloneVT()
+		} else {
+			r.AddressPool = proto.Clone(rhs).(*v1.AddressPool)
+		}
+	}
+	if rhs := m.Uplink; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Uplink }); ok {
+			r.Uplink = vtpb.CloneVT()
+		} else {
+			r.Uplink = proto.Clone(rhs).(*v1.Uplink)
+		}
+	}
+	if rhs := m.ReservedAddresses; rhs != nil {
+		tmpContainer := make([]*ReservedAddress, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ReservedAddresses = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -890,6 +978,23 @@ func (this *Write) EqualVT(that *Write) bool {
 	if this.DiscardedGeneration != that.DiscardedGeneration {
 		return false
 	}
+	if len(this.ReservedAddresses) != len(that.ReservedAddresses) {
+		return false
+	}
+	for i, vx := range this.ReservedAddresses {
+		vy := that.ReservedAddresses[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ReservedAddress{}
+			}
+			if q == nil {
+				q = &ReservedAddress{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -962,6 +1067,9 @@ func (this *SystemCommand) EqualVT(that *SystemCommand) bool {
 		return false
 	}
 	if !this.ServerList.EqualVT(that.ServerList) {
+		return false
+	}
+	if !this.Reservations.EqualVT(that.Reservations) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1182,6 +1290,117 @@ func (this *SystemCommand_FinalizeUpgrade) EqualVT(thatIface isSystemCommand_Kin
 		return false
 	}
 	if this.FinalizeUpgrade != that.FinalizeUpgrade {
+		return false
+	}
+	return true
+}
+
+func (this *SystemCommand_CreateAddressPool) EqualVT(thatIface isSystemCommand_Kind) bool {
+	that, ok := thatIface.(*SystemCommand_CreateAddressPool)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.CreateAddressPool, that.CreateAddressPool; p != q {
+		if p == nil {
+			p = &v1.AddressPool{}
+		}
+		if q == nil {
+			q = &v1.AddressPool{}
+		}
+		if equal, ok := interface{}(p).(interface{ EqualVT(*v1.AddressPool) bool }); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *SystemCommand_UpdateAddressPool) EqualVT(thatIface isSystemCommand_Kind) bool {
+	that, ok := thatIface.(*SystemCommand_UpdateAddressPool)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.UpdateAddressPool, that.UpdateAddressPool; p != q {
+		if p == nil {
+			p = &v1.UpdateAddressPoolRequest{}
+		}
+		if q == nil {
+			q = &v1.UpdateAddressPoolRequest{}
+		}
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*v1.UpdateAddressPoolRequest) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *SystemCommand_DeleteAddressPoolName) EqualVT(thatIface isSystemCommand_Kind) bool {
+	that, ok := thatIface.(*SystemCommand_DeleteAddressPoolName)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.DeleteAddressPoolName != that.DeleteAddressPoolName {
+		return false
+	}
+	return true
+}
+
+func (this *SystemCommand_CreateUplinkName) EqualVT(thatIface isSystemCommand_Kind) bool {
+	that, ok := thatIface.(*SystemCommand_CreateUplinkName)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.CreateUplinkName != that.CreateUplinkName {
+		return false
+	}
+	return true
+}
+
+func (this *SystemCommand_DeleteUplinkName) EqualVT(thatIface isSystemCommand_Kind) bool {
+	that, ok := thatIface.(*SystemCommand_DeleteUplinkName)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.DeleteUplinkName != that.DeleteUplinkName {
 		return false
 	}
 	return true
@@ -1488,6 +1707,37 @@ func (this *Result) EqualVT(that *Result) bool {
 		}
 	} else if !proto.Equal(this.CertificatePolicy, that.CertificatePolicy) {
 		return false
+	}
+	if equal, ok := interface{}(this.AddressPool).(interface{ EqualVT(*v1.AddressPool) bool }); ok {
+		if !equal.EqualVT(that.AddressPool) {
+			return false
+		}
+	} else if !proto.Equal(this.AddressPool, that.AddressPool) {
+		return false
+	}
+	if equal, ok := interface{}(this.Uplink).(interface{ EqualVT(*v1.Uplink) bool }); ok {
+		if !equal.EqualVT(that.Uplink) {
+			return false
+		}
+	} else if !proto.Equal(this.Uplink, that.Uplink) {
+		return false
+	}
+	if len(this.ReservedAddresses) != len(that.ReservedAddresses) {
+		return false
+	}
+	for i, vx := range this.ReservedAddresses {
+		vy := that.ReservedAddresses[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ReservedAddress{}
+			}
+			if q == nil {
+				q = &ReservedAddress{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2054,6 +2304,20 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ReservedAddresses) > 0 {
+		for iNdEx := len(m.ReservedAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ReservedAddresses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.DiscardedGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiscardedGeneration))
 		i--
@@ -2206,6 +2470,18 @@ func (m *SystemCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Reservations != nil {
+		size, err := m.Reservations.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xfa
 	}
 	if m.ServerList != nil {
 		size, err := m.ServerList.MarshalToSizedBufferVT(dAtA[:i])
@@ -2486,6 +2762,132 @@ func (m *SystemCommand_FinalizeUpgrade) MarshalToSizedBufferVT(dAtA []byte) (int
 	dAtA[i] = 0x4
 	i--
 	dAtA[i] = 0xb0
+	return len(dAtA) - i, nil
+}
+func (m *SystemCommand_CreateAddressPool) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_CreateAddressPool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.CreateAddressPool != nil {
+		if vtmsg, ok := interface{}(m.CreateAddressPool).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.CreateAddressPool)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
+func (m *SystemCommand_UpdateAddressPool) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_UpdateAddressPool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.UpdateAddressPool != nil {
+		if vtmsg, ok := interface{}(m.UpdateAddressPool).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.UpdateAddressPool)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *SystemCommand_DeleteAddressPoolName) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_DeleteAddressPoolName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.DeleteAddressPoolName)
+	copy(dAtA[i:], m.DeleteAddressPoolName)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeleteAddressPoolName)))
+	i--
+	dAtA[i] = 0x5
+	i--
+	dAtA[i] = 0x92
+	return len(dAtA) - i, nil
+}
+func (m *SystemCommand_CreateUplinkName) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_CreateUplinkName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.CreateUplinkName)
+	copy(dAtA[i:], m.CreateUplinkName)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CreateUplinkName)))
+	i--
+	dAtA[i] = 0x5
+	i--
+	dAtA[i] = 0x9a
+	return len(dAtA) - i, nil
+}
+func (m *SystemCommand_DeleteUplinkName) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_DeleteUplinkName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.DeleteUplinkName)
+	copy(dAtA[i:], m.DeleteUplinkName)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeleteUplinkName)))
+	i--
+	dAtA[i] = 0x5
+	i--
+	dAtA[i] = 0xa2
 	return len(dAtA) - i, nil
 }
 func (m *ServerListCommand) MarshalVT() (dAtA []byte, err error) {
@@ -2940,6 +3342,68 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReservedAddresses) > 0 {
+		for iNdEx := len(m.ReservedAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ReservedAddresses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x92
+		}
+	}
+	if m.Uplink != nil {
+		if vtmsg, ok := interface{}(m.Uplink).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Uplink)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.AddressPool != nil {
+		if vtmsg, ok := interface{}(m.AddressPool).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.AddressPool)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.CertificatePolicy != nil {
 		if vtmsg, ok := interface{}(m.CertificatePolicy).(interface {
@@ -3761,6 +4225,12 @@ func (m *Write) SizeVT() (n int) {
 	if m.DiscardedGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiscardedGeneration))
 	}
+	if len(m.ReservedAddresses) > 0 {
+		for _, e := range m.ReservedAddresses {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3817,6 +4287,10 @@ func (m *SystemCommand) SizeVT() (n int) {
 	}
 	if m.ServerList != nil {
 		l = m.ServerList.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Reservations != nil {
+		l = m.Reservations.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3946,6 +4420,76 @@ func (m *SystemCommand_FinalizeUpgrade) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.FinalizeUpgrade))
+	return n
+}
+func (m *SystemCommand_CreateAddressPool) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.CreateAddressPool != nil {
+		if size, ok := interface{}(m.CreateAddressPool).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.CreateAddressPool)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *SystemCommand_UpdateAddressPool) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UpdateAddressPool != nil {
+		if size, ok := interface{}(m.UpdateAddressPool).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.UpdateAddressPool)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *SystemCommand_DeleteAddressPoolName) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.DeleteAddressPoolName)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *SystemCommand_CreateUplinkName) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.CreateUplinkName)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *SystemCommand_DeleteUplinkName) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.DeleteUplinkName)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *ServerListCommand) SizeVT() (n int) {
@@ -4204,6 +4748,32 @@ func (m *Result) SizeVT() (n int) {
 			l = proto.Size(m.CertificatePolicy)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AddressPool != nil {
+		if size, ok := interface{}(m.AddressPool).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.AddressPool)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Uplink != nil {
+		if size, ok := interface{}(m.Uplink).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Uplink)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ReservedAddresses) > 0 {
+		for _, e := range m.ReservedAddresses {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5337,6 +5907,40 @@ func (m *Write) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedAddresses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReservedAddresses = append(m.ReservedAddresses, &ReservedAddress{})
+			if err := m.ReservedAddresses[len(m.ReservedAddresses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6093,6 +6697,252 @@ func (m *SystemCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Kind = &SystemCommand_FinalizeUpgrade{FinalizeUpgrade: v}
+		case 79:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reservations", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Reservations == nil {
+				m.Reservations = &ReservationCommand{}
+			}
+			if err := m.Reservations.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreateAddressPool", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*SystemCommand_CreateAddressPool); ok {
+				if unmarshal, ok := interface{}(oneof.CreateAddressPool).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.CreateAddressPool); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &v1.AddressPool{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Kind = &SystemCommand_CreateAddressPool{CreateAddressPool: v}
+			}
+			iNdEx = postIndex
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpdateAddressPool", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*SystemCommand_UpdateAddressPool); ok {
+				if unmarshal, ok := interface{}(oneof.UpdateAddressPool).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.UpdateAddressPool); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &v1.UpdateAddressPoolRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Kind = &SystemCommand_UpdateAddressPool{UpdateAddressPool: v}
+			}
+			iNdEx = postIndex
+		case 82:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeleteAddressPoolName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kind = &SystemCommand_DeleteAddressPoolName{DeleteAddressPoolName: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
+		case 83:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreateUplinkName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kind = &SystemCommand_CreateUplinkName{CreateUplinkName: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
+		case 84:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeleteUplinkName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kind = &SystemCommand_DeleteUplinkName{DeleteUplinkName: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7547,6 +8397,128 @@ func (m *Result) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.CertificatePolicy); err != nil {
 					return err
 				}
+			}
+			iNdEx = postIndex
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddressPool", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.AddressPool == nil {
+				m.AddressPool = &v1.AddressPool{}
+			}
+			if unmarshal, ok := interface{}(m.AddressPool).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AddressPool); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uplink", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Uplink == nil {
+				m.Uplink = &v1.Uplink{}
+			}
+			if unmarshal, ok := interface{}(m.Uplink).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Uplink); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 82:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedAddresses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReservedAddresses = append(m.ReservedAddresses, &ReservedAddress{})
+			if err := m.ReservedAddresses[len(m.ReservedAddresses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

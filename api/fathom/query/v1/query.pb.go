@@ -110,7 +110,7 @@ func (HopEvent_Stage) EnumDescriptor() ([]byte, []int) {
 	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{30, 0}
 }
 
-// Request is one query. A gateway answers only drop_counters, tenant_usage and hop_events.
+// Request is one query. A gateway answers only drop_counters, tenant_usage, hop_events and uplink.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Query:
@@ -124,6 +124,7 @@ type Request struct {
 	//	*Request_TenantUsage
 	//	*Request_HopEvents
 	//	*Request_HostHealth
+	//	*Request_Uplink
 	Query         isRequest_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -247,6 +248,15 @@ func (x *Request) GetHostHealth() *HostHealthRequest {
 	return nil
 }
 
+func (x *Request) GetUplink() *UplinkRequest {
+	if x != nil {
+		if x, ok := x.Query.(*Request_Uplink); ok {
+			return x.Uplink
+		}
+	}
+	return nil
+}
+
 type isRequest_Query interface {
 	isRequest_Query()
 }
@@ -287,6 +297,10 @@ type Request_HostHealth struct {
 	HostHealth *HostHealthRequest `protobuf:"bytes,20,opt,name=host_health,json=hostHealth,proto3,oneof"`
 }
 
+type Request_Uplink struct {
+	Uplink *UplinkRequest `protobuf:"bytes,30,opt,name=uplink,proto3,oneof"`
+}
+
 func (*Request_Wait) isRequest_Query() {}
 
 func (*Request_Host) isRequest_Query() {}
@@ -305,6 +319,8 @@ func (*Request_HopEvents) isRequest_Query() {}
 
 func (*Request_HostHealth) isRequest_Query() {}
 
+func (*Request_Uplink) isRequest_Query() {}
+
 // Response has the result that corresponds to the query.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -319,6 +335,7 @@ type Response struct {
 	//	*Response_TenantUsage
 	//	*Response_HopEvents
 	//	*Response_HostHealth
+	//	*Response_Uplink
 	Result isResponse_Result `protobuf_oneof:"result"`
 	// The time since the responder last heard from a source in touch with a quorum.
 	StalenessMs   uint32 `protobuf:"varint,6,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
@@ -444,6 +461,15 @@ func (x *Response) GetHostHealth() *HostHealthResponse {
 	return nil
 }
 
+func (x *Response) GetUplink() *UplinkResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Uplink); ok {
+			return x.Uplink
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetStalenessMs() uint32 {
 	if x != nil {
 		return x.StalenessMs
@@ -491,6 +517,10 @@ type Response_HostHealth struct {
 	HostHealth *HostHealthResponse `protobuf:"bytes,20,opt,name=host_health,json=hostHealth,proto3,oneof"`
 }
 
+type Response_Uplink struct {
+	Uplink *UplinkResponse `protobuf:"bytes,30,opt,name=uplink,proto3,oneof"`
+}
+
 func (*Response_Wait) isResponse_Result() {}
 
 func (*Response_Host) isResponse_Result() {}
@@ -508,6 +538,8 @@ func (*Response_TenantUsage) isResponse_Result() {}
 func (*Response_HopEvents) isResponse_Result() {}
 
 func (*Response_HostHealth) isResponse_Result() {}
+
+func (*Response_Uplink) isResponse_Result() {}
 
 // WaitRequest asks which hosts enforce a tenant version. The frontend responds
 // as soon as it has that version and none of its connected hosts is pending, or
@@ -2319,11 +2351,110 @@ func (x *HopEvent) GetUnixTimeUs() int64 {
 	return 0
 }
 
+// UplinkRequest asks a gateway for the state of its uplink.
+type UplinkRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The gateway first saves its registry version, if the saved one is below this.
+	RequiredVersion uint64 `protobuf:"varint,1,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *UplinkRequest) Reset() {
+	*x = UplinkRequest{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UplinkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UplinkRequest) ProtoMessage() {}
+
+func (x *UplinkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UplinkRequest.ProtoReflect.Descriptor instead.
+func (*UplinkRequest) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *UplinkRequest) GetRequiredVersion() uint64 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
+}
+
+type UplinkResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	IsOpen bool                   `protobuf:"varint,1,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	// The gateway has sent every packet that it decided with an earlier registry, and never opens its uplink with one.
+	SavedVersion  uint64 `protobuf:"varint,2,opt,name=saved_version,json=savedVersion,proto3" json:"saved_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UplinkResponse) Reset() {
+	*x = UplinkResponse{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UplinkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UplinkResponse) ProtoMessage() {}
+
+func (x *UplinkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UplinkResponse.ProtoReflect.Descriptor instead.
+func (*UplinkResponse) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *UplinkResponse) GetIsOpen() bool {
+	if x != nil {
+		return x.IsOpen
+	}
+	return false
+}
+
+func (x *UplinkResponse) GetSavedVersion() uint64 {
+	if x != nil {
+		return x.SavedVersion
+	}
+	return 0
+}
+
 var File_fathom_query_v1_query_proto protoreflect.FileDescriptor
 
 const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfathom/query/v1/query.proto\x12\x0ffathom.query.v1\x1a\x1ffathom/session/v1/session.proto\"\xe4\x04\n" +
+	"\x1bfathom/query/v1/query.proto\x12\x0ffathom.query.v1\x1a\x1ffathom/session/v1/session.proto\"\x9e\x05\n" +
 	"\aRequest\x122\n" +
 	"\x04wait\x18\x01 \x01(\v2\x1c.fathom.query.v1.WaitRequestH\x00R\x04wait\x122\n" +
 	"\x04host\x18\x02 \x01(\v2\x1c.fathom.query.v1.HostRequestH\x00R\x04host\x125\n" +
@@ -2336,8 +2467,9 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"hop_events\x18\x10 \x01(\v2!.fathom.query.v1.HopEventsRequestH\x00R\thopEvents\x12E\n" +
 	"\vhost_health\x18\x14 \x01(\v2\".fathom.query.v1.HostHealthRequestH\x00R\n" +
-	"hostHealthB\a\n" +
-	"\x05query\"\x92\x05\n" +
+	"hostHealth\x128\n" +
+	"\x06uplink\x18\x1e \x01(\v2\x1e.fathom.query.v1.UplinkRequestH\x00R\x06uplinkB\a\n" +
+	"\x05query\"\xcd\x05\n" +
 	"\bResponse\x123\n" +
 	"\x04wait\x18\x01 \x01(\v2\x1d.fathom.query.v1.WaitResponseH\x00R\x04wait\x123\n" +
 	"\x04host\x18\x02 \x01(\v2\x1d.fathom.query.v1.HostResponseH\x00R\x04host\x126\n" +
@@ -2350,7 +2482,8 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"hop_events\x18\x10 \x01(\v2\".fathom.query.v1.HopEventsResponseH\x00R\thopEvents\x12F\n" +
 	"\vhost_health\x18\x14 \x01(\v2#.fathom.query.v1.HostHealthResponseH\x00R\n" +
-	"hostHealth\x12!\n" +
+	"hostHealth\x129\n" +
+	"\x06uplink\x18\x1e \x01(\v2\x1f.fathom.query.v1.UplinkResponseH\x00R\x06uplink\x12!\n" +
 	"\fstaleness_ms\x18\x06 \x01(\rR\vstalenessMsB\b\n" +
 	"\x06result\"~\n" +
 	"\vWaitRequest\x12\x1b\n" +
@@ -2504,7 +2637,12 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\x12\x18\n" +
 	"\x14STAGE_PEER_REQUESTED\x10\v\x12\x18\n" +
 	"\x14STAGE_PEER_RULE_SENT\x10\f\x12 \n" +
-	"\x1cSTAGE_PEER_RULE_ACKNOWLEDGED\x10\rB\xb2\x01\n" +
+	"\x1cSTAGE_PEER_RULE_ACKNOWLEDGED\x10\r\":\n" +
+	"\rUplinkRequest\x12)\n" +
+	"\x10required_version\x18\x01 \x01(\x04R\x0frequiredVersion\"N\n" +
+	"\x0eUplinkResponse\x12\x17\n" +
+	"\ais_open\x18\x01 \x01(\bR\x06isOpen\x12#\n" +
+	"\rsaved_version\x18\x02 \x01(\x04R\fsavedVersionB\xb2\x01\n" +
 	"\x13com.fathom.query.v1B\n" +
 	"QueryProtoP\x01Z1fathom.example/fathom/api/fathom/query/v1;queryv1\xa2\x02\x03FQX\xaa\x02\x0fFathom.Query.V1\xca\x02\x0fFathom\\Query\\V1\xe2\x02\x1bFathom\\Query\\V1\\GPBMetadata\xea\x02\x11Fathom::Query::V1b\x06proto3"
 
@@ -2521,7 +2659,7 @@ func file_fathom_query_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_query_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_fathom_query_v1_query_proto_goTypes = []any{
 	(HopEvent_Stage)(0),          // 0: fathom.query.v1.HopEvent.Stage
 	(*Request)(nil),              // 1: fathom.query.v1.Request
@@ -2555,9 +2693,11 @@ var file_fathom_query_v1_query_proto_goTypes = []any{
 	(*HopEventsRequest)(nil),     // 29: fathom.query.v1.HopEventsRequest
 	(*HopEventsResponse)(nil),    // 30: fathom.query.v1.HopEventsResponse
 	(*HopEvent)(nil),             // 31: fathom.query.v1.HopEvent
-	nil,                          // 32: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
-	nil,                          // 33: fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
-	(v1.RulePath)(0),             // 34: fathom.session.v1.RulePath
+	(*UplinkRequest)(nil),        // 32: fathom.query.v1.UplinkRequest
+	(*UplinkResponse)(nil),       // 33: fathom.query.v1.UplinkResponse
+	nil,                          // 34: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	nil,                          // 35: fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
+	(v1.RulePath)(0),             // 36: fathom.session.v1.RulePath
 }
 var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	3,  // 0: fathom.query.v1.Request.wait:type_name -> fathom.query.v1.WaitRequest
@@ -2569,37 +2709,39 @@ var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	23, // 6: fathom.query.v1.Request.tenant_usage:type_name -> fathom.query.v1.TenantUsageRequest
 	29, // 7: fathom.query.v1.Request.hop_events:type_name -> fathom.query.v1.HopEventsRequest
 	26, // 8: fathom.query.v1.Request.host_health:type_name -> fathom.query.v1.HostHealthRequest
-	4,  // 9: fathom.query.v1.Response.wait:type_name -> fathom.query.v1.WaitResponse
-	13, // 10: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
-	17, // 11: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
-	19, // 12: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
-	21, // 13: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
-	11, // 14: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
-	24, // 15: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
-	30, // 16: fathom.query.v1.Response.hop_events:type_name -> fathom.query.v1.HopEventsResponse
-	27, // 17: fathom.query.v1.Response.host_health:type_name -> fathom.query.v1.HostHealthResponse
-	7,  // 18: fathom.query.v1.Settlement.shared:type_name -> fathom.query.v1.Claim
-	8,  // 19: fathom.query.v1.Settlement.others:type_name -> fathom.query.v1.HostClaims
-	6,  // 20: fathom.query.v1.Settlement.fence_confirmations:type_name -> fathom.query.v1.FenceConfirmation
-	7,  // 21: fathom.query.v1.HostClaims.claim:type_name -> fathom.query.v1.Claim
-	9,  // 22: fathom.query.v1.HostClaims.hosts:type_name -> fathom.query.v1.HostClaim
-	14, // 23: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
-	15, // 24: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
-	22, // 25: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
-	34, // 26: fathom.query.v1.Flow.path:type_name -> fathom.session.v1.RulePath
-	15, // 27: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
-	22, // 28: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
-	25, // 29: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
-	32, // 30: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
-	28, // 31: fathom.query.v1.HostHealthResponse.builds:type_name -> fathom.query.v1.HostBuild
-	33, // 32: fathom.query.v1.HostHealthResponse.underlay_faults:type_name -> fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
-	31, // 33: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
-	0,  // 34: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	32, // 9: fathom.query.v1.Request.uplink:type_name -> fathom.query.v1.UplinkRequest
+	4,  // 10: fathom.query.v1.Response.wait:type_name -> fathom.query.v1.WaitResponse
+	13, // 11: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
+	17, // 12: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
+	19, // 13: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
+	21, // 14: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
+	11, // 15: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
+	24, // 16: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
+	30, // 17: fathom.query.v1.Response.hop_events:type_name -> fathom.query.v1.HopEventsResponse
+	27, // 18: fathom.query.v1.Response.host_health:type_name -> fathom.query.v1.HostHealthResponse
+	33, // 19: fathom.query.v1.Response.uplink:type_name -> fathom.query.v1.UplinkResponse
+	7,  // 20: fathom.query.v1.Settlement.shared:type_name -> fathom.query.v1.Claim
+	8,  // 21: fathom.query.v1.Settlement.others:type_name -> fathom.query.v1.HostClaims
+	6,  // 22: fathom.query.v1.Settlement.fence_confirmations:type_name -> fathom.query.v1.FenceConfirmation
+	7,  // 23: fathom.query.v1.HostClaims.claim:type_name -> fathom.query.v1.Claim
+	9,  // 24: fathom.query.v1.HostClaims.hosts:type_name -> fathom.query.v1.HostClaim
+	14, // 25: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
+	15, // 26: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
+	22, // 27: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
+	36, // 28: fathom.query.v1.Flow.path:type_name -> fathom.session.v1.RulePath
+	15, // 29: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
+	22, // 30: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
+	25, // 31: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
+	34, // 32: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	28, // 33: fathom.query.v1.HostHealthResponse.builds:type_name -> fathom.query.v1.HostBuild
+	35, // 34: fathom.query.v1.HostHealthResponse.underlay_faults:type_name -> fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
+	31, // 35: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
+	0,  // 36: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_fathom_query_v1_query_proto_init() }
@@ -2617,6 +2759,7 @@ func file_fathom_query_v1_query_proto_init() {
 		(*Request_TenantUsage)(nil),
 		(*Request_HopEvents)(nil),
 		(*Request_HostHealth)(nil),
+		(*Request_Uplink)(nil),
 	}
 	file_fathom_query_v1_query_proto_msgTypes[1].OneofWrappers = []any{
 		(*Response_Wait)(nil),
@@ -2628,6 +2771,7 @@ func file_fathom_query_v1_query_proto_init() {
 		(*Response_TenantUsage)(nil),
 		(*Response_HopEvents)(nil),
 		(*Response_HostHealth)(nil),
+		(*Response_Uplink)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2635,7 +2779,7 @@ func file_fathom_query_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_query_v1_query_proto_rawDesc), len(file_fathom_query_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,9 +42,11 @@ type Port struct {
 	MaxBitsPerSecond    uint64 `protobuf:"varint,8,opt,name=max_bits_per_second,json=maxBitsPerSecond,proto3" json:"max_bits_per_second,omitempty"`
 	MaxPacketsPerSecond uint64 `protobuf:"varint,9,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
 	// The cluster's underlay MTU, from which the host derives the VM's. 0 means 1,500.
-	UnderlayMtu   uint32 `protobuf:"varint,10,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnderlayMtu uint32 `protobuf:"varint,10,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
+	// Absent unless the port has a public address or a NAT block.
+	ExternalAccess *ExternalAccess `protobuf:"bytes,11,opt,name=external_access,json=externalAccess,proto3" json:"external_access,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Port) Reset() {
@@ -147,6 +149,85 @@ func (x *Port) GetUnderlayMtu() uint32 {
 	return 0
 }
 
+func (x *Port) GetExternalAccess() *ExternalAccess {
+	if x != nil {
+		return x.ExternalAccess
+	}
+	return nil
+}
+
+// ExternalAccess maps the port's first address of each family.
+type ExternalAccess struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Addr each: at most one of each family.
+	PublicAddresses [][]byte `protobuf:"bytes,1,rep,name=public_addresses,json=publicAddresses,proto3" json:"public_addresses,omitempty"`
+	// Addr: the IPv4 address of the NAT block, if the port has one.
+	NatAddress   []byte `protobuf:"bytes,2,opt,name=nat_address,json=natAddress,proto3" json:"nat_address,omitempty"`
+	NatFirstPort uint32 `protobuf:"varint,3,opt,name=nat_first_port,json=natFirstPort,proto3" json:"nat_first_port,omitempty"`
+	// A power of two.
+	NatPortCount  uint32 `protobuf:"varint,4,opt,name=nat_port_count,json=natPortCount,proto3" json:"nat_port_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExternalAccess) Reset() {
+	*x = ExternalAccess{}
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExternalAccess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExternalAccess) ProtoMessage() {}
+
+func (x *ExternalAccess) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExternalAccess.ProtoReflect.Descriptor instead.
+func (*ExternalAccess) Descriptor() ([]byte, []int) {
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ExternalAccess) GetPublicAddresses() [][]byte {
+	if x != nil {
+		return x.PublicAddresses
+	}
+	return nil
+}
+
+func (x *ExternalAccess) GetNatAddress() []byte {
+	if x != nil {
+		return x.NatAddress
+	}
+	return nil
+}
+
+func (x *ExternalAccess) GetNatFirstPort() uint32 {
+	if x != nil {
+		return x.NatFirstPort
+	}
+	return 0
+}
+
+func (x *ExternalAccess) GetNatPortCount() uint32 {
+	if x != nil {
+		return x.NatPortCount
+	}
+	return 0
+}
+
 // PortAddress is an address with what DHCP and router advertisements need.
 type PortAddress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -165,7 +246,7 @@ type PortAddress struct {
 
 func (x *PortAddress) Reset() {
 	*x = PortAddress{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[1]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -177,7 +258,7 @@ func (x *PortAddress) String() string {
 func (*PortAddress) ProtoMessage() {}
 
 func (x *PortAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[1]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -190,7 +271,7 @@ func (x *PortAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortAddress.ProtoReflect.Descriptor instead.
 func (*PortAddress) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{1}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PortAddress) GetPrefix() []byte {
@@ -253,7 +334,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[2]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +346,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[2]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +359,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{2}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Departure) GetTenantId() uint64 {
@@ -355,7 +436,7 @@ type FlowKey struct {
 
 func (x *FlowKey) Reset() {
 	*x = FlowKey{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[3]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +448,7 @@ func (x *FlowKey) String() string {
 func (*FlowKey) ProtoMessage() {}
 
 func (x *FlowKey) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[3]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +461,7 @@ func (x *FlowKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowKey.ProtoReflect.Descriptor instead.
 func (*FlowKey) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{3}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FlowKey) GetPortId() uint64 {
@@ -447,7 +528,7 @@ type DirectRule struct {
 
 func (x *DirectRule) Reset() {
 	*x = DirectRule{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[4]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +540,7 @@ func (x *DirectRule) String() string {
 func (*DirectRule) ProtoMessage() {}
 
 func (x *DirectRule) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[4]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +553,7 @@ func (x *DirectRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectRule.ProtoReflect.Descriptor instead.
 func (*DirectRule) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{4}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DirectRule) GetKey() *FlowKey {
@@ -574,7 +655,7 @@ type Permissions struct {
 
 func (x *Permissions) Reset() {
 	*x = Permissions{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[5]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +667,7 @@ func (x *Permissions) String() string {
 func (*Permissions) ProtoMessage() {}
 
 func (x *Permissions) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[5]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +680,7 @@ func (x *Permissions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permissions.ProtoReflect.Descriptor instead.
 func (*Permissions) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{5}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Permissions) GetId() uint64 {
@@ -653,7 +734,7 @@ type GatewayPool struct {
 
 func (x *GatewayPool) Reset() {
 	*x = GatewayPool{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[6]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +746,7 @@ func (x *GatewayPool) String() string {
 func (*GatewayPool) ProtoMessage() {}
 
 func (x *GatewayPool) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[6]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +759,7 @@ func (x *GatewayPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPool.ProtoReflect.Descriptor instead.
 func (*GatewayPool) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{6}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GatewayPool) GetAddresses() [][]byte {
@@ -729,7 +810,7 @@ type FrontendList struct {
 
 func (x *FrontendList) Reset() {
 	*x = FrontendList{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[7]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +822,7 @@ func (x *FrontendList) String() string {
 func (*FrontendList) ProtoMessage() {}
 
 func (x *FrontendList) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[7]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +835,7 @@ func (x *FrontendList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FrontendList.ProtoReflect.Descriptor instead.
 func (*FrontendList) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{7}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FrontendList) GetAddresses() []string {
@@ -786,7 +867,7 @@ type PacketKeys struct {
 
 func (x *PacketKeys) Reset() {
 	*x = PacketKeys{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[8]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +879,7 @@ func (x *PacketKeys) String() string {
 func (*PacketKeys) ProtoMessage() {}
 
 func (x *PacketKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[8]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +892,7 @@ func (x *PacketKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeys.ProtoReflect.Descriptor instead.
 func (*PacketKeys) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{8}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PacketKeys) GetKeys() []*PacketKey {
@@ -846,7 +927,7 @@ type PacketKey struct {
 
 func (x *PacketKey) Reset() {
 	*x = PacketKey{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[9]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +939,7 @@ func (x *PacketKey) String() string {
 func (*PacketKey) ProtoMessage() {}
 
 func (x *PacketKey) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[9]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +952,7 @@ func (x *PacketKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKey.ProtoReflect.Descriptor instead.
 func (*PacketKey) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{9}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PacketKey) GetId() uint32 {
@@ -892,7 +973,7 @@ var File_fathom_session_v1_slice_proto protoreflect.FileDescriptor
 
 const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfathom/session/v1/slice.proto\x12\x11fathom.session.v1\x1a'fathom/certificate/v1/certificate.proto\"\xfd\x02\n" +
+	"\x1dfathom/session/v1/slice.proto\x12\x11fathom.session.v1\x1a'fathom/certificate/v1/certificate.proto\"\xc9\x03\n" +
 	"\x04Port\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +
@@ -906,7 +987,14 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\x13max_bits_per_second\x18\b \x01(\x04R\x10maxBitsPerSecond\x123\n" +
 	"\x16max_packets_per_second\x18\t \x01(\x04R\x13maxPacketsPerSecond\x12!\n" +
 	"\funderlay_mtu\x18\n" +
-	" \x01(\rR\vunderlayMtu\"\xa4\x01\n" +
+	" \x01(\rR\vunderlayMtu\x12J\n" +
+	"\x0fexternal_access\x18\v \x01(\v2!.fathom.session.v1.ExternalAccessR\x0eexternalAccess\"\xa8\x01\n" +
+	"\x0eExternalAccess\x12)\n" +
+	"\x10public_addresses\x18\x01 \x03(\fR\x0fpublicAddresses\x12\x1f\n" +
+	"\vnat_address\x18\x02 \x01(\fR\n" +
+	"natAddress\x12$\n" +
+	"\x0enat_first_port\x18\x03 \x01(\rR\fnatFirstPort\x12$\n" +
+	"\x0enat_port_count\x18\x04 \x01(\rR\fnatPortCount\"\xa4\x01\n" +
 	"\vPortAddress\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06router\x18\x02 \x01(\fR\x06router\x12\x1f\n" +
@@ -988,30 +1076,32 @@ func file_fathom_session_v1_slice_proto_rawDescGZIP() []byte {
 	return file_fathom_session_v1_slice_proto_rawDescData
 }
 
-var file_fathom_session_v1_slice_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_fathom_session_v1_slice_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fathom_session_v1_slice_proto_goTypes = []any{
-	(*Port)(nil),         // 0: fathom.session.v1.Port
-	(*PortAddress)(nil),  // 1: fathom.session.v1.PortAddress
-	(*Departure)(nil),    // 2: fathom.session.v1.Departure
-	(*FlowKey)(nil),      // 3: fathom.session.v1.FlowKey
-	(*DirectRule)(nil),   // 4: fathom.session.v1.DirectRule
-	(*Permissions)(nil),  // 5: fathom.session.v1.Permissions
-	(*GatewayPool)(nil),  // 6: fathom.session.v1.GatewayPool
-	(*FrontendList)(nil), // 7: fathom.session.v1.FrontendList
-	(*PacketKeys)(nil),   // 8: fathom.session.v1.PacketKeys
-	(*PacketKey)(nil),    // 9: fathom.session.v1.PacketKey
-	(*v1.Policy)(nil),    // 10: fathom.certificate.v1.Policy
+	(*Port)(nil),           // 0: fathom.session.v1.Port
+	(*ExternalAccess)(nil), // 1: fathom.session.v1.ExternalAccess
+	(*PortAddress)(nil),    // 2: fathom.session.v1.PortAddress
+	(*Departure)(nil),      // 3: fathom.session.v1.Departure
+	(*FlowKey)(nil),        // 4: fathom.session.v1.FlowKey
+	(*DirectRule)(nil),     // 5: fathom.session.v1.DirectRule
+	(*Permissions)(nil),    // 6: fathom.session.v1.Permissions
+	(*GatewayPool)(nil),    // 7: fathom.session.v1.GatewayPool
+	(*FrontendList)(nil),   // 8: fathom.session.v1.FrontendList
+	(*PacketKeys)(nil),     // 9: fathom.session.v1.PacketKeys
+	(*PacketKey)(nil),      // 10: fathom.session.v1.PacketKey
+	(*v1.Policy)(nil),      // 11: fathom.certificate.v1.Policy
 }
 var file_fathom_session_v1_slice_proto_depIdxs = []int32{
-	1,  // 0: fathom.session.v1.Port.addresses:type_name -> fathom.session.v1.PortAddress
-	3,  // 1: fathom.session.v1.DirectRule.key:type_name -> fathom.session.v1.FlowKey
-	9,  // 2: fathom.session.v1.PacketKeys.keys:type_name -> fathom.session.v1.PacketKey
-	10, // 3: fathom.session.v1.PacketKeys.certificate_policy:type_name -> fathom.certificate.v1.Policy
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	2,  // 0: fathom.session.v1.Port.addresses:type_name -> fathom.session.v1.PortAddress
+	1,  // 1: fathom.session.v1.Port.external_access:type_name -> fathom.session.v1.ExternalAccess
+	4,  // 2: fathom.session.v1.DirectRule.key:type_name -> fathom.session.v1.FlowKey
+	10, // 3: fathom.session.v1.PacketKeys.keys:type_name -> fathom.session.v1.PacketKey
+	11, // 4: fathom.session.v1.PacketKeys.certificate_policy:type_name -> fathom.certificate.v1.Policy
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_fathom_session_v1_slice_proto_init() }
@@ -1025,7 +1115,7 @@ func file_fathom_session_v1_slice_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_session_v1_slice_proto_rawDesc), len(file_fathom_session_v1_slice_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,7 @@ func (m *Port) CloneVT() *Port {
 	r.MaxBitsPerSecond = m.MaxBitsPerSecond
 	r.MaxPacketsPerSecond = m.MaxPacketsPerSecond
 	r.UnderlayMtu = m.UnderlayMtu
+	r.ExternalAccess = m.ExternalAccess.CloneVT()
 	if rhs := m.Mac; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -53,6 +54,38 @@ func (m *Port) CloneVT() *Port {
 }
 
 func (m *Port) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ExternalAccess) CloneVT() *ExternalAccess {
+	if m == nil {
+		return (*ExternalAccess)(nil)
+	}
+	r := new(ExternalAccess)
+	r.NatFirstPort = m.NatFirstPort
+	r.NatPortCount = m.NatPortCount
+	if rhs := m.PublicAddresses; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.PublicAddresses = tmpContainer
+	}
+	if rhs := m.NatAddress; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.NatAddress = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ExternalAccess) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -382,11 +415,48 @@ func (this *Port) EqualVT(that *Port) bool {
 	if this.UnderlayMtu != that.UnderlayMtu {
 		return false
 	}
+	if !this.ExternalAccess.EqualVT(that.ExternalAccess) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Port) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Port)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ExternalAccess) EqualVT(that *ExternalAccess) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.PublicAddresses) != len(that.PublicAddresses) {
+		return false
+	}
+	for i, vx := range this.PublicAddresses {
+		vy := that.PublicAddresses[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if string(this.NatAddress) != string(that.NatAddress) {
+		return false
+	}
+	if this.NatFirstPort != that.NatFirstPort {
+		return false
+	}
+	if this.NatPortCount != that.NatPortCount {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ExternalAccess) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ExternalAccess)
 	if !ok {
 		return false
 	}
@@ -776,6 +846,16 @@ func (m *Port) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExternalAccess != nil {
+		size, err := m.ExternalAccess.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.UnderlayMtu != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnderlayMtu))
 		i--
@@ -839,6 +919,65 @@ func (m *Port) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantId))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ExternalAccess) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ExternalAccess) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ExternalAccess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NatPortCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NatPortCount))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.NatFirstPort != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NatFirstPort))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.NatAddress) > 0 {
+		i -= len(m.NatAddress)
+		copy(dAtA[i:], m.NatAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NatAddress)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.PublicAddresses) > 0 {
+		for iNdEx := len(m.PublicAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PublicAddresses[iNdEx])
+			copy(dAtA[i:], m.PublicAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PublicAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -1571,6 +1710,36 @@ func (m *Port) SizeVT() (n int) {
 	if m.UnderlayMtu != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnderlayMtu))
 	}
+	if m.ExternalAccess != nil {
+		l = m.ExternalAccess.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ExternalAccess) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.PublicAddresses) > 0 {
+		for _, b := range m.PublicAddresses {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	l = len(m.NatAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NatFirstPort != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NatFirstPort))
+	}
+	if m.NatPortCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NatPortCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2106,6 +2275,205 @@ func (m *Port) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnderlayMtu |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExternalAccess", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExternalAccess == nil {
+				m.ExternalAccess = &ExternalAccess{}
+			}
+			if err := m.ExternalAccess.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ExternalAccess) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *ExternalAccess) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ExternalAccess: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ExternalAccess: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublicAddresses", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PublicAddresses = append(m.PublicAddresses, make([]byte, postIndex-iNdEx))
+			copy(m.PublicAddresses[len(m.PublicAddresses)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NatAddress", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NatAddress = append(m.NatAddress[:0], dAtA[iNdEx:postIndex]...)
+			if m.NatAddress == nil {
+				m.NatAddress = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NatFirstPort", wireType)
+			}
+			m.NatFirstPort = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NatFirstPort |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NatPortCount", wireType)
+			}
+			m.NatPortCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NatPortCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -497,6 +497,8 @@ type Rule struct {
 	TargetTagIds   []uint32 `protobuf:"varint,9,rep,packed,name=target_tag_ids,json=targetTagIds,proto3" json:"target_tag_ids,omitempty"`
 	// The peer also matches if its address is in a subnet of the tenant.
 	RemoteInternal bool `protobuf:"varint,10,opt,name=remote_internal,json=remoteInternal,proto3" json:"remote_internal,omitempty"`
+	// The peer also matches if it is beyond an uplink. Since feature version 5.
+	RemoteExternal bool `protobuf:"varint,11,opt,name=remote_external,json=remoteExternal,proto3" json:"remote_external,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -597,6 +599,13 @@ func (x *Rule) GetTargetTagIds() []uint32 {
 func (x *Rule) GetRemoteInternal() bool {
 	if x != nil {
 		return x.RemoteInternal
+	}
+	return false
+}
+
+func (x *Rule) GetRemoteExternal() bool {
+	if x != nil {
+		return x.RemoteExternal
 	}
 	return false
 }
@@ -1897,7 +1906,7 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\ttenant_id\x18\n" +
 	" \x01(\x04R\btenantId\x12-\n" +
 	"\x13max_bits_per_second\x18\v \x01(\x04R\x10maxBitsPerSecond\x123\n" +
-	"\x16max_packets_per_second\x18\f \x01(\x04R\x13maxPacketsPerSecond\"\xb9\x02\n" +
+	"\x16max_packets_per_second\x18\f \x01(\x04R\x13maxPacketsPerSecond\"\xe2\x02\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\rR\bpriority\x12\x16\n" +
@@ -1910,7 +1919,8 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\x0eremote_tag_ids\x18\b \x03(\rR\fremoteTagIds\x12$\n" +
 	"\x0etarget_tag_ids\x18\t \x03(\rR\ftargetTagIds\x12'\n" +
 	"\x0fremote_internal\x18\n" +
-	" \x01(\bR\x0eremoteInternal\"\xa0\x01\n" +
+	" \x01(\bR\x0eremoteInternal\x12'\n" +
+	"\x0fremote_external\x18\v \x01(\bR\x0eremoteExternal\"\xa0\x01\n" +
 	"\x05Route\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12'\n" +

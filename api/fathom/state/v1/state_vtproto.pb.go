@@ -213,6 +213,7 @@ func (m *Rule) CloneVT() *Rule {
 	r.Deny = m.Deny
 	r.Protocol = m.Protocol
 	r.RemoteInternal = m.RemoteInternal
+	r.RemoteExternal = m.RemoteExternal
 	if rhs := m.PortRanges; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1081,6 +1082,9 @@ func (this *Rule) EqualVT(that *Rule) bool {
 		}
 	}
 	if this.RemoteInternal != that.RemoteInternal {
+		return false
+	}
+	if this.RemoteExternal != that.RemoteExternal {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2273,6 +2277,16 @@ func (m *Rule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemoteExternal {
+		i--
+		if m.RemoteExternal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.RemoteInternal {
 		i--
@@ -3775,6 +3789,9 @@ func (m *Rule) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.RemoteInternal {
+		n += 2
+	}
+	if m.RemoteExternal {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5650,6 +5667,26 @@ func (m *Rule) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.RemoteInternal = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteExternal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RemoteExternal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
