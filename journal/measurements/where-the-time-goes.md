@@ -7,3 +7,49 @@ joins them on its own clock.
 
 On one machine all processes share their cores, so none is slower than the others, and a change reaches 4 frontends instead of 45. At 200,000 hosts the boot p99 is
 20 times that of 20,000 hosts. Which hop takes that time, are the machines busy or waiting, and do a few slow machines make the tail? That needs the full fleet on separate machines.
+
+## 200,000 hosts, before the work on waits and slow machines
+
+Commit 1e825ee0, `reference.yaml`, seed 883463748, 75 s, with racks that span machines. 5 controllers of 8 cores, and 45 frontends, 14 gateways and 110 simulators of 4: VMs
+whose network is a user-space tunnel on their own cores. One run; it was **valid, and failed**: 1,194 packets were lost, devices dropped 67,743 (13,552 on one simulator), and hosts moved 28,417 times. Times are ms.
+
+**The limit** counts each one-way trip that the design needs, at 1 ms (the idle network's round trip is 2), 0.5 per fsync, and 2.5 for half a probe interval. The second limit takes 3.35 per trip,
+half of the median plain UDP round trip during this run (p99 94).
+
+| Figure | Trips and fsyncs | Limit | At the loaded trip | p50 | p99 |
+|---|---|---:|---:|---:|---:|
+| Write | 4 (call, replication, answer); 2 | 5 | 14 | 26 | 167 |
+| Boot | 7 (call, replication, feed, push, the reply through a gateway); 2 | 10.5 | 27 | 52 | 274 |
+| Revocation | 5 (call, replication, feed, push); 1 | 8 | 20 | 27 | 132 |
+| In force | 8 (the write, the wait's call, a publication's round trip, the answer); 2 | 9 | 28 | 658 | 2,353 |
+
+| Hop | Samples | p50 | p90 | p99 | Max | Processes of the slowest 1% |
+|---|---|---|---|---|---|---|
+| change: queue_and_commit | 24648 | 13.7 | 33.9 | 80.3 | 186.0 | controller-2 100% (2.03 cores, 18% stolen) |
+| change: feed_to_gateway | 330631 | 2.9 | 9.2 | 32.8 | 125.9 | gateway-1 44% (0.36 cores, 28% stolen), gateway-11 26% (0.32 cores, 29% stolen), gateway-4 10% (0.31 cores, 16% stolen) |
+| change: feed_to_frontend | 1065624 | 3.0 | 11.0 | 77.2 | 1365.1 | frontend-29 34% (0.52 cores, 57% stolen), frontend-32 20% (0.42 cores, 35% stolen), frontend-43 15% (0.45 cores, 38% stolen) |
+| boot: frontend_queue | 10251 | 0.2 | 0.7 | 8.8 | 225.7 | frontend-28 17% (0.52 cores, 48% stolen), frontend-33 16% (0.41 cores, 49% stolen), frontend-29 15% (0.52 cores, 57% stolen) |
+| boot: host_round_trip | 9629 | 13.4 | 40.0 | 206.5 | 790.9 | frontend-29 11% (0.52 cores, 57% stolen), frontend-32 10% (0.42 cores, 35% stolen), frontend-33 6% (0.41 cores, 49% stolen) |
+| revocation: frontend_queue | 2577 | 0.3 | 0.8 | 9.7 | 49.3 | frontend-28 26% (0.52 cores, 48% stolen), frontend-43 23% (0.45 cores, 38% stolen), frontend-29 15% (0.52 cores, 57% stolen) |
+| revocation: host_round_trip | 2404 | 12.7 | 34.0 | 178.5 | 593.6 | frontend-29 20% (0.52 cores, 57% stolen), frontend-31 8% (0.32 cores, 18% stolen), frontend-38 8% (0.31 cores, 18% stolen) |
+
+| Fan-out, p50 / p99 of the changes | Changes | Half of the processes | 90% | The last | Which was last |
+|---|---|---|---|---|---|
+| feed_to_gateway | 22437 | 2.6 / 14.8 | 6.0 / 34.5 | 12.0 / 71.8 | gateway-1 41% (0.36 cores, 28% stolen), gateway-11 19% (0.32 cores, 29% stolen), gateway-3 7% (0.33 cores, 19% stolen) |
+| feed_to_frontend | 22443 | 2.6 / 14.2 | 9.0 / 28.0 | 54.9 / 1034.8 | frontend-29 26% (0.52 cores, 57% stolen), frontend-28 14% (0.52 cores, 48% stolen), frontend-43 14% (0.45 cores, 38% stolen) |
+
+| Median / highest process | Own cores: computing | In the kernel | Waiting for a core | Machine, %: computing | Kernel and network | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|
+| controller | 0.87 / 1.56 | 0.23 / 0.47 | 0.06 / 0.78 | 10.57 / 20.15 | 9.89 / 20.03 | 1.39 / 2.48 | 4.69 / 18.04 | 73.79 / 76.89 |
+| frontend | 0.24 / 0.35 | 0.07 / 0.19 | 0.05 / 0.75 | 7.62 / 11.30 | 17.85 / 22.34 | 0.08 / 0.32 | 9.37 / 56.59 | 64.38 / 76.48 |
+| gateway | 0.15 / 0.23 | 0.17 / 0.19 | 0.19 / 0.35 | 6.86 / 10.18 | 28.60 / 35.14 | 0.07 / 0.14 | 5.29 / 29.35 | 51.10 / 63.52 |
+| simhost | 0.39 / 0.55 | 0.36 / 0.55 | 0.98 / 1.83 | 13.47 / 19.42 | 37.84 / 45.89 | 2.17 / 2.95 | 6.34 / 56.41 | 36.95 / 49.98 |
+
+The feed's hops start when the write is saved, and include a clock error of up to 6.9 on the median machine.
+
+- **Up to the 90%, machines wait for the network.** Servers are 51 to 74% idle, and disks take at most 3%. The tunnel and the kernel cost frontends, gateways and simulators two to four times their computing, so a
+  message saved is worth more than an instruction. A simulator has a thread waiting for a core all the time, although its machine is 37% idle: its work comes in bursts.
+- **The last ones are slow machines,** not busier ones. The three frontends that were last for 54% of the changes lost 38 to 57% of their time to other guests, against a median of 9. The tail from 90% to the last frontend is 46 at
+  the median and 1,000 at p99. Hosts left those frontends and were sent back: 5,072 of the moves were at one of them.
+- **The leader was the slowest controller** (18% stolen, against a median of 5), and kept all shards.
+- **A wait for every host is 70 times its limit.** A wait for every server would still follow the last frontend, at 55 / 1,035, unless a frontend without hosts is not awaited.
