@@ -50,7 +50,9 @@ type builder struct {
 }
 
 // newBuilder returns a history in which both tenants are at version 1, and flow 1 is UDP from web to port 53 of db.
-func newBuilder(t *testing.T) *builder {
+func newBuilder(t *testing.T) *builder { return newBuilderWithFeatureVersion(t, 0) }
+
+func newBuilderWithFeatureVersion(t *testing.T, featureVersion uint32) *builder {
 	b := &builder{
 		t: t, directory: t.TempDir(), hosts: map[uint32]*history.Writer{}, offsets: map[uint32]int64{},
 		silentHosts: map[uint32]bool{}, versions: map[uint64]uint64{},
@@ -60,10 +62,11 @@ func newBuilder(t *testing.T) *builder {
 	require.NoError(t, err)
 	for host := uint32(1); host <= 3; host++ {
 		b.hosts[host], err = history.Create(b.directory, &simv1.Header{
-			Source:    fmt.Sprint("simhost-", host),
-			StartTime: toTime(0),
-			FirstHost: host,
-			HostCount: 1,
+			Source:         fmt.Sprint("simhost-", host),
+			StartTime:      toTime(0),
+			FirstHost:      host,
+			HostCount:      1,
+			FeatureVersion: featureVersion,
 		})
 		require.NoError(t, err)
 	}

@@ -33,6 +33,8 @@ type checker struct {
 	// openerFlowIDs maps the ID of each flow that is the server's side of a TCP connection to that of its opener.
 	openerFlowIDs map[uint64]uint64
 	restores      []*simv1.Restore
+	// fenceConfirmations holds, by host, when the API first said that its fence was confirmed.
+	fenceConfirmations map[uint32]int64
 	// topology is nil if the history does not state it.
 	topology *simv1.Topology
 
@@ -55,6 +57,8 @@ func Check(directory string, options Options) (*Result, error) {
 		sources: newSourceSet(files),
 		tenants: map[uint64]*tenant{},
 		flows:   map[uint64]*flowDefinition{},
+
+		fenceConfirmations: map[uint32]int64{},
 	}
 	for _, stage := range []func() error{c.readEvents, c.verifyAPIHistory, c.verifyReports, c.verifyPackets} {
 		if err := stage(); err != nil {
@@ -117,6 +121,12 @@ func (c *checker) addEvent(event *simv1.Event, origin *source) error {
 	case *simv1.Event_PortRemoval:
 		owner := c.getOrAddTenant(record.PortRemoval.TenantId)
 		owner.portRemovals = append(owner.portRemovals, record.PortRemoval)
+	case *simv1.Event_PortAttachment:
+		attached := record.PortAttachment
+		owner := c.getOrAddTenant(attached.TenantId)
+		owner.attachments = append(owner.attachments, attachment{binding{attached.Host, attached.BoundVersion}, attached.Time})
+	case *simv1.Event_FenceConfirmation:
+		c.addFenceConfirmation(record.FenceConfirmation, origin)
 	case *simv1.Event_ClockSample:
 		c.sources.addClockSample(record.ClockSample)
 	case *simv1.Event_Restore:

@@ -21,6 +21,7 @@ type recordedFault struct {
 type fault struct {
 	period
 	kind         simv1.FaultKind
+	role         simv1.Role
 	plane        simv1.Plane
 	targets      []string
 	snapshotTime int64
@@ -34,6 +35,8 @@ type faultSchedule struct {
 	bySource     map[*source][]fault
 	gateways     []fault
 	controlPlane []fault
+	// servers holds all faults of controllers, frontends and gateways.
+	servers []fault
 	// In controlOutages a shard may have no quorum, or no frontend works. In forwardingOutages no gateway
 	// forwards, and in gatewayFeedOutages none receives changes.
 	controlOutages, forwardingOutages, gatewayFeedOutages outages
@@ -52,6 +55,9 @@ func newFaultSchedule(records []recordedFault, sources *sourceSet, topology *sim
 	var controllers, frontends []fault
 	for _, record := range latest {
 		converted := record.convert()
+		if record.Role != simv1.Role_ROLE_HOST && record.Role != simv1.Role_ROLE_SIMHOST {
+			schedule.servers = append(schedule.servers, converted)
+		}
 		switch record.Role {
 		case simv1.Role_ROLE_HOST:
 			for _, host := range record.Hosts {
@@ -126,6 +132,7 @@ func (r recordedFault) convert() fault {
 	converted := fault{
 		period:       period{startTime - clockError, endless},
 		kind:         r.Kind,
+		role:         r.Role,
 		plane:        r.getPlane(),
 		targets:      r.Targets,
 		delay:        r.Delay,
@@ -152,6 +159,15 @@ func (f *fault) isLossy() bool {
 
 func (f *fault) affects(plane simv1.Plane) bool {
 	return f.plane == simv1.Plane_PLANE_UNSPECIFIED || f.plane == plane
+}
+
+func (f *fault) affectsSession() bool {
+	return f.kind != simv1.FaultKind_FAULT_KIND_DUPLICATION && f.affects(simv1.Plane_PLANE_CONTROL)
+}
+
+// hasAnyFault reports whether host or its process has a fault at any time.
+func (s *faultSchedule) hasAnyFault(host uint32) bool {
+	return s.hasHostFault(host, func(*fault) bool { return true })
 }
 
 // hasHostFault reports whether match is true for a fault of host or of its process.
@@ -224,8 +240,7 @@ func (s *faultSchedule) isReachable(host uint32, startTime, endTime int64) bool 
 // findLastSessionFaultEnd returns the latest end of the faults that make isReachable false, or 0.
 func (s *faultSchedule) findLastSessionFaultEnd(host uint32, startTime, endTime int64) (lastEndTime int64) {
 	s.hasHostFault(host, func(f *fault) bool {
-		if f.kind != simv1.FaultKind_FAULT_KIND_DUPLICATION && f.affects(simv1.Plane_PLANE_CONTROL) &&
-			f.overlaps(startTime, endTime) {
+		if f.affectsSession() && f.overlaps(startTime, endTime) {
 			lastEndTime = max(lastEndTime, f.endTime)
 		}
 		return false

@@ -233,7 +233,7 @@ func (f *flowVerifier) findVerdict(
 func (f *flowVerifier) verifyDelivery(delivery *history.Delivery, index int) {
 	send := &delivery.Send
 	receiver := delivery.Receiver
-	if !f.verifyIsolation(delivery) {
+	if !f.verifyIsolation(delivery) || !f.verifyFences(delivery) {
 		return
 	}
 	senderSource := f.sources.findSource(send.Sender.Host)

@@ -79,6 +79,9 @@ type tenant struct {
 	reads              []*simv1.Read
 	waits              []*simv1.Wait
 	portRemovals       []*simv1.PortRemoval
+	attachments        []attachment
+	// faultedFlows holds the flows whose source host ever had a fault.
+	faultedFlows []*flowDefinition
 	// restores is ordered by epoch.
 	restores []tenantRestore
 	// versionsInForce holds the times at which WaitForVersion returned with in_force.

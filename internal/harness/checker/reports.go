@@ -60,15 +60,22 @@ func (c *checker) verifyReports() error {
 	if err := runParallel(c, c.sources.simulators, c.readReports); err != nil {
 		return err
 	}
+	c.indexFaultedFlows()
 	return runParallel(c, c.listTenants(), func(t *tenant, findings *tally) error {
 		residences := t.listResidences()
 		for _, interval := range residences {
 			c.verifyFinalReport(t, interval, findings)
 		}
+		c.verifyWaits(t, residences, findings)
+		c.verifyBindingsInForce(t, findings)
 		for _, removal := range t.portRemovals {
 			c.verifyRemoval(t, removal, findings)
+			c.verifyRemovalInForce(t, removal, findings)
+			c.verifyFencedRemoval(removal, findings)
 		}
-		c.verifyWaits(t, residences, findings)
+		if c.options.VisitLateWait != nil {
+			c.explainLateWaits(t, residences)
+		}
 		if c.options.VisitVersion != nil {
 			c.measureReportLatencies(t, residences)
 		}

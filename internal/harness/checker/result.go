@@ -21,6 +21,9 @@ type Options struct {
 	// VisitCatchUp, if set with VisitVersion, receives the hosts that were drawn for a version and had a
 	// fault before they reported it. Calls are concurrent.
 	VisitCatchUp func(faultEndTime, reportTime int64)
+	// VisitLateWait, if set, receives each wait that did not succeed within PromisedWaitLatency, unless its timeout was
+	// shorter. Calls are concurrent.
+	VisitLateWait func(tenantID, version uint64, cause WaitCause)
 }
 
 // FlowTrace is everything recorded about one flow, with times on the driver's clock.

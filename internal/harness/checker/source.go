@@ -104,6 +104,14 @@ func (s *sourceSet) findSource(host uint32) *source {
 	return s.simulators[index]
 }
 
+// getFeatureVersion returns that of the source's oldest build, or 0 for a source without files.
+func (s *source) getFeatureVersion() uint32 {
+	if len(s.files) == 0 {
+		return 0
+	}
+	return s.files[0].Header.FeatureVersion
+}
+
 // hasAllRecords reports whether one file of the source covers the period between the two converted times.
 func (s *source) hasAllRecords(startTime, endTime int64) bool {
 	for index, file := range s.files {

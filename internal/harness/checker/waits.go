@@ -8,12 +8,15 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 )
 
-// verifyWaits checks that each answer of WaitForVersion names every host that lacked the version,
-// and records in t.versionsInForce the versions that the API declared to be in force.
+// verifyWaits checks that each answer of WaitForVersion without in_force names every host that lacked the version.
+// It records in t.versionsInForce the versions that the API declared to be in force.
 func (c *checker) verifyWaits(t *tenant, residences []residence, findings *tally) {
 	slices.SortFunc(t.waits, func(a, b *simv1.Wait) int { return cmp.Compare(a.ReturnTime, b.ReturnTime) })
 	departures := c.listDepartures(t, residences)
 	for _, wait := range t.waits {
+		if wait.Failed {
+			continue
+		}
 		if wait.InForce && !t.canVersionExist(wait.Version, wait.ReturnTime) {
 			findings.addViolation(PromiseReports, wait.ReturnTime, func() string {
 				return fmt.Sprintf(
@@ -29,7 +32,12 @@ func (c *checker) verifyWaits(t *tenant, residences []residence, findings *tally
 			findings.addExemptions(ExemptUnknownState, 1)
 			continue
 		}
-		omitted := appendDepartingHosts(c.listOmittedHosts(t, residences, wait), departures, wait)
+		var omitted []uint32
+		if wait.InForce {
+			omitted = c.listPreviousEpochHosts(t, residences, wait)
+		} else {
+			omitted = appendDepartingHosts(c.listOmittedHosts(t, residences, wait), departures, wait)
+		}
 		// An answer names at most 1,000 hosts, and counts the others.
 		if len(omitted) > int(wait.PendingHostCount)-len(wait.PendingHosts) {
 			findings.addViolation(PromiseReports, wait.ReturnTime, func() string {

@@ -79,7 +79,7 @@ func (h *simulatedHost) setFault(fault *simv1.HostFault) error {
 func (h *simulatedHost) crash(disk simv1.DiskFault, wasCrashed bool) error {
 	if !wasCrashed {
 		h.agent.Crash()
-		h.connected.Store(false)
+		h.sessionStartTime.Store(0)
 	}
 	switch disk {
 	case simv1.DiskFault_DISK_FAULT_ROLLBACK:

@@ -1,6 +1,7 @@
 package simhost
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"sync"
@@ -21,8 +22,9 @@ type simulatedHost struct {
 	id          uint64
 	credentials *auth.Credentials
 	agent       *host.Host
-	connected   atomic.Bool
-	faults      faultState
+	// sessionStartTime is when the current session became synchronized, or 0.
+	sessionStartTime atomic.Int64
+	faults           faultState
 
 	// mutex guards vms and tenants.
 	mutex   sync.Mutex
@@ -47,11 +49,15 @@ func (h *simulatedHost) newObserver() host.Observer {
 }
 
 func (h *simulatedHost) setFrontend(frontend string) {
-	h.connected.Store(frontend != "")
+	var startTime int64
 	if frontend != "" {
-		h.simulator.lastConnectTime.Store(history.Now())
+		startTime = history.Now()
+		h.simulator.lastConnectTime.Store(startTime)
 	}
+	h.sessionStartTime.Store(startTime)
 }
+
+func (h *simulatedHost) isConnected() bool { return h.sessionStartTime.Load() != 0 }
 
 func (h *simulatedHost) findVM(portID uint64) *vm {
 	h.mutex.Lock()
@@ -62,6 +68,9 @@ func (h *simulatedHost) findVM(portID uint64) *vm {
 // addPort starts the VM of a new port, or updates the addresses of a running one.
 func (h *simulatedHost) addPort(port core.Port) {
 	h.simulator.tenantMTU.Store(uint32(port.MTU))
+	h.simulator.recorder.recordEvent(&simv1.Event{Event: &simv1.Event_PortAttachment{PortAttachment: &simv1.PortAttachment{
+		TenantId: port.TenantID, Host: h.number, BoundVersion: port.BoundVersion, Time: history.Now(),
+	}}})
 	addresses := port.Addresses
 	if running := h.findVM(port.ID); running != nil {
 		running.addresses.Store(&addresses)
@@ -99,10 +108,11 @@ func (h *simulatedHost) removePort(port core.Port) {
 	h.vms.Delete(port.ID)
 	tenant := h.tenants.Find(port.TenantID)
 	tenant.vmCount--
-	h.simulator.recorder.recordPortRemoval(&simv1.PortRemoval{
-		TenantId: port.TenantID, Host: h.number, BoundVersion: port.BoundVersion, StartTime: guest.startTime, EndTime: history.Now(),
-		PortId: port.ID, HasOtherPorts: tenant.vmCount > 0,
-	})
+	now := history.Now()
+	h.simulator.recorder.recordEvent(&simv1.Event{Event: &simv1.Event_PortRemoval{PortRemoval: &simv1.PortRemoval{
+		TenantId: port.TenantID, Host: h.number, BoundVersion: port.BoundVersion, StartTime: guest.startTime, EndTime: now,
+		PortId: port.ID, HasOtherPorts: tenant.vmCount > 0, SessionStartTime: cmp.Or(h.sessionStartTime.Load(), now),
+	}}})
 	if tenant.vmCount == 0 {
 		h.tenants.Delete(port.TenantID)
 	}
@@ -146,7 +156,7 @@ func (h *simulatedHost) getStatus(details bool) *simv1.HostStatus {
 	status := &simv1.HostStatus{
 		Host:            h.number,
 		HostId:          h.id,
-		Connected:       h.connected.Load(),
+		Connected:       h.isConnected(),
 		Fault:           h.faults.current.Load(),
 		DirectRuleCount: uint32(h.agent.DirectRuleCount()),
 	}

@@ -56,9 +56,9 @@ func (r *recorder) recordReports(reports []history.Report) {
 	}
 }
 
-func (r *recorder) recordPortRemoval(removal *simv1.PortRemoval) {
+func (r *recorder) recordEvent(event *simv1.Event) {
 	if writer := r.writer.Load(); writer != nil {
-		writer.AddEvent(&simv1.Event{Event: &simv1.Event_PortRemoval{PortRemoval: removal}})
+		writer.AddEvent(event)
 	}
 }
 

@@ -231,7 +231,7 @@ func (s *simulator) newReadinessCheck(isRestart bool) func() error {
 
 func (s *simulator) countConnectedHosts() (count int) {
 	for _, h := range s.hosts {
-		if h.connected.Load() {
+		if h.isConnected() {
 			count++
 		}
 	}

@@ -158,6 +158,8 @@ const (
 	FaultKind_FAULT_KIND_SLOW_CPU  FaultKind = 10
 	FaultKind_FAULT_KIND_SLOW_DISK FaultKind = 11
 	FaultKind_FAULT_KIND_FULL_DISK FaultKind = 12
+	// A fence of hosts. It never ends.
+	FaultKind_FAULT_KIND_FENCE FaultKind = 13
 )
 
 // Enum value maps for FaultKind.
@@ -176,6 +178,7 @@ var (
 		10: "FAULT_KIND_SLOW_CPU",
 		11: "FAULT_KIND_SLOW_DISK",
 		12: "FAULT_KIND_FULL_DISK",
+		13: "FAULT_KIND_FENCE",
 	}
 	FaultKind_value = map[string]int32{
 		"FAULT_KIND_UNSPECIFIED":   0,
@@ -191,6 +194,7 @@ var (
 		"FAULT_KIND_SLOW_CPU":      10,
 		"FAULT_KIND_SLOW_DISK":     11,
 		"FAULT_KIND_FULL_DISK":     12,
+		"FAULT_KIND_FENCE":         13,
 	}
 )
 
@@ -411,9 +415,11 @@ type Event struct {
 	//	*Event_Wait
 	//	*Event_Topology
 	//	*Event_Restore
+	//	*Event_FenceConfirmation
 	//	*Event_Fault
 	//	*Event_Flow
 	//	*Event_PortRemoval
+	//	*Event_PortAttachment
 	Event         isEvent_Event `protobuf_oneof:"event"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -510,6 +516,15 @@ func (x *Event) GetRestore() *Restore {
 	return nil
 }
 
+func (x *Event) GetFenceConfirmation() *FenceConfirmation {
+	if x != nil {
+		if x, ok := x.Event.(*Event_FenceConfirmation); ok {
+			return x.FenceConfirmation
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetFault() *Fault {
 	if x != nil {
 		if x, ok := x.Event.(*Event_Fault); ok {
@@ -532,6 +547,15 @@ func (x *Event) GetPortRemoval() *PortRemoval {
 	if x != nil {
 		if x, ok := x.Event.(*Event_PortRemoval); ok {
 			return x.PortRemoval
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetPortAttachment() *PortAttachment {
+	if x != nil {
+		if x, ok := x.Event.(*Event_PortAttachment); ok {
+			return x.PortAttachment
 		}
 	}
 	return nil
@@ -566,6 +590,10 @@ type Event_Restore struct {
 	Restore *Restore `protobuf:"bytes,9,opt,name=restore,proto3,oneof"`
 }
 
+type Event_FenceConfirmation struct {
+	FenceConfirmation *FenceConfirmation `protobuf:"bytes,11,opt,name=fence_confirmation,json=fenceConfirmation,proto3,oneof"`
+}
+
 type Event_Fault struct {
 	// Written by the driver for processes, and by a simulator for its hosts.
 	Fault *Fault `protobuf:"bytes,4,opt,name=fault,proto3,oneof"`
@@ -581,6 +609,11 @@ type Event_PortRemoval struct {
 	PortRemoval *PortRemoval `protobuf:"bytes,8,opt,name=port_removal,json=portRemoval,proto3,oneof"`
 }
 
+type Event_PortAttachment struct {
+	// Written by a simulator when a host adds a port, or changes its binding or settings.
+	PortAttachment *PortAttachment `protobuf:"bytes,10,opt,name=port_attachment,json=portAttachment,proto3,oneof"`
+}
+
 func (*Event_Write) isEvent_Event() {}
 
 func (*Event_Read) isEvent_Event() {}
@@ -593,11 +626,15 @@ func (*Event_Topology) isEvent_Event() {}
 
 func (*Event_Restore) isEvent_Event() {}
 
+func (*Event_FenceConfirmation) isEvent_Event() {}
+
 func (*Event_Fault) isEvent_Event() {}
 
 func (*Event_Flow) isEvent_Event() {}
 
 func (*Event_PortRemoval) isEvent_Event() {}
+
+func (*Event_PortAttachment) isEvent_Event() {}
 
 // Restore is a restore or a recovery. The outage of the controllers is a separate Fault.
 type Restore struct {
@@ -682,8 +719,10 @@ type PortRemoval struct {
 	PortId       uint64                 `protobuf:"varint,6,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
 	// Set if the host still has a port of the tenant.
 	HasOtherPorts bool `protobuf:"varint,7,opt,name=has_other_ports,json=hasOtherPorts,proto3" json:"has_other_ports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// When the host's session became synchronized; end_time if it had none that was.
+	SessionStartTime int64 `protobuf:"varint,8,opt,name=session_start_time,json=sessionStartTime,proto3" json:"session_start_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PortRemoval) Reset() {
@@ -765,6 +804,136 @@ func (x *PortRemoval) GetHasOtherPorts() bool {
 	return false
 }
 
+func (x *PortRemoval) GetSessionStartTime() int64 {
+	if x != nil {
+		return x.SessionStartTime
+	}
+	return 0
+}
+
+// PortAttachment says that a host runs a binding from time on.
+type PortAttachment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Host          uint32                 `protobuf:"varint,2,opt,name=host,proto3" json:"host,omitempty"`
+	BoundVersion  uint64                 `protobuf:"varint,3,opt,name=bound_version,json=boundVersion,proto3" json:"bound_version,omitempty"`
+	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PortAttachment) Reset() {
+	*x = PortAttachment{}
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PortAttachment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PortAttachment) ProtoMessage() {}
+
+func (x *PortAttachment) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PortAttachment.ProtoReflect.Descriptor instead.
+func (*PortAttachment) Descriptor() ([]byte, []int) {
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PortAttachment) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *PortAttachment) GetHost() uint32 {
+	if x != nil {
+		return x.Host
+	}
+	return 0
+}
+
+func (x *PortAttachment) GetBoundVersion() uint64 {
+	if x != nil {
+		return x.BoundVersion
+	}
+	return 0
+}
+
+func (x *PortAttachment) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+// FenceConfirmation is an answer of the API in which a host is fenced, and not fence_unconfirmed. The fence itself is a
+// Fault.
+type FenceConfirmation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          uint32                 `protobuf:"varint,1,opt,name=host,proto3" json:"host,omitempty"`
+	ReturnTime    int64                  `protobuf:"varint,2,opt,name=return_time,json=returnTime,proto3" json:"return_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceConfirmation) Reset() {
+	*x = FenceConfirmation{}
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceConfirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceConfirmation) ProtoMessage() {}
+
+func (x *FenceConfirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceConfirmation.ProtoReflect.Descriptor instead.
+func (*FenceConfirmation) Descriptor() ([]byte, []int) {
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FenceConfirmation) GetHost() uint32 {
+	if x != nil {
+		return x.Host
+	}
+	return 0
+}
+
+func (x *FenceConfirmation) GetReturnTime() int64 {
+	if x != nil {
+		return x.ReturnTime
+	}
+	return 0
+}
+
 // Write is one request ID that creates, changes or deletes a tenant, from its
 // first attempt to the return of its last. A history holds every write of each
 // tenant that it mentions, from the tenant's creation.
@@ -791,7 +960,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +972,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +985,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{5}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Write) GetRequestId() string {
@@ -903,7 +1072,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1084,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1097,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{6}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Read) GetInvokeTime() int64 {
@@ -1001,7 +1170,7 @@ func (x *Read) GetAllRoutes() bool {
 	return false
 }
 
-// Wait is one successful call of WaitForVersion for all hosts of a tenant.
+// Wait is one call of WaitForVersion for all hosts of a tenant.
 type Wait struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	InvokeTime int64                  `protobuf:"varint,1,opt,name=invoke_time,json=invokeTime,proto3" json:"invoke_time,omitempty"`
@@ -1012,13 +1181,17 @@ type Wait struct {
 	// The numbers of the hosts that the answer names; it may count more.
 	PendingHosts     []uint32 `protobuf:"varint,6,rep,packed,name=pending_hosts,json=pendingHosts,proto3" json:"pending_hosts,omitempty"`
 	PendingHostCount uint32   `protobuf:"varint,7,opt,name=pending_host_count,json=pendingHostCount,proto3" json:"pending_host_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The request's timeout in nanoseconds.
+	Timeout int64 `protobuf:"varint,8,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// Set if the call returned an error, and so no answer.
+	Failed        bool `protobuf:"varint,9,opt,name=failed,proto3" json:"failed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1203,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1216,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{7}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Wait) GetInvokeTime() int64 {
@@ -1095,6 +1268,20 @@ func (x *Wait) GetPendingHostCount() uint32 {
 	return 0
 }
 
+func (x *Wait) GetTimeout() int64 {
+	if x != nil {
+		return x.Timeout
+	}
+	return 0
+}
+
+func (x *Wait) GetFailed() bool {
+	if x != nil {
+		return x.Failed
+	}
+	return false
+}
+
 // ClockSample relates the clock of a source to the driver's. A source without
 // samples shares the driver's clock. Offsets are interpolated between samples.
 type ClockSample struct {
@@ -1112,7 +1299,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1311,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1324,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{8}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClockSample) GetSource() string {
@@ -1177,13 +1364,15 @@ type Topology struct {
 	GatewayCount    uint32                 `protobuf:"varint,3,opt,name=gateway_count,json=gatewayCount,proto3" json:"gateway_count,omitempty"`
 	// Keyed by controller name. Without it, any three controllers can be a majority of a shard.
 	ControllerZones map[string]string `protobuf:"bytes,4,rep,name=controller_zones,json=controllerZones,proto3" json:"controller_zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The cluster's feature version. Below 5, a wait needs the report of every host of the tenant.
+	FeatureVersion uint32 `protobuf:"varint,5,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1384,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1397,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{9}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Topology) GetControllerCount() uint32 {
@@ -1239,6 +1428,13 @@ func (x *Topology) GetControllerZones() map[string]string {
 	return nil
 }
 
+func (x *Topology) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
+	}
+	return 0
+}
+
 // Fault is one interval of the fault schedule. It may be written twice, first
 // with end_time 0: the later record with the same file, role, targets, hosts,
 // kind, plane and start_time replaces the earlier.
@@ -1267,7 +1463,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[10]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1475,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[10]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1488,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{10}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fault) GetKind() FaultKind {
@@ -1381,23 +1577,26 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\x0ffeature_version\x18\x05 \x01(\rR\x0efeatureVersion\":\n" +
 	"\n" +
 	"EventBatch\x12,\n" +
-	"\x06events\x18\x01 \x03(\v2\x14.fathom.sim.v1.EventR\x06events\"\xda\x03\n" +
+	"\x06events\x18\x01 \x03(\v2\x14.fathom.sim.v1.EventR\x06events\"\xf7\x04\n" +
 	"\x05Event\x12,\n" +
 	"\x05write\x18\x01 \x01(\v2\x14.fathom.sim.v1.WriteH\x00R\x05write\x12)\n" +
 	"\x04read\x18\x02 \x01(\v2\x13.fathom.sim.v1.ReadH\x00R\x04read\x12?\n" +
 	"\fclock_sample\x18\x03 \x01(\v2\x1a.fathom.sim.v1.ClockSampleH\x00R\vclockSample\x12)\n" +
 	"\x04wait\x18\x06 \x01(\v2\x13.fathom.sim.v1.WaitH\x00R\x04wait\x125\n" +
 	"\btopology\x18\a \x01(\v2\x17.fathom.sim.v1.TopologyH\x00R\btopology\x122\n" +
-	"\arestore\x18\t \x01(\v2\x16.fathom.sim.v1.RestoreH\x00R\arestore\x12,\n" +
+	"\arestore\x18\t \x01(\v2\x16.fathom.sim.v1.RestoreH\x00R\arestore\x12Q\n" +
+	"\x12fence_confirmation\x18\v \x01(\v2 .fathom.sim.v1.FenceConfirmationH\x00R\x11fenceConfirmation\x12,\n" +
 	"\x05fault\x18\x04 \x01(\v2\x14.fathom.sim.v1.FaultH\x00R\x05fault\x12)\n" +
 	"\x04flow\x18\x05 \x01(\v2\x13.fathom.sim.v1.FlowH\x00R\x04flow\x12?\n" +
-	"\fport_removal\x18\b \x01(\v2\x1a.fathom.sim.v1.PortRemovalH\x00R\vportRemovalB\a\n" +
+	"\fport_removal\x18\b \x01(\v2\x1a.fathom.sim.v1.PortRemovalH\x00R\vportRemoval\x12H\n" +
+	"\x0fport_attachment\x18\n" +
+	" \x01(\v2\x1d.fathom.sim.v1.PortAttachmentH\x00R\x0eportAttachmentB\a\n" +
 	"\x05event\"\x87\x01\n" +
 	"\aRestore\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12*\n" +
 	"\x11backup_start_time\x18\x03 \x01(\x03R\x0fbackupStartTime\x12&\n" +
-	"\x0fbackup_end_time\x18\x04 \x01(\x03R\rbackupEndTime\"\xde\x01\n" +
+	"\x0fbackup_end_time\x18\x04 \x01(\x03R\rbackupEndTime\"\x8c\x02\n" +
 	"\vPortRemoval\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\rR\x04host\x12#\n" +
@@ -1406,7 +1605,17 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"start_time\x18\x04 \x01(\x03R\tstartTime\x12\x19\n" +
 	"\bend_time\x18\x05 \x01(\x03R\aendTime\x12\x17\n" +
 	"\aport_id\x18\x06 \x01(\x04R\x06portId\x12&\n" +
-	"\x0fhas_other_ports\x18\a \x01(\bR\rhasOtherPorts\"\xd8\x02\n" +
+	"\x0fhas_other_ports\x18\a \x01(\bR\rhasOtherPorts\x12,\n" +
+	"\x12session_start_time\x18\b \x01(\x03R\x10sessionStartTime\"z\n" +
+	"\x0ePortAttachment\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\rR\x04host\x12#\n" +
+	"\rbound_version\x18\x03 \x01(\x04R\fboundVersion\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\"H\n" +
+	"\x11FenceConfirmation\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\rR\x04host\x12\x1f\n" +
+	"\vreturn_time\x18\x02 \x01(\x03R\n" +
+	"returnTime\"\xd8\x02\n" +
 	"\x05Write\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x19\n" +
@@ -1436,7 +1645,7 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\tall_rules\x18\t \x01(\bR\ballRules\x12\x1d\n" +
 	"\n" +
 	"all_routes\x18\n" +
-	" \x01(\bR\tallRoutes\"\xed\x01\n" +
+	" \x01(\bR\tallRoutes\"\x9f\x02\n" +
 	"\x04Wait\x12\x1f\n" +
 	"\vinvoke_time\x18\x01 \x01(\x03R\n" +
 	"invokeTime\x12\x1f\n" +
@@ -1446,17 +1655,20 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x19\n" +
 	"\bin_force\x18\x05 \x01(\bR\ainForce\x12#\n" +
 	"\rpending_hosts\x18\x06 \x03(\rR\fpendingHosts\x12,\n" +
-	"\x12pending_host_count\x18\a \x01(\rR\x10pendingHostCount\"g\n" +
+	"\x12pending_host_count\x18\a \x01(\rR\x10pendingHostCount\x12\x18\n" +
+	"\atimeout\x18\b \x01(\x03R\atimeout\x12\x16\n" +
+	"\x06failed\x18\t \x01(\bR\x06failed\"g\n" +
 	"\vClockSample\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\x03R\x05error\"\x9e\x02\n" +
+	"\x05error\x18\x04 \x01(\x03R\x05error\"\xc7\x02\n" +
 	"\bTopology\x12)\n" +
 	"\x10controller_count\x18\x01 \x01(\rR\x0fcontrollerCount\x12%\n" +
 	"\x0efrontend_count\x18\x02 \x01(\rR\rfrontendCount\x12#\n" +
 	"\rgateway_count\x18\x03 \x01(\rR\fgatewayCount\x12W\n" +
-	"\x10controller_zones\x18\x04 \x03(\v2,.fathom.sim.v1.Topology.ControllerZonesEntryR\x0fcontrollerZones\x1aB\n" +
+	"\x10controller_zones\x18\x04 \x03(\v2,.fathom.sim.v1.Topology.ControllerZonesEntryR\x0fcontrollerZones\x12'\n" +
+	"\x0ffeature_version\x18\x05 \x01(\rR\x0efeatureVersion\x1aB\n" +
 	"\x14ControllerZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe3\x02\n" +
@@ -1485,7 +1697,7 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\rROLE_FRONTEND\x10\x02\x12\x10\n" +
 	"\fROLE_GATEWAY\x10\x03\x12\x10\n" +
 	"\fROLE_SIMHOST\x10\x04\x12\r\n" +
-	"\tROLE_HOST\x10\x05*\xd6\x02\n" +
+	"\tROLE_HOST\x10\x05*\xec\x02\n" +
 	"\tFaultKind\x12\x1a\n" +
 	"\x16FAULT_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fFAULT_KIND_KILL\x10\x01\x12\x14\n" +
@@ -1500,7 +1712,8 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\x13FAULT_KIND_SLOW_CPU\x10\n" +
 	"\x12\x18\n" +
 	"\x14FAULT_KIND_SLOW_DISK\x10\v\x12\x18\n" +
-	"\x14FAULT_KIND_FULL_DISK\x10\f*S\n" +
+	"\x14FAULT_KIND_FULL_DISK\x10\f\x12\x14\n" +
+	"\x10FAULT_KIND_FENCE\x10\r*S\n" +
 	"\x05Plane\x12\x15\n" +
 	"\x11PLANE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPLANE_CONTROL\x10\x01\x12\x0e\n" +
@@ -1522,7 +1735,7 @@ func file_fathom_sim_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_sim_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_fathom_sim_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fathom_sim_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fathom_sim_v1_history_proto_goTypes = []any{
 	(Outcome)(0),               // 0: fathom.sim.v1.Outcome
 	(Role)(0),                  // 1: fathom.sim.v1.Role
@@ -1533,47 +1746,51 @@ var file_fathom_sim_v1_history_proto_goTypes = []any{
 	(*Event)(nil),              // 6: fathom.sim.v1.Event
 	(*Restore)(nil),            // 7: fathom.sim.v1.Restore
 	(*PortRemoval)(nil),        // 8: fathom.sim.v1.PortRemoval
-	(*Write)(nil),              // 9: fathom.sim.v1.Write
-	(*Read)(nil),               // 10: fathom.sim.v1.Read
-	(*Wait)(nil),               // 11: fathom.sim.v1.Wait
-	(*ClockSample)(nil),        // 12: fathom.sim.v1.ClockSample
-	(*Topology)(nil),           // 13: fathom.sim.v1.Topology
-	(*Fault)(nil),              // 14: fathom.sim.v1.Fault
-	nil,                        // 15: fathom.sim.v1.Topology.ControllerZonesEntry
-	(*Flow)(nil),               // 16: fathom.sim.v1.Flow
-	(*v1.Operation)(nil),       // 17: fathom.v1.Operation
-	(*v1.OperationResult)(nil), // 18: fathom.v1.OperationResult
-	(*v1.Port)(nil),            // 19: fathom.v1.Port
-	(*v1.FirewallRule)(nil),    // 20: fathom.v1.FirewallRule
-	(*v1.Route)(nil),           // 21: fathom.v1.Route
+	(*PortAttachment)(nil),     // 9: fathom.sim.v1.PortAttachment
+	(*FenceConfirmation)(nil),  // 10: fathom.sim.v1.FenceConfirmation
+	(*Write)(nil),              // 11: fathom.sim.v1.Write
+	(*Read)(nil),               // 12: fathom.sim.v1.Read
+	(*Wait)(nil),               // 13: fathom.sim.v1.Wait
+	(*ClockSample)(nil),        // 14: fathom.sim.v1.ClockSample
+	(*Topology)(nil),           // 15: fathom.sim.v1.Topology
+	(*Fault)(nil),              // 16: fathom.sim.v1.Fault
+	nil,                        // 17: fathom.sim.v1.Topology.ControllerZonesEntry
+	(*Flow)(nil),               // 18: fathom.sim.v1.Flow
+	(*v1.Operation)(nil),       // 19: fathom.v1.Operation
+	(*v1.OperationResult)(nil), // 20: fathom.v1.OperationResult
+	(*v1.Port)(nil),            // 21: fathom.v1.Port
+	(*v1.FirewallRule)(nil),    // 22: fathom.v1.FirewallRule
+	(*v1.Route)(nil),           // 23: fathom.v1.Route
 }
 var file_fathom_sim_v1_history_proto_depIdxs = []int32{
 	6,  // 0: fathom.sim.v1.EventBatch.events:type_name -> fathom.sim.v1.Event
-	9,  // 1: fathom.sim.v1.Event.write:type_name -> fathom.sim.v1.Write
-	10, // 2: fathom.sim.v1.Event.read:type_name -> fathom.sim.v1.Read
-	12, // 3: fathom.sim.v1.Event.clock_sample:type_name -> fathom.sim.v1.ClockSample
-	11, // 4: fathom.sim.v1.Event.wait:type_name -> fathom.sim.v1.Wait
-	13, // 5: fathom.sim.v1.Event.topology:type_name -> fathom.sim.v1.Topology
+	11, // 1: fathom.sim.v1.Event.write:type_name -> fathom.sim.v1.Write
+	12, // 2: fathom.sim.v1.Event.read:type_name -> fathom.sim.v1.Read
+	14, // 3: fathom.sim.v1.Event.clock_sample:type_name -> fathom.sim.v1.ClockSample
+	13, // 4: fathom.sim.v1.Event.wait:type_name -> fathom.sim.v1.Wait
+	15, // 5: fathom.sim.v1.Event.topology:type_name -> fathom.sim.v1.Topology
 	7,  // 6: fathom.sim.v1.Event.restore:type_name -> fathom.sim.v1.Restore
-	14, // 7: fathom.sim.v1.Event.fault:type_name -> fathom.sim.v1.Fault
-	16, // 8: fathom.sim.v1.Event.flow:type_name -> fathom.sim.v1.Flow
-	8,  // 9: fathom.sim.v1.Event.port_removal:type_name -> fathom.sim.v1.PortRemoval
-	0,  // 10: fathom.sim.v1.Write.outcome:type_name -> fathom.sim.v1.Outcome
-	17, // 11: fathom.sim.v1.Write.operations:type_name -> fathom.v1.Operation
-	18, // 12: fathom.sim.v1.Write.results:type_name -> fathom.v1.OperationResult
-	19, // 13: fathom.sim.v1.Read.ports:type_name -> fathom.v1.Port
-	20, // 14: fathom.sim.v1.Read.rules:type_name -> fathom.v1.FirewallRule
-	21, // 15: fathom.sim.v1.Read.routes:type_name -> fathom.v1.Route
-	15, // 16: fathom.sim.v1.Topology.controller_zones:type_name -> fathom.sim.v1.Topology.ControllerZonesEntry
-	2,  // 17: fathom.sim.v1.Fault.kind:type_name -> fathom.sim.v1.FaultKind
-	1,  // 18: fathom.sim.v1.Fault.role:type_name -> fathom.sim.v1.Role
-	3,  // 19: fathom.sim.v1.Fault.plane:type_name -> fathom.sim.v1.Plane
-	1,  // 20: fathom.sim.v1.Fault.peer_roles:type_name -> fathom.sim.v1.Role
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	10, // 7: fathom.sim.v1.Event.fence_confirmation:type_name -> fathom.sim.v1.FenceConfirmation
+	16, // 8: fathom.sim.v1.Event.fault:type_name -> fathom.sim.v1.Fault
+	18, // 9: fathom.sim.v1.Event.flow:type_name -> fathom.sim.v1.Flow
+	8,  // 10: fathom.sim.v1.Event.port_removal:type_name -> fathom.sim.v1.PortRemoval
+	9,  // 11: fathom.sim.v1.Event.port_attachment:type_name -> fathom.sim.v1.PortAttachment
+	0,  // 12: fathom.sim.v1.Write.outcome:type_name -> fathom.sim.v1.Outcome
+	19, // 13: fathom.sim.v1.Write.operations:type_name -> fathom.v1.Operation
+	20, // 14: fathom.sim.v1.Write.results:type_name -> fathom.v1.OperationResult
+	21, // 15: fathom.sim.v1.Read.ports:type_name -> fathom.v1.Port
+	22, // 16: fathom.sim.v1.Read.rules:type_name -> fathom.v1.FirewallRule
+	23, // 17: fathom.sim.v1.Read.routes:type_name -> fathom.v1.Route
+	17, // 18: fathom.sim.v1.Topology.controller_zones:type_name -> fathom.sim.v1.Topology.ControllerZonesEntry
+	2,  // 19: fathom.sim.v1.Fault.kind:type_name -> fathom.sim.v1.FaultKind
+	1,  // 20: fathom.sim.v1.Fault.role:type_name -> fathom.sim.v1.Role
+	3,  // 21: fathom.sim.v1.Fault.plane:type_name -> fathom.sim.v1.Plane
+	1,  // 22: fathom.sim.v1.Fault.peer_roles:type_name -> fathom.sim.v1.Role
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_fathom_sim_v1_history_proto_init() }
@@ -1589,9 +1806,11 @@ func file_fathom_sim_v1_history_proto_init() {
 		(*Event_Wait)(nil),
 		(*Event_Topology)(nil),
 		(*Event_Restore)(nil),
+		(*Event_FenceConfirmation)(nil),
 		(*Event_Fault)(nil),
 		(*Event_Flow)(nil),
 		(*Event_PortRemoval)(nil),
+		(*Event_PortAttachment)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1599,7 +1818,7 @@ func file_fathom_sim_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_sim_v1_history_proto_rawDesc), len(file_fathom_sim_v1_history_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,7 @@ type collector struct {
 	savedVersions  []stats.Sample
 	catchUps       []stats.Sample
 	excludedCounts map[string]map[string]int
+	waitCauses     map[tenantVersion]checker.WaitCause
 	groups         map[string]*GroupFigures
 }
 
@@ -42,10 +43,11 @@ func Analyze(directory string, run *record.Run) (*Result, error) {
 	c := newCollector(run)
 	verdict, err := checker.Check(filepath.Join(directory, record.HistoryDirectoryName),
 		checker.Options{
-			VisitEvent:   c.visitEvent,
-			VisitFlow:    c.visitFlow,
-			VisitVersion: c.visitVersion,
-			VisitCatchUp: c.visitCatchUp,
+			VisitEvent:    c.visitEvent,
+			VisitFlow:     c.visitFlow,
+			VisitVersion:  c.visitVersion,
+			VisitCatchUp:  c.visitCatchUp,
+			VisitLateWait: c.visitLateWait,
 		})
 	if err != nil {
 		return nil, err
@@ -61,6 +63,7 @@ func newCollector(run *record.Run) *collector {
 		samples:      map[string][]stats.Sample{},
 		exclusions:   newExclusions(run), unjudgedTenants: map[uint64]bool{},
 		excludedCounts: map[string]map[string]int{}, groups: map[string]*GroupFigures{},
+		waitCauses: map[tenantVersion]checker.WaitCause{},
 	}
 	for _, group := range run.TenantGroups {
 		if c.groups[group] == nil {
@@ -197,26 +200,6 @@ func (c *collector) addProbeSamples() (infiniteCounts map[string]int, examples m
 	return infiniteCounts, examples
 }
 
-// addWaitSamples excludes a wait for a host's fault only if every pending host had one. If the answer does not
-// name them all, at least as many hosts must have had a fault.
-func (c *collector) addWaitSamples() {
-	for _, wait := range c.run.Waits {
-		sample := c.newSample(wait.TenantID, wait.DueTime, stats.Infinite)
-		if wait.InForceTime != 0 {
-			sample.Latency = time.Duration(wait.InForceTime - wait.DueTime)
-		}
-		hosts := wait.PendingHosts
-		if slices.ContainsFunc(hosts, func(host uint32) bool { return !c.exclusions.hasHostFault(sample, host) }) {
-			hosts = nil
-		}
-		if len(hosts) > 0 && wait.PendingHostCount > len(hosts) &&
-			wait.PendingHostCount > c.exclusions.countFaultyHosts(sample) {
-			hosts = nil
-		}
-		c.addUnlessExcluded(FigureInForce, sample, hosts...)
-	}
-}
-
 // buildSeries returns the samples by figure name.
 func (c *collector) buildSeries() figureSeries {
 	c.samples[FigureVersion] = slices.Grow(c.samples[FigureVersion], len(c.savedVersions))
@@ -236,7 +219,7 @@ func (c *collector) buildSeries() figureSeries {
 func (c *collector) buildResult(verdict *checker.Result) *Result {
 	run := c.run
 	infiniteProbes, infiniteExamples := c.addProbeSamples()
-	c.addWaitSamples()
+	waits := c.addWaitSamples()
 	series := c.buildSeries()
 	slices.Sort(c.clockErrors)
 	result := &Result{
@@ -245,6 +228,7 @@ func (c *collector) buildResult(verdict *checker.Result) *Result {
 		ClockErrorMilliseconds: stats.GetPercentile(c.clockErrors, 99),
 		InfiniteProbes:         infiniteProbes,
 		InfiniteProbeExamples:  infiniteExamples,
+		Waits:                  waits,
 		ExcludedSamples:        c.excludedCounts,
 		UnjudgedTenantCount:    len(c.unjudgedTenants),
 		Calls:                  run.Calls,

@@ -129,21 +129,6 @@ func (e *exclusions) hasSimhostFault(sample stats.Sample, host uint32) bool {
 	return isAffected(sample, e.simhostFaults[uint32(simhostNumber)])
 }
 
-// countFaultyHosts returns the number of hosts for which hasHostFault is true.
-func (e *exclusions) countFaultyHosts(sample stats.Sample) (hostCount int) {
-	for _, simhost := range e.simhosts {
-		if e.hasSimhostFault(sample, uint32(simhost.FirstHost)) {
-			hostCount += simhost.HostCount
-		}
-	}
-	for host, faults := range e.hostFaults {
-		if isAffected(sample, faults) && !e.hasSimhostFault(sample, host) {
-			hostCount++
-		}
-	}
-	return hostCount
-}
-
 // isDisabling reports whether the targets of fault cannot do the work of their role. A slow or lossy
 // process can, and so can one that is cut from some of its sources and keeps another.
 func isDisabling(fault record.Fault) bool {

@@ -34,7 +34,7 @@ type Figures struct {
 	// OffloadedRevocation is the part of Revocation whose flows were direct when the change was due.
 	OffloadedRevocation stats.Summary `json:"offloaded_revocation_ms"`
 	Version             stats.Summary `json:"version_ms"`
-	// InForce is the time from the due time until WaitForVersion answered that all hosts have the version.
+	// InForce is the time from the due time until WaitForVersion answered in_force.
 	InForce stats.Summary `json:"in_force_ms"`
 	Offload stats.Summary `json:"offload_ms"`
 	// Write is the time from the due time until the API returned the version.
@@ -90,6 +90,7 @@ type Result struct {
 	InfiniteProbeExamples map[string][]string `json:"infinite_probe_examples"`
 	// ExcludedSamples counts, by figure and reason, the samples that the figures and the verdict leave out.
 	ExcludedSamples map[string]map[string]int `json:"excluded_samples"`
+	Waits           WaitCounts                `json:"waits"`
 	// UnjudgedTenantCount counts the tenants with a write whose outcome stayed unknown.
 	UnjudgedTenantCount int                      `json:"unjudged_tenant_count"`
 	Groups              map[string]*GroupFigures `json:"groups"`

@@ -143,10 +143,15 @@ func TestInForceCountsFromTheDueTime(t *testing.T) {
 	run := newFaultRun(newFault(workload.FaultKill, workload.RoleHost, 6))
 	run.Waits = []record.Wait{
 		{TenantID: 1, DueTime: getTime(1), InForceTime: getTime(1.25)},
-		{TenantID: 2, DueTime: getTime(15), PendingHosts: []uint32{6}},
-		{TenantID: 2, DueTime: getTime(15), PendingHosts: []uint32{6, 7}},
+		{TenantID: 2, DueTime: getTime(15), Version: 2},
+		{TenantID: 2, DueTime: getTime(15), Version: 3},
 	}
-	result := newCollector(run).buildResult(&checker.Result{})
+	c := newCollector(run)
+	c.visitLateWait(2, 2, checker.CauseChangedPort)
+	c.visitLateWait(2, 3, checker.CauseUnjustified)
+	result := c.buildResult(&checker.Result{})
+	require.Equal(t, map[checker.WaitCause]int{checker.CauseChangedPort: 1, checker.CauseUnjustified: 1}, result.Waits.Blocked)
+	require.Equal(t, map[string]int{excludedHostFault: 1}, result.ExcludedSamples[FigureInForce])
 	require.EqualValues(t, 250, result.Groups["largest"].InForce.P99)
 	require.Equal(t, 1, result.Groups[workload.SmallGroup].InForce.InfiniteCount)
 	require.Equal(t, 2, result.InForce.Count)
@@ -188,17 +193,6 @@ func TestPathChangesAreCountedPerSteadyPeriod(t *testing.T) {
 	trace.Deliveries[4].Receiver.Host = 1
 	trace.Deliveries[5].Receiver.Host = 1
 	require.Equal(t, [2]int{3, 5}, countBothPathChanges(trace), "the receiver moved")
-}
-
-func TestWaitIsJudgedIfMoreHostsArePendingThanHaveFaults(t *testing.T) {
-	run := newFaultRun(newFault(workload.FaultKill, workload.RoleHost, 6, 7))
-	run.Waits = []record.Wait{
-		{TenantID: 2, DueTime: getTime(15), PendingHosts: []uint32{6}, PendingHostCount: 2},
-		{TenantID: 2, DueTime: getTime(15), PendingHosts: []uint32{6}, PendingHostCount: 3},
-	}
-	result := newCollector(run).buildResult(&checker.Result{})
-	require.Equal(t, map[string]int{excludedHostFault: 1}, result.ExcludedSamples[FigureInForce])
-	require.Equal(t, 1, result.InForce.InfiniteCount)
 }
 
 func TestSlowRoundTripsFailARunUnlessTheirHostsOrAllGatewaysHaveAFault(t *testing.T) {

@@ -82,7 +82,7 @@ func (d *Driver) runChange(ctx context.Context, index int32, origin int64) {
 		d.countRefusal(connect.CodeOf(err).String(), err)
 	}
 	if change.Waits {
-		d.measureInForce(ctx, change, origin, response)
+		d.measureInForce(ctx, index, origin, response)
 	}
 }
 

@@ -29,6 +29,8 @@ type Driver struct {
 	ports, rules, routes slotTable
 	changes              []changeState
 	dispatcher           *dispatcher
+	// revokedFlows holds the flow of each revocation probe, by the index of its change.
+	revokedFlows map[int32]*plan.Flow
 	// lastChangedTenant directs reads at tenants that are being written.
 	lastChangedTenant atomic.Int32
 	lastSavedWrite    atomic.Pointer[simv1.Write]
@@ -61,6 +63,7 @@ func NewDriver(p *plan.Plan, target *target.Target, writer *history.Writer, chan
 		rules:         newSlotTable(len(p.Rules), buildDeleteRule),
 		routes:        newSlotTable(len(p.Routes), buildDeleteRoute),
 		changes:       make([]changeState, len(p.Changes)),
+		revokedFlows:  p.IndexRevokedFlows(),
 		refusals:      map[string]*record.Refusal{},
 	}
 	d.lastChangedTenant.Store(plan.None)

@@ -30,42 +30,62 @@ func (d *Driver) RunEarlyWaits(ctx context.Context, interval time.Duration) {
 	defer waiters.Wait()
 	for index := 0; notify.Sleep(ctx, interval) == nil; index++ {
 		write := d.lastSavedWrite.Load()
+		if write == nil {
+			continue
+		}
 		timeout := earlyWaitTimeouts[index%len(earlyWaitTimeouts)]
-		waiters.Go(func() { d.waitForVersion(ctx, write.GetTenantId(), write.GetVersion(), timeout) })
+		waiters.Go(func() { d.waitForVersion(ctx, write.TenantId, write.Version, timeout) })
 	}
 }
 
-// measureInForce records one sample of in_force_ms. response is nil if change was not saved.
-func (d *Driver) measureInForce(
-	ctx context.Context, change *plan.Change, origin int64, response *fathomv1.WriteResponse,
-) {
+// measureInForce records one sample of in_force_ms for the change at index. response is nil if it was not saved.
+func (d *Driver) measureInForce(ctx context.Context, index int32, origin int64, response *fathomv1.WriteResponse) {
+	change := &d.plan.Changes[index]
 	sample := record.Wait{DueTime: origin + int64(change.Due), TenantID: d.tenantIDs[change.Tenant].Load()}
 	if response != nil {
-		wait := d.waitForVersion(ctx, response.TenantId, response.Version, inForceTimeout)
-		if wait.GetInForce() {
+		sample.Version = response.Version
+		if wait := d.waitForVersion(ctx, response.TenantId, response.Version, inForceTimeout); wait.InForce {
 			sample.InForceTime = wait.ReturnTime
+			d.sendRevokedPacket(ctx, index)
 		}
-		sample.PendingHosts = wait.GetPendingHosts()
-		sample.PendingHostCount = int(wait.GetPendingHostCount())
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.waits = append(d.waits, sample)
 }
 
-// waitForVersion records one call in the history. A failed call promises nothing, so it returns nil instead.
+// sendRevokedPacket sends one more packet of the probe that the change at index denies, if there is one. The probe's own
+// next packet would leave an early in_force up to probes.interval to come true.
+func (d *Driver) sendRevokedPacket(ctx context.Context, index int32) {
+	revoked := d.revokedFlows[index]
+	if revoked == nil {
+		return
+	}
+	flow := d.buildFlow(revoked, 0)
+	flow.Id = plan.GetCompanionFlowID(flow.Id)
+	flow.StartTime = 0
+	flow.PacketCount = 1
+	for _, simulator := range d.target.Simulators {
+		if simulator.HasHost(flow.Host) && flow.PortId != 0 {
+			ctx, cancel := context.WithTimeout(ctx, inForceTimeout)
+			// A simulator with a fault sends no packet.
+			_, _ = simulator.StartFlows(ctx, &simv1.StartFlowsRequest{Flows: []*simv1.Flow{flow}})
+			cancel()
+		}
+	}
+}
+
+// waitForVersion records one call in the history.
 func (d *Driver) waitForVersion(ctx context.Context, tenantID, version uint64, timeout time.Duration) *simv1.Wait {
-	wait := &simv1.Wait{InvokeTime: history.Now(), TenantId: tenantID, Version: version}
+	wait := &simv1.Wait{InvokeTime: history.Now(), TenantId: tenantID, Version: version, Timeout: int64(timeout)}
 	response, err := d.target.Client.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{
 		TenantId: tenantID, Version: version, TimeoutMs: uint32(timeout.Milliseconds()),
 	})
-	if err != nil {
-		return nil
-	}
 	wait.ReturnTime = history.Now()
-	wait.InForce = response.InForce
-	wait.PendingHostCount = response.PendingHostCount
-	for _, name := range response.PendingHosts {
+	wait.Failed = err != nil
+	wait.InForce = response.GetInForce()
+	wait.PendingHostCount = response.GetPendingHostCount()
+	for _, name := range response.GetPendingHosts() {
 		if host, err := strconv.ParseUint(strings.TrimPrefix(name, "host-"), 10, 32); err == nil {
 			wait.PendingHosts = append(wait.PendingHosts, uint32(host))
 		}

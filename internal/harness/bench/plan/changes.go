@@ -157,7 +157,8 @@ func (g *generator) runArrival(arrival *arrival) {
 	}
 	g.addArrivalChange(arrival)
 	if g.err == nil && g.now >= 0 && !arrival.isExtra {
-		g.Changes[len(g.Changes)-1].Waits = g.drawWait()
+		isRevocationProbe := arrival.kind == mixFirewall && arrival.probeCount > 0
+		g.Changes[len(g.Changes)-1].Waits = g.drawWait() || isRevocationProbe
 	}
 }
 

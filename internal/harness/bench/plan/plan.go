@@ -170,6 +170,9 @@ const flowClassShift = 40
 // GetFlowClass returns the index in the workload's traffic list of the flow's class, or None for a probe.
 func GetFlowClass(flowID uint64) int { return int(flowID>>flowClassShift) - 1 }
 
+// GetCompanionFlowID returns an ID of the same class as flowID that no flow of a plan has.
+func GetCompanionFlowID(flowID uint64) uint64 { return flowID | 1<<(flowClassShift-1) }
+
 // ProbeKind names the figure that a probe samples.
 type ProbeKind string
 

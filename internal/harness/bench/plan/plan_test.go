@@ -288,6 +288,12 @@ func TestChangesWaitByShareOrByInterval(t *testing.T) {
 	for fileName, expectedCount := range map[string]int{"reference.yaml": 2800, "high-change-rate.yaml": 715} {
 		overrides := workload.Overrides{Scale: 0.005, ChangeRate: 20_000, Duration: 5 * time.Second, Seed: 1}
 		_, p := generatePlan(t, fileName, overrides)
+		revokedFlows := p.IndexRevokedFlows()
+		require.NotEmpty(t, revokedFlows)
+		for index := range revokedFlows {
+			require.True(t, p.Changes[index].Waits, "every sampled revocation waits")
+			p.Changes[index].Waits = false
+		}
 		waiting := slices.DeleteFunc(p.Changes, func(change plan.Change) bool { return !change.Waits })
 		require.InEpsilon(t, expectedCount, len(waiting), 0.05, fileName)
 	}

@@ -177,3 +177,20 @@ func (g *generator) addProbe(kind ProbeKind, flow Flow, change int32) {
 		Hosts: [2]uint32{g.ports[flow.Source].host, g.ports[flow.DestinationOwner].host},
 	})
 }
+
+// IndexRevokedFlows returns the flow of each revocation probe, by the index of the change that denies it.
+func (p *Plan) IndexRevokedFlows() map[int32]*Flow {
+	changes := map[uint64]int32{}
+	for _, probe := range p.Probes {
+		if probe.Kind == ProbeRevocation || probe.Kind == ProbeOffloadedRevocation {
+			changes[probe.FlowID] = probe.Change
+		}
+	}
+	flows := make(map[int32]*Flow, len(changes))
+	for index := range p.Flows {
+		if change, found := changes[p.Flows[index].ID]; found {
+			flows[change] = &p.Flows[index]
+		}
+	}
+	return flows
+}

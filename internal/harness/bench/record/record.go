@@ -101,10 +101,8 @@ type Wait struct {
 	TenantID uint64 `json:"tenant_id"`
 	// InForceTime is 0 if the change was refused, or the answer was not in_force.
 	InForceTime int64 `json:"in_force_time"`
-	// PendingHosts holds the hosts that the answer named.
-	PendingHosts []uint32 `json:"pending_hosts,omitempty"`
-	// PendingHostCount includes the hosts beyond the length limit of the answer's list.
-	PendingHostCount int `json:"pending_host_count,omitempty"`
+	// Version is 0 if the change was refused.
+	Version uint64 `json:"version,omitempty"`
 }
 
 // CallCounts holds the outcomes of one element of a tenant's calls.

@@ -67,6 +67,10 @@ func describeRun(r *analysis.Result) []string {
 			lines = append(lines, "  "+example)
 		}
 	}
+	for _, cause := range slices.Sorted(maps.Keys(r.Waits.Late)) {
+		lines = append(lines, fmt.Sprintf("Late waits, %s: %d of %d, of which %d never succeeded", cause,
+			r.Waits.Late[cause], r.Waits.Count, r.Waits.Blocked[cause]))
+	}
 	for _, figure := range slices.Sorted(maps.Keys(r.ExcludedSamples)) {
 		counts := r.ExcludedSamples[figure]
 		for _, reason := range slices.Sorted(maps.Keys(counts)) {
