@@ -14,9 +14,9 @@ const (
 )
 
 // ServerList names every frontend and gateway that may decide the packets of a host that has acknowledged Baseline.
-// It is immutable. statev1.ServerListChange describes the indexes, and spec/in_force.pml models their use.
+// It is immutable. statev1.ServerListChange describes the indexes, and spec/servers.pml models their use.
 type ServerList struct {
-	Index, Baseline, RemovalIndex, PeerStartIndex uint64
+	Index, Baseline, RemovalIndex, PeerStartIndex, UnconfirmedIndex uint64
 	// Servers is sorted by role and name.
 	Servers []*statev1.ListedServer
 }
@@ -57,7 +57,7 @@ func (l *ServerList) Apply(change *statev1.ServerListChange) *ServerList {
 	}
 	next := &ServerList{
 		Index: change.Index, Baseline: change.Baseline, RemovalIndex: change.RemovalIndex, PeerStartIndex: change.PeerStartIndex,
-		Servers: slices.Clone(l.Servers),
+		UnconfirmedIndex: change.UnconfirmedIndex, Servers: slices.Clone(l.Servers),
 	}
 	for _, server := range change.PutServers {
 		if index, found := next.search(server.Role, server.Name); found {
@@ -81,6 +81,7 @@ func (l *ServerList) Encode() *statev1.ServerListChange {
 		return nil
 	}
 	return &statev1.ServerListChange{
-		Index: l.Index, Baseline: l.Baseline, RemovalIndex: l.RemovalIndex, PeerStartIndex: l.PeerStartIndex, PutServers: l.Servers,
+		Index: l.Index, Baseline: l.Baseline, RemovalIndex: l.RemovalIndex, PeerStartIndex: l.PeerStartIndex,
+		UnconfirmedIndex: l.UnconfirmedIndex, PutServers: l.Servers,
 	}
 }

@@ -16,6 +16,9 @@ type State struct {
 	// Shards is indexed by shard; the system shard's element is nil. It is empty before the first snapshot.
 	Shards    []*Shard
 	Positions Positions
+	// IsUnverified is true while the replica may be behind a position that a wait has declared in force. The server then
+	// decides no packet and resolves no direct rule. Package listing maintains it.
+	IsUnverified bool
 
 	delta             Delta
 	prefetcher        changePrefetcher

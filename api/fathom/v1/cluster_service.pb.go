@@ -1591,6 +1591,103 @@ func (*RemoveControllerResponse) Descriptor() ([]byte, []int) {
 	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{24}
 }
 
+type RemoveServerRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// "frontend" or "gateway".
+	Role          string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveServerRequest) Reset() {
+	*x = RemoveServerRequest{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveServerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveServerRequest) ProtoMessage() {}
+
+func (x *RemoveServerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveServerRequest.ProtoReflect.Descriptor instead.
+func (*RemoveServerRequest) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *RemoveServerRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *RemoveServerRequest) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *RemoveServerRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type RemoveServerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveServerResponse) Reset() {
+	*x = RemoveServerResponse{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveServerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveServerResponse) ProtoMessage() {}
+
+func (x *RemoveServerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveServerResponse.ProtoReflect.Descriptor instead.
+func (*RemoveServerResponse) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{26}
+}
+
 type FinalizeUpgradeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1600,7 +1697,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1709,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1722,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{25}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FinalizeUpgradeRequest) GetRequestId() string {
@@ -1644,7 +1741,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1753,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1766,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{26}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FinalizeUpgradeResponse) GetFeatureVersion() uint32 {
@@ -1692,7 +1789,7 @@ type ListAllAuditRecordsRequest struct {
 
 func (x *ListAllAuditRecordsRequest) Reset() {
 	*x = ListAllAuditRecordsRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1801,7 @@ func (x *ListAllAuditRecordsRequest) String() string {
 func (*ListAllAuditRecordsRequest) ProtoMessage() {}
 
 func (x *ListAllAuditRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1814,7 @@ func (x *ListAllAuditRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAllAuditRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListAllAuditRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{27}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListAllAuditRecordsRequest) GetStartTime() string {
@@ -1749,7 +1846,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1858,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1871,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{28}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{30}
 }
 
 type BackupResponse struct {
@@ -1786,7 +1883,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1895,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1908,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{29}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -1831,7 +1928,7 @@ type ListTenantUsageRequest struct {
 
 func (x *ListTenantUsageRequest) Reset() {
 	*x = ListTenantUsageRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1940,7 @@ func (x *ListTenantUsageRequest) String() string {
 func (*ListTenantUsageRequest) ProtoMessage() {}
 
 func (x *ListTenantUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1953,7 @@ func (x *ListTenantUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantUsageRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{30}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListTenantUsageRequest) GetLimit() uint32 {
@@ -1880,7 +1977,7 @@ type ListTenantUsageResponse struct {
 
 func (x *ListTenantUsageResponse) Reset() {
 	*x = ListTenantUsageResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[31]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1989,7 @@ func (x *ListTenantUsageResponse) String() string {
 func (*ListTenantUsageResponse) ProtoMessage() {}
 
 func (x *ListTenantUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[31]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2002,7 @@ func (x *ListTenantUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantUsageResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{31}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListTenantUsageResponse) GetTenants() []*TenantUsage {
@@ -1947,7 +2044,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[32]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2056,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[32]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2069,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{32}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TenantUsage) GetRole() string {
@@ -2029,7 +2126,7 @@ type ListHopLatenciesRequest struct {
 
 func (x *ListHopLatenciesRequest) Reset() {
 	*x = ListHopLatenciesRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[33]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2138,7 @@ func (x *ListHopLatenciesRequest) String() string {
 func (*ListHopLatenciesRequest) ProtoMessage() {}
 
 func (x *ListHopLatenciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[33]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2151,7 @@ func (x *ListHopLatenciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHopLatenciesRequest.ProtoReflect.Descriptor instead.
 func (*ListHopLatenciesRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{33}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListHopLatenciesRequest) GetTenantId() uint64 {
@@ -2085,7 +2182,7 @@ type ListHopLatenciesResponse struct {
 
 func (x *ListHopLatenciesResponse) Reset() {
 	*x = ListHopLatenciesResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[34]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2194,7 @@ func (x *ListHopLatenciesResponse) String() string {
 func (*ListHopLatenciesResponse) ProtoMessage() {}
 
 func (x *ListHopLatenciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[34]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2207,7 @@ func (x *ListHopLatenciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHopLatenciesResponse.ProtoReflect.Descriptor instead.
 func (*ListHopLatenciesResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{34}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListHopLatenciesResponse) GetHops() []*HopLatency {
@@ -2154,7 +2251,7 @@ type HopLatency struct {
 
 func (x *HopLatency) Reset() {
 	*x = HopLatency{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[35]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2263,7 @@ func (x *HopLatency) String() string {
 func (*HopLatency) ProtoMessage() {}
 
 func (x *HopLatency) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[35]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2276,7 @@ func (x *HopLatency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopLatency.ProtoReflect.Descriptor instead.
 func (*HopLatency) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{35}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HopLatency) GetOperation() string {
@@ -2360,7 +2457,13 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x1aConfirmControllersResponse\"-\n" +
 	"\x17RemoveControllerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x1a\n" +
-	"\x18RemoveControllerResponse\"7\n" +
+	"\x18RemoveControllerResponse\"\\\n" +
+	"\x13RemoveServerRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\x16\n" +
+	"\x14RemoveServerResponse\"7\n" +
 	"\x16FinalizeUpgradeRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\"B\n" +
@@ -2405,7 +2508,7 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x06max_ms\x18\x06 \x01(\x01R\x05maxMs\x12'\n" +
 	"\x0fslowest_process\x18\a \x01(\tR\x0eslowestProcess\x12*\n" +
 	"\x11slowest_tenant_id\x18\b \x01(\x04R\x0fslowestTenantId\x12'\n" +
-	"\x0fslowest_version\x18\t \x01(\x04R\x0eslowestVersion2\x83\f\n" +
+	"\x0fslowest_version\x18\t \x01(\x04R\x0eslowestVersion2\xd9\f\n" +
 	"\x0eClusterService\x12P\n" +
 	"\vCreateToken\x12\x1d.fathom.v1.CreateTokenRequest\x1a\x1d.fathom.v1.TokenWriteResponse\"\x03\x90\x02\x02\x12P\n" +
 	"\vRevokeToken\x12\x1d.fathom.v1.RevokeTokenRequest\x1a\x1d.fathom.v1.TokenWriteResponse\"\x03\x90\x02\x02\x12N\n" +
@@ -2417,7 +2520,8 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x12GetPacketKeyStatus\x12$.fathom.v1.GetPacketKeyStatusRequest\x1a\x1a.fathom.v1.PacketKeyStatus\"\x03\x90\x02\x01\x12x\n" +
 	"\x18AdvancePacketKeyRotation\x12*.fathom.v1.AdvancePacketKeyRotationRequest\x1a+.fathom.v1.AdvancePacketKeyRotationResponse\"\x03\x90\x02\x02\x12W\n" +
 	"\rAddController\x12\x1f.fathom.v1.AddControllerRequest\x1a .fathom.v1.AddControllerResponse\"\x03\x90\x02\x02\x12`\n" +
-	"\x10RemoveController\x12\".fathom.v1.RemoveControllerRequest\x1a#.fathom.v1.RemoveControllerResponse\"\x03\x90\x02\x02\x12]\n" +
+	"\x10RemoveController\x12\".fathom.v1.RemoveControllerRequest\x1a#.fathom.v1.RemoveControllerResponse\"\x03\x90\x02\x02\x12T\n" +
+	"\fRemoveServer\x12\x1e.fathom.v1.RemoveServerRequest\x1a\x1f.fathom.v1.RemoveServerResponse\"\x03\x90\x02\x02\x12]\n" +
 	"\x0fFinalizeUpgrade\x12!.fathom.v1.FinalizeUpgradeRequest\x1a\".fathom.v1.FinalizeUpgradeResponse\"\x03\x90\x02\x02\x12f\n" +
 	"\x12ConfirmControllers\x12$.fathom.v1.ConfirmControllersRequest\x1a%.fathom.v1.ConfirmControllersResponse\"\x03\x90\x02\x02\x12f\n" +
 	"\x13ListAllAuditRecords\x12%.fathom.v1.ListAllAuditRecordsRequest\x1a#.fathom.v1.ListAuditRecordsResponse\"\x03\x90\x02\x01\x12?\n" +
@@ -2439,7 +2543,7 @@ func file_fathom_v1_cluster_service_proto_rawDescGZIP() []byte {
 	return file_fathom_v1_cluster_service_proto_rawDescData
 }
 
-var file_fathom_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_fathom_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_fathom_v1_cluster_service_proto_goTypes = []any{
 	(*Token)(nil),                            // 0: fathom.v1.Token
 	(*TokenTenant)(nil),                      // 1: fathom.v1.TokenTenant
@@ -2466,18 +2570,20 @@ var file_fathom_v1_cluster_service_proto_goTypes = []any{
 	(*ConfirmControllersResponse)(nil),       // 22: fathom.v1.ConfirmControllersResponse
 	(*RemoveControllerRequest)(nil),          // 23: fathom.v1.RemoveControllerRequest
 	(*RemoveControllerResponse)(nil),         // 24: fathom.v1.RemoveControllerResponse
-	(*FinalizeUpgradeRequest)(nil),           // 25: fathom.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),          // 26: fathom.v1.FinalizeUpgradeResponse
-	(*ListAllAuditRecordsRequest)(nil),       // 27: fathom.v1.ListAllAuditRecordsRequest
-	(*BackupRequest)(nil),                    // 28: fathom.v1.BackupRequest
-	(*BackupResponse)(nil),                   // 29: fathom.v1.BackupResponse
-	(*ListTenantUsageRequest)(nil),           // 30: fathom.v1.ListTenantUsageRequest
-	(*ListTenantUsageResponse)(nil),          // 31: fathom.v1.ListTenantUsageResponse
-	(*TenantUsage)(nil),                      // 32: fathom.v1.TenantUsage
-	(*ListHopLatenciesRequest)(nil),          // 33: fathom.v1.ListHopLatenciesRequest
-	(*ListHopLatenciesResponse)(nil),         // 34: fathom.v1.ListHopLatenciesResponse
-	(*HopLatency)(nil),                       // 35: fathom.v1.HopLatency
-	(*ListAuditRecordsResponse)(nil),         // 36: fathom.v1.ListAuditRecordsResponse
+	(*RemoveServerRequest)(nil),              // 25: fathom.v1.RemoveServerRequest
+	(*RemoveServerResponse)(nil),             // 26: fathom.v1.RemoveServerResponse
+	(*FinalizeUpgradeRequest)(nil),           // 27: fathom.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),          // 28: fathom.v1.FinalizeUpgradeResponse
+	(*ListAllAuditRecordsRequest)(nil),       // 29: fathom.v1.ListAllAuditRecordsRequest
+	(*BackupRequest)(nil),                    // 30: fathom.v1.BackupRequest
+	(*BackupResponse)(nil),                   // 31: fathom.v1.BackupResponse
+	(*ListTenantUsageRequest)(nil),           // 32: fathom.v1.ListTenantUsageRequest
+	(*ListTenantUsageResponse)(nil),          // 33: fathom.v1.ListTenantUsageResponse
+	(*TenantUsage)(nil),                      // 34: fathom.v1.TenantUsage
+	(*ListHopLatenciesRequest)(nil),          // 35: fathom.v1.ListHopLatenciesRequest
+	(*ListHopLatenciesResponse)(nil),         // 36: fathom.v1.ListHopLatenciesResponse
+	(*HopLatency)(nil),                       // 37: fathom.v1.HopLatency
+	(*ListAuditRecordsResponse)(nil),         // 38: fathom.v1.ListAuditRecordsResponse
 }
 var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
 	1,  // 0: fathom.v1.Token.tenants:type_name -> fathom.v1.TokenTenant
@@ -2485,8 +2591,8 @@ var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
 	0,  // 2: fathom.v1.ListTokensResponse.tokens:type_name -> fathom.v1.Token
 	12, // 3: fathom.v1.UpdateCertificatePolicyRequest.revoke:type_name -> fathom.v1.CertificateOwner
 	13, // 4: fathom.v1.UpdateCertificatePolicyRequest.api_names:type_name -> fathom.v1.DNSNames
-	32, // 5: fathom.v1.ListTenantUsageResponse.tenants:type_name -> fathom.v1.TenantUsage
-	35, // 6: fathom.v1.ListHopLatenciesResponse.hops:type_name -> fathom.v1.HopLatency
+	34, // 5: fathom.v1.ListTenantUsageResponse.tenants:type_name -> fathom.v1.TenantUsage
+	37, // 6: fathom.v1.ListHopLatenciesResponse.hops:type_name -> fathom.v1.HopLatency
 	2,  // 7: fathom.v1.ClusterService.CreateToken:input_type -> fathom.v1.CreateTokenRequest
 	3,  // 8: fathom.v1.ClusterService.RevokeToken:input_type -> fathom.v1.RevokeTokenRequest
 	5,  // 9: fathom.v1.ClusterService.ListTokens:input_type -> fathom.v1.ListTokensRequest
@@ -2497,30 +2603,32 @@ var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
 	17, // 14: fathom.v1.ClusterService.AdvancePacketKeyRotation:input_type -> fathom.v1.AdvancePacketKeyRotationRequest
 	19, // 15: fathom.v1.ClusterService.AddController:input_type -> fathom.v1.AddControllerRequest
 	23, // 16: fathom.v1.ClusterService.RemoveController:input_type -> fathom.v1.RemoveControllerRequest
-	25, // 17: fathom.v1.ClusterService.FinalizeUpgrade:input_type -> fathom.v1.FinalizeUpgradeRequest
-	21, // 18: fathom.v1.ClusterService.ConfirmControllers:input_type -> fathom.v1.ConfirmControllersRequest
-	27, // 19: fathom.v1.ClusterService.ListAllAuditRecords:input_type -> fathom.v1.ListAllAuditRecordsRequest
-	28, // 20: fathom.v1.ClusterService.Backup:input_type -> fathom.v1.BackupRequest
-	30, // 21: fathom.v1.ClusterService.ListTenantUsage:input_type -> fathom.v1.ListTenantUsageRequest
-	33, // 22: fathom.v1.ClusterService.ListHopLatencies:input_type -> fathom.v1.ListHopLatenciesRequest
-	4,  // 23: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
-	4,  // 24: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
-	6,  // 25: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
-	8,  // 26: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
-	10, // 27: fathom.v1.ClusterService.GetCertificateStatus:output_type -> fathom.v1.CertificateStatus
-	14, // 28: fathom.v1.ClusterService.UpdateCertificatePolicy:output_type -> fathom.v1.UpdateCertificatePolicyResponse
-	16, // 29: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
-	18, // 30: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
-	20, // 31: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
-	24, // 32: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
-	26, // 33: fathom.v1.ClusterService.FinalizeUpgrade:output_type -> fathom.v1.FinalizeUpgradeResponse
-	22, // 34: fathom.v1.ClusterService.ConfirmControllers:output_type -> fathom.v1.ConfirmControllersResponse
-	36, // 35: fathom.v1.ClusterService.ListAllAuditRecords:output_type -> fathom.v1.ListAuditRecordsResponse
-	29, // 36: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
-	31, // 37: fathom.v1.ClusterService.ListTenantUsage:output_type -> fathom.v1.ListTenantUsageResponse
-	34, // 38: fathom.v1.ClusterService.ListHopLatencies:output_type -> fathom.v1.ListHopLatenciesResponse
-	23, // [23:39] is the sub-list for method output_type
-	7,  // [7:23] is the sub-list for method input_type
+	25, // 17: fathom.v1.ClusterService.RemoveServer:input_type -> fathom.v1.RemoveServerRequest
+	27, // 18: fathom.v1.ClusterService.FinalizeUpgrade:input_type -> fathom.v1.FinalizeUpgradeRequest
+	21, // 19: fathom.v1.ClusterService.ConfirmControllers:input_type -> fathom.v1.ConfirmControllersRequest
+	29, // 20: fathom.v1.ClusterService.ListAllAuditRecords:input_type -> fathom.v1.ListAllAuditRecordsRequest
+	30, // 21: fathom.v1.ClusterService.Backup:input_type -> fathom.v1.BackupRequest
+	32, // 22: fathom.v1.ClusterService.ListTenantUsage:input_type -> fathom.v1.ListTenantUsageRequest
+	35, // 23: fathom.v1.ClusterService.ListHopLatencies:input_type -> fathom.v1.ListHopLatenciesRequest
+	4,  // 24: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
+	4,  // 25: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
+	6,  // 26: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
+	8,  // 27: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
+	10, // 28: fathom.v1.ClusterService.GetCertificateStatus:output_type -> fathom.v1.CertificateStatus
+	14, // 29: fathom.v1.ClusterService.UpdateCertificatePolicy:output_type -> fathom.v1.UpdateCertificatePolicyResponse
+	16, // 30: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
+	18, // 31: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
+	20, // 32: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
+	24, // 33: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
+	26, // 34: fathom.v1.ClusterService.RemoveServer:output_type -> fathom.v1.RemoveServerResponse
+	28, // 35: fathom.v1.ClusterService.FinalizeUpgrade:output_type -> fathom.v1.FinalizeUpgradeResponse
+	22, // 36: fathom.v1.ClusterService.ConfirmControllers:output_type -> fathom.v1.ConfirmControllersResponse
+	38, // 37: fathom.v1.ClusterService.ListAllAuditRecords:output_type -> fathom.v1.ListAuditRecordsResponse
+	31, // 38: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
+	33, // 39: fathom.v1.ClusterService.ListTenantUsage:output_type -> fathom.v1.ListTenantUsageResponse
+	36, // 40: fathom.v1.ClusterService.ListHopLatencies:output_type -> fathom.v1.ListHopLatenciesResponse
+	24, // [24:41] is the sub-list for method output_type
+	7,  // [7:24] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -2544,7 +2652,7 @@ func file_fathom_v1_cluster_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_v1_cluster_service_proto_rawDesc), len(file_fathom_v1_cluster_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -82,7 +82,9 @@ type GetStatusResponse struct {
 	// The releases of the connected hosts' agents, sorted by name.
 	HostReleases []*HostRelease `protobuf:"bytes,22,rep,name=host_releases,json=hostReleases,proto3" json:"host_releases,omitempty"`
 	// ROLE/NAME of the frontends and gateways of which a majority must run when all controllers restart.
-	Witnesses     []string `protobuf:"bytes,30,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Witnesses []string `protobuf:"bytes,30,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// The server list, sorted by role and name. It is empty below feature version 5.
+	ListedServers []*ListedServer `protobuf:"bytes,35,rep,name=listed_servers,json=listedServers,proto3" json:"listed_servers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +231,84 @@ func (x *GetStatusResponse) GetWitnesses() []string {
 	return nil
 }
 
+func (x *GetStatusResponse) GetListedServers() []*ListedServer {
+	if x != nil {
+		return x.ListedServers
+	}
+	return nil
+}
+
+// ListedServer is a frontend or gateway that may decide packets, so that a wait must count it.
+type ListedServer struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Role    string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// "confirmed": it reports to this controller. "unconfirmed": it has a link, but has not confirmed the current list.
+	// "stopped": it has announced its stop. "absent": it is silent without such an announcement.
+	State         string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedServer) Reset() {
+	*x = ListedServer{}
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedServer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedServer) ProtoMessage() {}
+
+func (x *ListedServer) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedServer.ProtoReflect.Descriptor instead.
+func (*ListedServer) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ListedServer) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *ListedServer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ListedServer) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ListedServer) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
 type HostRelease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Release       string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
@@ -239,7 +319,7 @@ type HostRelease struct {
 
 func (x *HostRelease) Reset() {
 	*x = HostRelease{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[2]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +331,7 @@ func (x *HostRelease) String() string {
 func (*HostRelease) ProtoMessage() {}
 
 func (x *HostRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[2]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +344,7 @@ func (x *HostRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRelease.ProtoReflect.Descriptor instead.
 func (*HostRelease) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{2}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HostRelease) GetRelease() string {
@@ -305,7 +385,7 @@ type Controller struct {
 
 func (x *Controller) Reset() {
 	*x = Controller{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[3]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +397,7 @@ func (x *Controller) String() string {
 func (*Controller) ProtoMessage() {}
 
 func (x *Controller) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[3]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +410,7 @@ func (x *Controller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controller.ProtoReflect.Descriptor instead.
 func (*Controller) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{3}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Controller) GetName() string {
@@ -444,7 +524,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[4]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +536,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[4]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +549,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{4}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardStatus) GetIndex() uint32 {
@@ -590,7 +670,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[5]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +682,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[5]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +695,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{5}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -686,7 +766,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[6]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +778,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[6]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +791,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{6}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TraceRequest) GetTenant() string {
@@ -782,7 +862,7 @@ type TraceResponse struct {
 
 func (x *TraceResponse) Reset() {
 	*x = TraceResponse{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[7]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +874,7 @@ func (x *TraceResponse) String() string {
 func (*TraceResponse) ProtoMessage() {}
 
 func (x *TraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[7]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +887,7 @@ func (x *TraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceResponse.ProtoReflect.Descriptor instead.
 func (*TraceResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{7}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TraceResponse) GetVerdict() string {
@@ -906,7 +986,7 @@ type TraceEndpoint struct {
 
 func (x *TraceEndpoint) Reset() {
 	*x = TraceEndpoint{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[8]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +998,7 @@ func (x *TraceEndpoint) String() string {
 func (*TraceEndpoint) ProtoMessage() {}
 
 func (x *TraceEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[8]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1011,7 @@ func (x *TraceEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceEndpoint.ProtoReflect.Descriptor instead.
 func (*TraceEndpoint) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{8}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TraceEndpoint) GetPort() string {
@@ -990,7 +1070,7 @@ type ListFlowsRequest struct {
 
 func (x *ListFlowsRequest) Reset() {
 	*x = ListFlowsRequest{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[9]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1082,7 @@ func (x *ListFlowsRequest) String() string {
 func (*ListFlowsRequest) ProtoMessage() {}
 
 func (x *ListFlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[9]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1095,7 @@ func (x *ListFlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFlowsRequest.ProtoReflect.Descriptor instead.
 func (*ListFlowsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{9}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListFlowsRequest) GetTenant() string {
@@ -1063,7 +1143,7 @@ type ListFlowsResponse struct {
 
 func (x *ListFlowsResponse) Reset() {
 	*x = ListFlowsResponse{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[10]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1155,7 @@ func (x *ListFlowsResponse) String() string {
 func (*ListFlowsResponse) ProtoMessage() {}
 
 func (x *ListFlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[10]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1168,7 @@ func (x *ListFlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFlowsResponse.ProtoReflect.Descriptor instead.
 func (*ListFlowsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{10}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListFlowsResponse) GetFlows() []*Flow {
@@ -1147,7 +1227,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[11]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1239,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[11]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1252,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{11}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Flow) GetTenant() string {
@@ -1255,7 +1335,7 @@ type ListDropCountersRequest struct {
 
 func (x *ListDropCountersRequest) Reset() {
 	*x = ListDropCountersRequest{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[12]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1347,7 @@ func (x *ListDropCountersRequest) String() string {
 func (*ListDropCountersRequest) ProtoMessage() {}
 
 func (x *ListDropCountersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[12]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1360,7 @@ func (x *ListDropCountersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDropCountersRequest.ProtoReflect.Descriptor instead.
 func (*ListDropCountersRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{12}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListDropCountersRequest) GetTenant() string {
@@ -1305,7 +1385,7 @@ type ListDropCountersResponse struct {
 
 func (x *ListDropCountersResponse) Reset() {
 	*x = ListDropCountersResponse{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[13]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1397,7 @@ func (x *ListDropCountersResponse) String() string {
 func (*ListDropCountersResponse) ProtoMessage() {}
 
 func (x *ListDropCountersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[13]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1410,7 @@ func (x *ListDropCountersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDropCountersResponse.ProtoReflect.Descriptor instead.
 func (*ListDropCountersResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{13}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListDropCountersResponse) GetCounters() []*DropCounter {
@@ -1380,7 +1460,7 @@ type DropCounter struct {
 
 func (x *DropCounter) Reset() {
 	*x = DropCounter{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[14]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1472,7 @@ func (x *DropCounter) String() string {
 func (*DropCounter) ProtoMessage() {}
 
 func (x *DropCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[14]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1485,7 @@ func (x *DropCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCounter.ProtoReflect.Descriptor instead.
 func (*DropCounter) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{14}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DropCounter) GetTenant() string {
@@ -1455,7 +1535,7 @@ var File_fathom_v1_diagnostic_service_proto protoreflect.FileDescriptor
 const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\n" +
 	"\"fathom/v1/diagnostic_service.proto\x12\tfathom.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\xae\x05\n" +
+	"\x10GetStatusRequest\"\xee\x05\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -1477,7 +1557,13 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\x17certificate_expire_time\x18\x14 \x01(\tR\x15certificateExpireTime\x120\n" +
 	"\x14connected_host_count\x18\x15 \x01(\x04R\x12connectedHostCount\x12;\n" +
 	"\rhost_releases\x18\x16 \x03(\v2\x16.fathom.v1.HostReleaseR\fhostReleases\x12\x1c\n" +
-	"\twitnesses\x18\x1e \x03(\tR\twitnesses\"F\n" +
+	"\twitnesses\x18\x1e \x03(\tR\twitnesses\x12>\n" +
+	"\x0elisted_servers\x18# \x03(\v2\x17.fathom.v1.ListedServerR\rlistedServers\"f\n" +
+	"\fListedServer\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\"F\n" +
 	"\vHostRelease\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x1d\n" +
 	"\n" +
@@ -1616,47 +1702,49 @@ func file_fathom_v1_diagnostic_service_proto_rawDescGZIP() []byte {
 	return file_fathom_v1_diagnostic_service_proto_rawDescData
 }
 
-var file_fathom_v1_diagnostic_service_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_fathom_v1_diagnostic_service_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_fathom_v1_diagnostic_service_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: fathom.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: fathom.v1.GetStatusResponse
-	(*HostRelease)(nil),              // 2: fathom.v1.HostRelease
-	(*Controller)(nil),               // 3: fathom.v1.Controller
-	(*ShardStatus)(nil),              // 4: fathom.v1.ShardStatus
-	(*ReplicaStatus)(nil),            // 5: fathom.v1.ReplicaStatus
-	(*TraceRequest)(nil),             // 6: fathom.v1.TraceRequest
-	(*TraceResponse)(nil),            // 7: fathom.v1.TraceResponse
-	(*TraceEndpoint)(nil),            // 8: fathom.v1.TraceEndpoint
-	(*ListFlowsRequest)(nil),         // 9: fathom.v1.ListFlowsRequest
-	(*ListFlowsResponse)(nil),        // 10: fathom.v1.ListFlowsResponse
-	(*Flow)(nil),                     // 11: fathom.v1.Flow
-	(*ListDropCountersRequest)(nil),  // 12: fathom.v1.ListDropCountersRequest
-	(*ListDropCountersResponse)(nil), // 13: fathom.v1.ListDropCountersResponse
-	(*DropCounter)(nil),              // 14: fathom.v1.DropCounter
+	(*ListedServer)(nil),             // 2: fathom.v1.ListedServer
+	(*HostRelease)(nil),              // 3: fathom.v1.HostRelease
+	(*Controller)(nil),               // 4: fathom.v1.Controller
+	(*ShardStatus)(nil),              // 5: fathom.v1.ShardStatus
+	(*ReplicaStatus)(nil),            // 6: fathom.v1.ReplicaStatus
+	(*TraceRequest)(nil),             // 7: fathom.v1.TraceRequest
+	(*TraceResponse)(nil),            // 8: fathom.v1.TraceResponse
+	(*TraceEndpoint)(nil),            // 9: fathom.v1.TraceEndpoint
+	(*ListFlowsRequest)(nil),         // 10: fathom.v1.ListFlowsRequest
+	(*ListFlowsResponse)(nil),        // 11: fathom.v1.ListFlowsResponse
+	(*Flow)(nil),                     // 12: fathom.v1.Flow
+	(*ListDropCountersRequest)(nil),  // 13: fathom.v1.ListDropCountersRequest
+	(*ListDropCountersResponse)(nil), // 14: fathom.v1.ListDropCountersResponse
+	(*DropCounter)(nil),              // 15: fathom.v1.DropCounter
 }
 var file_fathom_v1_diagnostic_service_proto_depIdxs = []int32{
-	3,  // 0: fathom.v1.GetStatusResponse.controllers:type_name -> fathom.v1.Controller
-	4,  // 1: fathom.v1.GetStatusResponse.shards:type_name -> fathom.v1.ShardStatus
-	5,  // 2: fathom.v1.GetStatusResponse.frontends:type_name -> fathom.v1.ReplicaStatus
-	5,  // 3: fathom.v1.GetStatusResponse.gateways:type_name -> fathom.v1.ReplicaStatus
-	2,  // 4: fathom.v1.GetStatusResponse.host_releases:type_name -> fathom.v1.HostRelease
-	8,  // 5: fathom.v1.TraceResponse.source:type_name -> fathom.v1.TraceEndpoint
-	8,  // 6: fathom.v1.TraceResponse.destination:type_name -> fathom.v1.TraceEndpoint
-	11, // 7: fathom.v1.ListFlowsResponse.flows:type_name -> fathom.v1.Flow
-	14, // 8: fathom.v1.ListDropCountersResponse.counters:type_name -> fathom.v1.DropCounter
-	0,  // 9: fathom.v1.DiagnosticService.GetStatus:input_type -> fathom.v1.GetStatusRequest
-	6,  // 10: fathom.v1.DiagnosticService.Trace:input_type -> fathom.v1.TraceRequest
-	9,  // 11: fathom.v1.DiagnosticService.ListFlows:input_type -> fathom.v1.ListFlowsRequest
-	12, // 12: fathom.v1.DiagnosticService.ListDropCounters:input_type -> fathom.v1.ListDropCountersRequest
-	1,  // 13: fathom.v1.DiagnosticService.GetStatus:output_type -> fathom.v1.GetStatusResponse
-	7,  // 14: fathom.v1.DiagnosticService.Trace:output_type -> fathom.v1.TraceResponse
-	10, // 15: fathom.v1.DiagnosticService.ListFlows:output_type -> fathom.v1.ListFlowsResponse
-	13, // 16: fathom.v1.DiagnosticService.ListDropCounters:output_type -> fathom.v1.ListDropCountersResponse
-	13, // [13:17] is the sub-list for method output_type
-	9,  // [9:13] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	4,  // 0: fathom.v1.GetStatusResponse.controllers:type_name -> fathom.v1.Controller
+	5,  // 1: fathom.v1.GetStatusResponse.shards:type_name -> fathom.v1.ShardStatus
+	6,  // 2: fathom.v1.GetStatusResponse.frontends:type_name -> fathom.v1.ReplicaStatus
+	6,  // 3: fathom.v1.GetStatusResponse.gateways:type_name -> fathom.v1.ReplicaStatus
+	3,  // 4: fathom.v1.GetStatusResponse.host_releases:type_name -> fathom.v1.HostRelease
+	2,  // 5: fathom.v1.GetStatusResponse.listed_servers:type_name -> fathom.v1.ListedServer
+	9,  // 6: fathom.v1.TraceResponse.source:type_name -> fathom.v1.TraceEndpoint
+	9,  // 7: fathom.v1.TraceResponse.destination:type_name -> fathom.v1.TraceEndpoint
+	12, // 8: fathom.v1.ListFlowsResponse.flows:type_name -> fathom.v1.Flow
+	15, // 9: fathom.v1.ListDropCountersResponse.counters:type_name -> fathom.v1.DropCounter
+	0,  // 10: fathom.v1.DiagnosticService.GetStatus:input_type -> fathom.v1.GetStatusRequest
+	7,  // 11: fathom.v1.DiagnosticService.Trace:input_type -> fathom.v1.TraceRequest
+	10, // 12: fathom.v1.DiagnosticService.ListFlows:input_type -> fathom.v1.ListFlowsRequest
+	13, // 13: fathom.v1.DiagnosticService.ListDropCounters:input_type -> fathom.v1.ListDropCountersRequest
+	1,  // 14: fathom.v1.DiagnosticService.GetStatus:output_type -> fathom.v1.GetStatusResponse
+	8,  // 15: fathom.v1.DiagnosticService.Trace:output_type -> fathom.v1.TraceResponse
+	11, // 16: fathom.v1.DiagnosticService.ListFlows:output_type -> fathom.v1.ListFlowsResponse
+	14, // 17: fathom.v1.DiagnosticService.ListDropCounters:output_type -> fathom.v1.ListDropCountersResponse
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_fathom_v1_diagnostic_service_proto_init() }
@@ -1664,14 +1752,14 @@ func file_fathom_v1_diagnostic_service_proto_init() {
 	if File_fathom_v1_diagnostic_service_proto != nil {
 		return
 	}
-	file_fathom_v1_diagnostic_service_proto_msgTypes[8].OneofWrappers = []any{}
+	file_fathom_v1_diagnostic_service_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_v1_diagnostic_service_proto_rawDesc), len(file_fathom_v1_diagnostic_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -52,7 +52,7 @@ type SystemState struct {
 	IsNewestKeyPrivate bool
 }
 
-// System is the raftnode.StateMachine of the system shard: hosts, packet keys and tokens.
+// System is the raftnode.StateMachine of the system shard: hosts, packet keys, tokens and the server list.
 // The raftnode.Entry.Result of a command with a header is a *commandv1.Result.
 type System struct {
 	base
@@ -148,6 +148,10 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 		})
 	} else if confirmed := command.GetConfirmedFences(); confirmed != nil {
 		change = s.confirmFences(confirmed)
+	} else if update := command.GetServerList(); update != nil {
+		if update.GetEpoch() == s.position.Epoch {
+			change = s.registry.UpdateServers(entry.Index, update)
+		}
 	} else if restored := command.GetSetCertificatePolicy(); restored != nil {
 		// It fails, and changes nothing, if another controller has restored its policy first.
 		_, change, _ = s.setCertificatePolicy(restored)
@@ -207,6 +211,9 @@ func (s *System) execute(
 		return &commandv1.Result{PacketKey: response}, change, err
 	case *commandv1.SystemCommand_SetCertificatePolicy:
 		return s.setCertificatePolicy(kind.SetCertificatePolicy)
+	case *commandv1.SystemCommand_RemoveServer:
+		change, err := s.registry.RemoveServer(entry.Index, kind.RemoveServer.GetRole(), kind.RemoveServer.GetName())
+		return &commandv1.Result{}, change, err
 	case *commandv1.SystemCommand_FinalizeUpgrade:
 		// beginCommand has raised the version.
 		return &commandv1.Result{}, nil, nil

@@ -480,6 +480,7 @@ type SystemCommand struct {
 	//	*SystemCommand_PacketKeyStep
 	//	*SystemCommand_SetCertificatePolicy
 	//	*SystemCommand_FinalizeUpgrade
+	//	*SystemCommand_RemoveServer
 	//	*SystemCommand_CreateAddressPool
 	//	*SystemCommand_UpdateAddressPool
 	//	*SystemCommand_DeleteAddressPoolName
@@ -664,6 +665,15 @@ func (x *SystemCommand) GetFinalizeUpgrade() uint32 {
 	return 0
 }
 
+func (x *SystemCommand) GetRemoveServer() *v1.RemoveServerRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*SystemCommand_RemoveServer); ok {
+			return x.RemoveServer
+		}
+	}
+	return nil
+}
+
 func (x *SystemCommand) GetCreateAddressPool() *v1.AddressPool {
 	if x != nil {
 		if x, ok := x.Kind.(*SystemCommand_CreateAddressPool); ok {
@@ -751,6 +761,10 @@ type SystemCommand_FinalizeUpgrade struct {
 	FinalizeUpgrade uint32 `protobuf:"varint,70,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
 }
 
+type SystemCommand_RemoveServer struct {
+	RemoveServer *v1.RemoveServerRequest `protobuf:"bytes,47,opt,name=remove_server,json=removeServer,proto3,oneof"`
+}
+
 type SystemCommand_CreateAddressPool struct {
 	CreateAddressPool *v1.AddressPool `protobuf:"bytes,80,opt,name=create_address_pool,json=createAddressPool,proto3,oneof"`
 }
@@ -789,6 +803,8 @@ func (*SystemCommand_SetCertificatePolicy) isSystemCommand_Kind() {}
 
 func (*SystemCommand_FinalizeUpgrade) isSystemCommand_Kind() {}
 
+func (*SystemCommand_RemoveServer) isSystemCommand_Kind() {}
+
 func (*SystemCommand_CreateAddressPool) isSystemCommand_Kind() {}
 
 func (*SystemCommand_UpdateAddressPool) isSystemCommand_Kind() {}
@@ -799,16 +815,18 @@ func (*SystemCommand_CreateUplinkName) isSystemCommand_Kind() {}
 
 func (*SystemCommand_DeleteUplinkName) isSystemCommand_Kind() {}
 
-// ServerListCommand changes the server list, in the order of its fields. It has no effect in another epoch.
+// ServerListCommand changes the server list. It has no effect in another epoch.
 type ServerListCommand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Requests []*v11.ListingRequest  `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
-	// Each is removed if its entry still has this process_id, and no valid stop_index.
+	// Each is removed if its entry still has this process_id.
 	SilentServers []*v11.ListedServer `protobuf:"bytes,3,rep,name=silent_servers,json=silentServers,proto3" json:"silent_servers,omitempty"`
 	Activate      bool                `protobuf:"varint,4,opt,name=activate,proto3" json:"activate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The index of a list that every awaited server has confirmed.
+	ConfirmedIndex uint64 `protobuf:"varint,5,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ServerListCommand) Reset() {
@@ -867,6 +885,13 @@ func (x *ServerListCommand) GetActivate() bool {
 		return x.Activate
 	}
 	return false
+}
+
+func (x *ServerListCommand) GetConfirmedIndex() uint64 {
+	if x != nil {
+		return x.ConfirmedIndex
+	}
+	return 0
 }
 
 type EpochHosts struct {
@@ -1935,7 +1960,7 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\vHostBarrier\x12%\n" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x12\x17\n" +
 	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\x12\x19\n" +
-	"\btoken_id\x18\x03 \x01(\x04R\atokenId\"\x83\v\n" +
+	"\btoken_id\x18\x03 \x01(\x04R\atokenId\"\xca\v\n" +
 	"\rSystemCommand\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x121\n" +
 	"\x06header\x18\x02 \x01(\v2\x19.fathom.command.v1.HeaderR\x06header\x12A\n" +
@@ -1956,18 +1981,20 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x12initial_packet_key\x18\b \x01(\fH\x00R\x10initialPacketKey\x12J\n" +
 	"\x0fpacket_key_step\x18\t \x01(\v2 .fathom.command.v1.PacketKeyStepH\x00R\rpacketKeyStep\x12_\n" +
 	"\x16set_certificate_policy\x182 \x01(\v2'.fathom.command.v1.SetCertificatePolicyH\x00R\x14setCertificatePolicy\x12+\n" +
-	"\x10finalize_upgrade\x18F \x01(\rH\x00R\x0ffinalizeUpgrade\x12H\n" +
+	"\x10finalize_upgrade\x18F \x01(\rH\x00R\x0ffinalizeUpgrade\x12E\n" +
+	"\rremove_server\x18/ \x01(\v2\x1e.fathom.v1.RemoveServerRequestH\x00R\fremoveServer\x12H\n" +
 	"\x13create_address_pool\x18P \x01(\v2\x16.fathom.v1.AddressPoolH\x00R\x11createAddressPool\x12U\n" +
 	"\x13update_address_pool\x18Q \x01(\v2#.fathom.v1.UpdateAddressPoolRequestH\x00R\x11updateAddressPool\x129\n" +
 	"\x18delete_address_pool_name\x18R \x01(\tH\x00R\x15deleteAddressPoolName\x12.\n" +
 	"\x12create_uplink_name\x18S \x01(\tH\x00R\x10createUplinkName\x12.\n" +
 	"\x12delete_uplink_name\x18T \x01(\tH\x00R\x10deleteUplinkNameB\x06\n" +
-	"\x04kind\"\xc8\x01\n" +
+	"\x04kind\"\xf1\x01\n" +
 	"\x11ServerListCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12;\n" +
 	"\brequests\x18\x02 \x03(\v2\x1f.fathom.state.v1.ListingRequestR\brequests\x12D\n" +
 	"\x0esilent_servers\x18\x03 \x03(\v2\x1d.fathom.state.v1.ListedServerR\rsilentServers\x12\x1a\n" +
-	"\bactivate\x18\x04 \x01(\bR\bactivate\"=\n" +
+	"\bactivate\x18\x04 \x01(\bR\bactivate\x12'\n" +
+	"\x0fconfirmed_index\x18\x05 \x01(\x04R\x0econfirmedIndex\"=\n" +
 	"\n" +
 	"EpochHosts\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
@@ -2104,22 +2131,23 @@ var file_fathom_command_v1_command_proto_goTypes = []any{
 	(*ReservationCommand)(nil),                  // 24: fathom.command.v1.ReservationCommand
 	(*v1.EnrollHostsRequest)(nil),               // 25: fathom.v1.EnrollHostsRequest
 	(*v1.UpdateHostRequest)(nil),                // 26: fathom.v1.UpdateHostRequest
-	(*v1.AddressPool)(nil),                      // 27: fathom.v1.AddressPool
-	(*v1.UpdateAddressPoolRequest)(nil),         // 28: fathom.v1.UpdateAddressPoolRequest
-	(*v11.ListingRequest)(nil),                  // 29: fathom.state.v1.ListingRequest
-	(*v11.ListedServer)(nil),                    // 30: fathom.state.v1.ListedServer
-	(*v12.Policy)(nil),                          // 31: fathom.certificate.v1.Policy
-	(*v1.TokenTenant)(nil),                      // 32: fathom.v1.TokenTenant
-	(*v1.WriteResponse)(nil),                    // 33: fathom.v1.WriteResponse
-	(*v1.EnrollHostsResponse)(nil),              // 34: fathom.v1.EnrollHostsResponse
-	(*v1.HostWriteResponse)(nil),                // 35: fathom.v1.HostWriteResponse
-	(*v1.TokenWriteResponse)(nil),               // 36: fathom.v1.TokenWriteResponse
-	(*v1.AdvancePacketKeyRotationResponse)(nil), // 37: fathom.v1.AdvancePacketKeyRotationResponse
-	(*v1.UpdateCertificatePolicyResponse)(nil),  // 38: fathom.v1.UpdateCertificatePolicyResponse
-	(*v1.Uplink)(nil),                           // 39: fathom.v1.Uplink
-	(*v1.Token)(nil),                            // 40: fathom.v1.Token
-	(*RevocationLedger)(nil),                    // 41: fathom.command.v1.RevocationLedger
-	(*AuditPosition)(nil),                       // 42: fathom.command.v1.AuditPosition
+	(*v1.RemoveServerRequest)(nil),              // 27: fathom.v1.RemoveServerRequest
+	(*v1.AddressPool)(nil),                      // 28: fathom.v1.AddressPool
+	(*v1.UpdateAddressPoolRequest)(nil),         // 29: fathom.v1.UpdateAddressPoolRequest
+	(*v11.ListingRequest)(nil),                  // 30: fathom.state.v1.ListingRequest
+	(*v11.ListedServer)(nil),                    // 31: fathom.state.v1.ListedServer
+	(*v12.Policy)(nil),                          // 32: fathom.certificate.v1.Policy
+	(*v1.TokenTenant)(nil),                      // 33: fathom.v1.TokenTenant
+	(*v1.WriteResponse)(nil),                    // 34: fathom.v1.WriteResponse
+	(*v1.EnrollHostsResponse)(nil),              // 35: fathom.v1.EnrollHostsResponse
+	(*v1.HostWriteResponse)(nil),                // 36: fathom.v1.HostWriteResponse
+	(*v1.TokenWriteResponse)(nil),               // 37: fathom.v1.TokenWriteResponse
+	(*v1.AdvancePacketKeyRotationResponse)(nil), // 38: fathom.v1.AdvancePacketKeyRotationResponse
+	(*v1.UpdateCertificatePolicyResponse)(nil),  // 39: fathom.v1.UpdateCertificatePolicyResponse
+	(*v1.Uplink)(nil),                           // 40: fathom.v1.Uplink
+	(*v1.Token)(nil),                            // 41: fathom.v1.Token
+	(*RevocationLedger)(nil),                    // 42: fathom.command.v1.RevocationLedger
+	(*AuditPosition)(nil),                       // 43: fathom.command.v1.AuditPosition
 }
 var file_fathom_command_v1_command_proto_depIdxs = []int32{
 	21, // 0: fathom.command.v1.Header.refusal:type_name -> fathom.v1.WriteError
@@ -2142,38 +2170,39 @@ var file_fathom_command_v1_command_proto_depIdxs = []int32{
 	10, // 17: fathom.command.v1.SystemCommand.create_token:type_name -> fathom.command.v1.CreateToken
 	11, // 18: fathom.command.v1.SystemCommand.packet_key_step:type_name -> fathom.command.v1.PacketKeyStep
 	8,  // 19: fathom.command.v1.SystemCommand.set_certificate_policy:type_name -> fathom.command.v1.SetCertificatePolicy
-	27, // 20: fathom.command.v1.SystemCommand.create_address_pool:type_name -> fathom.v1.AddressPool
-	28, // 21: fathom.command.v1.SystemCommand.update_address_pool:type_name -> fathom.v1.UpdateAddressPoolRequest
-	29, // 22: fathom.command.v1.ServerListCommand.requests:type_name -> fathom.state.v1.ListingRequest
-	30, // 23: fathom.command.v1.ServerListCommand.silent_servers:type_name -> fathom.state.v1.ListedServer
-	31, // 24: fathom.command.v1.SetCertificatePolicy.policy:type_name -> fathom.certificate.v1.Policy
-	32, // 25: fathom.command.v1.CreateToken.tenants:type_name -> fathom.v1.TokenTenant
-	21, // 26: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
-	33, // 27: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
-	34, // 28: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
-	35, // 29: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
-	36, // 30: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
-	37, // 31: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
-	38, // 32: fathom.command.v1.Result.certificate_policy:type_name -> fathom.v1.UpdateCertificatePolicyResponse
-	27, // 33: fathom.command.v1.Result.address_pool:type_name -> fathom.v1.AddressPool
-	39, // 34: fathom.command.v1.Result.uplink:type_name -> fathom.v1.Uplink
-	23, // 35: fathom.command.v1.Result.reserved_addresses:type_name -> fathom.command.v1.ReservedAddress
-	14, // 36: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
-	16, // 37: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
-	17, // 38: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
-	19, // 39: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
-	40, // 40: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
-	15, // 41: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
-	7,  // 42: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
-	4,  // 43: fathom.command.v1.SnapshotHeader.recent_barriers:type_name -> fathom.command.v1.HostBarrier
-	41, // 44: fathom.command.v1.AuditLog.revocation_ledger:type_name -> fathom.command.v1.RevocationLedger
-	18, // 45: fathom.command.v1.AuditLog.deleted_tenants:type_name -> fathom.command.v1.DeletedTenants
-	42, // 46: fathom.command.v1.AuditLog.lineage_ends:type_name -> fathom.command.v1.AuditPosition
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	27, // 20: fathom.command.v1.SystemCommand.remove_server:type_name -> fathom.v1.RemoveServerRequest
+	28, // 21: fathom.command.v1.SystemCommand.create_address_pool:type_name -> fathom.v1.AddressPool
+	29, // 22: fathom.command.v1.SystemCommand.update_address_pool:type_name -> fathom.v1.UpdateAddressPoolRequest
+	30, // 23: fathom.command.v1.ServerListCommand.requests:type_name -> fathom.state.v1.ListingRequest
+	31, // 24: fathom.command.v1.ServerListCommand.silent_servers:type_name -> fathom.state.v1.ListedServer
+	32, // 25: fathom.command.v1.SetCertificatePolicy.policy:type_name -> fathom.certificate.v1.Policy
+	33, // 26: fathom.command.v1.CreateToken.tenants:type_name -> fathom.v1.TokenTenant
+	21, // 27: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
+	34, // 28: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
+	35, // 29: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
+	36, // 30: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
+	37, // 31: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
+	38, // 32: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
+	39, // 33: fathom.command.v1.Result.certificate_policy:type_name -> fathom.v1.UpdateCertificatePolicyResponse
+	28, // 34: fathom.command.v1.Result.address_pool:type_name -> fathom.v1.AddressPool
+	40, // 35: fathom.command.v1.Result.uplink:type_name -> fathom.v1.Uplink
+	23, // 36: fathom.command.v1.Result.reserved_addresses:type_name -> fathom.command.v1.ReservedAddress
+	14, // 37: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
+	16, // 38: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
+	17, // 39: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
+	19, // 40: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
+	41, // 41: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
+	15, // 42: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
+	7,  // 43: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
+	4,  // 44: fathom.command.v1.SnapshotHeader.recent_barriers:type_name -> fathom.command.v1.HostBarrier
+	42, // 45: fathom.command.v1.AuditLog.revocation_ledger:type_name -> fathom.command.v1.RevocationLedger
+	18, // 46: fathom.command.v1.AuditLog.deleted_tenants:type_name -> fathom.command.v1.DeletedTenants
+	43, // 47: fathom.command.v1.AuditLog.lineage_ends:type_name -> fathom.command.v1.AuditPosition
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_command_proto_init() }
@@ -2197,6 +2226,7 @@ func file_fathom_command_v1_command_proto_init() {
 		(*SystemCommand_PacketKeyStep)(nil),
 		(*SystemCommand_SetCertificatePolicy)(nil),
 		(*SystemCommand_FinalizeUpgrade)(nil),
+		(*SystemCommand_RemoveServer)(nil),
 		(*SystemCommand_CreateAddressPool)(nil),
 		(*SystemCommand_UpdateAddressPool)(nil),
 		(*SystemCommand_DeleteAddressPoolName)(nil),

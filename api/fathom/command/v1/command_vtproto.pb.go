@@ -301,6 +301,23 @@ func (m *SystemCommand_FinalizeUpgrade) CloneVT() isSystemCommand_Kind {
 	return r
 }
 
+func (m *SystemCommand_RemoveServer) CloneVT() isSystemCommand_Kind {
+	if m == nil {
+		return (*SystemCommand_RemoveServer)(nil)
+	}
+	r := new(SystemCommand_RemoveServer)
+	if rhs := m.RemoveServer; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *v1.RemoveServerRequest
+		}); ok {
+			r.RemoveServer = vtpb.CloneVT()
+		} else {
+			r.RemoveServer = proto.Clone(rhs).(*v1.RemoveServerRequest)
+		}
+	}
+	return r
+}
+
 func (m *SystemCommand_CreateAddressPool) CloneVT() isSystemCommand_Kind {
 	if m == nil {
 		return (*SystemCommand_CreateAddressPool)(nil)
@@ -367,6 +384,7 @@ func (m *ServerListCommand) CloneVT() *ServerListCommand {
 	r := new(ServerListCommand)
 	r.Epoch = m.Epoch
 	r.Activate = m.Activate
+	r.ConfirmedIndex = m.ConfirmedIndex
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*v11.ListingRequest, len(rhs))
 		for k, v := range rhs {
@@ -1253,6 +1271,37 @@ func (this *SystemCommand_PacketKeyStep) EqualVT(thatIface isSystemCommand_Kind)
 	return true
 }
 
+func (this *SystemCommand_RemoveServer) EqualVT(thatIface isSystemCommand_Kind) bool {
+	that, ok := thatIface.(*SystemCommand_RemoveServer)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RemoveServer, that.RemoveServer; p != q {
+		if p == nil {
+			p = &v1.RemoveServerRequest{}
+		}
+		if q == nil {
+			q = &v1.RemoveServerRequest{}
+		}
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*v1.RemoveServerRequest) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *SystemCommand_SetCertificatePolicy) EqualVT(thatIface isSystemCommand_Kind) bool {
 	that, ok := thatIface.(*SystemCommand_SetCertificatePolicy)
 	if !ok {
@@ -1460,6 +1509,9 @@ func (this *ServerListCommand) EqualVT(that *ServerListCommand) bool {
 		}
 	}
 	if this.Activate != that.Activate {
+		return false
+	}
+	if this.ConfirmedIndex != that.ConfirmedIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2723,6 +2775,45 @@ func (m *SystemCommand_PacketKeyStep) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *SystemCommand_RemoveServer) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_RemoveServer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RemoveServer != nil {
+		if vtmsg, ok := interface{}(m.RemoveServer).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.RemoveServer)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xfa
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *SystemCommand_SetCertificatePolicy) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2919,6 +3010,11 @@ func (m *ServerListCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfirmedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedIndex))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Activate {
 		i--
@@ -4399,6 +4495,26 @@ func (m *SystemCommand_PacketKeyStep) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *SystemCommand_RemoveServer) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RemoveServer != nil {
+		if size, ok := interface{}(m.RemoveServer).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.RemoveServer)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *SystemCommand_SetCertificatePolicy) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4527,6 +4643,9 @@ func (m *ServerListCommand) SizeVT() (n int) {
 	}
 	if m.Activate {
 		n += 2
+	}
+	if m.ConfirmedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6636,6 +6755,63 @@ func (m *SystemCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 47:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoveServer", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*SystemCommand_RemoveServer); ok {
+				if unmarshal, ok := interface{}(oneof.RemoveServer).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.RemoveServer); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &v1.RemoveServerRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Kind = &SystemCommand_RemoveServer{RemoveServer: v}
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetCertificatePolicy", wireType)
@@ -7125,6 +7301,25 @@ func (m *ServerListCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Activate = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedIndex", wireType)
+			}
+			m.ConfirmedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,15 +32,18 @@ type ServerListChange struct {
 	// The last entry that activated the list, removed a server, or replaced a frontend whose sessions were lost.
 	// It is 0 until the list is active.
 	Baseline uint64 `protobuf:"varint,2,opt,name=baseline,proto3" json:"baseline,omitempty"`
-	// The last entry that activated the list or removed a server. A server's change of address removes its former address.
+	// The last entry that activated the list or removed a server that may be running. A server's change of address removes
+	// its former address.
 	RemovalIndex uint64 `protobuf:"varint,3,opt,name=removal_index,json=removalIndex,proto3" json:"removal_index,omitempty"`
 	// The last entry that showed that a stopped server may have started from a peer.
 	PeerStartIndex uint64          `protobuf:"varint,4,opt,name=peer_start_index,json=peerStartIndex,proto3" json:"peer_start_index,omitempty"`
 	PutServers     []*ListedServer `protobuf:"bytes,5,rep,name=put_servers,json=putServers,proto3" json:"put_servers,omitempty"`
 	// Only role and name are set.
 	DeletedServers []*ListedServer `protobuf:"bytes,6,rep,name=deleted_servers,json=deletedServers,proto3" json:"deleted_servers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last entry that relied on a stop_index to leave the baseline alone, or 0 once every awaited server has confirmed it.
+	UnconfirmedIndex uint64 `protobuf:"varint,7,opt,name=unconfirmed_index,json=unconfirmedIndex,proto3" json:"unconfirmed_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ServerListChange) Reset() {
@@ -113,6 +116,13 @@ func (x *ServerListChange) GetDeletedServers() []*ListedServer {
 		return x.DeletedServers
 	}
 	return nil
+}
+
+func (x *ServerListChange) GetUnconfirmedIndex() uint64 {
+	if x != nil {
+		return x.UnconfirmedIndex
+	}
+	return 0
 }
 
 type ListedServer struct {
@@ -216,8 +226,10 @@ type ListingRequest struct {
 	IsStop bool `protobuf:"varint,4,opt,name=is_stop,json=isStop,proto3" json:"is_stop,omitempty"`
 	// A frontend's previous process, if this one publishes all of its sessions; otherwise 0.
 	PredecessorId uint64 `protobuf:"fixed64,5,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The process_id that the entry had in that list, or 0 if there was none.
+	ListedProcessId uint64 `protobuf:"fixed64,6,opt,name=listed_process_id,json=listedProcessId,proto3" json:"listed_process_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListingRequest) Reset() {
@@ -285,11 +297,18 @@ func (x *ListingRequest) GetPredecessorId() uint64 {
 	return 0
 }
 
+func (x *ListingRequest) GetListedProcessId() uint64 {
+	if x != nil {
+		return x.ListedProcessId
+	}
+	return 0
+}
+
 var File_fathom_state_v1_servers_proto protoreflect.FileDescriptor
 
 const file_fathom_state_v1_servers_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfathom/state/v1/servers.proto\x12\x0ffathom.state.v1\"\x9b\x02\n" +
+	"\x1dfathom/state/v1/servers.proto\x12\x0ffathom.state.v1\"\xc8\x02\n" +
 	"\x10ServerListChange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bbaseline\x18\x02 \x01(\x04R\bbaseline\x12#\n" +
@@ -297,7 +316,8 @@ const file_fathom_state_v1_servers_proto_rawDesc = "" +
 	"\x10peer_start_index\x18\x04 \x01(\x04R\x0epeerStartIndex\x12>\n" +
 	"\vput_servers\x18\x05 \x03(\v2\x1d.fathom.state.v1.ListedServerR\n" +
 	"putServers\x12F\n" +
-	"\x0fdeleted_servers\x18\x06 \x03(\v2\x1d.fathom.state.v1.ListedServerR\x0edeletedServers\"\xbc\x01\n" +
+	"\x0fdeleted_servers\x18\x06 \x03(\v2\x1d.fathom.state.v1.ListedServerR\x0edeletedServers\x12+\n" +
+	"\x11unconfirmed_index\x18\a \x01(\x04R\x10unconfirmedIndex\"\xbc\x01\n" +
 	"\fListedServer\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -306,14 +326,15 @@ const file_fathom_state_v1_servers_proto_rawDesc = "" +
 	"process_id\x18\x04 \x01(\x06R\tprocessId\x12,\n" +
 	"\x12peer_barrier_count\x18\x05 \x01(\x04R\x10peerBarrierCount\x12\x1d\n" +
 	"\n" +
-	"stop_index\x18\x06 \x01(\x04R\tstopIndex\"\xbc\x01\n" +
+	"stop_index\x18\x06 \x01(\x04R\tstopIndex\"\xe8\x01\n" +
 	"\x0eListingRequest\x125\n" +
 	"\x06server\x18\x01 \x01(\v2\x1d.fathom.state.v1.ListedServerR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"list_index\x18\x03 \x01(\x04R\tlistIndex\x12\x17\n" +
 	"\ais_stop\x18\x04 \x01(\bR\x06isStop\x12%\n" +
-	"\x0epredecessor_id\x18\x05 \x01(\x06R\rpredecessorIdB\xb4\x01\n" +
+	"\x0epredecessor_id\x18\x05 \x01(\x06R\rpredecessorId\x12*\n" +
+	"\x11listed_process_id\x18\x06 \x01(\x06R\x0flistedProcessIdB\xb4\x01\n" +
 	"\x13com.fathom.state.v1B\fServersProtoP\x01Z1fathom.example/fathom/api/fathom/state/v1;statev1\xa2\x02\x03FSX\xaa\x02\x0fFathom.State.V1\xca\x02\x0fFathom\\State\\V1\xe2\x02\x1bFathom\\State\\V1\\GPBMetadata\xea\x02\x11Fathom::State::V1b\x06proto3"
 
 var (

@@ -29,6 +29,7 @@ func (m *ServerListChange) CloneVT() *ServerListChange {
 	r.Baseline = m.Baseline
 	r.RemovalIndex = m.RemovalIndex
 	r.PeerStartIndex = m.PeerStartIndex
+	r.UnconfirmedIndex = m.UnconfirmedIndex
 	if rhs := m.PutServers; rhs != nil {
 		tmpContainer := make([]*ListedServer, len(rhs))
 		for k, v := range rhs {
@@ -86,6 +87,7 @@ func (m *ListingRequest) CloneVT() *ListingRequest {
 	r.ListIndex = m.ListIndex
 	r.IsStop = m.IsStop
 	r.PredecessorId = m.PredecessorId
+	r.ListedProcessId = m.ListedProcessId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -148,6 +150,9 @@ func (this *ServerListChange) EqualVT(that *ServerListChange) bool {
 				return false
 			}
 		}
+	}
+	if this.UnconfirmedIndex != that.UnconfirmedIndex {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -214,6 +219,9 @@ func (this *ListingRequest) EqualVT(that *ListingRequest) bool {
 	if this.PredecessorId != that.PredecessorId {
 		return false
 	}
+	if this.ListedProcessId != that.ListedProcessId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -253,6 +261,11 @@ func (m *ServerListChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnconfirmedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedIndex))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.DeletedServers) > 0 {
 		for iNdEx := len(m.DeletedServers) - 1; iNdEx >= 0; iNdEx-- {
@@ -401,6 +414,12 @@ func (m *ListingRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ListedProcessId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ListedProcessId))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.PredecessorId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PredecessorId))
@@ -470,6 +489,9 @@ func (m *ServerListChange) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.UnconfirmedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -525,6 +547,9 @@ func (m *ListingRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.PredecessorId != 0 {
+		n += 9
+	}
+	if m.ListedProcessId != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -712,6 +737,25 @@ func (m *ServerListChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedIndex", wireType)
+			}
+			m.UnconfirmedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1077,6 +1121,16 @@ func (m *ListingRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.PredecessorId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListedProcessId", wireType)
+			}
+			m.ListedProcessId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ListedProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

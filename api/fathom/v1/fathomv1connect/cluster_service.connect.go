@@ -63,6 +63,9 @@ const (
 	// ClusterServiceRemoveControllerProcedure is the fully-qualified name of the ClusterService's
 	// RemoveController RPC.
 	ClusterServiceRemoveControllerProcedure = "/fathom.v1.ClusterService/RemoveController"
+	// ClusterServiceRemoveServerProcedure is the fully-qualified name of the ClusterService's
+	// RemoveServer RPC.
+	ClusterServiceRemoveServerProcedure = "/fathom.v1.ClusterService/RemoveServer"
 	// ClusterServiceFinalizeUpgradeProcedure is the fully-qualified name of the ClusterService's
 	// FinalizeUpgrade RPC.
 	ClusterServiceFinalizeUpgradeProcedure = "/fathom.v1.ClusterService/FinalizeUpgrade"
@@ -105,6 +108,9 @@ type ClusterServiceClient interface {
 	AddController(context.Context, *v1.AddControllerRequest) (*v1.AddControllerResponse, error)
 	// Moves a member's shards to the others, and revokes its certificate.
 	RemoveController(context.Context, *v1.RemoveControllerRequest) (*v1.RemoveControllerResponse, error)
+	// Removes a frontend or gateway that is not running from the server list, so that waits no longer depend on it. The
+	// server is listed again if it returns. It needs feature version 5.
+	RemoveServer(context.Context, *v1.RemoveServerRequest) (*v1.RemoveServerResponse, error)
 	// Raises the feature version, after which no process can return to an earlier release. It is refused while a
 	// server is unreachable, or a server or connected agent runs an earlier release. Repeating it changes nothing.
 	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
@@ -201,6 +207,13 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		removeServer: connect.NewClient[v1.RemoveServerRequest, v1.RemoveServerResponse](
+			httpClient,
+			baseURL+ClusterServiceRemoveServerProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("RemoveServer")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		finalizeUpgrade: connect.NewClient[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse](
 			httpClient,
 			baseURL+ClusterServiceFinalizeUpgradeProcedure,
@@ -257,6 +270,7 @@ type clusterServiceClient struct {
 	advancePacketKeyRotation *connect.Client[v1.AdvancePacketKeyRotationRequest, v1.AdvancePacketKeyRotationResponse]
 	addController            *connect.Client[v1.AddControllerRequest, v1.AddControllerResponse]
 	removeController         *connect.Client[v1.RemoveControllerRequest, v1.RemoveControllerResponse]
+	removeServer             *connect.Client[v1.RemoveServerRequest, v1.RemoveServerResponse]
 	finalizeUpgrade          *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
 	confirmControllers       *connect.Client[v1.ConfirmControllersRequest, v1.ConfirmControllersResponse]
 	listAllAuditRecords      *connect.Client[v1.ListAllAuditRecordsRequest, v1.ListAuditRecordsResponse]
@@ -355,6 +369,15 @@ func (c *clusterServiceClient) RemoveController(ctx context.Context, req *v1.Rem
 	return nil, err
 }
 
+// RemoveServer calls fathom.v1.ClusterService.RemoveServer.
+func (c *clusterServiceClient) RemoveServer(ctx context.Context, req *v1.RemoveServerRequest) (*v1.RemoveServerResponse, error) {
+	response, err := c.removeServer.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // FinalizeUpgrade calls fathom.v1.ClusterService.FinalizeUpgrade.
 func (c *clusterServiceClient) FinalizeUpgrade(ctx context.Context, req *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error) {
 	response, err := c.finalizeUpgrade.CallUnary(ctx, connect.NewRequest(req))
@@ -428,6 +451,9 @@ type ClusterServiceHandler interface {
 	AddController(context.Context, *v1.AddControllerRequest) (*v1.AddControllerResponse, error)
 	// Moves a member's shards to the others, and revokes its certificate.
 	RemoveController(context.Context, *v1.RemoveControllerRequest) (*v1.RemoveControllerResponse, error)
+	// Removes a frontend or gateway that is not running from the server list, so that waits no longer depend on it. The
+	// server is listed again if it returns. It needs feature version 5.
+	RemoveServer(context.Context, *v1.RemoveServerRequest) (*v1.RemoveServerResponse, error)
 	// Raises the feature version, after which no process can return to an earlier release. It is refused while a
 	// server is unreachable, or a server or connected agent runs an earlier release. Repeating it changes nothing.
 	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
@@ -520,6 +546,13 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceRemoveServerHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceRemoveServerProcedure,
+		svc.RemoveServer,
+		connect.WithSchema(clusterServiceMethods.ByName("RemoveServer")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	clusterServiceFinalizeUpgradeHandler := connect.NewUnaryHandlerSimple(
 		ClusterServiceFinalizeUpgradeProcedure,
 		svc.FinalizeUpgrade,
@@ -583,6 +616,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceAddControllerHandler.ServeHTTP(w, r)
 		case ClusterServiceRemoveControllerProcedure:
 			clusterServiceRemoveControllerHandler.ServeHTTP(w, r)
+		case ClusterServiceRemoveServerProcedure:
+			clusterServiceRemoveServerHandler.ServeHTTP(w, r)
 		case ClusterServiceFinalizeUpgradeProcedure:
 			clusterServiceFinalizeUpgradeHandler.ServeHTTP(w, r)
 		case ClusterServiceConfirmControllersProcedure:
@@ -642,6 +677,10 @@ func (UnimplementedClusterServiceHandler) AddController(context.Context, *v1.Add
 
 func (UnimplementedClusterServiceHandler) RemoveController(context.Context, *v1.RemoveControllerRequest) (*v1.RemoveControllerResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.RemoveController is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) RemoveServer(context.Context, *v1.RemoveServerRequest) (*v1.RemoveServerResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.RemoveServer is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error) {

@@ -308,6 +308,68 @@ func (x *ShardProgress) GetMaxIndex() uint64 {
 	return 0
 }
 
+// Removal is the latest fathom.state.v1.ServerListChange.removal_index that a frontend or gateway has applied. It is stored
+// beside the credentials too.
+type Removal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Removal) Reset() {
+	*x = Removal{}
+	mi := &file_fathom_witness_v1_witness_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Removal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Removal) ProtoMessage() {}
+
+func (x *Removal) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_witness_v1_witness_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Removal.ProtoReflect.Descriptor instead.
+func (*Removal) Descriptor() ([]byte, []int) {
+	return file_fathom_witness_v1_witness_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Removal) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Removal) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Removal) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 var File_fathom_witness_v1_witness_proto protoreflect.FileDescriptor
 
 const file_fathom_witness_v1_witness_proto_rawDesc = "" +
@@ -335,7 +397,12 @@ const file_fathom_witness_v1_witness_proto_rawDesc = "" +
 	"\rShardProgress\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1b\n" +
-	"\tmax_index\x18\x03 \x01(\x04R\bmaxIndexB\xc2\x01\n" +
+	"\tmax_index\x18\x03 \x01(\x04R\bmaxIndex\"T\n" +
+	"\aRemoval\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05indexB\xc2\x01\n" +
 	"\x15com.fathom.witness.v1B\fWitnessProtoP\x01Z5fathom.example/fathom/api/fathom/witness/v1;witnessv1\xa2\x02\x03FWX\xaa\x02\x11Fathom.Witness.V1\xca\x02\x11Fathom\\Witness\\V1\xe2\x02\x1dFathom\\Witness\\V1\\GPBMetadata\xea\x02\x13Fathom::Witness::V1b\x06proto3"
 
 var (
@@ -350,12 +417,13 @@ func file_fathom_witness_v1_witness_proto_rawDescGZIP() []byte {
 	return file_fathom_witness_v1_witness_proto_rawDescData
 }
 
-var file_fathom_witness_v1_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_fathom_witness_v1_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_fathom_witness_v1_witness_proto_goTypes = []any{
 	(*Record)(nil),        // 0: fathom.witness.v1.Record
 	(*State)(nil),         // 1: fathom.witness.v1.State
 	(*Progress)(nil),      // 2: fathom.witness.v1.Progress
 	(*ShardProgress)(nil), // 3: fathom.witness.v1.ShardProgress
+	(*Removal)(nil),       // 4: fathom.witness.v1.Removal
 }
 var file_fathom_witness_v1_witness_proto_depIdxs = []int32{
 	0, // 0: fathom.witness.v1.State.record:type_name -> fathom.witness.v1.Record
@@ -378,7 +446,7 @@ func file_fathom_witness_v1_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_witness_v1_witness_proto_rawDesc), len(file_fathom_witness_v1_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

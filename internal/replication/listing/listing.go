@@ -1,0 +1,173 @@
+// Package listing decides when a frontend or gateway may serve, and what it tells the controllers about its entry in the
+// server list. It does no I/O, so that the seeded simulation can drive it. spec/servers.pml models it.
+//
+// A wait declares a version in force once every listed server has published it. No later process of those servers may
+// decide at an earlier version, although it loads its state from a source of unknown age. A process is therefore
+// unverified until it has passed one of two barriers:
+//
+//   - A linearizable read that starts after the process is listed. Every wait that ignores the process has an earlier version.
+//   - A peer barrier: the positions of a verified, listed server. They cover every wait that has counted that peer. The peer
+//     withdraws its confirmation of the list until shard 0 has recorded the barrier, and the previous process cannot confirm
+//     that later list. So no wait combines an old publication of the previous process with a new one of the peer.
+//
+// A peer that has been removed, and does not know it, is behind some waits. A server therefore saves each removal before it
+// confirms the list, and accepts no barrier from a peer that lacks the saved one.
+package listing
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/model"
+)
+
+// Removal is a model.ServerList.RemovalIndex with its epoch. The zero value precedes all others.
+type Removal struct{ Epoch, Index uint64 }
+
+// Covers reports whether r is other or a later removal.
+func (r Removal) Covers(other Removal) bool {
+	return cmp.Or(cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Index, other.Index)) >= 0
+}
+
+// Config describes one process.
+type Config struct {
+	Role, Name, Address string
+	ProcessID           uint64
+	// PredecessorID is statev1.ListingRequest.PredecessorId.
+	PredecessorID uint64
+	// Saved is the removal on the server's disk, or the zero value.
+	Saved Removal
+}
+
+// Member is the state of one process. Its methods need exclusive access to the replica.
+type Member struct {
+	config           Config
+	state            *model.State
+	peerBarrierCount uint64
+	// suspensionCount rises whenever the process finds itself removed. That voids the barriers in progress.
+	suspensionCount uint64
+	// hasHistory is true if an earlier process has saved a removal.
+	hasHistory, isStopped bool
+}
+
+// NewMember returns a member that has marked state as unverified.
+func NewMember(config Config, state *model.State) *Member {
+	state.IsUnverified = true
+	return &Member{config: config, state: state, hasHistory: config.Saved != Removal{}}
+}
+
+func (m *Member) getList() *model.ServerList { return m.state.Registry.Servers() }
+
+func (m *Member) getAppliedRemoval() Removal {
+	return Removal{m.state.Positions.Epoch, m.getList().RemovalIndex}
+}
+
+func (m *Member) isPermitted() bool {
+	return m.getList().Permits(m.config.Role, m.config.Name, m.config.Address)
+}
+
+func (m *Member) findEntry() *statev1.ListedServer {
+	return m.getList().Find(m.config.Role, m.config.Name)
+}
+
+// IsListed reports whether the replica's list names this process.
+func (m *Member) IsListed() bool { return m.findEntry().GetProcessId() == m.config.ProcessID }
+
+// GetUnsavedRemoval returns the removal that the caller must save and pass to RecordSave, if there is one.
+func (m *Member) GetUnsavedRemoval() (removal Removal, isUnsaved bool) {
+	removal = m.getAppliedRemoval()
+	return removal, m.getList().IsActive() && !m.config.Saved.Covers(removal)
+}
+
+// RecordSave notes that removal is durable.
+func (m *Member) RecordSave(removal Removal) { m.config.Saved = removal }
+
+// Update returns what the process now reports to the controllers. It is called once the replica has caught up with a
+// source, and then after each change of the list and each call of another method. isCurrent tells whether shard 0 has a
+// quorum that the process can reach: until then, a removed server keeps serving the hosts that do not know of the removal.
+func (m *Member) Update(isCurrent bool) *feedv1.Listing {
+	list := m.getList()
+	listing := &feedv1.Listing{ProcessId: m.config.ProcessID, PeerBarrierCount: m.peerBarrierCount, Epoch: m.state.Positions.Epoch}
+	if !list.IsActive() && m.getAppliedRemoval().Covers(m.config.Saved) && !m.isStopped {
+		m.state.IsUnverified = false
+	}
+	if _, isUnsaved := m.GetUnsavedRemoval(); !isUnsaved {
+		listing.ListIndex = list.Index
+	}
+	if !m.isPermitted() {
+		if !isCurrent && !m.state.IsUnverified {
+			return listing
+		}
+		m.state.IsUnverified = true
+		m.suspensionCount++
+	}
+	entry := m.findEntry()
+	if !m.IsListed() || entry.PeerBarrierCount != m.peerBarrierCount || m.isStopped && !list.IsStopped(entry) {
+		listing.Request = &statev1.ListingRequest{
+			Server: &statev1.ListedServer{
+				Role: m.config.Role, Name: m.config.Name, Address: m.config.Address,
+				ProcessId: m.config.ProcessID, PeerBarrierCount: m.peerBarrierCount,
+			},
+			Epoch: listing.Epoch, ListIndex: listing.ListIndex, ListedProcessId: entry.GetProcessId(),
+			IsStop: m.isStopped, PredecessorId: m.config.PredecessorID,
+		}
+	}
+	return listing
+}
+
+// Stop ends the service of the process for good.
+func (m *Member) Stop() {
+	m.isStopped = true
+	m.state.IsUnverified = true
+}
+
+// IsStopRecorded reports whether the list has the stop of this process.
+func (m *Member) IsStopRecorded() bool { return m.IsListed() && m.getList().IsStopped(m.findEntry()) }
+
+// Barrier identifies the state in which a barrier has started.
+type Barrier struct{ epoch, suspensionCount uint64 }
+
+func (m *Member) newBarrier() Barrier { return Barrier{m.state.Positions.Epoch, m.suspensionCount} }
+
+// StartRead reports whether a linearizable read of all shards that starts now would verify the replica.
+func (m *Member) StartRead() (barrier Barrier, isUseful bool) {
+	return m.newBarrier(), m.state.IsUnverified && !m.isStopped && (m.IsListed() || !m.getList().IsActive())
+}
+
+// StartPeerBarrier returns nil unless a peer barrier may verify the replica. A server without a saved removal has never
+// confirmed a list or has lost its disk, so it cannot judge a peer.
+func (m *Member) StartPeerBarrier() (Barrier, *feedv1.PeerBarrierRequest) {
+	if !m.state.IsUnverified || m.isStopped || !m.isPermitted() || !m.hasHistory {
+		return Barrier{}, nil
+	}
+	removal := m.config.Saved
+	if applied := m.getAppliedRemoval(); applied.Covers(removal) {
+		removal = applied
+	}
+	return m.newBarrier(), &feedv1.PeerBarrierRequest{Address: m.config.Address, Epoch: removal.Epoch, RemovalIndex: removal.Index}
+}
+
+// CompleteBarrier verifies the replica, if it has reached the positions that barrier has returned.
+func (m *Member) CompleteBarrier(barrier Barrier, positions model.Positions) {
+	if barrier == m.newBarrier() && !m.isStopped && m.isPermitted() && m.state.Positions.Covers(positions) {
+		m.state.IsUnverified = false
+	}
+}
+
+// AnswerPeerBarrier returns the positions from which the server with role and name may serve. The result of the next
+// Update must reach each controller before any later publication does.
+func (m *Member) AnswerPeerBarrier(role, name string, request *feedv1.PeerBarrierRequest) (model.Positions, error) {
+	switch list := m.getList(); {
+	case m.state.IsUnverified || !list.IsActive() || !m.isPermitted():
+		return model.Positions{}, errors.New("the peer is not serving as a listed server")
+	case role == m.config.Role && name == m.config.Name || !list.Permits(role, name, request.Address):
+		return model.Positions{}, fmt.Errorf("the server list has no %s %s at address %q", role, name, request.Address)
+	case !m.getAppliedRemoval().Covers(Removal{request.Epoch, request.RemovalIndex}):
+		return model.Positions{}, fmt.Errorf("the peer lacks the removal at index %d of epoch %d", request.RemovalIndex, request.Epoch)
+	}
+	m.peerBarrierCount++
+	return m.state.Positions.Clone(), nil
+}
