@@ -84,14 +84,19 @@ func (g generator) drawRequest() *fathomv1.WriteRequest {
 		}
 	}
 	if draw < 4 {
-		return &fathomv1.WriteRequest{Tenant: g.drawTenant(), Operations: []*fathomv1.Operation{g.newPortCreation(g.HostCount)}}
+		// A host without an agent never confirms a deletion, so the controllers would examine each one again every second.
+		hostNumber := 1 + rand.N(g.HostCount)
+		if hostNumber > g.connectedHostCount {
+			hostNumber = 0
+		}
+		return &fathomv1.WriteRequest{Tenant: g.drawTenant(), Operations: []*fathomv1.Operation{g.newPortCreation(hostNumber)}}
 	}
 	return &fathomv1.WriteRequest{Tenant: g.drawTenant(), Operations: []*fathomv1.Operation{newRuleUpdate()}}
 }
 
 // runProbes measures the port latency throughout the measured part of current.
 func (r *rig) runProbes(ctx context.Context, current *period) {
-	if current.rate == 0 || r.cluster.CountHosts() == 0 {
+	if current.rate == 0 || r.connectedHostCount == 0 {
 		return
 	}
 	var probes sync.WaitGroup
@@ -108,7 +113,7 @@ func (r *rig) runProbes(ctx context.Context, current *period) {
 func (r *rig) probePort(ctx context.Context, dueTime time.Time) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, 2*probeTimeout)
 	defer cancel()
-	creation := r.newPortCreation(r.cluster.CountHosts())
+	creation := r.newPortCreation(1 + rand.N(r.connectedHostCount))
 	written, err := r.probeClient.Write(ctx, &fathomv1.WriteRequest{Tenant: r.drawTenant(), Operations: []*fathomv1.Operation{creation}})
 	if err != nil {
 		return stats.Infinite

@@ -80,6 +80,8 @@ func (c Config) validate() error {
 type rig struct {
 	Config
 	cluster *devcluster.Cluster
+	// The first connectedHostCount hosts have an agent.
+	connectedHostCount int
 	// clients make the load. probeClient has its own connections.
 	clients     []*client.Client
 	probeClient *client.Client
@@ -107,6 +109,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
+	r.connectedHostCount = r.cluster.CountHosts()
 	defer func() {
 		for _, opened := range r.clients {
 			opened.Close()

@@ -14,7 +14,6 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
-	"fathom.example/fathom/internal/harness/bench/monitor"
 	"fathom.example/fathom/internal/harness/bench/stats"
 )
 
@@ -135,10 +134,7 @@ func (r *rig) measureProcesses(ctx context.Context, current *period) (err error)
 	var profiler sync.WaitGroup
 	defer profiler.Wait()
 	if r.SavesProfiles {
-		profiler.Go(func() {
-			urlPath := fmt.Sprintf("/debug/pprof/profile?seconds=%d", max(1, int(r.Duration.Seconds())-1))
-			err = monitor.SaveEndpoint(ctx, r.cluster.Processes, urlPath, r.OutputDirectory, fmt.Sprintf("-%d.pprof", current.rate))
-		})
+		profiler.Go(func() { err = r.saveProfiles(ctx, current.rate) })
 	}
 	startTime, initialCount := time.Now(), current.savedCount.Load()
 	before := r.readCPUSeconds(ctx)

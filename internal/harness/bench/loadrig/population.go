@@ -42,7 +42,7 @@ func (r *rig) enrollHosts(ctx context.Context) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(8)
-	for first := r.cluster.CountHosts() + 1; first <= r.HostCount; first += batchSize {
+	for first := r.connectedHostCount + 1; first <= r.HostCount; first += batchSize {
 		group.Go(func() error {
 			request := &fathomv1.EnrollHostsRequest{}
 			for number := first; number <= min(first+batchSize-1, r.HostCount); number++ {
@@ -60,12 +60,15 @@ func (r *rig) enrollHosts(ctx context.Context) error {
 	return group.Wait()
 }
 
-// newPortCreation binds the port to a random one of the first hostCount hosts.
-func (r *rig) newPortCreation(hostCount int) *fathomv1.Operation {
-	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{
-		Name: "port-" + strconv.FormatInt(r.lastPortNumber.Add(1), 10), Host: formatHostName(1 + rand.N(hostCount)),
-		Tags: []string{"tag-" + strconv.Itoa(rand.N(ruleCount))},
-	}}}
+// newPortCreation leaves the port unbound if hostNumber is 0.
+func (r *rig) newPortCreation(hostNumber int) *fathomv1.Operation {
+	creation := &fathomv1.CreatePort{
+		Name: "port-" + strconv.FormatInt(r.lastPortNumber.Add(1), 10), Tags: []string{"tag-" + strconv.Itoa(rand.N(ruleCount))},
+	}
+	if hostNumber > 0 {
+		creation.Host = formatHostName(hostNumber)
+	}
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: creation}}
 }
 
 func newRuleCreation(index int) *fathomv1.Operation {
@@ -105,7 +108,7 @@ func (r *rig) createTenant(ctx context.Context, name string, portCount int, quot
 			}
 			request.Operations = nil
 		}
-		request.Operations = append(request.Operations, r.newPortCreation(r.HostCount))
+		request.Operations = append(request.Operations, r.newPortCreation(1+rand.N(r.HostCount)))
 	}
 	return r.writeUntilAdmitted(ctx, request)
 }

@@ -1,9 +1,14 @@
 package loadrig
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
 	"slices"
 	"strings"
 	"time"
@@ -39,6 +44,19 @@ func formatCores(before, after map[string]float64, seconds float64) string {
 		fields = append(fields, fmt.Sprintf("%s=%.2f", role, cores[role]))
 	}
 	return strings.Join(fields, " ")
+}
+
+// saveProfiles profiles every process and the harness. It ends a second before the period, whose successor does the same.
+func (r *rig) saveProfiles(ctx context.Context, rate int) error {
+	var harnessProfile bytes.Buffer
+	if err := pprof.StartCPUProfile(&harnessProfile); err != nil {
+		return err
+	}
+	urlPath := fmt.Sprintf("/debug/pprof/profile?seconds=%d", max(1, int(r.Duration.Seconds())-1))
+	suffix := fmt.Sprintf("-%d.pprof", rate)
+	err := monitor.SaveEndpoint(ctx, r.cluster.Processes, urlPath, r.OutputDirectory, suffix)
+	pprof.StopCPUProfile()
+	return errors.Join(err, os.WriteFile(filepath.Join(r.OutputDirectory, "harness"+suffix), harnessProfile.Bytes(), 0o644))
 }
 
 // listFirstServers returns one gateway, frontend and controller.
