@@ -34,6 +34,7 @@ func (w *write) putRule(entry nameEntry, rule *input.Rule) (_ *fathomv1.Firewall
 		Protocol:       uint32(rule.Protocol),
 		PortRanges:     rule.PortRanges,
 		RemoteInternal: rule.IsRemoteInternal,
+		RemoteExternal: rule.IsRemoteExternal,
 	}
 	message.RemotePrefixes = slices.Grow(message.RemotePrefixes, len(rule.RemotePrefixes))
 	for _, prefix := range rule.RemotePrefixes {
@@ -121,6 +122,7 @@ func (v *tenantView) getParsedRule(id uint64) input.Rule {
 		PortRanges:       slices.Clone(stored.PortRanges()),
 		RemotePrefixes:   make([]netip.Prefix, stored.RemotePrefixCount()),
 		IsRemoteInternal: stored.RemoteInternal(),
+		IsRemoteExternal: stored.RemoteExternal(),
 		RemoteTags:       v.formatTags(v.tenant.ID(), stored.RemoteTags()),
 		TargetTags:       v.formatTags(v.tenant.ID(), stored.TargetTags()),
 	}

@@ -157,6 +157,7 @@ func encodePort(state *model.State, port model.Port) *sessionv1.Port {
 		MaxBitsPerSecond: port.RateLimits().BitsPerSecond, MaxPacketsPerSecond: port.RateLimits().PacketsPerSecond,
 	}
 	tenant := state.GetTenant(port.TenantID())
+	message.ExternalAccess = encodeAccess(tenant.GetAccess(port.ID()))
 	for _, address := range port.AppendAddresses(make([]netip.Addr, 0, model.MaxAddressesPerPort)) {
 		subnet, _ := tenant.MatchRoute(address) // No route lies inside a subnet.
 		message.Addresses = append(message.Addresses, &sessionv1.PortAddress{

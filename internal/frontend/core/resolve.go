@@ -59,7 +59,7 @@ func (r *ruleResolver) findPeer(tenantID uint64, key offload.Key, kind sessionv1
 		return netip.Prefix{}, 0
 	}
 	path := policy.Resolve(tenant, key.PortID, key.Local.Addr(), key.Remote.Addr())
-	if path.Outcome != policy.Resolved || kind == sessionv1.FlowReport_KIND_ROUTED_TOTAL && path.Route.ID == 0 {
+	if path.Outcome != policy.Resolved || path.IsOutbound() || kind == sessionv1.FlowReport_KIND_ROUTED_TOTAL && path.Route.ID == 0 {
 		return netip.Prefix{}, 0
 	}
 	return path.Scope(), path.Destination.ID()

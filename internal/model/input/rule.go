@@ -17,6 +17,9 @@ const DefaultRulePriority = 1000
 // InternalKeyword stands in remote_prefixes for all subnets that the tenant has when a packet is judged.
 const InternalKeyword = "internal"
 
+// ExternalKeyword stands in remote_prefixes for every peer that a port reaches through a public address or a NAT.
+const ExternalKeyword = "external"
+
 // RuleFields names the fields of a fathomv1.FirewallRule that a Rule holds.
 var RuleFields = []string{
 	"direction", "action", "priority", "protocol", "ports", "remote_prefixes", "remote_tags", "target_tags",
@@ -32,8 +35,8 @@ type Rule struct {
 	PortRanges             []uint32
 	RemotePrefixes         []netip.Prefix
 	RemoteTags, TargetTags []string
-	// IsRemoteInternal is set if remote_prefixes has InternalKeyword.
-	IsRemoteInternal bool
+	// These are set if remote_prefixes has InternalKeyword and ExternalKeyword.
+	IsRemoteInternal, IsRemoteExternal bool
 }
 
 // ParseRule parses and validates message under the rules of a feature version.
@@ -78,9 +81,13 @@ func (r *Rule) ParseField(field string, message *fathomv1.FirewallRule, version 
 		values := splitList(message.GetRemotePrefixes(), version)
 		isInternalKeyword := func(text string) bool { return strings.EqualFold(trimForVersion(text, version), InternalKeyword) }
 		r.IsRemoteInternal = version >= feature.Version2 && slices.ContainsFunc(values, isInternalKeyword)
-		// The keyword counts as a prefix, so a list that is too long keeps it and is refused for its length.
-		if r.IsRemoteInternal && len(values) <= MaxPrefixesPerRule {
-			values = slices.DeleteFunc(slices.Clone(values), isInternalKeyword)
+		isExternalKeyword := func(text string) bool {
+			return version >= feature.Version5 && strings.EqualFold(Trim(text), ExternalKeyword)
+		}
+		r.IsRemoteExternal = slices.ContainsFunc(values, isExternalKeyword)
+		// A keyword counts as a prefix, so a list that is too long keeps it and is refused for its length.
+		if (r.IsRemoteInternal || r.IsRemoteExternal) && len(values) <= MaxPrefixesPerRule {
+			values = slices.DeleteFunc(slices.DeleteFunc(slices.Clone(values), isInternalKeyword), isExternalKeyword)
 		}
 		r.RemotePrefixes, err = ParseList(field, values, MaxPrefixesPerRule, ParsePrefix)
 		slices.SortFunc(r.RemotePrefixes, netip.Prefix.Compare)
@@ -137,6 +144,9 @@ func (r *Rule) Format(id uint64, name string) *fathomv1.FirewallRule {
 		RemotePrefixes: appendEach(r.RemotePrefixes, netip.Prefix.AppendTo),
 		RemoteTags:     r.RemoteTags,
 		TargetTags:     r.TargetTags,
+	}
+	if r.IsRemoteExternal {
+		rule.RemotePrefixes = slices.Insert(rule.RemotePrefixes, 0, ExternalKeyword)
 	}
 	if r.IsRemoteInternal {
 		rule.RemotePrefixes = slices.Insert(rule.RemotePrefixes, 0, InternalKeyword)

@@ -50,20 +50,24 @@ const (
 // isAllowedByDefault gives the implied rules: allow egress, deny ingress.
 func (s side) isAllowedByDefault() bool { return s == egressSide }
 
-// setQuery sets the fields of query that describe the two ports.
-func (p *Path) setQuery(query *ruleset.Query, direction direction, side side) {
+// setQuery sets the fields of query that describe the two ports. It returns false if the target is the outside, which has
+// no rules.
+func (p *Path) setQuery(query *ruleset.Query, direction direction, side side) (hasRules bool) {
 	query.Egress = side == egressSide
 	if isTargetSource := query.Egress == (direction == ownDirection); isTargetSource {
 		query.TargetTags = p.Source.Tags()
 		query.RemoteTags = p.Destination.Tags()
 		query.RemoteAddress.Set(p.destinationAddress)
 		query.IsRemoteInternal = p.Route.ID == 0
-	} else {
-		query.TargetTags = p.Destination.Tags()
-		query.RemoteTags = p.Source.Tags()
-		query.RemoteAddress.Set(p.sourceAddress)
-		query.IsRemoteInternal = p.isSourceInternal
+		query.IsRemoteExternal = p.isDestinationExternal
+		return !p.isSourceExternal
 	}
+	query.TargetTags = p.Destination.Tags()
+	query.RemoteTags = p.Source.Tags()
+	query.RemoteAddress.Set(p.sourceAddress)
+	query.IsRemoteInternal = p.isSourceInternal
+	query.IsRemoteExternal = p.isSourceExternal
+	return !p.isDestinationExternal
 }
 
 // Decision is a verdict of the firewall.
@@ -78,7 +82,9 @@ func (d Decision) isExplicitDenial() bool { return !d.Allowed && d.RuleID != 0 }
 // decideSide returns the verdict of one port's rules.
 func (p *Path) decideSide(direction direction, side side, service Service) Decision {
 	query := ruleset.Query{Protocol: service.Protocol, Port: service.Port}
-	p.setQuery(&query, direction, side)
+	if !p.setQuery(&query, direction, side) {
+		return Decision{Allowed: true}
+	}
 	ruleID, isDeny := p.tenant.Firewall().FindDeciding(&query)
 	if ruleID == 0 {
 		return Decision{Allowed: side.isAllowedByDefault()}

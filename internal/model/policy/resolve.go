@@ -53,6 +53,8 @@ type Path struct {
 	sourceAddress, destinationAddress netip.Addr
 	// isSourceInternal is set if sourceAddress is in a subnet of the tenant.
 	isSourceInternal bool
+	// These are set if that end is model.ExternalPort.
+	isSourceExternal, isDestinationExternal bool
 }
 
 // Resolve checks the source address and finds the destination port. It does not allocate.
@@ -81,6 +83,9 @@ func (p *Path) findDestination() Outcome {
 	p.Destination, found = p.tenant.PortByAddress(p.destinationAddress)
 	if !found {
 		p.Route, found = p.tenant.MatchRoute(p.destinationAddress)
+		if p.tenant.GenericTables() != nil && (!found || p.Route.Prefix.Bits() == 0) && p.selectOutside() {
+			return Resolved
+		}
 		if !found {
 			return NoRoute
 		}

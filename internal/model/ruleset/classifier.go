@@ -17,6 +17,7 @@ const (
 const (
 	liveRow = iota
 	remoteInternalRow
+	remoteExternalRow
 	// unconditionalRows mark, for each condition, the rules for which every query meets it.
 	unconditionalRows
 	// rankRows hold the ranks transposed, so that the lowest of many is found 64 rules at a time.
@@ -77,6 +78,7 @@ func (c *classifier) add(rule *Rule, offset int) (column, keyCount int) {
 	c.offsets[column] = uint16(offset)
 	c.assignBit(liveRow, column, 1)
 	c.assignBit(remoteInternalRow, column, convertBool(rule.RemoteInternal()))
+	c.assignBit(remoteExternalRow, column, convertBool(rule.RemoteExternal()))
 	c.assignBit(unconditionalRows+serviceCondition, column, convertBool(rule.Protocol() == 0))
 	c.assignBit(unconditionalRows+targetCondition, column, convertBool(len(rule.TargetTags()) == 0))
 	c.assignBit(unconditionalRows+remoteCondition, column, convertBool(!rule.RestrictsRemote()))
@@ -104,6 +106,9 @@ func (c *classifier) match(query *Query, buffer []uint64) []uint64 {
 		copy(union, unconditional)
 		if condition == remoteCondition && query.IsRemoteInternal {
 			addBitmap(union, c.getRow(remoteInternalRow))
+		}
+		if condition == remoteCondition && query.IsRemoteExternal {
+			addBitmap(union, c.getRow(remoteExternalRow))
 		}
 		c.keys.addMatches(union, condition, query)
 		for index := range columns {

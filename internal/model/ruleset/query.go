@@ -11,6 +11,8 @@ type Query struct {
 	RemoteAddress Address
 	// IsRemoteInternal is set if RemoteAddress is in a subnet of the tenant.
 	IsRemoteInternal bool
+	// IsRemoteExternal is set if the peer is beyond an uplink.
+	IsRemoteExternal bool
 	// AnyService makes the query ignore Protocol and Port.
 	AnyService bool
 	Protocol   uint8
@@ -44,7 +46,7 @@ func (r *Rule) MatchesTarget(portTags []TagID) bool {
 }
 
 func (r *Rule) matchesRemote(query *Query) bool {
-	return !r.RestrictsRemote() || r.RemoteInternal() && query.IsRemoteInternal ||
+	return !r.RestrictsRemote() || query.IsRemoteInternal && r.RemoteInternal() || query.IsRemoteExternal && r.RemoteExternal() ||
 		hasCommonTag(r.RemoteTags(), query.RemoteTags) ||
 		r.getPrefixes(query.RemoteAddress.wordCount).contains(&query.RemoteAddress)
 }

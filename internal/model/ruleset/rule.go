@@ -33,6 +33,7 @@ const (
 	flagEgress = 1 << iota
 	flagDeny
 	flagRemoteInternal
+	flagRemoteExternal
 )
 
 // record is 24 bytes without pointers. Its lists are consecutive in Table.terms from termOffset,
@@ -103,6 +104,9 @@ func (r *Rule) Deny() bool { return r.record.flags&flagDeny != 0 }
 // RemoteInternal reports whether the rule matches every remote address in a subnet of the tenant.
 func (r *Rule) RemoteInternal() bool { return r.record.flags&flagRemoteInternal != 0 }
 
+// RemoteExternal reports whether the rule matches every peer beyond an uplink.
+func (r *Rule) RemoteExternal() bool { return r.record.flags&flagRemoteExternal != 0 }
+
 // Protocol returns the IP protocol number, or 0 for every protocol.
 func (r *Rule) Protocol() uint8 { return r.record.protocol }
 
@@ -127,7 +131,7 @@ func (r *Rule) RemoteTags() []uint32 {
 
 // RestrictsRemote reports whether the rule matches only some peers.
 func (r *Rule) RestrictsRemote() bool {
-	return r.RemoteInternal() || r.record.remoteTagCount > 0 || r.RemotePrefixCount() > 0
+	return r.record.flags&(flagRemoteInternal|flagRemoteExternal) != 0 || r.record.remoteTagCount > 0 || r.RemotePrefixCount() > 0
 }
 
 // RemotePrefixCount returns the number of remote prefixes.
@@ -165,6 +169,7 @@ func (r *Rule) Encode() *statev1.Rule {
 		TargetTagIds:   append([]uint32(nil), r.TargetTags()...),
 		RemoteTagIds:   append([]uint32(nil), r.RemoteTags()...),
 		RemoteInternal: r.RemoteInternal(),
+		RemoteExternal: r.RemoteExternal(),
 	}
 	for index := range r.RemotePrefixCount() {
 		message.RemotePrefixes = append(message.RemotePrefixes, netipcodec.Encode(r.RemotePrefix(index)))
@@ -187,7 +192,7 @@ func (r *Rule) Decode(message *statev1.Rule) error {
 		targetTagCount: uint8(len(message.TargetTagIds)),
 		remoteTagCount: uint8(len(message.RemoteTagIds)),
 		flags: uint8(convertBool(message.Egress)*flagEgress | convertBool(message.Deny)*flagDeny |
-			convertBool(message.RemoteInternal)*flagRemoteInternal),
+			convertBool(message.RemoteInternal)*flagRemoteInternal | convertBool(message.RemoteExternal)*flagRemoteExternal),
 	}
 	termCount := decoded.countServiceAndTagTerms()
 	for _, encoded := range message.RemotePrefixes {
