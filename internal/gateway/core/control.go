@@ -34,6 +34,10 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 			host, _ := geneve.CutRelayAddress(datagram.Data[geneve.HeaderLength:])
 			f.gateway.hosts.recordProbeAnswer(now, host, datagram.Source, int64(header.Version))
 		}
+	case geneve.ControlUplinkProbe:
+		f.handleUplinkProbe(now, header, datagram.Source)
+	case geneve.ControlOutsideFragment:
+		f.receivePassedFragment(now, datagram)
 	case geneve.ControlRelay:
 		f.relayMessage(now, header, datagram)
 	default:

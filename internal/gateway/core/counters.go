@@ -26,6 +26,8 @@ type Counters struct {
 	Passed atomic.Uint64
 	// Answered counts answers to probes, confirmation requests and version queries.
 	Answered atomic.Uint64
+	// Inbound counts the packets that were read from the uplink, and Outbound those that were written to it.
+	Inbound, Outbound atomic.Uint64
 }
 
 type dropCounters struct {

@@ -18,19 +18,23 @@ type request struct {
 	sourceAddress, destinationAddress netip.Addr
 	traffic                           policy.Traffic
 	quoted                            policy.Connection
+	// natPort is the source host's proposal or, in a packet from the outside, the port number that selects a block.
+	natPort uint16
 }
 
 // verdict is the result of computeVerdict. The fields after isStateTooOld are set if the packet is permitted.
 type verdict struct {
 	dropReason packet.DropReason
 	// ruleID identifies the rule that denied the packet, or is 0.
-	ruleID        uint64
-	isStateTooOld bool
-	isRouted      bool
-	flags         geneve.Flags
-	version       uint64
-	destination   geneve.Binding
-	nextHop       netip.AddrPort
+	ruleID           uint64
+	isStateTooOld    bool
+	isRouted         bool
+	needsTranslation bool
+	outbound         outboundAction
+	flags            geneve.Flags
+	version          uint64
+	destination      geneve.Binding
+	nextHop          netip.AddrPort
 }
 
 var outcomeDropReasons = [...]packet.DropReason{
@@ -50,6 +54,10 @@ func (r *request) set(header *geneve.Header, info *packet.Info, payload []byte) 
 	r.destinationAddress = info.Destination
 	r.traffic = policy.ReadTraffic(header)
 	r.quoted = policy.ReadQuotedConnection(info, payload)
+	r.natPort = header.NATPort
+	if header.Source.PortID == geneve.ExternalPortID {
+		r.natPort = readInboundNATPort(header, info, payload)
+	}
 }
 
 // computeVerdict returns the verdict of state, all at one tenant version.
@@ -60,6 +68,9 @@ func computeVerdict(state *model.State, r *request) verdict {
 	}
 	if tenant == nil || tenant.Version() < r.version {
 		return verdict{isStateTooOld: true}
+	}
+	if r.source.PortID == geneve.ExternalPortID {
+		return computeInboundVerdict(state, tenant, r)
 	}
 	path := policy.Resolve(tenant, r.source.PortID, r.sourceAddress, r.destinationAddress)
 	switch {
@@ -72,6 +83,14 @@ func computeVerdict(state *model.State, r *request) verdict {
 	if flags == 0 {
 		return verdict{dropReason: packet.DropFirewall, ruleID: decision.RuleID}
 	}
+	if path.IsOutbound() {
+		return computeOutboundVerdict(state, tenant, r, &path, flags)
+	}
+	return makeHostVerdict(state, tenant, &path, flags)
+}
+
+// makeHostVerdict returns the verdict of a packet that the rules permit on path, which leads to a port.
+func makeHostVerdict(state *model.State, tenant *model.Tenant, path *policy.Path, flags geneve.Flags) verdict {
 	host, isRegistered := state.Registry.Host(path.Destination.HostID())
 	if !isRegistered || host.Fenced {
 		return verdict{dropReason: packet.DropDestinationUnbound}
@@ -107,5 +126,6 @@ func (v *verdict) apply(header *geneve.Header, payload []byte) packet.DropReason
 	header.Flags = header.Flags&^geneve.VerdictFlags | v.flags
 	header.Version = v.version
 	header.Destination = v.destination
+	header.NeedsTranslation, header.NATPort = v.needsTranslation, 0
 	return packet.DropNone
 }

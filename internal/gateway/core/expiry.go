@@ -2,12 +2,17 @@ package core
 
 // DropBacklog drops every packet that waits for its turn. It is for a caller that has been stalled.
 func (f *Forwarder) DropBacklog() {
-	for f.HasBacklog() {
-		tenant := f.backlog.first
+	f.dropQueues(&f.backlog)
+	f.dropQueues(&f.inboundBacklog)
+}
+
+func (f *Forwarder) dropQueues(dropped *backlog) {
+	for dropped.first != nil {
+		tenant := dropped.first
 		f.CountOverloadDrops(tenant.id, uint64(tenant.queue.packetCount))
 		for tenant.queue.packetCount > 0 {
-			f.backlog.memory.pop(&tenant.queue).recycle()
+			dropped.memory.pop(&tenant.queue).recycle()
 		}
-		f.backlog.endTurn()
+		dropped.endTurn()
 	}
 }

@@ -45,6 +45,13 @@ type Forwarder struct {
 	// controlBuffer holds the control messages that are queued in output.
 	controlBuffer []byte
 	drops         dropCounters
+
+	// uplink is nil in a gateway without an uplink device.
+	uplink         Uplink
+	inbound        []inboundPacket
+	inboundBacklog backlog
+	// outboundCount is what the next flush adds to Counters.Outbound.
+	outboundCount uint64
 }
 
 // job is one data packet of a batch.
@@ -64,7 +71,8 @@ type job struct {
 func (g *Gateway) NewForwarder(output Output) *Forwarder {
 	return &Forwarder{
 		gateway: g, output: output, jobs: make([]job, 0, batchSize), backlog: newBacklog(g.config.Capacity),
-		drops: dropCounters{counts: packet.DropCounters{MaxKeyCount: MaxDropKeyCount}},
+		inboundBacklog: newBacklog(g.config.Capacity),
+		drops:          dropCounters{counts: packet.DropCounters{MaxKeyCount: MaxDropKeyCount}},
 	}
 }
 
@@ -150,8 +158,12 @@ func (f *Forwarder) HasBacklog() bool { return f.backlog.first != nil }
 func (f *Forwarder) Poll(now time.Time) time.Time {
 	var backlogDueAt time.Time
 	if f.HasBacklog() {
-		backlogDueAt = f.serveBacklog(now)
+		backlogDueAt = f.serveBacklog(now, &f.backlog)
 	}
+	if f.inboundBacklog.first != nil {
+		backlogDueAt = selectEarlier(backlogDueAt, f.serveInboundBacklog(now))
+	}
+	backlogDueAt = selectEarlier(backlogDueAt, f.pollUplinks(now))
 	if scanAt := f.gateway.hold.getNextScanTime(); !scanAt.IsZero() && !now.Before(scanAt) {
 		f.scanHold(now)
 	}
@@ -263,6 +275,10 @@ func (f *Forwarder) sendBatch(now time.Time) {
 		header.Flags &^= geneve.FlagDirect | geneve.FlagDecided
 		switch {
 		case reason != packet.DropNone:
+		case current.verdict.outbound != notOutbound:
+			if reason = f.sendOutbound(current); reason == packet.DropNone {
+				continue
+			}
 		case !current.verdict.nextHop.IsValid():
 			f.Counters.Held.Add(1)
 			continue
@@ -296,6 +312,9 @@ func (f *Forwarder) sendBatch(now time.Time) {
 func (f *Forwarder) flush(now time.Time) {
 	f.runBatch(now)
 	f.output.Flush()
+	if f.uplink != nil {
+		f.flushUplink()
+	}
 	f.controlBuffer = f.controlBuffer[:0]
 }
 
@@ -310,12 +329,12 @@ func (f *Forwarder) forwardQueued(now time.Time, packets []*queuedPacket) {
 }
 
 // serveBacklog forwards up to one batch, and returns when the next is due or the zero time.
-func (f *Forwarder) serveBacklog(now time.Time) time.Time {
+func (f *Forwarder) serveBacklog(now time.Time, served *backlog) time.Time {
 	f.updateKeys()
 	var buffer [maxTurnBatchSize]*queuedPacket
-	requestedCount, owner := f.backlog.planBatch()
+	requestedCount, owner := served.planBatch()
 	packets := buffer[:f.gateway.limiter.take(now, requestedCount)]
-	f.backlog.popBatch(packets, owner)
+	served.popBatch(packets, owner)
 	f.forwardQueued(now, packets)
 	for _, queued := range packets {
 		queued.recycle()
@@ -326,10 +345,10 @@ func (f *Forwarder) serveBacklog(now time.Time) time.Time {
 		if f.gateway.config.Capacity > 0 {
 			cost = time.Duration(len(packets)) * limitedPacketCost
 		}
-		f.backlog.chargeBatch(len(packets), cost)
+		served.chargeBatch(len(packets), cost)
 	}
 	switch {
-	case !f.HasBacklog():
+	case served.first == nil:
 		return time.Time{}
 	case len(packets) < requestedCount:
 		return now.Add(limiterPollInterval)
@@ -359,6 +378,10 @@ func (f *Forwarder) scanHold(now time.Time) {
 func (f *Forwarder) returnToSender(queued *queuedPacket) {
 	var header geneve.Header
 	_ = header.Decode(queued.data) // It succeeded before the packet was queued.
+	if !queued.sender.IsValid() {  // It is from the outside.
+		f.drops.add(header.TenantID, packet.DropHoldTimeout)
+		return
+	}
 	if !header.AddHop() {
 		f.drops.add(header.TenantID, packet.DropHopLimit)
 		return

@@ -52,6 +52,8 @@ type Gateway struct {
 	peers        atomic.Pointer[[]netip.AddrPort]
 	detourProbes *rate.Limiter
 	limiter      limiter
+	uplinks      uplinkTable
+	fragments    fragmentTable
 }
 
 // NewGateway returns a gateway that is not serving and has no peers.

@@ -143,8 +143,8 @@ const (
 	// ControlDetour checks a path from a gateway to a host. A peer gateway passes it on like a ControlRelay, and the host
 	// sends its Version and its body back through that peer. With FlagConfirm, it checks the path without a peer.
 	ControlDetour ControlType = 9
-	// ControlUplinkProbe asks a peer gateway whether its uplink is open. If so, the peer sends it back with FlagReply, and
-	// with Version 1 if its state is current.
+	// ControlUplinkProbe asks a peer gateway whether its uplink is open. The peer sends it back with FlagReply, and with
+	// its status in Version.
 	ControlUplinkProbe ControlType = 13
 	// ControlOutsideFragment passes a fragment from the outside, its body, to the gateway that tracks its datagram.
 	ControlOutsideFragment ControlType = 14

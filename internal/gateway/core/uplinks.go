@@ -1,0 +1,212 @@
+package core
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"fathom.example/fathom/internal/base/fibonaccihash"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
+)
+
+const (
+	uplinkProbeInterval = 100 * time.Millisecond
+	// uplinkSilence without an answer takes a peer out of use, which needs no controller.
+	uplinkSilence = 350 * time.Millisecond
+)
+
+// Bits of the Version of an answer to a geneve.ControlUplinkProbe.
+const (
+	uplinkIsOpen = 1 << iota
+	uplinkIsServing
+	uplinkIsCurrent
+)
+
+// UplinkStatus is what a gateway knows about the uplinks without asking them.
+type UplinkStatus struct {
+	// IsOpen lets this gateway exchange packets with the outside.
+	IsOpen bool
+	// IsCurrent is true if the state has recently been in touch with the controllers.
+	IsCurrent bool
+	// Address is this gateway's, and Peers has those of the other enrolled uplinks.
+	Address netip.AddrPort
+	Peers   []netip.AddrPort
+}
+
+type uplinkPeer struct {
+	address    netip.AddrPort
+	answeredAt time.Time
+	statusBits uint64
+}
+
+// uplinkTable follows the uplinks of the other gateways by probes. It is idle in a cluster without uplinks.
+type uplinkTable struct {
+	isOpen atomic.Bool
+	// nextProbeAt is in Unix nanoseconds, or 0 while the table is idle.
+	nextProbeAt atomic.Int64
+	selection   atomic.Pointer[uplinkSelection]
+
+	mutex  sync.Mutex
+	status UplinkStatus
+	peers  []uplinkPeer
+}
+
+// uplinkSelection is immutable.
+type uplinkSelection struct {
+	ownAddress netip.AddrPort
+	// working has the peers that answer and serve. If there is none, fallback has those that are not known to be closed.
+	working, fallback []netip.AddrPort
+	hasCurrentPeer    bool
+}
+
+// SetUplinkStatus retains status. If it returns true, the caller should call Poll on some Forwarder.
+func (g *Gateway) SetUplinkStatus(now time.Time, status UplinkStatus) (needsPoll bool) {
+	t := &g.uplinks
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.status.Address != status.Address || !slices.Equal(t.status.Peers, status.Peers) {
+		peers := make([]uplinkPeer, len(status.Peers))
+		for index, address := range status.Peers {
+			// A new peer is a fallback until its first answer.
+			peers[index] = uplinkPeer{address: address, statusBits: uplinkIsOpen}
+			if known := t.findPeer(address); known != nil {
+				peers[index] = *known
+			}
+		}
+		t.peers, t.status = peers, status
+		t.updateSelection(now)
+	}
+	t.status = status
+	t.isOpen.Store(status.IsOpen)
+	if !status.IsOpen && len(status.Peers) == 0 {
+		t.nextProbeAt.Store(0)
+		return false
+	}
+	return t.nextProbeAt.CompareAndSwap(0, now.UnixNano())
+}
+
+// HasCurrentUplinkPeer reports whether another uplink serves, and is in touch with the controllers.
+func (g *Gateway) HasCurrentUplinkPeer() bool {
+	selection := g.uplinks.selection.Load()
+	return selection != nil && selection.hasCurrentPeer
+}
+
+func (t *uplinkTable) findPeer(address netip.AddrPort) *uplinkPeer {
+	if index := slices.IndexFunc(t.peers, func(peer uplinkPeer) bool { return peer.address == address }); index >= 0 {
+		return &t.peers[index]
+	}
+	return nil
+}
+
+func (t *uplinkTable) updateSelection(now time.Time) {
+	selection := &uplinkSelection{ownAddress: t.status.Address}
+	var lastAnswerAt time.Time
+	for _, peer := range t.peers {
+		if peer.statusBits&uplinkIsOpen != 0 && peer.answeredAt.After(lastAnswerAt) {
+			lastAnswerAt = peer.answeredAt
+		}
+	}
+	for _, peer := range t.peers {
+		switch {
+		case peer.statusBits&uplinkIsOpen == 0:
+		case peer.statusBits&uplinkIsServing != 0 && now.Sub(peer.answeredAt) < uplinkSilence:
+			selection.working = append(selection.working, peer.address)
+			selection.hasCurrentPeer = selection.hasCurrentPeer || peer.statusBits&uplinkIsCurrent != 0
+		case lastAnswerAt.Sub(peer.answeredAt) < uplinkSilence:
+			selection.fallback = append(selection.fallback, peer.address)
+		}
+	}
+	t.selection.Store(selection)
+}
+
+// pollUplinks sends the probes and expires the fragments that are due. It returns when it is next due, or the zero time.
+func (f *Forwarder) pollUplinks(now time.Time) time.Time {
+	t := &f.gateway.uplinks
+	dueAt := t.nextProbeAt.Load()
+	if dueAt == 0 {
+		return time.Time{}
+	}
+	// A due time beyond the interval follows a step of the clock.
+	isDue := dueAt <= now.UnixNano() || dueAt > now.Add(2*uplinkProbeInterval).UnixNano()
+	if !isDue || !t.nextProbeAt.CompareAndSwap(dueAt, now.Add(uplinkProbeInterval).UnixNano()) {
+		return now.Add(min(max(time.Duration(dueAt-now.UnixNano()), time.Millisecond), uplinkProbeInterval))
+	}
+	t.mutex.Lock()
+	t.updateSelection(now)
+	peers := t.status.Peers
+	t.mutex.Unlock()
+	f.gateway.fragments.removeExpired(now, &f.drops)
+	if f.updateKeys(); f.ring != nil {
+		for _, peer := range peers {
+			f.sendControl(&geneve.Header{Control: geneve.ControlUplinkProbe}, peer, nil)
+		}
+		f.flush(now)
+	}
+	return now.Add(uplinkProbeInterval)
+}
+
+// handleUplinkProbe answers a probe, even during a drain, or records an answer.
+func (f *Forwarder) handleUplinkProbe(now time.Time, header *geneve.Header, source netip.AddrPort) {
+	t := &f.gateway.uplinks
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if header.Flags&geneve.FlagReply == 0 {
+		answer := geneve.Header{Control: geneve.ControlUplinkProbe, Flags: geneve.FlagReply}
+		for index, isSet := range [...]bool{t.status.IsOpen, f.gateway.isServing.Load(), t.status.IsCurrent} {
+			if isSet {
+				answer.Version |= 1 << index
+			}
+		}
+		f.sendControl(&answer, source, nil)
+	} else if peer := t.findPeer(source); peer != nil {
+		isChanged := peer.statusBits != header.Version || now.Sub(peer.answeredAt) >= uplinkSilence
+		peer.statusBits, peer.answeredAt = header.Version, now
+		if isChanged {
+			t.updateSelection(now)
+		}
+	}
+}
+
+// selectPeer returns the uplink for a packet that this gateway cannot send out, or an invalid address. The subpath index
+// is a hash of the flow, so a flow stays in order.
+func (t *uplinkTable) selectPeer(header *geneve.Header) netip.AddrPort {
+	selection := t.selection.Load()
+	if selection == nil {
+		return netip.AddrPort{}
+	}
+	peers := selection.working
+	if len(peers) == 0 {
+		peers = selection.fallback
+	}
+	if len(peers) == 0 {
+		return netip.AddrPort{}
+	}
+	return peers[int(fibonaccihash.GetBucket(header.Source.PortID+uint64(header.SubpathIndex)<<32, 16))%len(peers)]
+}
+
+// selectFragmentOwner returns the peer that tracks the datagram of a fragment, or an invalid address for this gateway. A
+// router may spread the fragments of one datagram, so all uplinks agree on one of them by rendezvous hashing.
+func (t *uplinkTable) selectFragmentOwner(info *packet.Info) (owner netip.AddrPort) {
+	selection := t.selection.Load()
+	if selection == nil {
+		return owner
+	}
+	computeScore := func(gateway netip.AddrPort) uint64 {
+		var content [32 + geneve.LocationLength]byte
+		*(*[16]byte)(content[:]), *(*[16]byte)(content[16:]) = info.Source.As16(), info.Destination.As16()
+		*(*[geneve.LocationLength]byte)(content[32:]) = geneve.EncodeLocation(gateway)
+		return xxhash.Sum64(content[:])
+	}
+	highestScore := computeScore(selection.ownAddress)
+	for _, peer := range selection.working {
+		if score := computeScore(peer); score > highestScore {
+			owner, highestScore = peer, score
+		}
+	}
+	return owner
+}
