@@ -66,7 +66,9 @@ type Table struct {
 	storage Storage
 	entries densemap.Map[key, entry]
 	// evictor is nil until the table has been full.
-	evictor          *evictor
+	evictor *evictor
+	// nat is nil until an entry has had a NAT port.
+	nat              *natIndex
 	evictionCount    uint64
 	evictedAt        time.Duration
 	sweepIndex       int
@@ -235,6 +237,7 @@ func (t *Table) insert(now time.Duration, connection key, created entry) *entry 
 		t.evictEntry(now)
 	}
 	t.evictor.addLoad(connection, created.state, 1)
+	t.indexNATPort(now, connection, &created)
 	return t.entries.Set(connection, created)
 }
 
@@ -254,6 +257,7 @@ func (t *Table) commitChange(now time.Duration, connection key, tracked *entry, 
 // release accounts for the removal of an entry.
 func (t *Table) release(connection key, removed *entry) {
 	t.evictor.addLoad(connection, removed.state, -1)
+	t.unindexNATPort(connection, removed)
 	t.storage.Delete(removed.slot)
 }
 

@@ -77,6 +77,8 @@ type entry struct {
 	hasSeenSYN bool
 	// isTransferred is true from Table.MarkTransferred until the next packet.
 	isTransferred bool
+	// natPort is the source port that the connection has on the outside, or 0.
+	natPort uint16
 	// nextSequences holds the TCP sequence number after the last one that each side has sent.
 	nextSequences [2]uint32
 }

@@ -1,6 +1,7 @@
 package conntrack
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -17,12 +18,14 @@ const RecordLength = 52
 //	36  local port (2)         38  remote port (2)    40  peer port ID (8)
 //	48  idle time in milliseconds (4)
 //
+// An entry with a NAT port has format version 3, and that port in the first two bytes of its IPv4-mapped local address.
 // Format version 1 has other flags in byte 1, zero in byte 2, and the remaining lifetime instead of the idle time.
 type Record [RecordLength]byte
 
 const (
 	recordVersion1 = 1
 	recordVersion2 = 2
+	recordVersion3 = 3
 
 	version1Replied = 1 << 1
 	version1Closing = 1 << 2
@@ -42,6 +45,10 @@ func encodeRecord(now time.Duration, connection key, tracked *entry) (record Rec
 	binary.BigEndian.PutUint16(record[38:], connection.remotePort)
 	binary.BigEndian.PutUint64(record[40:], tracked.peerPortID)
 	binary.BigEndian.PutUint32(record[48:], uint32((now - tracked.activeAt).Milliseconds()))
+	if tracked.natPort != 0 {
+		record[0] = recordVersion3
+		binary.BigEndian.PutUint16(record[4:], tracked.natPort)
+	}
 	return record
 }
 
@@ -56,6 +63,10 @@ func (record *Record) decode(encodedAt time.Duration) (connection key, decoded e
 	}
 	decoded.peerPortID = binary.BigEndian.Uint64(record[40:])
 	decoded.activeAt = encodedAt
+	if record[0] == recordVersion3 {
+		decoded.natPort = binary.BigEndian.Uint16(record[4:])
+		clear(connection.localAddress[:2])
+	}
 	if record[0] == recordVersion1 {
 		convertVersion1Flags(record[1], &connection, &decoded)
 	} else {
@@ -106,8 +117,8 @@ func (t *Table) ImportRecords(now time.Duration, records []byte) error {
 		return fmt.Errorf("connection records have %d bytes: expected a multiple of %d", len(records), RecordLength)
 	}
 	for record := range slices.Chunk(records, RecordLength) {
-		if record[0] != recordVersion1 && record[0] != recordVersion2 {
-			return fmt.Errorf("connection record has format version %d: expected at most %d", record[0], recordVersion2)
+		if record[0] < recordVersion1 || record[0] > recordVersion3 {
+			return fmt.Errorf("connection record has format version %d: expected at most %d", record[0], recordVersion3)
 		}
 	}
 	t.hasImported = true
@@ -147,6 +158,11 @@ func (t *Table) mergeEntry(now time.Duration, connection key, imported entry) en
 			merged.ends[index] |= (existing.ends[index] | imported.ends[index]) & progressFlags
 		}
 		merged.flags |= existing.flags & (flagReset | flagValidReset)
+	}
+	// The peer knows the connection by its earlier NAT port.
+	merged.natPort = cmp.Or(imported.natPort, existing.natPort)
+	if existing.hasSeenSYN {
+		merged.natPort = existing.natPort
 	}
 	merged.slot = 0
 	merged.savedAt = 0

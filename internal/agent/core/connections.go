@@ -13,6 +13,8 @@ import (
 // classification is what the firewall matches in an outbound packet, besides its addresses.
 type classification struct {
 	service geneve.Service
+	// natPort is the proposal for a packet that a gateway decides.
+	natPort uint16
 	conntrack.Marks
 }
 
@@ -61,7 +63,11 @@ func (c *connectionTracker) trackOutbound(now Time, p *port, data []byte, info *
 	if !slices.Contains(p.Addresses, info.Source) {
 		marks.MarkForwarded(info)
 	}
-	return classification{geneve.Service{Protocol: info.Protocol, Port: info.DestinationPort}, marks}
+	traffic := classification{service: geneve.Service{Protocol: info.Protocol, Port: info.DestinationPort}, Marks: marks}
+	if p.Message.ExternalAccess != nil {
+		traffic.natPort = c.proposeNATPort(now, p, data, info)
+	}
+	return traffic
 }
 
 // trackInbound records a packet that is about to be delivered to p. It returns false if the packet is conditional and

@@ -57,6 +57,9 @@ func DecodePort(message *sessionv1.Port) (*Port, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := validateExternalAccess(message.ExternalAccess); err != nil {
+		return nil, err
+	}
 	*decoded = Port{
 		Message: message, ID: message.PortId, TenantID: message.TenantId, Generation: message.Generation,
 		BoundVersion: message.BoundVersion, MAC: [6]byte(message.Mac), MTU: mtu,

@@ -38,6 +38,8 @@ type receiver struct {
 	returns       returnTracker
 	lastRejectAt  Time
 	lastDelivered deliveredPacket
+	// untranslatedHeaders has the IP and transport headers of the packet that was translated last, as they arrived.
+	untranslatedHeaders []byte
 }
 
 // ReceiveDatagram authenticates and processes one UDP payload. A delivered packet refers to the memory of datagram.
@@ -84,7 +86,9 @@ func (r *receiver) deliverRestOfRun(now Time, header *geneve.Header, datagrams [
 			break
 		}
 		payload := next.Data[geneve.HeaderLength:]
-		if !packet.DecapsulateECN(payload, next.ECN) || !info.ContinuesRun(first.Data[geneve.HeaderLength:], payload) {
+		if !packet.DecapsulateECN(payload, next.ECN) ||
+			header.NeedsTranslation && !r.continueTranslatedRun(&info, payload) ||
+			!header.NeedsTranslation && !info.ContinuesRun(first.Data[geneve.HeaderLength:], payload) {
 			break
 		}
 		delivery.Packet = payload
@@ -174,7 +178,7 @@ func (r *receiver) receiveFromGateway(now Time, header *geneve.Header, payload [
 		}
 		return hasDeparted
 	}
-	if p.isAboutToAttach(now) {
+	if p.isAboutToAttach(now) || header.NeedsTranslation && r.awaitsMapping(p, header, payload) {
 		return false
 	}
 	wasReturned := r.returns.consumeReturnToken(now, header)
@@ -186,6 +190,9 @@ func (r *receiver) receiveFromGateway(now Time, header *geneve.Header, payload [
 	var info packet.Info
 	if info.Parse(payload) != nil {
 		r.dropOnPort(now, p, packet.DropMalformed)
+		return true
+	}
+	if header.NeedsTranslation && !r.translateInbound(now, p, header, &info, payload, output) {
 		return true
 	}
 	if hasUnknownOpener(header) && !r.judgeUnknownOpener(now, p, header, &info, payload, output) {
@@ -208,6 +215,7 @@ func (r *receiver) resendUndecided(now Time, gateway netip.AddrPort, header *gen
 	case !header.AddHop():
 		r.dropOnHost(now, header.TenantID, packet.DropHopLimit)
 	default:
+		r.tracker.restoreProposal(now, header, payload, &info)
 		flowHash := hashFlow(&info)
 		if r.selector.gateways.selectGateway(flowHash).address == gateway {
 			flowHash ^= 1 << 31

@@ -143,6 +143,7 @@ func (s *sender) transmit(
 			return packet.DropNone
 		}
 	}
+	header.NATPort = traffic.natPort
 	s.tracker.markUnknownOpener(now, p, traffic.Marks, len(run), &header)
 	if !s.selector.sendToGateway(now, &header, run, hashFlow(info), output) {
 		return packet.DropNoGateway

@@ -1,0 +1,169 @@
+package conntrack
+
+import (
+	"net/netip"
+	"time"
+
+	"fathom.example/fathom/internal/network/packet"
+)
+
+const (
+	// minReusableIdleTime is the idle time after which a full block takes the port of an open connection.
+	minReusableIdleTime = 2 * time.Hour
+	// handoffTime is how long after the port's arrival only a SYN gets a NAT port. Any other segment may belong to a
+	// connection whose entry is in transit, and a new port would make the server reset it.
+	handoffTime = 10 * time.Second
+	// A search examines up to maxProbeCount ports. For searchPause after one has failed, it examines minProbeCount, so a
+	// guest with a full block cannot occupy its host.
+	maxProbeCount = 1024
+	minProbeCount = 16
+	searchPause   = time.Millisecond
+	dnsPort       = 53
+)
+
+// Block is the range of a port's NAT port numbers. PortCount is a power of two.
+type Block struct{ FirstPort, PortCount uint16 }
+
+func (b Block) contains(port uint16) bool { return port-b.FirstPort < b.PortCount }
+
+// natKey identifies a connection as the outside sees it, so each destination can use the whole block.
+type natKey struct {
+	remoteAddress [4]byte
+	// remotePort is 0 for echo.
+	remotePort, natPort, protocol uint16
+}
+
+func makeNATKey(connection key, natPort uint16) natKey {
+	mapped := natKey{[4]byte(connection.remoteAddress[12:]), connection.remotePort, natPort, connection.protocol}
+	if connection.isEcho() {
+		mapped.remotePort = 0
+	}
+	return mapped
+}
+
+// natIndex has each entry with a NAT port.
+type natIndex struct {
+	connections map[natKey]key
+	randomState uint64
+	// pausedUntil ends the searchPause.
+	pausedUntil time.Duration
+}
+
+// GetNATPort returns the NAT port in block for the outbound IPv4 packet in data, which TrackOutbound has recorded, or 0.
+// With mayAllocate, a connection that the local port has opened gets one if it has none.
+func (t *Table) GetNATPort(now time.Duration, info *packet.Info, data []byte, block Block, mayAllocate bool) uint16 {
+	connection, isTracked := makeKey(info, sideLocal)
+	if quoted := (packet.Info{}); !isTracked && info.ParseQuote(data, &quoted) {
+		connection, isTracked = makeKey(&quoted, sidePeer)
+		mayAllocate = false
+	}
+	tracked := t.findLive(now, connection)
+	switch {
+	case !isTracked || tracked == nil:
+		return 0
+	case block.contains(tracked.natPort):
+		return tracked.natPort
+	case !mayAllocate || tracked.getOpener() != sideLocal || !canOpenConnection(info):
+		return 0
+	case connection.isTCP() && (isInitialSYN(info) || now-t.ObservedSince >= handoffTime),
+		info.Protocol == packet.ProtocolUDP, connection.isEcho():
+		t.setNATPort(now, connection, tracked, t.findFreePort(now, connection, block))
+		return tracked.natPort
+	}
+	return 0
+}
+
+// findFreePort returns a random free port. Otherwise it takes the port of the connection that has been closed for the
+// longest time, or else of the one that has been idle for the longest beyond minReusableIdleTime. Otherwise it returns 0.
+func (t *Table) findFreePort(now time.Duration, connection key, block Block) uint16 {
+	index := t.getNATIndex()
+	index.randomState = (index.randomState+uint64(now))*6364136223846793005 + t.owner.PortID
+	// An odd stride visits each offset once.
+	offset, stride := uint16(index.randomState>>48), uint16(index.randomState>>32)|1
+	probeCount := maxProbeCount
+	if now < index.pausedUntil {
+		probeCount = minProbeCount
+	}
+	var victim *entry
+	var victimKey key
+	isVictimClosed := false
+	for range min(probeCount, int(block.PortCount)) {
+		offset += stride
+		port := block.FirstPort + offset%block.PortCount
+		userKey, isUsed := index.connections[makeNATKey(connection, port)]
+		user := t.entries.Find(userKey)
+		if !isUsed || user.hasExpired(now, userKey) {
+			return port
+		}
+		isClosed := user.isClosed() || user.isAnsweredQuery(userKey)
+		isBetter := victim == nil || isClosed && !isVictimClosed || isClosed == isVictimClosed && user.activeAt < victim.activeAt
+		if isBetter && (isClosed || now-user.activeAt >= minReusableIdleTime) {
+			victim, victimKey, isVictimClosed = user, userKey, isClosed
+		}
+	}
+	if victim == nil {
+		if probeCount == maxProbeCount {
+			index.pausedUntil = now + searchPause
+		}
+		return 0
+	}
+	port := victim.natPort
+	t.setNATPort(now, victimKey, victim, 0)
+	return port
+}
+
+// isAnsweredQuery reports whether the entry is a DNS query whose answer was its last packet. A resolver uses each source
+// port once, so with udpTimeout alone a block of 1,024 ports would allow 8 queries per second.
+func (e *entry) isAnsweredQuery(connection key) bool {
+	return uint8(connection.protocol) == packet.ProtocolUDP && connection.remotePort == dnsPort && e.peerSentAt > e.localSentAt
+}
+
+func (t *Table) getNATIndex() *natIndex {
+	if t.nat == nil {
+		t.nat = &natIndex{connections: map[natKey]key{}}
+	}
+	return t.nat
+}
+
+// setNATPort replaces and saves the NAT port of an entry of the table.
+func (t *Table) setNATPort(now time.Duration, connection key, tracked *entry, port uint16) {
+	if tracked.natPort == port {
+		return
+	}
+	t.unindexNATPort(connection, tracked)
+	tracked.natPort = port
+	t.indexNATPort(now, connection, tracked)
+	tracked.savedAt = 0
+	t.commitChange(now, connection, tracked, tracked.state)
+}
+
+// indexNATPort takes the port from any other entry, which has expired or was made while this one was in transit.
+func (t *Table) indexNATPort(now time.Duration, connection key, tracked *entry) {
+	if tracked.natPort == 0 {
+		return
+	}
+	connections, mapped := t.getNATIndex().connections, makeNATKey(connection, tracked.natPort)
+	if other, isUsed := connections[mapped]; isUsed {
+		t.setNATPort(now, other, t.entries.Find(other), 0)
+	}
+	connections[mapped] = connection
+}
+
+func (t *Table) unindexNATPort(connection key, tracked *entry) {
+	if tracked.natPort != 0 {
+		delete(t.nat.connections, makeNATKey(connection, tracked.natPort))
+	}
+}
+
+// FindPrivatePort returns the local port number, or the echo identifier, of the connection to remote that has natPort.
+// The port of remote is 0 for echo.
+func (t *Table) FindPrivatePort(now time.Duration, protocol uint8, remote netip.AddrPort, natPort uint16) (port uint16, found bool) {
+	if t.nat == nil {
+		return 0, false
+	}
+	connection, found := t.nat.connections[natKey{remote.Addr().As4(), remote.Port(), natPort, uint16(protocol)}]
+	if connection.isEcho() {
+		return connection.remotePort, t.findLive(now, connection) != nil
+	}
+	return connection.localPort, found && t.findLive(now, connection) != nil
+}
