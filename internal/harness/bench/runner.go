@@ -122,13 +122,14 @@ func (r *runner) waitUntil(
 	}
 }
 
-// waitForFleet returns when all hosts are connected and there are at least expectedVMCount VMs.
+// waitForFleet returns when all hosts but the fenced ones are connected, and there are at least expectedVMCount VMs.
 func (r *runner) waitForFleet(ctx context.Context, timeout time.Duration, expectedVMCount int) error {
 	return r.waitUntil(ctx, timeout, "the fleet is incomplete", func(ctx context.Context) error {
 		hostCount, vmCount := r.target.CountAttachments(ctx)
-		if hostCount < r.target.CountHosts() || vmCount < expectedVMCount {
+		expectedHostCount := r.target.CountHosts() - r.record.CountFencedHosts()
+		if hostCount < expectedHostCount || vmCount < expectedVMCount {
 			return fmt.Errorf("%d of %d hosts are connected, and %d VMs of at least %d are attached", hostCount,
-				r.target.CountHosts(), vmCount, expectedVMCount)
+				expectedHostCount, vmCount, expectedVMCount)
 		}
 		return nil
 	})

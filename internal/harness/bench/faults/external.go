@@ -92,6 +92,7 @@ func (d declaration) convert(run *record.Run) (intervals []*simv1.Fault, entries
 			Kind:      d.Kind,
 			Role:      role,
 			Peers:     d.Peers,
+			Delay:     d.Delay,
 			StartTime: convertUnixSeconds(d.Start),
 			UndoTime:  convertUnixSeconds(d.End),
 		}

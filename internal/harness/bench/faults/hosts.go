@@ -57,13 +57,7 @@ func buildHostFault(fault plan.Fault) *simv1.HostFault {
 
 // applyToHosts applies and undoes fault through the control API. The simulators record the intervals.
 func (i *Injector) applyToHosts(ctx context.Context, fault plan.Fault) error {
-	return i.Target.ForEachSimulator(func(_ int, simulator *target.Simulator) error {
-		hosts := slices.DeleteFunc(slices.Clone(fault.Targets), func(host uint32) bool {
-			return !simulator.HasHost(host)
-		})
-		if len(hosts) == 0 {
-			return nil
-		}
+	return i.forEachSimulatorOf(fault.Targets, func(simulator *target.Simulator, hosts []uint32) error {
 		duration := fault.Duration
 		if fault.Kind == workload.FaultRollback {
 			duration /= 2
@@ -79,6 +73,24 @@ func (i *Injector) applyToHosts(ctx context.Context, fault plan.Fault) error {
 		}
 		_ = notify.Sleep(ctx, duration)
 		return callSimulator(ctx, simulator.SetHostFault, &simv1.SetHostFaultRequest{Hosts: hosts})
+	})
+}
+
+// setHostFault replaces the fault of hosts. A nil fault ends it.
+func (i *Injector) setHostFault(ctx context.Context, hosts []uint32, fault *simv1.HostFault) error {
+	return i.forEachSimulatorOf(hosts, func(simulator *target.Simulator, hosts []uint32) error {
+		return callSimulator(ctx, simulator.SetHostFault, &simv1.SetHostFaultRequest{Hosts: hosts, Fault: fault})
+	})
+}
+
+// forEachSimulatorOf calls action concurrently for each simulator that runs some of hosts, with those.
+func (i *Injector) forEachSimulatorOf(hosts []uint32, action func(*target.Simulator, []uint32) error) error {
+	return i.Target.ForEachSimulator(func(_ int, simulator *target.Simulator) error {
+		own := slices.DeleteFunc(slices.Clone(hosts), func(host uint32) bool { return !simulator.HasHost(host) })
+		if len(own) == 0 {
+			return nil
+		}
+		return action(simulator, own)
 	})
 }
 

@@ -85,9 +85,9 @@ type Injector struct {
 	affected, lostDisks map[string]bool
 }
 
-// NeedsCluster reports whether fault affects a process, which is possible only in a local cluster.
+// NeedsCluster reports whether fault is applied only in a local cluster: it affects a process, or fences hosts for good.
 func NeedsCluster(fault plan.Fault) bool {
-	return fault.Role != workload.RoleHost && fault.Kind != workload.FaultCutControl
+	return fault.Role != workload.RoleHost && fault.Kind != workload.FaultCutControl || workload.IsFence(fault.Kind)
 }
 
 // NeedsNetwork reports whether fault affects the packets of a process.
@@ -146,7 +146,10 @@ func (i *Injector) apply(ctx context.Context, fault plan.Fault) (record.Fault, e
 		fault.Targets = i.listHosts(fault.Targets)
 	}
 	names := i.acquireTargets(&fault)
-	defer i.releaseTargets(names)
+	isFence := workload.IsFence(fault.Kind)
+	if !isFence {
+		defer i.releaseTargets(names)
+	}
 	if len(names) == 0 {
 		return record.Fault{}, nil
 	}
@@ -156,21 +159,26 @@ func (i *Injector) apply(ctx context.Context, fault plan.Fault) (record.Fault, e
 		Targets:       describeTargets(names),
 		TargetNumbers: fault.Targets,
 		Peers:         fault.Peers,
+		Delay:         getImpairment(fault).delay,
 		StartTime:     history.Now(),
 	}
 	if fault.Role != workload.RoleHost || !fault.IsRandom {
 		i.Logf("fault: %s of %s for %s", fault.Kind, entry.Targets, fault.Duration.Round(time.Millisecond))
 	}
 	var err error
-	if fault.Role == workload.RoleHost {
+	switch {
+	case isFence:
+		err = i.fenceHosts(ctx, fault)
+	case fault.Role == workload.RoleHost:
 		err = i.applyToHosts(ctx, fault)
 		entry.UndoTime = history.Now()
-	} else {
+		entry.EndTime = entry.UndoTime
+	default:
 		// Undoing a fault starts its targets, after which an earlier crash would go unnoticed.
 		exitErr := i.Cluster.CheckAlive(names...)
 		err = errors.Join(exitErr, i.applyToProcesses(ctx, fault, names, &entry))
+		entry.EndTime = history.Now()
 	}
-	entry.EndTime = history.Now()
 	if err != nil {
 		return entry, fmt.Errorf("fault %s of %s at %s: %w", fault.Kind, entry.Targets, fault.At, err)
 	}

@@ -39,6 +39,8 @@ func (g *generator) scheduleFaults(targetCounts map[workload.Keyword]int) error 
 			continue
 		case timed.All:
 			fault.Targets = g.drawTargets(targetCount, targetCount)
+		case timed.Tenant != "":
+			fault.Targets = g.drawTenantHosts(timed.Tenant, timed.Count)
 		case timed.Count > 0:
 			fault.Targets = g.drawTargets(timed.Count, targetCount)
 		default:
@@ -107,6 +109,7 @@ func (g *generator) drawTargets(count, targetCount int) []uint32 {
 func (g *generator) addFault(fault Fault) {
 	fault.Duration = min(fault.Duration, g.workload.Duration-fault.At)
 	g.Faults = append(g.Faults, fault)
+	g.scheduleHostFault(len(g.Faults) - 1)
 	if fault.ReuseAddress {
 		for index := range fault.Targets {
 			g.schedule(fault.At+fault.Duration/4, func() { g.aimAtOffloadedFlow(fault, &fault.Targets[index]) })

@@ -251,6 +251,10 @@ type generator struct {
 	nextWaitTime time.Duration
 	// offloadedPairs holds the pairs of ports, lower index first, that have carried a heavy flow.
 	offloadedPairs map[[2]int32]bool
+	// cordonEnds holds the time until which a host gets no port.
+	cordonEnds map[uint32]time.Duration
+	// revokedPairFlows holds the IDs of the flows that a fault with revoke_pair has selected.
+	revokedPairFlows map[uint64]bool
 	// err is the first failure of an event.
 	err error
 }
@@ -258,11 +262,13 @@ type generator struct {
 // Generate expands w. targetCounts gives the number of processes or hosts of each role, for faults.
 func Generate(w *workload.Workload, targetCounts map[workload.Keyword]int) (*Plan, error) {
 	g := &generator{
-		Plan:           &Plan{},
-		workload:       w,
-		random:         rand.New(rand.NewPCG(w.Seed, 0)),
-		offloadedPairs: map[[2]int32]bool{},
-		sentFlows:      map[int32][]int32{},
+		Plan:             &Plan{},
+		workload:         w,
+		random:           rand.New(rand.NewPCG(w.Seed, 0)),
+		offloadedPairs:   map[[2]int32]bool{},
+		sentFlows:        map[int32][]int32{},
+		cordonEnds:       map[uint32]time.Duration{},
+		revokedPairFlows: map[uint64]bool{},
 	}
 	for _, step := range []func() error{
 		g.generatePopulation, g.scheduleChanges, g.scheduleTraffic, g.scheduleTransientTenants,

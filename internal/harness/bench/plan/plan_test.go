@@ -352,3 +352,49 @@ func TestFlowsFollowAMovedPort(t *testing.T) {
 	}
 	require.Positive(t, followedCount)
 }
+
+func TestFencedHostsAreEvacuatedAndGetNoPort(t *testing.T) {
+	_, p := generatePlan(t, "fences.yaml", workload.Overrides{Seed: 1})
+	fenceTimes := map[uint32]time.Duration{}
+	for _, fault := range slices.Backward(p.Faults) {
+		require.NotEmpty(t, fault.Targets)
+		for _, host := range fault.Targets {
+			fenceTimes[host] = fault.At
+		}
+	}
+	hosts := map[int32]uint32{}
+	for _, tenant := range p.Tenants {
+		for port := tenant.Ports.First; port < tenant.Ports.End(); port++ {
+			hosts[port] = p.Ports[port].Host
+		}
+	}
+	for _, change := range p.Changes {
+		port := change.Resources.First
+		switch change.Kind {
+		case plan.CreatePort:
+			hosts[port] = p.Ports[port].Host
+		case plan.MovePort:
+			hosts[port] = change.Host
+		case plan.DeletePort:
+			delete(hosts, port)
+			continue
+		default:
+			continue
+		}
+		if fenceTime, isFenced := fenceTimes[hosts[port]]; isFenced {
+			require.Less(t, change.Due, fenceTime)
+		}
+	}
+	for port, host := range hosts {
+		require.NotContains(t, fenceTimes, host, "port %d", port)
+	}
+}
+
+func TestDeadHostsAreThoseOfTheNamedTenant(t *testing.T) {
+	_, p := generatePlan(t, "dead-hosts-largest.yaml", workload.Overrides{Scale: 0.02, Seed: 1})
+	ports := p.Ports[p.Tenants[0].Ports.First:p.Tenants[0].Ports.End()]
+	require.Len(t, p.Faults[0].Targets, 4)
+	for _, host := range p.Faults[0].Targets {
+		require.True(t, slices.ContainsFunc(ports, func(port plan.Port) bool { return port.Host == host }))
+	}
+}

@@ -188,13 +188,13 @@ func (g *generator) placePort(tenant int32) uint32 {
 		}
 	}
 	state.remainingHostSlots--
-	return state.lastHost
+	return g.skipCordonedHosts(state.lastHost, 0)
 }
 
 // drawOtherHost returns a random host other than host.
 func (g *generator) drawOtherHost(host uint32) uint32 {
 	hostCount := uint32(g.workload.Fleet.Hosts)
-	return (host+g.random.Uint32N(hostCount-1))%hostCount + 1
+	return g.skipCordonedHosts((host+g.random.Uint32N(hostCount-1))%hostCount+1, host)
 }
 
 func (g *generator) countUnusedAddresses(tenant int32) int {

@@ -205,8 +205,10 @@ type Fault struct {
 	// TargetNumbers holds the numbers in the names of all targets.
 	TargetNumbers []uint32 `json:"target_numbers,omitempty"`
 	// Peers holds the roles to which a fault of packets is restricted.
-	Peers     []workload.Keyword `json:"peers,omitempty"`
-	StartTime int64              `json:"start_time"`
+	Peers []workload.Keyword `json:"peers,omitempty"`
+	// Delay is what a fault of the kind delay adds to each packet.
+	Delay     time.Duration `json:"delay,omitempty"`
+	StartTime int64         `json:"start_time"`
 	// UndoTime is when the fault was undone, and EndTime when the restarted processes were ready; 0 if never.
 	UndoTime int64 `json:"undo_time"`
 	EndTime  int64 `json:"end_time"`
@@ -279,6 +281,16 @@ func (r *Run) ListFaults() []Fault {
 	faults := slices.Concat(r.Faults, r.ExternalFaults)
 	slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.StartTime, b.StartTime) })
 	return faults
+}
+
+// CountFencedHosts returns the number of hosts that the harness has fenced.
+func (r *Run) CountFencedHosts() (hostCount int) {
+	for _, fault := range r.Faults {
+		if workload.IsFence(fault.Kind) {
+			hostCount += len(fault.TargetNumbers)
+		}
+	}
+	return hostCount
 }
 
 // ListProcesses returns the processes with role, in the order of their numbers.

@@ -15,7 +15,7 @@ const (
 	RoleHost       Keyword = "host"
 )
 
-// Fault kinds. Every fault is undone after its duration.
+// Fault kinds. Every fault but a fence is undone after its duration.
 const (
 	// FaultKill is SIGKILL, followed by a start.
 	FaultKill Keyword = "kill"
@@ -43,6 +43,12 @@ const (
 	FaultSlowDisk Keyword = "slow_disk"
 	// FaultFullDisk fails the target's writes with ENOSPC. A target that has exited is started afterwards.
 	FaultFullDisk Keyword = "full_disk"
+	// FaultFence fences healthy hosts. After a quarter of the duration of any fence, their ports move to other hosts.
+	FaultFence Keyword = "fence"
+	// FaultFenceCutOff fences hosts that have a FaultCutControl for the duration, and so confirm only afterwards.
+	FaultFenceCutOff Keyword = "fence_cut_off"
+	// FaultFenceStopped kills hosts for good, and fences them with the statement that they are shut down.
+	FaultFenceStopped Keyword = "fence_stopped"
 )
 
 var (
@@ -56,7 +62,8 @@ var (
 	// RestartFaultKinds lists the kinds that end with a start of the target.
 	RestartFaultKinds = []Keyword{FaultKill, FaultStop, FaultRollback, FaultWipe, FaultFullDisk}
 	// FaultKinds lists every kind of fault.
-	FaultKinds = append(slices.Clone(defaultFaultKinds), FaultSlowCPU, FaultSlowDisk, FaultFullDisk)
+	FaultKinds = append(slices.Clone(defaultFaultKinds), FaultSlowCPU, FaultSlowDisk, FaultFullDisk,
+		FaultFence, FaultFenceCutOff, FaultFenceStopped)
 	// defaultFaultKinds are those of a generator that lists none.
 	defaultFaultKinds = []Keyword{
 		FaultKill, FaultStop, FaultPause, FaultPartition, FaultPartitionInbound, FaultPartitionOutbound,
@@ -86,6 +93,11 @@ type FaultParameters struct {
 	// the flow's destination is deleted, and its address goes to a new port of the same tenant on another
 	// host and to a port of another tenant on the same host.
 	ReuseAddress bool `yaml:"reuse_address"`
+	// RevokePair, for role host, makes each target both hosts of an active heavy flow. After a quarter of the duration
+	// a rule denies the flow, and its caller waits.
+	RevokePair bool `yaml:"revoke_pair"`
+	// Cordon, for role host, binds no further port to the targets during the fault, as a scheduler would.
+	Cordon bool `yaml:"cordon"`
 }
 
 // TimedFault is a fault at a fixed time. Exactly one of Index, Count, All, Leader and Zone selects the targets.
@@ -99,6 +111,8 @@ type TimedFault struct {
 	// Count is a number of targets drawn from the seed.
 	Count int  `yaml:"count"`
 	All   bool `yaml:"all"`
+	// Tenant draws the Count hosts among those of a named tenant's initial ports.
+	Tenant string `yaml:"tenant"`
 	// Leader selects the controller that leads the most shards when the fault starts; without Role, its zone.
 	Leader bool `yaml:"leader"`
 	// Zone selects the processes of Role in a zone; without Role, its controllers, frontends and gateways.
@@ -110,7 +124,7 @@ type TimedFault struct {
 // Faults of one generator do not overlap; those of different generators do.
 type RandomFaults struct {
 	Roles []Keyword `yaml:"roles"`
-	// Kinds defaults to every kind that applies to the role, except the slow and full ones.
+	// Kinds defaults to every kind that applies to the role, except the slow and full ones and fences.
 	Kinds []Keyword `yaml:"kinds"`
 	// Count is the number of targets of each fault, at most all of the role; unset means 1.
 	Count Distribution `yaml:"count"`
@@ -128,7 +142,7 @@ func IsApplicable(kind, role Keyword) bool {
 		return role == RoleController || role == RoleHost
 	case FaultCutControl:
 		return role == RoleHost || role == RoleSimhost
-	case FaultCutDirect:
+	case FaultCutDirect, FaultFence, FaultFenceCutOff, FaultFenceStopped:
 		return role == RoleHost
 	case FaultSlowDisk, FaultFullDisk:
 		return role == RoleController || role == RoleSimhost
@@ -137,6 +151,11 @@ func IsApplicable(kind, role Keyword) bool {
 	default:
 		return true
 	}
+}
+
+// IsFence reports whether a fault of the given kind fences its hosts.
+func IsFence(kind Keyword) bool {
+	return kind == FaultFence || kind == FaultFenceCutOff || kind == FaultFenceStopped
 }
 
 // ListKinds returns the kinds that the generator draws for role.
@@ -148,7 +167,8 @@ func (r RandomFaults) ListKinds(role Keyword) []Keyword {
 	return slices.DeleteFunc(slices.Clone(kinds), func(kind Keyword) bool { return !IsApplicable(kind, role) })
 }
 
-func (v *validator) checkFaults(faults Faults) {
+func (v *validator) checkFaults(w *Workload) {
+	faults := w.Faults
 	for index, fault := range faults.Timed {
 		field := fmt.Sprintf("faults.timed[%d]", index)
 		checkRange(v, field+".at", fault.At, 0, maxDuration)
@@ -174,6 +194,10 @@ func (v *validator) checkFaults(faults Faults) {
 		v.require(!fault.Leader || fault.Role == RoleController || fault.Role == "", field+".leader", true,
 			"needs role controller, or no role")
 		v.require(!fault.ReuseAddress || fault.Count > 0, field+".reuse_address", true, "needs count")
+		v.require(!fault.RevokePair || fault.Count > 0, field+".revoke_pair", true, "needs count")
+		v.require(fault.Tenant == "" || w.HasTenant(fault.Tenant), field+".tenant", fault.Tenant, "is not in tenants.named")
+		v.require(fault.Tenant == "" || fault.Role == RoleHost && fault.Count > 0 && !fault.ReuseAddress && !fault.RevokePair,
+			field+".tenant", fault.Tenant, "needs role host and count, without reuse_address and revoke_pair")
 		v.checkFaultParameters(field, fault.FaultParameters, fault.Role, []Keyword{fault.Kind})
 	}
 	for index, random := range faults.Random {
@@ -217,6 +241,10 @@ func (v *validator) checkFaultParameters(field string, parameters FaultParameter
 	}
 	v.require(!parameters.ReuseAddress || role == RoleHost, field+".reuse_address", true, "needs role host, not %s",
 		role)
+	v.require(!parameters.RevokePair || role == RoleHost, field+".revoke_pair", true, "needs role host, not %s", role)
+	v.require(!parameters.Cordon || role == RoleHost, field+".cordon", true, "needs role host, not %s", role)
+	v.require(!parameters.ReuseAddress || !parameters.RevokePair && !parameters.Cordon && !slices.ContainsFunc(kinds, IsFence),
+		field+".reuse_address", true, "excludes revoke_pair, cordon and fences")
 }
 
 // IncludesPeer reports whether a fault with the given peers affects the traffic with role.

@@ -80,7 +80,7 @@ func (w *Workload) Validate() error {
 	v.checkChanges(w)
 	v.checkTraffic(w)
 	v.checkProbes(w.Probes)
-	v.checkFaults(w.Faults)
+	v.checkFaults(w)
 	v.checkTransientTenants(w.TransientTenants)
 	v.checkControllerChanges(w)
 	names := map[string]bool{}
