@@ -44,6 +44,9 @@ type memberRecord struct {
 	awaited model.Positions
 	// behindSince is the zero time while the member's lag is below its threshold.
 	behindSince, laggingUntil time.Time
+	lateness                  lateness
+	// avoidedSince is when a gateway last entered the lagging state.
+	avoidedSince time.Time
 	// excusedSilence is the part of the time since LastContact during which this controller itself was stalled.
 	excusedSilence time.Duration
 }
@@ -83,10 +86,12 @@ func (r *memberRecord) recordLag(now time.Time, isBehind bool) bool {
 }
 
 // selectAwaitedGateways is called after selectGateways, and returns those of the responsive gateways that a wait needs. One that
-// hosts avoid and that lags by over gatewaySilenceTimeout is left out like a silent one, unless no other remains.
+// hosts avoid and that lags by over gatewaySilenceTimeout, or is slow and stalls again, is left out like a silent one, unless
+// no other remains.
 func selectAwaitedGateways(gateways []*memberRecord) []*memberRecord {
 	current := slices.DeleteFunc(slices.Clone(gateways), func(gateway *memberRecord) bool {
-		return gateway.State == feedv1.MemberState_MEMBER_STATE_LAGGING && gateway.Lag > gatewaySilenceTimeout
+		return gateway.State == feedv1.MemberState_MEMBER_STATE_LAGGING && gateway.Lag > gatewaySilenceTimeout ||
+			gateway.isStalledWithoutHosts()
 	})
 	if len(current) == 0 {
 		return gateways
@@ -94,9 +99,10 @@ func selectAwaitedGateways(gateways []*memberRecord) []*memberRecord {
 	return current
 }
 
-// selectGateways returns those of the responsive gateways that the stable positions wait for. It marks the others as
-// lagging, the slowest first, as far as the rest of the pool can carry their traffic. poolSize includes the unresponsive ones.
+// selectGateways returns those of the responsive gateways that the stable positions wait for. It marks the others, and
+// those that are slow, as lagging, the slowest first, as far as the rest of the pool can carry their traffic. poolSize includes the unresponsive ones.
 func selectGateways(now time.Time, gateways []*memberRecord, poolSize int) (selected []*memberRecord) {
+	markSlowGateways(now, gateways, poolSize)
 	var laggingCount, servingCount int
 	var totalLoad float32
 	for _, gateway := range gateways {
@@ -117,7 +123,8 @@ func selectGateways(now time.Time, gateways []*memberRecord, poolSize int) (sele
 		if gateway.Lag <= threshold {
 			selected = append(selected, gateway)
 		}
-		if gateway.recordLag(now, gateway.Lag > threshold) {
+		isServing := gateway.State == feedv1.MemberState_MEMBER_STATE_SERVING
+		if gateway.recordLag(now, gateway.Lag > threshold) || isServing && gateway.lateness.isSlow {
 			candidates = append(candidates, gateway)
 		}
 	}
@@ -130,7 +137,13 @@ func selectGateways(now time.Time, gateways []*memberRecord, poolSize int) (sele
 		if servingCount > poolSize*2/3 && totalLoad < gateway.getMaxPeerLoad()*float32(servingCount-1) {
 			gateway.State = feedv1.MemberState_MEMBER_STATE_LAGGING
 			servingCount--
+			if gateway.previousState != gateway.State {
+				gateway.avoidedSince = now
+			}
 		}
+	}
+	if current := slices.DeleteFunc(slices.Clone(selected), (*memberRecord).isAvoidedAsSlow); len(current) > 0 {
+		return current
 	}
 	return selected
 }
