@@ -34,7 +34,7 @@ func IsAssignable(subnet netip.Prefix, address netip.Addr) bool {
 
 // countAddressUse marks an address as used (delta 1) or free (delta -1). If isReserved, it is never allocated.
 func (u *tenantUsage) countAddressUse(subnet model.Route, address netip.Addr, isReserved bool, delta int32) {
-	u.addressCounts.add(subnet.ID, delta)
+	u.getCounts(subnet).usedCount += delta
 	if !isReserved {
 		u.countAllocation(subnet, address, delta)
 	}
@@ -42,8 +42,7 @@ func (u *tenantUsage) countAddressUse(subnet model.Route, address netip.Addr, is
 
 // countAllocation makes an address unavailable (delta 1) or available (delta -1) for allocation.
 func (u *tenantUsage) countAllocation(subnet model.Route, address netip.Addr, delta int32) {
-	u.allocatedCounts.add(subnet.ID, delta)
-	u.subnets[u.findSubnet(subnet.Prefix)].unusedCount -= delta
+	u.getCounts(subnet).allocatedCount += delta
 	// Allocation never reaches a requested address beyond the allocator's capacity.
 	index := getLowBits(address) - getLowBits(subnet.Prefix.Addr()) - reservedAddressCount
 	if index < allocatorCapacity && computeAddress(subnet.Prefix, index) == address {
@@ -146,7 +145,7 @@ func (w *write) allocatePerFamily() ([]netip.Addr, error) {
 		if len(subnets) == 0 {
 			continue
 		}
-		for len(subnets) > 1 && subnets[0].unusedCount == 0 {
+		for len(subnets) > 1 && subnets[0].isFull() {
 			subnets = subnets[1:]
 		}
 		address, ok := w.allocateAddress(model.Route{ID: subnets[0].id, Prefix: subnets[0].prefix})

@@ -56,7 +56,7 @@ func (w *write) recordFormerBroadcast(previous model.Route) {
 
 // removeFormerBroadcasts ends the reservations in subnet if it has no ports.
 func (w *write) removeFormerBroadcasts(subnet model.Route) {
-	if subnet.Prefix.Addr().Is6() || w.usage.addressCounts[subnet.ID] > 0 {
+	if subnet.Prefix.Addr().Is6() || w.usage.getCounts(subnet).usedCount > 0 {
 		return
 	}
 	if start, end := w.findFormerBroadcasts(subnet.Prefix); start < end {

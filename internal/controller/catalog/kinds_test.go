@@ -57,12 +57,12 @@ func dumpState(t *testing.T, shard *Shard) []string {
 	for shard.HasDeferredWork() {
 		shard.RunDeferredWork()
 	}
-	lines := append(dumpReplica(shard.replica), dumpShard(t, shard), fmt.Sprint(shard.settings, shard.names.byName.Len()))
+	lines := append(dumpReplica(shard.replica), dumpShard(t, shard), fmt.Sprint(shard.settings, shard.names.entries.Len()))
 	for entry := range shard.names.capture() {
 		lines = append(lines, fmt.Sprint(entry))
 	}
 	for _, usage := range shard.usages {
-		lines = append(lines, fmt.Sprint(*usage))
+		lines = append(lines, dumpUsage(usage))
 	}
 	shard.AdvanceCounter(func(counter uint64) uint64 {
 		lines = append(lines, fmt.Sprint("counter ", counter, " bytes ", shard.replica.EstimateBytes()))

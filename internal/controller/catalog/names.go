@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"iter"
 	"math/bits"
+	"slices"
+	"strings"
 
 	"fathom.example/fathom/internal/controller/catalog/packedmap"
 	"fathom.example/fathom/internal/model"
@@ -42,7 +44,18 @@ type nameEntry struct {
 }
 
 // keyBuffer holds the longest key or value of a nameTable.
-type keyBuffer [1 + 8 + input.MaxNameLength]byte
+type keyBuffer [maxKeyPrefixLength + input.MaxNameLength]byte
+
+// A key is the tenant's counter, a keyType, the kind, and then an ID or a name. So all entries of a small tenant are in
+// neighboring leaves, and a write's later searches find the nodes of its first one in the CPU's cache.
+type keyType byte
+
+const (
+	keyTypeID keyType = iota
+	keyTypeName
+
+	maxKeyPrefixLength = 1 + 8 + 1 + 1
+)
 
 // appendNumber appends a length and that many big-endian bytes, which sort as the numbers do.
 func appendNumber(buffer []byte, number uint64) []byte {
@@ -63,43 +76,46 @@ func splitNumber(data []byte) (number uint64, rest []byte) {
 	return number, data[end:]
 }
 
+func (b *keyBuffer) encodePrefix(namespace scope, target keyType) []byte {
+	return append(appendNumber(b[:0], model.CounterOfID(uint64(namespace))), byte(target), byte(namespace.kind()))
+}
+
 func (b *keyBuffer) encodeName(namespace scope, name string) []byte {
-	return append(appendNumber(b[:0], uint64(namespace)), name...)
+	return append(b.encodePrefix(namespace, keyTypeName), name...)
 }
 
 func (b *keyBuffer) encodeID(namespace scope, id uint64) []byte {
-	return appendNumber(appendNumber(b[:0], uint64(namespace)), id)
+	return appendNumber(b.encodePrefix(namespace, keyTypeID), id)
 }
 
-// nameTable maps names to IDs and back, and lists each scope in name order.
-// Every key starts with its scope. The zero value is an empty table.
-type nameTable struct {
-	byName, byID packedmap.Map
-}
+// nameTable maps names to IDs and back, and lists each scope in name order. The zero value is an empty table.
+type nameTable struct{ entries packedmap.Map }
+
+func (t *nameTable) countNames() int { return t.entries.Len() / 2 }
 
 func (t *nameTable) insert(entry nameEntry) {
 	var key, value keyBuffer
-	t.byName.Insert(key.encodeName(entry.scope, entry.name), appendNumber(value[:0], entry.id))
-	t.byID.Insert(key.encodeID(entry.scope, entry.id), append(value[:0], entry.name...))
+	t.entries.Insert(key.encodeName(entry.scope, entry.name), appendNumber(value[:0], entry.id))
+	t.entries.Insert(key.encodeID(entry.scope, entry.id), append(value[:0], entry.name...))
 }
 
 func (t *nameTable) remove(entry nameEntry) {
 	var key keyBuffer
-	t.byName.Delete(key.encodeName(entry.scope, entry.name))
-	t.byID.Delete(key.encodeID(entry.scope, entry.id))
+	t.entries.Delete(key.encodeName(entry.scope, entry.name))
+	t.entries.Delete(key.encodeID(entry.scope, entry.id))
 }
 
 // getName returns the name of id, or "".
 func (t *nameTable) getName(namespace scope, id uint64) string {
 	var key keyBuffer
-	name, _ := t.byID.Get(key.encodeID(namespace, id))
+	name, _ := t.entries.Get(key.encodeID(namespace, id))
 	return string(name)
 }
 
 // getEntry returns the entry with this normalized name.
 func (t *nameTable) getEntry(namespace scope, name string) (entry nameEntry, found bool) {
 	var key keyBuffer
-	value, found := t.byName.Get(key.encodeName(namespace, name))
+	value, found := t.entries.Get(key.encodeName(namespace, name))
 	if !found {
 		return nameEntry{}, false
 	}
@@ -107,18 +123,61 @@ func (t *nameTable) getEntry(namespace scope, name string) (entry nameEntry, fou
 	return nameEntry{namespace, id, name}, true
 }
 
-// capture returns an iterator over the current entries, which may run concurrently with changes.
+// capture returns an iterator over the current entries in the order of scope and ID. It may run concurrently with changes.
 func (t *nameTable) capture() iter.Seq[nameEntry] {
-	captured := t.byID.Capture()
+	captured := t.entries.Capture()
 	return func(yield func(nameEntry) bool) {
 		for key, name := range captured {
-			namespace, encodedID := splitNumber(key)
-			id, _ := splitNumber(encodedID)
-			if !yield(nameEntry{scope(namespace), id, string(name)}) {
+			counter, rest := splitNumber(key)
+			if keyType(rest[0]) != keyTypeID {
+				continue
+			}
+			id, _ := splitNumber(rest[2:])
+			if !yield(nameEntry{scope(model.MakeID(counter, int(rest[1]))), id, string(name)}) {
 				return
 			}
 		}
 	}
+}
+
+// nameLoader fills an empty nameTable. It is fastest with entries in the order of capture.
+type nameLoader struct {
+	builder *packedmap.Builder
+	// pending has the entries of one tenant that lack their key of keyTypeName.
+	pending []nameEntry
+}
+
+func newNameLoader(table *nameTable) *nameLoader {
+	return &nameLoader{builder: packedmap.NewBuilder(&table.entries)}
+}
+
+func (l *nameLoader) addEntry(entry nameEntry) {
+	if len(l.pending) > 0 && model.CounterOfID(uint64(l.pending[0].scope)) != model.CounterOfID(uint64(entry.scope)) {
+		l.addPendingNames()
+	}
+	var key, value keyBuffer
+	l.builder.Add(key.encodeID(entry.scope, entry.id), append(value[:0], entry.name...))
+	l.pending = append(l.pending, entry)
+}
+
+func (l *nameLoader) addPendingNames() {
+	slices.SortFunc(l.pending, func(a, b nameEntry) int {
+		if a.scope != b.scope {
+			return cmp.Compare(a.scope, b.scope)
+		}
+		return strings.Compare(a.name, b.name)
+	})
+	var key, value keyBuffer
+	for _, entry := range l.pending {
+		l.builder.Add(key.encodeName(entry.scope, entry.name), appendNumber(value[:0], entry.id))
+	}
+	l.pending = l.pending[:0]
+}
+
+// flush completes the table.
+func (l *nameLoader) flush() {
+	l.addPendingNames()
+	l.builder.Flush()
 }
 
 // find returns the entry for the user input value of field.
@@ -150,12 +209,14 @@ func (t *nameTable) checkUnused(namespace scope, field, value string) (string, e
 // iterate yields the scope's entries whose names are greater than after, in name order.
 func (t *nameTable) iterate(namespace scope, after string) iter.Seq[nameEntry] {
 	return func(yield func(nameEntry) bool) {
-		var first keyBuffer
-		prefix := appendNumber(nil, uint64(namespace))
-		for key, value := range t.byName.AscendFrom(first.encodeName(namespace, after+"\x00")) {
+		var first, prefixBuffer keyBuffer
+		prefix := prefixBuffer.encodePrefix(namespace, keyTypeName)
+		for key, value := range t.entries.AscendFrom(first.encodeName(namespace, after+"\x00")) {
 			name, isInScope := bytes.CutPrefix(key, prefix)
-			id, _ := splitNumber(value)
-			if !isInScope || !yield(nameEntry{namespace, id, string(name)}) {
+			if !isInScope {
+				return
+			}
+			if id, _ := splitNumber(value); !yield(nameEntry{namespace, id, string(name)}) {
 				return
 			}
 		}

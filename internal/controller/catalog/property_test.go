@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -118,15 +119,34 @@ func TestReplicasAgree(t *testing.T) {
 			leader.RunDeferredWork()
 		}
 		require.Len(t, leader.usages, replica.TenantCount())
+		require.Len(t, leader.directory.entries, replica.TenantCount())
 		nameCount := 0
 		for tenant := range replica.Tenants() {
 			usage := leader.usages[tenant.ID()]
-			require.Equal(t, fmt.Sprint(*follower.usages[tenant.ID()]), fmt.Sprint(*usage))
-			nameCount += 1 + tenant.PortCount() + tenant.RuleCount() + tenant.RoutingTable().Len() + len(usage.tagUseCounts)
+			require.Equal(t, dumpUsage(follower.usages[tenant.ID()]), dumpUsage(usage))
+			for _, shard := range []*Shard{leader, follower} {
+				summary, _ := shard.FindSummary(shard.TenantName(tenant.ID()))
+				require.Equal(t, TenantSummary{tenant.ID(), int(shard.Quota(tenant.ID()).MaxWritesPerSecond)}, summary)
+			}
+			nameCount += 1 + tenant.PortCount() + tenant.RuleCount() + tenant.RoutingTable().Len() + usage.tagUseCounts.Len()
 		}
-		require.Equal(t, nameCount, leader.names.byName.Len())
-		require.Equal(t, nameCount, leader.names.byID.Len())
+		require.Equal(t, 2*nameCount, leader.names.entries.Len())
 	})
+}
+
+// dumpUsage does not depend on the order of the entries in its tables.
+func dumpUsage(usage *tenantUsage) string {
+	tables := append([]any{&usage.allocator.words, &usage.tagUseCounts, &usage.referenceCounts}, usage.indexes...)
+	for index, table := range tables {
+		if listEntries := reflect.ValueOf(table).MethodByName("Entries"); listEntries.IsValid() {
+			var lines []string
+			for _, entry := range listEntries.Call(nil)[0].Seq2() {
+				lines = append(lines, fmt.Sprint(entry))
+			}
+			tables[index] = slices.Sorted(slices.Values(lines))
+		}
+	}
+	return fmt.Sprint(tables, usage.subnets, usage.portCountByHost)
 }
 
 func TestLoaderRefusesMissingChunk(t *testing.T) {

@@ -7,16 +7,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/resource"
 )
-
-// FindTenant returns the state of the tenant with this name.
-func (s *Shard) FindTenant(name string) (*model.Tenant, error) {
-	entry, err := s.names.find(tenantScope, "tenant", name)
-	return s.replica.Tenant(entry.id), err
-}
 
 // TenantName returns the name of a tenant, or "" if it does not exist.
 func (s *Shard) TenantName(id uint64) string { return s.names.getName(tenantScope, id) }

@@ -24,12 +24,16 @@ type Shard struct {
 	settings map[uint64]*statev1.TenantSettings
 	epoch    uint64
 
+	// directory is derived from the other fields.
+	directory tenantDirectory
 	// usages is derived from the replica, and keyed by tenant ID.
 	usages map[uint64]*tenantUsage
 	// deletedTenantIDs lists the deleted tenants whose resources still have entries in names.
 	deletedTenantIDs []uint64
 	// recentRenames is in the order of the writes. It is in no snapshot, so it may differ between replicas, and only lists use it.
 	recentRenames []portRename
+	// currentWrite is the memory of each write in turn.
+	currentWrite write
 }
 
 var replicaOptions = model.Options{IndexHosts: true}
@@ -40,6 +44,8 @@ func NewShard(index int) *Shard {
 		replica:  model.NewShard(index, replicaOptions),
 		settings: map[uint64]*statev1.TenantSettings{},
 		usages:   map[uint64]*tenantUsage{},
+
+		directory: tenantDirectory{entries: map[nameDigest]directoryEntry{}},
 	}
 }
 

@@ -112,12 +112,14 @@ func (s *Snapshot) Chunks() iter.Seq2[[]byte, error] {
 type Loader struct {
 	shard      *Shard
 	replica    *model.Loader
+	names      *nameLoader
 	isComplete bool
 }
 
 // NewLoader returns a Loader for the tenant shard with this index.
 func NewLoader(index int) *Loader {
-	return &Loader{shard: NewShard(index), replica: model.NewLoader(index, replicaOptions)}
+	shard := NewShard(index)
+	return &Loader{shard: shard, replica: model.NewLoader(index, replicaOptions), names: newNameLoader(&shard.names)}
 }
 
 // Load adds the next chunk, and does not retain it.
@@ -138,9 +140,12 @@ func (l *Loader) Load(encoded []byte) error {
 		if err != nil {
 			return fmt.Errorf("name %q in catalog snapshot: %w", name.Name, err)
 		}
-		l.shard.names.insert(nameEntry{namespace, name.Id, name.Name})
+		l.names.addEntry(nameEntry{namespace, name.Id, name.Name})
 	}
-	if count := l.shard.names.byID.Len(); chunk.Last && uint64(count) != chunk.NameCount {
+	if chunk.Last {
+		l.names.flush()
+	}
+	if count := l.shard.names.countNames(); chunk.Last && uint64(count) != chunk.NameCount {
 		return fmt.Errorf("catalog snapshot has %d names, expected %d", count, chunk.NameCount)
 	}
 	l.isComplete = chunk.Last
@@ -159,6 +164,9 @@ func (l *Loader) Finish() (shard *Shard, err error) {
 	}
 	for tenant := range l.shard.replica.Tenants() {
 		l.shard.usages[tenant.ID()] = computeUsage(tenant, l.shard.settings[tenant.ID()])
+	}
+	for entry := range l.shard.names.iterate(tenantScope, "") {
+		l.shard.updateDirectory(entry.name, entry.id)
 	}
 	return l.shard, nil
 }

@@ -81,7 +81,7 @@ func (w *write) createSubnet(subnet *fathomv1.Subnet, field string) (*fathomv1.S
 	if err != nil {
 		return nil, err
 	}
-	w.insertSubnet(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: dns})
+	w.insertSubnet(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: dns}, addressCounts{})
 	return w.describeSubnet(entry.export()), nil
 }
 
@@ -124,22 +124,22 @@ func (w *write) replaceSubnetPrefix(entry nameEntry, value string) error {
 	prefix, _ := input.ParsePrefix("prefix", value) // parseSubnetPrefix reports the error.
 	isGrowth := prefix.Addr() == previous.Prefix.Addr() && prefix.Bits() <= previous.Prefix.Bits()
 	// A port whose addresses this write has cleared may return to the subnet.
-	keepsGuests := isGrowth && (w.usage.addressCounts[entry.id] > 0 || len(w.clearedPortIDs) > 0)
+	keepsGuests := isGrowth && (w.usage.getCounts(previous).usedCount > 0 || len(w.clearedPortIDs) > 0)
 	if !keepsGuests {
 		w.removeFormerBroadcasts(previous)
 	}
-	w.removeSubnet(previous)
+	counts := w.removeSubnet(previous)
 	prefix, err := w.parseSubnetPrefix("prefix", value)
 	if err != nil {
 		return err
 	}
 	// Guests keep their router address, and allocated offsets keep their meaning.
-	if w.usage.addressCounts[entry.id] > 0 && !isGrowth {
+	if counts.usedCount > 0 && !isGrowth {
 		return input.NewError(input.FailedPrecondition, "prefix", prefix,
 			"subnet %s (%s) has ports, so it can only grow and must keep its network address", entry.name,
 			previous.Prefix)
 	}
-	w.insertSubnet(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: previous.DNS})
+	w.insertSubnet(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: previous.DNS}, counts)
 	if keepsGuests && prefix != previous.Prefix {
 		w.recordFormerBroadcast(previous)
 	}
@@ -151,7 +151,7 @@ func (w *write) deleteSubnet(name string) (*fathomv1.Subnet, error) {
 	if err != nil {
 		return nil, err
 	}
-	if count := w.usage.addressCounts[entry.id]; count > 0 {
+	if count := w.usage.findSubnetByID(entry.id).usedCount; count > 0 {
 		return nil, input.NewError(
 			input.FailedPrecondition, "name", entry.name, "ports still use %d of the subnet's addresses", count,
 		)
@@ -170,7 +170,7 @@ func (v *tenantView) describeSubnet(entry kinds.Entry) *fathomv1.Subnet {
 		Name:             entry.Name,
 		Prefix:           subnet.Prefix.String(),
 		RouterAddress:    model.RouterAddress(subnet.Prefix).String(),
-		UsedAddressCount: uint32(v.usage.addressCounts[entry.ID]),
+		UsedAddressCount: uint32(v.usage.getCounts(subnet).usedCount),
 		DnsServers:       formatDNSServers(subnet.DNS),
 		SearchDomain:     subnet.DNS.GetSearchDomain(),
 	}

@@ -8,10 +8,8 @@ import (
 	"fathom.example/fathom/internal/model/route"
 )
 
-// subnetIndex spares each operation a scan of its tenant's routing table.
+// subnetIndex spares each operation a scan of its tenant's routing table, which can be ten times as long.
 type subnetIndex struct {
-	// prefixes has those of all subnets, by ID.
-	prefixes map[uint64]netip.Prefix
 	// subnets is ordered by prefix, IPv4 first.
 	subnets []indexedSubnet
 }
@@ -19,8 +17,23 @@ type subnetIndex struct {
 type indexedSubnet struct {
 	id     uint64
 	prefix netip.Prefix
-	// unusedCount counts the assignable addresses that no port has, without former broadcast addresses.
-	unusedCount int32
+	addressCounts
+}
+
+type addressCounts struct {
+	// usedCount counts the addresses that ports have.
+	usedCount int32
+	// allocatedCount is usedCount with the subnet's former broadcast addresses, whether ports have them or not.
+	allocatedCount int32
+}
+
+func (s *indexedSubnet) isFull() bool {
+	const maxCountedBits = 30
+	capacity := int32(1)<<min(s.prefix.Addr().BitLen()-s.prefix.Bits(), maxCountedBits) - reservedAddressCount
+	if s.prefix.Addr().Is4() {
+		capacity--
+	}
+	return s.allocatedCount == capacity
 }
 
 // findSubnet returns the index in subnets at which prefix is, or would be inserted.
@@ -31,49 +44,57 @@ func (r *subnetIndex) findSubnet(prefix netip.Prefix) int {
 	return index
 }
 
-func (u *tenantUsage) indexSubnets(tenant *model.Tenant) {
+// findSubnetByID returns the zero value if the tenant has no such subnet.
+func (r *subnetIndex) findSubnetByID(id uint64) indexedSubnet {
+	for index := range r.subnets {
+		if r.subnets[index].id == id {
+			return r.subnets[index]
+		}
+	}
+	return indexedSubnet{}
+}
+
+// getCounts returns the counts of an existing subnet.
+func (r *subnetIndex) getCounts(subnet model.Route) *addressCounts {
+	return &r.subnets[r.findSubnet(subnet.Prefix)].addressCounts
+}
+
+func (r *subnetIndex) indexSubnets(tenant *model.Tenant) {
 	for entry := range tenant.RoutingTable().All() {
 		if entry.Subnet {
-			u.addSubnet(entry)
+			r.addSubnet(entry, addressCounts{})
 		}
 	}
 }
 
-func (u *tenantUsage) addSubnet(subnet model.Route) {
-	if u.prefixes == nil {
-		u.prefixes = map[uint64]netip.Prefix{}
-	}
-	u.prefixes[subnet.ID] = subnet.Prefix
-	const maxCountedBits = 30
-	capacity := int32(1)<<min(subnet.Prefix.Addr().BitLen()-subnet.Prefix.Bits(), maxCountedBits) - reservedAddressCount
-	if subnet.Prefix.Addr().Is4() {
-		capacity--
-	}
-	indexed := indexedSubnet{subnet.ID, subnet.Prefix, capacity - u.allocatedCounts[subnet.ID]}
-	u.subnets = slices.Insert(u.subnets, u.findSubnet(subnet.Prefix), indexed)
+func (r *subnetIndex) addSubnet(subnet model.Route, counts addressCounts) {
+	r.subnets = slices.Insert(r.subnets, r.findSubnet(subnet.Prefix), indexedSubnet{subnet.ID, subnet.Prefix, counts})
 }
 
-func (u *tenantUsage) removeSubnet(subnet model.Route) {
-	delete(u.prefixes, subnet.ID)
-	index := u.findSubnet(subnet.Prefix)
-	u.subnets = slices.Delete(u.subnets, index, index+1)
+func (r *subnetIndex) removeSubnet(subnet model.Route) addressCounts {
+	index := r.findSubnet(subnet.Prefix)
+	counts := r.subnets[index].addressCounts
+	r.subnets = slices.Delete(r.subnets, index, index+1)
+	return counts
 }
 
 // getSubnet returns the routing table entry of an existing subnet.
 func (v *tenantView) getSubnet(id uint64) model.Route {
-	subnet, _ := v.tenant.RoutingTable().Get(v.usage.prefixes[id])
+	subnet, _ := v.tenant.RoutingTable().Get(v.usage.findSubnetByID(id).prefix)
 	return subnet
 }
 
 // insertSubnet adds a subnet whose prefix is not in the routing table.
-func (w *write) insertSubnet(subnet model.Route) {
+func (w *write) insertSubnet(subnet model.Route, counts addressCounts) {
 	w.Mutate(route.NewPut(subnet))
-	w.usage.addSubnet(subnet)
+	w.usage.addSubnet(subnet, counts)
 	w.OnRollback(func() { w.usage.removeSubnet(subnet) })
 }
 
-func (w *write) removeSubnet(subnet model.Route) {
+// removeSubnet returns the counts with which a subnet that grows is inserted again.
+func (w *write) removeSubnet(subnet model.Route) addressCounts {
 	w.Mutate(route.NewDeletion(subnet.Prefix))
-	w.usage.removeSubnet(subnet)
-	w.OnRollback(func() { w.usage.addSubnet(subnet) })
+	counts := w.usage.removeSubnet(subnet)
+	w.OnRollback(func() { w.usage.addSubnet(subnet, counts) })
+	return counts
 }

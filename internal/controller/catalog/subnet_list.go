@@ -33,7 +33,7 @@ func (s *Shard) ListSubnets(tenantName string, page Page) (subnets []*fathomv1.S
 		}
 		if len(subnets) == limit {
 			// Without the IDs of deleted subnets, the cursor stays within the quota.
-			isDeleted := func(id uint64) bool { return !view.usage.prefixes[id].IsValid() }
+			isDeleted := func(id uint64) bool { return view.usage.findSubnetByID(id).id == 0 }
 			return subnets, encodeIDCursor(slices.DeleteFunc(listedIDs, isDeleted)), nil
 		}
 		subnets, listedIDs = append(subnets, view.describeSubnet(entry.export())), append(listedIDs, entry.id)

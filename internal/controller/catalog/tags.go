@@ -57,7 +57,7 @@ func (w *write) releaseTags(ids []uint32) {
 // releaseReplacedTags releases those of ids that tags do not name, if the tenant is so near its limit that tags may
 // need their IDs. It returns the others.
 func (w *write) releaseReplacedTags(ids []uint32, tags ...[]string) []uint32 {
-	if w.featureVersion < feature.Version4 || len(w.usage.tagUseCounts)+2*input.MaxTagsPerRule <= MaxTagsPerTenant {
+	if w.featureVersion < feature.Version4 || w.usage.tagUseCounts.Len()+2*input.MaxTagsPerRule <= MaxTagsPerTenant {
 		return ids
 	}
 	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool {

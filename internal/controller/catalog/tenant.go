@@ -101,6 +101,7 @@ func (w *write) deleteTenant() []uint64 {
 	hostIDs := w.ListHostIDs(w.tenant)
 	tenantID := w.tenant.ID()
 	w.names.remove(w.tenantEntry)
+	w.directory.removeEntry(w.tenantEntry.name)
 	delete(w.settings, tenantID)
 	delete(w.usages, tenantID)
 	w.deletedTenantIDs = append(w.deletedTenantIDs, tenantID)

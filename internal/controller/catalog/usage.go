@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/base/densemap"
 	"fathom.example/fathom/internal/model"
 )
 
@@ -11,41 +12,46 @@ import (
 const maxScannedPortCount = 1024
 
 // tenantUsage is what the catalog derives from one tenant's resources. Deleting the tenant discards it whole.
+// Most of a million tenants have a few resources, so nothing in it is a Go map, whose smallest size is 200 bytes.
 type tenantUsage struct {
 	// allocator holds address offsets by subnet ID, and tag IDs under the tenant's ID.
 	allocator allocator
-	// tagUseCounts is keyed by tag ID, addressCounts by subnet ID.
-	tagUseCounts, addressCounts counters
-	// allocatedCounts is addressCounts with each subnet's former broadcast addresses, whether ports have them or not.
-	allocatedCounts counters
+	// tagUseCounts is keyed by tag ID.
+	tagUseCounts counters
 	subnetIndex
 	// indexes has the result of each kinds.Kind.BuildIndex.
 	indexes []any
 	// referenceCounts is keyed by the ID of the resource that is referred to.
 	referenceCounts counters
 	// portCountByHost is nil until the tenant has more than maxScannedPortCount ports. Host 0 has the unbound ones.
-	portCountByHost counters
+	portCountByHost hostCounts
 }
 
 // counters holds no zero count. Its zero value is empty.
-type counters map[uint64]int32
+type counters struct{ densemap.Map[uint64, int32] }
 
 // add returns the new count of key.
 func (c *counters) add(key uint64, delta int32) int32 {
-	count := (*c)[key] + delta
-	switch {
-	case count == 0:
-		delete(*c, key)
-	case *c == nil:
-		*c = counters{key: count}
-	default:
-		(*c)[key] = count
+	count := c.Get(key) + delta
+	if count == 0 {
+		c.Delete(key)
+	} else {
+		c.Set(key, count)
 	}
 	return count
 }
 
+// hostCounts holds no zero count. It is only kept for large tenants, where a Go map is the smaller table.
+type hostCounts map[uint64]int32
+
+func (c hostCounts) add(hostID uint64, delta int32) {
+	if c[hostID] += delta; c[hostID] == 0 {
+		delete(c, hostID)
+	}
+}
+
 func computeUsage(tenant *model.Tenant, settings *statev1.TenantSettings) *tenantUsage {
-	usage := &tenantUsage{allocator: allocator{}}
+	usage := new(tenantUsage)
 	countTags := func(ids []uint32) {
 		for _, id := range ids {
 			usage.countTagUse(tenant.ID(), uint64(id), 1)
@@ -62,7 +68,9 @@ func computeUsage(tenant *model.Tenant, settings *statev1.TenantSettings) *tenan
 	}
 	var addresses [model.MaxAddressesPerPort]netip.Addr
 	for port := range tenant.Ports() {
-		countTags(listPortTags(port))
+		for _, tagID := range port.Tags() {
+			usage.countTagUse(tenant.ID(), uint64(tagID), 1)
+		}
 		for _, address := range port.AppendAddresses(addresses[:0]) {
 			subnet, _ := tenant.MatchRoute(address)
 			usage.countAddressUse(subnet, address, isFormerBroadcast(settings, address), 1)
@@ -87,15 +95,16 @@ func (u *tenantUsage) indexKinds(tenant *model.Tenant) {
 }
 
 func (u *tenantUsage) indexHostsIfLarge(tenant *model.Tenant) {
-	if tenant.PortCount() > maxScannedPortCount {
+	if u.portCountByHost == nil && tenant.PortCount() > maxScannedPortCount {
 		u.portCountByHost = u.countPortsByHost(tenant)
 	}
 }
 
 // countPortsByHost takes a bounded time. The caller must not modify the result.
-func (u *tenantUsage) countPortsByHost(tenant *model.Tenant) counters {
+func (u *tenantUsage) countPortsByHost(tenant *model.Tenant) hostCounts {
 	counts := u.portCountByHost
 	if counts == nil {
+		counts = hostCounts{}
 		for port := range tenant.Ports() {
 			counts.add(port.HostID(), 1)
 		}

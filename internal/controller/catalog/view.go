@@ -106,7 +106,7 @@ func (w *write) findResource(kind resource.KindID, name string) (nameEntry, erro
 
 // unregisterResource is Delete for a built-in kind.
 func (w *write) unregisterResource(entry nameEntry) error {
-	if count := w.usage.referenceCounts[entry.id]; count > 0 {
+	if count := w.usage.referenceCounts.Get(entry.id); count > 0 {
 		return input.NewError(input.FailedPrecondition, "name", entry.name,
 			"the %s is in use; remove the references to it first (%d)", entry.scope.kind(), count)
 	}

@@ -107,6 +107,9 @@ func (s *Shard) Write(request Request) (Result, error) {
 		w.addressReleases.add(w.releases)
 		w.recordRenames(w.portRenames)
 		w.usage.indexHostsIfLarge(w.tenant)
+		if w.editedSettings != nil || request.Operations[0].GetCreateTenant() != nil {
+			s.updateDirectory(w.tenantEntry.name, w.tenantEntry.id)
+		}
 	}
 	result.Change = w.transaction.Commit()
 	return result, nil
@@ -136,7 +139,8 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &write{tenantView: tenantView{Shard: s}, hostIDs: request.HostIDs}
+	w := &s.currentWrite
+	*w = write{tenantView: tenantView{Shard: s}, hostIDs: request.HostIDs, releases: w.releases[:0]}
 	w.tokenHostID, w.epochCounter = request.TokenHostID, request.EpochCounter
 	w.minGeneration = max(uint32(time.UnixMicro(int64(s.epoch)).Unix()), request.DiscardedGeneration+1)
 	w.featureVersion = cmp.Or(request.FeatureVersion, feature.Latest)
@@ -154,11 +158,11 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 			)
 		}
 	} else {
-		w.tenantEntry, err = s.names.find(tenantScope, "tenant", request.Tenant)
+		entry, name, err := s.findDirectoryEntry(request.Tenant)
 		if err != nil {
 			return nil, err
 		}
-		w.tenant = s.replica.Tenant(w.tenantEntry.id)
+		w.tenantEntry, w.tenant, w.usage = nameEntry{tenantScope, entry.summary.ID, name}, entry.tenant, entry.usage
 		version = w.tenant.Version()
 	}
 	if err := checkID("expected_tenant_id", request.ExpectedTenantID, w.tenantEntry.id); err != nil {
@@ -173,10 +177,10 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 		w.tenant = w.transaction.Tenant()
 		w.tenantEntry.id = w.tenant.ID()
 		w.addName(w.tenantEntry)
-		s.usages[w.tenant.ID()] = computeUsage(w.tenant, nil)
+		w.usage = computeUsage(w.tenant, nil)
+		s.usages[w.tenant.ID()] = w.usage
 		w.OnRollback(func() { delete(s.usages, w.tenantEntry.id) })
 	}
-	w.usage = s.usages[w.tenant.ID()]
 	return w, nil
 }
 

@@ -194,7 +194,7 @@ func TestAllocatorAcrossLevels(t *testing.T) {
 		indexes.setUsed(7, uint32(index), false)
 		require.EqualValues(t, index, indexes.findLowestFree(7))
 	}
-	require.Empty(t, indexes)
+	require.Zero(t, indexes.words.Len())
 }
 
 func TestQuota(t *testing.T) {

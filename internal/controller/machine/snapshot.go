@@ -2,10 +2,12 @@ package machine
 
 import (
 	"bufio"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
@@ -40,8 +42,16 @@ func (b *base) newSnapshotFunc(
 		// The log entries that the snapshot replaces will not be replayed. If the sync fails, the store reports that
 		// itself, and copies from other controllers what a crash then loses.
 		_ = b.Audit.Sync()
+		// protodelim.MarshalTo would allocate the size of the whole snapshot.
+		var buffer []byte
 		writeChunk := func(chunk *commandv1.SnapshotChunk) error {
-			_, err := protodelim.MarshalTo(output, chunk)
+			size := chunk.SizeVT()
+			buffer = slices.Grow(binary.AppendUvarint(buffer[:0], uint64(size)), size)
+			buffer = buffer[:len(buffer)+size]
+			_, err := chunk.MarshalToSizedBufferVT(buffer)
+			if err == nil {
+				_, err = output.Write(buffer)
+			}
 			return err
 		}
 		for _, chunk := range append(chunks, listChunks()...) {

@@ -1,7 +1,6 @@
-// Package packedmap is an ordered map of short byte strings. Records are packed
-// into leaves without pointers, so the garbage collector does not scan them, and
-// leaves are copy-on-write, so a capture does not copy them.
-// See journal/decisions/controller-write-path.md.
+// Package packedmap is an ordered map of short byte strings. Records are packed into leaves without pointers, so the
+// garbage collector does not scan them, and leaves are copy-on-write, so a capture does not copy them. A record omits
+// the bytes that its key shares with the previous one. See journal/decisions/controller-memory.md.
 package packedmap
 
 import (
@@ -15,13 +14,28 @@ import (
 const MaxLength = 255
 
 // maxBranchLength bounds the leaves that a split or merge moves.
-const maxBranchLength = 128
+const maxBranchLength = 64
+
+type branch struct {
+	// firstPrefix is a copy of that of the first leaf, which saves a search one cache miss for each branch that it passes.
+	firstPrefix keyPrefix
+	leaves      []leaf
+}
+
+func makeBranch(leaves []leaf) branch { return branch{leaves[0].firstPrefix, leaves} }
+
+func (b *branch) startsAbove(prefix *keyPrefix, key []byte) bool {
+	if b.firstPrefix != *prefix {
+		return b.firstPrefix.isAbove(prefix)
+	}
+	return b.leaves[0].startsAbove(prefix, key)
+}
 
 // Map is empty at its zero value. Any number of goroutines may read or capture
 // it, but not concurrently with a change.
 type Map struct {
 	// branches holds all leaves in key order. No branch and no leaf is empty.
-	branches     [][]leaf
+	branches     []branch
 	count        int
 	captureCount atomic.Uint64
 }
@@ -32,9 +46,9 @@ func (m *Map) Len() int { return m.count }
 // findLeaf returns the last leaf that does not start above key, or else the first. The map must not be empty.
 func (m *Map) findLeaf(key []byte) (branchIndex, leafIndex int) {
 	prefix := makeKeyPrefix(key)
-	branchIndex = sort.Search(len(m.branches)-1, func(i int) bool { return m.branches[i+1][0].startsAbove(prefix, key) })
-	branch := m.branches[branchIndex]
-	return branchIndex, sort.Search(len(branch)-1, func(i int) bool { return branch[i+1].startsAbove(prefix, key) })
+	branchIndex = sort.Search(len(m.branches)-1, func(i int) bool { return m.branches[i+1].startsAbove(&prefix, key) })
+	leaves := m.branches[branchIndex].leaves
+	return branchIndex, sort.Search(len(leaves)-1, func(i int) bool { return leaves[i+1].startsAbove(&prefix, key) })
 }
 
 // Get returns the value of key, which is valid until the next change.
@@ -43,41 +57,49 @@ func (m *Map) Get(key []byte) (value []byte, found bool) {
 		return nil, false
 	}
 	branchIndex, leafIndex := m.findLeaf(key)
-	data := m.branches[branchIndex][leafIndex].data
-	offset, found := data.search(key)
-	if found {
-		_, value, _ = data[offset:].split()
+	data := m.branches[branchIndex].leaves[leafIndex].data
+	at := data.search(key)
+	if !at.isFound {
+		return nil, false
 	}
-	return value, found
+	return data[at.offset:].getValue(), true
+}
+
+func checkLengths(key, value []byte) {
+	if len(key) > MaxLength || len(value) > MaxLength {
+		panic("packedmap: key or value is longer than MaxLength")
+	}
 }
 
 // Insert adds a copy of key and value. It returns false, and changes nothing, if the map has key.
 func (m *Map) Insert(key, value []byte) bool {
-	if len(key) > MaxLength || len(value) > MaxLength {
-		panic("packedmap: key or value is longer than MaxLength")
-	}
+	checkLengths(key, value)
 	captureCount := m.captureCount.Load()
 	if m.count == 0 {
-		m.branches = [][]leaf{{makeLeaf(records(nil).insert(0, key, value), captureCount)}}
+		m.branches = []branch{makeBranch([]leaf{makeLeaf(records(nil).insert(position{}, key, value), captureCount)})}
 		m.count = 1
 		return true
 	}
 	branchIndex, leafIndex := m.findLeaf(key)
-	target := &m.branches[branchIndex][leafIndex]
-	offset, found := target.data.search(key)
-	if found {
+	target := &m.branches[branchIndex].leaves[leafIndex]
+	at := target.data.search(key)
+	if at.isFound {
 		return false
 	}
 	m.count++
-	data := target.editRecords(captureCount).insert(offset, key, value)
+	isLast := at.offset == len(target.data)
+	data := target.editRecords(captureCount, recordHeaderSize+len(key)-at.previousLength+len(value)).insert(at, key, value)
 	if len(data) <= maxLeafSize {
-		*target = makeLeaf(data, captureCount)
+		m.replaceLeaves(branchIndex, leafIndex, 1, makeLeaf(data, captureCount))
 		return true
 	}
-	// Ascending keys never return to the lower half, so it gets no spare capacity.
-	middle := data.findMiddle()
-	lower := makeLeaf(slices.Clone(data[:middle]), captureCount)
-	m.replaceLeaves(branchIndex, leafIndex, 1, lower, makeLeaf(slices.Delete(data, 0, middle), captureCount))
+	// Ascending keys never return to the lower leaf, so they leave it full.
+	splitOffset := len(data) / 2
+	if isLast {
+		splitOffset = at.offset
+	}
+	lower, upper := data.split(splitOffset)
+	m.replaceLeaves(branchIndex, leafIndex, 1, makeLeaf(lower, captureCount), makeLeaf(upper, captureCount))
 	return true
 }
 
@@ -87,53 +109,61 @@ func (m *Map) Delete(key []byte) bool {
 		return false
 	}
 	branchIndex, leafIndex := m.findLeaf(key)
-	branch := m.branches[branchIndex]
-	offset, found := branch[leafIndex].data.search(key)
-	if !found {
+	leaves := m.branches[branchIndex].leaves
+	at := leaves[leafIndex].data.search(key)
+	if !at.isFound {
 		return false
 	}
 	m.count--
 	captureCount := m.captureCount.Load()
-	data := branch[leafIndex].editRecords(captureCount).remove(offset)
+	data := leaves[leafIndex].editRecords(captureCount, 0).remove(at.offset)
 	switch {
 	case len(data) == 0:
 		m.replaceLeaves(branchIndex, leafIndex, 1)
-	case leafIndex+1 < len(branch) && len(data)+len(branch[leafIndex+1].data) <= maxMergedSize:
-		m.replaceLeaves(branchIndex, leafIndex, 2, makeLeaf(append(data, branch[leafIndex+1].data...), captureCount))
-	case leafIndex > 0 && len(branch[leafIndex-1].data)+len(data) <= maxMergedSize:
-		m.replaceLeaves(
-			branchIndex, leafIndex-1, 2, makeLeaf(slices.Insert(data, 0, branch[leafIndex-1].data...), captureCount),
-		)
+	case leafIndex+1 < len(leaves) && len(data)+len(leaves[leafIndex+1].data) <= maxMergedSize:
+		m.replaceLeaves(branchIndex, leafIndex, 2, makeLeaf(concatenate(data, leaves[leafIndex+1].data), captureCount))
+	case leafIndex > 0 && len(leaves[leafIndex-1].data)+len(data) <= maxMergedSize:
+		m.replaceLeaves(branchIndex, leafIndex-1, 2, makeLeaf(concatenate(leaves[leafIndex-1].data, data), captureCount))
 	default:
-		branch[leafIndex] = makeLeaf(data, captureCount)
+		m.replaceLeaves(branchIndex, leafIndex, 1, makeLeaf(data, captureCount))
 	}
 	return true
 }
 
 // replaceLeaves replaces count leaves of a branch, and removes or splits the branch if necessary.
 func (m *Map) replaceLeaves(branchIndex, leafIndex, count int, replacements ...leaf) {
-	branch := slices.Replace(m.branches[branchIndex], leafIndex, leafIndex+count, replacements...)
-	m.branches[branchIndex] = branch
-	if len(branch) == 0 {
+	leaves := m.branches[branchIndex].leaves
+	if count == len(replacements) {
+		copy(leaves[leafIndex:], replacements)
+	} else {
+		leaves = slices.Replace(leaves, leafIndex, leafIndex+count, replacements...)
+	}
+	switch middle := len(leaves) / 2; {
+	case len(leaves) == 0:
 		m.branches = slices.Delete(m.branches, branchIndex, branchIndex+1)
-	} else if middle := len(branch) / 2; len(branch) > maxBranchLength {
-		m.branches = slices.Replace(m.branches, branchIndex, branchIndex+1, slices.Clone(branch[:middle]),
-			slices.Clone(branch[middle:]))
+	case len(leaves) > maxBranchLength:
+		m.branches = slices.Replace(m.branches, branchIndex, branchIndex+1,
+			makeBranch(slices.Clone(leaves[:middle])), makeBranch(slices.Clone(leaves[middle:])))
+	case leafIndex == 0:
+		m.branches[branchIndex] = makeBranch(leaves)
+	default:
+		m.branches[branchIndex].leaves = leaves
 	}
 }
 
-// AscendFrom iterates in order over the keys at or above first, and their values.
+// AscendFrom iterates in order over the keys at or above first, and their values. A key is valid until the next one.
 // The caller must not modify them or change the map meanwhile.
 func (m *Map) AscendFrom(first []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		if m.count == 0 {
 			return
 		}
+		keyBuffer := make([]byte, 0, MaxLength)
 		branchIndex, leafIndex := m.findLeaf(first)
-		offset, _ := m.branches[branchIndex][leafIndex].data.search(first)
-		for _, branch := range m.branches[branchIndex:] {
-			for _, current := range branch[leafIndex:] {
-				if !current.data[offset:].visitAll(yield) {
+		offset := m.branches[branchIndex].leaves[leafIndex].data.search(first).offset
+		for _, current := range m.branches[branchIndex:] {
+			for i := leafIndex; i < len(current.leaves); i++ {
+				if !current.leaves[i].data.visitFrom(offset, keyBuffer, yield) {
 					return
 				}
 				offset = 0
@@ -143,19 +173,24 @@ func (m *Map) AscendFrom(first []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// Capture returns an iterator over the current keys and values, in order. It may
+// Capture returns an iterator over the current keys and values, as AscendFrom yields them. It may
 // run concurrently with later changes. The cost is one slice header for each leaf.
 func (m *Map) Capture() iter.Seq2[[]byte, []byte] {
 	m.captureCount.Add(1)
-	captured := make([]records, 0, len(m.branches)*maxBranchLength)
-	for _, branch := range m.branches {
-		for i := range branch {
-			captured = append(captured, branch[i].data)
+	leafCount := 0
+	for _, current := range m.branches {
+		leafCount += len(current.leaves)
+	}
+	captured := make([]records, 0, leafCount)
+	for _, current := range m.branches {
+		for i := range current.leaves {
+			captured = append(captured, current.leaves[i].data)
 		}
 	}
 	return func(yield func(key, value []byte) bool) {
+		keyBuffer := make([]byte, 0, MaxLength)
 		for _, data := range captured {
-			if !data.visitAll(yield) {
+			if !data.visitFrom(0, keyBuffer, yield) {
 				return
 			}
 		}

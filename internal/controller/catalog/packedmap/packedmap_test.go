@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 )
@@ -30,9 +31,9 @@ func listPairsFrom(reference map[string]string, first string) (pairs []pair) {
 	return pairs
 }
 
-// makeRandomKey returns short keys, keys that differ only in trailing zeros, and keys with equal 16-byte prefixes.
+// makeRandomKey returns short keys, keys that differ only in trailing zeros, and keys with equal 24-byte prefixes.
 func makeRandomKey(random *rand.Rand) string {
-	prefix := []string{"", strings.Repeat("k", 20), strings.Repeat("z", MaxLength-6)}[random.IntN(3)]
+	prefix := []string{"", strings.Repeat("k", 22), strings.Repeat("z", MaxLength-6)}[random.IntN(3)]
 	return fmt.Sprint(prefix, random.IntN(2000)) + strings.Repeat("\x00", random.IntN(2))
 }
 
@@ -68,6 +69,52 @@ func TestMapAgreesWithBuiltinMap(t *testing.T) {
 	}
 }
 
+func TestBuilderAcceptsKeysInAnyOrder(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for _, unorderedCount := range []int{0, 5, 20_000} {
+		keys := make([]string, 20_000)
+		for index := range keys {
+			keys[index] = makeRandomKey(random)
+		}
+		slices.Sort(keys)
+		for range unorderedCount {
+			first, second := random.IntN(len(keys)), random.IntN(len(keys))
+			keys[first], keys[second] = keys[second], keys[first]
+		}
+		var packed Map
+		builder, reference := NewBuilder(&packed), map[string]string{}
+		for _, key := range keys {
+			_, exists := reference[key]
+			require.Equal(t, !exists, builder.Add([]byte(key), []byte(key)))
+			reference[key] = key
+		}
+		builder.Flush()
+		require.Equal(t, len(reference), packed.Len())
+		require.Equal(t, listPairsFrom(reference, ""), collectPairs(packed.Capture()))
+		for key := range reference {
+			require.True(t, packed.Delete([]byte(key)))
+		}
+	}
+}
+
+func (m *Map) computeCapacity() (byteCount int) {
+	for _, current := range m.branches {
+		for _, stored := range current.leaves {
+			byteCount += int(unsafe.Sizeof(stored)) + cap(stored.data)
+		}
+	}
+	return byteCount
+}
+
+func TestCommonPrefixesTakeNoMemory(t *testing.T) {
+	const keyCount = 100_000
+	var packed Map
+	for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(keyCount) {
+		packed.Insert(fmt.Appendf(nil, "instance-of-the-web-tier-%06d", index), nil)
+	}
+	require.Less(t, packed.computeCapacity(), 7*keyCount)
+}
+
 func TestDeletionReleasesLeaves(t *testing.T) {
 	const keyCount, survivorInterval = 100_000, 50
 	var packed Map
@@ -81,7 +128,7 @@ func TestDeletionReleasesLeaves(t *testing.T) {
 		}
 	}
 	recordBytes := packed.Len() * (recordHeaderSize + len(formatKey(0)))
-	require.Less(t, len(slices.Concat(packed.branches...))*leafCapacity, 4*recordBytes)
+	require.Less(t, packed.computeCapacity(), 2*recordBytes)
 
 	for index := 0; index < keyCount; index += survivorInterval {
 		packed.Delete(formatKey(index))

@@ -8,6 +8,7 @@ import (
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/densemap"
 	"fathom.example/fathom/internal/controller/kinds"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/input"
@@ -29,7 +30,7 @@ var Kind = kinds.Kind{
 	Describe: func(view kinds.View, entry kinds.Entry) proto.Message {
 		return formatRoute(view, entry.Name, getRoute(view, entry.ID))
 	},
-	Count:            func(view kinds.View) int { return len(getIndex(view)) },
+	Count:            func(view kinds.View) int { return getIndex(view).Len() },
 	SelectCountField: func(tenant *fathomv1.Tenant) *uint32 { return &tenant.RouteCount },
 	Quota: kinds.Quota{
 		Default:           DefaultQuota,
@@ -47,39 +48,39 @@ var Kind = kinds.Kind{
 
 // prefixIndex has the prefix of each route by its ID. The replica's table is ordered by prefix, so without the index
 // each operation would scan it.
-type prefixIndex map[uint64]netip.Prefix
+type prefixIndex = densemap.Map[uint64, netip.Prefix]
 
 func buildIndex(tenant *model.Tenant) any {
-	index := prefixIndex{}
+	index := new(prefixIndex)
 	for route := range tenant.RoutingTable().All() {
 		if !route.Subnet {
-			index[route.ID] = route.Prefix
+			index.Set(route.ID, route.Prefix)
 		}
 	}
 	return index
 }
 
-func getIndex(view kinds.View) prefixIndex { return view.GetIndex(replica.Kind).(prefixIndex) }
+func getIndex(view kinds.View) *prefixIndex { return view.GetIndex(replica.Kind).(*prefixIndex) }
 
 func getRoute(view kinds.View, id uint64) replica.Route {
-	route, _ := view.GetReplica().RoutingTable().Get(getIndex(view)[id])
+	route, _ := view.GetReplica().RoutingTable().Get(getIndex(view).Get(id))
 	return route
 }
 
 func putRoute(w kinds.Write, route replica.Route) {
 	w.Mutate(replica.NewPut(route))
 	// An update that keeps the prefix has not removed the route.
-	if index := getIndex(w); !index[route.ID].IsValid() {
-		index[route.ID] = route.Prefix
-		w.OnRollback(func() { delete(index, route.ID) })
+	if index := getIndex(w); index.Find(route.ID) == nil {
+		index.Set(route.ID, route.Prefix)
+		w.OnRollback(func() { index.Delete(route.ID) })
 	}
 }
 
 func removeRoute(w kinds.Write, route replica.Route) {
 	w.Mutate(replica.NewDeletion(route.Prefix))
 	index := getIndex(w)
-	delete(index, route.ID)
-	w.OnRollback(func() { index[route.ID] = route.Prefix })
+	index.Delete(route.ID)
+	w.OnRollback(func() { index.Set(route.ID, route.Prefix) })
 }
 
 func parsePrefix(view kinds.View, value string) (netip.Prefix, error) {
