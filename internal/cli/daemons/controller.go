@@ -24,6 +24,9 @@ const minCertificateLifetime = 10 * renewal.CheckInterval
 
 const maxReplicaMiB = 1 << 20
 
+// controllerHeapBytes covers the state of 15,000,000 ports, which each write reads at random.
+const controllerHeapBytes = 4 << 30
+
 // controllerGCPercent is low because most of a controller's heap has no pointers to scan.
 const controllerGCPercent = 50
 
@@ -50,7 +53,8 @@ func newControllerCommand() *cobra.Command {
 			if config.MaxReplicaMiB < 1 || config.MaxReplicaMiB > maxReplicaMiB {
 				return fmt.Errorf("max-replica-mib %d: expected 1 to %d", config.MaxReplicaMiB, maxReplicaMiB)
 			}
-			daemon.SetDefaultGCPercent(controllerGCPercent)
+			daemon.RequestHugePages(controllerHeapBytes)
+			go daemon.AdaptGCPercent(ctx, controllerGCPercent)
 			go processors.AdaptCount(ctx, minControllerProcessorCount)
 			config.Credentials = shared.Credentials
 			config.Monitor = shared.Monitor

@@ -26,8 +26,8 @@ func newFrontendCommand() *cobra.Command {
 		"Run a frontend, which serves host sessions",
 		auth.RoleFrontend,
 		func(ctx context.Context, shared process) error {
-			daemon.SetDefaultGCPercent(frontendGCPercent)
 			daemon.RequestHugePages(frontendHeapBytes)
+			go daemon.AdaptGCPercent(ctx, frontendGCPercent)
 			go processors.AdaptCount(ctx, 1)
 			config.Credentials = shared.Credentials
 			config.Monitor = shared.Monitor
