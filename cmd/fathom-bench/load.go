@@ -58,6 +58,7 @@ func newLoadCommand() *cobra.Command {
 	flags.StringArrayVar(&daemonArguments, "argument", nil, "`ROLE=ARGUMENT` for the local daemons; may repeat")
 	flags.IntVar(&config.HostCount, "hosts", 100_000, "enrolled hosts, including the connected ones")
 	flags.IntVar(&config.PortCount, "ports", 1_000_000, "ports, in tenants of heavy-tailed size")
+	flags.IntVar(&config.TenantCount, "tenants", 0, "tenants that share those ports (default and minimum: one for each 33)")
 	flags.IntVar(&config.LargePortCount, "large-ports", 0, "ports of one further tenant")
 	flags.Float64Var(&config.LargeShare, "large-share", 0, "share of the changes that goes to that tenant, from 0 to 1")
 	flags.IntSliceVar(&config.Rates, "rates", []int{5000}, "changes per second, offered in turn without a gap")

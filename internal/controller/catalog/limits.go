@@ -8,6 +8,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/model/resource"
 )
 
 // Fixed limits. They affect the result of a write, so all controllers must agree on them.
@@ -24,12 +25,15 @@ const (
 	DefaultSubnetQuota = 256
 	MaxSubnetQuota     = 1024
 	DefaultPortQuota   = 100_000
-	MaxPortQuota       = 1_000_000
+	MaxPortQuota       = 2_000_000
 	DefaultRuleQuota   = 2000
 	MaxRuleQuota       = 10_000
 	DefaultWriteRate   = 20_000
 	MaxWriteRate       = 1_000_000
 )
+
+// maxVersion4PortQuota is MaxPortQuota before feature.Version5.
+const maxVersion4PortQuota = 1_000_000
 
 // Quota returns a tenant's effective quota. The controller enforces MaxWritesPerSecond.
 func (s *Shard) Quota(tenantID uint64) *fathomv1.Quota {
@@ -87,8 +91,12 @@ func (w *write) setQuota(quota *fathomv1.Quota) error {
 	}
 	settings := w.editSettings()
 	for kind := range iterateEnabledKinds(w.featureVersion) {
-		if limit := *kind.Quota.SelectField(quota); limit > kind.Quota.Max {
-			return input.NewInvalidError("quota.max_"+kind.Plural, limit, "must be at most %d", kind.Quota.Max)
+		maxLimit := kind.Quota.Max
+		if kind.ID == resource.Port && w.featureVersion < feature.Version5 {
+			maxLimit = maxVersion4PortQuota
+		}
+		if limit := *kind.Quota.SelectField(quota); limit > maxLimit {
+			return input.NewInvalidError("quota.max_"+kind.Plural, limit, "must be at most %d", maxLimit)
 		} else if limit != 0 {
 			kind.storeLimit(settings, limit)
 		}

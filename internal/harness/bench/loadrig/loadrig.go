@@ -38,6 +38,8 @@ type Config struct {
 	// PortCount excludes LargePortCount, the size of one further tenant that gets LargeShare of the changes.
 	PortCount, LargePortCount int
 	LargeShare                float64
+	// TenantCount is the number of tenants that share PortCount; 0 selects one for each 33 ports.
+	TenantCount int
 
 	// Rates are in changes per second. Each is offered for WarmUp and then for Duration, without a gap before the next.
 	Rates            []int
@@ -63,6 +65,9 @@ func (c Config) validate() error {
 	errs := []error{
 		checkMinimum("hosts", c.HostCount, max(1, c.Size.Hosts)), checkMinimum("ports", c.PortCount, minPortCount),
 		checkMinimum("large-ports", c.LargePortCount, 0), checkMinimum("clients", c.ClientCount, 1),
+	}
+	if minCount := c.PortCount / portsPerTenant; c.TenantCount != 0 {
+		errs = append(errs, checkMinimum("tenants", c.TenantCount, minCount))
 	}
 	for _, rate := range c.Rates {
 		errs = append(errs, checkMinimum("rates", rate, 0))

@@ -1,6 +1,7 @@
 package loadrig
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -114,8 +115,8 @@ func (r *rig) createTenant(ctx context.Context, name string, portCount int, quot
 }
 
 // computeTenantSizes returns, in descending order, quantiles of a Pareto distribution that add up to about portCount.
-func computeTenantSizes(portCount int) []int {
-	sizes := make([]int, portCount/portsPerTenant)
+func computeTenantSizes(portCount, tenantCount int) []int {
+	sizes := make([]int, tenantCount)
 	maxSize := min(maxTenantPortCount, max(portCount/50, 2*portsPerTenant))
 	fillSizes := func(minSizeThousandths int) (isEnough bool) {
 		sum := 0
@@ -140,7 +141,7 @@ func (r *rig) loadTenants(ctx context.Context) error {
 		group.Go(func() error { return r.createTenant(groupContext, r.getLargeTenantName(), r.LargePortCount, highRate) })
 	}
 	var shareSum float64
-	for index, size := range computeTenantSizes(r.PortCount) {
+	for index, size := range computeTenantSizes(r.PortCount, cmp.Or(r.TenantCount, r.PortCount/portsPerTenant)) {
 		name := r.namePrefix + "tenant-" + strconv.Itoa(index)
 		shareSum += 1 / float64(index+1)
 		r.tenantNames, r.cumulativeShares = append(r.tenantNames, name), append(r.cumulativeShares, shareSum)
