@@ -37,6 +37,11 @@ const (
 	// More would wait in buffers where nobody can refuse them, and a slow controller would save them after their timeouts.
 	minSentCount      = 256
 	targetResultDelay = 500 * time.Millisecond
+	// A write that expires in the queue costs its process as much CPU time as one that is saved, so under overload the
+	// expired writes would displace the others. For overloadDuration after an expiry or such a refusal, a stream thus refuses
+	// a write at once if more precede it than minQueueLength, and than the stream sends in maxSendDelay.
+	overloadDuration = 2 * time.Second
+	minQueueLength   = 1024
 )
 
 var errStreamReplaced = errors.New("the stream was replaced")
@@ -81,6 +86,8 @@ type writeStream struct {
 	pending map[uint64]*pendingWrite
 	// window counts those of pending that are sent.
 	window inflight.Window
+	// overloadEndTime is overloadDuration after the last write that expired, or that was refused because it would.
+	overloadEndTime time.Time
 	// failure is set when the stream accepts no more writes.
 	failure error
 }
@@ -154,11 +161,19 @@ func (s *writeStream) enqueueWrite(write *pendingWrite) *WriteError {
 	if oldest, ok := s.queue.PeekOldest(tenant); ok && write.queueTime.Sub(oldest.queueTime) > maxSendDelay {
 		return newBacklogError()
 	}
+	if write.queueTime.Before(s.overloadEndTime) && s.queue.EstimatePosition(tenant) >= s.getMaxQueueLength(write.queueTime) {
+		s.overloadEndTime = write.queueTime.Add(overloadDuration)
+		return newBacklogError()
+	}
 	s.lastSequence++
 	write.message.Sequence = s.lastSequence
 	s.pending[s.lastSequence] = write
 	s.queue.Push(tenant, write.size, write)
 	return nil
+}
+
+func (s *writeStream) getMaxQueueLength(now time.Time) int {
+	return max(minQueueLength, int(s.window.GetSize(now)*maxSendDelay.Seconds()/targetResultDelay.Seconds()))
 }
 
 func newBacklogError() *WriteError {
@@ -233,7 +248,11 @@ func (s *writeStream) takeBatch() []*fathomv1.StreamedWrite {
 			if s.pending[write.message.GetSequence()] == nil {
 				continue
 			}
-			if now.Sub(write.queueTime) > maxQueueDelay || !write.state.CompareAndSwap(stateUnsent, stateSent) {
+			isExpired := now.Sub(write.queueTime) > maxQueueDelay
+			if isExpired {
+				s.overloadEndTime = now.Add(overloadDuration)
+			}
+			if isExpired || !write.state.CompareAndSwap(stateUnsent, stateSent) {
 				delete(s.pending, write.message.GetSequence())
 				write.failure = newBacklogError()
 				close(write.done)

@@ -24,9 +24,12 @@ func NewWindow(minSize, maxSize int64, targetDelay time.Duration) Window {
 }
 
 // HasRoom reports whether work of any size may start.
-func (w *Window) HasRoom(now time.Time) bool {
+func (w *Window) HasRoom(now time.Time) bool { return w.startedWork < w.GetSize(now) }
+
+// GetSize returns the work that may be in the stage.
+func (w *Window) GetSize(now time.Time) float64 {
 	w.decayFinishedWork(now)
-	return w.startedWork < min(w.minSize+w.finishedWork, w.maxSize)
+	return min(w.minSize+w.finishedWork, w.maxSize)
 }
 
 // StartWork adds work to the window. FinishWork or AbandonWork must follow.

@@ -1,0 +1,96 @@
+package client
+
+import (
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+)
+
+// overloadedStream is a stream to a controller that answers savedPerStep writes in each step.
+type overloadedStream struct {
+	*writeStream
+	unanswered []*fathomv1.StreamedWrite
+}
+
+const (
+	stepDuration = 10 * time.Millisecond
+	savedPerStep = 100
+)
+
+// stepCounts says what has happened to the writes of some steps.
+type stepCounts struct{ saved, refusedAtOnce, expired, maxQueued int }
+
+func newTenantWrite(tenant string) *pendingWrite {
+	return &pendingWrite{
+		message: fathomv1.StreamedWrite{Request: &fathomv1.WriteRequest{Tenant: tenant}},
+		size:    100, queueTime: time.Now(), done: make(chan struct{}),
+	}
+}
+
+// offerWrites makes offeredPerStep writes in each step of duration, for the tenants that getTenant returns.
+func (s *overloadedStream) offerWrites(duration time.Duration, offeredPerStep int, getTenant func() string) (counts stepCounts) {
+	for range duration / stepDuration {
+		for range offeredPerStep {
+			if s.enqueueWrite(newTenantWrite(getTenant())) != nil {
+				counts.refusedAtOnce++
+			}
+		}
+		counts.maxQueued = max(counts.maxQueued, s.queue.Len())
+		pendingCount := len(s.pending)
+		for batch := s.takeBatch(); len(batch) > 0; batch = s.takeBatch() {
+			s.unanswered = append(s.unanswered, batch...)
+		}
+		counts.expired += pendingCount - len(s.pending)
+		time.Sleep(stepDuration)
+		for range min(savedPerStep, len(s.unanswered)) {
+			s.completeWrites([]*fathomv1.StreamedResult{{Sequence: s.unanswered[0].Sequence, Response: &fathomv1.WriteResponse{}}})
+			s.unanswered = s.unanswered[1:]
+			counts.saved++
+		}
+	}
+	return counts
+}
+
+// Each queued write holds a goroutine. If their number followed the offered rate, the process would spend its CPU time
+// on stacks and garbage collection, and send nothing.
+func TestOverloadOfManyTenantsIsRefusedWithoutQueueing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream, tenantCount := &overloadedStream{writeStream: newWriteStream()}, 0
+		getNewTenant := func() string {
+			tenantCount++
+			return strconv.Itoa(tenantCount)
+		}
+		const savedPerSecond = savedPerStep * int(time.Second/stepDuration)
+		stream.offerWrites(2*time.Second, 10*savedPerStep, getNewTenant)
+		counts := stream.offerWrites(5*time.Second, 10*savedPerStep, getNewTenant)
+		require.Equal(t, 5*savedPerSecond, counts.saved)
+		require.Zero(t, counts.expired)
+		require.Less(t, counts.maxQueued, savedPerSecond/2)
+
+		counts = stream.offerWrites(overloadDuration+stepDuration, savedPerStep/2, getNewTenant)
+		require.Zero(t, counts.refusedAtOnce+counts.expired)
+		for range 5 * savedPerSecond {
+			require.Nil(t, stream.enqueueWrite(newTenantWrite(getNewTenant())), "a burst after the overload")
+		}
+	})
+}
+
+func TestOverloadOfFewTenantsRefusesNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream, writeCount := &overloadedStream{writeStream: newWriteStream()}, 0
+		stream.offerWrites(3*time.Second, 10*savedPerStep, func() string {
+			writeCount++
+			return strconv.Itoa(writeCount % 20)
+		})
+		require.True(t, time.Now().Before(stream.overloadEndTime))
+		for isRefused := false; !isRefused; {
+			isRefused = stream.enqueueWrite(newTenantWrite("0")) != nil
+		}
+		require.Nil(t, stream.enqueueWrite(newTenantWrite("light")))
+	})
+}
