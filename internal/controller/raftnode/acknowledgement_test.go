@@ -58,9 +58,46 @@ func newLoneAcknowledger(t *testing.T, saveProgress func(*witnessv1.Progress) er
 	return a
 }
 
-// newAppliedProposal returns a proposal that sends its error to errs.
-func newAppliedProposal(errs chan<- error) *proposal {
-	return &proposal{replica: &replica{}, data: newEntryData(kindCommand, 0, 0, nil), done: func(_ Result, err error) { errs <- err }}
+// commitProposal returns the acknowledgement of a committed proposal that sends its error to errs.
+func (a *acknowledger) commitProposal(errs chan<- error, commandSize int) acknowledgement {
+	return acknowledgement{proposal: &proposal{
+		replica: &replica{}, data: newEntryData(kindCommand, 0, 0, make([]byte, commandSize)),
+		done: func(_ Result, err error) { errs <- err }, save: a.addCommitted(0, witness.AcknowledgedEntry{Index: 1}),
+	}}
+}
+
+func TestSaveRunsWhileItsEntriesAreApplied(t *testing.T) {
+	for saveError, expectedError := range map[error]error{nil: nil, syscall.EROFS: ErrOutcomeUnknown} {
+		saveCount := 0
+		a := newLoneAcknowledger(t, func(*witnessv1.Progress) error {
+			saveCount++
+			return saveError
+		})
+		errs := make(chan error, 2)
+		first := a.commitProposal(errs, 0)
+		a.runNextSave(false)
+		require.Empty(t, errs)
+		second := a.commitProposal(errs, 0)
+		a.acknowledge(second)
+		require.Empty(t, errs, "an earlier save does not cover the second entry")
+		a.acknowledge(first)
+		require.ErrorIs(t, <-errs, expectedError)
+		require.Equal(t, 1, saveCount)
+		a.runNextSave(true)
+		require.ErrorIs(t, <-errs, expectedError)
+	}
+}
+
+func TestSlowRecipientOfLargeResultsDelaysNoOtherResult(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newLoneAcknowledger(t, func(*witnessv1.Progress) error { return nil })
+		blockedErrs, errs := make(chan error), make(chan error, 1)
+		a.acknowledge(a.commitProposal(blockedErrs, minParallelResultBytes))
+		a.acknowledge(a.commitProposal(errs, 0))
+		a.runNextSave(false)
+		require.NoError(t, <-errs)
+		require.NoError(t, <-blockedErrs)
+	})
 }
 
 func TestResultWaitsForItsSave(t *testing.T) {
@@ -81,7 +118,8 @@ func TestResultWaitsForItsSave(t *testing.T) {
 			defer a.saver.writers.Wait()
 			for range 3 {
 				errs, startTime := make(chan error, 1), time.Now()
-				a.finishBatch([]acknowledgement{{proposal: newAppliedProposal(errs), result: Result{Position: Position{Index: 1}}}})
+				a.acknowledge(a.commitProposal(errs, 0))
+				a.runNextSave(false)
 				require.ErrorIs(t, <-errs, test.expectedError, name)
 				require.InDelta(t, test.expectedDelay, time.Since(startTime), float64(test.expectedDelay/50), name)
 			}
@@ -98,7 +136,8 @@ func TestSaveDelayIgnoresOneSlowSave(t *testing.T) {
 		})}
 		var delays []time.Duration
 		for _, duration = range []time.Duration{time.Millisecond, 200 * time.Millisecond, time.Second, time.Second, time.Millisecond} {
-			n.acknowledger.finishBatch([]acknowledgement{{proposal: newAppliedProposal(make(chan error, 1))}})
+			n.acknowledger.commitProposal(nil, 0)
+			n.acknowledger.runNextSave(false)
 			delays = append(delays, n.GetSaveDelay())
 		}
 		require.Equal(t, []time.Duration{0, time.Millisecond, 200 * time.Millisecond, time.Second, time.Millisecond}, delays)

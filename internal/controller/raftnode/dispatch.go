@@ -7,6 +7,7 @@ import (
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 	"fathom.example/fathom/internal/controller/raftnode/storage"
+	"fathom.example/fathom/internal/replication/witness"
 )
 
 // entryOverhead approximates the memory of an entry beyond its data, in bytes.
@@ -32,6 +33,10 @@ func (g *group) dispatchCommitted(entries []*raftpb.Entry, responses []*raftpb.M
 		}
 		committed[i] = g.dispatchEntry(entry)
 		g.dispatched = getEntryID(entry)
+		if p := committed[i].proposal; p != nil {
+			saved := witness.AcknowledgedEntry{Epoch: g.state.Epoch, Term: entry.GetTerm(), Index: entry.GetIndex()}
+			p.save = g.engine.node.acknowledger.addCommitted(g.index, saved)
+		}
 		g.snapshots.logSize += uint64(len(entry.Data)) + entryOverhead
 	}
 	if g.dispatched.term > previousTerm {

@@ -119,6 +119,7 @@ func (e *engine) run(shutdown context.Context) error {
 	for _, event := range e.events.close() {
 		event()
 	}
+	e.node.acknowledger.requestSave()
 	e.node.publishStopped("the node is stopping or reopening its storage")
 	for g := range e.listGroups() {
 		g.failPendingProposals()
@@ -288,6 +289,7 @@ func (e *engine) flush() {
 			g.flush()
 		}
 	}
+	e.node.acknowledger.requestSave()
 	e.node.unappliedTasks.add(-1)
 	if !e.isMembershipConfirmed && e.selfID != 0 && e.findGroup(systemShard).isServing() {
 		e.isMembershipConfirmed = true

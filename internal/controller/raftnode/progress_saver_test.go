@@ -69,9 +69,12 @@ func TestPeerSavesAnAcknowledgementIfTheCredentialsDiskDoesNot(t *testing.T) {
 			}
 			const index = 1 << 30
 			errs := make(chan error, 1)
-			p := newAppliedProposal(errs)
-			p.term = 1 << 40
-			c.nodes[0].getProcess().acknowledger.acknowledge(acknowledgement{p, tenantShard, Result{Position: Position{Index: index}}})
+			a := c.nodes[0].getProcess().acknowledger
+			applied := a.commitProposal(errs, 0)
+			applied.shardIndex = tenantShard
+			applied.proposal.save = a.addCommitted(tenantShard, witness.AcknowledgedEntry{Term: 1 << 40, Index: index})
+			a.acknowledge(applied)
+			a.requestSave()
 			require.NoError(t, <-errs)
 			saved := witness.OpenProgressStore(c.nodes[2].credentials).GetProgress()
 			require.EqualValues(t, index, witness.GetShardProgress(saved, 0, tenantShard).GetIndex())

@@ -127,6 +127,8 @@ type proposal struct {
 	// term is the only term in which the current submission can be appended.
 	term uint64
 	done func(Result, error)
+	// save is set at the commit.
+	save *sharedSave
 }
 
 func (p *proposal) finish(result Result, err error) {

@@ -33,6 +33,22 @@ func (e AcknowledgedEntry) NewProgress(shardIndex int) *witnessv1.Progress {
 	return progress
 }
 
+// ConvertAcknowledgedEntries returns the progress that entries, which are by shard index, prove in their latest epoch.
+func ConvertAcknowledgedEntries(entries map[int]AcknowledgedEntry) *witnessv1.Progress {
+	var epoch uint64
+	shardCount := 0
+	for shardIndex, entry := range entries {
+		epoch, shardCount = max(epoch, entry.Epoch), max(shardCount, shardIndex+1)
+	}
+	progress := NewProgress(epoch, make([]uint64, shardCount))
+	for shardIndex, entry := range entries {
+		if shard := progress.Shards[shardIndex]; entry.Epoch == epoch {
+			shard.Term, shard.Index, shard.MaxIndex = entry.Term, entry.Index, entry.Index
+		}
+	}
+	return progress
+}
+
 // AcknowledgedStore saves those entries with a single fsync. OpenProgressStore reads them. It is not safe for concurrent use.
 type AcknowledgedStore struct {
 	recordFile
@@ -51,9 +67,10 @@ func OpenAcknowledgedStore(credentials *auth.Credentials, shardCount int) *Ackno
 // SaveProgress durably merges progress, which may be nil, into the file. It logs the first of successive failures.
 func (s *AcknowledgedStore) SaveProgress(progress *witnessv1.Progress) error {
 	s.progress = MergeProgress(s.progress, progress)
-	var content []byte
+	content := make([]byte, 0, len(s.progress.Shards)*slotSize)
+	clusterChecksum := crc32.ChecksumIEEE([]byte(s.clusterID))
 	for _, shard := range s.progress.Shards {
-		content = append(content, AcknowledgedEntry{s.progress.Epoch, shard.Term, shard.Index}.encodeSlot(s.clusterID)...)
+		content = AcknowledgedEntry{s.progress.Epoch, shard.Term, shard.Index}.appendSlot(content, clusterChecksum)
 	}
 	file, err := os.OpenFile(s.path, os.O_WRONLY|unix.O_DSYNC, 0)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
@@ -66,11 +83,13 @@ func (s *AcknowledgedStore) SaveProgress(progress *witnessv1.Progress) error {
 	return err
 }
 
-func (e AcknowledgedEntry) encodeSlot(clusterID string) (slot []byte) {
+// appendSlot takes the CRC-32 of the cluster ID.
+func (e AcknowledgedEntry) appendSlot(content []byte, clusterChecksum uint32) []byte {
+	start := len(content)
 	for _, field := range []uint64{e.Epoch, e.Term, e.Index} {
-		slot = binary.BigEndian.AppendUint64(slot, field)
+		content = binary.BigEndian.AppendUint64(content, field)
 	}
-	return binary.BigEndian.AppendUint64(slot, uint64(crc32.ChecksumIEEE(append([]byte(clusterID), slot...))))
+	return binary.BigEndian.AppendUint64(content, uint64(crc32.Update(clusterChecksum, crc32.IEEETable, content[start:])))
 }
 
 // addAcknowledgedEntries returns progress with the valid slots in the directory of credentials.
@@ -80,7 +99,7 @@ func addAcknowledgedEntries(progress *witnessv1.Progress, credentials *auth.Cred
 	for shardIndex := range len(content) / slotSize {
 		slot := content[shardIndex*slotSize:][:slotSize]
 		entry := AcknowledgedEntry{binary.BigEndian.Uint64(slot), binary.BigEndian.Uint64(slot[8:]), binary.BigEndian.Uint64(slot[16:])}
-		if slices.Equal(slot, entry.encodeSlot(file.clusterID)) {
+		if slices.Equal(slot, entry.appendSlot(nil, crc32.ChecksumIEEE([]byte(file.clusterID)))) {
 			progress = MergeProgress(progress, entry.NewProgress(shardIndex))
 		}
 	}
