@@ -79,15 +79,18 @@ func (l *recordList) getSegment(at location) segment {
 
 // findRecord returns the record of key, or nil.
 func (l *recordList) findRecord(key Key) record {
-	at, ok := l.index.findCandidate(key)
-	if !ok {
-		return nil
+	found, _ := l.locateRecord(key)
+	return found
+}
+
+// locateRecord is findRecord, and also returns the location of a record that exists.
+func (l *recordList) locateRecord(key Key) (record, location) {
+	for _, at := range l.index.listCandidates(key) {
+		if data := l.getSegment(at).data[at.getOffset():]; Key(data) == key {
+			return getFirstRecord(data), at
+		}
 	}
-	data := l.getSegment(at).data[at.getOffset():]
-	if Key(data) != key {
-		return nil
-	}
-	return getFirstRecord(data)
+	return nil, 0
 }
 
 func (l *recordList) appendRecord(key Key, contentHash uint64, result *commandv1.Result, elapsedMs int64) record {
@@ -125,7 +128,7 @@ func (l *recordList) appendSegment(loaded segment, visit func(record)) error {
 		if next == nil {
 			return errors.New("request segment has a truncated record")
 		}
-		if at, _ := l.index.findCandidate(Key(next)); l.findRecord(Key(next)) != nil {
+		if earlier, at := l.locateRecord(Key(next)); earlier != nil {
 			l.index.removeKey(Key(next), at) // The record was renewed.
 		}
 		l.indexRecord(next, offset)

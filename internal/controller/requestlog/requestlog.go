@@ -99,9 +99,8 @@ func (l *Log) FindAny(key Key) *commandv1.Result {
 
 // Renew makes the record of key, which must exist, last for at least another RetryWindow.
 func (l *Log) Renew(key Key) {
-	at, _ := l.records.index.findCandidate(key)
+	found, at := l.records.locateRecord(key)
 	if l.elapsedMs-l.records.getSegment(at).elapsedMs > MaxAttemptDelay.Milliseconds() {
-		found := l.records.findRecord(key)
 		l.records.index.removeKey(key, at)
 		l.Add(key, found.getContentHash(), found.decodeResult())
 	}

@@ -64,7 +64,7 @@ func TestSizeIsBoundedAndRetentionHolds(t *testing.T) {
 		require.True(t, hasResult(log, max(0, number-retainedCount)))
 	}
 	require.Less(t, log.Size(), retainedCount*resultSize*11/10)
-	require.Less(t, len(log.records.index.byPrefix)+len(log.records.index.collisions), retainedCount*11/10)
+	require.Less(t, log.records.index.usedCount, retainedCount*11/10)
 }
 
 func TestResultsBelowRetainedBytesDoNotExpire(t *testing.T) {
