@@ -104,10 +104,11 @@ func (s *Store) Append(entry *commandv1.AuditEntry) {
 	if s == nil {
 		return
 	}
-	shardIndex, isAppended := model.ShardOfID(entry.GetTenantId()), s.appendEntry(entry)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.hasDroppedEntry[shardIndex] = s.hasDroppedEntry[shardIndex] || !isAppended
+	if !s.appendEntry(entry) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.hasDroppedEntry[model.ShardOfID(entry.GetTenantId())] = true
+	}
 }
 
 // appendEntry returns false, and does nothing, while maxUnsyncedSize bytes wait for the disk.

@@ -34,10 +34,11 @@ var (
 
 // NewHeader returns the header of a request whose ID is unique within scope, and whose encoding is content.
 func NewHeader(scope, requestID string, content []byte, tokenID uint64) *commandv1.Header {
-	key := sha256.Sum256([]byte(scope + "\x00" + requestID))
+	const usualInputSize = 128
+	key := sha256.Sum256(append(append(append(make([]byte, 0, usualInputSize), scope...), 0), requestID...))
 	contentHash := sha256.Sum256(content)
 	return &commandv1.Header{
-		Key:         key[:requestlog.KeySize],
+		Key:         slices.Clone(key[:requestlog.KeySize]),
 		ContentHash: binary.LittleEndian.Uint64(contentHash[:]),
 		TokenId:     tokenID,
 	}

@@ -77,8 +77,12 @@ type Tenants struct {
 	base
 	// Departures is maintained by Apply and pruned by the caller.
 	Departures Departures
-	// OnWrite, if set before the first Apply, is told of each write. It must not block.
-	OnWrite func(AppliedWrite)
+	// OnWrite, if set before the first Apply, is told of the writes of each log entry. It must neither block nor retain them.
+	OnWrite func([]AppliedWrite)
+
+	// These belong to the entry that is being applied.
+	unreportedWrites       []AppliedWrite
+	unreportedAuditEntries []commandv1.AuditEntry
 
 	recentVersions        RecentVersions
 	catalog               *catalog.Shard
@@ -186,41 +190,52 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 		Writes: make([]*commandv1.Result, len(requests)),
 		Costs:  make([]time.Duration, len(requests)),
 	}
-	records := make([]*feed.Record, 0, len(requests))
+	records, recordValues := make([]*feed.Record, 0, len(requests)), make([]feed.Record, len(requests))
+	startTime := time.Now()
 	for index, write := range command.GetWrites() {
-		startTime := time.Now()
 		request := &requests[index]
 		summary, _ := t.FindSummary(request.GetTenant())
 		written, change := t.applyWrite(entry, write, request, summary.ID)
 		if change != nil {
-			records = append(records, &feed.Record{
-				Index:         entry.Index,
-				RegistryIndex: write.GetRegistryIndex(),
-				Data:          change,
-			})
+			record := &recordValues[index]
+			record.Index, record.RegistryIndex, record.Data = entry.Index, write.GetRegistryIndex(), change
+			records = append(records, record)
 		}
 		work := admission.WriteWork{
 			OperationCount: len(request.GetOperations()),
 			ByteCount:      len(write.GetRequest()) + written.SizeVT() + len(change),
 			ApplyDuration:  time.Since(startTime),
 		}
+		startTime = startTime.Add(work.ApplyDuration)
 		if slices.ContainsFunc(request.GetOperations(), isRuleDefinition) {
 			work.RuleChangeByteCount = len(change)
 		}
 		result.Writes[index] = written
 		result.Costs[index] = work.ComputeCost()
-		if t.OnWrite != nil {
-			t.OnWrite(AppliedWrite{
-				Tenant: request.GetTenant(), Summary: summary, Work: work, IsLocal: entry.IsLocal, IsByOperator: write.GetTokenTenantId() == 0,
-			})
-		}
+		t.unreportedWrites = append(t.unreportedWrites, AppliedWrite{
+			Tenant: request.GetTenant(), Summary: summary, Work: work, IsLocal: entry.IsLocal, IsByOperator: write.GetTokenTenantId() == 0,
+		})
 	}
+	t.reportWrites()
 	if barrier := command.GetHostBarrier(); barrier != nil {
 		t.barriers.addBarrier(barrier, feature.Version(command.GetFeatureVersion()))
 		result.HostPortCount = len(t.catalog.ListPortIDsOnHost(barrier.GetHostId()))
 	}
 	entry.Result = result
 	t.advancePosition(entry.Index, records)
+}
+
+// reportWrites passes on the writes of one log entry together, because all shards contend for the locks of the recipients.
+func (t *Tenants) reportWrites() {
+	for index := range t.unreportedAuditEntries {
+		t.Audit.Append(&t.unreportedAuditEntries[index])
+	}
+	if t.OnWrite != nil && len(t.unreportedWrites) > 0 {
+		t.OnWrite(t.unreportedWrites)
+	}
+	clear(t.unreportedAuditEntries)
+	clear(t.unreportedWrites)
+	t.unreportedAuditEntries, t.unreportedWrites = t.unreportedAuditEntries[:0], t.unreportedWrites[:0]
 }
 
 // applyWrite returns the write's result, and its encoded change if this attempt saved it.
@@ -291,7 +306,7 @@ func (t *Tenants) executeWrite(
 			go t.freeDeletedTenants()
 		}
 	}
-	t.Audit.Append(&commandv1.AuditEntry{
+	t.unreportedAuditEntries = append(t.unreportedAuditEntries, commandv1.AuditEntry{
 		TenantId: result.TenantID,
 		Version:  result.Version,
 		Epoch:    t.position.Epoch,

@@ -82,7 +82,7 @@ func NewPipeline(config Config) *Pipeline {
 	}
 	p.replicaSize.maxMiB = cmp.Or(config.MaxReplicaMiB, DefaultMaxReplicaMiB)
 	for _, tenants := range p.shards.Tenants[1:] {
-		tenants.OnWrite = p.chargeAppliedWrite
+		tenants.OnWrite = func(writes []machine.AppliedWrite) { p.chargeAppliedWrites(tenants.Index, writes) }
 		p.proposers = append(p.proposers, newShardProposer(
 			func(command []byte, done func(raftnode.Result, error)) {
 				p.proposeCommand(tenants.Index, command, done)
@@ -102,16 +102,19 @@ func (p *Pipeline) Run(ctx context.Context) {
 	notify.RunAll(ctx, p.runProposers, p.watchLoad)
 }
 
-func (p *Pipeline) chargeAppliedWrite(write machine.AppliedWrite) {
+func (p *Pipeline) chargeAppliedWrites(shardIndex int, writes []machine.AppliedWrite) {
 	// A replica that catches up applies old writes faster than they were made.
-	if write.Summary.ID == 0 || p.shards.GetStaleness(model.ShardOfID(write.Summary.ID)) > shards.MaxStaleness {
+	if p.shards.GetStaleness(shardIndex) > shards.MaxStaleness {
 		return
 	}
-	p.usage.Charge(write.Summary.ID, write.Work.ApplyDuration, write.Work.ByteCount)
-	if !write.IsLocal {
-		request := newAdmissionRequest(write.Tenant, write.Summary, write.Work)
-		request.Priority = getWritePriority(write.IsByOperator, nil)
-		p.Admission.Charge(request, time.Now())
+	now := time.Now()
+	for _, write := range writes {
+		p.usage.Charge(write.Summary.ID, write.Work.ApplyDuration, write.Work.ByteCount)
+		if write.Summary.ID != 0 && !write.IsLocal {
+			request := newAdmissionRequest(write.Tenant, write.Summary, write.Work)
+			request.Priority = getWritePriority(write.IsByOperator, nil)
+			p.Admission.Charge(request, now)
+		}
 	}
 }
 
