@@ -99,7 +99,7 @@ func (r *runner) fetchUnderlay(ctx context.Context, origin time.Time) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	r.record.Underlay = monitor.FetchUnderlay(ctx, machines, origin, r.Workload.Duration)
+	r.record.Underlay = monitor.FetchUnderlay(ctx, machines, origin, r.Workload.Warmup, r.Workload.Duration)
 	if r.record.Underlay == nil {
 		r.logf("the report lacks the underlay's figures, because no machine runs fathom-bench probe")
 	}

@@ -125,9 +125,12 @@ func (f *flowVerifier) isFailoverPending(gatewayFault *fault, lost *lostPacket) 
 		!gatewayFault.overlaps(lost.sendTime-recoveryTime, lost.arrivalTime+faultLeadTime) {
 		return false
 	}
+	if gatewayFault.isStall() || gatewayFault.kind == simv1.FaultKind_FAULT_KIND_PAUSE && lost.sendTime > gatewayFault.endTime {
+		return false
+	}
 	isUninformed := lost.involvesHost(func(host uint32) bool { return f.canBeBehind(host, lost) })
 	switch {
-	case gatewayFault.kind == simv1.FaultKind_FAULT_KIND_LOSS, gatewayFault.kind == simv1.FaultKind_FAULT_KIND_SLOW_CPU:
+	case gatewayFault.kind == simv1.FaultKind_FAULT_KIND_LOSS:
 		// The gateway answers most liveness requests, so hosts may use it for as long as the fault lasts.
 		return true
 	case gatewayFault.kind == simv1.FaultKind_FAULT_KIND_GRACEFUL_STOP && !isUninformed:

@@ -25,6 +25,20 @@ func (b *builder) killFrom1To20Seconds(role simv1.Role, names ...string) {
 	}
 }
 
+func newGatewayFault(kind simv1.FaultKind, names ...string) *simv1.Fault {
+	return &simv1.Fault{Role: simv1.Role_ROLE_GATEWAY, Kind: kind, Targets: names}
+}
+
+func TestStallOfGatewaysExcusesNoLoss(t *testing.T) {
+	for _, names := range [][]string{{"gateway-1"}, {"gateway-1", "gateway-2"}} {
+		b := newClusterBuilder(t)
+		b.addFault(newGatewayFault(simv1.FaultKind_FAULT_KIND_PAUSE, names...), 1000, 1800)
+		b.send(1100)
+		b.send(1900)
+		require.EqualValues(t, 2, b.check().ViolationCount, names)
+	}
+}
+
 func TestExemptionEndsAtItsTimeLimit(t *testing.T) {
 	replaceReceiver := func(b *builder) {
 		b.write(acme, 2000, deletePort("db"), createPort("successor", successor, "10.0.0.11"))
@@ -71,6 +85,15 @@ func TestExemptionEndsAtItsTimeLimit(t *testing.T) {
 		}},
 		{"one dead gateway", exemptGatewayFault, []int{2400}, 2600, func(b *builder) {
 			b.killFrom1To20Seconds(simv1.Role_ROLE_GATEWAY, "gateway-1")
+		}},
+		{"gateway paused for 1.2 s", exemptGatewayFault, []int{2100}, 2300, func(b *builder) {
+			b.addFault(newGatewayFault(simv1.FaultKind_FAULT_KIND_PAUSE, "gateway-1"), 1000, 2200)
+		}},
+		{"starved gateway", exemptGatewayFault, []int{2400}, 2600, func(b *builder) {
+			b.addFault(newGatewayFault(simv1.FaultKind_FAULT_KIND_SLOW_CPU, "gateway-1"), 1000, 20_000)
+		}},
+		{"host paused for 100 ms", exemptHostFault, []int{950, 1150}, 1250, func(b *builder) {
+			b.addFault(newHostFault(2, simv1.FaultKind_FAULT_KIND_PAUSE, allPlanes), 1000, 1100)
 		}},
 		{"all gateways dead", exemptGatewayFault, []int{10_000, 20_900}, 21_100, func(b *builder) {
 			b.killFrom1To20Seconds(simv1.Role_ROLE_GATEWAY, "gateway-1", "gateway-2")

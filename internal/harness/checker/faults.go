@@ -26,6 +26,7 @@ type fault struct {
 	targets      []string
 	snapshotTime int64
 	delay        int64
+	isOneWay     bool
 }
 
 // faultSchedule decides which components are healthy, from the injected faults alone.
@@ -86,7 +87,10 @@ func newFaultSchedule(records []recordedFault, sources *sourceSet, topology *sim
 	gateways := slices.DeleteFunc(slices.Clone(schedule.gateways), func(f fault) bool {
 		return topology == nil && f.kind == simv1.FaultKind_FAULT_KIND_GRACEFUL_STOP
 	})
-	schedule.forwardingOutages = findOutages(gateways, simv1.Plane_PLANE_DATA, topology.GetGatewayCount())
+	schedule.forwardingOutages = slices.DeleteFunc(findOutages(gateways, simv1.Plane_PLANE_DATA, topology.GetGatewayCount()),
+		func(outage period) bool {
+			return !hasFault(gateways, func(f *fault) bool { return !f.isStall() && f.overlaps(outage.startTime, outage.endTime) })
+		})
 	schedule.gatewayFeedOutages = findOutages(gateways, control, topology.GetGatewayCount())
 	return schedule
 }
@@ -136,6 +140,7 @@ func (r recordedFault) convert() fault {
 		plane:        r.getPlane(),
 		targets:      r.Targets,
 		delay:        r.Delay,
+		isOneWay:     r.IsOneWay,
 		snapshotTime: r.origin.convertTime(r.SnapshotTime) - clockError,
 	}
 	if r.EndTime != 0 {
@@ -155,6 +160,16 @@ func (r recordedFault) convert() fault {
 func (f *fault) isLossy() bool {
 	return f.kind != simv1.FaultKind_FAULT_KIND_DUPLICATION && f.kind != simv1.FaultKind_FAULT_KIND_DELAY &&
 		f.kind != simv1.FaultKind_FAULT_KIND_SLOW_DISK
+}
+
+// isStall reports whether the fault is a pause so short that a gateway's queue must keep every packet.
+func (f *fault) isStall() bool {
+	return f.kind == simv1.FaultKind_FAULT_KIND_PAUSE && f.endTime-f.startTime <= maxTransitTime
+}
+
+// isMeasuredDelay reports whether the fault only adds at most MaxMeasuredDelay to each packet.
+func (f *fault) isMeasuredDelay() bool {
+	return f.kind == simv1.FaultKind_FAULT_KIND_DELAY && f.delay > 0 && f.delay <= int64(MaxMeasuredDelay)
 }
 
 func (f *fault) affects(plane simv1.Plane) bool {
@@ -187,8 +202,12 @@ func hasFault(faults []fault, match func(*fault) bool) bool {
 // canHostDrop reports whether a fault of host explains the loss of a packet that is in transit between the two times.
 func (s *faultSchedule) canHostDrop(host uint32, sendTime, arrivalTime int64) bool {
 	return s.hasHostFault(host, func(f *fault) bool {
-		return f.isLossy() && f.affects(simv1.Plane_PLANE_DATA) &&
-			f.overlaps(sendTime-recoveryTime, arrivalTime+faultLeadTime)
+		before, after := faultLeadTime, recoveryTime
+		if f.kind == simv1.FaultKind_FAULT_KIND_PAUSE {
+			// A paused host keeps its state, so the effects of a short pause are short too.
+			before, after = min(before, f.endTime-f.startTime), min(after, f.endTime-f.startTime)
+		}
+		return f.isLossy() && f.affects(simv1.Plane_PLANE_DATA) && f.overlaps(sendTime-after, arrivalTime+before)
 	})
 }
 
@@ -234,13 +253,14 @@ func (s *faultSchedule) getAddedDelay(sourceHost, destinationHost uint32, sendTi
 
 // isReachable reports whether host has no fault of its own that affects its session between the two times.
 func (s *faultSchedule) isReachable(host uint32, startTime, endTime int64) bool {
-	return s.findLastSessionFaultEnd(host, startTime, endTime) == 0
+	return !s.hasHostFault(host, func(f *fault) bool { return f.affectsSession() && f.overlaps(startTime, endTime) })
 }
 
-// findLastSessionFaultEnd returns the latest end of the faults that make isReachable false, or 0.
+// findLastSessionFaultEnd returns the latest end of the faults that make isReachable false, or 0. It ignores short
+// delays, under which a host is still measured.
 func (s *faultSchedule) findLastSessionFaultEnd(host uint32, startTime, endTime int64) (lastEndTime int64) {
 	s.hasHostFault(host, func(f *fault) bool {
-		if f.affectsSession() && f.overlaps(startTime, endTime) {
+		if f.affectsSession() && !f.isMeasuredDelay() && f.overlaps(startTime, endTime) {
 			lastEndTime = max(lastEndTime, f.endTime)
 		}
 		return false

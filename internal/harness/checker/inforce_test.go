@@ -121,6 +121,14 @@ func TestLateWaitHasACauseOnlyIfAFaultCanBlockIt(t *testing.T) {
 		"port on a dead host":  {change: movePort("db", "host-3"), addFaults: func(b *builder) { killHosts(b, 3) }, expected: CauseChangedPort},
 		"both ends of a flow":  {change: denyIngress("db"), addFaults: func(b *builder) { killHosts(b, 1, 2) }, expected: CauseStalePair},
 		"hosts without a flow": {change: denyIngress("db"), addFaults: func(b *builder) { killHosts(b, 1, 3) }, expected: CauseUnjustified},
+		"host that is cut off": {change: denyIngress("db"), expected: CauseUnjustified, addFaults: func(b *builder) {
+			b.addFault(newHostFault(2, partition, simv1.Plane_PLANE_CONTROL), 10_000, 90_000)
+		}},
+		"host that can still open a session": {change: denyIngress("db"), expected: CauseUntrackedHost, addFaults: func(b *builder) {
+			cut := newHostFault(2, partition, simv1.Plane_PLANE_CONTROL)
+			cut.IsOneWay = true
+			b.addFault(cut, 10_000, 90_000)
+		}},
 		"previous release": {
 			change: denyIngress("db"), addFaults: func(b *builder) { killHosts(b, 2) }, isPreviousRelease: true,
 			expected: CausePreviousRelease,

@@ -152,7 +152,7 @@ func (e *waitExplainer) canConnect(flow *flowDefinition, hosts map[uint32]uint64
 // absence is a run of faults of one host's session, with at most reconnectTime between them.
 type absence struct {
 	period
-	// isSilent is set for a single kill or pause of the host alone, during which it opens no session.
+	// isSilent is set for a single kill, pause or two-way partition of the host alone, during which it opens no session.
 	isSilent, isFenced bool
 }
 
@@ -166,7 +166,8 @@ func (s *faultSchedule) findAbsence(host uint32, observed period) (found absence
 				faultCount++
 				found.period = period{min(found.startTime, f.startTime), max(found.endTime, f.endTime)}
 				found.isSilent = faultCount == 1 && f.role == simv1.Role_ROLE_HOST &&
-					(f.kind == simv1.FaultKind_FAULT_KIND_KILL || f.kind == simv1.FaultKind_FAULT_KIND_PAUSE)
+					(f.kind == simv1.FaultKind_FAULT_KIND_KILL || f.kind == simv1.FaultKind_FAULT_KIND_PAUSE ||
+						f.kind == simv1.FaultKind_FAULT_KIND_PARTITION && !f.isOneWay)
 				found.isFenced = found.isFenced || f.kind == simv1.FaultKind_FAULT_KIND_FENCE
 			}
 			return false

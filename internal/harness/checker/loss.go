@@ -65,9 +65,9 @@ func (f *flowVerifier) verifyLoss(send *history.Send, deliveryIndex int) {
 		previous:        f.findNeighbor(send, deliveryIndex-1, -1),
 		next:            f.findNeighbor(send, deliveryIndex, 1),
 	}
-	f.trace.LostCount++
-	if reason := f.findExemption(&lost); reason != "" {
-		f.trace.ExcusedLossCount++
+	reason := f.findExemption(&lost)
+	f.trace.Losses = append(f.trace.Losses, Loss{*send, receivers[0].host, reason})
+	if reason != "" {
 		f.findings.addExemptions(reason, 1)
 	} else {
 		f.addViolation(f.classifyLoss(&lost), send, func() string {

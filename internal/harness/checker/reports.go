@@ -222,6 +222,7 @@ func (c *checker) measureReportLatencies(t *tenant, residences []residence) {
 		sample.Version = uint64(index + 1)
 		sample.DueTime = saved.dueTime
 		sample.Latencies = sample.Latencies[:0]
+		sample.Hosts = sample.Hosts[:0]
 		for ; len(residences) > 0 && residences[0].from <= sample.Version; residences = residences[1:] {
 			active = append(active, residences[0])
 		}
@@ -239,6 +240,7 @@ func (c *checker) measureReportLatencies(t *tenant, residences []residence) {
 			drawnCount++
 			if latency, counts := c.measureReportLatency(t.id, interval, sample.Version, saved.dueTime); counts {
 				sample.Latencies = append(sample.Latencies, latency)
+				sample.Hosts = append(sample.Hosts, interval.host)
 			}
 		}
 		if len(sample.Latencies) > 0 {
@@ -258,7 +260,7 @@ func (c *checker) measureReportLatency(
 	if first.version == 0 || first.version >= interval.to {
 		deadline := dueTime + promisedReportLatency
 		return NeverReported, interval.to == noEnd && deadline <= origin.endTime &&
-			c.faults.isReachable(interval.host, dueTime, endless)
+			c.faults.findLastSessionFaultEnd(interval.host, dueTime, endless) == 0
 	}
 	faultEndTime := c.faults.findLastSessionFaultEnd(interval.host, dueTime, first.time)
 	if faultEndTime != 0 && faultEndTime < first.time && c.options.VisitCatchUp != nil {

@@ -37,10 +37,26 @@ type FlowTrace struct {
 	Deliveries []history.Delivery
 	// PathChangeCount counts the switches of requests between gateway and direct delivery.
 	PathChangeCount int
-	// LostCount counts the undelivered packets that every applicable version permits. An exemption covers
-	// ExcusedLossCount of them.
-	LostCount, ExcusedLossCount int
+	// Losses holds the undelivered packets that every applicable version permits, in the order of Sends.
+	Losses []Loss
 }
+
+// Loss is a permitted packet that was not delivered.
+type Loss struct {
+	Send history.Send
+	// DestinationHost is that of the oldest applicable version.
+	DestinationHost uint32
+	// Exemption is a key of Result.Exemptions, or "" for a violation.
+	Exemption string
+}
+
+// IsCertain reports whether the packet had a running and recorded destination.
+func (l Loss) IsCertain() bool {
+	return l.Exemption != exemptVMNotStarted && l.Exemption != exemptNotRecorded && l.Exemption != ExemptUnknownState
+}
+
+// MaxMeasuredDelay is the longest injected packet delay under which a host's latencies are still measured.
+const MaxMeasuredDelay = 500 * time.Millisecond
 
 // NeverReported is the latency of a host that did not report a version.
 const NeverReported = time.Duration(1<<63 - 1)
@@ -54,6 +70,8 @@ type VersionLatencies struct {
 	// Latencies is a uniform random sample of at most 32 hosts, and is not empty.
 	// For the write to weigh 1, each element weighs 1/len(Latencies).
 	Latencies []time.Duration
+	// Hosts holds the host of each element of Latencies.
+	Hosts []uint32
 }
 
 // Promise identifies one of the promises of docs/guarantees.md.

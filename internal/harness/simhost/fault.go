@@ -130,6 +130,7 @@ func (h *simulatedHost) listFaultIntervals(fault *simv1.HostFault) []*simv1.Faul
 				StartTime:    history.Now(),
 				SnapshotTime: h.faults.snapshot.Time,
 				Delay:        fault.Delay,
+				IsOneWay:     fault.CutControlIn != fault.CutControlOut,
 			})
 		}
 	}

@@ -453,6 +453,7 @@ func (m *Fault) CloneVT() *Fault {
 	r.EndTime = m.EndTime
 	r.SnapshotTime = m.SnapshotTime
 	r.Delay = m.Delay
+	r.IsOneWay = m.IsOneWay
 	if rhs := m.Targets; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1313,6 +1314,9 @@ func (this *Fault) EqualVT(that *Fault) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsOneWay != that.IsOneWay {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2484,6 +2488,16 @@ func (m *Fault) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOneWay {
+		i--
+		if m.IsOneWay {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.PeerRoles) > 0 {
 		var pksize2 int
 		for _, num := range m.PeerRoles {
@@ -3138,6 +3152,9 @@ func (m *Fault) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsOneWay {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6148,6 +6165,26 @@ func (m *Fault) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PeerRoles", wireType)
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOneWay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOneWay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -93,6 +93,7 @@ func addWrite(c *collector, tenantID uint64, due, latency time.Duration, outcome
 			TenantID:  tenantID,
 			DueTime:   dueTime,
 			Latencies: []time.Duration{2 * latency},
+			Hosts:     []uint32{1},
 		})
 	}
 }
@@ -138,7 +139,7 @@ func TestRefusedAndUnobservedChangesAreInfinite(t *testing.T) {
 	require.EqualValues(t, 1, result.Refusal.Max)
 	require.EqualValues(t, 2, result.Groups[workload.SmallGroup].Version.Max)
 	require.EqualValues(t, 2, result.Windows["late"].Version.Max)
-	require.Len(t, result.MissedPromises, 6, "three promises, for all tenants and for the largest")
+	require.Len(t, result.MissedPromises, 8, "four promises, for all tenants and for the largest")
 	require.False(t, result.Passed)
 
 	groups := splitByGroup(result.Timeline.Latencies, run.TenantGroups)
@@ -216,7 +217,7 @@ func TestTrafficAndRecoveryFigures(t *testing.T) {
 		HostsConnected:    new(stats.Milliseconds(400)),
 		ForwardingGap:     150,
 		Ready:             120,
-		WorstWindowP99:    map[string]stats.Milliseconds{FigureRoundTrip: 0, FigureBoot: 0, FigureRevocation: 0, FigureVersion: 600},
+		WorstWindowP99:    map[string]stats.Milliseconds{FigureRoundTrip: 0, FigureInForce: 0, FigureWrite: 300, FigureBoot: 0, FigureRevocation: 0, FigureVersion: 600},
 	}}, result.Faults)
 }
 

@@ -90,6 +90,7 @@ func (c *collector) addSample(figure string, tenantID uint64, dueTime int64, lat
 func (c *collector) addUnlessExcluded(figure string, sample stats.Sample, hosts ...uint32) bool {
 	reason := c.exclusions.findReason(sample, hosts...)
 	if reason == "" {
+		sample.Allowance = max(sample.Allowance, c.exclusions.getDelayAllowance(sample, hosts...))
 		c.samples[figure] = append(c.samples[figure], sample)
 		return true
 	}
@@ -115,28 +116,37 @@ func (c *collector) visitEvent(event *simv1.Event) {
 	switch {
 	case write.GetDueTime() == 0:
 	case write.Outcome == simv1.Outcome_OUTCOME_SAVED:
-		c.addSample(FigureWrite, write.TenantId, write.DueTime, time.Duration(write.ReturnTime-write.DueTime))
+		c.addWriteSample(write, time.Duration(write.ReturnTime-write.DueTime))
 	default:
 		if write.RequestId != "" { // A change that expired unsent has none.
 			c.addSample(FigureRefusedCall, write.TenantId, write.DueTime,
 				time.Duration(write.ReturnTime-write.InvokeTime))
 		}
 		c.addSample(FigureRefusal, write.TenantId, write.DueTime, time.Duration(write.ReturnTime-write.DueTime))
-		c.addSample(FigureWrite, write.TenantId, write.DueTime, stats.Infinite)
+		c.addWriteSample(write, stats.Infinite)
 		c.addUnlessExcluded(FigureVersion, c.newSample(write.TenantId, write.DueTime, stats.Infinite))
 	}
+}
+
+// addWriteSample keeps a write without a quorum in the figure, which also counts the refusals, but exempts it.
+func (c *collector) addWriteSample(write *simv1.Write, latency time.Duration) {
+	sample := c.newSample(write.TenantId, write.DueTime, latency)
+	if c.exclusions.hasOutage(sample, excludedNoQuorum) {
+		sample.Allowance = stats.Infinite
+	}
+	c.samples[FigureWrite] = append(c.samples[FigureWrite], sample)
 }
 
 // visitVersion draws one host per change, so that each change weighs 1. The draw depends only on the change.
 func (c *collector) visitVersion(version *checker.VersionLatencies) {
 	latencies := version.Latencies
 	draw := rand.NewPCG(version.TenantID, version.Version).Uint64() % uint64(len(latencies))
+	sample := c.newSample(version.TenantID, version.DueTime, latencies[draw])
+	sample.Worst = slices.Max(latencies)
+	sample.Allowance = c.exclusions.getDelayAllowance(sample, version.Hosts[draw])
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.savedVersions = append(c.savedVersions, stats.Sample{
-		Due: time.Duration(version.DueTime - c.run.StartTime), TenantID: version.TenantID,
-		Latency: latencies[draw], Worst: slices.Max(latencies),
-	})
+	c.savedVersions = append(c.savedVersions, sample)
 }
 
 func (c *collector) visitCatchUp(faultEndTime, reportTime int64) {
@@ -167,8 +177,12 @@ func (c *collector) visitFlow(trace *checker.FlowTrace) {
 	}
 	if group := c.groups[c.run.TenantGroups[trace.TenantID]]; group != nil {
 		group.SentPacketCount += int64(len(trace.Sends))
-		group.LostPacketCount += int64(trace.LostCount)
-		group.ExcusedLossCount += int64(trace.ExcusedLossCount)
+		group.LostPacketCount += int64(len(trace.Losses))
+		for _, loss := range trace.Losses {
+			if loss.Exemption != "" {
+				group.ExcusedLossCount++
+			}
+		}
 	}
 }
 
@@ -239,6 +253,9 @@ func (c *collector) buildResult(verdict *checker.Result) *Result {
 		FanOut:                 measureFanOut(run, series[FigureWrite]),
 		Resources:              summarizeResources(run),
 		Timeline:               Timeline{Run: run, Latencies: series, Traffic: c.traffic.bins},
+	}
+	for _, count := range run.Failovers[record.FailoverHostMoves] {
+		result.HostMoveCount += count
 	}
 	result.RefusedChangeCount = result.Write.InfiniteCount
 	result.Refusal = series[FigureRefusal].Summarize(0, run.Duration)

@@ -8,6 +8,7 @@ import (
 	"fathom.example/fathom/internal/harness/bench/record"
 	"fathom.example/fathom/internal/harness/bench/stats"
 	"fathom.example/fathom/internal/harness/bench/workload"
+	"fathom.example/fathom/internal/harness/checker"
 )
 
 // The keys of Result.ExcludedSamples.
@@ -26,6 +27,9 @@ const (
 	hostRecoveryTime     = 6 * time.Second
 	// inProgressTime is how long before an outage a sample that was still incomplete at its start may have been due.
 	inProgressTime = time.Second
+	// delayedPassCount is how often one sample can pass an injected delay: a boot's push, and its request and reply at
+	// both hosts, and once more for a packet that a host returns to a gateway.
+	delayedPassCount = 6
 	// neverUndone is the end of a permanent fault. Adding a recovery time to it does not overflow.
 	neverUndone = stats.Infinite / 2
 )
@@ -50,17 +54,24 @@ type exclusions struct {
 	outages  []outage
 	simhosts []record.Process
 	// hostFaults and simhostFaults are keyed by the number in the target's name.
-	hostFaults, simhostFaults map[uint32][]period
+	hostFaults, simhostFaults map[uint32][]hostFault
+}
+
+// hostFault is the period of a fault of a host or its simulator, including the recovery time.
+type hostFault struct {
+	period
+	// delay is set for a short packet delay. Its samples are not excluded, but get an allowance.
+	delay time.Duration
 }
 
 func newExclusions(run *record.Run) *exclusions {
 	e := &exclusions{
 		run:           run,
 		simhosts:      run.ListProcesses(workload.RoleSimhost),
-		hostFaults:    map[uint32][]period{},
-		simhostFaults: map[uint32][]period{},
+		hostFaults:    map[uint32][]hostFault{},
+		simhostFaults: map[uint32][]hostFault{},
 	}
-	byRole := map[workload.Keyword]map[uint32][]period{
+	byRole := map[workload.Keyword]map[uint32][]hostFault{
 		workload.RoleHost: e.hostFaults, workload.RoleSimhost: e.simhostFaults,
 	}
 	for _, fault := range run.ListFaults() {
@@ -68,7 +79,10 @@ func newExclusions(run *record.Run) *exclusions {
 		if faults == nil || fault.Kind == workload.FaultDuplicate {
 			continue
 		}
-		affected := e.getPeriod(fault.StartTime, fault.UndoTime)
+		affected := hostFault{period: e.getPeriod(fault.StartTime, fault.UndoTime)}
+		if fault.Kind == workload.FaultDelay && fault.Delay <= checker.MaxMeasuredDelay {
+			affected.delay = fault.Delay
+		}
 		affected.end += hostRecoveryTime
 		for _, number := range fault.TargetNumbers {
 			faults[number] = append(faults[number], affected)
@@ -101,32 +115,44 @@ func (e *exclusions) findReason(sample stats.Sample, hosts ...uint32) string {
 
 // findForwardingReason is findReason for a sample that needs no controller and no frontend.
 func (e *exclusions) findForwardingReason(sample stats.Sample, hosts ...uint32) string {
-	if slices.ContainsFunc(e.outages, func(o outage) bool { return o.reason == excludedNoGateway && o.affects(sample) }) {
+	if e.hasOutage(sample, excludedNoGateway) {
 		return excludedNoGateway
 	}
 	return e.findHostReason(sample, hosts)
 }
 
-func (e *exclusions) findHostReason(sample stats.Sample, hosts []uint32) string {
-	if slices.ContainsFunc(hosts, func(host uint32) bool { return e.hasHostFault(sample, host) }) {
-		return excludedHostFault
-	}
-	return ""
-}
-
-func isAffected(sample stats.Sample, faults []period) bool {
-	return slices.ContainsFunc(faults, func(fault period) bool { return fault.affects(sample) })
-}
-
-func (e *exclusions) hasHostFault(sample stats.Sample, host uint32) bool {
-	return isAffected(sample, e.hostFaults[host]) || e.hasSimhostFault(sample, host)
-}
-
-func (e *exclusions) hasSimhostFault(sample stats.Sample, host uint32) bool {
-	simhostNumber := sort.Search(len(e.simhosts), func(index int) bool {
-		return e.simhosts[index].FirstHost > int(host)
+func (e *exclusions) findHostReason(sample stats.Sample, hosts []uint32) (reason string) {
+	e.visitHostFaults(sample, hosts, func(fault hostFault) {
+		// A probe's timeout does not grow with the delay, so under one an infinite latency says nothing.
+		if fault.delay == 0 || sample.Latency == stats.Infinite && delayedPassCount*fault.delay > inProgressTime {
+			reason = excludedHostFault
+		}
 	})
-	return isAffected(sample, e.simhostFaults[uint32(simhostNumber)])
+	return reason
+}
+
+// getDelayAllowance returns the part of sample's latency that the injected delays of hosts can explain.
+func (e *exclusions) getDelayAllowance(sample stats.Sample, hosts ...uint32) (allowance time.Duration) {
+	e.visitHostFaults(sample, hosts, func(fault hostFault) { allowance = max(allowance, delayedPassCount*fault.delay) })
+	return allowance
+}
+
+// visitHostFaults visits the faults of hosts and of their simulators that affect sample.
+func (e *exclusions) visitHostFaults(sample stats.Sample, hosts []uint32, visit func(hostFault)) {
+	for _, host := range hosts {
+		simhostNumber := sort.Search(len(e.simhosts), func(index int) bool { return e.simhosts[index].FirstHost > int(host) })
+		for _, faults := range [...][]hostFault{e.hostFaults[host], e.simhostFaults[uint32(simhostNumber)]} {
+			for _, fault := range faults {
+				if fault.affects(sample) {
+					visit(fault)
+				}
+			}
+		}
+	}
+}
+
+func (e *exclusions) hasOutage(sample stats.Sample, reason string) bool {
+	return slices.ContainsFunc(e.outages, func(o outage) bool { return o.reason == reason && o.affects(sample) })
 }
 
 // isDisabling reports whether the targets of fault cannot do the work of their role. A slow or lossy

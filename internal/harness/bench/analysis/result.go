@@ -99,13 +99,15 @@ type Result struct {
 	Classes map[string]*TrafficFigures `json:"traffic_classes"`
 	*checker.Result
 
-	FanOut            FanOut                    `json:"fan_out"`
-	Faults            []Recovery                `json:"faults"`
-	Resources         []RoleResources           `json:"resources"`
-	Generator         record.Generator          `json:"generator"`
-	Calls             []record.CallCounts       `json:"calls"`
-	Drops             []record.DropCount        `json:"drops"`
-	Failovers         record.Failovers          `json:"failovers"`
+	FanOut    FanOut              `json:"fan_out"`
+	Faults    []Recovery          `json:"faults"`
+	Resources []RoleResources     `json:"resources"`
+	Generator record.Generator    `json:"generator"`
+	Calls     []record.CallCounts `json:"calls"`
+	Drops     []record.DropCount  `json:"drops"`
+	Failovers record.Failovers    `json:"failovers"`
+	// HostMoveCount is the number of sessions that hosts opened during the run.
+	HostMoveCount     int64                     `json:"host_move_count"`
 	Underlay          *record.Underlay          `json:"underlay,omitempty"`
 	ControllerChanges []record.ControllerChange `json:"controller_changes"`
 	// LatePacketShare is the fraction of packets that the simulators sent more than 10 ms late.

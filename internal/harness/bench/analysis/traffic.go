@@ -156,7 +156,7 @@ func countPathChangesPerMinute(trace *checker.FlowTrace) (steadyCount, unfiltere
 		if previous == nil {
 			previous = delivery
 		}
-		wasDenied := trace.LostCount == 0 && delivery.Send.Sequence > previous.Send.Sequence+1
+		wasDenied := len(trace.Losses) == 0 && delivery.Send.Sequence > previous.Send.Sequence+1
 		if wasDenied || delivery.Receiver != previous.Receiver {
 			steadyChangeCount = 0
 		}
@@ -175,9 +175,27 @@ func countPathChangesPerMinute(trace *checker.FlowTrace) (steadyCount, unfiltere
 }
 
 // measureRoundTrips returns the time from each answered request until its reply arrived, and the number of excluded
-// samples by reason.
+// samples by reason. A request that was lost, or whose reply was, is infinite; if that is excused, no promise applies to it.
 func measureRoundTrips(trace *checker.FlowTrace, e *exclusions) (samples []stats.Sample, excludedCounts map[string]int) {
 	excludedCounts = map[string]int{}
+	add := func(send history.Send, latency, allowance time.Duration, hosts ...uint32) {
+		sample := stats.Sample{Due: time.Duration(send.Time - e.run.StartTime), Latency: latency, TenantID: trace.TenantID}
+		if reason := e.findForwardingReason(sample, hosts...); reason != "" {
+			excludedCounts[reason]++
+			return
+		}
+		sample.Allowance = max(allowance, e.getDelayAllowance(sample, hosts...))
+		samples = append(samples, sample)
+	}
+	for _, loss := range trace.Losses {
+		var allowance time.Duration
+		if loss.Exemption != "" {
+			allowance = stats.Infinite
+		}
+		if trace.Flow.Echo && loss.IsCertain() {
+			add(loss.Send, stats.Infinite, allowance, loss.Send.Sender.Host, loss.DestinationHost)
+		}
+	}
 	sends := trace.Sends
 	for _, delivery := range trace.Deliveries {
 		if !delivery.Send.Reply {
@@ -187,16 +205,7 @@ func measureRoundTrips(trace *checker.FlowTrace, e *exclusions) (samples []stats
 			sends = sends[1:]
 		}
 		if len(sends) > 0 && sends[0].Sequence == delivery.Send.Sequence && !sends[0].Reply {
-			sample := stats.Sample{
-				Due:      time.Duration(sends[0].Time - e.run.StartTime),
-				Latency:  time.Duration(delivery.Time - sends[0].Time),
-				TenantID: trace.TenantID,
-			}
-			if reason := e.findForwardingReason(sample, delivery.Send.Sender.Host, delivery.Receiver.Host); reason != "" {
-				excludedCounts[reason]++
-			} else {
-				samples = append(samples, sample)
-			}
+			add(sends[0], time.Duration(delivery.Time-sends[0].Time), 0, delivery.Send.Sender.Host, delivery.Receiver.Host)
 			sends = sends[1:]
 		}
 	}

@@ -12,9 +12,10 @@ import (
 	"fathom.example/fathom/internal/harness/checker"
 )
 
-// Promises holds the promised p99 by figure name. A boot includes a round trip, so that has the same limit.
+// Promises holds the promised p99 by figure name. A boot includes a write and a round trip, so those have the same limit.
 var Promises = map[string]stats.Milliseconds{
-	FigureBoot: 1000, FigureRevocation: 2000, FigureVersion: 2000, FigureRoundTrip: 1000,
+	FigureBoot: 1000, FigureRevocation: 2000, FigureVersion: 2000, FigureRoundTrip: 1000, FigureWrite: 1000,
+	FigureInForce: stats.ToMilliseconds(checker.PromisedWaitLatency),
 }
 
 // A run is invalid beyond these limits.
@@ -120,7 +121,7 @@ func (r *Result) findMissedPromises(run *record.Run, groups map[string]figureSer
 			if group != allTenants {
 				subject += " of group " + group
 			}
-			series := groups[group][name].SelectPeriod(judged.start, judged.end)
+			series := groups[group][name].SelectPeriod(judged.start, judged.end).ApplyAllowances()
 			p99 := stats.GetPercentile(series.SortLatencies(), 99)
 			worst := series.FindWorstWindow(judged.start, judged.end, minWindowSamples)
 			if p99+r.ClockErrorMilliseconds > limit {
@@ -129,6 +130,8 @@ func (r *Result) findMissedPromises(run *record.Run, groups map[string]figureSer
 				missed = append(missed,
 					fmt.Sprintf("%s has a p99 of %s in the 10 s from %s (%d samples); the promise is %s",
 						subject, worst.P99, worst.Start, worst.Count, limit))
+			} else if name == FigureInForce && group == scope.Group && series.GetMax() == stats.Infinite {
+				missed = append(missed, subject+" has waits that never succeeded, and that no fault explains")
 			}
 		}
 	}

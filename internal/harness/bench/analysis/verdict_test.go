@@ -76,8 +76,10 @@ func TestOneSlowWindowFailsAFaultRun(t *testing.T) {
 func TestOneSlowGroupFailsARun(t *testing.T) {
 	result := judgeWrites(newFaultRun(), func(tenantID uint64, _ time.Duration) bool { return tenantID == 1 })
 	require.EqualValues(t, 2, result.Version.WorstWindowP99)
-	require.Equal(t, []string{"version_ms of group largest has a p99 of 3000.0; the promise is 2000.0"},
-		result.MissedPromises)
+	require.Equal(t, []string{
+		"version_ms of group largest has a p99 of 3000.0; the promise is 2000.0",
+		"write_ms of group largest has a p99 of 1500.0; the promise is 1000.0",
+	}, result.MissedPromises)
 }
 
 func TestUnjudgedTenantFailsARun(t *testing.T) {
@@ -162,7 +164,7 @@ func TestGroupsHaveRoundTripsAndLosses(t *testing.T) {
 	run.Classes = []record.Class{{Name: "light"}}
 	trace := buildTrace(firstClassFlowID, "o.og")
 	trace.TenantID = 2
-	trace.LostCount = 1
+	trace.Losses = []checker.Loss{{}}
 	c := newCollector(run)
 	c.visitFlow(trace)
 	groups := c.buildResult(&checker.Result{}).Groups
@@ -188,7 +190,7 @@ func TestPathChangesAreCountedPerSteadyPeriod(t *testing.T) {
 	trace := buildTrace(firstClassFlowID, "gd.gd.gd")
 	trace.PathChangeCount = 5
 	require.Equal(t, [2]int{2, 5}, countBothPathChanges(trace), "the rules denied the undelivered packets")
-	trace.LostCount = 1
+	trace.Losses = []checker.Loss{{}}
 	require.Equal(t, [2]int{5, 5}, countBothPathChanges(trace), "a permitted packet was lost")
 	trace.Deliveries[4].Receiver.Host = 1
 	trace.Deliveries[5].Receiver.Host = 1
@@ -221,5 +223,49 @@ func TestSlowRoundTripsFailARunUnlessTheirHostsOrAllGatewaysHaveAFault(t *testin
 		} else {
 			require.Equal(t, []string{"round_trip_ms has a p99 of 2002.0; the promise is 1000.0"}, missed, name)
 		}
+	}
+}
+
+func TestOneBlockedWaitFailsARunUnlessAFaultExplainsIt(t *testing.T) {
+	for cause, expected := range map[checker.WaitCause][]string{
+		checker.CauseUnjustified: {"in_force_ms has waits that never succeeded, and that no fault explains"},
+		checker.CauseServerFault: {},
+		checker.CauseStalePair:   {},
+	} {
+		run := newRun()
+		run.Waits = []record.Wait{{TenantID: 2, DueTime: startTime, Version: 1}}
+		for version := range uint64(200) {
+			run.Waits = append(run.Waits, record.Wait{TenantID: 2, DueTime: startTime, Version: 2 + version, InForceTime: getTime(0.01)})
+		}
+		c := newCollector(run)
+		c.visitLateWait(2, 1, cause)
+		require.Equal(t, expected, c.buildResult(&checker.Result{}).MissedPromises, cause)
+	}
+}
+
+func TestExcusedLossIsAnInfiniteRoundTripWithoutAPromise(t *testing.T) {
+	for exemption, isPromised := range map[string]bool{"gateway_fault": false, "": true} {
+		run := newRun()
+		run.Classes = []record.Class{{Name: "light"}}
+		trace := buildTrace(firstClassFlowID, "o.o")
+		trace.Flow.Echo = true
+		trace.Losses = []checker.Loss{{Send: trace.Sends[1], Exemption: exemption}}
+		c := newCollector(run)
+		c.visitFlow(trace)
+		result := c.buildResult(&checker.Result{})
+		require.Equal(t, 1, result.RoundTrip.InfiniteCount)
+		require.Equal(t, isPromised, len(result.MissedPromises) > 0)
+	}
+}
+
+func TestDelayedSimulatorsHostsAreMeasuredWithAnAllowance(t *testing.T) {
+	delay := newFault(workload.FaultDelay, workload.RoleSimhost, 2)
+	delay.Delay = 450 * time.Millisecond
+	for latency, isMissExpected := range map[time.Duration]bool{4600 * time.Millisecond: false, 4800 * time.Millisecond: true} {
+		c := newCollector(newFaultRun(delay))
+		c.visitVersion(&checker.VersionLatencies{DueTime: getTime(15), Latencies: []time.Duration{latency}, Hosts: []uint32{6}})
+		result := c.buildResult(&checker.Result{})
+		require.Equal(t, stats.ToMilliseconds(latency), result.Version.P99)
+		require.Equal(t, isMissExpected, len(result.MissedPromises) > 0)
 	}
 }

@@ -42,6 +42,11 @@ func (c *collector) addWaitSamples() WaitCounts {
 				counts.Blocked[cause]++
 			}
 		}
+		// The promise counts from the wait's call, and write_ms covers the time before it.
+		sample.Allowance = wait.WriteLatency
+		if cause == checker.CauseServerFault || wait.Version == 0 {
+			sample.Allowance = stats.Infinite
+		}
 		if cause.InvolvesHostFault() {
 			c.countExclusions(FigureInForce, excludedHostFault, 1)
 		} else {

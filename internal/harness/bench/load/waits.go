@@ -44,6 +44,7 @@ func (d *Driver) measureInForce(ctx context.Context, index int32, origin int64, 
 	sample := record.Wait{DueTime: origin + int64(change.Due), TenantID: d.tenantIDs[change.Tenant].Load()}
 	if response != nil {
 		sample.Version = response.Version
+		sample.WriteLatency = d.changes[index].latency
 		if wait := d.waitForVersion(ctx, response.TenantId, response.Version, inForceTimeout); wait.InForce {
 			sample.InForceTime = wait.ReturnTime
 			d.sendRevokedPacket(ctx, index)

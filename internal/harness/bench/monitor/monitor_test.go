@@ -89,13 +89,13 @@ func TestFailoversCountIncreasesAcrossARestart(t *testing.T) {
 	require.Equal(t, record.Failovers{record.FailoverLinks: {"frontend-1": 7}, record.FailoverHostMoves: {}}, failovers)
 }
 
-func TestUnderlayLossesAreCountedInTheMeasuredPeriod(t *testing.T) {
+func TestUnderlayLossesAreCountedInTheWarmupAndTheMeasuredPeriod(t *testing.T) {
 	figures := summarizeProbes([]stats.Sample{
-		{Due: -time.Second}, {Due: time.Second}, {Due: 3 * time.Second}, {Due: 3900 * time.Millisecond},
+		{Due: -4 * time.Second}, {Due: -time.Second}, {Due: time.Second}, {Due: 3 * time.Second}, {Due: 3900 * time.Millisecond},
 		{Due: 2 * time.Second, Latency: 4 * time.Millisecond}, {Due: 5 * time.Second},
-	}, 5*time.Second)
+	}, 3*time.Second, 5*time.Second)
 	require.Equal(t, record.UnderlayFigures{
 		RoundTrip: stats.Summary{Count: 1, P50: 4, P99: 4, Max: 4, WorstWindowP99: 4},
-		LostCount: 3, WorstSecond: 3, WorstSecondLostCount: 2,
+		LostCount: 4, WorstSecond: 3, WorstSecondLostCount: 2,
 	}, figures)
 }

@@ -3,6 +3,7 @@ package monitor
 import (
 	"context"
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -13,8 +14,11 @@ import (
 	"fathom.example/fathom/internal/harness/udpprobe"
 )
 
-// FetchUnderlay summarizes the UDP probes that machines sent in the period from origin. It returns nil if none has any.
-func FetchUnderlay(ctx context.Context, machines []netip.Addr, origin time.Time, duration time.Duration) *record.Underlay {
+// FetchUnderlay summarizes the UDP probes that machines sent from warmup before origin until duration after it. It
+// returns nil if none has any.
+func FetchUnderlay(
+	ctx context.Context, machines []netip.Addr, origin time.Time, warmup, duration time.Duration,
+) *record.Underlay {
 	var mutex sync.Mutex
 	var all []stats.Sample
 	byMachine := map[netip.Addr][]stats.Sample{}
@@ -23,7 +27,7 @@ func FetchUnderlay(ctx context.Context, machines []netip.Addr, origin time.Time,
 	for _, machine := range machines {
 		fetchers.Go(func() {
 			address := netip.AddrPortFrom(machine, udpprobe.Port)
-			probes, fetchTime, err := udpprobe.Fetch(ctx, address, time.Since(origin)+time.Second)
+			probes, fetchTime, err := udpprobe.Fetch(ctx, address, time.Since(origin)+warmup+time.Second)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
@@ -41,9 +45,9 @@ func FetchUnderlay(ctx context.Context, machines []netip.Addr, origin time.Time,
 	if len(all) == 0 {
 		return nil
 	}
-	underlay.UnderlayFigures = summarizeProbes(all, duration)
+	underlay.UnderlayFigures = summarizeProbes(all, warmup, duration)
 	for _, machine := range slices.SortedFunc(maps.Keys(byMachine), netip.Addr.Compare) {
-		figures := summarizeProbes(byMachine[machine], duration)
+		figures := summarizeProbes(byMachine[machine], warmup, duration)
 		figures.Machine = machine.String()
 		underlay.Machines = append(underlay.Machines, figures)
 	}
@@ -51,22 +55,22 @@ func FetchUnderlay(ctx context.Context, machines []netip.Addr, origin time.Time,
 }
 
 // summarizeProbes takes samples in which a lost probe has the latency 0.
-func summarizeProbes(samples []stats.Sample, duration time.Duration) (figures record.UnderlayFigures) {
+func summarizeProbes(samples []stats.Sample, warmup, duration time.Duration) (figures record.UnderlayFigures) {
 	var answered stats.Series
 	lossesBySecond := map[int]int{}
-	for _, sample := range stats.NewSeries(samples).SelectPeriod(0, duration) {
+	for _, sample := range stats.NewSeries(samples).SelectPeriod(-warmup, duration) {
 		if sample.Latency != 0 {
 			answered = append(answered, sample)
 			continue
 		}
 		figures.LostCount++
-		second := int(sample.Due / time.Second)
+		second := int(math.Floor(sample.Due.Seconds()))
 		lossesBySecond[second]++
 		if lossesBySecond[second] > figures.WorstSecondLostCount {
 			figures.WorstSecond = second
 			figures.WorstSecondLostCount = lossesBySecond[second]
 		}
 	}
-	figures.RoundTrip = answered.Summarize(0, duration)
+	figures.RoundTrip = answered.Summarize(-warmup, duration)
 	return figures
 }

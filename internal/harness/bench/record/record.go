@@ -103,6 +103,8 @@ type Wait struct {
 	InForceTime int64 `json:"in_force_time"`
 	// Version is 0 if the change was refused.
 	Version uint64 `json:"version,omitempty"`
+	// WriteLatency is the time from DueTime until the change returned.
+	WriteLatency time.Duration `json:"write_latency,omitempty"`
 }
 
 // CallCounts holds the outcomes of one element of a tenant's calls.
@@ -144,7 +146,7 @@ const (
 // accepted the host. A kind is absent if no process exports its counter.
 type Failovers map[string]map[string]int64
 
-// Underlay describes the plain UDP probes between the machines in the measured period.
+// Underlay describes the plain UDP probes between the machines in the warm-up and the measured period.
 type Underlay struct {
 	UnderlayFigures
 	// Machines holds the figures of the probes from or to each machine.
@@ -159,7 +161,7 @@ type UnderlayFigures struct {
 	// RoundTrip covers the answered probes.
 	RoundTrip stats.Summary `json:"round_trip_ms"`
 	LostCount int           `json:"lost_count"`
-	// WorstSecond is the second of the measured period that had the most losses.
+	// WorstSecond is the second that had the most losses. It is negative in the warm-up.
 	WorstSecond          int `json:"worst_second"`
 	WorstSecondLostCount int `json:"worst_second_lost_count"`
 }

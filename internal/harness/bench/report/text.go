@@ -129,9 +129,10 @@ func describeVerdict(r *analysis.Result) (lines []string) {
 		lines = append(lines, "Not judged: latency outside "+strings.TrimSpace(scope.Group+" "+scope.Window))
 	}
 	return append(lines,
-		fmt.Sprintf("%s; p99 of boot %s ms, revocation %s ms, version %s ms, in force %s ms, offload %s ms, round trip %s ms",
+		fmt.Sprintf("%s; p99 of boot %s ms, revocation %s ms, version %s ms, in force %s ms, offload %s ms, round trip %s ms, "+
+			"write %s ms; %d host moves",
 			summarizeVerdict(r.Passed, r.Result), r.Boot.P99, r.Revocation.P99, r.Version.P99, r.InForce.P99,
-			r.Offload.P99, r.RoundTrip.P99))
+			r.Offload.P99, r.RoundTrip.P99, r.Write.P99, r.HostMoveCount))
 }
 
 func formatVerdict(passed bool) string {

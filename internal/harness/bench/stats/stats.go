@@ -47,6 +47,8 @@ type Sample struct {
 	// Worst is the largest latency observed for the change, if Latency is one drawn from several.
 	Worst    time.Duration
 	TenantID uint64
+	// Allowance is the part of Latency that a promise does not cover. If it is Infinite, no promise applies.
+	Allowance time.Duration
 }
 
 // Summary describes a set of samples. Without samples all fields are 0.
@@ -74,6 +76,23 @@ func (s Series) SelectPeriod(start, end time.Duration) Series {
 	first, _ := slices.BinarySearchFunc(s, start, compare)
 	count, _ := slices.BinarySearchFunc(s[first:], end, compare)
 	return s[first : first+count]
+}
+
+// ApplyAllowances returns the samples as a promise judges them. It returns s if none has an allowance.
+func (s Series) ApplyAllowances() Series {
+	if !slices.ContainsFunc(s, func(sample Sample) bool { return sample.Allowance != 0 }) {
+		return s
+	}
+	judged := make(Series, 0, len(s))
+	for _, sample := range s {
+		if sample.Latency != Infinite {
+			sample.Latency = max(0, sample.Latency-sample.Allowance)
+		}
+		if sample.Allowance != Infinite {
+			judged = append(judged, sample)
+		}
+	}
+	return judged
 }
 
 // GetMax returns the largest latency of any sample.
