@@ -523,8 +523,15 @@ type NodeReport struct {
 	LoadingShards []uint32 `protobuf:"varint,8,rep,packed,name=loading_shards,json=loadingShards,proto3" json:"loading_shards,omitempty"`
 	// Set while the sender cannot record acknowledged writes in its credentials directory.
 	HasUnwritableCredentials bool `protobuf:"varint,9,opt,name=has_unwritable_credentials,json=hasUnwritableCredentials,proto3" json:"has_unwritable_credentials,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The mean time for which work waits until the sender runs it, or that at which it recently gave up its shards if
+	// that is higher. It is 0 if the sender neither measures it nor follows a placement that spreads the leaders.
+	StallUs int64 `protobuf:"varint,10,opt,name=stall_us,json=stallUs,proto3" json:"stall_us,omitempty"`
+	// Set while the sender's stalls are, or recently were, much longer than those of its peers.
+	IsSlow bool `protobuf:"varint,11,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	// Set while the sender's load is a reason to spread the leaders.
+	IsBusy        bool `protobuf:"varint,12,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -620,6 +627,27 @@ func (x *NodeReport) GetHasUnwritableCredentials() bool {
 	return false
 }
 
+func (x *NodeReport) GetStallUs() int64 {
+	if x != nil {
+		return x.StallUs
+	}
+	return 0
+}
+
+func (x *NodeReport) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
+}
+
+func (x *NodeReport) GetIsBusy() bool {
+	if x != nil {
+		return x.IsBusy
+	}
+	return false
+}
+
 // ShardReport is a leader's view of its shard.
 type ShardReport struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -628,8 +656,10 @@ type ShardReport struct {
 	CommitIndex uint64                 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// Set until the placement has recorded the configuration that completes it.
 	Configuration *Configuration `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The recent growth of the log.
+	LogBytesPerSecond uint64 `protobuf:"varint,6,opt,name=log_bytes_per_second,json=logBytesPerSecond,proto3" json:"log_bytes_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -688,6 +718,13 @@ func (x *ShardReport) GetConfiguration() *Configuration {
 		return x.Configuration
 	}
 	return nil
+}
+
+func (x *ShardReport) GetLogBytesPerSecond() uint64 {
+	if x != nil {
+		return x.LogBytesPerSecond
+	}
+	return 0
 }
 
 // Call is an opaque request to a replica, or its result.
@@ -1161,7 +1198,7 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	" \x01(\v2\x15.fathom.shard.v1.CallH\x00R\n" +
 	"callResult\x12<\n" +
 	"\rsave_progress\x18\v \x01(\v2\x15.fathom.shard.v1.CallH\x00R\fsaveProgressB\t\n" +
-	"\apayload\"\x8e\x03\n" +
+	"\apayload\"\xdb\x03\n" +
 	"\n" +
 	"NodeReport\x12 \n" +
 	"\fsend_time_us\x18\x01 \x01(\x03R\n" +
@@ -1175,12 +1212,17 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"led_shards\x18\a \x03(\v2\x1c.fathom.shard.v1.ShardReportR\tledShards\x12%\n" +
 	"\x0eloading_shards\x18\b \x03(\rR\rloadingShards\x12<\n" +
-	"\x1ahas_unwritable_credentials\x18\t \x01(\bR\x18hasUnwritableCredentials\"\xa6\x01\n" +
+	"\x1ahas_unwritable_credentials\x18\t \x01(\bR\x18hasUnwritableCredentials\x12\x19\n" +
+	"\bstall_us\x18\n" +
+	" \x01(\x03R\astallUs\x12\x17\n" +
+	"\ais_slow\x18\v \x01(\bR\x06isSlow\x12\x17\n" +
+	"\ais_busy\x18\f \x01(\bR\x06isBusy\"\xd7\x01\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12D\n" +
-	"\rconfiguration\x18\x05 \x01(\v2\x1e.fathom.shard.v1.ConfigurationR\rconfigurationJ\x04\b\x04\x10\x05\"F\n" +
+	"\rconfiguration\x18\x05 \x01(\v2\x1e.fathom.shard.v1.ConfigurationR\rconfiguration\x12/\n" +
+	"\x14log_bytes_per_second\x18\x06 \x01(\x04R\x11logBytesPerSecondJ\x04\b\x04\x10\x05\"F\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x14\n" +

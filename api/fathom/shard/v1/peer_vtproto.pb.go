@@ -241,6 +241,9 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.ResponsiveCount = m.ResponsiveCount
 	r.IsImpaired = m.IsImpaired
 	r.HasUnwritableCredentials = m.HasUnwritableCredentials
+	r.StallUs = m.StallUs
+	r.IsSlow = m.IsSlow
+	r.IsBusy = m.IsBusy
 	if rhs := m.LedShards; rhs != nil {
 		tmpContainer := make([]*ShardReport, len(rhs))
 		for k, v := range rhs {
@@ -273,6 +276,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.Term = m.Term
 	r.CommitIndex = m.CommitIndex
 	r.Configuration = m.Configuration.CloneVT()
+	r.LogBytesPerSecond = m.LogBytesPerSecond
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -868,6 +872,15 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if this.HasUnwritableCredentials != that.HasUnwritableCredentials {
 		return false
 	}
+	if this.StallUs != that.StallUs {
+		return false
+	}
+	if this.IsSlow != that.IsSlow {
+		return false
+	}
+	if this.IsBusy != that.IsBusy {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -894,6 +907,9 @@ func (this *ShardReport) EqualVT(that *ShardReport) bool {
 		return false
 	}
 	if !this.Configuration.EqualVT(that.Configuration) {
+		return false
+	}
+	if this.LogBytesPerSecond != that.LogBytesPerSecond {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1626,6 +1642,31 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBusy {
+		i--
+		if m.IsBusy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.IsSlow {
+		i--
+		if m.IsSlow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.StallUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StallUs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.HasUnwritableCredentials {
 		i--
 		if m.HasUnwritableCredentials {
@@ -1735,6 +1776,11 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogBytesPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogBytesPerSecond))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Configuration != nil {
 		size, err := m.Configuration.MarshalToSizedBufferVT(dAtA[:i])
@@ -2440,6 +2486,15 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.HasUnwritableCredentials {
 		n += 2
 	}
+	if m.StallUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StallUs))
+	}
+	if m.IsSlow {
+		n += 2
+	}
+	if m.IsBusy {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2462,6 +2517,9 @@ func (m *ShardReport) SizeVT() (n int) {
 	if m.Configuration != nil {
 		l = m.Configuration.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LogBytesPerSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogBytesPerSecond))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3961,6 +4019,65 @@ func (m *NodeReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasUnwritableCredentials = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StallUs", wireType)
+			}
+			m.StallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StallUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSlow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSlow = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4113,6 +4230,25 @@ func (m *ShardReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogBytesPerSecond", wireType)
+			}
+			m.LogBytesPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogBytesPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
