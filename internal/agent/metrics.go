@@ -21,7 +21,7 @@ var (
 	)
 	bytesMetric  = describeMetric("bytes_total", "Bytes of the guests' IP packets by event: sent, delivered.", "event")
 	eventsMetric = describeMetric("events_total",
-		"Other events: connection_evictions, direct_fallbacks, gateway_failures.", "event")
+		"Other events: connection_evictions, direct_fallbacks, gateway_failures, hinted_ports.", "event")
 	dropsMetric       = describeMetric("dropped_packets_total", "Dropped packets by reason.", "reason")
 	portsMetric       = describeMetric("ports", "Ports by state: attached, detached, inactive.", "state")
 	connectionsMetric = describeMetric("connections", "Tracked connections of all ports.")

@@ -33,6 +33,7 @@ type hostConnection struct {
 	hostID  uint64
 
 	// The remaining fields belong to the loop.
+	standby   *core.Standby
 	session   *core.Session
 	isRefused bool
 	traced    tracedUpdate
@@ -89,6 +90,12 @@ func (s *server) serveHost(ctx context.Context, conn *wire.Conn) {
 func (c *hostConnection) exchangeGreeting(ctx context.Context) (*sessionv1.Hello, error) {
 	listener := c.loop.server.listener
 	defer listener.removeStandby(c.conn)
+	var primaryAddress string
+	defer func() {
+		if primaryAddress != "" {
+			c.loop.enqueueCall(func(time.Duration) { c.loop.core.CloseStandby(c.standby) })
+		}
+	}()
 	if c.loop.server.transport == TransportDatagram {
 		c.tickKey = make([]byte, sessiontick.KeyLength)
 		rand.Read(c.tickKey)
@@ -108,13 +115,16 @@ func (c *hostConnection) exchangeGreeting(ctx context.Context) (*sessionv1.Hello
 		case !listener.addStandby(c.conn):
 			refusal := &sessionv1.Refusal{Reason: sessionv1.Refusal_REASON_UNAVAILABLE, Detail: "no file for a standby connection"}
 			return nil, c.conn.WriteMessage(&sessionv1.FrontendMessage{Refusal: refusal})
+		case message.PrimaryAddress != "" && message.PrimaryAddress != primaryAddress:
+			primaryAddress = message.PrimaryAddress
+			c.loop.enqueueCall(func(time.Duration) { c.standby = c.loop.core.OpenStandby(c.hostID, c.tickKey, message.PrimaryAddress) })
 		}
 	}
 }
 
 func (c *hostConnection) sendGreeting(ctx context.Context) error {
-	message, err := callLoop(ctx, c.loop, func(_ time.Duration, complete func(*sessionv1.FrontendMessage)) {
-		complete(c.loop.core.Greet(c.hostID))
+	message, err := callLoop(ctx, c.loop, func(now time.Duration, complete func(*sessionv1.FrontendMessage)) {
+		complete(c.loop.core.Greet(now, c.hostID))
 	})
 	if err != nil {
 		return err
@@ -128,6 +138,7 @@ func (c *hostConnection) sendGreeting(ctx context.Context) error {
 	}
 	message.Greeting.TickKey = c.tickKey
 	message.Greeting.AcceptsStandby = true
+	message.Greeting.SendsHints = len(c.tickKey) > 0
 	message.Greeting.StartTimeUs = c.loop.server.startedAt.UnixMicro()
 	return c.conn.WriteMessage(message)
 }

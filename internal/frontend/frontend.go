@@ -228,7 +228,9 @@ func (s *server) getLoop(hostID uint64) *eventLoop { return s.loops[s.core.GetLo
 
 func (s *server) runTimers(ctx context.Context) {
 	for notify.Sleep(ctx, core.TimerInterval) == nil {
+		isLoaded := s.follower.CheckReadiness() == nil
 		s.callExclusively(func() {
+			s.core.MeasureStalls(s.readClock(), isLoaded)
 			s.core.RunTimers(s.readClock(), s.getStalenessForHosts())
 			s.measureLoopDelay()
 			s.follower.PublishSettlement(s.core.PublishSettlement(), s.core.DescribeSettlement)
@@ -244,6 +246,8 @@ func (s *server) getMemberInfo() *feedv1.MemberInfo {
 	info.IsDraining = s.core.IsDraining()
 	info.SessionCount = uint32(s.core.GetSessionCount())
 	info.Zone = s.zone
+	info.IsSlow = s.core.IsSlow()
+	info.StallPercent = s.core.GetStallPercent()
 	return info
 }
 

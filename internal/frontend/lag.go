@@ -50,14 +50,15 @@ func (s *server) getAcceptDelay() time.Duration {
 // from load makes it look neither fresh nor stale, because hosts that move would only add to the load.
 func (s *server) getStalenessForHosts() time.Duration {
 	staleness := s.follower.GetMinStaleness()
-	if time.Duration(s.loopDelay.Load()) > maxLoopDelay {
+	isStarved := s.core.IsStarved(s.readClock())
+	if isStarved || time.Duration(s.loopDelay.Load()) > maxLoopDelay {
 		staleness = max(staleness, core.MaxStaleness)
 	}
 	isPeerDegraded := func(member *feedv1.Member) bool {
 		return member.Info.GetAddress() != s.sessionAddress && member.State != feedv1.MemberState_MEMBER_STATE_SERVING
 	}
 	frontends := s.follower.GetStatus().Membership.GetFrontends()
-	if s.isReceivingFeed() && (staleness <= maxToleratedLag || slices.ContainsFunc(frontends, isPeerDegraded)) {
+	if (isStarved || s.isReceivingFeed()) && (staleness <= maxToleratedLag || slices.ContainsFunc(frontends, isPeerDegraded)) {
 		return min(staleness, core.MaxStaleness)
 	}
 	return staleness

@@ -104,6 +104,11 @@ func (sums metricSums) addServer(s *server) {
 	defer s.follower.RUnlock()
 	sums.addCounter("gateway_suspicions_total", "Announcements that hosts cannot reach a gateway.",
 		s.core.GetGatewaySuspicionCount())
+	var slowCount int
+	if s.core.IsSlow() {
+		slowCount = 1
+	}
+	sums.addGauge("slow", "1 if the process stalls far more than other frontends, and so passes its hosts on.", slowCount)
 	sums.addCounter("changes_total", "Tenant changes applied to the replica.", s.core.GetChangeCount())
 	sums.addGauge("offload_threshold_bytes_per_second", "Rate at which a flow is offloaded.", int(s.core.GetOffloadRate()))
 }
@@ -122,6 +127,7 @@ func (sums metricSums) addLoop(driver *eventLoop, loop core.Statistics) {
 	sums.addCounter("slice_replacements_total", "Updates that held a host's whole slice.", loop.ReplaceUpdateCount)
 	sums.addCounter("version_messages_total", "Updates on connections that changed no port or direct rule.",
 		loop.VersionUpdateCount)
+	sums.addCounter("hints_total", "Datagrams for hosts that have a standby connection here.", loop.HintCount)
 	sums.addCounter("datagrams_total", "Datagrams with ticks, for a group or for one host.", loop.DatagramCount)
 	sums.addCounter("ticks_total", "Ticks, counted once for each host.", loop.TickCount)
 	sums.addCounter("datagram_timeouts_total", "Intervals in which a host returned no receipt.", loop.MissedTickCount)

@@ -22,6 +22,7 @@ const (
 	counterConnectionEvictions
 	counterDirectFallbacks
 	counterGatewayFailures
+	counterHintedPorts
 	counterCount
 )
 
@@ -50,6 +51,7 @@ var events = [counterCount]Event{
 	counterConnectionEvictions: {Name: "connection_evictions"},
 	counterDirectFallbacks:     {Name: "direct_fallbacks"},
 	counterGatewayFailures:     {Name: "gateway_failures"},
+	counterHintedPorts:         {Name: "hinted_ports"},
 }
 
 // Counters belong to a port, or to the host for events without a port and for removed ports.

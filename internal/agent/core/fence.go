@@ -16,6 +16,7 @@ func (s *synchronizer) ApplyFence(now Time, refusal *sessionv1.Refusal, output O
 	advanced := own.Advance(model.Positions{Epoch: refusal.Epoch, Indexes: refusal.Indexes})
 	s.epoch, s.indexes = advanced.Epoch, advanced.Indexes
 	s.removeObsoleteState(now, &sessionv1.Update{Replace: true}, &decodedUpdate{}, output)
+	s.reviewProvisionalPorts(now, nil, true, output)
 	s.ticks = tickState{}
 	s.isSessionFenced = true
 	// A repeated refusal starts no save, which would keep a host with a slow disk from ever confirming.

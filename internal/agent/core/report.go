@@ -259,6 +259,9 @@ func (s *synchronizer) StartSession(tickKey []byte) *sessionv1.Hello {
 	}
 	for _, entry := range s.ports.Entries() {
 		p := entry.Value
+		if p.isProvisional() {
+			continue
+		}
 		isListed := len(hello.Ports) < maxListedCount
 		if p.isAttached {
 			r.attachments.Set(p.ID, true)
@@ -285,7 +288,9 @@ func (s *synchronizer) sumPortDigests() []uint64 {
 	}
 	var digests sessioncodec.BucketDigests
 	for _, entry := range s.ports.Entries() {
-		digests.AddPort(entry.Key, entry.Value.digest)
+		if !entry.Value.isProvisional() {
+			digests.AddPort(entry.Key, entry.Value.digest)
+		}
 	}
 	return digests[:]
 }

@@ -68,6 +68,9 @@ func (s *synchronizer) CaptureState(saver *Saver) {
 	s.sequence.saving = s.sequence.applied
 	versions := saver.update.Versions[:0]
 	for tenantID, t := range s.tenants.All() {
+		if t.isProvisional {
+			continue
+		}
 		versions = sessioncodec.AppendVersions(versions, sessioncodec.TenantVersions{
 			TenantID: tenantID, Slice: t.sliceVersion, Applied: t.version.applied,
 		})
@@ -99,7 +102,9 @@ func (s *synchronizer) FinishSave() {
 func (s *synchronizer) captureSlice(saver *Saver) *sessionv1.Update {
 	ports := saver.ports[:0]
 	for _, entry := range s.ports.Entries() {
-		ports = append(ports, entry.Value.Message)
+		if !entry.Value.isProvisional() {
+			ports = append(ports, entry.Value.Message)
+		}
 	}
 	for len(saver.departures) < s.tombstones.Len() {
 		saver.departures = append(saver.departures, &sessionv1.Departure{})

@@ -44,6 +44,8 @@ type tenant struct {
 	version      progress
 	// minReportedVersion is at or above every report from before the restart, which the disk may not have.
 	minReportedVersion uint64
+	// isProvisional is true, and all versions are 0, while only provisional ports have the tenant.
+	isProvisional bool
 }
 
 // port is a binding on this host with its per-port state. A new generation is a new port value.
@@ -51,6 +53,8 @@ type port struct {
 	*Port
 	learnedAt  Time
 	isAttached bool
+	// provisionalIndex is sessionv1.HintedPort.index until a session lists the port, and otherwise 0.
+	provisionalIndex uint64
 
 	connections *conntrack.Table // nil while the port has no connection
 	fragments   fragmentTracker

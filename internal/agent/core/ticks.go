@@ -96,7 +96,7 @@ func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, route receipt
 	isReportable := true
 	hasChanged := false
 	for pair := range slices.Chunk(tick.Versions, 2) {
-		t := s.tenants.Find(pair[0])
+		t := s.findSessionTenant(pair[0])
 		if t == nil {
 			isReportable = false // A later update has removed the tenant.
 			continue

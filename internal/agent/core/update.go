@@ -48,6 +48,7 @@ type synchronizer struct {
 	// changes counts the sequenced updates, the fences and the ticks that raised a version since the host's start.
 	changes progress
 	ticks   tickState
+	hints   hintState
 	// hasUnsavedSlice is true if the next save writes the slice record too.
 	hasUnsavedSlice bool
 }
@@ -61,8 +62,15 @@ func (s *synchronizer) SetAttached(now Time, portID uint64, isAttached bool, out
 	}
 	if p := s.ports.Get(portID); p != nil {
 		p.isAttached = isAttached
-		s.report.attachments.Set(portID, isAttached)
+		s.reportAttachment(p)
 		s.receiver.releaseHolds(now, p.TenantID, output)
+	}
+}
+
+// reportAttachment omits a provisional port, which the frontend would ignore.
+func (s *synchronizer) reportAttachment(p *port) {
+	if !p.isProvisional() {
+		s.report.attachments.Set(p.ID, p.isAttached)
 	}
 }
 
@@ -97,7 +105,9 @@ func (s *synchronizer) ApplyDecodedUpdate(
 		return false, nil
 	}
 	havePortsChanged = update.Replace || len(update.Ports)+len(update.Departures)+len(update.RemovedTenantIds) > 0
+	previousEpoch := s.epoch
 	s.applySlice(now, update, &decoded, output)
+	havePortsChanged = s.reviewProvisionalPorts(now, update.Indexes, s.epoch != previousEpoch, output) || havePortsChanged
 	s.sequence.applied = update.Sequence
 	s.fenceChange = 0
 	if len(update.Ports) >= minLargeUpdatePortCount {
@@ -216,7 +226,7 @@ func (s *synchronizer) applyVersions(update *sessionv1.Update) {
 		s.unreadShards = update.UnreadShards
 	}
 	for versions := range sessioncodec.IterateVersions(update.Versions) {
-		t := s.tenants.Find(versions.TenantID)
+		t := s.findSessionTenant(versions.TenantID)
 		if t == nil {
 			versions.Applied = versions.Slice
 			t = s.tenants.Set(versions.TenantID, tenant{})
@@ -266,6 +276,9 @@ func (s *synchronizer) removeObsoleteState(now Time, update *sessionv1.Update, d
 	}
 	for _, entry := range slices.Clone(s.ports.Entries()) {
 		p := entry.Value
+		if p.isProvisional() {
+			continue // It is left to reviewProvisionalPorts.
+		}
 		if s.tenants.Find(p.TenantID) == nil || update.Replace && !decoded.portIDs[p.ID] && !sessioncodec.IsPortKept(update, p.ID) {
 			s.removePort(now, p, output)
 			continue
@@ -288,6 +301,10 @@ func (s *synchronizer) applyPort(now Time, description *Port, output Output) {
 		if !p.Equal(description) {
 			p.Port = description
 		}
+		if p.isProvisional() && p.isAttached {
+			s.report.attachments.Set(p.ID, true)
+		}
+		p.provisionalIndex = 0
 		return
 	}
 	if p != nil {

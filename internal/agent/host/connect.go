@@ -58,6 +58,7 @@ func (s *session) connect(ctx context.Context, address string, handshakeTimeout 
 			Conn:              conn,
 			address:           address,
 			acceptsStandby:    message.Greeting.AcceptsStandby,
+			sendsHints:        message.Greeting.SendsHints,
 			startTime:         message.Greeting.StartTimeUs,
 			tickKey:           message.Greeting.TickKey,
 			greetingStaleness: time.Duration(message.Greeting.StalenessMs) * time.Millisecond,

@@ -148,6 +148,9 @@ func (i *instance) scheduleWork(now core.Time) {
 		i.loggedUnderlayFault = fault
 		go i.host.logUnderlayFault(fault)
 	}
+	if i.machine.HasHeldPayloads() {
+		i.session.awaitChange()
+	}
 	if i.machine.HasReport() {
 		i.session.scheduleReport()
 	}

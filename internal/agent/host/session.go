@@ -24,6 +24,9 @@ type connection struct {
 	tickKey           []byte
 	greetingStaleness time.Duration
 	acceptsStandby    bool
+	sendsHints        bool
+	// primaryAddress is what the probes of a standby connection name, or "".
+	primaryAddress string
 	// startTime identifies the frontend's process, and is 0 if that sent none.
 	startTime int64
 	// hasSlice is true once the frontend has sent a sequenced update. The session's goroutine sets it under host.mutex.
@@ -54,10 +57,12 @@ type session struct {
 	// current is the connection from which updates are read; reportable is set to it once Hello is written.
 	current, reportable *connection
 	isWriting           bool
-	health              connectionHealth
-	watchdog            *time.Timer
-	standby             standbyState
-	search              searchState
+	// isAwaitingChange is true while the timer of awaitChange runs.
+	isAwaitingChange bool
+	health           connectionHealth
+	watchdog         *time.Timer
+	standby          standbyState
+	search           searchState
 	// startedAt is the time at which current was set.
 	startedAt time.Time
 	// lastError is the latest failure of a session or an attempt since the host last received a slice, or nil.
@@ -203,6 +208,7 @@ func (s *session) sendHello(conn *connection) error {
 			s.watchdog.Reset(s.getSilenceTimeout())
 			hello = s.instance.machine.StartSession(conn.tickKey)
 			hello.RackKey = s.instance.host.rackKey
+			hello.AcceptsHints = true
 		}
 	})
 	s.observeVersions(hello.GetReport().GetVersions(), nil)
@@ -269,7 +275,9 @@ func (s *session) receiveDatagram(step *step, datagram *packet.Datagram) {
 	if !s.allowDatagram(inbound) {
 		return
 	}
-	if s.current != nil && step.machine.ReceiveSessionDatagram(step.now, *datagram, &step.tick, step) {
+	if kind, _ := sessiontick.GetKind(datagram.Data); kind == sessiontick.KindHint {
+		s.receiveHint(step, datagram)
+	} else if s.current != nil && step.machine.ReceiveSessionDatagram(step.now, *datagram, &step.tick, step) {
 		s.recordTick(step.now, step.tick.Interval, step.tick.StalenessMs)
 	}
 }

@@ -19,11 +19,16 @@ const (
 	fallbackDialDelay = 500 * time.Millisecond
 	// minTickSilence keeps a short tick interval from making every scheduling delay cause probes.
 	minTickSilence = 375 * time.Millisecond
+	// maxTickLateness is how long a host without hints waits for a tick that is due.
+	maxTickLateness = 225 * time.Millisecond
+	// toleratedStall is the pause of its frontend that a host with hints waits out, unless a port or a direct rule depends on
+	// that frontend. All its hosts would otherwise move at once, and only their versions would gain.
+	toleratedStall = 900 * time.Millisecond
 )
 
 // connectionHealth is the one failure detector of the current connection. A host that misses two ticks sends a probe,
 // because a relay may be at fault, if it has a standby connection or may dial. Otherwise it waits for the heartbeat's
-// timeout. The frontend is silent if the probe is not answered.
+// timeout. It probes sooner on the evidence in hints.go. The frontend is silent if the probe is not answered.
 type connectionHealth struct {
 	lastFrameAt core.Time
 	// lastSilenceAt is the time at which the silence timeout last passed after a frame.
@@ -32,6 +37,12 @@ type connectionHealth struct {
 	tickInterval time.Duration
 	// probedAt is 0 unless a probe is unanswered.
 	probedAt core.Time
+	// toleratesStall is true if the host also waits for toleratedStall after that probe has timed out.
+	toleratesStall bool
+	// missedChange is the latest hint that the session was behind, or nil.
+	missedChange *sessionv1.Hint
+	// nextEvidenceProbeAt is nextEarlyProbeAt for probeOnEvidence.
+	nextEvidenceProbeAt core.Time
 	// No probe is sent for missed ticks before nextEarlyProbeAt, so that a frontend whose ticks are late gets few.
 	nextEarlyProbeAt core.Time
 	staleness        time.Duration
@@ -55,11 +66,11 @@ func (s *session) recordFrame(now core.Time, update *sessionv1.Update) {
 }
 
 func (s *session) recordTick(now core.Time, interval time.Duration, stalenessMs uint32) {
-	isFirst := s.health.tickInterval == 0
+	hasNewInterval := s.health.tickInterval != interval
 	s.health.lastFrameAt = now
 	s.health.tickInterval = interval
 	s.health.probedAt = 0
-	if isFirst {
+	if hasNewInterval {
 		s.watchdog.Reset(s.getSilenceTimeout())
 	}
 	s.recordStaleness(stalenessMs)
@@ -80,7 +91,34 @@ func (s *session) recordStaleness(stalenessMs uint32) {
 }
 
 func (s *session) isSilent() bool {
-	return s.health.probedAt != 0 && s.instance.host.runtime.getTime()-s.health.probedAt >= probeTimeout
+	return s.health.probedAt != 0 && s.instance.host.runtime.getTime() >= s.getMoveTime()
+}
+
+// getMoveTime returns the time from which the unanswered probe makes the frontend silent.
+func (s *session) getMoveTime() core.Time {
+	timeoutAt := s.health.probedAt + probeTimeout
+	if !s.health.toleratesStall {
+		return timeoutAt
+	}
+	return max(timeoutAt, s.health.lastFrameAt+s.health.tickInterval+toleratedStall)
+}
+
+func (s *session) sendProbe(now core.Time) {
+	s.health.probedAt = now
+	s.health.toleratesStall = s.hasHints() && s.instance.machine.DirectRuleCount() == 0
+	if conn := s.current; s.reportable == conn {
+		// A write that fails leaves the probe unanswered.
+		s.goroutines.Go(func() { _ = conn.WriteMessage(&sessionv1.HostMessage{IsProbe: true}) })
+	}
+}
+
+// recordSilence makes the host suspect the gateways that may have failed with its frontend, once after each frame.
+func (s *session) recordSilence(now core.Time) {
+	if s.health.lastFrameAt >= s.health.lastSilenceAt {
+		s.health.lastSilenceAt = now
+		s.instance.machine.HandleFrontendSilence(now)
+		s.instance.scheduleWork(now)
+	}
 }
 
 // getLastResortDelay returns the time until the host may leave a silent frontend at any cost.
@@ -96,10 +134,14 @@ func getSetting(milliseconds uint32, defaultValue time.Duration) time.Duration {
 }
 
 func (s *session) getSilenceTimeout() time.Duration {
-	if s.health.tickInterval != 0 {
-		return max(s.health.tickInterval*5/2, minTickSilence)
+	switch interval := s.health.tickInterval; {
+	case interval == 0:
+		return s.getHeartbeatTimeout()
+	case s.hasHints():
+		return max(interval*5/2, minTickSilence)
+	default:
+		return max(interval+maxTickLateness, minTickSilence)
 	}
-	return s.getHeartbeatTimeout()
 }
 
 func (s *session) getHeartbeatTimeout() time.Duration {
@@ -121,29 +163,23 @@ func (s *session) checkSilence() {
 		s.reportUnsavedUpdates()
 		now := s.instance.host.runtime.getTime()
 		remaining := s.health.lastFrameAt + s.getSilenceTimeout() - now
-		if remaining <= 0 && s.health.lastFrameAt >= s.health.lastSilenceAt {
-			s.health.lastSilenceAt = now
-			s.instance.machine.HandleFrontendSilence(now)
-			s.instance.scheduleWork(now)
+		if remaining <= 0 || s.isSilent() {
+			s.recordSilence(now)
 		}
 		switch {
-		case remaining > 0:
-		case s.health.probedAt == 0 && now-s.health.lastFrameAt < s.getHeartbeatTimeout() &&
-			(s.standby.conn == nil && !s.mayDialEarly() || now < s.health.nextEarlyProbeAt):
-			remaining = min(s.getSilenceTimeout(), s.health.lastFrameAt+s.getHeartbeatTimeout()-now)
-		case s.health.probedAt == 0:
-			s.health.probedAt = now
-			s.health.nextEarlyProbeAt = now + 2*s.getStandbyDelay()
-			remaining = probeTimeout
-			if s.reportable == current {
-				// A write that fails leaves the probe unanswered.
-				s.goroutines.Go(func() { _ = current.WriteMessage(&sessionv1.HostMessage{IsProbe: true}) })
-			}
 		case s.isSilent():
 			s.startSearch()
 			remaining = s.getSilenceTimeout()
+		case s.health.probedAt != 0:
+			remaining = min(s.getMoveTime()-now, s.getSilenceTimeout())
+		case remaining > 0:
+		case now-s.health.lastFrameAt < s.getHeartbeatTimeout() &&
+			(s.standby.conn == nil && !s.mayDialEarly() || now < s.health.nextEarlyProbeAt):
+			remaining = min(s.getSilenceTimeout(), s.health.lastFrameAt+s.getHeartbeatTimeout()-now)
 		default:
-			remaining = s.health.probedAt + probeTimeout - now
+			s.health.nextEarlyProbeAt = now + 2*s.getStandbyDelay()
+			s.sendProbe(now)
+			remaining = s.getMoveTime() - now
 		}
 		s.watchdog.Reset(remaining)
 	})

@@ -68,7 +68,8 @@ func (s *session) startStandbyMaintenance() {
 			conn.Close()
 			conn = nil
 		}
-		s.goroutines.Go(func() { s.maintainStandby(conn, address) })
+		primaryAddress := s.current.address
+		s.goroutines.Go(func() { s.maintainStandby(conn, address, primaryAddress) })
 	})
 }
 
@@ -82,12 +83,13 @@ func (s *session) isIndependent(address, preferredAddress string) bool {
 }
 
 // maintainStandby probes conn, or a new connection to address if that is nil, and keeps it if it answers.
-func (s *session) maintainStandby(conn *connection, address string) {
+func (s *session) maintainStandby(conn *connection, address, primaryAddress string) {
 	var err error
 	if conn == nil {
 		conn, err = s.connect(s.ctx, address, handshakeTimeouts.Max)
 	}
 	if err == nil {
+		conn.primaryAddress = primaryAddress
 		err = probeStandby(s.ctx, conn, handshakeTimeouts.Max)
 	}
 	s.stopForwardingIfFenced(err)
@@ -106,6 +108,7 @@ func (s *session) maintainStandby(conn *connection, address string) {
 				state.conn.Close() // A search has left it meanwhile.
 			}
 			state.conn = conn
+			s.instance.machine.SetHintKey(conn.tickKey)
 		case isRefused:
 			state.failureCount++
 			delay = maxStandbyDelay
@@ -131,7 +134,8 @@ func probeStandby(ctx context.Context, conn *connection, timeout time.Duration) 
 	stopTimeout := context.AfterFunc(ctx, func() { conn.Close() })
 	var message sessionv1.FrontendMessage
 	if conn.acceptsStandby {
-		err = errors.Join(conn.WriteMessage(&sessionv1.HostMessage{IsProbe: true}), conn.ReadMessage(&message))
+		probe := &sessionv1.HostMessage{IsProbe: true, PrimaryAddress: conn.primaryAddress}
+		err = errors.Join(conn.WriteMessage(probe), conn.ReadMessage(&message))
 	}
 	switch {
 	case !stopTimeout():

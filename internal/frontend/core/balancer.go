@@ -25,9 +25,15 @@ const (
 	redirectRetryDelay = time.Second
 	// A frontend is refilled when it is refillPercent below the mean session count.
 	refillPercent = 25
+	// evacuationRate is the number of hosts per second that a slow frontend redirects. Their new ports arrive as hints
+	// meanwhile, so a frontend that soon recovers keeps most of them.
+	evacuationRate = 100
+	// A pool is sized to lose 1/spareDivisor of its frontends.
+	spareDivisor = 3
 )
 
-// balancer moves hosts to other frontends: all of them for a drain, and slowly the excess over the mean.
+// balancer moves hosts to other frontends: all of them for a drain, and slowly those of a slow frontend and the excess over
+// the mean.
 type balancer struct {
 	frontend   *Frontend
 	isDraining bool
@@ -36,25 +42,43 @@ type balancer struct {
 
 func (b *balancer) runTimers(now time.Duration) {
 	if b.isDraining {
-		b.redirectSessions(now, drainBatchSize, b.frontend.membership.peers)
+		b.redirectSessions(now, drainBatchSize, b.frontend.membership.peers, isAnySession)
 	}
 	if now >= b.nextAt {
 		b.nextAt = now + balanceInterval
-		b.rebalanceSessions(now)
+		if b.frontend.IsSlow() {
+			b.evacuateSessions(now)
+		} else {
+			b.rebalanceSessions(now)
+		}
 	}
+}
+
+func isAnySession(*Session) bool { return true }
+
+// evacuateSessions moves hosts to the peers that are not slow, unless too few remain. Hosts with direct rules go first,
+// because their revocations wait for this frontend.
+func (b *balancer) evacuateSessions(now time.Duration) {
+	targets := b.listTargets(now, b.frontend.config.MaxSessionCount/2)
+	frontendCount := len(b.frontend.membership.frontendList.GetAddresses())
+	if frontendCount-len(targets) > max(1, frontendCount/spareDivisor) {
+		return
+	}
+	hasRules := func(session *Session) bool { return len(session.listFlows()) > 0 }
+	b.redirectSessions(now, evacuationRate-b.redirectSessions(now, evacuationRate, targets, hasRules), targets, isAnySession)
 }
 
 // listTargets returns the peers that can take hosts and have fewer than maxSessionCount.
 func (b *balancer) listTargets(now time.Duration, maxSessionCount int) []peer {
 	return slices.DeleteFunc(slices.Clone(b.frontend.membership.peers), func(p peer) bool {
-		return int(p.GetSessionCount()) >= maxSessionCount || now-p.servingSince < minPeerServingTime
+		return int(p.GetSessionCount()) >= maxSessionCount || now-p.servingSince < minPeerServingTime || p.GetIsSlow()
 	})
 }
 
 // rebalanceSessions moves part of this frontend's excess to underloaded peers, such as one that has just started. A
 // frontend far above the mean, such as the first one that was ready after a restart of all, uses every peer below it.
 func (b *balancer) rebalanceSessions(now time.Duration) {
-	peers := b.frontend.membership.peers
+	peers := slices.DeleteFunc(slices.Clone(b.frontend.membership.peers), func(p peer) bool { return p.GetIsSlow() })
 	totalCount := b.frontend.GetSessionCount()
 	for _, p := range peers {
 		totalCount += int(p.GetSessionCount())
@@ -79,14 +103,14 @@ func (b *balancer) rebalanceSessions(now time.Duration) {
 	for _, target := range targets {
 		capacity += min(rebalanceRate, (meanCount-int(target.GetSessionCount())+1)/2)
 	}
-	b.redirectSessions(now, max(1, capacity*excessCount/totalExcessCount), targets)
+	b.redirectSessions(now, max(1, capacity*excessCount/totalExcessCount), targets, isAnySession)
 }
 
-// redirectSessions asks up to limit hosts to move to the one of targets that their rack prefers. It empties one group
-// after another, so that neighbors stay together.
-func (b *balancer) redirectSessions(now time.Duration, limit int, targets []peer) {
+// redirectSessions asks up to limit selected hosts to move to the one of targets that their rack prefers, and returns their
+// number. It empties one group after another, so that neighbors stay together.
+func (b *balancer) redirectSessions(now time.Duration, limit int, targets []peer, isSelected func(*Session) bool) (count int) {
 	if len(targets) == 0 {
-		return
+		return 0
 	}
 	var groups []*group
 	for _, loop := range b.frontend.loops {
@@ -97,13 +121,13 @@ func (b *balancer) redirectSessions(now time.Duration, limit int, targets []peer
 	for _, current := range groups {
 		for _, member := range current.members {
 			session := (*Session)(member)
-			if limit == 0 {
-				return
+			if count == limit {
+				return count
 			}
-			if session.redirectAddress != "" && now-session.times.redirectedAt < redirectRetryDelay {
+			if session.redirectAddress != "" && now-session.times.redirectedAt < redirectRetryDelay || !isSelected(session) {
 				continue
 			}
-			limit--
+			count++
 			loop := b.frontend.GetLoop(session.hostID)
 			loop.counters.RedirectCount++
 			session.redirectAddress = findPreferredTarget(session.member.rackKey, targets).GetAddress()
@@ -111,6 +135,7 @@ func (b *balancer) redirectSessions(now time.Duration, limit int, targets []peer
 			loop.markParts(session, partRedirect)
 		}
 	}
+	return count
 }
 
 // findPreferredTarget computes one weight for each of targets, which must not be empty.

@@ -126,7 +126,7 @@ func BenchmarkTick(b *testing.B) {
 	previousCount := c.loop.counters.TickCount
 	for b.Loop() {
 		c.loop.advanceTime(c.loop.groups.getNextTickTime())
-		due := c.loop.groups.takeDueGroup()
+		due := c.loop.groups.takeDueGroup(0)
 		for _, session := range due.members {
 			session.member.isAwaitingReceipt = false
 			session.times.connectionCheckAt = never

@@ -22,12 +22,12 @@ func TestConfirmationIsPublishedWhileTheFenceIsUnconfirmed(t *testing.T) {
 	c.applyRegistryChange(c.registry.UpdateHost(formatHostName(0), catalog.HostUpdate{Fence: true, IsFenceUnconfirmed: new(true)}))
 	c.deliverMessages()
 	require.True(t, c.hosts[0].refusal.AwaitsConfirmation)
-	require.True(t, c.loop.Greet(hostID).Refusal.AwaitsConfirmation)
+	require.True(t, c.loop.Greet(c.now, hostID).Refusal.AwaitsConfirmation)
 	require.True(t, isPublished(0))
 	require.False(t, isPublished(1), "the confirmation is of another epoch")
 
 	c.applyRegistryChange(c.registry.ConfirmFences([]uint64{hostID}), nil)
-	require.False(t, c.loop.Greet(hostID).Refusal.AwaitsConfirmation)
+	require.False(t, c.loop.Greet(c.now, hostID).Refusal.AwaitsConfirmation)
 	require.False(t, isPublished(0))
 }
 

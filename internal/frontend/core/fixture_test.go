@@ -195,6 +195,8 @@ type testHost struct {
 	acceptsTicks, losesTicks, losesReceipts, failsAsRelay bool
 	tickKey                                               *sessiontick.Key
 	tickCount                                             int
+	// ignoresHints makes the host an agent of release 4.
+	ignoresHints bool
 	// suspectedGateways is that of the last tick.
 	suspectedGateways []uint64
 	underlay          testUnderlay
@@ -242,7 +244,7 @@ func (h *testHost) connect() {
 	hello := &sessionv1.Hello{
 		Epoch: h.positions.Epoch, Indexes: h.positions.Indexes, Restarted: h.isRestarted, FeatureVersion: uint32(feature.Latest),
 		RackKey:      1 + (model.CounterOfID(h.id)-1)/sessiontick.MaxMemberCount,
-		AcceptsTicks: h.acceptsTicks, Report: h.buildReport(),
+		AcceptsTicks: h.acceptsTicks, AcceptsHints: !h.ignoresHints, Report: h.buildReport(),
 	}
 	for _, portID := range sortKeys(h.ports) {
 		hello.Ports = append(hello.Ports, &sessionv1.HeldPort{

@@ -31,7 +31,7 @@ const TimerInterval = 50 * time.Millisecond
 type Config struct {
 	// Name is this frontend's name in the membership.
 	Name string
-	// VersionInterval is the period of each group's ticks.
+	// VersionInterval is the period of the ticks of hosts that accept hints.
 	VersionInterval time.Duration
 	// MaxSessionCount is the number of connected hosts beyond which others are refused.
 	MaxSessionCount int
@@ -53,7 +53,7 @@ type Config struct {
 // DefaultConfig returns the default parameters, without a name, for a loop whose steps take no time.
 func DefaultConfig() Config {
 	return Config{
-		VersionInterval: 150 * time.Millisecond,
+		VersionInterval: 380 * time.Millisecond,
 		MaxSessionCount: 19_000,
 		LoopCount:       1,
 		LoopBlockSize:   sessiontick.MaxMemberCount,
@@ -102,6 +102,8 @@ type Frontend struct {
 	thresholds *offload.Thresholds
 	membership membership
 	balancer   balancer
+	silences   peerSilences
+	stalls     stallMeter
 
 	// standbyDelay is Settings.standby_delay_ms.
 	standbyDelay time.Duration
@@ -117,6 +119,7 @@ type Frontend struct {
 func New(config Config, state *model.State) *Frontend {
 	f := &Frontend{config: config, state: state, thresholds: offload.NewThresholds(config.Offload)}
 	f.balancer.frontend = f
+	f.silences.hints = map[string]silenceHint{}
 	f.stable.reset(state.Positions)
 	f.settlement.frontend = f
 	f.settlement.advancePositionSnapshot(state.Positions, &f.stable)
@@ -174,8 +177,10 @@ func (f *Frontend) HandleChange(shard int, index uint64, delta *model.Delta) {
 	for _, change := range delta.Ports {
 		if change.BindingChanged() {
 			f.markPort(change.Before, delta.Version)
+			f.hintPortChange(shard, index, change.Before, false)
 		}
 		f.markPort(change.After, 0)
+		f.hintPortChange(shard, index, change.After, change.BindingChanged())
 	}
 	for _, loop := range f.loops {
 		loop.handleChange(delta)
@@ -234,6 +239,7 @@ func (f *Frontend) HandleStatus(status model.FeedStatus) {
 	f.advanceStableVersions()
 	f.broadcast(f.membership.update(f.now, status.Membership, f.config.Name))
 	f.monitorGateways()
+	f.hintSilences()
 }
 
 // advanceStableVersions brings the tenants' stable versions, and the position snapshot that describes them, up to date.
@@ -288,6 +294,7 @@ func (f *Frontend) RunTimers(now, staleness time.Duration) {
 	f.updateStandbyDelay()
 	f.balancer.runTimers(f.now)
 	f.monitorGateways()
+	f.hintSilences()
 }
 
 // StartBarrier returns 0 unless a session awaits a linearizable read that has not started. The caller then starts

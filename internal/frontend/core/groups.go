@@ -12,17 +12,28 @@ import (
 const (
 	// tickSlot is the time between the ticks of different groups. Those of one slot share a wake-up.
 	tickSlot = 10 * time.Millisecond
-	// After maxMissedTickCount intervals without a receipt, a host gets versions on its connection, and only every
-	// tickRetryPeriod-th tick. So a host whose answers do not arrive finds its frontend silent.
+	// detectionInterval is the period of ticks from which a host must detect a failure of its frontend in time for a boot.
+	detectionInterval = 150 * time.Millisecond
+	// After one interval without a receipt, a host also gets its versions on its connection. After maxMissedTickCount it
+	// gets only every tickRetryPeriod-th tick. So a host whose answers do not arrive finds its frontend silent.
 	maxMissedTickCount = 3
 	tickRetryPeriod    = 8
 	// minOmittedTickCount intervals exceed a host's silence timeout and that of its probe.
 	minOmittedTickCount = 5
 )
 
+// groupKey is what the members of a group share.
+type groupKey struct {
+	rackKey      uint64
+	acceptsHints bool
+}
+
 // group holds open sessions of one rack, which are ticked together. It is soft state.
 type group struct {
-	rackKey   uint64
+	groupKey
+	// The ticks differ from offset by whole intervals. The next one follows the last by at most interval.
+	offset, interval time.Duration
+
 	members   indexedList[*memberSession]
 	position  heapPosition
 	listIndex int
@@ -77,14 +88,14 @@ type groupTable struct {
 	scheduler *scheduler
 	interval  time.Duration
 	all       indexedList[*group]
-	byRack    map[uint64][]*group
+	byRack    map[groupKey][]*group
 	// schedule is keyed by the time of the next tick.
 	schedule     keyedHeap[*group]
 	createdCount int
 }
 
 func newGroupTable(interval time.Duration, scheduler *scheduler) groupTable {
-	return groupTable{scheduler: scheduler, interval: max(interval, tickSlot), byRack: map[uint64][]*group{}}
+	return groupTable{scheduler: scheduler, interval: max(interval, tickSlot), byRack: map[groupKey][]*group{}}
 }
 
 func (t *groupTable) addMember(session *Session, hello *sessionv1.Hello, tickKey []byte) {
@@ -93,30 +104,35 @@ func (t *groupTable) addMember(session *Session, hello *sessionv1.Hello, tickKey
 		member.key = sessiontick.NewKey(tickKey)
 	}
 	member.rackKey = cmp.Or(hello.RackKey, session.hostID)
-	member.group = t.ensureGroup(hello.RackKey)
+	member.group = t.ensureGroup(groupKey{hello.RackKey, hello.AcceptsHints && member.key != nil})
 	member.group.members.add((*memberSession)(session))
 }
 
 // ensureGroup returns a group of the rack that has room for a member.
-func (t *groupTable) ensureGroup(rackKey uint64) *group {
-	for _, existing := range t.byRack[rackKey] {
+func (t *groupTable) ensureGroup(key groupKey) *group {
+	for _, existing := range t.byRack[key] {
 		if len(existing.members) < sessiontick.MaxMemberCount {
 			return existing
 		}
 	}
-	added := &group{rackKey: rackKey}
-	t.all.add(added)
-	t.byRack[rackKey] = append(t.byRack[rackKey], added)
 	t.createdCount++
-	t.scheduleTick(added, time.Duration(t.createdCount)*tickSlot%t.interval)
+	added := &group{groupKey: key, offset: time.Duration(t.createdCount) * tickSlot}
+	t.all.add(added)
+	t.byRack[key] = append(t.byRack[key], added)
+	t.scheduleTick(added, false)
 	return added
 }
 
-// scheduleTick sets the group's next tick to the first future time that differs from offset by whole intervals.
-func (t *groupTable) scheduleTick(scheduled *group, offset time.Duration) {
-	dueAt := t.scheduler.now.Truncate(t.interval) + offset%t.interval
+// scheduleTick sets the group's interval and its next tick. The hosts of a stale frontend need frequent ticks, because they
+// leave it unless the next ones show that it has recovered.
+func (t *groupTable) scheduleTick(scheduled *group, isStale bool) {
+	scheduled.interval = t.interval
+	if isStale || !scheduled.acceptsHints {
+		scheduled.interval = min(t.interval, detectionInterval)
+	}
+	dueAt := t.scheduler.now.Truncate(scheduled.interval) + scheduled.offset%scheduled.interval
 	if dueAt <= t.scheduler.now {
-		dueAt += t.interval
+		dueAt += scheduled.interval
 	}
 	t.schedule.setKey(scheduled, dueAt)
 }
@@ -130,18 +146,18 @@ func (t *groupTable) removeMember(session *Session) {
 	}
 	t.all.remove(left)
 	t.schedule.remove(left)
-	t.byRack[left.rackKey] = slices.DeleteFunc(t.byRack[left.rackKey], func(listed *group) bool { return listed == left })
-	if len(t.byRack[left.rackKey]) == 0 {
-		delete(t.byRack, left.rackKey)
+	t.byRack[left.groupKey] = slices.DeleteFunc(t.byRack[left.groupKey], func(listed *group) bool { return listed == left })
+	if len(t.byRack[left.groupKey]) == 0 {
+		delete(t.byRack, left.groupKey)
 	}
 }
 
 func (t *groupTable) getNextTickTime() time.Duration { return t.schedule.getMinKey() }
 
 // takeDueGroup returns the group whose tick is due first, and schedules its next one.
-func (t *groupTable) takeDueGroup() *group {
+func (t *groupTable) takeDueGroup(staleness time.Duration) *group {
 	due := t.schedule.getMin()
 	due.tickCount++
-	t.scheduleTick(due, t.schedule.getMinKey())
+	t.scheduleTick(due, staleness > MaxStaleness)
 	return due
 }

@@ -21,6 +21,7 @@ type Loop struct {
 	versions  versionScheduler
 	groups    groupTable
 	ticks     tickSender
+	hints     hintSender
 	underlay  underlayScheduler
 	builder   updateBuilder
 	waits     waitTable
@@ -41,6 +42,7 @@ func newLoop(f *Frontend, index int) *Loop {
 	l.versions = versionScheduler{tenants: l.tenants, scheduler: l.scheduler}
 	l.groups = newGroupTable(f.config.VersionInterval, l.scheduler)
 	l.ticks = tickSender{loop: l, firstNumber: sessiontick.MakeFirstNumber(f.config.FirstTickNumber, index)}
+	l.hints = newHintSender(l, index)
 	l.underlay = underlayScheduler{loop: l}
 	l.builder = updateBuilder{frontend: f, loop: l}
 	l.waits = waitTable{state: f.state, loop: l, byMissingTenant: map[uint64][]*wait{}}
@@ -51,11 +53,15 @@ func (l *Loop) advanceTime(now time.Duration) { l.scheduler.now = max(l.schedule
 
 // Greet returns the first message for an authenticated host: a Greeting, or a Refusal after which the caller closes
 // the connection. The replica must be loaded.
-func (l *Loop) Greet(hostID uint64) *sessionv1.FrontendMessage {
+func (l *Loop) Greet(now time.Duration, hostID uint64) *sessionv1.FrontendMessage {
 	if refusal := l.sessions.checkAdmission(hostID, model.UnknownEpoch); refusal != nil {
 		return &sessionv1.FrontendMessage{Refusal: refusal}
 	}
-	return &sessionv1.FrontendMessage{Greeting: &sessionv1.Greeting{StalenessMs: encodeStaleness(l.frontend.staleness)}}
+	staleness := l.frontend.staleness
+	if l.frontend.IsStarved(now) {
+		staleness = max(staleness, MaxStaleness) // The host's own frontend may be silent for the same reason.
+	}
+	return &sessionv1.FrontendMessage{Greeting: &sessionv1.Greeting{StalenessMs: encodeStaleness(staleness)}}
 }
 
 // OpenSession starts the session of a greeted host, and ends its previous one. Poll returns the session's messages, a
@@ -151,9 +157,12 @@ func (l *Loop) Poll(now time.Duration) (output Output, hasRun bool) {
 	l.versions.startDueRounds()
 	l.waits.expireWaits()
 	now = l.scheduler.now
+	if l.hints.getDueTime() <= now {
+		return Output{Datagrams: l.hints.sendDueHint()}, true
+	}
 	if l.groups.getNextTickTime() <= now && (l.taskCredit <= 0 || l.scheduler.getTaskTime() > now) {
 		startedAt := l.scheduler.readStopwatch()
-		output.Datagrams = l.ticks.tickGroup(l.groups.takeDueGroup())
+		output.Datagrams = l.ticks.tickGroup(l.groups.takeDueGroup(l.frontend.staleness))
 		l.taskCredit = max(l.scheduler.readStopwatch()-startedAt, time.Microsecond)
 		return output, true
 	}
@@ -266,7 +275,7 @@ func (l *Loop) unblockTasks(session *Session) {
 // the past means at once.
 func (l *Loop) GetNextPollTime() time.Duration {
 	return min(l.groups.getNextTickTime(), l.scheduler.getTaskTime(), l.versions.rounds.getMinKey(),
-		l.waits.deadlines.getMinKey(), l.scheduler.now+heartbeatInterval)
+		l.hints.getDueTime(), l.waits.deadlines.getMinKey(), l.scheduler.now+heartbeatInterval)
 }
 
 // IsReceiptAwaited reports whether the caller should read the hosts' datagrams immediately, because a wait is running.

@@ -126,7 +126,7 @@ func TestDrainRedirectsEveryHostAndKeepsServingIt(t *testing.T) {
 	c.frontend.StartDrain()
 	c.advanceTime(2*TimerInterval + DefaultConfig().VersionInterval)
 	require.Len(t, c.takeUpdates(hasRedirect), len(c.hosts))
-	require.Equal(t, sessionv1.Refusal_REASON_UNAVAILABLE, c.loop.Greet(c.hosts[0].id).Refusal.Reason)
+	require.Equal(t, sessionv1.Refusal_REASON_UNAVAILABLE, c.loop.Greet(c.now, c.hosts[0].id).Refusal.Reason)
 	port := c.createPort("web", 0, "10.0.0.10")
 	require.Contains(t, c.hosts[0].ports, port.Id)
 

@@ -62,6 +62,6 @@ func TestSlicesBeyondRateLimitDoNotStopVersions(t *testing.T) {
 	}
 	overloadFor(TimerInterval)
 	result := c.writeUnrelatedChange()
-	overloadFor(200 * time.Millisecond)
+	overloadFor(c.loop.groups.interval + TimerInterval)
 	require.Equal(t, pacedHostCount, c.countCurrentHosts(result))
 }

@@ -171,13 +171,13 @@ func TestNewEpochReplacesEverySlice(t *testing.T) {
 func TestFencedHostIsRefused(t *testing.T) {
 	c := newTestCluster(t, 1)
 	host := c.hosts[0]
-	require.NotNil(t, c.loop.Greet(host.id).Greeting)
+	require.NotNil(t, c.loop.Greet(c.now, host.id).Greeting)
 	c.applyRegistryChange(c.registry.UpdateHost(formatHostName(0), catalog.HostUpdate{Fence: true}))
 	c.applyRegistryChange(c.registry.AddPacketKey(make([]byte, catalog.PacketKeyLength)))
 	host.updates = nil
 	c.deliverMessages()
 	require.Equal(t, sessionv1.Refusal_REASON_FENCED, host.refusal.Reason)
-	require.Equal(t, sessionv1.Refusal_REASON_FENCED, c.loop.Greet(host.id).Refusal.Reason)
+	require.Equal(t, sessionv1.Refusal_REASON_FENCED, c.loop.Greet(c.now, host.id).Refusal.Reason)
 
 	host.connect()
 	c.deliverMessages()
@@ -189,7 +189,7 @@ func TestSessionLimitRefusesFurtherHosts(t *testing.T) {
 	c := newTestCluster(t, 2)
 	c.frontend.config.MaxSessionCount = 1
 	c.hosts[1].disconnect()
-	refusal := c.loop.Greet(c.hosts[1].id).Refusal
+	refusal := c.loop.Greet(c.now, c.hosts[1].id).Refusal
 	require.Equal(t, sessionv1.Refusal_REASON_UNAVAILABLE, refusal.Reason)
 	require.Contains(t, refusal.Detail, "max-sessions 1")
 }

@@ -15,6 +15,9 @@ type Counters struct {
 	// members from which no receipt came for a whole interval.
 	DatagramCount, TickCount, MissedTickCount uint64
 
+	// HintCount counts the datagrams for hosts that have a standby connection here.
+	HintCount uint64
+
 	OpenedSessionCount, RedirectCount uint64
 
 	// RejectedFlowCount counts reported flows that were too light or met a cap.

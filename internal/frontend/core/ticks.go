@@ -107,12 +107,13 @@ func (t *tickSender) tickMember(session *Session, isIncluded bool) (lacksVersion
 		session.times.connectionCheckAt = 0
 	}
 	member := &session.member
-	member.areVersionsInTick = session.usesTicks() && len(t.versions) <= sessiontick.MaxVersionCount
+	isTooLong := len(t.versions) > sessiontick.MaxVersionCount
+	member.areVersionsInTick = session.canTick() && member.missedCount == 0 && !isTooLong
 	if isIncluded && session.canTick() {
 		t.addMember(sent)
 		member.isAwaitingReceipt = true
 	}
-	if session.usesTicks() && !member.areVersionsInTick {
+	if session.usesTicks() && isTooLong {
 		session.times.versionAt = 0
 	}
 	return lacksVersion && !member.areVersionsInTick
@@ -203,7 +204,7 @@ func (t *tickSender) addMember(sent sentMember) {
 	}
 	for isAdded := false; !isAdded; {
 		if t.current == nil {
-			t.startBundle()
+			t.startBundle(session.member.group.interval)
 		}
 		if sent.token, isAdded = t.sealer.Add(session.address, session.member.key, part); !isAdded {
 			t.finishBundle()
@@ -214,7 +215,7 @@ func (t *tickSender) addMember(sent sentMember) {
 	t.current.members = append(t.current.members, sent)
 }
 
-func (t *tickSender) startBundle() {
+func (t *tickSender) startBundle(interval time.Duration) {
 	l := t.loop
 	if lastIndex := len(t.unusedTicks) - 1; lastIndex >= 0 {
 		t.current = t.unusedTicks[lastIndex]
@@ -228,7 +229,7 @@ func (t *tickSender) startBundle() {
 	t.sealer.Start(&sessiontick.Header{
 		Number:      t.firstNumber + uint64(len(t.sent)),
 		IsPadded:    t.isPadded,
-		Interval:    l.groups.interval,
+		Interval:    interval,
 		StalenessMs: encodeStaleness(l.frontend.staleness),
 		Indexes:     l.frontend.state.Positions.Indexes,
 
@@ -269,6 +270,9 @@ func (l *Loop) HandleDatagram(now time.Duration, datagram []byte) (isValid bool)
 	t := &l.ticks
 	tickIndex := number - t.firstNumber
 	if tickIndex >= uint64(len(t.sent)) || t.sent[tickIndex] == nil {
+		for receipt := range receipts {
+			return l.hints.creditReceipt(receipt.Token)
+		}
 		return false
 	}
 	tick := t.sent[tickIndex]

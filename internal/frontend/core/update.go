@@ -80,7 +80,7 @@ func (b *updateBuilder) buildOutput(next task) Output {
 
 // isHeartbeatDue is true from the last tick of the session's group before the heartbeat would be late.
 func (b *updateBuilder) isHeartbeatDue(session *Session) bool {
-	return !session.usesTicks() && b.loop.scheduler.now+b.loop.groups.interval > session.times.heartbeatAt
+	return !session.usesTicks() && b.loop.scheduler.now+session.member.group.interval > session.times.heartbeatAt
 }
 
 // needsMaintenance reports whether a message is due on the connection, for lack of ticks or as a check.

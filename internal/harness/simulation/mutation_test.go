@@ -148,6 +148,8 @@ var mutations = []mutation{
 var churnMutations = []mutation{
 	{"claim_covers_abandoned_session", "frontend/core/settlement.go", "s.settlement.requiredPositionNumber != 0", makeFalse, "waits"},
 	{"claim_covers_forgotten_session", "frontend/core/settlement.go", "latest == nil", makeFalse, "waits"},
+	{"hint_behind_session", "agent/core/hints.go", "s.isBehind(epoch, model.ShardOfID(portID), hinted.Index)", makeTrue, "enforcement"},
+	{"provisional_port_outlives_update", "agent/core/hints.go", "indexes[shard] < p.provisionalIndex", makeTrue, "enforcement"},
 	{"tick_of_removed_tenant", "frontend/core/ticks.go", "!isHeld", makeFalse, "enforcement"},
 	{"fence_confirmed_before_save", "agent/core/fence.go", "s.changes.durable >= s.fenceChange", makeTrue, "reports"},
 }

@@ -82,7 +82,7 @@ func TestHistoriesCoverEveryPathAndFault(t *testing.T) {
 	missing := []string{
 		"deliveries_gateway", "deliveries_direct", "deliveries_by_route", "deliveries_only_as_reply", "deliveries_required",
 		"path_changes_to_direct", "path_changes_to_gateway", "checks_during_detours",
-		"relayed_ticks", "receipt_datagrams", "claims",
+		"relayed_ticks", "receipt_datagrams", "claims", "hinted_ports",
 	}
 	for _, kind := range faultKinds {
 		missing = append(missing, "faults_"+kind.name)

@@ -54,6 +54,10 @@ func (s *simulation) deliverSessionDatagram(destination netip.AddrPort, datagram
 	// A faulty relay may pass a member's tick to any host.
 	kind, _ := sessiontick.GetKind(datagram.Data)
 	for _, h := range s.hosts {
+		if kind == sessiontick.KindHint {
+			h.receiveHint(datagram)
+			continue
+		}
 		if h.address != destination && kind != sessiontick.KindTick || h.connection == nil || s.now < h.cutOffUntil {
 			continue
 		}

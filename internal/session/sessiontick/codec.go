@@ -10,6 +10,7 @@
 //	  part:                      2 * sequence + check underlay, pairs of tenant ID and version
 //	receipts, to the sender:     0xf6, number (8), pairs of a member's index (1) and its token (8)
 //	padded, relay and member:    0xf7, length (2), a tick or receipts of that length, zeros up to the underlay's MTU
+//	hint, standby to host:       0xf8, number (8), encrypted sessionv1.Hint, tag (12); answered by receipts
 //
 // A member's tag and token come from one AES-128-GCM operation under the key of its session. Its nonce is the kind and
 // the number, its additional data the header and the part, and its plaintext 8 zero bytes. The ciphertext is the token,
@@ -34,6 +35,7 @@ const (
 	KindTick     Kind = 0xf5
 	KindReceipts Kind = 0xf6
 	KindPadded   Kind = 0xf7
+	KindHint     Kind = 0xf8
 )
 
 const (
@@ -58,7 +60,7 @@ func GetKind(datagram []byte) (Kind, bool) {
 		return 0, false
 	}
 	kind := Kind(datagram[0])
-	return kind, kind >= KindBundle && kind <= KindPadded
+	return kind, kind >= KindBundle && kind <= KindHint
 }
 
 // Token proves that a member has authenticated a tick.

@@ -61,6 +61,7 @@ func (m *MemberInfo) CloneVT() *MemberInfo {
 	r.Release = m.Release
 	r.StartTimeUs = m.StartTimeUs
 	r.IsSlow = m.IsSlow
+	r.StallPercent = m.StallPercent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -243,6 +244,9 @@ func (this *MemberInfo) EqualVT(that *MemberInfo) bool {
 		return false
 	}
 	if this.IsSlow != that.IsSlow {
+		return false
+	}
+	if this.StallPercent != that.StallPercent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -476,6 +480,13 @@ func (m *MemberInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StallPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StallPercent))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.IsSlow {
 		i--
@@ -872,6 +883,9 @@ func (m *MemberInfo) SizeVT() (n int) {
 	}
 	if m.IsSlow {
 		n += 3
+	}
+	if m.StallPercent != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StallPercent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1444,6 +1458,25 @@ func (m *MemberInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsSlow = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StallPercent", wireType)
+			}
+			m.StallPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StallPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

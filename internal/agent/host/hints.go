@@ -1,0 +1,98 @@
+package host
+
+import (
+	"time"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/network/packet"
+)
+
+const (
+	// missedChangeTimeout is how long a host waits for a change to its ports that it knows of, before it probes its frontend.
+	missedChangeTimeout = 150 * time.Millisecond
+	// minEvidenceProbeInterval limits those probes, so that a frontend that is merely behind gets few.
+	minEvidenceProbeInterval = time.Second
+)
+
+// hasHints reports whether a standby frontend would tell the host of new ports, and of the failure of its frontend. The methods
+// in this file require host.mutex, except applyHintedPorts.
+func (s *session) hasHints() bool {
+	conn := s.standby.conn
+	return conn != nil && conn.sendsHints && conn.primaryAddress != ""
+}
+
+func (s *session) receiveHint(step *step, datagram *packet.Datagram) {
+	hint := step.machine.ReceiveHint(step.now, *datagram, step)
+	if hint == nil || s.ctx.Err() != nil {
+		return
+	}
+	if step.machine.HasNewPort(hint) {
+		s.goroutines.Go(func() { s.applyHintedPorts(hint) }) // The caller holds locks that follow updateMutex.
+	}
+	if step.machine.IsBehindHint(hint) {
+		s.health.missedChange = hint
+		s.awaitChange()
+	}
+	if s.current != nil && hint.UnresponsiveAddress == s.current.address {
+		s.recordSilence(step.now)
+		s.probeOnEvidence(step.now, hint.IsOutage)
+	}
+}
+
+func (s *session) applyHintedPorts(hint *sessionv1.Hint) {
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
+	step := s.instance.beginStep() // It is not nil: an instance stops after its session.
+	if !step.machine.ApplyHintedPorts(step.now, hint, step) {
+		step.end()
+		return
+	}
+	ports := step.machine.ListPorts()
+	step.end()
+	s.instance.publishPorts(ports)
+}
+
+// awaitChange is called when a hint or a packet for an unknown binding shows that an update is due. The latter also works
+// without a standby frontend.
+func (s *session) awaitChange() {
+	if s.isAwaitingChange || s.current == nil {
+		return
+	}
+	s.isAwaitingChange = true
+	awaited, conn := s.health.missedChange, s.current
+	time.AfterFunc(missedChangeTimeout, func() { s.withLock(func() { s.checkAwaitedChange(conn, awaited) }) })
+}
+
+// checkAwaitedChange takes the connection and the hint, which may be nil, that were current missedChangeTimeout ago.
+func (s *session) checkAwaitedChange(conn *connection, awaited *sessionv1.Hint) {
+	s.isAwaitingChange = false
+	if s.ctx.Err() != nil || s.current == nil {
+		return
+	}
+	machine := s.instance.machine
+	now := s.instance.host.runtime.getTime()
+	isMissing := awaited != nil && machine.IsBehindHint(awaited) || machine.IsMissingPort(now, missedChangeTimeout)
+	if isMissing && conn == s.current && conn.hasSlice {
+		s.probeOnEvidence(now, true)
+	}
+	if s.health.missedChange == awaited {
+		s.health.missedChange = nil
+	}
+	if s.health.missedChange != nil || machine.HasHeldPayloads() {
+		s.awaitChange()
+	}
+}
+
+// probeOnEvidence probes the frontend before its ticks are missed. If isUrgent is true, the host tolerates no stall.
+func (s *session) probeOnEvidence(now core.Time, isUrgent bool) {
+	if s.health.probedAt == 0 {
+		if now < s.health.nextEvidenceProbeAt || s.standby.conn == nil && !s.mayDialEarly() {
+			return
+		}
+		s.health.nextEvidenceProbeAt = now + minEvidenceProbeInterval
+		s.sendProbe(now)
+	}
+	s.health.toleratesStall = s.health.toleratesStall && !isUrgent
+	s.watchdog.Reset(s.getMoveTime() - now)
+}

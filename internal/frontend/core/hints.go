@@ -1,0 +1,252 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/session/sessiontick"
+)
+
+// journal/decisions/standby-hints.md has the measurements behind these parameters.
+const (
+	// portHintDelay lets the host's own frontend deliver a port first, unless that is slow.
+	portHintDelay = 10 * time.Millisecond
+	// A hint without a receipt is sent maxHintAttemptCount times, at intervals that double from minHintRetryDelay.
+	maxHintAttemptCount = 6
+	minHintRetryDelay   = 40 * time.Millisecond
+	// maxHintedPortCount is the number of a host's latest new ports that its hint may carry.
+	maxHintedPortCount = 16
+	// Port changes cause at most one hint per portHintPeriod. The others reach their hosts through the sessions alone.
+	portHintPeriod = 400 * time.Microsecond
+	portHintBurst  = time.Second
+	// A frontend sends at most one hint per hintPacerPeriod, in bursts that fit in a network device's queue.
+	hintPacerPeriod = 40 * time.Microsecond
+	hintPacerBurst  = 200 * hintPacerPeriod
+	// minSilenceHintInterval limits the hints about a frontend that becomes unresponsive again and again.
+	minSilenceHintInterval = time.Second
+	// It is an outage if at least minOutageFrontendCount frontends, and 1/outageDivisor of all, are unresponsive.
+	minOutageFrontendCount = 2
+	outageDivisor          = 4
+)
+
+// Standby is the subscription of a host that has its session with another frontend.
+type Standby struct {
+	hostID         uint64
+	key            *sessiontick.Key
+	primaryAddress string
+	listIndex      int
+	// position is in hintSender.schedule while a hint lacks its receipt.
+	position heapPosition
+	pending  pendingHint
+}
+
+// pendingHint is what a host has not confirmed.
+type pendingHint struct {
+	portIDs      []uint64
+	changedShard uint32
+	changedIndex uint64
+	// tokens has an element for each datagram since the content last grew.
+	tokens []sessiontick.Token
+}
+
+func (s *Standby) getListIndex() *int { return &s.listIndex }
+
+func (s *Standby) getHeapPosition() *heapPosition { return &s.position }
+
+// hintSender sends the sessionv1.Hint datagrams of one loop. Nothing depends on their arrival but latency.
+type hintSender struct {
+	loop    *Loop
+	all     indexedList[*Standby]
+	byHost  map[uint64]*Standby
+	byToken map[sessiontick.Token]*Standby
+	// schedule is keyed by the time of the next datagram.
+	schedule   keyedHeap[*Standby]
+	nextNumber uint64
+	portBudget tokenBucket
+	pacer      tokenBucket
+}
+
+func newHintSender(loop *Loop, loopIndex int) hintSender {
+	return hintSender{
+		loop: loop, byHost: map[uint64]*Standby{}, byToken: map[sessiontick.Token]*Standby{},
+		nextNumber: sessiontick.MakeFirstHintNumber(loop.frontend.config.FirstTickNumber, loopIndex),
+	}
+}
+
+// OpenStandby subscribes a greeted host to hints under tickKey, which is that of the Greeting, and ends its previous
+// subscription. primaryAddress is that of the probe. The result is nil if tickKey is empty.
+func (l *Loop) OpenStandby(hostID uint64, tickKey []byte, primaryAddress string) *Standby {
+	l.CloseStandby(l.hints.byHost[hostID])
+	key := sessiontick.NewKey(tickKey)
+	if key == nil {
+		return nil
+	}
+	standby := &Standby{hostID: hostID, key: key, primaryAddress: primaryAddress}
+	l.hints.byHost[hostID] = standby
+	l.hints.all.add(standby)
+	return standby
+}
+
+// CloseStandby has no effect if standby is nil or has ended.
+func (l *Loop) CloseStandby(standby *Standby) {
+	if standby != nil && l.hints.byHost[standby.hostID] == standby {
+		l.hints.finishHint(standby)
+		l.hints.all.remove(standby)
+		delete(l.hints.byHost, standby.hostID)
+	}
+}
+
+// hintPortChange is called for both states of a port that the change at index of shard has altered.
+func (f *Frontend) hintPortChange(shard int, index uint64, port model.Port, isNewBinding bool) {
+	if !port.Exists() {
+		return
+	}
+	h := &f.GetLoop(port.HostID()).hints
+	standby := h.byHost[port.HostID()]
+	if standby == nil {
+		return
+	}
+	now := max(f.now, h.loop.scheduler.now)
+	if isQueued := standby.position != 0 && len(standby.pending.tokens) == 0; !isQueued {
+		if h.portBudget.getReadyTime(portHintBurst) > now {
+			return
+		}
+		h.portBudget.charge(now, portHintPeriod*time.Duration(len(f.loops)))
+		h.restartHint(standby, now+portHintDelay)
+	}
+	pending := &standby.pending
+	pending.changedShard, pending.changedIndex = uint32(shard), index
+	if isNewBinding && !slices.Contains(pending.portIDs, port.ID()) {
+		pending.portIDs = append(slices.Delete(pending.portIDs, 0, max(0, len(pending.portIDs)+1-maxHintedPortCount)), port.ID())
+	}
+}
+
+// restartHint is called when the hint gets new content, which the receipts of earlier datagrams do not cover.
+func (h *hintSender) restartHint(standby *Standby, dueAt time.Duration) {
+	for _, token := range standby.pending.tokens {
+		delete(h.byToken, token)
+	}
+	standby.pending.tokens = nil
+	h.schedule.setKey(standby, dueAt)
+}
+
+func (h *hintSender) finishHint(standby *Standby) {
+	h.restartHint(standby, never)
+	h.schedule.remove(standby)
+	standby.pending = pendingHint{}
+}
+
+// getDueTime returns the time at which sendDueHint may be called, or never.
+func (h *hintSender) getDueTime() time.Duration {
+	return max(h.schedule.getMinKey(), h.pacer.getReadyTime(hintPacerBurst))
+}
+
+// sendDueHint returns no datagram if the hint has had its last attempt.
+func (h *hintSender) sendDueHint() []Datagram {
+	l := h.loop
+	standby := h.schedule.getMin()
+	attemptCount := len(standby.pending.tokens)
+	address := l.frontend.FindHostAddress(standby.hostID)
+	if attemptCount == maxHintAttemptCount || !address.IsValid() || l.sessions.checkFencing(standby.hostID, model.UnknownEpoch) != nil {
+		h.finishHint(standby)
+		return nil
+	}
+	content, _ := h.buildHint(standby).MarshalVT() // It fails only for a buffer of the wrong size.
+	data, token := standby.key.SealHint(h.nextNumber, content)
+	h.nextNumber++
+	h.byToken[token] = standby
+	standby.pending.tokens = append(standby.pending.tokens, token)
+	h.schedule.setKey(standby, l.scheduler.now+minHintRetryDelay<<attemptCount)
+	h.pacer.charge(l.scheduler.now, hintPacerPeriod*time.Duration(l.scheduler.loopCount))
+	l.counters.HintCount++
+	return []Datagram{{address, data}}
+}
+
+// buildHint reads the replica's current state, so that a repetition names no port that has left meanwhile.
+func (h *hintSender) buildHint(standby *Standby) *sessionv1.Hint {
+	f := h.loop.frontend
+	hint := &sessionv1.Hint{
+		Epoch: f.state.Positions.Epoch, ChangedShard: standby.pending.changedShard, ChangedIndex: standby.pending.changedIndex,
+		SuspectedGateways: f.membership.listTickSuspicions(),
+	}
+	if _, isUnresponsive := slices.BinarySearch(f.silences.addresses, standby.primaryAddress); isUnresponsive {
+		hint.UnresponsiveAddress = standby.primaryAddress
+		hint.IsOutage = f.silences.isOutage
+	}
+	for _, portID := range standby.pending.portIDs {
+		port, exists := findPort(f.state, portID)
+		if !exists || port.HostID() != standby.hostID {
+			continue
+		}
+		index := f.state.Positions.Indexes[model.ShardOfID(portID)]
+		hint.Ports = append(hint.Ports, &sessionv1.HintedPort{Port: encodePort(f.state, port), Index: index})
+		if hint.SizeVT() > sessiontick.MaxHintLength {
+			hint.Ports = hint.Ports[:len(hint.Ports)-1]
+		}
+	}
+	return hint
+}
+
+// creditReceipt returns false unless token is that of a pending hint.
+func (h *hintSender) creditReceipt(token sessiontick.Token) bool {
+	standby := h.byToken[token]
+	if standby != nil {
+		h.finishHint(standby)
+	}
+	return standby != nil
+}
+
+// peerSilences follows the other frontends that the controllers do not hear.
+type peerSilences struct {
+	// addresses is sorted.
+	addresses []string
+	isOutage  bool
+	// hints holds the last announcement for each address, while that is unresponsive or limits the next one.
+	hints map[string]silenceHint
+}
+
+type silenceHint struct {
+	sentAt            time.Duration
+	isOutage, isEnded bool
+}
+
+// hintSilences tells the hosts of each frontend that has become unresponsive. A frontend that is itself starved tells
+// none, because it could not serve them either.
+func (f *Frontend) hintSilences() {
+	s := &f.silences
+	members := f.membership.latest.GetFrontends()
+	s.addresses = s.addresses[:0]
+	for _, member := range members {
+		if member.Name != f.config.Name && member.State == feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE {
+			s.addresses = append(s.addresses, member.Info.GetAddress())
+		}
+	}
+	slices.Sort(s.addresses)
+	s.isOutage = len(s.addresses) >= max(minOutageFrontendCount, len(members)/outageDivisor)
+	for address, last := range s.hints {
+		last.isEnded = last.isEnded || !slices.Contains(s.addresses, address)
+		s.hints[address] = last
+		if last.isEnded && f.now-last.sentAt >= minSilenceHintInterval {
+			delete(s.hints, address)
+		}
+	}
+	if f.IsStarved(f.now) {
+		return
+	}
+	for _, address := range s.addresses {
+		if last, wasSent := s.hints[address]; wasSent && (last.isOutage || !s.isOutage) {
+			continue
+		}
+		s.hints[address] = silenceHint{sentAt: f.now, isOutage: s.isOutage}
+		for _, loop := range f.loops {
+			for _, standby := range loop.hints.all {
+				if standby.primaryAddress == address {
+					loop.hints.restartHint(standby, f.now)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package core
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// journal/decisions/slow-frontends.md has the measurements behind these parameters.
+const (
+	// RunTimers shows a stall if it is at least minStallDuration late. One stall counts as maxCountedStall at most, so that a
+	// single pause does not make a frontend slow.
+	minStallDuration = 40 * time.Millisecond
+	maxCountedStall  = 500 * time.Millisecond
+	// A frontend is starved while its stalls add up to starvedStallTime. Their weights decay over starvedTimeConstant.
+	starvedStallTime    = 250 * time.Millisecond
+	starvedTimeConstant = time.Second
+	// The same makes a frontend slow, if that is also slowFactor times the median of the other frontends.
+	slowFactor       = 3
+	slowStallTime    = time.Second
+	slowTimeConstant = 20 * time.Second
+	// It stays slow for minSlowDuration. A frontend without hosts stalls less, so that doubles, up to maxSlowDuration, each time
+	// that it becomes slow again within maxSlowDuration.
+	minSlowDuration = time.Minute
+	maxSlowDuration = 16 * time.Minute
+)
+
+// stallMeter measures the times in which the frontend's process did not run.
+type stallMeter struct {
+	// measuredAt is the time of the last measurement, or 0 if there is none. The sums are those at that time.
+	measuredAt        time.Duration
+	shortSum, longSum time.Duration
+	slowDuration      time.Duration
+	slowUntil         time.Duration
+}
+
+// MeasureStalls is called every TimerInterval. Unless isLoaded is true, the loading of the replica explains a stall.
+func (f *Frontend) MeasureStalls(now time.Duration, isLoaded bool) {
+	m := &f.stalls
+	if !isLoaded {
+		m.measuredAt = 0
+		return
+	}
+	m.shortSum = m.addStall(m.shortSum, now, starvedTimeConstant)
+	m.longSum = m.addStall(m.longSum, now, slowTimeConstant)
+	m.measuredAt = now
+	if m.longSum < slowStallTime || f.GetStallPercent() < slowFactor*f.membership.findMedianStallPercent() {
+		return
+	}
+	if m.slowUntil == 0 || now-m.slowUntil > maxSlowDuration {
+		m.slowDuration = minSlowDuration
+	} else if now > m.slowUntil {
+		m.slowDuration = min(2*m.slowDuration, maxSlowDuration)
+	}
+	m.slowUntil = now + m.slowDuration
+}
+
+// GetStallPercent returns feedv1.MemberInfo.stall_percent.
+func (f *Frontend) GetStallPercent() uint32 { return uint32(100 * f.stalls.longSum / slowTimeConstant) }
+
+// findMedianStallPercent returns that of the peers, or the highest possible value if there is none.
+func (m *membership) findMedianStallPercent() uint32 {
+	if len(m.peers) == 0 {
+		return 100
+	}
+	percents := make([]uint32, len(m.peers))
+	for index, p := range m.peers {
+		percents[index] = p.GetStallPercent()
+	}
+	slices.Sort(percents)
+	return percents[(len(percents)-1)/2]
+}
+
+// addStall returns sum as of now, with the stall that has lasted until then, if any.
+func (m *stallMeter) addStall(sum, now, timeConstant time.Duration) time.Duration {
+	if m.measuredAt == 0 {
+		return 0
+	}
+	elapsed := max(0, now-m.measuredAt)
+	sum = time.Duration(float64(sum) * math.Exp(-float64(elapsed)/float64(timeConstant)))
+	if stall := elapsed - TimerInterval; stall >= minStallDuration {
+		sum += min(stall, maxCountedStall)
+	}
+	return sum
+}
+
+// IsStarved reports whether the process has lately lacked CPU time. It also counts a stall that MeasureStalls has not seen
+// yet, because a resumed process runs its work in any order.
+func (f *Frontend) IsStarved(now time.Duration) bool {
+	return f.stalls.addStall(f.stalls.shortSum, now, starvedTimeConstant) >= starvedStallTime
+}
+
+// IsSlow returns feedv1.MemberInfo.is_slow.
+func (f *Frontend) IsSlow() bool { return f.now < f.stalls.slowUntil }
