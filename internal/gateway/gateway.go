@@ -34,8 +34,6 @@ const (
 	statusInterval = 20 * time.Millisecond
 	// minAcknowledgeInterval keeps a high change rate from taking the state lock for every batch.
 	minAcknowledgeInterval = time.Millisecond
-	// drainIdleTime without a data packet ends a drain. It exceeds the time in which hosts learn of the drain.
-	drainIdleTime = time.Second
 )
 
 // server is one gateway process. It implements model.Observer.
@@ -108,7 +106,7 @@ func Run(ctx context.Context, config Config) error {
 // reportStatus keeps readiness, load and the number of active workers current. It returns when serveContext ends, or when the
 // drain that follows the end of ctx is complete.
 func (s *server) reportStatus(ctx, serveContext context.Context) {
-	var lastPacketAt, drainDeadline time.Time
+	var drain drainTimer
 	var receivedCount uint64
 	for notify.Sleep(serveContext, statusInterval) == nil {
 		now := time.Now()
@@ -118,22 +116,19 @@ func (s *server) reportStatus(ctx, serveContext context.Context) {
 		if err := s.datapath.LimitActiveWorkers(runtime.GOMAXPROCS(0)); err != nil {
 			filterErrorLog.Do(func() { slog.Warn("cannot set the number of active workers", "error", err) })
 		}
-		if statistics.Received != receivedCount || s.datapath.GetHeldCount() > 0 || statistics.OverloadedWorkerCount > 0 {
-			receivedCount = statistics.Received
-			lastPacketAt = now
-		}
+		hasPackets := statistics.Received != receivedCount || s.datapath.GetHeldCount() > 0 || statistics.OverloadedWorkerCount > 0
+		receivedCount = statistics.Received
 		if !s.isReady.Load() && s.follower.CheckReadiness() == nil {
 			slog.Info("ready", "underlay_address", s.datapath.Address(), "worker_count", s.config.WorkerCount)
 			s.isReady.Store(true)
 		}
 		if ctx.Err() != nil && !s.isDraining.Swap(true) {
 			slog.Info("draining", "timeout", s.config.DrainTimeout.String())
-			lastPacketAt = now
-			drainDeadline = now.Add(s.config.DrainTimeout)
+			drain = startDrainTimer(now, s.config.DrainTimeout)
 		}
 		// A draining gateway forwards but answers no probe, so that hosts without a frontend leave it too.
 		s.datapath.SetServing(s.checkReadiness() == nil)
-		if s.isDraining.Load() && (now.Sub(lastPacketAt) >= drainIdleTime || now.After(drainDeadline)) {
+		if s.isDraining.Load() && drain.addSample(now, hasPackets) {
 			return
 		}
 	}

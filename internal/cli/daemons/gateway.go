@@ -2,20 +2,29 @@ package daemons
 
 import (
 	"context"
+	"log/slog"
 	"net/netip"
 
 	"github.com/spf13/cobra"
 
+	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/base/processors"
 	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/gateway"
 	"fathom.example/fathom/internal/network/auth"
 )
 
+// gatewayNice gives a gateway's thread nine times the CPU time of an ordinary one on a saturated core. A gateway drops the
+// packets that it cannot forward in time, whereas other roles only become late. The unit sets the same for its control group.
+const gatewayNice = -10
+
 func newGatewayCommand() *cobra.Command {
 	var config gateway.Config
 	command := newDaemonCommand("gateway", "Run a gateway, which forwards packets on the default path", auth.RoleGateway,
 		func(ctx context.Context, shared process) error {
+			if err := daemon.SetDefaultNice(gatewayNice); err != nil {
+				slog.Debug("cannot raise the scheduling priority", "error", err)
+			}
 			go processors.AdaptCount(ctx, 1)
 			config.Credentials = shared.Credentials
 			config.Monitor = shared.Monitor
