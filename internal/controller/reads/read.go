@@ -3,9 +3,7 @@
 package reads
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
@@ -95,7 +93,7 @@ func (r *Reader) GetTenant(ctx context.Context, request *fathomv1.GetTenantReque
 	)
 }
 
-// ListTenants implements NetworkService. It merges a page of every shard.
+// ListTenants implements NetworkService. It merges pages of every shard.
 func (r *Reader) ListTenants(
 	ctx context.Context, request *fathomv1.ListTenantsRequest,
 ) (*fathomv1.ListTenantsResponse, error) {
@@ -114,21 +112,10 @@ func (r *Reader) ListTenants(
 	if err != nil {
 		return nil, err
 	}
-	answers, err := r.shards.Queries.QueryAllShards(ctx, &commandv1.ShardQuery{ListTenants: request, RequiresQuorum: true})
-	if err != nil {
-		return nil, err
-	}
-	var merged []*fathomv1.Tenant
-	hasMore := false
-	for _, answer := range answers {
-		merged = append(merged, answer.GetTenants()...)
-		hasMore = hasMore || answer.GetHasMoreTenants()
-	}
-	slices.SortFunc(merged, func(a, b *fathomv1.Tenant) int { return cmp.Compare(a.GetName(), b.GetName()) })
-	if len(merged) > limit || hasMore {
-		return &fathomv1.ListTenantsResponse{Tenants: merged[:limit], NextPageToken: merged[limit-1].GetName()}, nil
-	}
-	return &fathomv1.ListTenantsResponse{Tenants: merged}, nil
+	return mergeTenantPages(request.GetPageToken(), limit, len(r.shards.Tenants)-1,
+		func(page *fathomv1.ListTenantsRequest) ([]*commandv1.ShardAnswer, error) {
+			return r.shards.Queries.QueryAllShards(ctx, &commandv1.ShardQuery{ListTenants: page, RequiresQuorum: true})
+		})
 }
 
 // GetSubnet implements NetworkService.
