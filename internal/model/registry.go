@@ -83,6 +83,9 @@ func (r *Registry) IsFenced(id uint64) bool { return len(r.fencedHostIDs) > 0 &&
 // Hosts iterates over the hosts in no particular order.
 func (r *Registry) Hosts() iter.Seq[Host] { return iterateHosts(r.hosts.pages) }
 
+// CaptureHosts is Hosts with an iterator that may run concurrently with later changes.
+func (r *Registry) CaptureHosts() iter.Seq[Host] { return iterateHosts(r.hosts.capture()) }
+
 func iterateHosts(pages slabPages[Host]) iter.Seq[Host] {
 	return func(yield func(Host) bool) {
 		for _, page := range pages {

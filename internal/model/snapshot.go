@@ -60,6 +60,21 @@ func (s *Shard) Capture() *Snapshot {
 	return snapshot
 }
 
+// Ports iterates over the captured ports in no particular order.
+func (s *Snapshot) Ports() iter.Seq[Port] { return s.iteratePorts(s.ports) }
+
+func (s *Snapshot) iteratePorts(pages slabPages[portRecord]) iter.Seq[Port] {
+	return func(yield func(Port) bool) {
+		for _, page := range pages {
+			for i := range page {
+				if record := &page[i]; record.id != 0 && !s.deletedTenantIDs[record.tenantID] && !yield(viewPort(record, s.overflows)) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Chunks iterates over encoded statev1.ShardChunk messages, which the caller may
 // retain. It may run concurrently with changes to the shard.
 func (s *Snapshot) Chunks() iter.Seq2[[]byte, error] {
@@ -128,15 +143,11 @@ func (t *capturedTenant) encode() (message *statev1.Tenant, weight int) {
 // encodePorts returns a chunk whose ports are stored in messages.
 func (s *Snapshot) encodePorts(pages slabPages[portRecord], messages []statev1.Port) *statev1.ShardChunk {
 	chunk := &statev1.ShardChunk{Ports: make([]*statev1.Port, 0, len(messages))}
-	for _, page := range pages {
-		for i := range page {
-			if record := &page[i]; record.id != 0 && !s.deletedTenantIDs[record.tenantID] {
-				message := &messages[len(chunk.Ports)]
-				viewPort(record, s.overflows).encodeInto(message)
-				message.TenantId = record.tenantID
-				chunk.Ports = append(chunk.Ports, message)
-			}
-		}
+	for port := range s.iteratePorts(pages) {
+		message := &messages[len(chunk.Ports)]
+		port.encodeInto(message)
+		message.TenantId = port.TenantID()
+		chunk.Ports = append(chunk.Ports, message)
 	}
 	return chunk
 }

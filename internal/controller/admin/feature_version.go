@@ -12,7 +12,6 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/apierror"
 	"fathom.example/fathom/internal/controller/fleet"
-	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
@@ -43,11 +42,9 @@ func (u *featureUpgrader) describeOutdatedProcesses(health fleet.HostHealth) (se
 	for _, member := range u.listMembers() {
 		addProcess(member.Identity.Role, member.Identity.Name, member.GetBuild())
 	}
-	u.shards.System.Read(func(system machine.SystemState) {
-		for host := range system.Registry.Replica().Hosts() {
-			addProcess(auth.RoleHost, host.Name, health.Builds[host.ID])
-		}
-	})
+	for host := range u.shards.System.CaptureHosts() {
+		addProcess(auth.RoleHost, host.Name, health.Builds[host.ID])
+	}
 	for key, names := range namesByGroup {
 		sentences = append(sentences,
 			fmt.Sprintf("%d %ss run the earlier release %s: %s", len(names), key.role, key.release, apierror.JoinExamples(names)))

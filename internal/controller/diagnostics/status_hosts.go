@@ -9,7 +9,6 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/apierror"
 	"fathom.example/fathom/internal/controller/fleet"
-	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
@@ -19,17 +18,15 @@ const fenceUnconfirmed = "fence_unconfirmed"
 // addHostProblems names the hosts that are not healthy, and have not stopped after a fence.
 func (s *Service) addHostProblems(health fleet.HostHealth, response *fathomv1.GetStatusResponse) {
 	namesByState := map[string][]string{}
-	s.shards.System.Read(func(system machine.SystemState) {
-		for host := range system.Registry.Replica().Hosts() {
-			state := health.GetState(host.ID)
-			if host.IsFenceUnconfirmed {
-				state = fenceUnconfirmed
-			}
-			if state != fleet.HostConnected && !host.HasStopped() {
-				namesByState[state] = append(namesByState[state], host.Name)
-			}
+	for host := range s.shards.System.CaptureHosts() {
+		state := health.GetState(host.ID)
+		if host.IsFenceUnconfirmed {
+			state = fenceUnconfirmed
 		}
-	})
+		if state != fleet.HostConnected && !host.HasStopped() {
+			namesByState[state] = append(namesByState[state], host.Name)
+		}
+	}
 	descriptions := map[string]string{
 		fleet.HostDisconnected: "are disconnected",
 		fleet.HostDiskFailed:   "cannot write their disk",

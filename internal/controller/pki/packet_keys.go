@@ -95,13 +95,11 @@ func (m *Manager) findHostsWithoutKeySet(ctx context.Context) fleet.HostSet {
 
 func (m *Manager) listUnfencedHosts() fleet.HostSet {
 	hosts := fleet.HostSet{}
-	m.shards.System.Read(func(state machine.SystemState) {
-		for host := range state.Registry.Replica().Hosts() {
-			if !host.Fenced {
-				hosts.Add(host.ID)
-			}
+	for host := range m.shards.System.CaptureHosts() {
+		if !host.Fenced {
+			hosts.Add(host.ID)
 		}
-	})
+	}
 	return hosts
 }
 

@@ -26,7 +26,8 @@ import (
 const (
 	bindingPollInterval = 20 * time.Millisecond
 	// maxUnbindCount bounds the ports of one command.
-	maxUnbindCount = 500
+	maxUnbindCount     = 500
+	hostLookupsPerLock = 1024
 )
 
 // bindingRepairer unbinds the ports of deleted hosts.
@@ -79,17 +80,22 @@ func (r bindingRepairer) repairShard(ctx context.Context, tenants *TenantShard, 
 
 // listDeletedHosts returns the deleted hosts that have ports in a shard.
 func listDeletedHosts(system *machine.System, tenants *machine.Tenants) (hostIDs []uint64) {
+	// Every controller runs this scan at its start, so it holds no lock for long.
+	var captured *model.Snapshot
+	tenants.Read(func(state machine.TenantState) { captured = state.Catalog.Replica().Capture() })
+	for port := range captured.Ports() {
+		hostIDs = append(hostIDs, port.HostID())
+	}
 	isUsed := map[uint64]bool{}
-	tenants.Read(func(state machine.TenantState) {
-		for tenant := range state.Catalog.Replica().Tenants() {
-			for port := range tenant.Ports() {
-				isUsed[port.HostID()] = true
+	for chunk := range slices.Chunk(hostIDs, hostLookupsPerLock) {
+		system.Read(func(state machine.SystemState) {
+			for _, id := range chunk {
+				if id != 0 && state.Registry.Replica().IsDeleted(id) {
+					isUsed[id] = true
+				}
 			}
-		}
-	})
-	system.Read(func(state machine.SystemState) {
-		maps.DeleteFunc(isUsed, func(id uint64, _ bool) bool { return id == 0 || !state.Registry.Replica().IsDeleted(id) })
-	})
+		})
+	}
 	return slices.Sorted(maps.Keys(isUsed))
 }
 

@@ -1,6 +1,8 @@
 package shards
 
 import (
+	"iter"
+
 	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/machine"
@@ -14,6 +16,13 @@ type SystemShard struct{ *machine.System }
 func (s SystemShard) FindHost(name string) (host model.Host, err error) {
 	s.Read(func(state machine.SystemState) { host, err = state.Registry.FindHost(name) })
 	return host, err
+}
+
+// CaptureHosts iterates over the current hosts without holding the lock. A scan of 500,000 hosts under it would stop the
+// next change of shard 0, and with that every write that names a host.
+func (s SystemShard) CaptureHosts() (hosts iter.Seq[model.Host]) {
+	s.Read(func(state machine.SystemState) { hosts = state.Registry.Replica().CaptureHosts() })
+	return hosts
 }
 
 // FindHostByID returns the zero value if there is no such host.
@@ -54,13 +63,11 @@ func (s SystemShard) CountUnconfirmedFences() int {
 }
 
 func (s SystemShard) countMatchingHosts(matches func(model.Host) bool) (hostCount int) {
-	s.Read(func(state machine.SystemState) {
-		for host := range state.Registry.Replica().Hosts() {
-			if matches(host) {
-				hostCount++
-			}
+	for host := range s.CaptureHosts() {
+		if matches(host) {
+			hostCount++
 		}
-	})
+	}
 	return hostCount
 }
 
