@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -55,10 +54,7 @@ type TenantState struct {
 }
 
 // TenantSummary is what admission control needs to know about a tenant.
-type TenantSummary struct {
-	ID              uint64
-	WritesPerSecond int
-}
+type TenantSummary = catalog.TenantSummary
 
 // AppliedWrite describes the work of one write, whether or not it was saved.
 type AppliedWrite struct {
@@ -93,9 +89,9 @@ type Tenants struct {
 	epochCounter uint64
 	// isFreeingMemory is set while freeDeletedTenants runs.
 	isFreeingMemory bool
-	// summaries holds every tenant's TenantSummary by name. Admission runs in the
-	// receiver of a write stream, where a wait for Apply would delay all later writes.
-	summaries atomic.Pointer[sync.Map]
+	// unlockedCatalog is catalog, for FindSummary. Admission runs in the receiver of a write stream, where a wait for Apply
+	// would delay all later writes.
+	unlockedCatalog atomic.Pointer[catalog.Shard]
 }
 
 // NewTenants returns the empty state of the tenant shard at shardIndex.
@@ -109,7 +105,7 @@ func NewTenants(shardIndex, shardCount int, publisher Publisher) *Tenants {
 		},
 		catalog: catalog.NewShard(shardIndex),
 	}
-	t.summaries.Store(&sync.Map{})
+	t.unlockedCatalog.Store(t.catalog)
 	t.resetPosition(raftnode.Position{})
 	return t
 }
@@ -126,21 +122,7 @@ func (t *Tenants) Read(read func(TenantState)) {
 
 // FindSummary returns the summary of the tenant with this normalized name. It never waits for Apply.
 func (t *Tenants) FindSummary(name string) (summary TenantSummary, found bool) {
-	stored, _ := t.summaries.Load().Load(name)
-	summary, found = stored.(TenantSummary)
-	return summary, found
-}
-
-func summarizeTenant(state *catalog.Shard, tenantID uint64) TenantSummary {
-	return TenantSummary{ID: tenantID, WritesPerSecond: int(state.Quota(tenantID).GetMaxWritesPerSecond())}
-}
-
-func summarizeTenants(state *catalog.Shard) *sync.Map {
-	summaries := &sync.Map{}
-	for tenant := range state.Replica().Tenants() {
-		summaries.Store(state.TenantName(tenant.ID()), summarizeTenant(state, tenant.ID()))
-	}
-	return summaries
+	return t.unlockedCatalog.Load().FindSummary(name)
 }
 
 // DryRun returns what write would do to the current state. request is the decoded write.Request.
@@ -290,16 +272,10 @@ func (t *Tenants) executeWrite(
 		return result, err
 	}
 	t.requiredRegistryIndex = max(t.requiredRegistryIndex, write.GetRegistryIndex())
-	for _, resource := range result.Results {
-		if resource.GetTenant() != nil {
-			t.summaries.Load().Store(request.GetTenant(), summarizeTenant(t.catalog, result.TenantID))
-		}
-	}
 	t.recentVersions.add(result.TenantID, result.Version, entry.Index)
 	t.Departures.add(result.TenantID, entry.Index, result.LeftHostIDs...)
 	t.catalog.GetAddressReleases().AssignIndex(entry.Index)
 	if result.Change.GetDeleteTenant() {
-		t.summaries.Load().Delete(request.GetTenant())
 		t.deletedTenants.addTenant(result.TenantID)
 		if !t.isFreeingMemory {
 			t.isFreeingMemory = true
@@ -420,7 +396,7 @@ func (t *Tenants) Restore(position raftnode.Position, snapshot io.Reader) error 
 	t.requiredRegistryIndex = loaded.GetHeader().GetRequiredRegistryIndex()
 	t.barriers = barrierList{loaded.GetHeader().GetBarrierRegistryIndex(), loaded.GetHeader().GetRecentBarriers()}
 	t.epochCounter = loaded.GetHeader().GetEpochCounter()
-	t.summaries.Store(summarizeTenants(restored))
+	t.unlockedCatalog.Store(restored)
 	t.restoreBase(position, loaded, requests)
 	return nil
 }
