@@ -6,7 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
@@ -51,11 +51,26 @@ func mergePages(ctx context.Context, fetch pageFunc) (pageResponse, error) {
 		var page pageResponse
 		page, err = fetchPage(ctx, fetch, all.GetNextPageToken())
 		if err == nil {
-			all.ProtoReflect().Clear(all.ProtoReflect().Descriptor().Fields().ByName("next_page_token"))
-			proto.Merge(all, page)
+			appendPage(all.ProtoReflect(), page.ProtoReflect())
 		}
 	}
 	return all, err
+}
+
+// appendPage is proto.Merge without a copy of each item, and takes the token of page even if that is empty.
+func appendPage(all, page protoreflect.Message) {
+	all.Clear(all.Descriptor().Fields().ByName("next_page_token"))
+	page.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		if !field.IsList() {
+			all.Set(field, value)
+			return true
+		}
+		items, added := all.Mutable(field).List(), value.List()
+		for index := range added.Len() {
+			items.Append(added.Get(index))
+		}
+		return true
+	})
 }
 
 // newListCommand returns a command that prints all pages, or the one that its flags select.
@@ -79,10 +94,13 @@ func (s *session) printPage(table output.Table) func(pageResponse, error) error 
 		if partial, hasField := page.(interface{ GetIncomplete() bool }); hasField && partial.GetIncomplete() {
 			s.printWarning("the list is incomplete: %s may be missing", table.List)
 		}
-		if err == nil && page.GetNextPageToken() != "" {
-			return s.printResponse(table, output.Table{Columns: "next_page_token"})(page, nil)
+		if err != nil {
+			return err
 		}
-		return s.printResponse(table)(page, err)
+		if page.GetNextPageToken() != "" {
+			return s.printObject(output.FromPage(page), table, output.Table{Columns: "next_page_token"})
+		}
+		return s.printObject(output.FromPage(page), table)
 	}
 }
 

@@ -164,15 +164,18 @@ func (p *Plan) Advance(file *Manifest, tenantID uint64, results []*fathomv1.Oper
 	for _, result := range results {
 		written[result.GetPort().GetName()] = result.GetPort()
 	}
-	baseline.TenantID, baseline.Ports, baseline.EachPort = fmt.Sprint(tenantID), "", portFingerprints{}
+	baseline.TenantID, baseline.Ports, baseline.EachPort = fmt.Sprint(tenantID), "", make(portFingerprints, len(*file.Ports))
 	for _, port := range *file.Ports {
 		message := cmp.Or(written[port.Name], p.current.portMessages[port.Name])
-		state := fingerprintPortState(message)
+		state := ""
 		if message != nil && message.BoundVersion <= baseline.Version {
 			// A changed port keeps the long fingerprint, because hasPortState does not compare its bound version.
 			if short := fingerprintUnmovedPortState(message); file == p.current || short == file.Exported.EachPort[port.Name].state {
 				state = short
 			}
+		}
+		if state == "" {
+			state = fingerprintPortState(message)
 		}
 		if p.isPortOutdated[port.Name] {
 			state = "outdated" // This matches no port.

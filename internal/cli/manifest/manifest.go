@@ -3,9 +3,8 @@
 package manifest
 
 import (
+	"bytes"
 	"io"
-
-	"go.yaml.in/yaml/v4"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/yamlfile"
@@ -78,11 +77,29 @@ func Parse(reader io.Reader) (*Manifest, error) {
 	return manifest, manifest.normalize()
 }
 
+// omitPorts returns the content of a file that has an empty list in place of the ports, which are encoded separately.
+func (m *Manifest) omitPorts() any {
+	remainder := *m
+	if m.Ports != nil {
+		remainder.Ports = &[]Port{}
+	}
+	return remainder.newFile().Interface()
+}
+
 // WriteYAML writes the manifest in the form that Parse reads.
 func (m *Manifest) WriteYAML(writer io.Writer) error {
-	content, err := yamlfile.Encode(m.newFile().Interface())
+	content, err := yamlfile.Encode(m.omitPorts())
 	if err != nil {
 		return err
+	}
+	if head, tail, hasPorts := bytes.Cut(content, []byte("\nports: []\n")); hasPorts {
+		if _, err := writer.Write(content[:len(head)+1]); err != nil {
+			return err
+		}
+		if err := yamlfile.WriteRecords(writer, "ports", *m.Ports); err != nil {
+			return err
+		}
+		content = tail
 	}
 	_, err = writer.Write(content)
 	return err
@@ -90,10 +107,9 @@ func (m *Manifest) WriteYAML(writer io.Writer) error {
 
 // ToMap returns the manifest as generic values, for encoding as JSON.
 func (m *Manifest) ToMap() (map[string]any, error) {
-	var node yaml.Node
-	if err := node.Encode(m.newFile().Interface()); err != nil {
-		return nil, err
+	values, err := yamlfile.Convert[map[string]any](m.omitPorts())
+	if err == nil && m.Ports != nil {
+		values["ports"], err = yamlfile.ConvertRecords(*m.Ports)
 	}
-	values := map[string]any{}
-	return values, node.Decode(&values)
+	return values, err
 }

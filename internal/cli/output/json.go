@@ -34,18 +34,27 @@ func (w *jsonWriter) writeValue(value any, depth int) {
 	case Object:
 		names := slices.AppendSeq(make([]string, 0, 16), maps.Keys(value))
 		slices.Sort(names)
-		w.writeElements("{", "}", len(names), depth, func(index int) {
-			// A field name is an identifier, which needs no escaping.
-			w.writeText(`"`, names[index], `": `)
-			w.writeValue(value[names[index]], depth+1)
+		w.writeElements("{", "}", len(names), depth, func(index int) { w.writeField(names[index], value[names[index]], depth+1) })
+	case messageList:
+		w.writeElements("[", "]", value.Len(), depth, func(index int) {
+			message, fields := value.Get(index).Message(), value.sortedFields
+			w.writeElements("{", "}", len(fields), depth+1, func(index int) {
+				w.writeField(string(fields[index].Name()), convertField(message, fields[index]), depth+2)
+			})
 		})
 	case []any:
 		w.writeElements("[", "]", len(value), depth, func(index int) { w.writeValue(value[index], depth+1) })
 	default:
 		w.leaf.Reset()
 		w.err = cmp.Or(w.err, w.leafEncoder.Encode(value))
-		w.writeText(string(bytes.TrimSuffix(w.leaf.Bytes(), []byte("\n"))))
+		_, _ = w.output.Write(bytes.TrimSuffix(w.leaf.Bytes(), []byte("\n"))) // Flush returns the error.
 	}
+}
+
+// writeField takes an identifier as name, which needs no escaping.
+func (w *jsonWriter) writeField(name string, value any, depth int) {
+	w.writeText(`"`, name, `": `)
+	w.writeValue(value, depth)
 }
 
 func (w *jsonWriter) writeElements(opening, closing string, count, depth int, writeElement func(index int)) {

@@ -28,23 +28,25 @@ func FromMessage(message proto.Message) Object {
 	fields := reflected.Descriptor().Fields()
 	object := make(Object, fields.Len())
 	for i := range fields.Len() {
-		field := fields.Get(i)
-		name := string(field.Name())
-		value := reflected.Get(field)
-		switch {
-		case field.IsList():
-			elements := make([]any, value.List().Len())
-			for j := range elements {
-				elements[j] = convertValue(field, value.List().Get(j))
-			}
-			object[name] = elements
-		case field.HasPresence() && !reflected.Has(field):
-			object[name] = nil
-		default:
-			object[name] = convertValue(field, value)
-		}
+		object[string(fields.Get(i).Name())] = convertField(reflected, fields.Get(i))
 	}
 	return object
+}
+
+func convertField(message protoreflect.Message, field protoreflect.FieldDescriptor) any {
+	switch value := message.Get(field); {
+	case field.IsList():
+		list := value.List()
+		elements := make([]any, list.Len())
+		for index := range elements {
+			elements[index] = convertValue(field, list.Get(index))
+		}
+		return elements
+	case field.HasPresence() && !message.Has(field):
+		return nil
+	default:
+		return convertValue(field, value)
+	}
 }
 
 func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) any {
@@ -86,11 +88,8 @@ func (o Object) WriteTables(writer io.Writer, tables ...Table) error {
 	buffered := bufio.NewWriter(writer)
 	aligner := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
 	for i, table := range tables {
-		rows := []any{o}
-		if table.List != "" {
-			rows, _ = o[table.List].([]any)
-		}
-		if i > 0 && len(rows) == 0 {
+		rowCount, getRow := o.selectRows(table)
+		if i > 0 && rowCount == 0 {
 			continue
 		}
 		if i > 0 {
@@ -99,13 +98,24 @@ func (o Object) WriteTables(writer io.Writer, tables ...Table) error {
 		if table.Title != "" {
 			fmt.Fprintln(aligner, table.Title+":")
 		}
-		table.writeRows(aligner, rows)
+		table.writeRows(aligner, rowCount, getRow)
 	}
 	return cmp.Or(aligner.Flush(), buffered.Flush())
 }
 
+func (o Object) selectRows(table Table) (rowCount int, getRow func(index int) any) {
+	if messages, isMessageList := o[table.List].(messageList); isMessageList {
+		return messages.Len(), messages.selectRows(table)
+	}
+	rows := []any{o}
+	if table.List != "" {
+		rows, _ = o[table.List].([]any)
+	}
+	return len(rows), func(index int) any { return rows[index] }
+}
+
 // writeRows writes a heading and the rows or, without columns, a line per scalar row.
-func (t Table) writeRows(writer io.Writer, rows []any) {
+func (t Table) writeRows(writer io.Writer, rowCount int, getRow func(index int) any) {
 	columns := strings.Fields(t.Columns)
 	cells := make([]string, len(columns))
 	for i, column := range columns {
@@ -114,7 +124,8 @@ func (t Table) writeRows(writer io.Writer, rows []any) {
 	if len(columns) > 0 {
 		fmt.Fprintln(writer, strings.Join(cells, "\t"))
 	}
-	for _, row := range rows {
+	for index := range rowCount {
+		row := getRow(index)
 		object, isObject := row.(Object)
 		if !isObject {
 			fmt.Fprintln(writer, formatCell(row))
@@ -136,6 +147,8 @@ func formatCell(value any) string {
 	var text string
 	switch value := value.(type) {
 	case nil:
+	case string:
+		text = value
 	case []any:
 		parts := make([]string, len(value))
 		for i, element := range value {
