@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// DefaultMaxReplicaMiB holds about 10,000,000 ports with their tenants and rules.
-	DefaultMaxReplicaMiB = 2048
+	// DefaultMaxReplicaMiB holds 20,000,000 ports of 1,000,000 tenants below wideRulePercent.
+	DefaultMaxReplicaMiB = 6144
 	// Rules of more than maxNarrowRuleBytes are refused from wideRulePercent of the limit on. A few tenants
 	// could otherwise fill the replica with their indexes, and stop the boots of all.
 	maxNarrowRuleBytes = 256
