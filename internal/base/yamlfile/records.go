@@ -36,7 +36,7 @@ func (c recordCodec) visitFields(record reflect.Value, visit func(recordField, r
 	for index, field := range c.fields {
 		value := record.Field(index)
 		isEmpty := value.IsZero() || value.Kind() == reflect.Slice && value.Len() == 0
-		if !(isEmpty && field.isOptional) && !visit(field, reflect.Indirect(value)) {
+		if (!isEmpty || !field.isOptional) && !visit(field, reflect.Indirect(value)) {
 			return false
 		}
 	}
