@@ -19,6 +19,8 @@ type State struct {
 	// IsUnverified is true while the replica may be behind a position that a wait has declared in force. The server then
 	// decides no packet and resolves no direct rule. Package listing maintains it.
 	IsUnverified bool
+	// IsUnlisted is true while the server list omits this server. A frontend then resolves no direct rule either.
+	IsUnlisted bool
 
 	delta             Delta
 	prefetcher        changePrefetcher

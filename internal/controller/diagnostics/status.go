@@ -52,6 +52,7 @@ func (s *Service) GetStatus(
 	}
 	response.Frontends = s.describeReplicas(auth.RoleFrontend, addProblem)
 	response.Gateways = s.describeReplicas(auth.RoleGateway, addProblem)
+	response.ListedServers = s.describeServerList(addProblem)
 	return response, nil
 }
 

@@ -13,8 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/base/hoptrace"
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/access"
 	"fathom.example/fathom/internal/controller/admin"
 	"fathom.example/fathom/internal/controller/diagnostics"

@@ -10,6 +10,7 @@ import (
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/frontend/offload"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/session/sessioncodec"
 	"fathom.example/fathom/internal/session/sessionorder"
@@ -41,10 +42,13 @@ type peer struct {
 
 // membership is what the frontend derives from the cluster's membership.
 type membership struct {
-	latest   *feedv1.Membership
-	ownZone  string
-	gateways []gateway
-	monitor  gatewayMonitor
+	latest  *feedv1.Membership
+	ownZone string
+	// servers is the replica's list. gateways is derived from poolMembers, all of which it permits.
+	servers     *model.ServerList
+	poolMembers []*feedv1.Member
+	gateways    []gateway
+	monitor     gatewayMonitor
 	// gatewayLoad is the mean load of the serving gateways.
 	gatewayLoad float64
 	// frontendList is nil until a frontend is known.
@@ -76,22 +80,46 @@ func (m *membership) update(now time.Duration, latest *feedv1.Membership, ownNam
 
 func (m *membership) hasGatewayCapacity() bool { return m.gatewayLoad < offload.LowGatewayLoad }
 
-// updateGateways reports whether the hosts' pools change. An empty pool never replaces another.
+// updateServerList returns the parts that hosts must be sent again. It is called as soon as the replica has servers, so that
+// no update names a gateway together with an index at or after its removal.
+func (m *membership) updateServerList(now time.Duration, servers *model.ServerList) partSet {
+	if servers == m.servers {
+		return 0
+	}
+	m.servers = servers
+	if m.updateGateways(now, m.latest.GetGateways()) {
+		return partGateways
+	}
+	return 0
+}
+
+// selectPoolMembers returns those of members that hosts may use.
+func (m *membership) selectPoolMembers(members []*feedv1.Member) []*feedv1.Member {
+	return slices.DeleteFunc(slices.Clone(members), func(member *feedv1.Member) bool {
+		_, isUsable := gatewayRanks[member.State]
+		_, err := netip.ParseAddrPort(member.Info.GetAddress())
+		return !isUsable || err != nil || m.servers != nil && !m.servers.Permits(model.RoleGateway, member.Name, member.Info.GetAddress())
+	})
+}
+
+// updateGateways reports whether the hosts' pools change. Only removals from the server list can empty the pool. Hosts then
+// keep the one that they have.
 func (m *membership) updateGateways(now time.Duration, members []*feedv1.Member) bool {
 	var gateways []gateway
 	var totalLoad, servingCount float64
-	for _, member := range members {
-		rank, isUsable := gatewayRanks[member.State]
-		address, err := netip.ParseAddrPort(member.Info.GetAddress())
-		if !isUsable || err != nil {
-			continue
-		}
-		encoded := netipcodec.Encode(address)
+	selected := m.selectPoolMembers(members)
+	isCurrent := len(selected) > 0
+	if !isCurrent {
+		selected = m.selectPoolMembers(m.poolMembers)
+	}
+	m.poolMembers = selected
+	for _, member := range selected {
+		encoded := netipcodec.Encode(netip.MustParseAddrPort(member.Info.GetAddress()))
 		gateways = append(gateways, gateway{
-			address: encoded, hash: sessioncodec.HashGateway(encoded), rank: rank,
+			address: encoded, hash: sessioncodec.HashGateway(encoded), rank: gatewayRanks[member.State],
 			zone: member.Info.GetZone(),
 		})
-		if member.State == feedv1.MemberState_MEMBER_STATE_SERVING {
+		if isCurrent && member.State == feedv1.MemberState_MEMBER_STATE_SERVING {
 			totalLoad += float64(member.Info.Load)
 			servingCount++
 		}
@@ -100,7 +128,7 @@ func (m *membership) updateGateways(now time.Duration, members []*feedv1.Member)
 	isSame := func(a, b gateway) bool {
 		return a.rank == b.rank && a.zone == b.zone && bytes.Equal(a.address, b.address)
 	}
-	if len(gateways) == 0 || slices.EqualFunc(gateways, m.gateways, isSame) {
+	if slices.EqualFunc(gateways, m.gateways, isSame) {
 		return false
 	}
 	for _, previous := range m.gateways {

@@ -243,6 +243,12 @@ func (f *Forwarder) decideBatch(now time.Time) {
 	config := &f.gateway.config
 	config.StateReadLock.Lock()
 	defer config.StateReadLock.Unlock()
+	if config.State.IsUnverified { // No packet is passed on either, because the peers may have left the server list.
+		for index := range f.jobs {
+			f.jobs[index].verdict = verdict{dropReason: packet.DropNotReady}
+		}
+		return
+	}
 	for index := range f.jobs {
 		current := &f.jobs[index]
 		current.isRepeat = index > 0 && current.request == f.jobs[index-1].request

@@ -1,6 +1,8 @@
 package link
 
 import (
+	"time"
+
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
@@ -50,6 +52,27 @@ func IsAwaited(list *model.ServerList, server *statev1.ListedServer) bool {
 func IsConfirmed(listing *feedv1.Listing, epoch uint64, list *model.ServerList, server *statev1.ListedServer) bool {
 	return listing.GetProcessId() == server.ProcessId && listing.GetPeerBarrierCount() == server.PeerBarrierCount &&
 		listing.GetEpoch() == epoch && listing.GetListIndex() >= list.Index
+}
+
+// ServerReport is what a frontend or gateway has told this controller about its entry in the server list.
+type ServerReport struct {
+	Identity auth.Identity
+	// Listing is nil for an earlier release.
+	Listing *feedv1.Listing
+	// IsRunning is set if the server was heard on an open link within maxRunningSilence.
+	IsRunning bool
+}
+
+// ListServerReports returns a report for each member, in no order.
+func (h *Hub) ListServerReports() (reports []ServerReport) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for identity, record := range h.members {
+		reports = append(reports, ServerReport{
+			Identity: identity, Listing: record.listing, IsRunning: record.link != nil && time.Since(record.LastContact) < maxRunningSilence,
+		})
+	}
+	return reports
 }
 
 // recordListing requires h.mutex, as do the following methods.

@@ -34,8 +34,10 @@ func (r Removal) Covers(other Removal) bool {
 
 // Config describes one process.
 type Config struct {
-	Role, Name, Address string
-	ProcessID           uint64
+	Role, Name string
+	// Address may be set later, by SetAddress.
+	Address   string
+	ProcessID uint64
 	// PredecessorID is statev1.ListingRequest.PredecessorId.
 	PredecessorID uint64
 	// Saved is the removal on the server's disk, or the zero value.
@@ -50,7 +52,7 @@ type Member struct {
 	// suspensionCount rises whenever the process finds itself removed. That voids the barriers in progress.
 	suspensionCount uint64
 	// hasHistory is true if an earlier process has saved a removal.
-	hasHistory, isStopped bool
+	hasHistory, isSaveFailing, isStopped bool
 }
 
 // NewMember returns a member that has marked state as unverified.
@@ -65,7 +67,11 @@ func (m *Member) getAppliedRemoval() Removal {
 	return Removal{m.state.Positions.Epoch, m.getList().RemovalIndex}
 }
 
-func (m *Member) isPermitted() bool {
+// SetAddress sets Config.Address. It must precede the first Update.
+func (m *Member) SetAddress(address string) { m.config.Address = address }
+
+// IsPermitted reports whether the replica's list lets this server serve at its address.
+func (m *Member) IsPermitted() bool {
 	return m.getList().Permits(m.config.Role, m.config.Name, m.config.Address)
 }
 
@@ -82,22 +88,32 @@ func (m *Member) GetUnsavedRemoval() (removal Removal, isUnsaved bool) {
 	return removal, m.getList().IsActive() && !m.config.Saved.Covers(removal)
 }
 
-// RecordSave notes that removal is durable.
-func (m *Member) RecordSave(removal Removal) { m.config.Saved = removal }
+// RecordSave notes the result of an attempt to make removal durable.
+func (m *Member) RecordSave(removal Removal, isSaved bool) {
+	if m.isSaveFailing = !isSaved; isSaved {
+		m.config.Saved = removal
+	}
+}
+
+// HandleListChange is called whenever shard 0 has advanced, before anything else reads the replica. A removed frontend that
+// knows of its removal can serve a tracked host, and must resolve no rule for it.
+func (m *Member) HandleListChange() { m.state.IsUnlisted = !m.IsPermitted() }
 
 // Update returns what the process now reports to the controllers. It is called once the replica has caught up with a
 // source, and then after each change of the list and each call of another method. isCurrent tells whether shard 0 has a
 // quorum that the process can reach: until then, a removed server keeps serving the hosts that do not know of the removal.
 func (m *Member) Update(isCurrent bool) *feedv1.Listing {
 	list := m.getList()
-	listing := &feedv1.Listing{ProcessId: m.config.ProcessID, PeerBarrierCount: m.peerBarrierCount, Epoch: m.state.Positions.Epoch}
+	listing := &feedv1.Listing{
+		ProcessId: m.config.ProcessID, PeerBarrierCount: m.peerBarrierCount, Epoch: m.state.Positions.Epoch, IsSaveFailing: m.isSaveFailing,
+	}
 	if !list.IsActive() && m.getAppliedRemoval().Covers(m.config.Saved) && !m.isStopped {
 		m.state.IsUnverified = false
 	}
 	if _, isUnsaved := m.GetUnsavedRemoval(); !isUnsaved {
 		listing.ListIndex = list.Index
 	}
-	if !m.isPermitted() {
+	if !m.IsPermitted() {
 		if !isCurrent && !m.state.IsUnverified {
 			return listing
 		}
@@ -113,6 +129,10 @@ func (m *Member) Update(isCurrent bool) *feedv1.Listing {
 			},
 			Epoch: listing.Epoch, ListIndex: listing.ListIndex, ListedProcessId: entry.GetProcessId(),
 			IsStop: m.isStopped, PredecessorId: m.config.PredecessorID,
+		}
+		// A server that cannot write must still be able to join. Without a saved removal, no successor starts from a peer.
+		if m.isSaveFailing && m.config.Saved == (Removal{}) {
+			listing.Request.ListIndex = list.Index
 		}
 	}
 	return listing
@@ -140,7 +160,7 @@ func (m *Member) StartRead() (barrier Barrier, isUseful bool) {
 // StartPeerBarrier returns nil unless a peer barrier may verify the replica. A server without a saved removal has never
 // confirmed a list or has lost its disk, so it cannot judge a peer.
 func (m *Member) StartPeerBarrier() (Barrier, *feedv1.PeerBarrierRequest) {
-	if !m.state.IsUnverified || m.isStopped || !m.isPermitted() || !m.hasHistory {
+	if !m.state.IsUnverified || m.isStopped || !m.IsPermitted() || !m.hasHistory {
 		return Barrier{}, nil
 	}
 	removal := m.config.Saved
@@ -152,7 +172,7 @@ func (m *Member) StartPeerBarrier() (Barrier, *feedv1.PeerBarrierRequest) {
 
 // CompleteBarrier verifies the replica, if it has reached the positions that barrier has returned.
 func (m *Member) CompleteBarrier(barrier Barrier, positions model.Positions) {
-	if barrier == m.newBarrier() && !m.isStopped && m.isPermitted() && m.state.Positions.Covers(positions) {
+	if barrier == m.newBarrier() && !m.isStopped && m.IsPermitted() && m.state.Positions.Covers(positions) {
 		m.state.IsUnverified = false
 	}
 }
@@ -161,7 +181,7 @@ func (m *Member) CompleteBarrier(barrier Barrier, positions model.Positions) {
 // Update must reach each controller before any later publication does.
 func (m *Member) AnswerPeerBarrier(role, name string, request *feedv1.PeerBarrierRequest) (model.Positions, error) {
 	switch list := m.getList(); {
-	case m.state.IsUnverified || !list.IsActive() || !m.isPermitted():
+	case m.state.IsUnverified || !list.IsActive() || !m.IsPermitted():
 		return model.Positions{}, errors.New("the peer is not serving as a listed server")
 	case role == m.config.Role && name == m.config.Name || !list.Permits(role, name, request.Address):
 		return model.Positions{}, fmt.Errorf("the server list has no %s %s at address %q", role, name, request.Address)

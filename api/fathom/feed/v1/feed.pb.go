@@ -420,7 +420,9 @@ type Listing struct {
 	Epoch     uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ListIndex uint64 `protobuf:"varint,4,opt,name=list_index,json=listIndex,proto3" json:"list_index,omitempty"`
 	// Present while the member needs a change of its entry.
-	Request       *v12.ListingRequest `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
+	Request *v12.ListingRequest `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
+	// The member has tried in vain to save a removal_index.
+	IsSaveFailing bool `protobuf:"varint,6,opt,name=is_save_failing,json=isSaveFailing,proto3" json:"is_save_failing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +490,13 @@ func (x *Listing) GetRequest() *v12.ListingRequest {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *Listing) GetIsSaveFailing() bool {
+	if x != nil {
+		return x.IsSaveFailing
+	}
+	return false
 }
 
 // Subscription replaces the link's previous subscription to a shard.
@@ -1387,7 +1396,7 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\fsend_time_us\x18\a \x01(\x04R\n" +
 	"sendTimeUs\x121\n" +
 	"\alisting\x18( \x01(\v2\x17.fathom.feed.v1.ListingR\alistingB\x13\n" +
-	"\x11_is_status_source\"\xc6\x01\n" +
+	"\x11_is_status_source\"\xee\x01\n" +
 	"\aListing\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12,\n" +
@@ -1395,7 +1404,8 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"list_index\x18\x04 \x01(\x04R\tlistIndex\x129\n" +
-	"\arequest\x18\x05 \x01(\v2\x1f.fathom.state.v1.ListingRequestR\arequest\"\x98\x02\n" +
+	"\arequest\x18\x05 \x01(\v2\x1f.fathom.state.v1.ListingRequestR\arequest\x12&\n" +
+	"\x0fis_save_failing\x18\x06 \x01(\bR\risSaveFailing\"\x98\x02\n" +
 	"\fSubscription\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.fathom.feed.v1.Subscription.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +

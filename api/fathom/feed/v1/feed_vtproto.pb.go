@@ -160,6 +160,7 @@ func (m *Listing) CloneVT() *Listing {
 	r.PeerBarrierCount = m.PeerBarrierCount
 	r.Epoch = m.Epoch
 	r.ListIndex = m.ListIndex
+	r.IsSaveFailing = m.IsSaveFailing
 	if rhs := m.Request; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v12.ListingRequest }); ok {
 			r.Request = vtpb.CloneVT()
@@ -704,6 +705,9 @@ func (this *Listing) EqualVT(that *Listing) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Request, that.Request) {
+		return false
+	}
+	if this.IsSaveFailing != that.IsSaveFailing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1607,6 +1611,16 @@ func (m *Listing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSaveFailing {
+		i--
+		if m.IsSaveFailing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Request != nil {
 		if vtmsg, ok := interface{}(m.Request).(interface {
@@ -2653,6 +2667,9 @@ func (m *Listing) SizeVT() (n int) {
 			l = proto.Size(m.Request)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsSaveFailing {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4050,6 +4067,26 @@ func (m *Listing) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSaveFailing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSaveFailing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,36 @@
+package diagnostics
+
+import (
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/replication/link"
+)
+
+// describeServerList names each listed server that has no link although waits depend on it. describeReplicas reports those
+// that the membership still has.
+func (s *Service) describeServerList(addProblem func(string, ...any)) (described []*fathomv1.ListedServer) {
+	epoch, list := s.shards.System.GetServerList()
+	reports := map[[2]string]link.ServerReport{}
+	for _, report := range s.members.Hub.ListServerReports() {
+		reports[[2]string{string(report.Identity.Role), report.Identity.Name}] = report
+	}
+	for _, server := range list.Servers {
+		report := reports[[2]string{server.Role, server.Name}]
+		state := "absent"
+		switch {
+		case list.IsStopped(server):
+			state = "stopped"
+		case report.IsRunning && link.IsConfirmed(report.Listing, epoch, list, server):
+			state = "confirmed"
+		case report.IsRunning:
+			state = "unconfirmed"
+		}
+		described = append(described, &fathomv1.ListedServer{Role: server.Role, Name: server.Name, Address: server.Address, State: state})
+		if !report.IsRunning && link.IsAwaited(list, server) {
+			addProblem("listed %[1]s %[2]s is %[3]s, so waits need every host: start it, or run 'fathom server remove %[1]s %[2]s'",
+				server.Role, server.Name, state)
+		} else if report.IsRunning && report.Listing.GetEpoch() == epoch && report.Listing.GetIsSaveFailing() {
+			addProblem("%s %s cannot write to its credentials directory, so waits need every host", server.Role, server.Name)
+		}
+	}
+	return described
+}
