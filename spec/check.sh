@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Checks the models in this directory with spin: the protocol has no violation, each mutation has
-# one, and both ways to rejoin are reachable. Needs spin and a C compiler.
+# one, and the useful states are reachable. Needs spin and a C compiler.
 #
 # usage: spec/check.sh [--full]     --full adds larger bounds: about 25 minutes and 7 GB
 set -euo pipefail
@@ -32,7 +32,9 @@ search_states() {
   spin -o2 -a "${@/#/-D}" "$spec_directory/$model"
   cc "$optimization" -w -DSAFETY -DNOREDUCE -DMEMLIM=16000 -o pan pan.c
   ./pan -E -n -m100000 -w24 >output.txt || true
-  if grep -Eq 'assertion violated.*(committedLog|termsWithLeader|commitIndex|requiredVersion|hasLost|knownSerial)' output.txt; then
+  if grep -Eq 'assertion violated.*(isInForce|isConfirmed)' output.txt; then
+    actual=reachable
+  elif grep -Eq 'assertion violated.*(committedLog|termsWithLeader|commitIndex|requiredVersion|hasLost|knownSerial|awaitedBaseline|hosts)' output.txt; then
     actual=violation
   elif grep -Eq 'assertion violated.*(grantTerm|wereAllSilent|recordedVersion|witnessSet|isStopped)' output.txt; then
     actual=reachable
@@ -110,6 +112,91 @@ if [[ ${1:-} == --full ]]; then
   check_model safe NODES=3 CANDIDATES=3 DAMAGEABLE=1 ROLLBACK=0 ASYNC_WRITES=1 MAX_TERM=2 MAX_LENGTH=1 MAX_RESTARTS=3
   check_model safe NODES=3 CANDIDATES=3 DAMAGEABLE=1 ROLLBACK=0 ASYNC_WRITES=0 MAX_TERM=3 MAX_LENGTH=2 MAX_RESTARTS=1
   check_model safe NODES=5 CANDIDATES=2 DAMAGEABLE=4 ROLLBACK=0 ASYNC_WRITES=0 MAX_TERM=2 MAX_LENGTH=1 MAX_RESTARTS=1
+fi
+
+model=servers.pml
+# RESTARTING, STOPPING, REMOVABLE, JOINING and FRONTENDS are bit sets of servers.
+restart=(MAX_FAULTS=1 RESTARTING=1)
+removed_peer=(MAX_FAULTS=2 RESTARTING=1 REMOVABLE=2)
+stopped_gateway=(MAX_FAULTS=2 RESTARTING=1 STOPPING=1 REMOVABLE=1)
+check_model safe MAX_FAULTS=1 RESTARTING=3 JOINING=1
+check_model safe "${restart[@]}" INACTIVE
+check_model safe "${restart[@]}" STOPPING=1 DELAYED_REQUEST
+check_model safe "${restart[@]}" STOPPING=1 REMOVABLE=1 FRONTENDS=1
+check_model safe "${stopped_gateway[@]}"
+check_model reachable "${restart[@]}" WITNESS_PEER_START
+check_model reachable "${stopped_gateway[@]}" WITNESS_STOPPED_GATEWAY
+check_model reachable "${restart[@]}" STOPPING=1 FRONTENDS=1 WITNESS_HANDOVER
+# An old disk is harmless, except with a removed peer and no quorum. docs/guarantees.md states that limit.
+check_model safe MAX_FAULTS=2 RESTARTING=1 ROLLBACK
+check_model safe "${removed_peer[@]}" ROLLBACK_WITH_QUORUM
+check_model violation "${removed_peer[@]}" ROLLBACK
+check_model violation "${restart[@]}" ROLLBACK MUTATION_SAVED_LIMIT
+for mutation in NO_READ ANY_BARRIER_COUNT ANY_LIST_INDEX IGNORE_SAVED_ACTIVATION; do
+  check_model violation "${restart[@]}" "MUTATION_$mutation"
+done
+for mutation in READ_BEFORE_LISTING STALE_LIST; do
+  check_model violation MAX_FAULTS=0 JOINING=1 "MUTATION_$mutation"
+done
+for mutation in REMOVED_PEER_ANSWERS IGNORE_SAVED_REMOVAL CONFIRM_UNSAVED; do
+  check_model violation "${removed_peer[@]}" "MUTATION_$mutation"
+done
+for mutation in NO_REMOVAL_BASELINE REJOIN_WHILE_SERVING ACCEPT_OLD_JOIN; do
+  check_model violation MAX_FAULTS=2 MAX_INDEX=5 REMOVABLE=1 DELAYED_REQUEST "MUTATION_$mutation"
+done
+for mutation in KEEP_STOPS NO_UNCONFIRMED_INDEX; do
+  check_model violation "${stopped_gateway[@]}" "MUTATION_$mutation"
+done
+check_model violation "${restart[@]}" STOPPING=1 DELAYED_REQUEST MUTATION_ACCEPT_OLD_STOP
+for mutation in ANY_PROCESS NO_RESTART_BASELINE REMOVED_FRONTEND_OFFLOADS SKIP_STOPPED_FRONTEND; do
+  check_model violation "${restart[@]}" STOPPING=1 REMOVABLE=1 FRONTENDS=1 "MUTATION_$mutation"
+done
+if [[ ${1:-} == --full ]]; then
+  check_model violation MAX_FAULTS=2 RESTARTING=3 MUTATION_UNVERIFIED_PEER_ANSWERS
+  check_model violation MAX_FAULTS=2 RESTARTING=3 STOPPING=1 MUTATION_IGNORE_CRASH
+  check_model violation "${stopped_gateway[@]}" MAX_INDEX=5 MUTATION_CONFIRM_AT_ONCE
+  handover=(MAX_FAULTS=2 RESTARTING=1 STOPPING=1 FRONTENDS=1)
+  check_model violation "${handover[@]}" MAX_INDEX=5 MAX_PEER_BARRIERS=0 ROLLBACK MUTATION_ANY_PREDECESSOR
+  check_model safe "${handover[@]}" ROLLBACK
+  check_model safe MAX_FAULTS=2 MAX_INDEX=5 RESTARTING=3 STOPPING=1 REMOVABLE=1
+  check_model safe MAX_FAULTS=2 RESTARTING=3 ROLLBACK MAX_PEER_BARRIERS=2
+  check_model safe MAX_FAULTS=2 RESTARTING=1 REMOVABLE=1 DELAYED_REQUEST
+  check_model safe MAX_FAULTS=2 RESTARTING=1 REMOVABLE=3 FRONTENDS=1
+  check_model safe SERVER_COUNT=3 MAX_FAULTS=2 MAX_INDEX=2 RESTARTING=3 MAX_PEER_BARRIERS=2
+fi
+
+model=in_force.pml
+one_host=(HOST_COUNT=1 SAME_HOST CURRENT_GATEWAYS)
+check_model safe MAX_MOVES=1
+check_model safe MAX_MOVES=0 MAX_FAULTS=1 RESTARTING=12 REMOVABLE=8
+check_model safe "${one_host[@]}" MAX_MOVES=3
+check_model safe "${one_host[@]}" MAX_MOVES=2 MAX_FAULTS=1 RESTARTING=2 REMOVABLE=2
+check_model reachable MAX_MOVES=0 WITNESS_NO_REPORT
+check_model reachable "${one_host[@]}" MAX_MOVES=2 MAX_OTHER_ENTRIES=1 WITNESS_SUPERSEDED_PROCESS
+for mutation in SKIP_SILENT_GATEWAY FRONTEND_BEHIND FORGET_WITHDRAWN_RULE OMIT_UNACKNOWLEDGED_RULE; do
+  check_model violation MAX_MOVES=0 "MUTATION_$mutation"
+done
+# Session numbers fall at each restart of an agent.
+for mutation in NUMBERS_OF_ANY_PROCESS EQUAL_MARKS NO_INHERITANCE PUBLISH_INHERITED_AS_OWN MARK_WITHOUT_READ; do
+  check_model violation "${one_host[@]}" MAX_MOVES=4 MAX_OTHER_ENTRIES=1 "MUTATION_$mutation"
+done
+if [[ ${1:-} == --full ]]; then
+  for witness in ONE_STALE_END DEAD_GATEWAY REMOVED_GATEWAY; do
+    check_model reachable MAX_MOVES=1 MAX_FAULTS=1 REMOVABLE=8 "WITNESS_$witness"
+  done
+  for mutation in GATEWAY_FALLS_BACK NO_REMOVAL_BASELINE REMOVED_GATEWAY_IN_POOL; do
+    check_model violation MAX_MOVES=0 MAX_FAULTS=1 RESTARTING=12 REMOVABLE=8 "MUTATION_$mutation"
+  done
+  for mutation in SKIP_SILENT_FRONTEND FORGET_CLOSED_RULES LATEST_PUBLICATION ACCEPT_OLD_HELLO IGNORE_SAME_HOST \
+    FRONTEND_FALLS_BACK NO_BASELINE BASELINE_WITHOUT_ANSWER REMOVED_FRONTEND_OFFLOADS NO_SYSTEM_POSITION_CHECK; do
+    check_model violation "${one_host[@]}" MAX_MOVES=2 MAX_FAULTS=1 RESTARTING=2 REMOVABLE=2 "MUTATION_$mutation"
+  done
+  check_model safe "${one_host[@]}" MAX_MOVES=5
+  check_model safe "${one_host[@]}" MAX_MOVES=4 MAX_OTHER_ENTRIES=1
+  check_model safe "${one_host[@]}" MAX_MOVES=2 MAX_FAULTS=2 RESTARTING=3 REMOVABLE=3
+  check_model safe MAX_MOVES=3
+  check_model safe MAX_MOVES=1 HOST_COUNT=3
+  check_model safe MAX_MOVES=1 MAX_FAULTS=1 RESTARTING=15 REMOVABLE=15
 fi
 
 wait
