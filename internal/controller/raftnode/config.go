@@ -130,6 +130,8 @@ type Config struct {
 	BeforeRemoval func(context.Context, Member) error
 	// Witnesses, if set, protects the system shard against the return of former voters. See witnesses.go.
 	Witnesses *WitnessConfig
+	// LoadMeter is optional. Without it, no load or stall moves a leader.
+	LoadMeter LoadMeter
 	// Servers is optional.
 	Servers *ServerConfig
 	// Listener is a plain TCP listener on the member's PeerAddress. Run closes it.

@@ -56,6 +56,7 @@ func (g *group) dispatchEntry(entry *raftpb.Entry) committedEntry {
 	case kindCommand:
 		if g.isServing() {
 			g.engine.node.hasServedCommand.Store(true)
+			g.logRate.addedCount += len(data)
 		}
 		committed.proposal = g.takeProposal(data)
 		committed.Time = data.getTime()

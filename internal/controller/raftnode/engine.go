@@ -64,6 +64,7 @@ type engine struct {
 	peers         map[uint64]*peer
 	pendingCalls  map[uint64]chan<- *shardv1.Call
 	health        nodeHealth
+	load          nodeLoad
 	groupCount    int
 	tickCount     uint64
 	pollTime      time.Time

@@ -76,6 +76,8 @@ type group struct {
 	reads      readState
 	snapshots  snapshotState
 	leadership leadershipState
+	// logRate counts the bytes of the entries that are committed while this replica serves.
+	logRate rateMeter
 }
 
 // newGroup loads log and starts applying its committed entries.
@@ -187,6 +189,7 @@ func (g *group) poll(now time.Time) {
 	g.startSnapshotIfDue()
 	if g.isLeader() {
 		g.reconcileConfiguration()
+		g.leaveStallingLeader(now)
 		g.balanceLeadership(now)
 	}
 }

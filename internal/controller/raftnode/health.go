@@ -43,6 +43,7 @@ type peerHealth struct {
 	// echoTime is when a round trip was last completed.
 	echoTime        time.Time
 	impairedTime    time.Time
+	unavailableTime time.Time
 	roundTrip       movingAverage
 	latestRoundTrip time.Duration
 	// exclusionTime is when this node last began to ignore the peer as a leader. See excludeLaggingPeers.
@@ -95,6 +96,7 @@ func (e *engine) handleReport(senderID uint64, report *shardv1.NodeReport) {
 // exchangeReports judges this node, tells its peers, and publishes the resulting view.
 func (e *engine) exchangeReports(now time.Time) {
 	e.updateHealth(now)
+	e.updateLoad(now)
 	ledShards, loadingShards := e.reportShards()
 	hasUnwritableCredentials := e.node.CheckCredentialsDirectory() != nil
 	newReport := func() *shardv1.NodeReport {
@@ -103,6 +105,9 @@ func (e *engine) exchangeReports(now time.Time) {
 			CommitDelayUs:   e.health.commitDelay.Microseconds(),
 			ResponsiveCount: uint32(e.health.responsiveCount),
 			IsImpaired:      e.health.isImpaired,
+			StallUs:         e.load.getReportedStall(now).Microseconds(),
+			IsSlow:          e.load.isSlow(now),
+			IsBusy:          e.load.isBusy(now),
 			LedShards:       ledShards,
 			LoadingShards:   loadingShards,
 

@@ -187,18 +187,22 @@ func (g *group) chooseUrgentSuccessor() (fallbackID uint64) {
 	return fallbackID
 }
 
-// balanceLeadership hands the shard to its preferred leader, if that is healthy and leads more shards than this node.
-// The placement alone may still name a leader that has just been replaced.
+// balanceLeadership hands the shard to its preferred leader, if that is healthy and either leads more shards than this
+// node or is to share the load. The placement alone may still name a leader that has just been replaced.
 func (g *group) balanceLeadership(now time.Time) {
 	id := g.placement.LeaderId
-	if id == g.replicaID || now.Before(g.leadership.nextBalanceTime) {
+	if id == g.replicaID || now.Before(g.leadership.nextBalanceTime) || !g.canLead(id) {
 		return
 	}
 	view := g.engine.node.view.Load()
 	memberID := getMemberID(id)
-	// view is one poll old, and may be from before that member's restart.
-	if g.canLead(id) && len(g.engine.peers[memberID].health.report.GetLedShards()) > 0 &&
-		!view.members[memberID].isImpaired && view.compareLeaders(memberID, g.engine.selfID) > 0 {
+	isDue := view.members[memberID].canReceiveLoad()
+	if !view.isSpread {
+		// view is one poll old, and may be from before that member's restart.
+		isDue = len(g.engine.peers[memberID].health.report.GetLedShards()) > 0 &&
+			!view.members[memberID].isImpaired && view.compareLeaders(memberID, g.engine.selfID) > 0
+	}
+	if isDue {
 		g.transferLeadership(id, now)
 	}
 }

@@ -39,6 +39,11 @@ func newMetrics(node *Node) (*metrics, error) {
 		return m, nil
 	}
 	collectors := []prometheus.Collector{m.syncDuration, m.snapshotDuration, m.electionsWon, m.storageFailures}
+	if meter := node.config.LoadMeter; meter != nil {
+		collectors = append(collectors, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "fathom_raft_stall_seconds", Help: "Recent mean time for which work waited until this process ran it.",
+		}, func() float64 { return meter.GetLoad().Stall.Seconds() }))
+	}
 	for shardIndex, r := range node.replicas {
 		collectors = append(collectors, r.newGauges(shardIndex)...)
 	}

@@ -9,6 +9,8 @@ import (
 const (
 	// minReadyDuration is how long a peer must be ready before it receives replicas.
 	minReadyDuration = time.Second
+	// minSettledDuration is how long it must be ready before load moves leaders to it. A zone that returns is busy at first.
+	minSettledDuration = 5 * time.Second
 	// lossTimeout is the silence after which moves to a member are canceled.
 	lossTimeout = 5 * time.Second
 	// maxReliableDelay is the longest fsync of a member that a removal or a backup relies on.
@@ -19,6 +21,8 @@ const (
 type clusterView struct {
 	members map[uint64]memberView
 	shards  []shardView
+	// isSpread is set if a responsive member is busy, and all of those follow a placement that spreads the leaders.
+	isSpread bool
 }
 
 type memberView struct {
@@ -28,8 +32,11 @@ type memberView struct {
 	isResponsive bool
 	// isAvailable is set if the member is responsive and has been ready for minReadyDuration.
 	isAvailable bool
-	isImpaired  bool
-	isLost      bool
+	// isSettled is set if it has also been responsive and ready for minSettledDuration.
+	isSettled  bool
+	isImpaired bool
+	isSlow     bool
+	isLost     bool
 	// isDiskStalled is set if the member's fsync takes longer than lossTimeout.
 	isDiskStalled bool
 	roundTrip     time.Duration
@@ -43,6 +50,10 @@ type memberView struct {
 }
 
 func (m memberView) isRunning() bool { return m.isResponsive && !m.isDiskStalled }
+
+func (m memberView) isFitToLead() bool { return m.isAvailable && !m.isImpaired && !m.isSlow }
+
+func (m memberView) canReceiveLoad() bool { return m.isFitToLead() && m.isSettled }
 
 type shardView struct {
 	// leaderID is a member ID, or 0 if no responsive member leads the shard. report is then the last known one, or nil.
@@ -64,6 +75,8 @@ func (e *engine) reportShards() (led []*shardv1.ShardReport, loading []uint32) {
 			Index:       uint32(g.index),
 			Term:        g.hardState.GetTerm(),
 			CommitIndex: g.hardState.GetCommit(),
+
+			LogBytesPerSecond: uint64(g.logRate.perSecond),
 		}
 		// A recorded configuration proves that a quorum had entries. See hasHistory.
 		if g.isServing() && !matchesConfiguration(g.placement, g.placement.Configuration) {
@@ -88,7 +101,9 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 		hasReported:   true,
 		isResponsive:  true,
 		isAvailable:   e.isReady.Load(),
+		isSettled:     true,
 		isImpaired:    ownReport.IsImpaired,
+		isSlow:        ownReport.IsSlow,
 		isDiskStalled: reportsStalledDisk(ownReport),
 		commitDelay:   e.health.commitDelay,
 		loadingShards: ownReport.LoadingShards,
@@ -96,8 +111,12 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 		hasUnwritableCredentials: ownReport.HasUnwritableCredentials,
 	}
 	view.addLedShards(e.selfID, ownReport, now)
+	isAnyBusy, canAllSpread := ownReport.IsBusy, ownReport.StallUs > 0
 	for id, p := range e.peers {
 		isResponsive := e.isResponsive(p, now)
+		if !isResponsive || p.readyTime.IsZero() {
+			p.health.unavailableTime = now
+		}
 		view.members[id] = memberView{
 			isConnected:   p.stream != nil,
 			hasReported:   p.health.report != nil,
@@ -106,6 +125,8 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 			commitDelay:   time.Duration(p.health.report.GetCommitDelayUs()) * time.Microsecond,
 			isResponsive:  isResponsive,
 			isAvailable:   isResponsive && p.hasBeenReady(now),
+			isSettled:     now.Sub(p.health.unavailableTime) >= minSettledDuration,
+			isSlow:        p.health.report.GetIsSlow(),
 			isImpaired:    now.Sub(p.health.impairedTime) < impairmentHoldTime,
 			loadingShards: p.health.report.GetLoadingShards(),
 			isLost:        now.Sub(p.health.echoTime) > lossTimeout && now.Sub(e.startTime) > lossTimeout,
@@ -114,8 +135,10 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 		}
 		if isResponsive {
 			view.addLedShards(id, p.health.report, now)
+			isAnyBusy, canAllSpread = isAnyBusy || p.health.report.IsBusy, canAllSpread && p.health.report.StallUs > 0
 		}
 	}
+	view.isSpread = isAnyBusy && canAllSpread
 	e.node.view.Store(view)
 	for shardIndex, shard := range view.shards {
 		if e.findGroup(shardIndex) == nil {

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"sync/atomic"
 
+	"fathom.example/fathom/internal/base/processors"
 	"fathom.example/fathom/internal/base/usage"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
@@ -49,6 +50,7 @@ type TenantShard struct {
 // Open creates the state machines, which publish to publisher, and the Raft node that drives them.
 // It must precede every other call. The caller runs the node.
 func (s *Set) Open(config raftnode.Config, publisher machine.Publisher) (node *raftnode.Node, err error) {
+	config.LoadMeter = &processors.LoadMeter{}
 	shardCount := config.Bootstrap.ShardCount
 	s.ControllerName = config.Credentials.Identity().Name
 	s.trust = config.Credentials.Trust()

@@ -1,0 +1,223 @@
+package raftnode
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/base/processors"
+)
+
+var (
+	idleLoad     = processors.Load{Stall: time.Millisecond, Utilization: 0.1}
+	stallingLoad = processors.Load{Stall: 12 * time.Millisecond, Utilization: 0.1}
+	busyLoad     = processors.Load{Stall: 12 * time.Millisecond, Utilization: 0.9}
+)
+
+// loadFunc is a LoadMeter.
+type loadFunc func() processors.Load
+
+func (loadFunc) Run(context.Context) {}
+
+func (f loadFunc) GetLoad() processors.Load { return f() }
+
+// startLoadedCluster returns a cluster whose first node leads every shard, and in which getLoad describes the nodes from then on.
+func startLoadedCluster(t *testing.T, getLoad func(c *testCluster, n *testNode) processors.Load) *testCluster {
+	var started atomic.Pointer[testCluster]
+	c := startTestCluster(t, clusterOptions{shardCount: 7, configure: func(n *testNode, config *Config) {
+		config.LoadMeter = loadFunc(func() processors.Load {
+			if c := started.Load(); c != nil {
+				return getLoad(c, n)
+			}
+			return idleLoad
+		})
+	}})
+	c.moveLeaders(c.nodes[0])
+	started.Store(c)
+	return c
+}
+
+func (n *testNode) countLedShards() (count int) {
+	for _, shard := range n.getProcess().Status().Shards {
+		if shard.IsLeader {
+			count++
+		}
+	}
+	return count
+}
+
+func TestLeadersLeaveAStallingMemberForTheOneThatStallsLeast(t *testing.T) {
+	t.Parallel()
+	var hasRecovered atomic.Bool
+	c := startLoadedCluster(t, func(c *testCluster, n *testNode) processors.Load {
+		switch {
+		case n == c.nodes[0] && !hasRecovered.Load():
+			return stallingLoad
+		case n == c.nodes[1]:
+			return processors.Load{Stall: 2 * idleLoad.Stall}
+		}
+		return idleLoad
+	})
+	stopLoad := c.startLoad(2)
+	c.waitForCommonLeader(c.nodes[2])
+	stopLoad()
+	hasRecovered.Store(true)
+	c.waitUntil(func() error {
+		if c.nodes[2].getProcess().view.Load().compareLeaders(1, 2) > 0 {
+			return fmt.Errorf("%s is preferred to %s", c.nodes[0].member.Name, c.nodes[1].member.Name)
+		}
+		return nil
+	})
+	c.verify(c.nodes...)
+}
+
+func TestMemberIsSlowOnlyForAMuchLongerStallThatItsLoadDoesNotExplain(t *testing.T) {
+	for name, test := range map[string]struct {
+		load      processors.Load
+		peerStall time.Duration
+		expected  bool
+	}{
+		"stalling":             {stallingLoad, idleLoad.Stall, true},
+		"all stall":            {stallingLoad, stallingLoad.Stall / 2, false},
+		"short stall":          {processors.Load{Stall: 2 * time.Millisecond}, 100 * time.Microsecond, false},
+		"own load":             {busyLoad, idleLoad.Stall, false},
+		"peers do not measure": {stallingLoad, 0, false},
+	} {
+		var load nodeLoad
+		now := time.Now()
+		load.update(test.load, test.peerStall, logRates{}, false, now)
+		require.Equal(t, test.expected, load.isStalling, name)
+		load.update(idleLoad, test.peerStall, logRates{}, false, now)
+		require.Equal(t, test.expected, load.isSlow(now.Add(slowHoldTime/2)), name)
+		require.False(t, load.isSlow(now.Add(slowHoldTime)), name)
+	}
+}
+
+func TestFormerLeaderReportsTheStallAtWhichItYielded(t *testing.T) {
+	now := time.Now()
+	load := nodeLoad{Load: idleLoad, yieldedStall: stallingLoad.Stall, yieldTime: now}
+	require.Equal(t, stallingLoad.Stall, load.getReportedStall(now.Add(2*slowHoldTime)))
+	require.Equal(t, idleLoad.Stall, load.getReportedStall(now.Add(yieldMemoryTime)))
+}
+
+func TestMemberIsBusyWithHysteresis(t *testing.T) {
+	moderateLoad := processors.Load{Utilization: (busyUtilization + spreadUtilization) / 2}
+	for name, test := range map[string]struct {
+		load               processors.Load
+		rates              logRates
+		isSpread, expected bool
+	}{
+		"writes":                {busyLoad, logRates{busyLogRate, busyLogRate}, false, true},
+		"reads":                 {busyLoad, logRates{}, true, false},
+		"follower catches up":   {busyLoad, logRates{0, busyLogRate}, false, false},
+		"moderate":              {moderateLoad, logRates{busyLogRate, busyLogRate}, false, false},
+		"moderate while spread": {moderateLoad, logRates{0, spreadLogRate}, true, true},
+		"light while spread":    {idleLoad, logRates{busyLogRate, busyLogRate}, true, false},
+	} {
+		var load nodeLoad
+		now := time.Now()
+		load.update(test.load, idleLoad.Stall, test.rates, test.isSpread, now)
+		require.Equal(t, test.expected, load.isBusy(now.Add(busyHoldTime/2)), name)
+		require.False(t, load.isBusy(now.Add(busyHoldTime)), name)
+	}
+}
+
+func TestLeadersSpreadUnderLoadAndGatherAfterwards(t *testing.T) {
+	t.Parallel()
+	var isIdle atomic.Bool
+	c := startLoadedCluster(t, func(*testCluster, *testNode) processors.Load {
+		if isIdle.Load() {
+			return idleLoad
+		}
+		return busyLoad
+	})
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer isIdle.Store(true)
+	writers.Go(func() {
+		for ; !isIdle.Load(); time.Sleep(20 * time.Millisecond) {
+			for _, n := range c.nodes {
+				if e := n.getProcess().engine.Load(); e != nil {
+					e.post(func() {
+						for g := range e.listGroups() {
+							g.logRate.addedCount += busyLogRate / 10
+						}
+					})
+				}
+			}
+		}
+	})
+	stopLoad := c.startLoad(2)
+	c.waitUntil(func() error {
+		for _, n := range c.nodes {
+			if count := n.countLedShards(); count == 0 || count > 3 {
+				return fmt.Errorf("%s leads %d shards", n.member.Name, count)
+			}
+		}
+		return nil
+	})
+	isIdle.Store(true)
+	c.waitForCommonLeader(c.nodes...)
+	stopLoad()
+	c.verify(c.nodes...)
+}
+
+// setLogRates makes the balancer spread shards with the given rates.
+func (b balancer) setLogRates(getRate func(shardIndex int) uint64) {
+	b.view.isSpread = true
+	for id, member := range b.view.members {
+		member.isSettled = true
+		b.view.members[id] = member
+	}
+	for shardIndex, shard := range b.view.shards[1:] {
+		shard.report.LogBytesPerSecond = getRate(shardIndex + 1)
+	}
+}
+
+func TestSpreadLeadersAreEvenAndIgnoreNoise(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, memberCount := range []int{5, 15} {
+		b := newTestBalancer(31, 3)
+		b.addMembers(memberCount-DefaultReplicaCount, 3)
+		b.converge(t)
+		setNoisyRates := func() { b.setLogRates(func(int) uint64 { return 970_000 + random.Uint64N(60_000) }) }
+		for range 20 {
+			setNoisyRates()
+			b.converge(t)
+		}
+		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(b.countLeaders()))), 30/memberCount+3, "%d members", memberCount)
+		version := b.membership.Version
+		for range 1000 {
+			setNoisyRates()
+			b.converge(t)
+		}
+		require.LessOrEqual(t, b.membership.Version-version, uint64(2), "%d members", memberCount)
+	}
+}
+
+func TestLeaderOfAHotShardLeadsNoOther(t *testing.T) {
+	const hotIndex = 7
+	b := newTestBalancer(31, 3)
+	b.converge(t)
+	b.setLogRates(func(shardIndex int) uint64 {
+		if shardIndex == hotIndex {
+			return 30_000_000
+		}
+		return 1_000_000
+	})
+	b.view.members[5] = memberView{isResponsive: true, isAvailable: true, isSettled: true, isSlow: true}
+	b.view.members[4] = memberView{isResponsive: true, isAvailable: true}
+	b.converge(t)
+	for shardIndex, placement := range b.membership.Placements[1:] {
+		require.Equal(t, shardIndex+1 == hotIndex, placement.LeaderId == b.membership.Placements[hotIndex].LeaderId)
+		require.Less(t, getMemberID(placement.LeaderId), uint64(4), "a slow or recently returned member")
+	}
+}
