@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/model/resource"
 )
 
@@ -85,6 +86,7 @@ func (s *Shard) applyDecoded(change *statev1.Change, rules []Rule, delta *Delta)
 			return fmt.Errorf("tenant %d version %d: %w", change.TenantId, change.Version, err)
 		}
 	}
+	containment.InjectPanic(containment.SiteChange, change.TenantId)
 	transaction.Commit()
 	return nil
 }

@@ -1,6 +1,10 @@
 package model
 
-import "slices"
+import (
+	"slices"
+
+	"fathom.example/fathom/internal/base/containment"
+)
 
 // A large change takes effect at once but leaves work that affects no result: freeing the ports of a
 // deleted tenant, and indexing many rules. These are the sizes of one step of it, about 0.3 ms.
@@ -21,10 +25,15 @@ func (s *Shard) HasDeferredWork() bool {
 func (s *Shard) RunDeferredWork() {
 	s.removeDeletedPorts(portRemovalsPerStep)
 	if len(s.unindexedTenants) > 0 {
-		tenant := popTenant(&s.unindexedTenants)
-		tenant.isIndexQueued = false
-		s.updateRuleIndex(tenant)
+		s.indexNextTenant()
 	}
+}
+
+func (s *Shard) indexNextTenant() {
+	tenant := popTenant(&s.unindexedTenants)
+	tenant.isIndexQueued = false
+	containment.InjectPanic(containment.SiteRuleIndex, tenant.id)
+	s.updateRuleIndex(tenant)
 }
 
 // HasDeferredWork reports whether RunDeferredWork has something to do.
@@ -33,11 +42,11 @@ func (s *State) HasDeferredWork() bool {
 }
 
 // RunDeferredWork runs a step of the next shard that has deferred work. It needs the same locking as a change.
-func (s *State) RunDeferredWork() {
+func (s *State) RunDeferredWork(observer Observer) {
 	for range s.Shards {
 		s.lastDeferredShard = (s.lastDeferredShard + 1) % len(s.Shards)
 		if shard := s.Shards[s.lastDeferredShard]; shard.HasDeferredWork() {
-			shard.RunDeferredWork()
+			s.runDeferredStep(shard, observer)
 			return
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/model/resource"
 )
 
@@ -33,6 +34,9 @@ const (
 // or route at a time into a reused message, because the garbage of decoding whole
 // chunks would stay resident; see journal/decisions/replica-layout.md.
 type Loader struct {
+	// Failures, if set, makes a tenant that cannot be loaded a quarantined one, instead of an error or a panic.
+	Failures *containment.Recorder
+
 	shard       *Shard
 	header      *statev1.SnapshotHeader
 	rule        statev1.Rule
@@ -44,6 +48,8 @@ type Loader struct {
 	ports      [32]statev1.Port
 	portCount  int
 	prefetcher Prefetcher
+	// receivedPortCount includes the ports of quarantined tenants.
+	receivedPortCount int
 	// hasUnknownFields is set once a decoder has skipped a field.
 	hasUnknownFields bool
 }
@@ -90,7 +96,7 @@ func (l *Loader) Load(encoded []byte) error {
 		case l.header == nil:
 			return errMissingHeader
 		case field == chunkTenantsField:
-			return l.loadTenant(content)
+			return l.loadContained(func() error { return l.loadTenant(content) }, func() uint64 { return l.tenant.id })
 		case field == chunkPortsField:
 			return l.loadPort(content)
 		}
@@ -163,7 +169,12 @@ func (l *Loader) loadTenant(encoded []byte) error {
 	if l.shard.Tenant(buffer.id) != nil {
 		return fmt.Errorf("tenant %d appears twice", buffer.id)
 	}
+	if l.Failures != nil && buffer.version == quarantinedVersion {
+		l.shard.quarantine.mayBeRepairable = true
+		return errors.New("the source of the snapshot has quarantined the tenant")
+	}
 	tenant := l.shard.addTenant(buffer.id, buffer.version)
+	containment.InjectPanic(containment.SiteSnapshotTenant, tenant.id)
 	tenant.rules = buffer.rules.Extract()
 	if l.shard.options.IndexRules {
 		tenant.rules.UpdateIndex(math.MaxInt)
@@ -211,6 +222,7 @@ func (l *Loader) loadPort(encoded []byte) error {
 func (l *Loader) insertPorts() error {
 	ports := l.ports[:l.portCount]
 	l.portCount = 0
+	l.receivedPortCount += len(ports)
 	// In a loop of their own, the cache misses of these lookups overlap.
 	var tenants [len(l.ports)]*Tenant
 	for index := range ports {
@@ -225,10 +237,17 @@ func (l *Loader) insertPorts() error {
 	for index := range ports {
 		port := &ports[index]
 		tenant := tenants[index]
+		if l.shard.quarantine.tenantIDs[port.TenantId] {
+			continue
+		}
 		if tenant == nil {
 			return fmt.Errorf("port %d names unknown tenant %d", port.Id, port.TenantId)
 		}
-		if err := tenant.putPort(port, nil); err != nil {
+		err := l.loadContained(func() error {
+			containment.InjectPanic(containment.SiteSnapshotPort, tenant.id)
+			return tenant.putPort(port, nil)
+		}, tenant.ID)
+		if err != nil {
 			return err
 		}
 	}
@@ -240,9 +259,13 @@ func (l *Loader) Finish() (*Shard, error) {
 	if err := checkHeader(l.header, l.shard.index); err != nil {
 		return nil, err
 	}
-	if uint64(l.shard.TenantCount()) != l.header.TenantCount || uint64(l.shard.PortCount()) != l.header.PortCount {
+	tenantCount, portCount := l.shard.TenantCount(), l.shard.PortCount()
+	if l.shard.HasQuarantinedTenant() {
+		tenantCount, portCount = tenantCount+len(l.shard.quarantine.tenantIDs), l.receivedPortCount
+	}
+	if uint64(tenantCount) != l.header.TenantCount || uint64(portCount) != l.header.PortCount {
 		return nil, fmt.Errorf("snapshot has %d tenants and %d ports, expected %d and %d",
-			l.shard.TenantCount(), l.shard.PortCount(), l.header.TenantCount, l.header.PortCount)
+			tenantCount, portCount, l.header.TenantCount, l.header.PortCount)
 	}
 	return l.shard, nil
 }

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/base/containment"
 )
 
 // portTable holds all ports of a shard, with their indexes.
@@ -20,6 +21,8 @@ type portTable struct {
 	hostLists  slotLists
 	hostHeads  hashIndex
 	indexHosts bool
+	// isChanging is true during an insertion or a removal, so after a panic it shows that the indexes may be inconsistent.
+	isChanging bool
 	// overflowByteCount is the sum of estimateOverflowBytes.
 	overflowByteCount int
 }
@@ -72,6 +75,7 @@ func (t *portTable) insert(tenant *Tenant, message *statev1.Port) (uint32, error
 	if err != nil {
 		return 0, err
 	}
+	t.isChanging = true
 	if needsOverflow {
 		record.overflowSlot = t.overflows.allocate()
 		*t.overflows.edit(record.overflowSlot) = overflow
@@ -83,6 +87,7 @@ func (t *portTable) insert(tenant *Tenant, message *statev1.Port) (uint32, error
 	for i := range port.addressCount() {
 		t.byAddress.insert(hashAddress(tenant.id, port.address(i)), slot)
 	}
+	containment.InjectPanic(containment.SitePortTable, tenant.id)
 	t.tenantLists.prepend(tenant.firstPortSlot, slot)
 	tenant.firstPortSlot = slot
 	tenant.portCount++
@@ -92,10 +97,12 @@ func (t *portTable) insert(tenant *Tenant, message *statev1.Port) (uint32, error
 		t.hostLists.prepend(head, slot)
 		t.replaceHostHead(record.hostID, head, slot)
 	}
+	t.isChanging = false
 	return slot, nil
 }
 
 func (t *portTable) remove(tenant *Tenant, slot uint32) {
+	t.isChanging = true
 	port := t.get(slot)
 	t.byID.remove(hashID(port.ID()), slot)
 	for i := range port.addressCount() {
@@ -112,6 +119,7 @@ func (t *portTable) remove(tenant *Tenant, slot uint32) {
 		t.overflows.release(port.record.overflowSlot)
 	}
 	t.records.release(slot)
+	t.isChanging = false
 }
 
 func (t *portTable) replaceHostHead(hostID uint64, oldHead, newHead uint32) {

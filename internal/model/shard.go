@@ -29,6 +29,7 @@ type Shard struct {
 	unindexedTenants []*Tenant
 	// undoBuffer is the memory of the last transaction's log, for the next one.
 	undoBuffer undoLog
+	quarantine quarantine
 }
 
 // NewShard returns the empty state of the tenant shard with this index.
@@ -79,7 +80,7 @@ func (s *Shard) PortsOnHost(hostID uint64) iter.Seq[Port] {
 // An absent ID that is not deleted may appear in a later change.
 func (s *Shard) IsDeleted(id uint64) bool {
 	_, isPort := s.Port(id)
-	return CounterOfID(id) < s.nextCounter && s.Tenant(id) == nil && !isPort
+	return CounterOfID(id) < s.nextCounter && s.Tenant(id) == nil && !isPort && !s.quarantine.tenantIDs[id]
 }
 
 // AdvanceCounter replaces the ID counter with the result of advance, which must not be lower.

@@ -42,7 +42,7 @@ func (s *Shard) Capture() *Snapshot {
 			FormatVersion: SnapshotFormatVersion,
 			ShardIndex:    uint32(s.index),
 			NextCounter:   s.nextCounter,
-			TenantCount:   uint64(s.TenantCount()),
+			TenantCount:   uint64(s.TenantCount() + len(s.quarantine.tenantIDs)),
 			PortCount:     uint64(s.PortCount()),
 		},
 		tenants:          make([]capturedTenant, 0, s.TenantCount()),
@@ -56,6 +56,9 @@ func (s *Shard) Capture() *Snapshot {
 	for tenant := range s.Tenants() {
 		rules := tenant.rules.Capture()
 		snapshot.tenants = append(snapshot.tenants, capturedTenant{tenant.id, tenant.version, rules, tenant.tables})
+	}
+	for tenantID := range s.quarantine.tenantIDs {
+		snapshot.tenants = append(snapshot.tenants, capturedTenant{id: tenantID, version: quarantinedVersion})
 	}
 	return snapshot
 }

@@ -7,6 +7,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/model/resource"
 )
 
@@ -21,6 +22,8 @@ type State struct {
 	IsUnverified bool
 	// IsUnlisted is true while the server list omits this server. A frontend then resolves no direct rule either.
 	IsUnlisted bool
+	// Failures, if set, contains a panic in the work for one tenant, here and in the readers of the state.
+	Failures *containment.Recorder
 
 	delta             Delta
 	prefetcher        changePrefetcher
@@ -59,7 +62,7 @@ func (s *State) GetShard(id uint64) *Shard {
 	return nil
 }
 
-// GetTenant returns nil if the tenant is deleted or not yet known.
+// GetTenant returns nil if the tenant is deleted, quarantined or not yet known.
 func (s *State) GetTenant(tenantID uint64) *Tenant {
 	if shard := s.GetShard(tenantID); shard != nil {
 		return shard.Tenant(tenantID)
@@ -93,13 +96,15 @@ type DecodedRecord struct {
 	change         *statev1.Change
 	registryChange *statev1.RegistryChange
 	rules          []Rule
+	// failure is set if decoding has panicked. Of change, only the tenant's ID is then valid.
+	failure error
 }
 
 // DecodeBatch decodes records of shard. It reads no state, so it needs no lock.
 func DecodeBatch(shard int, records []*feedv1.Record) ([]DecodedRecord, error) {
 	decoded := make([]DecodedRecord, len(records))
 	for offset, record := range records {
-		if err := decoded[offset].decode(shard, record); err != nil {
+		if err := decoded[offset].decodeContained(shard, record); err != nil {
 			return nil, fmt.Errorf("record %d of shard %d: %w", record.Index, shard, err)
 		}
 	}
@@ -115,6 +120,7 @@ func (r *DecodedRecord) decode(shard int, record *feedv1.Record) error {
 	r.change = &statev1.Change{}
 	err := cmp.Or(resource.CheckContent(changeSchema, record.Data), r.change.UnmarshalVT(record.Data))
 	if err == nil {
+		containment.InjectPanic(containment.SiteDecode, r.change.TenantId)
 		r.rules, err = decodeRules(r.change)
 	}
 	return err
@@ -134,7 +140,7 @@ func (s *State) ApplyBatch(shard int, index uint64, records []*feedv1.Record, ob
 func (s *State) ApplyDecoded(shard int, index uint64, records []DecodedRecord, observer Observer) error {
 	for offset, record := range records {
 		if offset%maxPrefetchedChangeCount == 0 {
-			s.prefetcher.loadChanges(s.Shards[shard], records[offset:min(len(records), offset+maxPrefetchedChangeCount)])
+			s.prefetchChanges(s.Shards[shard], records[offset:min(len(records), offset+maxPrefetchedChangeCount)])
 		}
 		if err := s.applyRecord(shard, record, observer); err != nil {
 			return fmt.Errorf("record %d of shard %d: %w", record.index, shard, err)
@@ -154,10 +160,13 @@ func (s *State) applyRecord(shard int, record DecodedRecord, observer Observer) 
 		observer.HandleRegistryChange(record.registryChange)
 		return nil
 	}
-	if err := s.Shards[shard].applyDecoded(record.change, record.rules, &s.delta); err != nil {
+	hasDelta, err := s.applyTenantRecord(s.Shards[shard], &record)
+	if err != nil {
 		return err
 	}
 	s.Positions.Indexes[shard] = record.index
-	observer.HandleChange(shard, record.index, &s.delta)
+	if hasDelta {
+		observer.HandleChange(shard, record.index, &s.delta)
+	}
 	return nil
 }

@@ -85,7 +85,7 @@ func (n *Network) applyChange(change *statev1.Change) uint64 {
 	}
 	panicOnError(n.State.GetShard(change.TenantId).Apply(change, nil))
 	for n.State.HasDeferredWork() {
-		n.State.RunDeferredWork()
+		n.State.RunDeferredWork(model.NopObserver{})
 	}
 	n.publish(model.ShardOfID(change.TenantId), change.MarshalVT)
 	return change.Version

@@ -16,6 +16,7 @@ import (
 	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
@@ -73,7 +74,7 @@ type Follower struct {
 
 // NewFollower returns a follower that starts with Run.
 func NewFollower(config Config) *Follower {
-	f := &Follower{config: config, State: &model.State{Registry: model.NewRegistry()}}
+	f := &Follower{config: config, State: &model.State{Registry: model.NewRegistry(), Failures: containment.NewRecorder()}}
 	f.fatalErrors = make(chan error, 1)
 	if config.FeedListener != nil {
 		f.relay = feed.NewSource(feed.SourceConfig{
@@ -105,6 +106,10 @@ func NewFollower(config Config) *Follower {
 		config.Monitor.Registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "fathom_replica_links_opened_total", Help: "Links opened to controllers and to other members.",
 		}, func() float64 { return float64(f.CountOpenedLinks()) }))
+		failures := f.State.Failures
+		config.Monitor.Registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "fathom_contained_errors_total", Help: "Internal errors that were limited to one tenant's record, packet, port or direct rule.",
+		}, func() float64 { return float64(failures.CountFailures()) }))
 	}
 	return f
 }
@@ -133,6 +138,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		return nil
 	})
 	group.Go(func() error { return f.runDeferredWork(ctx) })
+	group.Go(func() error { return f.repairShards(ctx) })
 	group.Go(func() error {
 		select {
 		case err := <-f.fatalErrors:
@@ -170,7 +176,7 @@ func (f *Follower) runDeferredWork(ctx context.Context) error {
 	}
 	for f.workDeferred.WaitUntil(ctx, hasWork) == nil && notify.Sleep(ctx, deferredWorkInterval) == nil {
 		f.Lock()
-		f.State.RunDeferredWork()
+		f.State.RunDeferredWork(f.config.Observer)
 		f.Unlock()
 	}
 	return nil
@@ -179,6 +185,9 @@ func (f *Follower) runDeferredWork(ctx context.Context) error {
 func (f *Follower) captureShard(shard int) (feed.ShardSnapshot, error) {
 	f.RLock()
 	defer f.RUnlock()
+	if err := f.checkSnapshotIsReadable(shard); err != nil {
+		return feed.ShardSnapshot{}, err
+	}
 	var chunks iter.Seq2[[]byte, error]
 	if shard == model.SystemShard {
 		chunks = f.State.Registry.Capture().Chunks()
@@ -188,6 +197,6 @@ func (f *Follower) captureShard(shard int) (feed.ShardSnapshot, error) {
 	positions := f.State.Positions
 	return feed.ShardSnapshot{
 		Epoch: positions.Epoch, Index: positions.Indexes[shard], RegistryIndex: positions.Indexes[model.SystemShard],
-		Encode: feed.NewChunkEncoder(chunks),
+		Encode: containEncoder(feed.NewChunkEncoder(chunks)),
 	}, nil
 }

@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/base/processors"
 	"fathom.example/fathom/internal/model"
 )
@@ -19,13 +20,14 @@ type shardLoader struct {
 	lastResult chan error
 }
 
-func newShardLoader(shard int, options model.Options) *shardLoader {
+func newShardLoader(shard int, options model.Options, failures *containment.Recorder) *shardLoader {
 	l := &shardLoader{lastResult: make(chan error)}
 	close(l.lastResult)
 	if shard == model.SystemShard {
 		l.registry = model.NewRegistryLoader()
 	} else {
 		l.tenants = model.NewLoader(shard, options)
+		l.tenants.Failures = failures
 	}
 	return l
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,7 +32,7 @@ func (s sink) stopIfUnknown(err error) error {
 
 func (s sink) StartSnapshot(shard int) {
 	options := model.Options{IndexHosts: s.config.IndexHosts, IndexRules: true}
-	s.loaders[shard] = newShardLoader(shard, options)
+	s.loaders[shard] = newShardLoader(shard, options, s.State.Failures)
 }
 
 func (s sink) AddChunk(shard int, chunk []byte) { s.loaders[shard].addChunk(chunk) }
@@ -42,6 +43,7 @@ func (s sink) InstallSnapshots(shards []int, positions model.Positions, registry
 		Registry:  s.State.Registry,
 		Shards:    make([]*model.Shard, len(positions.Indexes)),
 		Positions: positions,
+		Failures:  s.State.Failures,
 	}
 	copy(state.Shards, s.State.Shards)
 	var group errgroup.Group
@@ -65,6 +67,7 @@ func (s sink) InstallSnapshots(shards []int, positions model.Positions, registry
 	s.Lock()
 	defer s.Unlock()
 	*s.State = state
+	s.reportQuarantinedTenants(time.Now())
 	s.adoptPolicy()
 	s.config.Observer.HandleSnapshot(shards)
 	// Decoding leaves about as much garbage as the state's own size.

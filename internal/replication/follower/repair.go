@@ -1,0 +1,89 @@
+package follower
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"fathom.example/fathom/internal/base/backoff"
+	"fathom.example/fathom/internal/base/containment"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/model"
+)
+
+const repairCheckInterval = 250 * time.Millisecond
+
+// repairDelays separates the snapshots that a replica loads to restore quarantined tenants. Each delays the changes of a
+// shard's other tenants, so a tenant that fails again and again must not cause many. Up to as much again is added at
+// random, so that replicas take turns. The delay starts again after repairDelays.Max without a need for repair.
+var repairDelays = backoff.Exponential{Min: time.Second, Max: 10 * time.Minute}
+
+// repairShards reloads the shards that have a quarantined tenant, until ctx ends. A snapshot does not repeat the change that
+// has failed, and omits a resource that the tenant has deleted since.
+func (f *Follower) repairShards(ctx context.Context) error {
+	var delay time.Duration
+	var dueAt, neededAt time.Time
+	for notify.Sleep(ctx, repairCheckInterval) == nil {
+		now := time.Now()
+		shards := f.listShardsToRepair(now)
+		if len(shards) == 0 {
+			dueAt = time.Time{}
+			continue
+		}
+		if now.Sub(neededAt) > repairDelays.Max {
+			delay = 0
+		}
+		neededAt = now
+		if dueAt.IsZero() {
+			delay = repairDelays.GetNextDelay(delay)
+			dueAt = now.Add(delay + rand.N(delay))
+		}
+		if now.After(dueAt) && f.ReloadShards(shards) {
+			slog.Info("loading snapshots to restore quarantined tenants", "shards", shards)
+			dueAt = time.Time{}
+		}
+	}
+	return nil
+}
+
+// listShardsToRepair also brings the report of failures up to date.
+func (f *Follower) listShardsToRepair(now time.Time) (shards []int) {
+	f.RLock()
+	defer f.RUnlock()
+	f.reportQuarantinedTenants(now)
+	for index, shard := range f.State.Shards {
+		if shard.NeedsRepair() {
+			shards = append(shards, index)
+		}
+	}
+	return shards
+}
+
+// reportQuarantinedTenants requires the lock.
+func (f *Follower) reportQuarantinedTenants(now time.Time) {
+	f.State.Failures.SetUnrepaired(now, containment.StageReplica, f.State.ListQuarantinedTenants())
+}
+
+// checkSnapshotIsReadable requires the lock. A release that does not know quarantine would take such a tenant for an empty
+// one. It cannot load a registry that has a server list.
+func (f *Follower) checkSnapshotIsReadable(shard int) error {
+	if shard != model.SystemShard && f.State.Shards[shard].HasQuarantinedTenant() && !f.State.Registry.Servers().IsActive() {
+		return errors.New("the shard has a quarantined tenant, and the subscriber may be of an earlier release")
+	}
+	return nil
+}
+
+// containEncoder makes a panic of encode fail that snapshot alone. Its subscriber then turns to another source.
+func containEncoder(encode func(emit func([]byte) error) error) func(emit func([]byte) error) error {
+	return func(emit func([]byte) error) (err error) {
+		defer func() {
+			if value := recover(); value != nil {
+				err = fmt.Errorf("encode the snapshot: %w", containment.NewPanicError(value))
+			}
+		}()
+		return encode(emit)
+	}
+}
