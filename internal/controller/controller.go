@@ -126,6 +126,7 @@ func Run(ctx context.Context, config Config) error {
 	claims := waits.NewClaimTable()
 	hub = link.NewHub(link.HubConfig{
 		HandleSettlement: claims.ApplySettlement,
+		HandleClearance:  claims.ApplyClearance,
 		RenewCertificate: issuer.RenewCertificate,
 		Credentials:      config.Credentials,
 		Source:           source,

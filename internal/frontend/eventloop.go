@@ -120,6 +120,9 @@ func (l *eventLoop) runIteration() error {
 	isDrained, err := l.datagrams.receiveReceipts(startedAt, l.core)
 	now := l.runSteps(l.runCalls(startedAt))
 	l.server.metrics.iterationSeconds.Observe((now - startedAt).Seconds())
+	if l.core.TakeClearanceProgress() {
+		l.server.follower.RequestClearance()
+	}
 
 	dueAt := l.core.GetNextPollTime()
 	if l.core.IsReceiptAwaited() {

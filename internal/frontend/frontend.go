@@ -132,6 +132,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return endpoint.Serve(serveContext, s.listener, s.serveHost) })
 	group.Go(func() error { return s.follower.Run(serveContext) })
 	group.Go(func() error { s.runTimers(serveContext); return nil })
+	group.Go(func() error { s.publishAwaitedClearances(serveContext); return nil })
 	group.Go(func() error { s.runBarriers(serveContext); return nil })
 	for _, loop := range s.loops {
 		group.Go(func() error { return loop.run(serveContext) })
@@ -234,6 +235,8 @@ func (s *server) runTimers(ctx context.Context) {
 			s.core.RunTimers(s.readClock(), s.getStalenessForHosts())
 			s.measureLoopDelay()
 			s.follower.PublishSettlement(s.core.PublishSettlement(), s.core.DescribeSettlement)
+			s.core.EvictSessions(s.follower.TakeSupersededSessions())
+			s.publishClearance()
 		})
 	}
 }

@@ -36,4 +36,5 @@ func (o observer) HandleStatus(status model.FeedStatus) {
 func (o observer) publishProgress() {
 	o.wakeLoops()
 	o.acknowledgeReplica()
+	o.follower.RequestClearance()
 }

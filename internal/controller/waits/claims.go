@@ -10,6 +10,7 @@ import (
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/clearance"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 )
@@ -83,6 +84,9 @@ type claimWatcher struct {
 
 // ClaimTable holds the frontends' settlements, so that a wait is a local comparison. It is safe for concurrent use.
 type ClaimTable struct {
+	// Clearances lets a wait do without most claims.
+	Clearances *clearance.Table
+
 	published notify.Signal
 	// linkStarted announces a change of linkCount.
 	linkStarted        notify.Signal
@@ -101,6 +105,7 @@ type ClaimTable struct {
 // NewClaimTable returns a table without claims.
 func NewClaimTable() *ClaimTable {
 	return &ClaimTable{
+		Clearances: clearance.NewTable(),
 		byFrontend: map[auth.Identity]*frontendClaims{},
 		byHost:     map[uint64][]hostClaim{},
 		watchers:   map[*claimWatcher]struct{}{},

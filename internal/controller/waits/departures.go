@@ -37,6 +37,7 @@ func (v *Waiter) pruneDepartures(ctx context.Context) {
 	for iteration := 1; notify.Sleep(ctx, departurePruneInterval) == nil; iteration++ {
 		if iteration%claimPruneIterationCount == 0 {
 			v.claims.removeHosts(v.shards.System.IsHostDeleted)
+			v.claims.Clearances.RemoveHosts(v.shards.System.IsHostDeleted)
 		}
 		var running sync.WaitGroup
 		for _, pruner := range pruners {
@@ -89,7 +90,7 @@ func (v *Waiter) proposeSettled(ctx context.Context, shardIndex int, settled *co
 	return err
 }
 
-// logTenantDepartures is called before a wait says that target is in force on all hosts, since its caller may then shut
+// logTenantDepartures is called before a wait says that all hosts have reported target, since its caller may then shut
 // down a drained one. A failure leaves the departures to pruneDepartures.
 func (v *Waiter) logTenantDepartures(ctx context.Context, target versionTarget) {
 	tenants := v.shards.Tenants[model.ShardOfID(target.tenantID)]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -62,7 +63,7 @@ func (v *Waiter) pruneAddressReleases(ctx context.Context) {
 
 // waitForFormerOwners returns the hosts that may, at deadline, still deliver an address of a named port to its former
 // owner. Without wait_for_unreachable_hosts it returns none, so that a dead host does not block the boots that reuse its
-// addresses.
+// addresses. It also returns none once the rule has passed for the whole tenant.
 func (v *Waiter) waitForFormerOwners(
 	ctx context.Context, wait *versionWait, request *fathomv1.WaitForVersionRequest, deadline time.Time,
 ) []uint64 {
@@ -73,11 +74,21 @@ func (v *Waiter) waitForFormerOwners(
 	v.shards.ReadShardOfID(wait.tenantID, func(state machine.TenantState) {
 		owners = findFormerOwners(state, wait.versionTarget, request.GetPorts())
 	})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	startRule := sync.OnceValue(func() <-chan struct{} { return v.startRule(ctx, wait) })
 	for {
 		pendingIDs := v.listPendingFormerOwners(wait, owners)
 		remainingTime := time.Until(deadline)
-		if len(pendingIDs) == 0 || remainingTime <= 0 || notify.Sleep(ctx, min(pendingListLifetime, remainingTime)) != nil {
+		if len(pendingIDs) == 0 || remainingTime <= 0 {
 			return pendingIDs
+		}
+		select {
+		case <-startRule():
+			return nil
+		case <-ctx.Done():
+			return pendingIDs
+		case <-time.After(min(pendingListLifetime, remainingTime)):
 		}
 	}
 }

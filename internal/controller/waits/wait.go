@@ -3,6 +3,9 @@
 // Each frontend publishes claims: for each of its hosts, the log positions up to which the host has saved all changes.
 // A wait compares those claims with the position of its version, and asks the gateways for theirs. A host that a port has
 // left is a departure, and is awaited until the log records that it has confirmed.
+//
+// Claims are slow, and a dead host makes none. So a wait first tries the rule of package clearance, which needs every listed
+// server instead of every host, and ends with whichever of the two succeeds.
 package waits
 
 import (
@@ -27,14 +30,24 @@ import (
 	"fathom.example/fathom/internal/network/auth"
 )
 
-// reconnectTimeout is how long a host may be without a session before it counts as unreachable.
-const reconnectTimeout = 2 * time.Second
+const (
+	// reconnectTimeout is how long a host may be without a session before it counts as unreachable.
+	reconnectTimeout = 2 * time.Second
+	// A wait for a whole tenant follows the claims only after a delay, in which the rule usually decides it. A small tenant's
+	// hosts can report at once. The others wait for a tick, and following them costs more for each port.
+	smallWatchDelay   = 10 * time.Millisecond
+	largeWatchDelay   = 100 * time.Millisecond
+	watchDelayPerPort = time.Microsecond
+)
 
 // Waiter finds out when a tenant version is in force.
 type Waiter struct {
 	shards  *shards.Set
 	members *fleet.Querier
 	claims  *ClaimTable
+
+	enrollmentScan    enrollmentScan
+	settledDepartures settlementQueue
 
 	mutex sync.Mutex
 	// tenantWatches holds those of whole tenants, by their target without its index.
@@ -49,7 +62,7 @@ func NewWaiter(set *shards.Set, members *fleet.Querier, claims *ClaimTable) *Wai
 // Run wakes the waits, and logs what the hosts have confirmed, until ctx ends.
 func (v *Waiter) Run(ctx context.Context) {
 	notify.RunAll(ctx, v.claims.wakeWatchers, v.pruneDepartures, v.pruneAddressReleases, v.recordEpochProgress,
-		v.recordFenceConfirmations)
+		v.recordFenceConfirmations, v.maintainClearances, v.logSettledDepartures)
 }
 
 // versionWait is one WaitForVersion call.
@@ -61,6 +74,8 @@ type versionWait struct {
 	isTenantOlderThanEpoch bool
 	// isIndexExact is true if the log is known to have no later version of the tenant up to index.
 	isIndexExact bool
+	// portCount is that of the tenant at the start of the wait.
+	portCount int
 }
 
 func (w *versionWait) isWholeTenant() bool { return w.portHostIDs == nil }
@@ -91,7 +106,7 @@ func (v *Waiter) WaitForVersion(
 	if err != nil {
 		return nil, err
 	}
-	pendingIDs, isUnreachable, err := v.waitForHosts(ctx, wait, deadline, request.GetWaitForUnreachableHosts())
+	pendingIDs, isUnreachable, err := v.waitForRuleOrHosts(ctx, wait, deadline, request.GetWaitForUnreachableHosts())
 	if err != nil {
 		return nil, err
 	}
@@ -173,6 +188,7 @@ func (w *versionWait) resolveTarget(state machine.TenantState, portNames []strin
 	case w.version > tenant.Version():
 		return apierror.New(connect.CodeOutOfRange, "version %d: the tenant is at version %d", w.version, tenant.Version())
 	}
+	w.portCount = tenant.PortCount()
 	w.isIndexExact = w.version == tenant.Version() ||
 		state.RecentVersions.FindIndex(w.tenantID, w.version+1, state.Position.Index) > w.index
 	if len(portNames) > 0 {
@@ -223,18 +239,46 @@ func (v *Waiter) removeStoppedHosts(tenantID uint64, hostIDs []uint64) []uint64 
 	})
 }
 
-// waitForHosts returns the hosts that are pending at deadline. Unless waitsForUnreachable is set, it returns as soon as
-// all of them are unreachable. A controller that is cut from the frontends gives up, so that the client asks another.
-func (v *Waiter) waitForHosts(
+// waitForRuleOrHosts is waitForHosts, but a whole tenant has no pending host once the rule has passed.
+func (v *Waiter) waitForRuleOrHosts(
 	ctx context.Context, wait *versionWait, deadline time.Time, waitsForUnreachable bool,
+) (pendingIDs []uint64, isUnreachable bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var rulePassed <-chan struct{}
+	if wait.isWholeTenant() {
+		rulePassed = v.startRule(ctx, wait)
+	}
+	if rulePassed != nil {
+		delay := smallWatchDelay // Even a wait without a timeout gives the rule this long.
+		if wait.portCount > maxNamedHostCount {
+			delay = max(delay, min(largeWatchDelay+time.Duration(wait.portCount)*watchDelayPerPort, time.Until(deadline)))
+		}
+		select {
+		case <-rulePassed:
+			return nil, false, nil
+		case <-ctx.Done():
+			return nil, false, ctx.Err()
+		case <-time.After(delay):
+		}
+	}
+	return v.waitForHosts(ctx, wait, deadline, waitsForUnreachable, rulePassed)
+}
+
+// waitForHosts returns the hosts that lack a claim at deadline, or none once rulePassed, which may be nil, is closed. Unless
+// waitsForUnreachable is set, it returns as soon as all of them are unreachable. A controller that is cut from the
+// frontends gives up, so that the client asks another.
+func (v *Waiter) waitForHosts(
+	ctx context.Context, wait *versionWait, deadline time.Time, waitsForUnreachable bool, rulePassed <-chan struct{},
 ) (pendingIDs []uint64, isUnreachable bool, err error) {
 	watch, leave := v.joinWatch(wait)
 	defer leave()
-	defer func() {
-		if len(pendingIDs) == 0 && err == nil && wait.isWholeTenant() && wait.isIndexExact {
+	// Only claims settle all departures. A host that passes by the rule may keep a removed port.
+	logDepartures := func() {
+		if wait.isWholeTenant() && wait.isIndexExact {
 			watch.loggingOnce.Do(func() { v.logTenantDepartures(ctx, wait.versionTarget) })
 		}
-	}()
+	}
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	// The answer must use the value that ended the loop, or a frontend's return would make it a timeout before deadline.
@@ -243,6 +287,9 @@ func (v *Waiter) waitForHosts(
 		timer.Reset(min(time.Until(deadline), reconnectTimeout/4))
 		select {
 		case <-watch.confirmed:
+			logDepartures()
+			return nil, false, nil
+		case <-rulePassed:
 			return nil, false, nil
 		case <-ctx.Done():
 			return nil, false, ctx.Err()
@@ -252,7 +299,14 @@ func (v *Waiter) waitForHosts(
 		hasFrontend = v.members.Hub.HasResponsiveMember(auth.RoleFrontend)
 	}
 	pendingIDs = watch.listFinalPending(ctx)
-	if len(pendingIDs) > 0 && !hasFrontend {
+	select {
+	case <-rulePassed:
+		return nil, false, nil
+	default:
+	}
+	if len(pendingIDs) == 0 {
+		logDepartures()
+	} else if !hasFrontend {
 		err = apierror.New(connect.CodeUnavailable, "no frontend answers this controller, so it knows no host's version")
 	}
 	return pendingIDs, isUnreachable, err

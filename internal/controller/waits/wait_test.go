@@ -41,7 +41,7 @@ func TestWaitReportsNoPendingHostBeforeItsDeadlineWhenAFrontendReturns(t *testin
 	deadline := time.Now().Add(apitest.Timeout)
 	result := make(chan error, 1)
 	go func() {
-		pendingIDs, _, err := waiter.waitForHosts(t.Context(), wait, deadline, true)
+		pendingIDs, _, err := waiter.waitForHosts(t.Context(), wait, deadline, true, nil)
 		assert.Equal(t, []uint64{pendingHostID}, pendingIDs)
 		result <- err
 	}()

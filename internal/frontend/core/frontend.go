@@ -176,10 +176,10 @@ func (f *Frontend) HandleChange(shard int, index uint64, delta *model.Delta) {
 	f.stable.recordChange(shard, index, delta.TenantID, delta.Version)
 	for _, change := range delta.Ports {
 		if change.BindingChanged() {
-			f.markPort(change.Before, delta.Version)
+			f.markPort(change.Before, delta.Version, delta.Version)
 			f.hintPortChange(shard, index, change.Before, false)
 		}
-		f.markPort(change.After, 0)
+		f.markPort(change.After, delta.Version, 0)
 		f.hintPortChange(shard, index, change.After, change.BindingChanged())
 	}
 	for _, loop := range f.loops {
@@ -187,13 +187,15 @@ func (f *Frontend) HandleChange(shard int, index uint64, delta *model.Delta) {
 	}
 }
 
-// markPort sends port to its host. departureVersion is the version that ended that binding, or 0.
-func (f *Frontend) markPort(port model.Port, departureVersion uint64) {
+// markPort sends port, which version has changed, to its host. departureVersion is the version that ended that binding, or 0.
+func (f *Frontend) markPort(port model.Port, version, departureVersion uint64) {
 	if !port.Exists() {
 		return
 	}
-	if session := f.FindOpenSession(port.HostID()); session != nil && session.phase == phaseActive {
-		loop := f.GetLoop(session.hostID)
+	loop := f.GetLoop(port.HostID())
+	session := loop.sessions.byHost[port.HostID()]
+	loop.clearance.addPortChange(session, port, version)
+	if session != nil && session.phase == phaseActive {
 		loop.counters.SliceChangeCount++
 		entry := loop.tenants.ensureEntry(session, port.TenantID())
 		if departureVersion != 0 {

@@ -78,6 +78,7 @@ func (l *Loop) omitHeldPorts(session *Session, update *sessionv1.Update, differe
 			session.ports.Find(port.PortId).digest.Complete = 0 // The host's subnet settings are unknown until the refresh.
 			if entry.refresh == nil {
 				entry.refresh = &portRefresh{needsPass: true}
+				l.clearance.addTenantChange(entry, 0)
 				l.scheduler.enqueueEntry(entry, classPorts)
 			}
 		}

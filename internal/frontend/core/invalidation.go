@@ -27,7 +27,8 @@ type ruleStaleness struct {
 	isCoverageExact bool
 	class           class
 	staleAt         time.Duration
-	// exactVersion is a tenant version at which the rule that the host holds was still exact.
+	// exactVersion is a tenant version at which the rule that the host holds was still exact. It becomes noVersionLimit
+	// only at the end of the refresh.
 	exactVersion uint64
 }
 
@@ -66,13 +67,10 @@ type ruleScan struct {
 
 // getRuleVersionLimit returns the highest version of the tenant that the host's direct rules enforce.
 func (h *hostTenant) getRuleVersionLimit() uint64 {
-	limit := uint64(noVersionLimit)
 	if h.rules == nil || h.rules.count == 0 {
-		return limit
+		return noVersionLimit
 	}
-	for _, scan := range h.tenant.rules.pendingScans {
-		limit = min(limit, scan.exactVersion)
-	}
+	limit := h.tenant.getScanVersionLimit()
 	for _, rule := range h.rules.stale {
 		if !rule.isRemoved {
 			limit = min(limit, rule.exactVersion)
@@ -86,15 +84,17 @@ func (h *hostTenant) getRuleVersionLimit() uint64 {
 // the two ports alone.
 type ruleInvalidator struct {
 	scheduler *scheduler
+	clearance *clearanceTracker
 	// byPort lists each rule under its local port and its peer port.
 	byPort map[uint64]indexedList[*portLink]
 	// ruleCountByTenant has only the tenants with a direct rule, so it stays in the CPU cache.
 	ruleCountByTenant map[uint64]int
 }
 
-func newRuleInvalidator(scheduler *scheduler) ruleInvalidator {
+func newRuleInvalidator(scheduler *scheduler, clearance *clearanceTracker) ruleInvalidator {
 	return ruleInvalidator{
 		scheduler:         scheduler,
+		clearance:         clearance,
 		byPort:            map[uint64]indexedList[*portLink]{},
 		ruleCountByTenant: map[uint64]int{},
 	}
@@ -147,6 +147,9 @@ func (v *ruleInvalidator) scheduleRefresh(rule *directRule, priority class, exac
 		rule.entry.rules.stale = append(rule.entry.rules.stale, rule)
 	}
 	rule.exactVersion = min(rule.exactVersion, exactVersion)
+	if exactVersion != noVersionLimit {
+		v.clearance.addStaleRule(rule.entry)
+	}
 	if priority < rule.class {
 		rule.class = priority
 		v.scheduler.enqueueEntry(rule.entry, priority)
@@ -226,6 +229,7 @@ func classifyAsUnused(*directRule) impact { return impactUnused }
 
 func (v *ruleInvalidator) startScan(tenant *tenantIndex, exactVersion uint64, classify func(*directRule) impact) {
 	rules := tenant.rules
+	v.clearance.addScan(tenant)
 	if len(rules.pendingScans) == maxPendingScanCount {
 		last := rules.pendingScans[maxPendingScanCount-1]
 		last.classify = classifyAsUnused

@@ -25,6 +25,7 @@ type Loop struct {
 	underlay  underlayScheduler
 	builder   updateBuilder
 	waits     waitTable
+	clearance *clearanceTracker
 	counters  Counters
 	// gatewayReports holds those since the last RunTimers.
 	gatewayReports []gatewayReport
@@ -38,7 +39,8 @@ type Loop struct {
 func newLoop(f *Frontend, index int) *Loop {
 	l := &Loop{frontend: f, scheduler: newScheduler(f.config), tenants: tenantTable{f, map[uint64]*tenantIndex{}}}
 	l.sessions = sessionTable{frontend: f, loop: l, byHost: map[uint64]*Session{}}
-	l.rules = newDirectRules(f, l.scheduler, &l.counters)
+	l.clearance = newClearanceTracker(l)
+	l.rules = newDirectRules(f, l.scheduler, &l.counters, l.clearance)
 	l.versions = versionScheduler{tenants: l.tenants, scheduler: l.scheduler}
 	l.groups = newGroupTable(f.config.VersionInterval, l.scheduler)
 	l.ticks = tickSender{loop: l, firstNumber: sessiontick.MakeFirstNumber(f.config.FirstTickNumber, index)}
@@ -87,6 +89,9 @@ func (l *Loop) CloseSession(now time.Duration, session *Session) {
 
 func (l *Loop) handleChange(delta *model.Delta) {
 	l.waits.handleTenantChange(delta.TenantID)
+	if delta.TenantDeleted {
+		l.clearance.handleTenantDeletion(delta.TenantID)
+	}
 	affectsAllPorts := delta.SubnetsChanged || delta.TenantDeleted
 	if !affectsAllPorts && l.rules.invalidator.ruleCountByTenant[delta.TenantID] == 0 {
 		return
@@ -100,6 +105,7 @@ func (l *Loop) handleChange(delta *model.Delta) {
 		return
 	}
 	for _, entry := range tenant.takeHostsWithSentPorts() {
+		l.clearance.addTenantChange(entry, delta.Version-1)
 		if entry.session.phase == phaseActive && entry.session.tenants.Get(tenant.id) == entry {
 			if delta.TenantDeleted {
 				entry.markAllPorts()
@@ -123,6 +129,7 @@ func (l *Loop) runTimers(now time.Duration) {
 	l.ticks.forgetOldTicks()
 	l.sessions.activateWaiting()
 	l.sessions.forgetOldSessions()
+	l.clearance.followBaseline()
 	l.scheduler.deleteIdleQueues()
 	l.scheduler.overdueBefore = 0
 	l.scheduler.promotedBefore = 0

@@ -35,6 +35,8 @@ type directRule struct {
 	isHeld    bool
 	isRemoved bool
 	sent      ruleResult
+	// heldPeerHostID is the peer's host in the rule that the host holds, or 0 if that is unknown.
+	heldPeerHostID uint64
 	// reportedPath is unspecified until the host has reported one.
 	reportedPath sessionv1.RulePath
 
@@ -68,6 +70,8 @@ type tenantRules struct {
 	sets permissionTable
 	// Rules are narrowed while refreshBudget is empty.
 	refreshBudget tokenBucket
+	// isTrackedAsScanned is true while the tenant is in clearanceTracker.scannedTenants.
+	isTrackedAsScanned bool
 }
 
 // hostTenantRules holds the direct rules of one tenant on one host.
@@ -76,6 +80,8 @@ type hostTenantRules struct {
 	count          int
 	// stale is in the order in which rules became stale.
 	stale []*directRule
+	// isTrackedAsStale is true while the entry is in clearanceTracker.staleEntries.
+	isTrackedAsStale bool
 	// sets counts the uses of each permission set that the host holds.
 	sets permissionTable
 }
@@ -100,6 +106,7 @@ type directRules struct {
 	scheduler   *scheduler
 	thresholds  *offload.Thresholds
 	counters    *Counters
+	clearance   *clearanceTracker
 	resolver    ruleResolver
 	invalidator ruleInvalidator
 	// hops collects those of the current step.
@@ -109,13 +116,14 @@ type directRules struct {
 	count             int
 }
 
-func newDirectRules(f *Frontend, scheduler *scheduler, counters *Counters) directRules {
+func newDirectRules(f *Frontend, scheduler *scheduler, counters *Counters, clearance *clearanceTracker) directRules {
 	return directRules{
 		scheduler:         scheduler,
 		thresholds:        f.thresholds,
 		counters:          counters,
+		clearance:         clearance,
 		resolver:          ruleResolver{state: f.state},
-		invalidator:       newRuleInvalidator(scheduler),
+		invalidator:       newRuleInvalidator(scheduler, clearance),
 		refreshBurst:      f.config.RefreshBurst * refreshShareDivisor,
 		maxTenantSetBytes: maxSetBytesPerTenant / f.config.LoopCount,
 	}
@@ -211,6 +219,7 @@ func (d *directRules) adoptHeldFlows(session *Session, flows []*sessionv1.HeldFl
 		}
 		rule := d.addRule(entry, candidate, flow.PeerPortId)
 		rule.isHeld = true
+		rule.heldPeerHostID = flow.PeerHostId
 		rule.reportedPath = flow.Path
 		d.invalidator.markStale(rule, classFlows, 0)
 	}
@@ -245,6 +254,7 @@ func (d *directRules) addRule(entry *hostTenant, candidate offload.Candidate, pe
 func (d *directRules) withdrawRule(rule *directRule) {
 	d.counters.WithdrawnRuleCount++
 	rules := rule.entry.session.rules
+	d.clearance.addRuleChange(rule)
 	rules.table.Remove(rule.flow)
 	d.forgetRule(rule)
 	if rule.isHeld {
@@ -360,6 +370,7 @@ func (d *directRules) refreshRules(entry *hostTenant, priority class, update *se
 			byteCount += d.refreshRule(rule, update)
 			isStepOver = byteCount >= maxRuleBytesPerUpdate || d.scheduler.isStepOver()
 		}
+		rule.exactVersion = noVersionLimit
 		return true
 	})
 	if len(entry.rules.stale) < previousCount && entry.needsImmediateVersion() {
@@ -449,7 +460,10 @@ func (d *directRules) sendRule(rule *directRule, result ruleResult, update *sess
 	if rule.isHeld {
 		d.counters.SliceChangeCount++
 	}
+	d.clearance.addRuleChange(rule)
 	rule.sent = result
 	rule.isHeld = true
+	rule.heldPeerHostID = result.peerHostID
+	d.clearance.recordSentRule(entry.session)
 	entry.markSliceChange()
 }

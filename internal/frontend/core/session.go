@@ -45,6 +45,7 @@ type Session struct {
 	times      sessionTimes
 	member     groupMember
 	settlement sessionSettlement
+	clearance  sessionClearance
 	phase      phase
 	// isQueued and isMaintenanceQueued are true while the session has a task of enqueueSession or enqueueMaintenance.
 	isQueued            bool

@@ -24,7 +24,7 @@ const (
 	// acknowledgementTimeout ends the session of a host that makes no progress.
 	acknowledgementTimeout = 15 * time.Second
 	// A closed session is kept, so that queries can name a host that is cut off, for closedSessionRetention or until
-	// the frontend has about maxClosedSessionCount newer ones.
+	// the frontend has about maxClosedSessionCount newer ones. As many are kept longer, to keep dead hosts tracked.
 	closedSessionRetention = time.Hour
 	maxClosedSessionCount  = 20_000
 	// maxEvictedSessionCount bounds the duration of RunTimers.
@@ -44,6 +44,8 @@ type sessionTable struct {
 	partlyRead []partlyReadSession
 	// closed is in order of closing.
 	closed []*Session
+	// retained holds the sessions that have left closed while their hosts were tracked, in the same order.
+	retained []*Session
 	// newlyClosed holds the sessions that have closed since the last PublishSettlement.
 	newlyClosed []*Session
 	// requiredBarrier is the highest of any session.
@@ -71,8 +73,19 @@ func (t *sessionTable) checkAdmission(hostID, sliceEpoch uint64) *sessionv1.Refu
 }
 
 func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, tickKey []byte, transport any) *Session {
-	if previous := t.byHost[hostID]; previous != nil {
-		t.refuseSession(previous, newRefusal(sessionv1.Refusal_REASON_SUPERSEDED, "host %d opened another session", hostID))
+	superseded := newRefusal(sessionv1.Refusal_REASON_SUPERSEDED, "host %d opened another session", hostID)
+	if t.loop.clearance.isOvertaken(hostID, hello) {
+		overtaken := &Session{Transport: transport, hostID: hostID, phase: phaseClosed, refusal: superseded}
+		t.loop.scheduler.enqueueTask(sessionQueueID, task{session: overtaken})
+		return overtaken
+	}
+	previous := t.byHost[hostID]
+	if previous != nil {
+		t.refuseSession(previous, superseded)
+		t.loop.clearance.untrackSession(previous)
+	}
+	previousRecord := t.loop.clearance.describeHost(hostID)
+	if previous != nil {
 		t.forgetSession(previous)
 	}
 	helloPositions := model.Positions{Epoch: hello.Epoch, Indexes: hello.Indexes}
@@ -110,6 +123,7 @@ func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, tickKe
 	t.open.add(session)
 	t.loop.groups.addMember(session, hello, tickKey)
 	t.loop.tenants.loadHeldPorts(session, hello.Ports)
+	t.loop.clearance.startRecord(session, hello, previousRecord)
 	if refusal != nil {
 		t.refuseSession(session, refusal)
 		return session
@@ -221,6 +235,7 @@ func (t *sessionTable) markShards(session *Session, shards []int) {
 }
 
 func (t *sessionTable) handleSnapshot(shards []int) {
+	t.loop.clearance.handleSnapshot()
 	for _, session := range t.open.snapshot() {
 		t.handleHostChange(session.hostID)
 		switch {
@@ -255,6 +270,7 @@ func (t *sessionTable) closeSession(session *Session) {
 	if session.phase == phaseClosed {
 		return
 	}
+	t.loop.clearance.closeRecord(session)
 	t.loop.rules.dropAllRules(session)
 	session.phase = phaseClosed
 	session.times.phaseChangedAt = t.loop.scheduler.now
@@ -297,10 +313,23 @@ func (t *sessionTable) forgetOldSessions() {
 		if hasCapacity && t.loop.scheduler.now-oldest.times.phaseChangedAt < closedSessionRetention {
 			return
 		}
-		t.forgetSession(oldest)
 		t.historyStartedAt = oldest.times.phaseChangedAt
 		t.closed[0] = nil
 		t.closed = t.closed[1:]
+		t.retainOrForget(oldest)
+	}
+}
+
+func (t *sessionTable) retainOrForget(session *Session) {
+	if !session.isTrackedWhileClosed() {
+		t.forgetSession(session)
+		return
+	}
+	t.retained = append(t.retained, session)
+	if len(t.retained) > maxClosedSessionCount/t.frontend.config.LoopCount {
+		t.forgetSession(t.retained[0])
+		t.retained[0] = nil
+		t.retained = t.retained[1:]
 	}
 }
 
@@ -309,6 +338,7 @@ func (t *sessionTable) forgetSession(session *Session) {
 	if t.byHost[session.hostID] != session {
 		return
 	}
+	t.loop.clearance.forgetRecord(session)
 	for _, tenantID := range sortIDs(&session.tenants) {
 		t.loop.tenants.deleteEntry(session.tenants.Get(tenantID))
 	}

@@ -177,6 +177,7 @@ func (b *updateBuilder) assignSequence(session *Session) {
 // finishSequencedUpdate adds the marked parts to the update, and records it as sent.
 func (b *updateBuilder) finishSequencedUpdate(session *Session) {
 	now := b.loop.scheduler.now
+	b.loop.clearance.prepareUpdate(session)
 	b.appendUnsequencedParts(session)
 	if session.phase == phaseActive && session.dirtyParts&partPacketKeys != 0 {
 		b.appendPacketKeys(session)
@@ -187,6 +188,7 @@ func (b *updateBuilder) finishSequencedUpdate(session *Session) {
 	jitter := time.Duration(mixHash(session.hostID, b.update.Sequence) % uint64(connectionCheckInterval/2))
 	session.times.connectionCheckAt = now + connectionCheckInterval - jitter
 	session.recordSentUpdate(now, &b.update)
+	b.loop.clearance.recordSentUpdate(session, &b.update)
 	if session.phase == phaseActive && (!session.member.areVersionsInTick || session.mayBeAbandoned()) {
 		b.frontend.settlement.proposeByUpdate(session)
 	}

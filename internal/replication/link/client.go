@@ -10,6 +10,7 @@ import (
 	"time"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
@@ -54,11 +55,15 @@ type Client struct {
 	// tickCount counts the heartbeat intervals in which this process ran, and ticked fires after each.
 	tickCount atomic.Int64
 	ticked    notify.Signal
+	// ClearanceDue fires when a frontend should call PublishClearance, which it need not unless isClearanceAwaited is true.
+	ClearanceDue       notify.Signal
+	isClearanceAwaited atomic.Bool
 
 	mutex   sync.Mutex
 	uplinks []*uplink
 	// routes is keyed by a controller's feed address.
-	routes map[string]*route
+	routes             map[string]*route
+	supersededSessions []*queryv1.SessionRecord
 }
 
 // NewClient returns a client that starts with Run.

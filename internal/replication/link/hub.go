@@ -53,6 +53,8 @@ type HubConfig struct {
 	RenewCertificate renewal.RenewFunc
 	// HandleSettlement receives each frontend's publications in order. It must not call the Hub.
 	HandleSettlement func(frontend auth.Identity, settlement *queryv1.Settlement)
+	// HandleClearance is HandleSettlement for clearances.
+	HandleClearance func(frontend auth.Identity, clearance *queryv1.Clearance)
 }
 
 // Hub is a controller's end of the links. Its methods are safe for concurrent use.
@@ -66,12 +68,15 @@ type Hub struct {
 	serverView      atomic.Pointer[ServerView]
 	// ServerViewChanged fires after each change of the result of GetServerView.
 	ServerViewChanged notify.Signal
+	versionAwaited    notify.Signal
 
 	mutex           sync.Mutex
 	members         map[auth.Identity]*memberRecord
 	linkedServers   map[auth.Identity]LinkedServer
 	releaseRefusals map[auth.Identity]releaseRefusal
 	awaitedGateways []*memberRecord
+	// awaitedVersions holds those of AwaitVersion that the frontends have not been sent.
+	awaitedVersions []*queryv1.AwaitedVersion
 	tracker         stableTracker
 	// serverList is nil until SetServerList. listEpoch is its epoch.
 	serverList *model.ServerList
@@ -105,6 +110,7 @@ func (h *Hub) Run(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	tasks.Go(func() { h.config.Source.Run(ctx) })
 	tasks.Go(func() { h.runUpdates(ctx) })
+	tasks.Go(func() { h.sendAwaitedVersions(ctx) })
 	endpoint := wire.NewEndpoint(h.config.Credentials, Protocol, auth.RoleFrontend, auth.RoleGateway)
 	renewal.AddService(endpoint, h.config.Credentials, h.config.RenewCertificate)
 	return endpoint.Serve(ctx, listener, h.serveLink)
@@ -208,6 +214,9 @@ func (h *Hub) handleRequest(current *memberLink, request *feedv1.Request) {
 		if identity.Role == auth.RoleFrontend && h.config.HandleSettlement != nil {
 			h.config.HandleSettlement(identity, settlement)
 		}
+	}
+	if request.Clearance != nil && identity.Role == auth.RoleFrontend && h.config.HandleClearance != nil {
+		h.config.HandleClearance(identity, request.Clearance)
 	}
 	current.witnessState = cmp.Or(request.WitnessState, current.witnessState)
 	current.progress = cmp.Or(request.Progress, current.progress)

@@ -36,6 +36,7 @@ type uplink struct {
 	sentAcknowledged *model.Positions
 	sentInfo         *feedv1.MemberInfo
 	settlements      settlementQueue
+	clearances       clearanceQueue
 	sentWitnessState *witnessv1.State
 	sentProgress     *witnessv1.Progress
 	isImmediate      bool
@@ -107,6 +108,7 @@ func (u *uplink) addReport(request *feedv1.Request) {
 	}
 	request.Settlements = u.settlements.unsent
 	u.settlements.unsent = nil
+	request.Clearance = u.clearances.takeClearance()
 	if info := u.client.info.Load(); info != u.sentInfo {
 		request.Info = info
 		u.sentInfo = info
@@ -187,6 +189,7 @@ func (u *uplink) handleFrames(ctx context.Context, queue <-chan *feedv1.Frame) {
 			for _, query := range frame.Queries {
 				queries.receiveQuery(ctx, query)
 			}
+			u.receiveClearanceRequests(frame)
 			if frame.NeedsImmediateAcknowledgements != nil || frame.Awaited != nil {
 				u.recordUrgency(frame)
 				u.sendUrgentAcknowledgement()

@@ -1,3 +1,4 @@
+// Package queryv1 holds the messages between the controllers and the frontends and gateways.
 package queryv1
 
 import (

@@ -1,0 +1,174 @@
+package waits
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	"fathom.example/fathom/internal/controller/clearance"
+	"fathom.example/fathom/internal/controller/fleet"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/replication/link"
+)
+
+const (
+	// A wait that the rule has not decided evaluates it again after 1/ruleRetryDivisor of its age, within these bounds. Up
+	// to the upper one, the publication that it lacks also wakes it.
+	ruleRetryDivisor     = 8
+	minRuleRetryInterval = 3 * time.Millisecond
+	maxRuleRetryInterval = 100 * time.Millisecond
+	// maxEvaluatedHostCount bounds the hosts that one evaluation looks up. So many are untracked only just after a baseline,
+	// or among agents of an earlier release, and a wait then needs most hosts' claims anyway.
+	maxEvaluatedHostCount = 1 << 16
+)
+
+func (t versionTarget) encode() *queryv1.AwaitedVersion {
+	return &queryv1.AwaitedVersion{
+		TenantId: t.tenantID, Version: t.version, Shard: uint32(model.ShardOfID(t.tenantID)), Epoch: t.epoch, Index: t.index,
+	}
+}
+
+// startRule returns a channel that is closed once the version of wait is in force on all of its tenant's hosts by the rule
+// of package clearance. It returns nil while the cluster has no server list.
+func (v *Waiter) startRule(ctx context.Context, wait *versionWait) <-chan struct{} {
+	if _, list := v.readServerList(); !list.IsActive() {
+		return nil
+	}
+	passed := make(chan struct{})
+	go func() {
+		if v.waitForRule(ctx, wait) {
+			close(passed)
+		}
+	}()
+	return passed
+}
+
+func (v *Waiter) readServerList() (epoch uint64, list *model.ServerList) {
+	v.shards.System.Read(func(state machine.SystemState) {
+		epoch, list = state.Position.Epoch, state.Registry.Replica().Servers()
+	})
+	return epoch, list
+}
+
+// waitForRule returns false if ctx ends first.
+func (v *Waiter) waitForRule(ctx context.Context, wait *versionWait) bool {
+	startedAt := time.Now()
+	awaited := wait.encode()
+	v.members.Hub.AwaitVersion(awaited)
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	// readList is nil until a read of shard 0 has succeeded. An earlier list may lack a server that joined before the version.
+	var readList *model.ServerList
+	for {
+		if readList == nil && v.shards.WaitForShard(ctx, model.SystemShard) == nil {
+			if epoch, list := v.readServerList(); epoch == wait.epoch {
+				readList = list
+			}
+		}
+		var changed <-chan struct{}
+		if readList != nil {
+			var view *link.ServerView
+			if view, changed = v.checkServers(readList, awaited); view != nil && v.evaluateRule(wait, view, awaited) {
+				return true
+			}
+		}
+		interval := min(max(time.Since(startedAt)/ruleRetryDivisor, minRuleRetryInterval), maxRuleRetryInterval)
+		if interval == maxRuleRetryInterval {
+			changed = nil
+		}
+		timer.Reset(interval)
+		select {
+		case <-changed:
+		case <-timer.C:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// checkServers returns the view if all its servers have awaited. Otherwise changed is closed when that may be different.
+func (v *Waiter) checkServers(readList *model.ServerList, awaited *queryv1.AwaitedVersion) (view *link.ServerView, changed <-chan struct{}) {
+	hub := v.members.Hub
+	changed = hub.ServerViewChanged.Next()
+	view = hub.GetServerView()
+	if view == nil || view.List.Index < readList.Index || !view.CoversGateways(int(awaited.Shard), awaited.Epoch, awaited.Index) {
+		return nil, changed
+	}
+	if published, areClear := v.claims.Clearances.CheckFrontends(view.List, awaited); !areClear {
+		return nil, published
+	}
+	return view, nil
+}
+
+// evaluateRule reports whether every host of the tenant passes. The gateways of view must have the version.
+func (v *Waiter) evaluateRule(wait *versionWait, view *link.ServerView, awaited *queryv1.AwaitedVersion) bool {
+	v.refreshClearances(view.Epoch, view.List)
+	query := clearance.Query{List: view.List, Version: awaited}
+	fencedIDs, isBounded := v.selectEvaluatedHosts(wait, &query)
+	if !isBounded {
+		return false
+	}
+	var departureIndexes map[uint64]uint64
+	if wait.isIndexExact {
+		departureIndexes = v.shards.Tenants[awaited.Shard].Departures.FindLastIndexes(wait.tenantID, wait.index)
+		query.DepartedHostIDs = slices.Collect(maps.Keys(departureIndexes))
+	}
+	result := v.claims.Clearances.Evaluate(query)
+	// A server that lets a peer start from its state withdraws its confirmation before its next publication.
+	if latest := v.members.Hub.GetServerView(); result == nil || latest == nil || latest.List != view.List {
+		return false
+	}
+	isConfirmed := func(hostID uint64) bool {
+		return v.claims.hasClaim(hostID, func(claim hostClaim) bool { return claim.confirmsTarget(wait.versionTarget) }) || v.hasHostStopped(hostID)
+	}
+	// A fence withdraws the trust in a host, so a fenced one counts as untracked.
+	unconfirmedIDs, _, _ := v.claims.listPending(append(result.UntrackedHostIDs, fencedIDs...), wait.versionTarget)
+	if v.hasAwaitedHost(wait.tenantID, unconfirmedIDs) || result.HasStalePair(isConfirmed) {
+		return false
+	}
+	v.settledDepartures.addHosts(int(awaited.Shard), wait.epoch, result.SettledHostIDs, departureIndexes)
+	return true
+}
+
+// selectEvaluatedHosts makes query look up either the tenant's hosts or the untracked ones, whichever are fewer. It returns
+// at least the tenant's fenced hosts.
+func (v *Waiter) selectEvaluatedHosts(wait *versionWait, query *clearance.Query) (fencedIDs []uint64, isBounded bool) {
+	suspectCount := v.claims.Clearances.CountUntrackedHosts()
+	v.shards.System.Read(func(state machine.SystemState) { suspectCount += state.Registry.Replica().CountFencedHosts() })
+	if min(wait.portCount, suspectCount) > maxEvaluatedHostCount {
+		return nil, false
+	}
+	if query.IsSelective = wait.portCount < suspectCount; query.IsSelective {
+		query.HostIDs = v.listAwaitedHosts(&versionWait{versionTarget: wait.versionTarget})
+	}
+	v.shards.System.Read(func(state machine.SystemState) {
+		registry := state.Registry.Replica()
+		if query.IsSelective {
+			fencedIDs = slices.DeleteFunc(slices.Clone(query.HostIDs), func(hostID uint64) bool { return !registry.IsFenced(hostID) })
+		} else {
+			fencedIDs = slices.Collect(registry.FencedHostIDs())
+		}
+	})
+	return fencedIDs, true
+}
+
+// hasAwaitedHost reports whether listAwaitedHosts would return one of hostIDs for the whole tenant.
+func (v *Waiter) hasAwaitedHost(tenantID uint64, hostIDs []uint64) (isAwaited bool) {
+	if len(hostIDs) == 0 {
+		return false
+	}
+	v.shards.ReadShardOfID(tenantID, func(state machine.TenantState) {
+		tenant := state.Catalog.Replica().Tenant(tenantID)
+		isAwaited = tenant != nil && len(state.Catalog.SelectHostIDs(tenant, hostIDs)) > 0
+	})
+	if isAwaited {
+		return true
+	}
+	// Departures are read last, so that a port which leaves meanwhile is in one of the two lists.
+	departed := fleet.HostSet{}
+	departed.Add(v.shards.Tenants[model.ShardOfID(tenantID)].Departures.ListHosts(tenantID)...)
+	return slices.ContainsFunc(hostIDs, func(hostID uint64) bool { return departed.Contains(hostID) && !v.hasHostStopped(hostID) })
+}
