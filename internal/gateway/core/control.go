@@ -15,9 +15,7 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 	case geneve.ControlGatewayProbe:
 		f.sendAnswer(*header, geneve.ControlGatewayReply, datagram.Source, datagram.Data[geneve.HeaderLength:])
 	case geneve.ControlVersionQuery:
-		f.gateway.config.StateReadLock.Lock()
-		header.Version = getTenantVersion(f.gateway.config.State, header.TenantID)
-		f.gateway.config.StateReadLock.Unlock()
+		f.gateway.readState(func(state *model.State) { header.Version = getTenantVersion(state, header.TenantID) })
 		f.sendAnswer(*header, geneve.ControlVersionAnswer, datagram.Source, nil)
 	case geneve.ControlVersionAnswer:
 		f.gateway.hold.recordAnswer(now, datagram.Source, header.TenantID, header.Version)
@@ -47,9 +45,9 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 
 // answerPortQuery tells a host where a port is bound. A gateway whose state is too old does not answer.
 func (f *Forwarder) answerPortQuery(header *geneve.Header, datagram *packet.Datagram) {
-	f.gateway.config.StateReadLock.Lock()
-	address, isKnown := locatePort(f.gateway.config.State, header)
-	f.gateway.config.StateReadLock.Unlock()
+	var address netip.AddrPort
+	var isKnown bool
+	f.gateway.readState(func(state *model.State) { address, isKnown = locatePort(state, header) })
 	if isKnown {
 		body := geneve.EncodeLocation(address)
 		f.sendAnswer(*header, geneve.ControlPortAnswer, datagram.Source, body[:])
@@ -63,10 +61,12 @@ func (f *Forwarder) answerFenceQuery(header *geneve.Header, datagram *packet.Dat
 	if query.Nonce == 0 {
 		query.Epoch = model.UnknownEpoch
 	}
-	f.gateway.config.StateReadLock.Lock()
-	epoch := f.gateway.config.State.Positions.Epoch
-	isFenced := f.gateway.config.State.IsHostRetired(query.HostID, query.Epoch)
-	f.gateway.config.StateReadLock.Unlock()
+	var epoch uint64
+	var isFenced bool
+	f.gateway.readState(func(state *model.State) {
+		epoch = state.Positions.Epoch
+		isFenced = state.IsHostRetired(query.HostID, query.Epoch)
+	})
 	header.SetFenceMessage(geneve.FenceMessage{HostID: query.HostID, Epoch: epoch, Nonce: query.Nonce})
 	var sealed geneve.Header
 	switch body := datagram.Data[geneve.HeaderLength:]; {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
@@ -45,6 +46,8 @@ type Forwarder struct {
 	// controlBuffer holds the control messages that are queued in output.
 	controlBuffer []byte
 	drops         dropCounters
+	// isInjecting is containment.IsInjecting at the start of the batch.
+	isInjecting bool
 
 	// uplink is nil in a gateway without an uplink device.
 	uplink         Uplink
@@ -104,38 +107,41 @@ func (f *Forwarder) Receive(now time.Time, datagrams []packet.Datagram) {
 	var receivedCount, sampledTenantID uint64
 	var header geneve.Header
 	var digest geneve.TailDigest
-	for index := range datagrams {
-		datagram := &datagrams[index]
-		if !f.authenticate(&header, &digest, datagram.Data) {
-			continue
+	var index int
+	f.runPacketLoop(&index, func() {
+		for ; index < len(datagrams); index++ {
+			datagram := &datagrams[index]
+			if !f.authenticate(&header, &digest, datagram.Data) {
+				continue
+			}
+			datagram.Source = header.GetReplyAddress(datagram.Source)
+			if header.Control != geneve.ControlNone {
+				f.handleControl(now, &header, datagram)
+				continue
+			}
+			receivedCount++
+			if index == sampleIndex {
+				sampledTenantID = header.TenantID
+			}
+			if header.Flags&geneve.FlagReturned != 0 {
+				f.Counters.Returned.Add(1)
+			}
+			if header.Flags&geneve.FlagConfirm != 0 {
+				f.sendAnswer(header, geneve.ControlGatewayReply, datagram.Source, nil)
+			}
+			if !packet.DecapsulateECN(datagram.Data[geneve.HeaderLength:], datagram.ECN) {
+				f.drops.add(header.TenantID, packet.DropCongestionMark)
+				continue
+			}
+			isLight := !isCongested || f.quotas.take(header.TenantID) && !f.backlog.hasQueue(header.TenantID)
+			if isLight && admittedCount > 0 {
+				admittedCount--
+				f.addJob(now, &header, &digest, datagram.Source, datagram.Data)
+			} else if !f.backlog.push(header.TenantID, datagram, &digest) {
+				f.drops.add(header.TenantID, packet.DropOverload)
+			}
 		}
-		datagram.Source = header.GetReplyAddress(datagram.Source)
-		if header.Control != geneve.ControlNone {
-			f.handleControl(now, &header, datagram)
-			continue
-		}
-		receivedCount++
-		if index == sampleIndex {
-			sampledTenantID = header.TenantID
-		}
-		if header.Flags&geneve.FlagReturned != 0 {
-			f.Counters.Returned.Add(1)
-		}
-		if header.Flags&geneve.FlagConfirm != 0 {
-			f.sendAnswer(header, geneve.ControlGatewayReply, datagram.Source, nil)
-		}
-		if !packet.DecapsulateECN(datagram.Data[geneve.HeaderLength:], datagram.ECN) {
-			f.drops.add(header.TenantID, packet.DropCongestionMark)
-			continue
-		}
-		isLight := !isCongested || f.quotas.take(header.TenantID) && !f.backlog.hasQueue(header.TenantID)
-		if isLight && admittedCount > 0 {
-			admittedCount--
-			f.addJob(now, &header, &digest, datagram.Source, datagram.Data)
-		} else if !f.backlog.push(header.TenantID, datagram, &digest) {
-			f.drops.add(header.TenantID, packet.DropOverload)
-		}
-	}
+	}, func() uint64 { return header.TenantID })
 	f.Counters.Received.Add(receivedCount)
 	f.flush(now)
 	byteCount := len(datagrams) * len(datagrams[sampleIndex].Data)
@@ -194,7 +200,9 @@ func (f *Forwarder) authenticate(header *geneve.Header, digest *geneve.TailDiges
 	return reason == packet.DropNone
 }
 
+// updateKeys precedes each batch.
 func (f *Forwarder) updateKeys() {
+	f.isInjecting = containment.IsInjecting()
 	f.gateway.config.StateReadLock.Lock()
 	keySet := f.gateway.config.State.Registry.PacketKeys()
 	f.gateway.config.StateReadLock.Unlock()
@@ -219,13 +227,17 @@ func (f *Forwarder) addJob(now time.Time, header *geneve.Header, digest *geneve.
 		f.drops.add(header.TenantID, packet.DropMalformed)
 		return
 	}
-	f.jobs = f.jobs[:len(f.jobs)+1]
-	added := &f.jobs[len(f.jobs)-1]
+	jobs := f.jobs[:len(f.jobs)+1]
+	added := &jobs[len(jobs)-1]
 	added.datagram = datagram
 	added.sender = sender
 	added.header = *header
 	added.digest = *digest
 	added.request.set(header, &info, datagram[geneve.HeaderLength:])
+	if f.isInjecting {
+		containment.InjectPanic(containment.SiteParse, header.TenantID)
+	}
+	f.jobs = jobs // A panic leaves no incomplete job.
 	if len(f.jobs) == batchSize {
 		f.runBatch(now)
 	}
@@ -249,67 +261,75 @@ func (f *Forwarder) decideBatch(now time.Time) {
 		}
 		return
 	}
-	for index := range f.jobs {
-		current := &f.jobs[index]
-		current.isRepeat = index > 0 && current.request == f.jobs[index-1].request
-		if shard := config.State.GetShard(current.request.tenantID); shard != nil && !current.isRepeat {
-			f.prefetcher.Add(shard, current.request.tenantID, current.request.source.PortID, current.request.destinationAddress)
+	f.prefetchJobs(config.State)
+	var index int
+	f.gateway.failures.RunBatch(containment.StagePacket, &index, func() {
+		for ; index < len(f.jobs); index++ {
+			current := &f.jobs[index]
+			if f.isInjecting {
+				containment.InjectPanic(containment.SiteVerdict, current.request.tenantID)
+			}
+			if current.isRepeat {
+				current.verdict = f.jobs[index-1].verdict
+			} else {
+				current.verdict = computeVerdict(config.State, &current.request)
+			}
+			if current.verdict.isStateTooOld {
+				current.verdict.nextHop, current.verdict.dropReason = f.gateway.hold.admit(
+					now, current.request.tenantID, current.request.version, current.sender, current.datagram)
+			}
 		}
-	}
-	f.prefetcher.Load(config.State.Registry)
-	for index := range f.jobs {
-		current := &f.jobs[index]
-		if current.isRepeat {
-			current.verdict = f.jobs[index-1].verdict
-		} else {
-			current.verdict = computeVerdict(config.State, &current.request)
-		}
-		if current.verdict.isStateTooOld {
-			current.verdict.nextHop, current.verdict.dropReason = f.gateway.hold.admit(
-				now, current.request.tenantID, current.request.version, current.sender, current.datagram)
-		}
-	}
+	}, func() uint64 {
+		f.jobs[index].verdict = verdict{dropReason: packet.DropInternalError}
+		return f.jobs[index].request.tenantID
+	})
 }
 
 func (f *Forwarder) sendBatch(now time.Time) {
 	var forwardedCount, forwardedBytes uint64
-	for index := range f.jobs {
-		current := &f.jobs[index]
-		header := &current.header
-		payload := current.datagram[geneve.HeaderLength:]
-		reason := current.verdict.dropReason
-		header.Flags &^= geneve.FlagDirect | geneve.FlagDecided
-		switch {
-		case reason != packet.DropNone:
-		case current.verdict.outbound != notOutbound:
-			if reason = f.sendOutbound(current); reason == packet.DropNone {
+	var index int
+	f.runPacketLoop(&index, func() {
+		for ; index < len(f.jobs); index++ {
+			current := &f.jobs[index]
+			header := &current.header
+			payload := current.datagram[geneve.HeaderLength:]
+			reason := current.verdict.dropReason
+			if f.isInjecting {
+				containment.InjectPanic(containment.SiteRewrite, header.TenantID)
+			}
+			header.Flags &^= geneve.FlagDirect | geneve.FlagDecided
+			switch {
+			case reason != packet.DropNone:
+			case current.verdict.outbound != notOutbound:
+				if reason = f.sendOutbound(current); reason == packet.DropNone {
+					continue
+				}
+			case !current.verdict.nextHop.IsValid():
+				f.Counters.Held.Add(1)
+				continue
+			case !header.AddHop():
+				reason = packet.DropHopLimit
+			case current.verdict.isStateTooOld:
+				f.Counters.Passed.Add(1)
+				header.Flags &^= geneve.FlagConfirm
+				header.SubpathIndex = 0 // The peer has answered a version query on this subpath.
+			default:
+				reason = current.verdict.apply(header, payload)
+				if reason == packet.DropNone {
+					current.verdict.nextHop = f.selectLastHop(now, current)
+					forwardedCount++
+					forwardedBytes += uint64(len(payload))
+				}
+			}
+			if reason != packet.DropNone {
+				f.drops.addCount(packet.DropKey{TenantID: header.TenantID, Reason: reason, RuleID: current.verdict.ruleID}, 1)
 				continue
 			}
-		case !current.verdict.nextHop.IsValid():
-			f.Counters.Held.Add(1)
-			continue
-		case !header.AddHop():
-			reason = packet.DropHopLimit
-		case current.verdict.isStateTooOld:
-			f.Counters.Passed.Add(1)
-			header.Flags &^= geneve.FlagConfirm
-			header.SubpathIndex = 0 // The peer has answered a version query on this subpath.
-		default:
-			reason = current.verdict.apply(header, payload)
-			if reason == packet.DropNone {
-				current.verdict.nextHop = f.selectLastHop(now, current)
-				forwardedCount++
-				forwardedBytes += uint64(len(payload))
-			}
+			header.ReplyPort = f.gateway.config.Port
+			f.codec.Reseal(f.ring, header, current.datagram, &current.digest)
+			f.output.Send(current.verdict.nextHop, current.datagram)
 		}
-		if reason != packet.DropNone {
-			f.drops.addCount(packet.DropKey{TenantID: header.TenantID, Reason: reason, RuleID: current.verdict.ruleID}, 1)
-			continue
-		}
-		header.ReplyPort = f.gateway.config.Port
-		f.codec.Reseal(f.ring, header, current.datagram, &current.digest)
-		f.output.Send(current.verdict.nextHop, current.datagram)
-	}
+	}, func() uint64 { return f.jobs[index].header.TenantID })
 	f.Counters.Forwarded.Add(forwardedCount)
 	f.Counters.ForwardedBytes.Add(forwardedBytes)
 }
@@ -327,10 +347,14 @@ func (f *Forwarder) flush(now time.Time) {
 // forwardQueued runs packets from a queue through the packet path.
 func (f *Forwarder) forwardQueued(now time.Time, packets []*queuedPacket) {
 	var header geneve.Header
-	for _, queued := range packets {
-		_ = header.Decode(queued.data) // It succeeded before the packet was queued.
-		f.addJob(now, &header, &queued.digest, queued.sender, queued.data)
-	}
+	var index int
+	f.runPacketLoop(&index, func() {
+		for ; index < len(packets); index++ {
+			queued := packets[index]
+			_ = header.Decode(queued.data) // It succeeded before the packet was queued.
+			f.addJob(now, &header, &queued.digest, queued.sender, queued.data)
+		}
+	}, func() uint64 { return header.TenantID })
 	f.flush(now)
 }
 

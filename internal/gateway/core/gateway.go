@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/model"
 )
 
@@ -45,7 +46,9 @@ type Output interface {
 
 // Gateway is the state that all Forwarders share. It is safe for concurrent use.
 type Gateway struct {
-	config       Config
+	config Config
+	// failures is that of the state, which keeps it through snapshots.
+	failures     *containment.Recorder
 	isServing    atomic.Bool
 	hold         hold
 	hosts        hostTable
@@ -66,6 +69,7 @@ func NewGateway(config Config) *Gateway {
 	}
 	return &Gateway{
 		config:       config,
+		failures:     config.State.Failures,
 		hold:         hold{tenants: map[uint64]*heldTenant{}},
 		detourProbes: rate.NewLimiter(rate.Every(detourProbeInterval/maxDetourProbes), maxDetourProbes),
 		limiter:      limiter{rate: float64(config.Capacity)},

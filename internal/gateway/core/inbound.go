@@ -32,16 +32,19 @@ func (f *Forwarder) ReceiveInbound(now time.Time, datagrams []packet.Datagram, h
 		flags |= geneve.FlagChecksummed
 	}
 	packets := f.identifyTenants(datagrams)
-	for index := range packets {
-		current := &packets[index]
-		if !current.info.IsFragment() {
-			f.admitInbound(now, current.tenantID, flags, classifyInbound(&current.info), current.datagram)
-		} else if owner := f.gateway.uplinks.selectFragmentOwner(&current.info); owner.IsValid() {
-			f.sendControl(&geneve.Header{Control: geneve.ControlOutsideFragment}, owner, current.datagram[geneve.HeaderLength:])
-		} else {
-			f.admitFragment(now, current)
+	var index int
+	f.runPacketLoop(&index, func() {
+		for ; index < len(packets); index++ {
+			current := &packets[index]
+			if !current.info.IsFragment() {
+				f.admitInbound(now, current.tenantID, flags, classifyInbound(&current.info), current.datagram)
+			} else if owner := f.gateway.uplinks.selectFragmentOwner(&current.info); owner.IsValid() {
+				f.sendControl(&geneve.Header{Control: geneve.ControlOutsideFragment}, owner, current.datagram[geneve.HeaderLength:])
+			} else {
+				f.admitFragment(now, current)
+			}
 		}
-	}
+	}, func() uint64 { return packets[index].tenantID })
 	f.flush(now)
 	if len(packets) > 0 {
 		sample := &packets[f.sampler.Uint64()%uint64(len(packets))]
@@ -70,22 +73,29 @@ func (f *Forwarder) identifyTenants(datagrams []packet.Datagram) []inboundPacket
 	f.inbound = f.inbound[:0]
 	var current inboundPacket
 	var lastDestination netip.Addr
-	for _, datagram := range datagrams {
-		if current.info.Parse(datagram.Data[geneve.HeaderLength:]) != nil {
-			f.drops.add(0, packet.DropMalformed)
-			continue
+	var index int
+	f.runPacketLoop(&index, func() {
+		for ; index < len(datagrams); index++ {
+			datagram := &datagrams[index]
+			if current.info.Parse(datagram.Data[geneve.HeaderLength:]) != nil {
+				f.drops.add(0, packet.DropMalformed)
+				continue
+			}
+			if current.info.Destination != lastDestination {
+				lastDestination = current.info.Destination
+				current.tenantID = reservations.FindOwner(lastDestination)
+			}
+			if current.tenantID == 0 {
+				f.drops.add(0, packet.DropNoPublicAddress)
+				continue
+			}
+			current.datagram = datagram.Data
+			f.inbound = append(f.inbound, current)
 		}
-		if current.info.Destination != lastDestination {
-			lastDestination = current.info.Destination
-			current.tenantID = reservations.FindOwner(lastDestination)
-		}
-		if current.tenantID == 0 {
-			f.drops.add(0, packet.DropNoPublicAddress)
-			continue
-		}
-		current.datagram = datagram.Data
-		f.inbound = append(f.inbound, current)
-	}
+	}, func() uint64 {
+		lastDestination = netip.Addr{} // current.tenantID may be that of the previous destination.
+		return 0
+	})
 	return f.inbound
 }
 

@@ -45,9 +45,10 @@ const (
 	DropBetweenTenants     DropReason = 34 // The outside peer is a pool address that the tenant does not hold.
 	DropNATExhausted       DropReason = 35 // The port's NAT block has no free port for this destination.
 	DropNoTranslation      DropReason = 36 // The packet belongs to no NAT mapping, and cannot create one.
+	DropInternalError      DropReason = 37 // Handling the packet caused a panic.
 
 	// DropReasonCount is the length of an array indexed by DropReason.
-	DropReasonCount = 37
+	DropReasonCount = 38
 )
 
 var dropReasonNames = [DropReasonCount]string{
@@ -88,6 +89,7 @@ var dropReasonNames = [DropReasonCount]string{
 	DropBetweenTenants:     "between_tenants",
 	DropNATExhausted:       "nat_exhausted",
 	DropNoTranslation:      "no_translation",
+	DropInternalError:      "internal_error",
 }
 
 // String returns the reason's stable name.
