@@ -94,3 +94,33 @@ func TestOverloadOfFewTenantsRefusesNoOther(t *testing.T) {
 		require.Nil(t, stream.enqueueWrite(newTenantWrite("light")))
 	})
 }
+
+func TestReplacementOfAStreamKeepsItsRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		predecessor, successor := &overloadedStream{writeStream: newWriteStream()}, newWriteStream()
+		predecessor.offerWrites(2*time.Second, savedPerStep, func() string { return "acme" })
+		successor.inheritWindow(predecessor.writeStream)
+		require.InDelta(t, predecessor.window.GetSize(time.Now()), successor.window.GetSize(time.Now()), 1)
+		require.Greater(t, successor.window.GetSize(time.Now()), float64(10*minSentCount))
+	})
+}
+
+func TestFormerLeaderKeepsItsWritesOnlyIfItNamesItsSuccessor(t *testing.T) {
+	for namedLeader, expectedPendingCount := range map[string]int{"former": 0, "successor": 1} {
+		synctest.Test(t, func(t *testing.T) {
+			router, former := newWriteRouter(nil, nil), newWriteStream()
+			defer router.close()
+			router.streams["former"] = former
+			router.mergeLeaderAddresses(nil, []string{"", "former"})
+			require.Nil(t, former.enqueueWrite(newTenantWrite("acme")))
+			require.Len(t, former.takeBatch(), 1)
+			time.Sleep(time.Millisecond)
+			router.mergeLeaderAddresses(nil, []string{"", "successor"})
+			former.leaderAddresses.Store(&[]string{"", namedLeader})
+			time.Sleep(2 * formerLeaderTimeout)
+			former.mutex.Lock()
+			defer former.mutex.Unlock()
+			require.Len(t, former.pending, expectedPendingCount, namedLeader)
+		})
+	}
+}

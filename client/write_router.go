@@ -173,16 +173,21 @@ func (r *writeRouter) maintainStream(target *endpoint, predecessor *writeStream)
 	for {
 		stream := newWriteStream()
 		hasSuccessor := false
-		var previousLeaders []string
+		if predecessor != nil {
+			stream.inheritWindow(predecessor)
+		}
 		err := stream.run(withEndpoint(r.ctx, target), r.service, func(response *fathomv1.StreamWritesResponse) {
 			if len(response.GetLeaderAddresses()) > 0 && !hasSuccessor {
 				delays.Reset()
 				target.failureTime.Store(nil)
+				var previousLeaders []string
+				if previous := stream.leaderAddresses.Swap(new(response.GetLeaderAddresses())); previous != nil {
+					previousLeaders = *previous
+				}
 				r.update(func() {
 					r.streams[target.address] = stream
 					r.mergeLeaderAddresses(previousLeaders, response.GetLeaderAddresses())
 				})
-				previousLeaders = response.GetLeaderAddresses()
 				stopPredecessor()
 			}
 			if response.GetClosing() && !hasSuccessor {
@@ -226,13 +231,18 @@ func (r *writeRouter) mergeLeaderAddresses(previous, addresses []string) {
 		if address == "" || isUnchanged || address == r.leaderAddresses[shardIndex] {
 			continue
 		}
-		// The former leader may be slow or silent. Its writes are retried without waiting for its connection to fail.
+		// The former leader may be slow or silent. Its writes are retried without waiting for its connection to fail,
+		// unless it names its successor in time: a refusal of those retries would leave their outcomes unknown.
 		if former := r.streams[r.leaderAddresses[shardIndex]]; former != nil {
 			isMoved := func(tenant string) bool {
 				return input.ShardOfName(input.Trim(tenant), len(addresses)-1) == shardIndex
 			}
 			changeTime := time.Now()
-			time.AfterFunc(formerLeaderTimeout, func() { former.abandonWrites(isMoved, changeTime) })
+			time.AfterFunc(formerLeaderTimeout, func() {
+				if !former.hasNamedLeader(shardIndex, address) {
+					former.abandonWrites(isMoved, changeTime)
+				}
+			})
 		}
 		r.leaderAddresses[shardIndex] = address
 	}

@@ -27,6 +27,10 @@ const (
 	// A stream message is full at maxBatchSize bytes of requests, or at maxBatchLength requests.
 	maxBatchSize   = 32 << 10
 	maxBatchLength = 1024
+	// A message costs both ends as much as ten writes. From minPacedCount unanswered writes, which takes tens of thousands
+	// per second, short messages are pacingInterval apart. That is a fraction of a controller's round.
+	minPacedCount  = 128
+	pacingInterval = 300 * time.Microsecond
 	// sendQuantum is the number of bytes that one tenant adds to a message before the others have their turn.
 	sendQuantum = 256
 	// maxSendDelay is the age of a tenant's oldest unsent write at which a stream refuses its new ones.
@@ -70,7 +74,7 @@ type pendingWrite struct {
 }
 
 // writeStream is one StreamWrites call. Writes that arrive while a message is
-// being sent share the next message, so batching adds no delay.
+// being sent share the next message.
 type writeStream struct {
 	hasQueuedWrites chan struct{}
 	// replaced is closed when another stream carries the new writes.
@@ -78,6 +82,8 @@ type writeStream struct {
 	// lastSubmitted lists the writes that are not queued yet. One of their callers queues them all. If every caller
 	// took the mutex, the sender would wait behind thousands of them for each message, and never catch up.
 	lastSubmitted atomic.Pointer[pendingWrite]
+	// leaderAddresses is the controller's latest list, or nil.
+	leaderAddresses atomic.Pointer[[]string]
 
 	mutex        sync.Mutex
 	lastSequence uint64
@@ -217,6 +223,9 @@ func (s *writeStream) run(
 				if call.Send(&fathomv1.StreamWritesRequest{Writes: batch}) != nil {
 					return
 				}
+				if s.shouldPaceMessages() {
+					time.Sleep(pacingInterval)
+				}
 			}
 		}
 	})
@@ -233,6 +242,13 @@ func (s *writeStream) run(
 		observe(response)
 		s.completeWrites(response.GetResults())
 	}
+}
+
+// shouldPaceMessages reports whether many writes are unanswered, and too few are queued to be worth a message.
+func (s *writeStream) shouldPaceMessages() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.pending) >= minPacedCount && s.queue.Len() < minPacedCount/4
 }
 
 // takeBatch removes the next message's writes from the queue and marks them as sent.
@@ -278,18 +294,11 @@ func (s *writeStream) stopAccepting() {
 }
 
 func (s *writeStream) completeWrites(results []*fathomv1.StreamedResult) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	defer s.resumeSending()
-	now := time.Now()
-	for _, result := range results {
-		write := s.pending[result.GetSequence()]
-		if write == nil {
+	// Waking a caller can take a system call, so it is done without the mutex.
+	for index, write := range s.removeAnsweredWrites(results) {
+		switch result := results[index]; {
+		case write == nil:
 			continue
-		}
-		delete(s.pending, result.GetSequence())
-		s.window.FinishWork(1, now)
-		switch {
 		case result.GetResponse() != nil:
 			write.response = result.GetResponse()
 		case result.GetError() != nil:
@@ -301,11 +310,45 @@ func (s *writeStream) completeWrites(results []*fathomv1.StreamedResult) {
 	}
 }
 
+// removeAnsweredWrites returns the pending write of each result, or nil.
+func (s *writeStream) removeAnsweredWrites(results []*fathomv1.StreamedResult) []*pendingWrite {
+	writes := make([]*pendingWrite, len(results))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.resumeSending()
+	now := time.Now()
+	for index, result := range results {
+		if writes[index] = s.pending[result.GetSequence()]; writes[index] != nil {
+			delete(s.pending, result.GetSequence())
+			s.window.FinishWork(1, now)
+		}
+	}
+	return writes
+}
+
+// inheritWindow lets a stream that has sent nothing yet continue at the rate of the one that it replaces.
+func (s *writeStream) inheritWindow(predecessor *writeStream) {
+	now := time.Now()
+	predecessor.mutex.Lock()
+	finishedCount := int64(predecessor.window.GetSize(now)) - minSentCount
+	predecessor.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.window.StartWork(finishedCount)
+	s.window.FinishWork(finishedCount, now)
+}
+
 // resumeSending wakes the sender for the writes that wait for the window. The caller holds the mutex.
 func (s *writeStream) resumeSending() {
 	if s.queue.Len() > 0 {
 		notify.Wake(s.hasQueuedWrites)
 	}
+}
+
+// hasNamedLeader reports whether the controller's latest list has address as the leader of a shard.
+func (s *writeStream) hasNamedLeader(shardIndex int, address string) bool {
+	addresses := s.leaderAddresses.Load()
+	return addresses != nil && shardIndex < len(*addresses) && (*addresses)[shardIndex] == address
 }
 
 // abandonWrites ends the attempts of the selected tenants that began before cutoff.
