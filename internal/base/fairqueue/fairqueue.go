@@ -3,6 +3,9 @@ package fairqueue
 
 import "iter"
 
+// maxUnusedCount bounds Queue.unused.
+const maxUnusedCount = 256
+
 type item[T any] struct {
 	value T
 	cost  int
@@ -11,6 +14,8 @@ type item[T any] struct {
 type tenantQueue[T any] struct {
 	name  string
 	items []item[T]
+	// firstItem backs items until that grows.
+	firstItem [1]item[T]
 	// credit is negative while the tenant repays an item that cost more than it had.
 	credit int
 }
@@ -21,6 +26,8 @@ type Queue[T any] struct {
 	// rotation has the values of tenants, in order of service.
 	rotation []*tenantQueue[T]
 	length   int
+	// unused has empty queues for reuse, because most tenants have only one value at a time.
+	unused []*tenantQueue[T]
 }
 
 // Len returns the number of queued values.
@@ -33,7 +40,12 @@ func (q *Queue[T]) Push(tenant string, cost int, value T) {
 		if q.tenants == nil {
 			q.tenants = map[string]*tenantQueue[T]{}
 		}
-		queue = &tenantQueue[T]{name: tenant}
+		if last := len(q.unused) - 1; last >= 0 {
+			queue, q.unused = q.unused[last], q.unused[:last]
+		} else {
+			queue = new(tenantQueue[T])
+		}
+		queue.name, queue.items = tenant, queue.firstItem[:0]
 		q.tenants[tenant] = queue
 		q.rotation = append(q.rotation, queue)
 	}
@@ -81,6 +93,9 @@ func (q *Queue[T]) PopRound(quantum int) iter.Seq[T] {
 				q.rotation = append(q.rotation, queue)
 			} else {
 				delete(q.tenants, queue.name)
+				if *queue = (tenantQueue[T]{}); len(q.unused) < maxUnusedCount {
+					q.unused = append(q.unused, queue)
+				}
 			}
 			if !shouldContinue {
 				return

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
@@ -29,6 +32,10 @@ const (
 	maxStreamOperations = 64 << 10
 	// maxResponseOperations closes one response message.
 	maxResponseOperations = 2048
+	// One goroutine starts about 100,000 writes per second. A long message, which shows a backlog, gets one for each
+	// minParallelWriteCount writes, up to maxStreamParallelism.
+	minParallelWriteCount = 64
+	maxStreamParallelism  = 4
 	// streamRenewalAge is the age of the connection at which the client is told to replace the stream.
 	streamRenewalAge = maxConnectionAge - 5*time.Second
 )
@@ -94,12 +101,12 @@ func (b *resultBuffer) wakeSender() {
 func (b *resultBuffer) takeResults() (results []*fathomv1.StreamedResult, weight int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for len(b.results) > 0 && weight < maxResponseOperations {
-		results = append(results, b.results[0].result)
-		weight += b.results[0].weight
-		b.results[0] = finishedWrite{}
-		b.results = b.results[1:]
+	results = make([]*fathomv1.StreamedResult, 0, min(len(b.results), maxResponseOperations))
+	for len(results) < len(b.results) && weight < maxResponseOperations {
+		next := b.results[len(results)]
+		results, weight = append(results, next.result), weight+next.weight
 	}
+	b.results = slices.Delete(b.results, 0, len(results))
 	if len(b.results) > 0 {
 		b.wakeSender()
 	}
@@ -142,28 +149,58 @@ func (s *networkService) receiveWrites(ctx context.Context, stream *writeStream,
 		}
 		// The token may have been revoked since the previous message.
 		callerErr := s.authenticator.CheckKnownRevocations(ctx, stream.Spec().Procedure)
-		for _, write := range message.GetWrites() {
-			sequence := write.GetSequence()
-			weight := int64(min(max(len(write.GetRequest().GetOperations()), 1), input.MaxOperationsPerWrite))
-			if err := buffer.capacity.Acquire(ctx, weight); err != nil {
-				return err
-			}
-			done := func(result *commandv1.Result) {
-				streamed := &fathomv1.StreamedResult{Sequence: sequence, Response: result.GetWrite(), Error: result.GetError()}
-				buffer.addResult(finishedWrite{streamed, weight})
-			}
-			if callerErr != nil {
-				done(&commandv1.Result{Error: apierror.NewNotSaved(callerErr)})
-			} else if err := getDecodingError(write); err != nil {
-				done(&commandv1.Result{Error: apierror.NewRefusal(err)})
-			} else if shardIndex := s.forwarder.findShard(ctx, write.GetRequest()); !s.shards.IsLocal(shardIndex) {
-				s.forwarder.startWrite(ctx, shardIndex, write.GetRequest(), done)
-			} else {
-				s.StartWrite(ctx, access.GetCaller(ctx), write.GetRequest(), done)
-			}
+		err = startInParallel(message.GetWrites(), func(writes []*fathomv1.StreamedWrite) error {
+			return s.startWrites(ctx, writes, callerErr, buffer)
+		})
+		if err != nil {
+			return err
 		}
 		getChargedBody(ctx).finishMessage()
 	}
+}
+
+// startInParallel calls start for parts of writes, concurrently if there are many. A tenant's writes keep their order.
+func startInParallel(writes []*fathomv1.StreamedWrite, start func([]*fathomv1.StreamedWrite) error) error {
+	partCount := min(len(writes)/minParallelWriteCount, maxStreamParallelism)
+	if partCount < 2 {
+		return start(writes)
+	}
+	parts := make([][]*fathomv1.StreamedWrite, partCount)
+	for _, write := range writes {
+		index := xxhash.Sum64String(write.GetRequest().GetTenant()) % uint64(partCount)
+		parts[index] = append(parts[index], write)
+	}
+	var starters errgroup.Group
+	for _, part := range parts[1:] {
+		starters.Go(func() error { return start(part) })
+	}
+	return cmp.Or(start(parts[0]), starters.Wait())
+}
+
+// startWrites passes the result of each write to buffer. Unless callerErr is nil, that is a failure.
+func (s *networkService) startWrites(ctx context.Context, writes []*fathomv1.StreamedWrite, callerErr error, buffer *resultBuffer) error {
+	caller := access.GetCaller(ctx)
+	for _, write := range writes {
+		weight := int64(min(max(len(write.GetRequest().GetOperations()), 1), input.MaxOperationsPerWrite))
+		if err := buffer.capacity.Acquire(ctx, weight); err != nil {
+			return err
+		}
+		sequence := write.GetSequence()
+		done := func(result *commandv1.Result) {
+			streamed := &fathomv1.StreamedResult{Sequence: sequence, Response: result.GetWrite(), Error: result.GetError()}
+			buffer.addResult(finishedWrite{streamed, weight})
+		}
+		if callerErr != nil {
+			done(&commandv1.Result{Error: apierror.NewNotSaved(callerErr)})
+		} else if err := getDecodingError(write); err != nil {
+			done(&commandv1.Result{Error: apierror.NewRefusal(err)})
+		} else if shardIndex := s.forwarder.findShard(ctx, write.GetRequest()); !s.shards.IsLocal(shardIndex) {
+			s.forwarder.startWrite(ctx, shardIndex, write.GetRequest(), done)
+		} else {
+			s.StartWrite(ctx, caller, write.GetRequest(), done)
+		}
+	}
+	return nil
 }
 
 // sendResults returns when ctx ends or the stream fails.
