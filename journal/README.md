@@ -39,6 +39,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Group ticks](decisions/group-ticks.md)
 - [Attaching real guests](decisions/guest-attachment.md)
 - [Connections stalled after a move between hosts without a direct path](decisions/handoff-through-gateway.md)
+- [The harness at the size of a region](decisions/harness-at-region-scale.md)
 - [Keeping a guest's frames from the host's stack](decisions/host-isolation.md)
 - [When a host changes its frontend](decisions/host-reconnection.md)
 - [IDs that no loss of disks reissues](decisions/id-counters.md)

@@ -98,7 +98,7 @@ func checkRun(command *cobra.Command, directory, faultsPath string, format clifl
 
 // checkHistory judges the history files that another driver recorded in directory, and prints the verdict.
 func checkHistory(command *cobra.Command, directory string, format cliflag.OutputFormat) error {
-	verdict, err := checker.Check(directory, checker.Options{})
+	verdict, err := checker.Check(directory, checker.Options{MemoryBytes: bench.GetCheckerMemoryBytes()})
 	if err != nil {
 		return err
 	}

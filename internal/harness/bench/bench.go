@@ -69,6 +69,12 @@ func relaxCollector(percent int) {
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), monitor.GetMemoryBytes()/4*3))
 }
 
+// GetCheckerMemoryBytes returns the checker's share of the machine's memory, or of GOMEMLIMIT. The rest is for packets,
+// samples and garbage.
+func GetCheckerMemoryBytes() int64 {
+	return min(debug.SetMemoryLimit(-1), monitor.GetMemoryBytes()) / 3
+}
+
 // Check judges the run recorded in directory, and saves the result there. faultsPath, unless
 // it is empty, declares the faults that were applied from outside the harness.
 func Check(directory, faultsPath string) (*analysis.Result, error) {
@@ -86,7 +92,7 @@ func Check(directory, faultsPath string) (*analysis.Result, error) {
 	if err := run.MergeGenerators(directory); err != nil {
 		return nil, err
 	}
-	result, err := analysis.Analyze(directory, run)
+	result, err := analysis.Analyze(directory, run, GetCheckerMemoryBytes())
 	if err != nil {
 		return nil, err
 	}

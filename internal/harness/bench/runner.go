@@ -29,7 +29,7 @@ const (
 	pollInterval     = 100 * time.Millisecond
 	progressInterval = 5 * time.Second
 	// maxRendezvousDelay bounds each wait for the first generator.
-	maxRendezvousDelay = 15 * time.Minute
+	maxRendezvousDelay = 30 * time.Minute
 )
 
 // runner holds the state of one run. A field is nil until its stage has run.
@@ -149,9 +149,18 @@ func (r *runner) loadInitialState(ctx context.Context) error {
 	if err := r.loadTenants(ctx); err != nil {
 		return err
 	}
-	err := r.waitForFleet(ctx, readinessTimeout, earlierVMCount+r.Workload.Fleet.Ports)
-	r.record.LoadSeconds = time.Since(start).Seconds()
-	return err
+	// The other generators may load for longer than readinessTimeout, so only a period without progress is an error.
+	for vmCount := earlierVMCount; ; {
+		err := r.waitForFleet(ctx, readinessTimeout, earlierVMCount+r.Workload.Fleet.Ports)
+		r.record.LoadSeconds = time.Since(start).Seconds()
+		previousCount := vmCount
+		if err != nil {
+			_, vmCount = r.target.CountAttachments(ctx)
+		}
+		if vmCount <= previousCount {
+			return err
+		}
+	}
 }
 
 // loadTenants loads the tenants of this generator.

@@ -12,8 +12,7 @@ import (
 
 // verifyAPIHistory builds the reference model of every tenant, and judges durability.
 func (c *checker) verifyAPIHistory() error {
-	tenants := c.listTenants()
-	err := runParallel(c, tenants, func(t *tenant, findings *tally) error {
+	return runParallel(c, c.listTenants(), func(t *tenant, findings *tally) error {
 		t.addRestores(c.restores)
 		slices.SortStableFunc(t.savedWrites, func(a, b *simv1.Write) int { return cmp.Compare(a.Version, b.Version) })
 		if err := t.replayWrites(c.sources.featureVersion, findings); err != nil {
@@ -27,22 +26,6 @@ func (c *checker) verifyAPIHistory() error {
 		t.reads = nil
 		return nil
 	})
-	portCount := 0
-	for _, t := range tenants {
-		portCount += len(t.ports)
-	}
-	c.portTenants = make(map[uint64]uint64, portCount)
-	for _, t := range tenants {
-		for portID := range t.ports {
-			if other, issued := c.portTenants[portID]; issued {
-				c.total.addViolation(PromiseDurability, 0, func() string {
-					return fmt.Sprintf("port ID %d was issued in tenants %d and %d", portID, other, t.id)
-				})
-			}
-			c.portTenants[portID] = t.id
-		}
-	}
-	return err
 }
 
 // replayWrites applies the saved writes up to the first version that is missing

@@ -254,6 +254,11 @@ func (b *builder) check() *Result {
 	}
 	result, err := Check(b.directory, b.options)
 	require.NoError(b.t, err)
+	// Every test also shows that the verdict does not depend on the number of partitions.
+	partitioned, err := Check(b.directory, Options{MemoryBytes: 8000})
+	require.NoError(b.t, err)
+	require.Greater(b.t, countPartitions(files, 8000), 1)
+	require.Equal(b.t, result, partitioned)
 	return result
 }
 

@@ -2,9 +2,10 @@
 // docs/guarantees.md. It has its own reference model of routing and firewall
 // semantics and shares no logic with the product.
 //
-// Check works in four stages: it reads the events; builds every version of each
-// tenant from the API writes and judges the API history; reads and judges the
-// version reports; and judges the packets, flow by flow.
+// Check reads the events that all tenants share. Then, for each partition of the
+// tenants, it reads their events; builds every version of each tenant from the API
+// writes and judges the API history; reads and judges the version reports; and
+// judges the packets, flow by flow.
 package checker
 
 import (
@@ -26,7 +27,9 @@ type checker struct {
 	faults  faultSchedule
 	// recordedFaults holds the faults until the clocks are calibrated.
 	recordedFaults []recordedFault
-	tenants        map[uint64]*tenant
+	// tenants holds those of partition.
+	tenants   map[uint64]*tenant
+	partition tenantPartition
 	// portTenants maps each port ID of the API history to its tenant ID.
 	portTenants map[uint64]uint64
 	flows       map[uint64]*flowDefinition
@@ -53,112 +56,30 @@ func Check(directory string, options Options) (*Result, error) {
 		return nil, fmt.Errorf("directory %q: no %s files", directory, history.FileExtension)
 	}
 	c := &checker{
-		options: options,
-		sources: newSourceSet(files),
-		tenants: map[uint64]*tenant{},
-		flows:   map[uint64]*flowDefinition{},
+		options:     options,
+		sources:     newSourceSet(files),
+		portTenants: map[uint64]uint64{},
+		flows:       map[uint64]*flowDefinition{},
 
 		fenceConfirmations: map[uint32]int64{},
 	}
-	for _, stage := range []func() error{c.readEvents, c.verifyAPIHistory, c.verifyReports, c.verifyPackets} {
-		if err := stage(); err != nil {
-			return nil, err
+	if err := c.readSharedEvents(); err != nil {
+		return nil, err
+	}
+	partitionCount := countPartitions(files, options.MemoryBytes)
+	for index := range partitionCount {
+		c.partition = tenantPartition{index, partitionCount}
+		for _, stage := range []func() error{c.readTenantEvents, c.verifyAPIHistory, c.verifyReports, c.verifyPackets} {
+			if err := stage(); err != nil {
+				return nil, err
+			}
+		}
+		c.tenants = nil
+		for _, origin := range c.sources.simulators {
+			origin.reports = nil
 		}
 	}
 	return c.total.buildResult(), nil
-}
-
-// readEvents reads the API calls, flow definitions, clock samples and faults.
-func (c *checker) readEvents() error {
-	eventsBySource := map[*source][]*simv1.Event{}
-	err := runParallel(c, splitFiles(c.sources.all), func(part filePart, _ *tally) error {
-		var events []*simv1.Event
-		endTime, err := part.Read(history.Visitor{Event: func(event *simv1.Event) { events = append(events, event) }})
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if endTime != 0 {
-			part.origin.fileEndTimes[part.fileIndex] = endTime
-		}
-		for _, event := range events {
-			if sample := event.GetClockSample(); sample != nil {
-				c.sources.addClockSample(sample)
-			}
-		}
-		eventsBySource[part.origin] = append(eventsBySource[part.origin], events...)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	c.sources.calibrateClocks()
-	for origin, events := range eventsBySource {
-		for _, event := range events {
-			origin.convertCallTimes(event)
-			if err := c.addEvent(event, origin); err != nil {
-				return fmt.Errorf("history of %s: %w", origin.name, err)
-			}
-		}
-	}
-	c.faults = newFaultSchedule(c.recordedFaults, &c.sources, c.topology)
-	return nil
-}
-
-func (c *checker) addEvent(event *simv1.Event, origin *source) error {
-	if c.options.VisitEvent != nil {
-		c.options.VisitEvent(event)
-	}
-	switch record := event.Event.(type) {
-	case *simv1.Event_Write:
-		c.addWrite(record.Write)
-	case *simv1.Event_Read:
-		c.total.ReadCount++
-		owner := c.getOrAddTenant(record.Read.TenantId)
-		owner.reads = append(owner.reads, record.Read)
-	case *simv1.Event_Wait:
-		c.total.WaitCount++
-		owner := c.getOrAddTenant(record.Wait.TenantId)
-		owner.waits = append(owner.waits, record.Wait)
-	case *simv1.Event_PortRemoval:
-		owner := c.getOrAddTenant(record.PortRemoval.TenantId)
-		owner.portRemovals = append(owner.portRemovals, record.PortRemoval)
-	case *simv1.Event_PortAttachment:
-		attached := record.PortAttachment
-		owner := c.getOrAddTenant(attached.TenantId)
-		owner.attachments = append(owner.attachments, attachment{binding{attached.Host, attached.BoundVersion}, attached.Time})
-	case *simv1.Event_FenceConfirmation:
-		c.addFenceConfirmation(record.FenceConfirmation, origin)
-	case *simv1.Event_ClockSample:
-		c.sources.addClockSample(record.ClockSample)
-	case *simv1.Event_Restore:
-		c.restores = append(c.restores, record.Restore)
-	case *simv1.Event_Topology:
-		c.topology = record.Topology
-	case *simv1.Event_Fault:
-		c.recordedFaults = append(c.recordedFaults, recordedFault{record.Fault, origin})
-	case *simv1.Event_Flow:
-		return c.addFlow(record.Flow)
-	}
-	return nil
-}
-
-func (c *checker) addWrite(write *simv1.Write) {
-	c.total.WriteCount++
-	if write.TenantId == 0 || write.Outcome == simv1.Outcome_OUTCOME_NOT_SAVED {
-		return
-	}
-	owner := c.getOrAddTenant(write.TenantId)
-	if write.Outcome == simv1.Outcome_OUTCOME_SAVED {
-		owner.savedWrites = append(owner.savedWrites, write)
-	} else {
-		owner.unknownInvokeTimes = append(owner.unknownInvokeTimes, write.InvokeTime)
-	}
-}
-
-func (c *checker) getOrAddTenant(tenantID uint64) *tenant {
-	if c.tenants[tenantID] == nil {
-		c.tenants[tenantID] = &tenant{id: tenantID}
-	}
-	return c.tenants[tenantID]
 }
 
 // listTenants returns the tenants, those with the most versions first.

@@ -95,9 +95,7 @@ func (l *chunkList[Record]) visitAll(visit func(*Record)) {
 
 // getBucketIndex returns the same index for both sides of a TCP connection.
 func (c *checker) getBucketIndex(flowID uint64) int {
-	flowID = cmp.Or(c.openerFlowIDs[flowID], flowID)
-	const goldenRatio = 0x9E3779B97F4A7C15
-	return int(flowID * goldenRatio >> 32 % bucketCount)
+	return int(hashID(cmp.Or(c.openerFlowIDs[flowID], flowID)) % bucketCount)
 }
 
 // packetWorker is the state of one goroutine.
@@ -109,14 +107,13 @@ type packetWorker struct {
 
 // verifyPackets reads the sends and deliveries, groups them by flow, and judges each flow.
 func (c *checker) verifyPackets() error {
-	c.pairFlows()
 	parts := splitFiles(c.sources.simulators)
 	var byteCount int64
 	for _, part := range parts {
-		byteCount += part.CountPacketBytes()
+		byteCount += part.CountBytes().Packets
 	}
 	workers := make([]packetWorker, runtime.GOMAXPROCS(0))
-	passCount := int(byteCount/bytesPerPass) + 1
+	passCount := int(byteCount/bytesPerPass)/c.partition.count + 1
 	for pass := range passCount {
 		var bucketIndexes []int
 		for index := pass; index < bucketCount; index += passCount {
@@ -136,16 +133,22 @@ func (c *checker) verifyPackets() error {
 	return nil
 }
 
-// readPackets adds to worker the packets of part whose bucket index modulo passCount is pass.
+// readPackets adds to worker the packets of part whose sender is in the partition, and whose bucket index modulo passCount is pass.
 func (c *checker) readPackets(part filePart, worker *packetWorker, pass, passCount int) error {
 	_, err := part.Read(history.Visitor{
 		Send: func(send history.Send) {
+			if !c.partition.contains(send.Sender.TenantID) {
+				return
+			}
 			if index := c.getBucketIndex(send.FlowID); index%passCount == pass {
 				send.Time = part.origin.convertTime(send.Time)
 				worker.buckets[index].sends.add(send)
 			}
 		},
 		Delivery: func(delivery history.Delivery) {
+			if !c.partition.contains(delivery.Send.Sender.TenantID) {
+				return
+			}
 			if index := c.getBucketIndex(delivery.Send.FlowID); index%passCount == pass {
 				delivery.Time = part.origin.convertTime(delivery.Time)
 				delivery.Send.Time = c.sources.findSource(delivery.Send.Sender.Host).convertTime(delivery.Send.Time)

@@ -95,8 +95,11 @@ func (c *checker) readReports(origin *source, findings *tally) error {
 	)
 	var fileEndTime int64
 	visit := func(record history.Report) {
-		findings.ReportCount++
 		fileEndTime = max(fileEndTime, record.Time)
+		if !c.partition.contains(record.TenantID) {
+			return
+		}
+		findings.ReportCount++
 		next := report{origin.convertTime(record.Time), record.Version}
 		if timelines == nil || record.TenantID != tenantID {
 			tenantID = record.TenantID

@@ -9,8 +9,11 @@ import (
 
 // Options configures Check. The zero value is valid.
 type Options struct {
+	// MemoryBytes, unless it is 0, is about the most live memory for the tenants' states and reports. A larger history
+	// takes several passes.
+	MemoryBytes int64
 	// VisitEvent, if set, receives every event of the history, in any order and
-	// never concurrently. All calls precede the first call of VisitFlow.
+	// never concurrently. A tenant's events precede the other calls that concern it.
 	VisitEvent func(*simv1.Event)
 	// VisitFlow, if set, receives each flow that sent a packet. Calls are
 	// concurrent, and the trace is valid only during the call.

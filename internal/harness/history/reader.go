@@ -37,6 +37,8 @@ type Visitor struct {
 	Report   func(Report)
 	Send     func(Send)
 	Delivery func(Delivery)
+	// SelectsTenant, if set, restricts Event to the events that have a tenant_id for which it is true.
+	SelectsTenant func(tenantID uint64) bool
 }
 
 // ListFiles returns the history files in directory, ordered by source and start time.
@@ -104,14 +106,22 @@ func (f File) Split(partBytes int64) (parts []File) {
 	return parts
 }
 
-// CountPacketBytes returns the stored size of the sends and deliveries.
-func (f File) CountPacketBytes() (byteCount int64) {
+// Sizes holds stored byte counts. Packets is that of sends and deliveries.
+type Sizes struct{ Events, Reports, Packets int64 }
+
+// CountBytes returns the stored size of each kind of record.
+func (f File) CountBytes() (sizes Sizes) {
 	for _, current := range f.blocks {
-		if current.kind == blockSends || current.kind == blockDeliveries {
-			byteCount += int64(current.length)
+		switch current.kind {
+		case blockEvents:
+			sizes.Events += int64(current.length)
+		case blockReports:
+			sizes.Reports += int64(current.length)
+		case blockSends, blockDeliveries:
+			sizes.Packets += int64(current.length)
 		}
 	}
-	return byteCount
+	return sizes
 }
 
 // Read passes the records of the file to visitor. endTime is 0 if the
@@ -122,7 +132,7 @@ func (f File) Read(visitor Visitor) (endTime int64, err error) {
 			switch current.kind {
 			case blockHeader:
 			case blockEvents:
-				err = visitEvents(reader, current, visitor.Event)
+				err = visitEvents(reader, current, &visitor)
 			case blockReports:
 				err = visitTable(reader, current, &reportCodec, visitor.Report)
 			case blockSends:
@@ -146,16 +156,19 @@ func (f File) Read(visitor Visitor) (endTime int64, err error) {
 	return endTime, err
 }
 
-func visitEvents(reader *blockReader, current block, visit func(*simv1.Event)) error {
-	if visit == nil {
+func visitEvents(reader *blockReader, current block, visitor *Visitor) error {
+	if visitor.Event == nil {
 		return nil
+	}
+	if visitor.SelectsTenant != nil {
+		return reader.decode(current, func(batch []byte) error { return visitTenantEvents(batch, visitor) })
 	}
 	var batch simv1.EventBatch
 	if err := reader.decode(current, batch.UnmarshalVT); err != nil {
 		return err
 	}
 	for _, event := range batch.Events {
-		visit(event)
+		visitor.Event(event)
 	}
 	return nil
 }

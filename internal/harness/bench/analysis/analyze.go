@@ -38,11 +38,12 @@ type collector struct {
 	groups         map[string]*GroupFigures
 }
 
-// Analyze judges the history in directory and computes the figures of run.
-func Analyze(directory string, run *record.Run) (*Result, error) {
+// Analyze judges the history in directory and computes the figures of run. memoryBytes is checker.Options.MemoryBytes.
+func Analyze(directory string, run *record.Run, memoryBytes int64) (*Result, error) {
 	c := newCollector(run)
 	verdict, err := checker.Check(filepath.Join(directory, record.HistoryDirectoryName),
 		checker.Options{
+			MemoryBytes:   memoryBytes,
 			VisitEvent:    c.visitEvent,
 			VisitFlow:     c.visitFlow,
 			VisitVersion:  c.visitVersion,

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
@@ -17,8 +19,11 @@ import (
 )
 
 const (
-	// loadConcurrency is the number of tenants that are loaded, or deleted, at a time.
-	loadConcurrency = 256
+	// maxLoadOperations bounds the operations in progress while tenants are loaded or deleted, and minTenantWeight is
+	// the least that a tenant counts for. With a fixed number of tenants at a time, the latency of one write would
+	// limit the rate of small ones.
+	maxLoadOperations = 128 * input.MaxOperationsPerWrite
+	minTenantWeight   = 128
 	// loadTimeout bounds the attempts of one write that the cluster is too busy to save.
 	loadTimeout = 5 * time.Minute
 	// maxLoadBytes keeps a write of wide rules well below the API's limits on requests and results.
@@ -27,6 +32,7 @@ const (
 
 // LoadInitialState creates the driver's tenants with their initial resources, except the transient ones.
 func (d *Driver) LoadInitialState(ctx context.Context) error {
+	defer d.plan.ReleaseInitialRules()
 	return d.forEachTenant(ctx, func(ctx context.Context, tenant int32) error {
 		if d.plan.Tenants[tenant].IsTransient {
 			return nil
@@ -84,16 +90,20 @@ func (d *Driver) writeUnmeasured(
 
 func (d *Driver) forEachTenant(ctx context.Context, action func(context.Context, int32) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(loadConcurrency)
-	for tenant := range int32(len(d.plan.Tenants)) {
-		if d.plan.Tenants[tenant].IsInOtherShare {
+	operations := semaphore.NewWeighted(maxLoadOperations)
+	for index := range int32(len(d.plan.Tenants)) {
+		tenant := &d.plan.Tenants[index]
+		if tenant.IsInOtherShare {
 			continue
 		}
+		weight := min(max(int64(tenant.Ports.Count+tenant.Rules.Count+tenant.Routes.Count), minTenantWeight),
+			input.MaxOperationsPerWrite)
+		if err := operations.Acquire(ctx, weight); err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
 		group.Go(func() error {
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
-			return action(ctx, tenant)
+			defer operations.Release(weight)
+			return action(ctx, index)
 		})
 	}
 	return group.Wait()

@@ -16,6 +16,13 @@ const firstAddressOffset = 2
 // longAgo is the time at which the initial state counts as created.
 const longAgo = -24 * time.Hour
 
+const (
+	// policySampleSize is the number of tenants from whose rules and routes those of all are estimated.
+	policySampleSize = 20_000
+	// growthDivisor sets the fraction of the initial resources that is reserved for those that changes create.
+	growthDivisor = 10
+)
+
 type tenantState struct {
 	specification workload.NamedTenant
 	// endAddressOffset limits the addresses to the subnet and to the port quota.
@@ -52,14 +59,23 @@ func (g *generator) generatePopulation() error {
 		rangeWeights[index] = addressRange.Weight
 	}
 	rangeChoice := newWeightedChoice(rangeWeights...)
-	specifications := slices.Clone(w.Tenants.Named)
+	specifications := append(make([]workload.NamedTenant, 0, w.Fleet.Tenants), w.Tenants.Named...)
 	for index, size := range g.drawTenantSizes() {
 		specifications = append(specifications,
 			workload.NamedTenant{Name: fmt.Sprintf("tenant.%d", index+1), Ports: size})
 	}
-	g.Ports = make([]Port, 0, w.Fleet.Ports)
-	g.ports = make([]portState, 0, w.Fleet.Ports)
+	g.Tenants = make([]Tenant, 0, len(specifications))
+	g.tenants = make([]tenantState, 0, len(specifications))
+	portCapacity := w.Fleet.Ports + w.Fleet.Ports/growthDivisor
+	g.Ports = make([]Port, 0, portCapacity)
+	g.ports = make([]portState, 0, portCapacity)
 	for index, specification := range specifications {
+		if index == policySampleSize {
+			// Copying these slices as they grow would otherwise take a third of the time.
+			factor := (len(specifications) + len(specifications)/growthDivisor) / policySampleSize
+			g.Rules = slices.Grow(g.Rules, factor*len(g.Rules))
+			g.Routes = slices.Grow(g.Routes, factor*len(g.Routes))
+		}
 		specification.Subnet = cmp.Or(specification.Subnet, w.Addresses.Ranges[rangeChoice.draw(g.random)].Prefix)
 		group := specification.Name
 		if index >= len(w.Tenants.Named) {

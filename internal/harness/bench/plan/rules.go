@@ -169,3 +169,13 @@ func (g *generator) denyFlow(flow *Flow) int32 {
 	pool.aimed = append(pool.aimed, created)
 	return created.change
 }
+
+// ReleaseInitialRules clears the initial rules of the tenants that are not transient, which only their creation needs.
+// The garbage collector would otherwise mark their lists, most of a plan's objects, during the measurement.
+func (p *Plan) ReleaseInitialRules() {
+	for _, tenant := range p.Tenants {
+		if !tenant.IsTransient {
+			clear(p.Rules[tenant.Rules.First:tenant.Rules.End()])
+		}
+	}
+}
