@@ -194,12 +194,20 @@ func (d *directRules) offloadFlow(
 		d.counters.RejectedFlowCount++
 		return
 	}
-	if _, _, isResolved := d.resolver.resolve(session, candidate.Key, peerPortID); isResolved {
+	if _, _, isResolved := d.resolveRule(session, candidate.Key, peerPortID); isResolved {
 		rule := d.addRule(entry, candidate, peerPortID)
 		rule.use.addReport(report)
 		d.hops = append(d.hops, Hop{rule.makeOffloadEvent(stage), receivedAt})
 		d.invalidator.markStale(rule, classRules, noVersionLimit)
 	}
+}
+
+// resolveRule resolves nothing on a frontend that waits do not count.
+func (d *directRules) resolveRule(session *Session, key offload.Key, peerPortID uint64) (ruleResult, policy.Dependency, bool) {
+	if state := d.resolver.state; state.IsUnverified || state.IsUnlisted {
+		return ruleResult{}, policy.Dependency{}, false
+	}
+	return d.resolver.resolve(session, key, peerPortID)
 }
 
 // adoptHeldFlows keeps the rules that a host brings from its previous session. Their versions are unknown.
@@ -400,7 +408,7 @@ func (d *directRules) refreshRule(rule *directRule, update *sessionv1.Update) (b
 	d.counters.RuleResolutionCount++
 	entry := rule.entry
 	startedAt := d.scheduler.readStopwatch()
-	result, dependency, isResolved := d.resolver.resolve(entry.session, rule.flow.Key, rule.peerPortID)
+	result, dependency, isResolved := d.resolveRule(entry.session, rule.flow.Key, rule.peerPortID)
 	result.isInitiator = rule.flow.Initiator
 	if d.shouldNarrow(rule) {
 		result = rule.narrow(result)

@@ -2,6 +2,7 @@
 package follower
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -47,6 +48,8 @@ type Config struct {
 	// GetInfo and HandleQuery are those of link.ClientConfig.
 	GetInfo     func() *feedv1.MemberInfo
 	HandleQuery func(ctx context.Context, query []byte) ([]byte, error)
+	// PredecessorID is that of listing.Config.
+	PredecessorID uint64
 	// FeedListener, if set, serves the feed and tunnels to other members.
 	FeedListener net.Listener
 	// Monitor, if set, receives the replica's metrics.
@@ -65,6 +68,7 @@ type Follower struct {
 
 	config Config
 	relay  *feed.Source
+	lister *lister
 	// fatalErrors receives the first error that another feed source cannot cure.
 	fatalErrors  chan error
 	workDeferred notify.Signal
@@ -81,7 +85,7 @@ func NewFollower(config Config) *Follower {
 			CaptureShard:  f.captureShard,
 			RetainedBytes: relayRetainedBytes,
 			GetStaleness:  func(shard int) time.Duration { return f.GetShardStaleness(shard) },
-			CheckServing:  func(int) error { return f.CheckReadiness() },
+			CheckServing:  func(int) error { return f.Subscriber.CheckReadiness() },
 		})
 	}
 	f.Subscriber = feed.NewSubscriber(feed.SubscriberConfig{
@@ -97,7 +101,10 @@ func NewFollower(config Config) *Follower {
 		Subscriber:   f.Subscriber,
 		GetInfo:      f.getInfo,
 		HandleQuery:  f.handleQuery,
+
+		AnswerPeerBarrier: f.answerPeerBarrier,
 	})
+	f.lister = newLister(f)
 	if config.Monitor != nil {
 		config.Monitor.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "fathom_replica_staleness_seconds",
@@ -114,9 +121,10 @@ func NewFollower(config Config) *Follower {
 	return f
 }
 
-// CheckReadiness returns nil once every shard has caught up with a source. Its error names a controller that cannot be reached.
+// CheckReadiness returns nil once every shard has caught up with a source, while the replica is verified. Its error names a
+// controller that cannot be reached.
 func (f *Follower) CheckReadiness() error {
-	if err := f.Subscriber.CheckReadiness(); err != nil {
+	if err := cmp.Or(f.Subscriber.CheckReadiness(), f.lister.checkVerification()); err != nil {
 		return errors.Join(err, f.GetLinkError())
 	}
 	return nil
@@ -124,7 +132,13 @@ func (f *Follower) CheckReadiness() error {
 
 // Run follows the feed until ctx ends, or until the feed has content that this build does not know.
 func (f *Follower) Run(ctx context.Context) error {
+	address := f.config.GetInfo().GetAddress()
+	f.lister.update(func() { f.lister.member.SetAddress(address) })
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		f.lister.run(ctx)
+		return nil
+	})
 	group.Go(func() error {
 		f.Client.Run(ctx)
 		return nil

@@ -66,9 +66,11 @@ func (s sink) InstallSnapshots(shards []int, positions model.Positions, registry
 	}
 	s.Lock()
 	defer s.Unlock()
+	state.IsUnverified, state.IsUnlisted = s.State.IsUnverified, s.State.IsUnlisted
 	*s.State = state
 	s.reportQuarantinedTenants(time.Now())
 	s.adoptPolicy()
+	s.lister.handleSystemChange()
 	s.config.Observer.HandleSnapshot(shards)
 	// Decoding leaves about as much garbage as the state's own size.
 	go debug.FreeOSMemory()
@@ -117,11 +119,13 @@ func (s sink) ApplyBatches(batches []*feedv1.Batch) (appliedCount int, err error
 	defer lock.release()
 	for offset, batch := range batches {
 		lock.acquire()
-		if err := s.State.ApplyDecoded(int(batch.Shard), batch.Index, decoded[offset], s.config.Observer); err != nil {
-			return offset, s.stopIfUnknown(err)
-		}
+		err := s.State.ApplyDecoded(int(batch.Shard), batch.Index, decoded[offset], s.config.Observer)
 		if batch.Shard == model.SystemShard {
 			s.adoptPolicy()
+			s.lister.handleSystemChange()
+		}
+		if err != nil {
+			return offset, s.stopIfUnknown(err)
 		}
 	}
 	if s.State.HasDeferredWork() {

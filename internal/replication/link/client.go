@@ -35,6 +35,8 @@ type ClientConfig struct {
 	GetInfo func() *feedv1.MemberInfo
 	// HandleQuery runs in its own goroutine. Its context ends when the controller stops waiting.
 	HandleQuery func(ctx context.Context, query []byte) ([]byte, error)
+	// AnswerPeerBarrier serves the RequestPeerBarrier of another member.
+	AnswerPeerBarrier func(peer auth.Identity, request *feedv1.PeerBarrierRequest) (model.Positions, error)
 }
 
 // Client maintains the links of one member. Its methods are safe for concurrent use.
@@ -46,9 +48,10 @@ type Client struct {
 	hostPositions                    hostPositions
 	startTime                        time.Time
 	processID                        uint64
-	// acknowledged and info are immutable, and replaced only when their content changes.
+	// acknowledged, info and listing are immutable, and replaced only when their content changes.
 	acknowledged atomic.Pointer[model.Positions]
 	info         atomic.Pointer[feedv1.MemberInfo]
+	listing      atomic.Pointer[feedv1.Listing]
 	tasks        sync.WaitGroup
 	openedCount  atomic.Uint64
 	linkError    atomic.Pointer[error]
@@ -81,6 +84,7 @@ func NewClient(config ClientConfig) *Client {
 	c.peerEndpoint.LocalAddress = config.LocalAddress
 	renewal.AddService(c.peerEndpoint, config.Credentials, c.RenewCertificate)
 	c.acknowledged.Store(&model.Positions{})
+	c.listing.Store(&feedv1.Listing{ProcessId: c.processID})
 	return c
 }
 

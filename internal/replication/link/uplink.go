@@ -31,6 +31,8 @@ type uplink struct {
 	requestTimer readTimer
 	path         pathMonitor
 	isClosed     atomic.Bool
+	// sentListing belongs to the writing goroutine.
+	sentListing *feedv1.Listing
 
 	mutex            sync.Mutex
 	sentAcknowledged *model.Positions
@@ -94,6 +96,7 @@ func (u *uplink) announceStop(linkContext context.Context) {
 func (u *uplink) writeRequest(request *feedv1.Request) error {
 	if u.IsController {
 		u.addReport(request)
+		u.addListing(request)
 	}
 	u.client.config.Subscriber.SetSendTime(request)
 	return u.conn.WriteMessage(request)

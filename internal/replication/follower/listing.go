@@ -1,0 +1,232 @@
+package follower
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/replication/listing"
+	"fathom.example/fathom/internal/replication/witness"
+)
+
+const (
+	// listingRetryInterval separates the attempts of a step that waits for something other than a change of the list.
+	listingRetryInterval = 20 * time.Millisecond
+	// saveRetryInterval separates the attempts to save a removal.
+	saveRetryInterval = time.Second
+	// minPeerBarrierDelay outlasts an election, and maxPeerBarrierDelay a busy quorum. A peer barrier is the second choice,
+	// because it ends the benefits of other servers' graceful stops.
+	minPeerBarrierDelay = time.Second
+	maxPeerBarrierDelay = 5 * time.Second
+	// peerCatchUpTimeout is the time in which the replica must reach a peer's positions before the next peer is asked.
+	peerCatchUpTimeout = 3 * time.Second
+	// stopAnnouncementTimeout bounds AnnounceStop.
+	stopAnnouncementTimeout = time.Second
+)
+
+var errUnverified = errors.New("the process needs a quorum of every shard, or a running listed peer, to verify its replica")
+
+// lister drives the listing.Member of a follower. The follower's write lock guards member and list.
+type lister struct {
+	follower *Follower
+	member   *listing.Member
+	store    *witness.RemovalStore
+	// list is the replica's as of the last handleSystemChange.
+	list *model.ServerList
+	// listChanged fires after each change of list, and updated after each call of member.Update.
+	listChanged, updated notify.Signal
+	// isVerified and isUnpermitted copy the replica's state for readers without the lock.
+	isVerified, isUnpermitted atomic.Bool
+	peerError                 atomic.Pointer[error]
+}
+
+func newLister(f *Follower) *lister {
+	store, saved := witness.OpenRemovalStore(f.config.Credentials)
+	identity := f.config.Credentials.Identity()
+	return &lister{follower: f, store: store, member: listing.NewMember(listing.Config{
+		Role: string(identity.Role), Name: identity.Name, ProcessID: f.GetProcessID(), PredecessorID: f.config.PredecessorID,
+		Saved: listing.Removal{Epoch: saved.GetEpoch(), Index: saved.GetIndex()},
+	}, f.State)}
+}
+
+// handleSystemChange requires the write lock.
+func (l *lister) handleSystemChange() {
+	if list := l.follower.State.Registry.Servers(); list != l.list {
+		l.list = list
+		l.member.HandleListChange()
+		l.listChanged.Broadcast()
+	}
+}
+
+// checkVerification returns nil while the process may serve.
+func (l *lister) checkVerification() error {
+	if l.isVerified.Load() {
+		return nil
+	}
+	if err := l.peerError.Load(); err != nil {
+		return errors.Join(errUnverified, *err)
+	}
+	return errUnverified
+}
+
+func (l *lister) isSystemShardCurrent() bool {
+	return l.follower.GetShardStaleness(model.SystemShard) <= 2*feed.FreshnessLimit
+}
+
+// update runs call, which may be nil, with the write lock, and reports the member's resulting state.
+func (l *lister) update(call func()) {
+	f := l.follower
+	f.Lock()
+	defer f.Unlock()
+	if call != nil {
+		call()
+	}
+	if f.Subscriber.CheckReadiness() != nil {
+		return
+	}
+	f.SetListing(l.member.Update(l.isSystemShardCurrent()))
+	l.isUnpermitted.Store(!l.member.IsPermitted())
+	if isVerified := !f.State.IsUnverified; l.isVerified.Swap(isVerified) != isVerified {
+		slog.Info("the verification of the replica changed", "is_verified", isVerified, "is_listed", l.member.IsListed())
+	}
+	l.updated.Broadcast()
+}
+
+// run keeps the process listed and verified until ctx ends.
+func (l *lister) run(ctx context.Context) {
+	startedAt := time.Now()
+	if l.follower.Subscriber.WaitUntilReady(ctx) != nil {
+		return
+	}
+	notify.RunAll(ctx, l.followList, l.runReads, func(ctx context.Context) { l.runPeerBarriers(ctx, startedAt) })
+}
+
+func (l *lister) followList(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed := l.listChanged.Next()
+		var removal listing.Removal
+		var isUnsaved bool
+		l.update(func() { removal, isUnsaved = l.member.GetUnsavedRemoval() })
+		var retry <-chan time.Time
+		if isUnsaved {
+			isSaved := l.store.SaveRemoval(removal.Epoch, removal.Index)
+			l.update(func() { l.member.RecordSave(removal, isSaved) })
+			if !isSaved {
+				retry = time.After(saveRetryInterval)
+			}
+		}
+		if l.isUnpermitted.Load() && l.isVerified.Load() { // The process suspends its service once it reaches a quorum.
+			retry = time.After(feed.FreshnessLimit)
+		}
+		select {
+		case <-changed:
+		case <-retry:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// waitUntilUnverified returns false if ctx ends first.
+func (l *lister) waitUntilUnverified(ctx context.Context) bool {
+	return l.updated.WaitUntil(ctx, func() bool { return !l.isVerified.Load() }) == nil && ctx.Err() == nil
+}
+
+func (l *lister) runReads(ctx context.Context) {
+	for l.waitUntilUnverified(ctx) {
+		updated := l.updated.Next()
+		l.follower.RLock()
+		barrier, isUseful := l.member.StartRead()
+		l.follower.RUnlock()
+		if !isUseful {
+			select {
+			case <-updated:
+			case <-ctx.Done():
+			}
+		} else if unreadShards, err := l.follower.ReadBarrier(ctx); err == nil && len(unreadShards) == 0 {
+			l.update(func() { l.member.CompleteBarrier(barrier, model.Positions{}) })
+		} else {
+			_ = notify.Sleep(ctx, feed.HeartbeatInterval)
+		}
+	}
+}
+
+func (l *lister) runPeerBarriers(ctx context.Context, unverifiedSince time.Time) {
+	var peers []string
+	for notify.Sleep(ctx, listingRetryInterval) == nil {
+		if l.isVerified.Load() {
+			l.waitUntilUnverified(ctx)
+			unverifiedSince = time.Now()
+		}
+		delay := time.Since(unverifiedSince)
+		if delay < minPeerBarrierDelay || delay < maxPeerBarrierDelay && !l.follower.NeedsMemberSources() {
+			continue
+		}
+		if len(peers) == 0 {
+			peers = l.follower.ListPeers()
+		}
+		if len(peers) > 0 {
+			if err := l.runPeerBarrier(ctx, peers[0]); err != nil {
+				l.peerError.Store(new(fmt.Errorf("peer %s: %w", peers[0], err)))
+			}
+			peers = peers[1:]
+		}
+		if len(peers) == 0 {
+			_ = notify.Sleep(ctx, feed.FreshnessLimit)
+		}
+	}
+}
+
+func (l *lister) runPeerBarrier(ctx context.Context, address string) error {
+	f := l.follower
+	f.RLock()
+	barrier, request := l.member.StartPeerBarrier()
+	f.RUnlock()
+	if request == nil {
+		return errors.New("not asked: this server is not listed at this address, or lacks " + witness.RemovalFileName)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	positions, err := f.RequestPeerBarrier(ctx, address, request)
+	if err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(peerCatchUpTimeout); time.Now().Before(deadline); {
+		if l.update(func() { l.member.CompleteBarrier(barrier, positions) }); l.isVerified.Load() {
+			return nil
+		}
+		if err := notify.Sleep(ctx, listingRetryInterval); err != nil {
+			return err
+		}
+	}
+	return errors.New("the replica has not reached its positions")
+}
+
+func (f *Follower) answerPeerBarrier(peer auth.Identity, request *feedv1.PeerBarrierRequest) (positions model.Positions, err error) {
+	f.lister.update(func() { positions, err = f.lister.member.AnswerPeerBarrier(string(peer.Role), peer.Name, request) })
+	slog.Info("answered a peer barrier", "peer", peer.String(), "error", err)
+	return positions, err
+}
+
+// AnnounceStop ends the service of the process, and records that in the server list if a quorum is at hand. Waits then do not
+// depend on a stopped gateway. It is called while Run is running.
+func (f *Follower) AnnounceStop(ctx context.Context) {
+	l := f.lister
+	l.update(l.member.Stop)
+	ctx, cancel := context.WithTimeout(ctx, stopAnnouncementTimeout)
+	defer cancel()
+	isPending := func() bool {
+		f.RLock()
+		defer f.RUnlock()
+		return l.member.IsListed() && !l.member.IsStopRecorded()
+	}
+	for isPending() && l.isSystemShardCurrent() && notify.Sleep(ctx, listingRetryInterval/4) == nil {
+	}
+}
