@@ -156,6 +156,10 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return recordFeatureVersion(ctx, config.Credentials, shardSet) })
 	group.Go(func() error { return hub.Run(ctx, feedListener) })
 	group.Go(func() error {
+		fleet.ServerListKeeper{Shards: shardSet, Members: fleet.NewQuerier(hub, node)}.Run(ctx)
+		return nil
+	})
+	group.Go(func() error {
 		defer stopNode()
 		return api.Run(ctx, apiListener)
 	})

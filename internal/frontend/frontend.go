@@ -140,6 +140,7 @@ func Run(ctx context.Context, config Config) error {
 	select {
 	case <-ctx.Done():
 		s.drainSessions(serveContext)
+		s.follower.AnnounceStop(serveContext)
 	case <-serveContext.Done():
 	}
 	stopServing()

@@ -48,7 +48,7 @@ type server struct {
 	stateChanged notify.Signal
 	// membership is the last one that HandleStatus saw; the follower's lock guards it.
 	membership *feedv1.Membership
-	// isReady is true while the replica is verified, however stale it becomes: a gateway serves without a controller.
+	// isReady stays true from the first time that the replica is current: a gateway serves without a controller.
 	isReady    atomic.Bool
 	isDraining atomic.Bool
 }
@@ -96,7 +96,6 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return s.datapath.Run(serveContext) })
 	group.Go(func() error { return s.acknowledgePositions(serveContext) })
 	s.reportStatus(ctx, serveContext)
-	s.follower.AnnounceStop(serveContext)
 	stopServing()
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
 		return err
@@ -119,8 +118,9 @@ func (s *server) reportStatus(ctx, serveContext context.Context) {
 		}
 		hasPackets := statistics.Received != receivedCount || s.datapath.GetHeldCount() > 0 || statistics.OverloadedWorkerCount > 0
 		receivedCount = statistics.Received
-		if isReady := s.follower.CheckReadiness() == nil; !s.isReady.Swap(isReady) && isReady {
+		if !s.isReady.Load() && s.follower.CheckReadiness() == nil {
 			slog.Info("ready", "underlay_address", s.datapath.Address(), "worker_count", s.config.WorkerCount)
+			s.isReady.Store(true)
 		}
 		if ctx.Err() != nil && !s.isDraining.Swap(true) {
 			slog.Info("draining", "timeout", s.config.DrainTimeout.String())

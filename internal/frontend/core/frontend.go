@@ -119,6 +119,7 @@ type Frontend struct {
 func New(config Config, state *model.State) *Frontend {
 	f := &Frontend{config: config, state: state, thresholds: offload.NewThresholds(config.Offload)}
 	f.balancer.frontend = f
+	f.membership.servers = state.Registry.Servers()
 	f.silences.hints = map[string]silenceHint{}
 	f.stable.reset(state.Positions)
 	f.settlement.frontend = f
@@ -167,6 +168,7 @@ func (f *Frontend) HandleSnapshot(shards []int) {
 		}
 		loop.waits.handleSnapshot()
 	}
+	f.followServerList()
 	f.advanceStableVersions()
 }
 
@@ -222,6 +224,11 @@ func (f *Frontend) HandleRegistryChange(change *statev1.RegistryChange) {
 	if change.PacketKeys != nil {
 		f.broadcast(partPacketKeys)
 	}
+	f.followServerList()
+}
+
+func (f *Frontend) followServerList() {
+	f.broadcast(f.membership.updateServerList(f.now, f.state.Registry.Servers()))
 }
 
 // HandleBatchEnd is called after the replica's position in a shard has advanced.
