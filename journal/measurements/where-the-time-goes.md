@@ -53,3 +53,8 @@ The feed's hops start when the write is saved, and include a clock error of up t
   the median and 1,000 at p99. Hosts left those frontends and were sent back: 5,072 of the moves were at one of them.
 - **The leader was the slowest controller** (18% stolen, against a median of 5), and kept all shards.
 - **A wait for every host is 70 times its limit.** A wait for every server would still follow the last frontend, at 55 / 1,035, unless a frontend without hosts is not awaited.
+
+## The same fleet with the new wait rule, hints and backpressure
+
+The question: do they hold where a tenth of the machines lose a third of their time or more? One machine's injected stalls are regular and have no tunnel, so it cannot show whether a device still overflows,
+whether hosts stay away from slow frontends, or how long a wait for 59 servers takes.
