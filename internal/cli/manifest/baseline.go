@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/cli/kinds"
@@ -165,25 +166,39 @@ func (p *Plan) Advance(file *Manifest, tenantID uint64, results []*fathomv1.Oper
 		written[result.GetPort().GetName()] = result.GetPort()
 	}
 	baseline.TenantID, baseline.Ports, baseline.EachPort = fmt.Sprint(tenantID), "", make(portFingerprints, len(*file.Ports))
-	for _, port := range *file.Ports {
-		message := cmp.Or(written[port.Name], p.current.portMessages[port.Name])
-		state := ""
-		if message != nil && message.BoundVersion <= baseline.Version {
-			// A changed port keeps the long fingerprint, because hasPortState does not compare its bound version.
-			if short := fingerprintUnmovedPortState(message); file == p.current || short == file.Exported.EachPort[port.Name].state {
-				state = short
+	ports, fingerprints := *file.Ports, make([]portFingerprint, len(*file.Ports))
+	var workers sync.WaitGroup
+	for first := 0; first < len(ports); first += portsPerFingerprintWorker {
+		workers.Go(func() {
+			for index := first; index < min(first+portsPerFingerprintWorker, len(ports)); index++ {
+				message := cmp.Or(written[ports[index].Name], p.current.portMessages[ports[index].Name])
+				fingerprints[index] = p.fingerprintPort(file, ports[index], message)
 			}
-		}
-		if state == "" {
-			state = fingerprintPortState(message)
-		}
-		if p.isPortOutdated[port.Name] {
-			state = "outdated" // This matches no port.
-		}
-		baseline.EachPort[port.Name] = portFingerprint{fingerprintPortEntry(port), state}
-		if p.isPortKept[port.Name] {
-			baseline.EachPort[port.Name] = file.Exported.EachPort[port.Name]
-		}
+		})
+	}
+	workers.Wait()
+	for index, port := range ports {
+		baseline.EachPort[port.Name] = fingerprints[index]
 	}
 	return &baseline
+}
+
+const portsPerFingerprintWorker = 10_000
+
+// fingerprintPort describes port, an entry of file, whose state after the plan is message.
+func (p *Plan) fingerprintPort(file *Manifest, port Port, message *fathomv1.Port) portFingerprint {
+	if p.isPortKept[port.Name] {
+		return file.Exported.EachPort[port.Name]
+	}
+	entry := fingerprintPortEntry(port)
+	if p.isPortOutdated[port.Name] {
+		return portFingerprint{entry, "outdated"} // This matches no port.
+	}
+	if message != nil && message.BoundVersion <= file.Exported.Version {
+		// A changed port keeps the long fingerprint, because hasPortState does not compare its bound version.
+		if short := fingerprintUnmovedPortState(message); file == p.current || short == file.Exported.EachPort[port.Name].state {
+			return portFingerprint{entry, short}
+		}
+	}
+	return portFingerprint{entry, fingerprintPortState(message)}
 }

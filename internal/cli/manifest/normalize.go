@@ -123,8 +123,8 @@ func FromResources(tenant *fathomv1.Tenant, resources []proto.Message) *Manifest
 		sections:     map[*kinds.Kind]*[]kinds.Element{},
 		Tail:         Tail{Exported: &Baseline{Version: tenant.Version}, End: true},
 		tenantID:     tenant.Id,
-		portMessages: map[string]*fathomv1.Port{},
-		resourceIDs:  map[resourceKey]uint64{},
+		portMessages: make(map[string]*fathomv1.Port, len(resources)),
+		resourceIDs:  make(map[resourceKey]uint64, len(resources)),
 	}
 	kindsByMessage := map[reflect.Type]*kinds.Kind{}
 	for kind := range iterateSectionKinds() {

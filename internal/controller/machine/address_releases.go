@@ -36,8 +36,16 @@ func (t *Tenants) PruneAddressReleases(isSettled func(hostID, epoch, index uint6
 	t.mutex.RLock()
 	releases, position, departures := t.catalog.GetAddressReleases(), t.position, t.Departures.capture()
 	t.mutex.RUnlock()
+	// A deleted tenant can have 500,000 departures, and has no releases for them.
+	hasReleases := map[uint64]bool{}
+	for _, release := range releases.Capture() {
+		hasReleases[release.TenantID] = true
+	}
 	merged := map[[2]uint64]departure{}
 	for _, listed := range departures {
+		if !hasReleases[listed.tenantID] {
+			continue
+		}
 		key := [2]uint64{listed.tenantID, listed.hostID}
 		if earlier, exists := merged[key]; exists {
 			listed.firstIndex = earlier.firstIndex

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // departure says that a port of the tenant left the host at a log index.
@@ -27,11 +28,21 @@ type Departures struct {
 	mutex sync.Mutex
 	// list is in order of index. Its elements are immutable, so captures share them.
 	list []departure
+	// unmergedCount counts the additions since the last merge that may repeat a tenant and host.
+	unmergedCount int
 }
+
+// maxAlwaysMergedCount is the length up to which each removal also merges the repeated departures. Beyond it, that would
+// stop the shard for up to 0.4 s after the deletion of a large tenant, so it waits until half of the list is new.
+const maxAlwaysMergedCount = 4096
 
 func (d *Departures) add(tenantID, index uint64, hostIDs ...uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	// Only a tenant's deletion has more hosts than a write has operations, and it names each once.
+	if len(hostIDs) <= input.MaxOperationsPerWrite {
+		d.unmergedCount += len(hostIDs)
+	}
 	d.list = slices.Grow(d.list, len(hostIDs))
 	for _, hostID := range hostIDs {
 		d.list = append(d.list, departure{tenantID, hostID, index, index})
@@ -72,7 +83,7 @@ func (d *Departures) FindLast(hostID uint64) *commandv1.Departure {
 	return nil
 }
 
-// Prune forgets the departures for which isSettled returns true, and all but the
+// Prune forgets the departures for which isSettled returns true, and in time all but the
 // latest of each tenant and host. It does not block the state machine meanwhile.
 func (d *Departures) Prune(isSettled func(hostID, index uint64) bool) {
 	d.removeMatching(func(listed departure) bool { return isSettled(listed.hostID, listed.index) })
@@ -81,24 +92,47 @@ func (d *Departures) Prune(isSettled func(hostID, index uint64) bool) {
 func (d *Departures) removeMatching(isSettled func(departure) bool) {
 	d.rewriteMutex.Lock()
 	defer d.rewriteMutex.Unlock()
-	captured := d.capture()
-	var remaining []departure
-	remainingIndexes := map[[2]uint64]int{}
-	for _, listed := range slices.Backward(captured) {
-		key := [2]uint64{listed.tenantID, listed.hostID}
-		switch index, isListed := remainingIndexes[key]; {
-		case isSettled(listed):
-		case isListed:
-			remaining[index].firstIndex = listed.firstIndex
-		default:
-			remainingIndexes[key] = len(remaining)
-			remaining = append(remaining, listed)
-		}
+	d.mutex.Lock()
+	captured := slices.Clip(d.list)
+	isMergeDue := len(captured) <= maxAlwaysMergedCount || 2*d.unmergedCount > len(captured)
+	if isMergeDue {
+		d.unmergedCount = 0
 	}
-	slices.Reverse(remaining)
+	d.mutex.Unlock()
+	remaining := captured
+	if first := slices.IndexFunc(captured, isSettled); first >= 0 {
+		remaining = slices.Concat(captured[:first], captured[first+1:])
+		remaining = remaining[:first+len(slices.DeleteFunc(remaining[first:], isSettled))]
+	}
+	if isMergeDue {
+		remaining = mergeDepartures(remaining)
+	}
+	if len(remaining) == len(captured) {
+		return
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	// A short list must not retain the memory of a long one.
+	if len(remaining) < len(captured)/4 {
+		remaining = slices.Clone(remaining)
+	}
 	d.list = append(remaining, d.list[len(captured):]...)
+}
+
+// mergeDepartures returns the latest departure of each tenant and host.
+func mergeDepartures(departures []departure) (merged []departure) {
+	mergedIndexes := make(map[[2]uint64]int32, len(departures))
+	for _, listed := range slices.Backward(departures) {
+		key := [2]uint64{listed.tenantID, listed.hostID}
+		if index, isListed := mergedIndexes[key]; isListed {
+			merged[index].firstIndex = listed.firstIndex
+		} else {
+			mergedIndexes[key] = int32(len(merged))
+			merged = append(merged, listed)
+		}
+	}
+	slices.Reverse(merged)
+	return merged
 }
 
 // ListSettled describes the departures for which isSettled returns true, and returns the index of the first.
@@ -148,7 +182,7 @@ func (d *Departures) replace(departures []departure, maxIndex uint64) {
 	defer d.rewriteMutex.Unlock()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.list = departures
+	d.list, d.unmergedCount = departures, 0
 }
 
 func encodeDepartures(departures []departure) (messages []*commandv1.Departure) {

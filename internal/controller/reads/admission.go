@@ -13,6 +13,7 @@ import (
 	"fathom.example/fathom/internal/controller/access"
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/apicall"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/model/input"
@@ -84,9 +85,10 @@ func (r *readAdmitter) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc 
 		if err != nil {
 			return nil, connect.NewError(connect.CodeResourceExhausted, err)
 		}
+		shareFactor := 1.0
 		finish := func(byteCount int) {
 			cost += admission.ComputeMessageCost(byteCount)
-			ticket.Finish(cost, time.Now())
+			ticket.Finish(time.Duration(float64(cost)/shareFactor), time.Now())
 			if tenantID != 0 {
 				r.usage.Charge(tenantID, cost, byteCount)
 			}
@@ -113,9 +115,28 @@ func (r *readAdmitter) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc 
 				cost += time.Duration(len(record.GetChanges())) * auditChangeCost
 			}
 		}
-		finish(proto.Size(response.Any().(proto.Message)))
+		byteCount := proto.Size(response.Any().(proto.Message))
+		if _, isPortList := response.Any().(*fathomv1.ListPortsResponse); isPortList {
+			shareFactor = r.computePortListFactor(tenantID)
+		}
+		finish(byteCount)
 		return response, nil
 	}
+}
+
+// maxPortListFactor lets the lists of one tenant's ports take about one core.
+const maxPortListFactor = 4
+
+// computePortListFactor returns by how much a tenant's share grows for lists of its ports. It is proportional to its size
+// above the default quota, which only an operator can grant.
+func (r *readAdmitter) computePortListFactor(tenantID uint64) float64 {
+	portCount := 0
+	r.shards.ReadShardOfID(tenantID, func(state machine.TenantState) {
+		if tenant := state.Catalog.Replica().Tenant(tenantID); tenant != nil {
+			portCount = tenant.PortCount()
+		}
+	})
+	return min(max(1, float64(portCount)/catalog.DefaultPortQuota), maxPortListFactor)
 }
 
 // findTenantID returns the tenant that an operator's request names, or 0.
