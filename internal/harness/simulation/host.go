@@ -78,7 +78,8 @@ func (h *host) getDisk() diskImage { return h.diskImages[len(h.diskImages)-1] }
 func (h *host) hasPacketKey() bool { return h.machine.IsSynchronized() || h.getDisk().hasPacketKey }
 
 func (h *host) start() {
-	config := core.Config{ConnectionStorage: &h.connections}
+	h.statistics["host_starts"]++
+	config := core.Config{ProcessID: uint64(h.now) + h.eventCount, ConnectionStorage: &h.connections}
 	if h.spreadsFlows() {
 		config.ReplyPort = h.address.Port()
 	}

@@ -212,6 +212,7 @@ func (o *oracle) verifyDelivery(p *sentPacket, receiver *vm) {
 	floor := max(
 		o.getReportedVersion(p.sender.host.id, tenantID, p.sentAt),
 		o.getLowestVersion(receiver.host.id, tenantID, interval{p.sentAt, o.now}),
+		o.waiter.getVersionInForce(tenantID, p.sentAt),
 	)
 	key := serverConnection{receiver.portID, p.getAnsweredConnection().reverse()}
 	// A connection that a routed address has opened passes to another forwarding port, if the rules permit that port's

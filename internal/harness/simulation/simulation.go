@@ -49,6 +49,8 @@ type simulation struct {
 	hosts      []*host
 	gateways   []*gateway
 	frontends  []*frontend
+	// waiter is nil in a history without waits.
+	waiter *waiter
 }
 
 // Run simulates the history of seed and returns its first violation, if any. The message of that
@@ -100,6 +102,7 @@ func runHistory(seed uint64, trace io.Writer, startWorkload func(*simulation)) (
 	if s.violation == nil {
 		s.oracle.verifyLosses()
 		s.oracle.verifyFinalReports()
+		s.waiter.verifyFinalWaits()
 		s.controller.verifyFencesConfirmed()
 	}
 	return s.statistics, s.violation

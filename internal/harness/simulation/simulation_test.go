@@ -36,6 +36,8 @@ func TestRandomHistories(t *testing.T) { runSeeds(t, Run) }
 
 func TestChurnHistories(t *testing.T) { runSeeds(t, RunChurn) }
 
+func TestWaitHistories(t *testing.T) { runSeeds(t, RunWaits) }
+
 func runSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Statistics, error)) {
 	var trace io.Writer
 	if *isTraced {

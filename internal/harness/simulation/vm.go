@@ -77,6 +77,8 @@ type sentPacket struct {
 	holders []*host
 	// isExempt is true if a fault destroyed the packet.
 	isExempt bool
+	// isProbe is true if the packet was sent because a version came into force.
+	isProbe bool
 }
 
 func (p *sentPacket) String() string {
