@@ -204,12 +204,13 @@ type testHost struct {
 	allowsPortRefresh bool
 	sendsPortDigests  bool
 
-	positions       model.Positions
-	sequence        uint64
-	ports           map[uint64]*sessionv1.Port
-	rules           map[offload.Key]*heldRule
-	sets            map[uint64]*policy.Permissions
-	appliedVersions map[uint64]uint64
+	processID, sessionCount uint64
+	positions               model.Positions
+	sequence                uint64
+	ports                   map[uint64]*sessionv1.Port
+	rules                   map[offload.Key]*heldRule
+	sets                    map[uint64]*policy.Permissions
+	appliedVersions         map[uint64]uint64
 	// highestVersions survives the departure of a tenant.
 	highestVersions map[uint64]uint64
 	departures      []*sessionv1.Departure
@@ -224,19 +225,21 @@ type heldRule struct {
 
 func newTestHost(cluster *testCluster, id uint64) *testHost {
 	return &testHost{
-		cluster: cluster, id: id, ports: map[uint64]*sessionv1.Port{}, rules: map[offload.Key]*heldRule{},
+		cluster: cluster, id: id, processID: 1, ports: map[uint64]*sessionv1.Port{}, rules: map[offload.Key]*heldRule{},
 		appliedVersions: map[uint64]uint64{}, highestVersions: map[uint64]uint64{},
 	}
 }
 
 func (h *testHost) restart() {
 	h.isRestarted = true
+	h.processID++
 	clear(h.rules)
 	h.connect()
 }
 
 func (h *testHost) connect() {
 	h.sequence = 0
+	h.sessionCount++
 	secret := binary.BigEndian.AppendUint64(make([]byte, sessiontick.KeyLength-8), h.id)
 	h.tickKey = sessiontick.NewKey(secret)
 	h.refusal = nil
@@ -245,6 +248,7 @@ func (h *testHost) connect() {
 		Epoch: h.positions.Epoch, Indexes: h.positions.Indexes, Restarted: h.isRestarted, FeatureVersion: uint32(feature.Latest),
 		RackKey:      1 + (model.CounterOfID(h.id)-1)/sessiontick.MaxMemberCount,
 		AcceptsTicks: h.acceptsTicks, AcceptsHints: !h.ignoresHints, Report: h.buildReport(),
+		AgentProcessId: h.processID, SessionNumber: h.sessionCount,
 	}
 	for _, portID := range sortKeys(h.ports) {
 		hello.Ports = append(hello.Ports, &sessionv1.HeldPort{
@@ -254,7 +258,7 @@ func (h *testHost) connect() {
 	h.addPortDigests(hello)
 	for _, rule := range h.rules {
 		hello.Flows = append(hello.Flows, &sessionv1.HeldFlow{
-			Key: rule.Key, Initiator: rule.Initiator, PeerPortId: rule.PeerPortId,
+			Key: rule.Key, Initiator: rule.Initiator, PeerPortId: rule.PeerPortId, PeerHostId: rule.PeerHostId,
 		})
 	}
 	slices.SortFunc(hello.Flows, func(a, b *sessionv1.HeldFlow) int {
