@@ -44,11 +44,13 @@ func TestOneCurrentHostEnforcesARuleChange(t *testing.T) {
 				replies.waitForPath(n.client, n.path)
 
 				n.setHostFault(controlPartition, selectStaleHost(n))
-				n.waitForPendingHosts(n.write(newRuleDeletion("http")), selectStaleHost(n))
+				revocation := n.write(newRuleDeletion("http"))
 				if n.isOneHost && n.path == history.PathDirect {
 					// Both ends of the direct rule are cut off, so it stays in force.
+					n.waitForPendingHosts(revocation, selectStaleHost(n))
 					requests.requireNoLoss(0, n.server)
 				} else {
+					n.waitUntilInForce(revocation)
 					requireNoDelivery(history.Now(), requests, replies)
 				}
 			})

@@ -16,6 +16,7 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/harness/history"
 	"fathom.example/fathom/internal/model"
 )
@@ -64,6 +65,16 @@ func (c *cluster) waitForPendingHosts(written *fathomv1.WriteResponse, hosts ...
 		require.Subset(t, response.PendingHosts, expected)
 		require.Subset(t, expected, response.PendingHosts)
 		require.Empty(t, response.PendingGateways)
+	})
+}
+
+// waitUntilHostsAreTracked waits until every controller can confirm a version without the report of any one host.
+func (c *cluster) waitUntilHostsAreTracked() {
+	c.t.Helper()
+	c.waitUntil(func(t *assert.CollectT) {
+		for _, name := range c.ListNames(inventory.Controller) {
+			require.EqualValues(t, c.CountHosts(), c.getMetric(t, name, "fathom_controller_tracked_hosts"), name)
+		}
 	})
 }
 

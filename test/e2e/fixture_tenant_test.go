@@ -88,6 +88,7 @@ type tenant struct {
 // runOnEachPath starts a cluster, and runs test concurrently with one tenant for each of packetPaths.
 func runOnEachPath(t *testing.T, test func(*testing.T, *tenant)) {
 	c := startCluster(t, devcluster.Size{})
+	c.waitUntilHostsAreTracked()
 	var subtests sync.WaitGroup
 	for index, path := range packetPaths {
 		subtests.Go(func() {

@@ -24,13 +24,14 @@ func TestStaleSourceReachesOnlyTheNewOwnerOfAnAddress(t *testing.T) {
 		otherCreation := other.write(newTenantCreation(n.subnet), newPortCreation("server", n.serverHost, address))
 		creation := n.write(newPortCreation("successor", n.spareHost, address))
 		successor := creation.Results[0].GetPort()
-		n.waitForPendingHosts(creation, n.clientHost)
 
 		if n.isOneHost && n.path == history.PathDirect {
 			// Both ends of the direct rule are cut off, so it stays in force.
+			n.waitForPendingHosts(creation, n.clientHost)
 			connection.waitForSends(healTime)
 			connection.requireNoLoss(0, n.server)
 		} else {
+			n.waitUntilInForce(creation)
 			changeTime := history.Now()
 			connection.waitForSends(healTime)
 			require.Equal(t, []history.Path{history.PathGateway},
@@ -94,7 +95,11 @@ func TestRecreatedTenantGetsNoPacketOfItsPredecessor(t *testing.T) {
 			newPortCreation("remote", old.spareHost, remote.Addresses...))
 		require.NotEqual(t, old.id, recreated.id)
 		old.waitForPendingHosts(creation, old.clientHost)
-		old.waitForPendingHosts(deletion, old.clientHost)
+		if old.isOneHost && old.path == history.PathDirect {
+			old.waitForPendingHosts(deletion, old.clientHost) // It holds both ends of a direct rule.
+		} else {
+			old.waitUntilInForce(deletion)
+		}
 		requireNoDelivery(history.Now(), remoteConnection)
 
 		old.setHostFault(nil, old.clientHost)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
@@ -66,16 +67,15 @@ func TestPortMovesAwayFromAFailedHost(t *testing.T) {
 				n.setHostFault(fault, n.spareHost)
 				move := n.write(newPortMove("server", n.serverHost))
 				n.waitUntilInForce(move, "server")
-				n.waitForPendingHosts(move, n.spareHost)
+				n.waitUntilInForce(move)
 				moveTime := history.Now()
 				connection.waitForPath(n.server, n.path)
 
 				n.setHostFault(nil, n.spareHost)
-				n.waitUntilInForce(move)
+				n.waitUntil(func(t *assert.CollectT) { require.Empty(t, n.getSimulatedHost(t, n.spareHost).PortIds) })
 				for _, packet := range connection.requireNoLoss(moveTime, n.server) {
 					require.Equal(n.t, n.serverHost, packet.requests[0].Receiver.Host)
 				}
-				require.Empty(n.t, n.getSimulatedHost(n.t, n.spareHost).PortIds)
 			})
 		})
 	}

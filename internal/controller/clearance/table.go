@@ -197,3 +197,13 @@ func (t *Table) CountUntrackedHosts() int {
 	defer t.mutex.Unlock()
 	return t.untracked.Len()
 }
+
+// CountTrackedHosts returns the number of the other hosts.
+func (t *Table) CountTrackedHosts() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.list.IsActive() {
+		return 0
+	}
+	return len(t.sessions) - t.untracked.Len()
+}

@@ -59,10 +59,7 @@ func (v *Waiter) refreshClearances(epoch uint64, list *model.ServerList) {
 // until ctx ends.
 func (v *Waiter) maintainClearances(ctx context.Context) {
 	for notify.Sleep(ctx, clearanceRefreshInterval) == nil {
-		// The waits take their list from the view, which a later one would keep from being evaluated.
-		if view := v.members.Hub.GetServerView(); view != nil {
-			v.refreshClearances(view.Epoch, view.List)
-		}
+		v.refreshClearances(v.readServerList())
 		for name, records := range v.claims.Clearances.TakeSupersededSessions() {
 			v.members.Hub.SendSupersededSessions(name, records)
 		}

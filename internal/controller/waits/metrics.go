@@ -1,0 +1,13 @@
+package waits
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// RegisterMetrics exports how many hosts a wait can do without.
+func (t *ClaimTable) RegisterMetrics(registerer prometheus.Registerer) {
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fathom_controller_tracked_hosts", Help: "Hosts without whose report a version can be in force.",
+	}, func() float64 { return float64(t.Clearances.CountTrackedHosts()) })
+}
