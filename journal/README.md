@@ -69,6 +69,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Firewall rule lookup](decisions/rule-lookup.md)
 - [Scenario tests](decisions/scenario-tests.md)
 - [The cost of waking up](decisions/scheduler-wake-ups.md)
+- [The server list, and restarts that undo no wait](decisions/server-list.md)
 - [Which short sessions make a host back off](decisions/session-backoff.md)
 - [How version messages travel](decisions/session-transport.md)
 - [Waits on settled positions](decisions/settled-positions.md)

@@ -2,7 +2,7 @@
 # Checks the models in this directory with spin: the protocol has no violation, each mutation has
 # one, and the useful states are reachable. Needs spin and a C compiler.
 #
-# usage: spec/check.sh [--full]     --full adds larger bounds: about 25 minutes and 7 GB
+# usage: spec/check.sh [--full]     --full adds larger bounds: about 35 minutes and 7 GB
 set -euo pipefail
 
 spec_directory=$(dirname "$(realpath "$0")")
@@ -129,6 +129,7 @@ check_model reachable "${stopped_gateway[@]}" WITNESS_STOPPED_GATEWAY
 check_model reachable "${restart[@]}" STOPPING=1 FRONTENDS=1 WITNESS_HANDOVER
 # An old disk is harmless, except with a removed peer and no quorum. docs/guarantees.md states that limit.
 check_model safe MAX_FAULTS=2 RESTARTING=1 ROLLBACK
+check_model safe "${removed_peer[@]}"
 check_model safe "${removed_peer[@]}" ROLLBACK_WITH_QUORUM
 check_model violation "${removed_peer[@]}" ROLLBACK
 check_model violation "${restart[@]}" ROLLBACK MUTATION_SAVED_LIMIT
