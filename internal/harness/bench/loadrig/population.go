@@ -85,11 +85,12 @@ func newRuleUpdate() *fathomv1.Operation {
 	}}}
 }
 
-// writeUntilAdmitted repeats a write that is refused for overload.
+// writeUntilAdmitted repeats a write that is refused for overload. An earlier attempt may have an unknown outcome.
 func (r *rig) writeUntilAdmitted(ctx context.Context, request *fathomv1.WriteRequest) error {
+	request.RequestId = client.NewRequestID()
 	for {
 		_, err := r.probeClient.Write(ctx, request)
-		if connect.CodeOf(err) != connect.CodeResourceExhausted || errors.Is(err, client.ErrRefused) || !errors.Is(err, client.ErrNotSaved) {
+		if connect.CodeOf(err) != connect.CodeResourceExhausted || errors.Is(err, client.ErrRefused) {
 			return err
 		}
 	}
