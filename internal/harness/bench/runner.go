@@ -10,6 +10,7 @@ import (
 	"time"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/harness/bench/faults"
 	"fathom.example/fathom/internal/harness/bench/load"
@@ -90,7 +91,13 @@ func (r *runner) execute(ctx context.Context) (err error) {
 
 // runPrimary is the run of the only generator, or of the first.
 func (r *runner) runPrimary(ctx context.Context) error {
-	r.history.AddEvent(&simv1.Event{Event: &simv1.Event_Topology{Topology: r.target.BuildTopology()}})
+	status, err := r.target.Client.GetStatus(ctx, &fathomv1.GetStatusRequest{})
+	if err != nil {
+		return fmt.Errorf("get the cluster's feature version: %w", err)
+	}
+	topology := r.target.BuildTopology()
+	topology.FeatureVersion = status.FeatureVersion
+	r.history.AddEvent(&simv1.Event{Event: &simv1.Event_Topology{Topology: topology}})
 	if err := r.loadInitialState(ctx); err != nil {
 		return err
 	}
