@@ -66,13 +66,12 @@ func (s *session) recordFrame(now core.Time, update *sessionv1.Update) {
 }
 
 func (s *session) recordTick(now core.Time, interval time.Duration, stalenessMs uint32) {
-	hasNewInterval := s.health.tickInterval != interval
 	s.health.lastFrameAt = now
 	s.health.tickInterval = interval
 	s.health.probedAt = 0
-	if hasNewInterval {
-		s.watchdog.Reset(s.getSilenceTimeout())
-	}
+	// A timer that expires costs a goroutine and often a thread's wake-up, so ticks postpone it and do its periodic work.
+	s.watchdog.Reset(s.getSilenceTimeout())
+	s.reportDiskState()
 	s.recordStaleness(stalenessMs)
 }
 
@@ -152,15 +151,20 @@ func (s *session) getMaxStaleness() time.Duration {
 	return getSetting(s.instance.machine.Settings().GetMaxStalenessMs(), defaultMaxStaleness)
 }
 
+func (s *session) reportDiskState() {
+	if s.ctx.Err() == nil {
+		s.reportDiskError(s.current)
+		s.reportUnsavedUpdates()
+	}
+}
+
 // checkSilence sends a probe after the silence timeout, and starts a search if that stays unanswered.
 func (s *session) checkSilence() {
 	s.withLock(func() {
-		current := s.current
-		if current == nil || s.ctx.Err() != nil {
+		if s.current == nil || s.ctx.Err() != nil {
 			return
 		}
-		s.reportDiskError(current)
-		s.reportUnsavedUpdates()
+		s.reportDiskState()
 		now := s.instance.host.runtime.getTime()
 		remaining := s.health.lastFrameAt + s.getSilenceTimeout() - now
 		if remaining <= 0 || s.isSilent() {

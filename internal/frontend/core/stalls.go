@@ -19,6 +19,8 @@ const (
 	slowFactor       = 3
 	slowStallTime    = time.Second
 	slowTimeConstant = 20 * time.Second
+	// The comparison waits for slowConfirmationDelay, in which the others report the stalls that they have shared.
+	slowConfirmationDelay = 1500 * time.Millisecond
 	// It stays slow for minSlowDuration. A frontend without hosts stalls less, so that doubles, up to maxSlowDuration, each time
 	// that it becomes slow again within maxSlowDuration.
 	minSlowDuration = time.Minute
@@ -30,8 +32,10 @@ type stallMeter struct {
 	// measuredAt is the time of the last measurement, or 0 if there is none. The sums are those at that time.
 	measuredAt        time.Duration
 	shortSum, longSum time.Duration
-	slowDuration      time.Duration
-	slowUntil         time.Duration
+	// suspectedAt is the time at which longSum reached slowStallTime, or 0 unless a comparison is pending.
+	suspectedAt  time.Duration
+	slowDuration time.Duration
+	slowUntil    time.Duration
 }
 
 // MeasureStalls is called every TimerInterval. Unless isLoaded is true, the loading of the replica explains a stall.
@@ -44,7 +48,14 @@ func (f *Frontend) MeasureStalls(now time.Duration, isLoaded bool) {
 	m.shortSum = m.addStall(m.shortSum, now, starvedTimeConstant)
 	m.longSum = m.addStall(m.longSum, now, slowTimeConstant)
 	m.measuredAt = now
-	if m.longSum < slowStallTime || f.GetStallPercent() < slowFactor*f.membership.findMedianStallPercent() {
+	if m.suspectedAt == 0 && m.longSum >= slowStallTime {
+		m.suspectedAt = now
+	}
+	if m.suspectedAt == 0 || now-m.suspectedAt < slowConfirmationDelay {
+		return
+	}
+	m.suspectedAt = 0
+	if f.GetStallPercent() < slowFactor*f.membership.findMedianStallPercent() {
 		return
 	}
 	if m.slowUntil == 0 || now-m.slowUntil > maxSlowDuration {

@@ -93,16 +93,12 @@ func (e *Endpoint) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config, error)
 // NewDialer returns a TCP dialer whose source address is localAddress, if that is valid and specified.
 // It sends no keep-alive probes, because every protocol has its own heartbeats.
 func NewDialer(localAddress netip.Addr) *net.Dialer {
-	dialer := &net.Dialer{KeepAlive: -1}
+	dialer := &net.Dialer{KeepAlive: -1, Control: useLinearTimeouts}
 	if localAddress.IsValid() && !localAddress.IsUnspecified() {
 		dialer.LocalAddr = &net.TCPAddr{IP: localAddress.AsSlice()}
 		// Choosing the port at connect time lets different destinations share ephemeral ports.
-		dialer.Control = func(_, _ string, socket syscall.RawConn) error {
-			var optionErr error
-			err := socket.Control(func(descriptor uintptr) {
-				optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
-			})
-			return errors.Join(err, optionErr)
+		dialer.Control = func(network, address string, socket syscall.RawConn) error {
+			return errors.Join(useLinearTimeouts(network, address, socket), enableOption(socket, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT))
 		}
 	}
 	return dialer
@@ -110,7 +106,19 @@ func NewDialer(localAddress netip.Addr) *net.Dialer {
 
 // Listen opens a TCP listener for Serve.
 func Listen(address string) (net.Listener, error) {
-	return (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+	return (&net.ListenConfig{KeepAlive: -1, Control: useLinearTimeouts}).Listen(context.Background(), "tcp", address)
+}
+
+// useLinearTimeouts makes a connection with few segments in flight repeat a lost one six times before its retransmission
+// timeout doubles. Four losses in a row then delay a message by 0.8 s instead of 3. Accepted sockets inherit the option.
+func useLinearTimeouts(_, _ string, socket syscall.RawConn) error {
+	return enableOption(socket, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS)
+}
+
+func enableOption(socket syscall.RawConn, level, option int) error {
+	var optionErr error
+	err := socket.Control(func(descriptor uintptr) { optionErr = unix.SetsockoptInt(int(descriptor), level, option, 1) })
+	return errors.Join(err, optionErr)
 }
 
 // Dial connects to address and completes the handshake. Canceling ctx afterwards has no effect.
