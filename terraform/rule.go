@@ -27,7 +27,7 @@ var ruleKind = &resourceKind{
 			Description: "The name or number of an IP protocol.",
 		}),
 		"ports":           newMatchSet(`Destination ports, such as "22" or "8000-8999".`),
-		"remote_prefixes": newMatchSet(`The peer's prefixes; "internal" stands for the tenant's subnets.`),
+		"remote_prefixes": newMatchSet(`The peer's prefixes; "internal" stands for the tenant's subnets, and "external" for the outside.`),
 		"remote_tags":     newMatchSet("The peer's tags."),
 		"target_tags":     newMatchSet("The tags of the ports that the rule applies to."),
 	},

@@ -101,7 +101,8 @@ func startDevProcesses(command *cobra.Command, cluster *devcluster.Cluster, name
 }
 
 func newDevUpCommand() *cobra.Command {
-	var directory string
+	const uplinkGateway = "gateway-1"
+	var directory, uplinkNamespace string
 	var size devcluster.Size
 	var isDetached bool
 	command := &cobra.Command{
@@ -117,6 +118,7 @@ func newDevUpCommand() *cobra.Command {
 	flags.IntVar(&size.Gateways, "gateways", 2, "number of gateways")
 	flags.IntVar(&size.Hosts, "hosts", 100, "number of simulated hosts")
 	addUnderlayMTUFlag(flags, &size.UnderlayMTU)
+	flags.StringVar(&uplinkNamespace, "uplink-netns", "", "`name` of an existing network namespace in which "+uplinkGateway+" is an uplink")
 	flags.BoolVar(&isDetached, "detach", false, "return when the cluster is ready, and leave it running")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		cluster, err := openOrCreateDevCluster(command, directory, size)
@@ -126,7 +128,16 @@ func newDevUpCommand() *cobra.Command {
 		cluster.IsDetached = isDetached
 		ctx, cancel := context.WithTimeout(command.Context(), devUpTimeout)
 		defer cancel()
-		if err := cluster.Up(ctx); err != nil {
+		if uplinkNamespace != "" {
+			err = cluster.SetUplinkNamespace(uplinkGateway, uplinkNamespace)
+		}
+		if err == nil {
+			err = cluster.Up(ctx)
+		}
+		if err == nil && uplinkNamespace != "" {
+			err = cluster.EnrollUplink(ctx, uplinkGateway)
+		}
+		if err != nil {
 			return errors.Join(err, cluster.Down())
 		}
 		fmt.Fprintf(

@@ -59,12 +59,12 @@ func newTraceCommand() *cobra.Command {
 				output.Table{Columns: "verdict reason path protocol port route route_prefix version staleness_ms"},
 				output.Table{
 					Title:   "Source (egress)",
-					Columns: "source.port source.address source.host source.applied_version source.rule source.action",
+					Columns: "source.port source.address source.host source.applied_version source.rule source.action source.public_address",
 				},
 				output.Table{
 					Title: "Destination (ingress)",
 					Columns: "destination.port destination.address destination.host " +
-						"destination.applied_version destination.rule destination.action",
+						"destination.applied_version destination.rule destination.action destination.public_address",
 				},
 			)(s.client.Trace(ctx, request))
 		})
@@ -72,6 +72,7 @@ func newTraceCommand() *cobra.Command {
 	s.flags.StringVar(&request.Protocol, "protocol", "",
 		"tcp, udp, icmp, icmpv6 or a protocol number (default ICMP of the address family)")
 	s.flags.StringVar(&request.SourceAddress, "source-address", "", "source `address` (default the sending port's)")
+	command.Flag("from").Usage += ", or external with --source-address"
 	return command
 }
 

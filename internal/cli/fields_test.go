@@ -35,7 +35,9 @@ func TestEveryFieldPassesThroughCommandsAndManifests(t *testing.T) {
 				"max_bits_per_second":    {"max-bits-per-second", "100000", "0"},
 				"max_packets_per_second": {"max-packets-per-second", "1000", "2000"},
 			},
-			otherFields: "id name tenant_id tenant host host_id generation bound_version subnets new_name update_fields",
+			// The last four need other resources, so TestEveryOperationPassesThroughTokensCommandsAndFiles has them.
+			otherFields: "id name tenant_id tenant host host_id generation bound_version subnets new_name update_fields " +
+				"public_addresses public_ip_addresses nat nat_block",
 		},
 		"subnet": {
 			messages: []proto.Message{&fathomv1.Subnet{}, &fathomv1.UpdateSubnet{}},

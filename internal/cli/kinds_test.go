@@ -62,7 +62,8 @@ func listResources(t *testing.T, kind *kinds.Kind, tenant string) []any {
 	list := requireSuccess(t, kinds.FormatForCommandLine(kind.Name)+" list -t "+tenant, "{}")[kind.Plural].([]any)
 	for _, resource := range list {
 		maps.DeleteFunc(resource.(map[string]any), func(field string, _ any) bool {
-			return slices.Contains([]string{"id", "tenant", "tenant_id", "generation", "bound_version"}, field)
+			return slices.Contains([]string{"id", "tenant", "tenant_id", "generation", "bound_version"}, field) ||
+				slices.Contains([]string{"address", "public_ip_addresses", "nat_block"}, field)
 		})
 	}
 	return list
@@ -86,6 +87,7 @@ func openClient(t *testing.T, token string) *client.Client {
 
 func TestEveryOperationPassesThroughTokensCommandsAndFiles(t *testing.T) {
 	startCluster(t)
+	requireSuccess(t, "address-pool create public --prefix 198.18.0.0/16", "{}")
 	operator := openClient(t, "")
 	scheduler := openClient(t, requireSuccess(t, "token create scheduler --scheduler", "{}")["secret"].(string))
 	for index, sample := range kindstest.ListSamples() {
@@ -139,6 +141,7 @@ func requireFilesCarryChange(t *testing.T, kind *kinds.Kind, tenant string, isRe
 
 func TestEveryKindHasColumnsReadsAndAQuotaFlag(t *testing.T) {
 	startCluster(t)
+	requireSuccess(t, "address-pool create public --prefix 198.18.0.0/16", "{}")
 	_, err := openClient(t, "").Write(t.Context(), &fathomv1.WriteRequest{Tenant: "acme", Operations: kindstest.ListSetupOperations()})
 	require.NoError(t, err)
 	require.Len(t, kinds.All, len(kindstest.ListKindNames()))

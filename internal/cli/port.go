@@ -46,6 +46,13 @@ func (s *session) addRateLimitFlags(bitsPerSecond, packetsPerSecond *uint64) {
 		"limit on the packets that the port sends; 0 is none (not with a tenant token)")
 }
 
+func (s *session) addAccessFlags(command *cobra.Command, publicAddresses *[]string, nat *string) {
+	s.flags.StringSliceVar(publicAddresses, "public-address", nil, "`names` of the port's public addresses, at most one of each family")
+	s.flags.StringVar(nat, "nat", "", "`name` of the NAT through which the port opens connections to the outside")
+	s.completeFlag(command, "public-address", kinds.PublicAddress.Plural, s.makeResourceFetcher(kinds.PublicAddress))
+	s.completeFlag(command, "nat", kinds.NAT.Plural, s.makeResourceFetcher(kinds.NAT))
+}
+
 func newPortCreateCommand() *cobra.Command {
 	w := &writer{waitsForPort: true}
 	create := &fathomv1.CreatePort{}
@@ -58,6 +65,7 @@ func newPortCreateCommand() *cobra.Command {
 		"may still deliver its addresses to their former owners."
 	w.addHostFlag(command, &create.Host, "`name` of the host to bind the port to (not with a tenant token)")
 	w.addPortFlags(&create.Addresses, &create.Tags, &create.Mac, &create.IpForwarding)
+	w.addAccessFlags(command, &create.PublicAddresses, &create.Nat)
 	w.addRateLimitFlags(&create.MaxBitsPerSecond, &create.MaxPacketsPerSecond)
 	w.flags.StringSliceVar(&create.Subnets, "subnet", nil, "`names` of subnets to allocate one address from each")
 	w.completeFlag(command, "subnet", "subnets", w.makeResourceFetcher(kinds.Subnet))
@@ -71,6 +79,8 @@ func newPortUpdateCommand() *cobra.Command {
 		{Flag: "mac", Field: "mac", IsClearable: true},
 		{Flag: "tag", Field: "tags", IsClearable: true},
 		{Flag: "ip-forwarding", Field: "ip_forwarding", IsClearable: true},
+		{Flag: "public-address", Field: "public_addresses", IsClearable: true},
+		{Flag: "nat", Field: "nat", IsClearable: true},
 		{Flag: "max-bits-per-second", Field: "max_bits_per_second", IsClearable: true},
 		{Flag: "max-packets-per-second", Field: "max_packets_per_second", IsClearable: true},
 	}
@@ -88,6 +98,7 @@ func newPortUpdateCommand() *cobra.Command {
 	)
 	w.addPortFlags(&update.Addresses, &update.Tags, &update.Mac, &update.IpForwarding)
 	w.flags.StringVar(&update.NewName, "new-name", "", "new `name` of the port, which keeps its ID and attachment")
+	w.addAccessFlags(command, &update.PublicAddresses, &update.Nat)
 	w.addRateLimitFlags(&update.MaxBitsPerSecond, &update.MaxPacketsPerSecond)
 	w.addClearFlag(command, fields)
 	return command

@@ -24,6 +24,7 @@ func NewRootCommand() *cobra.Command {
 	root.AddCommand(daemons.NewCommands()...)
 	root.AddCommand(newResourceCommands()...)
 	root.AddCommand(
+		newAddressPoolCommand(),
 		newAgentCommand(),
 		newApplyCommand(),
 		newAuditCommand(),
@@ -40,6 +41,7 @@ func NewRootCommand() *cobra.Command {
 		newTenantCommand(),
 		newTokenCommand(),
 		newTraceCommand(),
+		newUplinkCommand(),
 		newUsageCommand(),
 		newLatencyCommand(),
 		newWaitCommand(),

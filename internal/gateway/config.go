@@ -41,6 +41,8 @@ type Config struct {
 	// because it needs privileges and IPv4, bypasses the machine's packet filter, and cannot use segmentation offload
 	// for heavy flows. Set it on a dedicated gateway machine whose CPU is limited by light flows.
 	XDPInterface string
+	// UplinkNamespace, if set, names the network namespace in which the gateway exchanges packets with the outside.
+	UplinkNamespace string
 	// DrainTimeout is the longest that a stopping gateway keeps forwarding while hosts leave it.
 	DrainTimeout time.Duration
 }

@@ -125,7 +125,7 @@ func (d *Datapath) WaitForFlush(ctx context.Context) error {
 
 // Statistics are the sums over all workers. The packet counts are those of core.Counters.
 type Statistics struct {
-	Received, Forwarded, ForwardedBytes, Returned, Held, Passed, Answered uint64
+	Received, Forwarded, ForwardedBytes, Returned, Held, Passed, Answered, Inbound, Outbound uint64
 	// BusyTime is the time that workers did not spend waiting for packets.
 	BusyTime time.Duration
 	// OverloadedWorkerCount is the number of workers that have a backlog now.
@@ -143,6 +143,8 @@ func (d *Datapath) GetStatistics() (sum Statistics) {
 		sum.Held += counters.Held.Load()
 		sum.Passed += counters.Passed.Load()
 		sum.Answered += counters.Answered.Load()
+		sum.Inbound += counters.Inbound.Load()
+		sum.Outbound += counters.Outbound.Load()
 		sum.BusyTime += time.Duration(w.busyNanoseconds.Load())
 		if w.isOverloaded.Load() {
 			sum.OverloadedWorkerCount++

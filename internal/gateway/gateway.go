@@ -42,6 +42,7 @@ type server struct {
 	config      Config
 	follower    *follower.Follower
 	datapath    *Datapath
+	uplink      *uplinkManager
 	load        loadMeter
 	feedAddress string
 
@@ -84,8 +85,13 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("xdp-interface: %w", err)
 		}
 	}
+	s.uplink, err = newUplinkManager(&config, s.follower, s.datapath)
+	defer s.uplink.close()
+	if err != nil {
+		return fmt.Errorf("uplink-netns: %w", err)
+	}
 	daemon.SetDefaultGCPercent(gcPercent)
-	metrics := &collector{s.datapath, &s.load}
+	metrics := &collector{s.datapath, &s.load, s.uplink}
 	config.Monitor.Registry.MustRegister(metrics)
 	defer config.Monitor.Registry.Unregister(metrics)
 	config.Monitor.SetReadinessCheck(s.checkReadiness)
@@ -95,6 +101,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return s.follower.Run(serveContext) })
 	group.Go(func() error { return s.datapath.Run(serveContext) })
 	group.Go(func() error { return s.acknowledgePositions(serveContext) })
+	group.Go(func() error { return s.datapath.feedWatchdog(serveContext) })
 	s.reportStatus(ctx, serveContext)
 	stopServing()
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
@@ -116,8 +123,8 @@ func (s *server) reportStatus(ctx, serveContext context.Context) {
 		if err := s.datapath.LimitActiveWorkers(runtime.GOMAXPROCS(0)); err != nil {
 			filterErrorLog.Do(func() { slog.Warn("cannot set the number of active workers", "error", err) })
 		}
-		hasPackets := statistics.Received != receivedCount || s.datapath.GetHeldCount() > 0 || statistics.OverloadedWorkerCount > 0
-		receivedCount = statistics.Received
+		hasPackets := statistics.Received+statistics.Inbound != receivedCount || s.datapath.GetHeldCount() > 0 || statistics.OverloadedWorkerCount > 0
+		receivedCount = statistics.Received + statistics.Inbound
 		if !s.isReady.Load() && s.follower.CheckReadiness() == nil {
 			slog.Info("ready", "underlay_address", s.datapath.Address(), "worker_count", s.config.WorkerCount)
 			s.isReady.Store(true)
@@ -128,6 +135,7 @@ func (s *server) reportStatus(ctx, serveContext context.Context) {
 		}
 		// A draining gateway forwards but answers no probe, so that hosts without a frontend leave it too.
 		s.datapath.SetServing(s.checkReadiness() == nil)
+		s.uplink.update(now, s.isReady.Load(), s.isDraining.Load())
 		if s.isDraining.Load() && drain.addSample(now, hasPackets) {
 			return
 		}

@@ -12,7 +12,8 @@ func describeMetric(name, help string, labels ...string) *prometheus.Desc {
 
 var (
 	packetsMetric = describeMetric("packets_total",
-		"Packets by event: received, forwarded, returned (by a host), held, passed (to a peer), answered (probes).", "event")
+		"Packets by event: received, forwarded, returned (by a host), held, passed (to a peer), answered (probes), "+
+			"inbound and outbound (through the uplink).", "event")
 	bytesMetric      = describeMetric("forwarded_bytes_total", "Bytes of tenant IP packets sent to hosts.")
 	dropsMetric      = describeMetric("dropped_packets_total", "Dropped packets by reason.", "reason")
 	busyMetric       = describeMetric("worker_busy_seconds_total", "Time that workers spent on packets.")
@@ -20,13 +21,15 @@ var (
 	overloadedMetric = describeMetric(
 		"overloaded_workers", "Workers that queue packets by tenant because they cannot keep up.",
 	)
-	loadMetric = describeMetric("load_ratio", "Used share of the gateway's capacity, as reported to controllers.")
+	uplinkMetric = describeMetric("uplink_state", "1 while the uplink is open, and while its pools are announced.", "state")
+	loadMetric   = describeMetric("load_ratio", "Used share of the gateway's capacity, as reported to controllers.")
 )
 
 // collector exports the datapath's counters. No label has a tenant, so the cardinality is fixed.
 type collector struct {
 	datapath *Datapath
 	load     *loadMeter
+	uplink   *uplinkManager
 }
 
 // Describe implements prometheus.Collector.
@@ -40,6 +43,7 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	for event, count := range map[string]uint64{
 		"received": statistics.Received, "forwarded": statistics.Forwarded, "returned": statistics.Returned,
 		"held": statistics.Held, "passed": statistics.Passed, "answered": statistics.Answered,
+		"inbound": statistics.Inbound, "outbound": statistics.Outbound,
 	} {
 		metrics <- prometheus.MustNewConstMetric(packetsMetric, prometheus.CounterValue, float64(count), event)
 	}
@@ -48,6 +52,11 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstMetric(heldMetric, prometheus.GaugeValue, float64(c.datapath.GetHeldCount()))
 	metrics <- prometheus.MustNewConstMetric(overloadedMetric, prometheus.GaugeValue, float64(statistics.OverloadedWorkerCount))
 	metrics <- prometheus.MustNewConstMetric(loadMetric, prometheus.GaugeValue, c.load.get())
+	if c.uplink.device != nil {
+		values := map[bool]float64{true: 1}
+		metrics <- prometheus.MustNewConstMetric(uplinkMetric, prometheus.GaugeValue, values[c.uplink.isOpen.Load()], "open")
+		metrics <- prometheus.MustNewConstMetric(uplinkMetric, prometheus.GaugeValue, values[c.uplink.isAnnounced.Load()], "announced")
+	}
 
 	counts, err := c.datapath.ReadDropCounts()
 	if err != nil {

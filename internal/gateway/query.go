@@ -15,10 +15,17 @@ import (
 const maxDropCounterCount = 10000
 
 // handleQuery answers a controller's encoded queryv1.Request.
-func (s *server) handleQuery(_ context.Context, query []byte) ([]byte, error) {
+func (s *server) handleQuery(ctx context.Context, query []byte) ([]byte, error) {
 	var request queryv1.Request
 	if err := request.UnmarshalVT(query); err != nil {
 		return nil, fmt.Errorf("decode query: %w", err)
+	}
+	if request.GetUplink() != nil {
+		answer, err := s.uplink.answerQuery(ctx, request.GetUplink())
+		if err != nil {
+			return nil, err
+		}
+		return (&queryv1.Response{Result: &queryv1.Response_Uplink{Uplink: answer}}).MarshalVT()
 	}
 	if request.GetDropCounters() == nil {
 		return nil, fmt.Errorf("query is %T: a gateway answers only drop_counters", request.Query)

@@ -52,7 +52,7 @@ func (q *udpQueue) ReadFillRatio() (float64, error) {
 // worker moves datagrams between its sockets and one core.Forwarder, in one goroutine.
 type worker struct {
 	udp udpQueue
-	// queues has udp, followed by any AF_XDP sockets.
+	// queues has udp, followed by any AF_XDP sockets and an uplinkQueue.
 	queues    []receiveQueue
 	poller    *underlay.Poller
 	moderator *moderator
@@ -211,7 +211,11 @@ func (w *worker) receive(current *pass, queueIndex int) error {
 		}
 		w.moderator.recordSenders(current.now, datagrams)
 		w.forwarder.SetQueueingDelay(busyTime - w.emptyAt[queueIndex])
-		w.forwarder.Receive(current.now, datagrams)
+		if inbound, isInbound := queue.(*uplinkQueue); isInbound {
+			w.forwarder.ReceiveInbound(current.now, datagrams, inbound.HasValidChecksums)
+		} else {
+			w.forwarder.Receive(current.now, datagrams)
+		}
 		current.now = time.Now()
 		if isDrained {
 			w.emptyAt[queueIndex] = busyTime

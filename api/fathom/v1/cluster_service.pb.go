@@ -2346,7 +2346,7 @@ var File_fathom_v1_cluster_service_proto protoreflect.FileDescriptor
 
 const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffathom/v1/cluster_service.proto\x12\tfathom.v1\x1a\x1ffathom/v1/network_service.proto\"\xb3\x02\n" +
+	"\x1ffathom/v1/cluster_service.proto\x12\tfathom.v1\x1a\x18fathom/v1/external.proto\x1a\x1ffathom/v1/network_service.proto\"\xb3\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2508,7 +2508,7 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x06max_ms\x18\x06 \x01(\x01R\x05maxMs\x12'\n" +
 	"\x0fslowest_process\x18\a \x01(\tR\x0eslowestProcess\x12*\n" +
 	"\x11slowest_tenant_id\x18\b \x01(\x04R\x0fslowestTenantId\x12'\n" +
-	"\x0fslowest_version\x18\t \x01(\x04R\x0eslowestVersion2\xd9\f\n" +
+	"\x0fslowest_version\x18\t \x01(\x04R\x0eslowestVersion2\xa4\x12\n" +
 	"\x0eClusterService\x12P\n" +
 	"\vCreateToken\x12\x1d.fathom.v1.CreateTokenRequest\x1a\x1d.fathom.v1.TokenWriteResponse\"\x03\x90\x02\x02\x12P\n" +
 	"\vRevokeToken\x12\x1d.fathom.v1.RevokeTokenRequest\x1a\x1d.fathom.v1.TokenWriteResponse\"\x03\x90\x02\x02\x12N\n" +
@@ -2527,7 +2527,16 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x13ListAllAuditRecords\x12%.fathom.v1.ListAllAuditRecordsRequest\x1a#.fathom.v1.ListAuditRecordsResponse\"\x03\x90\x02\x01\x12?\n" +
 	"\x06Backup\x12\x18.fathom.v1.BackupRequest\x1a\x19.fathom.v1.BackupResponse0\x01\x12]\n" +
 	"\x0fListTenantUsage\x12!.fathom.v1.ListTenantUsageRequest\x1a\".fathom.v1.ListTenantUsageResponse\"\x03\x90\x02\x01\x12`\n" +
-	"\x10ListHopLatencies\x12\".fathom.v1.ListHopLatenciesRequest\x1a#.fathom.v1.ListHopLatenciesResponse\"\x03\x90\x02\x01B\x97\x01\n" +
+	"\x10ListHopLatencies\x12\".fathom.v1.ListHopLatenciesRequest\x1a#.fathom.v1.ListHopLatenciesResponse\"\x03\x90\x02\x01\x12U\n" +
+	"\x11CreateAddressPool\x12#.fathom.v1.CreateAddressPoolRequest\x1a\x16.fathom.v1.AddressPool\"\x03\x90\x02\x02\x12U\n" +
+	"\x11UpdateAddressPool\x12#.fathom.v1.UpdateAddressPoolRequest\x1a\x16.fathom.v1.AddressPool\"\x03\x90\x02\x02\x12U\n" +
+	"\x11DeleteAddressPool\x12#.fathom.v1.DeleteAddressPoolRequest\x1a\x16.fathom.v1.AddressPool\"\x03\x90\x02\x02\x12J\n" +
+	"\x0eGetAddressPool\x12\x1b.fathom.v1.GetByNameRequest\x1a\x16.fathom.v1.AddressPool\"\x03\x90\x02\x01\x12W\n" +
+	"\x10ListAddressPools\x12\x19.fathom.v1.ListAllRequest\x1a#.fathom.v1.ListAddressPoolsResponse\"\x03\x90\x02\x01\x12F\n" +
+	"\fCreateUplink\x12\x1e.fathom.v1.CreateUplinkRequest\x1a\x11.fathom.v1.Uplink\"\x03\x90\x02\x02\x12F\n" +
+	"\fDeleteUplink\x12\x1e.fathom.v1.DeleteUplinkRequest\x1a\x11.fathom.v1.Uplink\"\x03\x90\x02\x02\x12@\n" +
+	"\tGetUplink\x12\x1b.fathom.v1.GetByNameRequest\x1a\x11.fathom.v1.Uplink\"\x03\x90\x02\x01\x12M\n" +
+	"\vListUplinks\x12\x19.fathom.v1.ListAllRequest\x1a\x1e.fathom.v1.ListUplinksResponse\"\x03\x90\x02\x01B\x97\x01\n" +
 	"\rcom.fathom.v1B\x13ClusterServiceProtoP\x01Z,fathom.example/fathom/api/fathom/v1;fathomv1\xa2\x02\x03FXX\xaa\x02\tFathom.V1\xca\x02\tFathom\\V1\xe2\x02\x15Fathom\\V1\\GPBMetadata\xea\x02\n" +
 	"Fathom::V1b\x06proto3"
 
@@ -2583,7 +2592,18 @@ var file_fathom_v1_cluster_service_proto_goTypes = []any{
 	(*ListHopLatenciesRequest)(nil),          // 35: fathom.v1.ListHopLatenciesRequest
 	(*ListHopLatenciesResponse)(nil),         // 36: fathom.v1.ListHopLatenciesResponse
 	(*HopLatency)(nil),                       // 37: fathom.v1.HopLatency
-	(*ListAuditRecordsResponse)(nil),         // 38: fathom.v1.ListAuditRecordsResponse
+	(*CreateAddressPoolRequest)(nil),         // 38: fathom.v1.CreateAddressPoolRequest
+	(*UpdateAddressPoolRequest)(nil),         // 39: fathom.v1.UpdateAddressPoolRequest
+	(*DeleteAddressPoolRequest)(nil),         // 40: fathom.v1.DeleteAddressPoolRequest
+	(*GetByNameRequest)(nil),                 // 41: fathom.v1.GetByNameRequest
+	(*ListAllRequest)(nil),                   // 42: fathom.v1.ListAllRequest
+	(*CreateUplinkRequest)(nil),              // 43: fathom.v1.CreateUplinkRequest
+	(*DeleteUplinkRequest)(nil),              // 44: fathom.v1.DeleteUplinkRequest
+	(*ListAuditRecordsResponse)(nil),         // 45: fathom.v1.ListAuditRecordsResponse
+	(*AddressPool)(nil),                      // 46: fathom.v1.AddressPool
+	(*ListAddressPoolsResponse)(nil),         // 47: fathom.v1.ListAddressPoolsResponse
+	(*Uplink)(nil),                           // 48: fathom.v1.Uplink
+	(*ListUplinksResponse)(nil),              // 49: fathom.v1.ListUplinksResponse
 }
 var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
 	1,  // 0: fathom.v1.Token.tenants:type_name -> fathom.v1.TokenTenant
@@ -2610,25 +2630,43 @@ var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
 	30, // 21: fathom.v1.ClusterService.Backup:input_type -> fathom.v1.BackupRequest
 	32, // 22: fathom.v1.ClusterService.ListTenantUsage:input_type -> fathom.v1.ListTenantUsageRequest
 	35, // 23: fathom.v1.ClusterService.ListHopLatencies:input_type -> fathom.v1.ListHopLatenciesRequest
-	4,  // 24: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
-	4,  // 25: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
-	6,  // 26: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
-	8,  // 27: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
-	10, // 28: fathom.v1.ClusterService.GetCertificateStatus:output_type -> fathom.v1.CertificateStatus
-	14, // 29: fathom.v1.ClusterService.UpdateCertificatePolicy:output_type -> fathom.v1.UpdateCertificatePolicyResponse
-	16, // 30: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
-	18, // 31: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
-	20, // 32: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
-	24, // 33: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
-	26, // 34: fathom.v1.ClusterService.RemoveServer:output_type -> fathom.v1.RemoveServerResponse
-	28, // 35: fathom.v1.ClusterService.FinalizeUpgrade:output_type -> fathom.v1.FinalizeUpgradeResponse
-	22, // 36: fathom.v1.ClusterService.ConfirmControllers:output_type -> fathom.v1.ConfirmControllersResponse
-	38, // 37: fathom.v1.ClusterService.ListAllAuditRecords:output_type -> fathom.v1.ListAuditRecordsResponse
-	31, // 38: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
-	33, // 39: fathom.v1.ClusterService.ListTenantUsage:output_type -> fathom.v1.ListTenantUsageResponse
-	36, // 40: fathom.v1.ClusterService.ListHopLatencies:output_type -> fathom.v1.ListHopLatenciesResponse
-	24, // [24:41] is the sub-list for method output_type
-	7,  // [7:24] is the sub-list for method input_type
+	38, // 24: fathom.v1.ClusterService.CreateAddressPool:input_type -> fathom.v1.CreateAddressPoolRequest
+	39, // 25: fathom.v1.ClusterService.UpdateAddressPool:input_type -> fathom.v1.UpdateAddressPoolRequest
+	40, // 26: fathom.v1.ClusterService.DeleteAddressPool:input_type -> fathom.v1.DeleteAddressPoolRequest
+	41, // 27: fathom.v1.ClusterService.GetAddressPool:input_type -> fathom.v1.GetByNameRequest
+	42, // 28: fathom.v1.ClusterService.ListAddressPools:input_type -> fathom.v1.ListAllRequest
+	43, // 29: fathom.v1.ClusterService.CreateUplink:input_type -> fathom.v1.CreateUplinkRequest
+	44, // 30: fathom.v1.ClusterService.DeleteUplink:input_type -> fathom.v1.DeleteUplinkRequest
+	41, // 31: fathom.v1.ClusterService.GetUplink:input_type -> fathom.v1.GetByNameRequest
+	42, // 32: fathom.v1.ClusterService.ListUplinks:input_type -> fathom.v1.ListAllRequest
+	4,  // 33: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
+	4,  // 34: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
+	6,  // 35: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
+	8,  // 36: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
+	10, // 37: fathom.v1.ClusterService.GetCertificateStatus:output_type -> fathom.v1.CertificateStatus
+	14, // 38: fathom.v1.ClusterService.UpdateCertificatePolicy:output_type -> fathom.v1.UpdateCertificatePolicyResponse
+	16, // 39: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
+	18, // 40: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
+	20, // 41: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
+	24, // 42: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
+	26, // 43: fathom.v1.ClusterService.RemoveServer:output_type -> fathom.v1.RemoveServerResponse
+	28, // 44: fathom.v1.ClusterService.FinalizeUpgrade:output_type -> fathom.v1.FinalizeUpgradeResponse
+	22, // 45: fathom.v1.ClusterService.ConfirmControllers:output_type -> fathom.v1.ConfirmControllersResponse
+	45, // 46: fathom.v1.ClusterService.ListAllAuditRecords:output_type -> fathom.v1.ListAuditRecordsResponse
+	31, // 47: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
+	33, // 48: fathom.v1.ClusterService.ListTenantUsage:output_type -> fathom.v1.ListTenantUsageResponse
+	36, // 49: fathom.v1.ClusterService.ListHopLatencies:output_type -> fathom.v1.ListHopLatenciesResponse
+	46, // 50: fathom.v1.ClusterService.CreateAddressPool:output_type -> fathom.v1.AddressPool
+	46, // 51: fathom.v1.ClusterService.UpdateAddressPool:output_type -> fathom.v1.AddressPool
+	46, // 52: fathom.v1.ClusterService.DeleteAddressPool:output_type -> fathom.v1.AddressPool
+	46, // 53: fathom.v1.ClusterService.GetAddressPool:output_type -> fathom.v1.AddressPool
+	47, // 54: fathom.v1.ClusterService.ListAddressPools:output_type -> fathom.v1.ListAddressPoolsResponse
+	48, // 55: fathom.v1.ClusterService.CreateUplink:output_type -> fathom.v1.Uplink
+	48, // 56: fathom.v1.ClusterService.DeleteUplink:output_type -> fathom.v1.Uplink
+	48, // 57: fathom.v1.ClusterService.GetUplink:output_type -> fathom.v1.Uplink
+	49, // 58: fathom.v1.ClusterService.ListUplinks:output_type -> fathom.v1.ListUplinksResponse
+	33, // [33:59] is the sub-list for method output_type
+	7,  // [7:33] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -2639,6 +2677,7 @@ func file_fathom_v1_cluster_service_proto_init() {
 	if File_fathom_v1_cluster_service_proto != nil {
 		return
 	}
+	file_fathom_v1_external_proto_init()
 	file_fathom_v1_network_service_proto_init()
 	file_fathom_v1_cluster_service_proto_msgTypes[11].OneofWrappers = []any{
 		(*UpdateCertificatePolicyRequest_Revoke)(nil),

@@ -750,7 +750,7 @@ func (x *ReplicaStatus) GetRelease() string {
 type TraceRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	// The name of the sending port.
+	// The name of the sending port, or "external" for the outside, which needs source_address.
 	From string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// A destination address, or the name of a port.
 	To string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
@@ -968,9 +968,11 @@ func (x *TraceResponse) GetStalenessMs() uint64 {
 }
 
 type TraceEndpoint struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Port    string                 `protobuf:"bytes,1,opt,name=port,proto3" json:"port,omitempty"`
-	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The address that the port has on the outside, if the other end is there. That end has the port "external".
+	PublicAddress string `protobuf:"bytes,20,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
+	Port          string `protobuf:"bytes,1,opt,name=port,proto3" json:"port,omitempty"`
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// Visible to operators only.
 	Host string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	// The last version that the host reported; absent if unknown.
@@ -1012,6 +1014,13 @@ func (x *TraceEndpoint) ProtoReflect() protoreflect.Message {
 // Deprecated: Use TraceEndpoint.ProtoReflect.Descriptor instead.
 func (*TraceEndpoint) Descriptor() ([]byte, []int) {
 	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TraceEndpoint) GetPublicAddress() string {
+	if x != nil {
+		return x.PublicAddress
+	}
+	return ""
 }
 
 func (x *TraceEndpoint) GetPort() string {
@@ -1631,8 +1640,9 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\bprotocol\x18\t \x01(\tR\bprotocol\x12\x12\n" +
 	"\x04port\x18\n" +
 	" \x01(\rR\x04port\x12!\n" +
-	"\fstaleness_ms\x18\v \x01(\x04R\vstalenessMs\"\xbf\x01\n" +
-	"\rTraceEndpoint\x12\x12\n" +
+	"\fstaleness_ms\x18\v \x01(\x04R\vstalenessMs\"\xe6\x01\n" +
+	"\rTraceEndpoint\x12%\n" +
+	"\x0epublic_address\x18\x14 \x01(\tR\rpublicAddress\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\tR\x04port\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12,\n" +

@@ -376,8 +376,7 @@ func (x *Uplink) GetAcknowledgedVersion() uint64 {
 	return 0
 }
 
-// ChangeByNameRequest is a write that needs only the name of an address pool or an uplink.
-type ChangeByNameRequest struct {
+type DeleteAddressPoolRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
@@ -385,20 +384,20 @@ type ChangeByNameRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ChangeByNameRequest) Reset() {
-	*x = ChangeByNameRequest{}
+func (x *DeleteAddressPoolRequest) Reset() {
+	*x = DeleteAddressPoolRequest{}
 	mi := &file_fathom_v1_external_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ChangeByNameRequest) String() string {
+func (x *DeleteAddressPoolRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ChangeByNameRequest) ProtoMessage() {}
+func (*DeleteAddressPoolRequest) ProtoMessage() {}
 
-func (x *ChangeByNameRequest) ProtoReflect() protoreflect.Message {
+func (x *DeleteAddressPoolRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_fathom_v1_external_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -410,19 +409,123 @@ func (x *ChangeByNameRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ChangeByNameRequest.ProtoReflect.Descriptor instead.
-func (*ChangeByNameRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use DeleteAddressPoolRequest.ProtoReflect.Descriptor instead.
+func (*DeleteAddressPoolRequest) Descriptor() ([]byte, []int) {
 	return file_fathom_v1_external_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *ChangeByNameRequest) GetRequestId() string {
+func (x *DeleteAddressPoolRequest) GetRequestId() string {
 	if x != nil {
 		return x.RequestId
 	}
 	return ""
 }
 
-func (x *ChangeByNameRequest) GetName() string {
+func (x *DeleteAddressPoolRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type CreateUplinkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateUplinkRequest) Reset() {
+	*x = CreateUplinkRequest{}
+	mi := &file_fathom_v1_external_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateUplinkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateUplinkRequest) ProtoMessage() {}
+
+func (x *CreateUplinkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_external_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateUplinkRequest.ProtoReflect.Descriptor instead.
+func (*CreateUplinkRequest) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_external_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CreateUplinkRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *CreateUplinkRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type DeleteUplinkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteUplinkRequest) Reset() {
+	*x = DeleteUplinkRequest{}
+	mi := &file_fathom_v1_external_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteUplinkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteUplinkRequest) ProtoMessage() {}
+
+func (x *DeleteUplinkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_external_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteUplinkRequest.ProtoReflect.Descriptor instead.
+func (*DeleteUplinkRequest) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_external_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DeleteUplinkRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *DeleteUplinkRequest) GetName() string {
 	if x != nil {
 		return x.Name
 	}
@@ -438,7 +541,7 @@ type GetByNameRequest struct {
 
 func (x *GetByNameRequest) Reset() {
 	*x = GetByNameRequest{}
-	mi := &file_fathom_v1_external_proto_msgTypes[5]
+	mi := &file_fathom_v1_external_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +553,7 @@ func (x *GetByNameRequest) String() string {
 func (*GetByNameRequest) ProtoMessage() {}
 
 func (x *GetByNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_external_proto_msgTypes[5]
+	mi := &file_fathom_v1_external_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +566,7 @@ func (x *GetByNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetByNameRequest.ProtoReflect.Descriptor instead.
 func (*GetByNameRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_external_proto_rawDescGZIP(), []int{5}
+	return file_fathom_v1_external_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetByNameRequest) GetName() string {
@@ -482,7 +585,7 @@ type ListAllRequest struct {
 
 func (x *ListAllRequest) Reset() {
 	*x = ListAllRequest{}
-	mi := &file_fathom_v1_external_proto_msgTypes[6]
+	mi := &file_fathom_v1_external_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +597,7 @@ func (x *ListAllRequest) String() string {
 func (*ListAllRequest) ProtoMessage() {}
 
 func (x *ListAllRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_external_proto_msgTypes[6]
+	mi := &file_fathom_v1_external_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +610,7 @@ func (x *ListAllRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAllRequest.ProtoReflect.Descriptor instead.
 func (*ListAllRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_external_proto_rawDescGZIP(), []int{6}
+	return file_fathom_v1_external_proto_rawDescGZIP(), []int{8}
 }
 
 type ListAddressPoolsResponse struct {
@@ -519,7 +622,7 @@ type ListAddressPoolsResponse struct {
 
 func (x *ListAddressPoolsResponse) Reset() {
 	*x = ListAddressPoolsResponse{}
-	mi := &file_fathom_v1_external_proto_msgTypes[7]
+	mi := &file_fathom_v1_external_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +634,7 @@ func (x *ListAddressPoolsResponse) String() string {
 func (*ListAddressPoolsResponse) ProtoMessage() {}
 
 func (x *ListAddressPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_external_proto_msgTypes[7]
+	mi := &file_fathom_v1_external_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +647,7 @@ func (x *ListAddressPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAddressPoolsResponse.ProtoReflect.Descriptor instead.
 func (*ListAddressPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_external_proto_rawDescGZIP(), []int{7}
+	return file_fathom_v1_external_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListAddressPoolsResponse) GetAddressPools() []*AddressPool {
@@ -563,7 +666,7 @@ type ListUplinksResponse struct {
 
 func (x *ListUplinksResponse) Reset() {
 	*x = ListUplinksResponse{}
-	mi := &file_fathom_v1_external_proto_msgTypes[8]
+	mi := &file_fathom_v1_external_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +678,7 @@ func (x *ListUplinksResponse) String() string {
 func (*ListUplinksResponse) ProtoMessage() {}
 
 func (x *ListUplinksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_external_proto_msgTypes[8]
+	mi := &file_fathom_v1_external_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +691,7 @@ func (x *ListUplinksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUplinksResponse.ProtoReflect.Descriptor instead.
 func (*ListUplinksResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_external_proto_rawDescGZIP(), []int{8}
+	return file_fathom_v1_external_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListUplinksResponse) GetUplinks() []*Uplink {
@@ -636,8 +739,16 @@ const file_fathom_v1_external_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x121\n" +
-	"\x14acknowledged_version\x18\x04 \x01(\x04R\x13acknowledgedVersion\"H\n" +
-	"\x13ChangeByNameRequest\x12\x1d\n" +
+	"\x14acknowledged_version\x18\x04 \x01(\x04R\x13acknowledgedVersion\"M\n" +
+	"\x18DeleteAddressPoolRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"H\n" +
+	"\x13CreateUplinkRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"H\n" +
+	"\x13DeleteUplinkRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"&\n" +
@@ -663,17 +774,19 @@ func file_fathom_v1_external_proto_rawDescGZIP() []byte {
 	return file_fathom_v1_external_proto_rawDescData
 }
 
-var file_fathom_v1_external_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fathom_v1_external_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fathom_v1_external_proto_goTypes = []any{
 	(*AddressPool)(nil),              // 0: fathom.v1.AddressPool
 	(*CreateAddressPoolRequest)(nil), // 1: fathom.v1.CreateAddressPoolRequest
 	(*UpdateAddressPoolRequest)(nil), // 2: fathom.v1.UpdateAddressPoolRequest
 	(*Uplink)(nil),                   // 3: fathom.v1.Uplink
-	(*ChangeByNameRequest)(nil),      // 4: fathom.v1.ChangeByNameRequest
-	(*GetByNameRequest)(nil),         // 5: fathom.v1.GetByNameRequest
-	(*ListAllRequest)(nil),           // 6: fathom.v1.ListAllRequest
-	(*ListAddressPoolsResponse)(nil), // 7: fathom.v1.ListAddressPoolsResponse
-	(*ListUplinksResponse)(nil),      // 8: fathom.v1.ListUplinksResponse
+	(*DeleteAddressPoolRequest)(nil), // 4: fathom.v1.DeleteAddressPoolRequest
+	(*CreateUplinkRequest)(nil),      // 5: fathom.v1.CreateUplinkRequest
+	(*DeleteUplinkRequest)(nil),      // 6: fathom.v1.DeleteUplinkRequest
+	(*GetByNameRequest)(nil),         // 7: fathom.v1.GetByNameRequest
+	(*ListAllRequest)(nil),           // 8: fathom.v1.ListAllRequest
+	(*ListAddressPoolsResponse)(nil), // 9: fathom.v1.ListAddressPoolsResponse
+	(*ListUplinksResponse)(nil),      // 10: fathom.v1.ListUplinksResponse
 }
 var file_fathom_v1_external_proto_depIdxs = []int32{
 	0, // 0: fathom.v1.CreateAddressPoolRequest.pool:type_name -> fathom.v1.AddressPool
@@ -699,7 +812,7 @@ func file_fathom_v1_external_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_v1_external_proto_rawDesc), len(file_fathom_v1_external_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

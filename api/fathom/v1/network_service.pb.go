@@ -1210,6 +1210,126 @@ func (x *ListRoutesResponse) GetVersion() uint64 {
 	return 0
 }
 
+type ListPublicAddressesResponse struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	PublicAddresses []*PublicAddress       `protobuf:"bytes,1,rep,name=public_addresses,json=publicAddresses,proto3" json:"public_addresses,omitempty"`
+	NextPageToken   string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Version         uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ListPublicAddressesResponse) Reset() {
+	*x = ListPublicAddressesResponse{}
+	mi := &file_fathom_v1_network_service_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPublicAddressesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPublicAddressesResponse) ProtoMessage() {}
+
+func (x *ListPublicAddressesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_network_service_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPublicAddressesResponse.ProtoReflect.Descriptor instead.
+func (*ListPublicAddressesResponse) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_network_service_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ListPublicAddressesResponse) GetPublicAddresses() []*PublicAddress {
+	if x != nil {
+		return x.PublicAddresses
+	}
+	return nil
+}
+
+func (x *ListPublicAddressesResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ListPublicAddressesResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type ListNatsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nats          []*Nat                 `protobuf:"bytes,1,rep,name=nats,proto3" json:"nats,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListNatsResponse) Reset() {
+	*x = ListNatsResponse{}
+	mi := &file_fathom_v1_network_service_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListNatsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListNatsResponse) ProtoMessage() {}
+
+func (x *ListNatsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_network_service_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListNatsResponse.ProtoReflect.Descriptor instead.
+func (*ListNatsResponse) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_network_service_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListNatsResponse) GetNats() []*Nat {
+	if x != nil {
+		return x.Nats
+	}
+	return nil
+}
+
+func (x *ListNatsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ListNatsResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // AuditRecord describes the write that made one version.
 type AuditRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1240,7 +1360,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_fathom_v1_network_service_proto_msgTypes[18]
+	mi := &file_fathom_v1_network_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1372,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_network_service_proto_msgTypes[18]
+	mi := &file_fathom_v1_network_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1385,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_network_service_proto_rawDescGZIP(), []int{18}
+	return file_fathom_v1_network_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AuditRecord) GetVersion() uint64 {
@@ -1373,7 +1493,7 @@ type ListAuditRecordsResponse struct {
 
 func (x *ListAuditRecordsResponse) Reset() {
 	*x = ListAuditRecordsResponse{}
-	mi := &file_fathom_v1_network_service_proto_msgTypes[19]
+	mi := &file_fathom_v1_network_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1505,7 @@ func (x *ListAuditRecordsResponse) String() string {
 func (*ListAuditRecordsResponse) ProtoMessage() {}
 
 func (x *ListAuditRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_network_service_proto_msgTypes[19]
+	mi := &file_fathom_v1_network_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1518,7 @@ func (x *ListAuditRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_network_service_proto_rawDescGZIP(), []int{19}
+	return file_fathom_v1_network_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListAuditRecordsResponse) GetRecords() []*AuditRecord {
@@ -1516,6 +1636,14 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"\x12ListRoutesResponse\x12(\n" +
 	"\x06routes\x18\x01 \x03(\v2\x10.fathom.v1.RouteR\x06routes\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xa4\x01\n" +
+	"\x1bListPublicAddressesResponse\x12C\n" +
+	"\x10public_addresses\x18\x01 \x03(\v2\x18.fathom.v1.PublicAddressR\x0fpublicAddresses\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"x\n" +
+	"\x10ListNatsResponse\x12\"\n" +
+	"\x04nats\x18\x01 \x03(\v2\x0e.fathom.v1.NatR\x04nats\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\"\x84\x03\n" +
 	"\vAuditRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
@@ -1545,7 +1673,8 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_SAVED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_REFUSED\x10\x032\x81\b\n" +
+	"\x0fOUTCOME_REFUSED\x10\x032\xa3\n" +
+	"\n" +
 	"\x0eNetworkService\x12?\n" +
 	"\x05Write\x12\x17.fathom.v1.WriteRequest\x1a\x18.fathom.v1.WriteResponse\"\x03\x90\x02\x02\x12S\n" +
 	"\fStreamWrites\x12\x1e.fathom.v1.StreamWritesRequest\x1a\x1f.fathom.v1.StreamWritesResponse(\x010\x01\x12Z\n" +
@@ -1560,7 +1689,11 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"\tListRules\x12\x16.fathom.v1.ListRequest\x1a\x1c.fathom.v1.ListRulesResponse\"\x03\x90\x02\x01\x128\n" +
 	"\bGetRoute\x12\x15.fathom.v1.GetRequest\x1a\x10.fathom.v1.Route\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
-	"ListRoutes\x12\x16.fathom.v1.ListRequest\x1a\x1d.fathom.v1.ListRoutesResponse\"\x03\x90\x02\x01\x12T\n" +
+	"ListRoutes\x12\x16.fathom.v1.ListRequest\x1a\x1d.fathom.v1.ListRoutesResponse\"\x03\x90\x02\x01\x12H\n" +
+	"\x10GetPublicAddress\x12\x15.fathom.v1.GetRequest\x1a\x18.fathom.v1.PublicAddress\"\x03\x90\x02\x01\x12Z\n" +
+	"\x13ListPublicAddresses\x12\x16.fathom.v1.ListRequest\x1a&.fathom.v1.ListPublicAddressesResponse\"\x03\x90\x02\x01\x124\n" +
+	"\x06GetNat\x12\x15.fathom.v1.GetRequest\x1a\x0e.fathom.v1.Nat\"\x03\x90\x02\x01\x12D\n" +
+	"\bListNats\x12\x16.fathom.v1.ListRequest\x1a\x1b.fathom.v1.ListNatsResponse\"\x03\x90\x02\x01\x12T\n" +
 	"\x10ListAuditRecords\x12\x16.fathom.v1.ListRequest\x1a#.fathom.v1.ListAuditRecordsResponse\"\x03\x90\x02\x01B\x97\x01\n" +
 	"\rcom.fathom.v1B\x13NetworkServiceProtoP\x01Z,fathom.example/fathom/api/fathom/v1;fathomv1\xa2\x02\x03FXX\xaa\x02\tFathom.V1\xca\x02\tFathom\\V1\xe2\x02\x15Fathom\\V1\\GPBMetadata\xea\x02\n" +
 	"Fathom::V1b\x06proto3"
@@ -1578,85 +1711,99 @@ func file_fathom_v1_network_service_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_v1_network_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fathom_v1_network_service_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_fathom_v1_network_service_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_fathom_v1_network_service_proto_goTypes = []any{
-	(Outcome)(0),                     // 0: fathom.v1.Outcome
-	(*WriteRequest)(nil),             // 1: fathom.v1.WriteRequest
-	(*WriteResponse)(nil),            // 2: fathom.v1.WriteResponse
-	(*WriteError)(nil),               // 3: fathom.v1.WriteError
-	(*StreamWritesRequest)(nil),      // 4: fathom.v1.StreamWritesRequest
-	(*StreamedWrite)(nil),            // 5: fathom.v1.StreamedWrite
-	(*StreamWritesResponse)(nil),     // 6: fathom.v1.StreamWritesResponse
-	(*StreamedResult)(nil),           // 7: fathom.v1.StreamedResult
-	(*WaitForVersionRequest)(nil),    // 8: fathom.v1.WaitForVersionRequest
-	(*WaitForVersionResponse)(nil),   // 9: fathom.v1.WaitForVersionResponse
-	(*GetTenantRequest)(nil),         // 10: fathom.v1.GetTenantRequest
-	(*ListTenantsRequest)(nil),       // 11: fathom.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),      // 12: fathom.v1.ListTenantsResponse
-	(*GetRequest)(nil),               // 13: fathom.v1.GetRequest
-	(*ListRequest)(nil),              // 14: fathom.v1.ListRequest
-	(*ListSubnetsResponse)(nil),      // 15: fathom.v1.ListSubnetsResponse
-	(*ListPortsResponse)(nil),        // 16: fathom.v1.ListPortsResponse
-	(*ListRulesResponse)(nil),        // 17: fathom.v1.ListRulesResponse
-	(*ListRoutesResponse)(nil),       // 18: fathom.v1.ListRoutesResponse
-	(*AuditRecord)(nil),              // 19: fathom.v1.AuditRecord
-	(*ListAuditRecordsResponse)(nil), // 20: fathom.v1.ListAuditRecordsResponse
-	(*Operation)(nil),                // 21: fathom.v1.Operation
-	(*OperationResult)(nil),          // 22: fathom.v1.OperationResult
-	(*Tenant)(nil),                   // 23: fathom.v1.Tenant
-	(*Subnet)(nil),                   // 24: fathom.v1.Subnet
-	(*Port)(nil),                     // 25: fathom.v1.Port
-	(*FirewallRule)(nil),             // 26: fathom.v1.FirewallRule
-	(*Route)(nil),                    // 27: fathom.v1.Route
+	(Outcome)(0),                        // 0: fathom.v1.Outcome
+	(*WriteRequest)(nil),                // 1: fathom.v1.WriteRequest
+	(*WriteResponse)(nil),               // 2: fathom.v1.WriteResponse
+	(*WriteError)(nil),                  // 3: fathom.v1.WriteError
+	(*StreamWritesRequest)(nil),         // 4: fathom.v1.StreamWritesRequest
+	(*StreamedWrite)(nil),               // 5: fathom.v1.StreamedWrite
+	(*StreamWritesResponse)(nil),        // 6: fathom.v1.StreamWritesResponse
+	(*StreamedResult)(nil),              // 7: fathom.v1.StreamedResult
+	(*WaitForVersionRequest)(nil),       // 8: fathom.v1.WaitForVersionRequest
+	(*WaitForVersionResponse)(nil),      // 9: fathom.v1.WaitForVersionResponse
+	(*GetTenantRequest)(nil),            // 10: fathom.v1.GetTenantRequest
+	(*ListTenantsRequest)(nil),          // 11: fathom.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),         // 12: fathom.v1.ListTenantsResponse
+	(*GetRequest)(nil),                  // 13: fathom.v1.GetRequest
+	(*ListRequest)(nil),                 // 14: fathom.v1.ListRequest
+	(*ListSubnetsResponse)(nil),         // 15: fathom.v1.ListSubnetsResponse
+	(*ListPortsResponse)(nil),           // 16: fathom.v1.ListPortsResponse
+	(*ListRulesResponse)(nil),           // 17: fathom.v1.ListRulesResponse
+	(*ListRoutesResponse)(nil),          // 18: fathom.v1.ListRoutesResponse
+	(*ListPublicAddressesResponse)(nil), // 19: fathom.v1.ListPublicAddressesResponse
+	(*ListNatsResponse)(nil),            // 20: fathom.v1.ListNatsResponse
+	(*AuditRecord)(nil),                 // 21: fathom.v1.AuditRecord
+	(*ListAuditRecordsResponse)(nil),    // 22: fathom.v1.ListAuditRecordsResponse
+	(*Operation)(nil),                   // 23: fathom.v1.Operation
+	(*OperationResult)(nil),             // 24: fathom.v1.OperationResult
+	(*Tenant)(nil),                      // 25: fathom.v1.Tenant
+	(*Subnet)(nil),                      // 26: fathom.v1.Subnet
+	(*Port)(nil),                        // 27: fathom.v1.Port
+	(*FirewallRule)(nil),                // 28: fathom.v1.FirewallRule
+	(*Route)(nil),                       // 29: fathom.v1.Route
+	(*PublicAddress)(nil),               // 30: fathom.v1.PublicAddress
+	(*Nat)(nil),                         // 31: fathom.v1.Nat
 }
 var file_fathom_v1_network_service_proto_depIdxs = []int32{
-	21, // 0: fathom.v1.WriteRequest.operations:type_name -> fathom.v1.Operation
-	22, // 1: fathom.v1.WriteResponse.results:type_name -> fathom.v1.OperationResult
+	23, // 0: fathom.v1.WriteRequest.operations:type_name -> fathom.v1.Operation
+	24, // 1: fathom.v1.WriteResponse.results:type_name -> fathom.v1.OperationResult
 	0,  // 2: fathom.v1.WriteError.outcome:type_name -> fathom.v1.Outcome
 	5,  // 3: fathom.v1.StreamWritesRequest.writes:type_name -> fathom.v1.StreamedWrite
 	1,  // 4: fathom.v1.StreamedWrite.request:type_name -> fathom.v1.WriteRequest
 	7,  // 5: fathom.v1.StreamWritesResponse.results:type_name -> fathom.v1.StreamedResult
 	2,  // 6: fathom.v1.StreamedResult.response:type_name -> fathom.v1.WriteResponse
 	3,  // 7: fathom.v1.StreamedResult.error:type_name -> fathom.v1.WriteError
-	23, // 8: fathom.v1.ListTenantsResponse.tenants:type_name -> fathom.v1.Tenant
-	24, // 9: fathom.v1.ListSubnetsResponse.subnets:type_name -> fathom.v1.Subnet
-	25, // 10: fathom.v1.ListPortsResponse.ports:type_name -> fathom.v1.Port
-	26, // 11: fathom.v1.ListRulesResponse.rules:type_name -> fathom.v1.FirewallRule
-	27, // 12: fathom.v1.ListRoutesResponse.routes:type_name -> fathom.v1.Route
-	19, // 13: fathom.v1.ListAuditRecordsResponse.records:type_name -> fathom.v1.AuditRecord
-	1,  // 14: fathom.v1.NetworkService.Write:input_type -> fathom.v1.WriteRequest
-	4,  // 15: fathom.v1.NetworkService.StreamWrites:input_type -> fathom.v1.StreamWritesRequest
-	8,  // 16: fathom.v1.NetworkService.WaitForVersion:input_type -> fathom.v1.WaitForVersionRequest
-	10, // 17: fathom.v1.NetworkService.GetTenant:input_type -> fathom.v1.GetTenantRequest
-	11, // 18: fathom.v1.NetworkService.ListTenants:input_type -> fathom.v1.ListTenantsRequest
-	13, // 19: fathom.v1.NetworkService.GetSubnet:input_type -> fathom.v1.GetRequest
-	14, // 20: fathom.v1.NetworkService.ListSubnets:input_type -> fathom.v1.ListRequest
-	13, // 21: fathom.v1.NetworkService.GetPort:input_type -> fathom.v1.GetRequest
-	14, // 22: fathom.v1.NetworkService.ListPorts:input_type -> fathom.v1.ListRequest
-	13, // 23: fathom.v1.NetworkService.GetRule:input_type -> fathom.v1.GetRequest
-	14, // 24: fathom.v1.NetworkService.ListRules:input_type -> fathom.v1.ListRequest
-	13, // 25: fathom.v1.NetworkService.GetRoute:input_type -> fathom.v1.GetRequest
-	14, // 26: fathom.v1.NetworkService.ListRoutes:input_type -> fathom.v1.ListRequest
-	14, // 27: fathom.v1.NetworkService.ListAuditRecords:input_type -> fathom.v1.ListRequest
-	2,  // 28: fathom.v1.NetworkService.Write:output_type -> fathom.v1.WriteResponse
-	6,  // 29: fathom.v1.NetworkService.StreamWrites:output_type -> fathom.v1.StreamWritesResponse
-	9,  // 30: fathom.v1.NetworkService.WaitForVersion:output_type -> fathom.v1.WaitForVersionResponse
-	23, // 31: fathom.v1.NetworkService.GetTenant:output_type -> fathom.v1.Tenant
-	12, // 32: fathom.v1.NetworkService.ListTenants:output_type -> fathom.v1.ListTenantsResponse
-	24, // 33: fathom.v1.NetworkService.GetSubnet:output_type -> fathom.v1.Subnet
-	15, // 34: fathom.v1.NetworkService.ListSubnets:output_type -> fathom.v1.ListSubnetsResponse
-	25, // 35: fathom.v1.NetworkService.GetPort:output_type -> fathom.v1.Port
-	16, // 36: fathom.v1.NetworkService.ListPorts:output_type -> fathom.v1.ListPortsResponse
-	26, // 37: fathom.v1.NetworkService.GetRule:output_type -> fathom.v1.FirewallRule
-	17, // 38: fathom.v1.NetworkService.ListRules:output_type -> fathom.v1.ListRulesResponse
-	27, // 39: fathom.v1.NetworkService.GetRoute:output_type -> fathom.v1.Route
-	18, // 40: fathom.v1.NetworkService.ListRoutes:output_type -> fathom.v1.ListRoutesResponse
-	20, // 41: fathom.v1.NetworkService.ListAuditRecords:output_type -> fathom.v1.ListAuditRecordsResponse
-	28, // [28:42] is the sub-list for method output_type
-	14, // [14:28] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	25, // 8: fathom.v1.ListTenantsResponse.tenants:type_name -> fathom.v1.Tenant
+	26, // 9: fathom.v1.ListSubnetsResponse.subnets:type_name -> fathom.v1.Subnet
+	27, // 10: fathom.v1.ListPortsResponse.ports:type_name -> fathom.v1.Port
+	28, // 11: fathom.v1.ListRulesResponse.rules:type_name -> fathom.v1.FirewallRule
+	29, // 12: fathom.v1.ListRoutesResponse.routes:type_name -> fathom.v1.Route
+	30, // 13: fathom.v1.ListPublicAddressesResponse.public_addresses:type_name -> fathom.v1.PublicAddress
+	31, // 14: fathom.v1.ListNatsResponse.nats:type_name -> fathom.v1.Nat
+	21, // 15: fathom.v1.ListAuditRecordsResponse.records:type_name -> fathom.v1.AuditRecord
+	1,  // 16: fathom.v1.NetworkService.Write:input_type -> fathom.v1.WriteRequest
+	4,  // 17: fathom.v1.NetworkService.StreamWrites:input_type -> fathom.v1.StreamWritesRequest
+	8,  // 18: fathom.v1.NetworkService.WaitForVersion:input_type -> fathom.v1.WaitForVersionRequest
+	10, // 19: fathom.v1.NetworkService.GetTenant:input_type -> fathom.v1.GetTenantRequest
+	11, // 20: fathom.v1.NetworkService.ListTenants:input_type -> fathom.v1.ListTenantsRequest
+	13, // 21: fathom.v1.NetworkService.GetSubnet:input_type -> fathom.v1.GetRequest
+	14, // 22: fathom.v1.NetworkService.ListSubnets:input_type -> fathom.v1.ListRequest
+	13, // 23: fathom.v1.NetworkService.GetPort:input_type -> fathom.v1.GetRequest
+	14, // 24: fathom.v1.NetworkService.ListPorts:input_type -> fathom.v1.ListRequest
+	13, // 25: fathom.v1.NetworkService.GetRule:input_type -> fathom.v1.GetRequest
+	14, // 26: fathom.v1.NetworkService.ListRules:input_type -> fathom.v1.ListRequest
+	13, // 27: fathom.v1.NetworkService.GetRoute:input_type -> fathom.v1.GetRequest
+	14, // 28: fathom.v1.NetworkService.ListRoutes:input_type -> fathom.v1.ListRequest
+	13, // 29: fathom.v1.NetworkService.GetPublicAddress:input_type -> fathom.v1.GetRequest
+	14, // 30: fathom.v1.NetworkService.ListPublicAddresses:input_type -> fathom.v1.ListRequest
+	13, // 31: fathom.v1.NetworkService.GetNat:input_type -> fathom.v1.GetRequest
+	14, // 32: fathom.v1.NetworkService.ListNats:input_type -> fathom.v1.ListRequest
+	14, // 33: fathom.v1.NetworkService.ListAuditRecords:input_type -> fathom.v1.ListRequest
+	2,  // 34: fathom.v1.NetworkService.Write:output_type -> fathom.v1.WriteResponse
+	6,  // 35: fathom.v1.NetworkService.StreamWrites:output_type -> fathom.v1.StreamWritesResponse
+	9,  // 36: fathom.v1.NetworkService.WaitForVersion:output_type -> fathom.v1.WaitForVersionResponse
+	25, // 37: fathom.v1.NetworkService.GetTenant:output_type -> fathom.v1.Tenant
+	12, // 38: fathom.v1.NetworkService.ListTenants:output_type -> fathom.v1.ListTenantsResponse
+	26, // 39: fathom.v1.NetworkService.GetSubnet:output_type -> fathom.v1.Subnet
+	15, // 40: fathom.v1.NetworkService.ListSubnets:output_type -> fathom.v1.ListSubnetsResponse
+	27, // 41: fathom.v1.NetworkService.GetPort:output_type -> fathom.v1.Port
+	16, // 42: fathom.v1.NetworkService.ListPorts:output_type -> fathom.v1.ListPortsResponse
+	28, // 43: fathom.v1.NetworkService.GetRule:output_type -> fathom.v1.FirewallRule
+	17, // 44: fathom.v1.NetworkService.ListRules:output_type -> fathom.v1.ListRulesResponse
+	29, // 45: fathom.v1.NetworkService.GetRoute:output_type -> fathom.v1.Route
+	18, // 46: fathom.v1.NetworkService.ListRoutes:output_type -> fathom.v1.ListRoutesResponse
+	30, // 47: fathom.v1.NetworkService.GetPublicAddress:output_type -> fathom.v1.PublicAddress
+	19, // 48: fathom.v1.NetworkService.ListPublicAddresses:output_type -> fathom.v1.ListPublicAddressesResponse
+	31, // 49: fathom.v1.NetworkService.GetNat:output_type -> fathom.v1.Nat
+	20, // 50: fathom.v1.NetworkService.ListNats:output_type -> fathom.v1.ListNatsResponse
+	22, // 51: fathom.v1.NetworkService.ListAuditRecords:output_type -> fathom.v1.ListAuditRecordsResponse
+	34, // [34:52] is the sub-list for method output_type
+	16, // [16:34] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_fathom_v1_network_service_proto_init() }
@@ -1672,7 +1819,7 @@ func file_fathom_v1_network_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_v1_network_service_proto_rawDesc), len(file_fathom_v1_network_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

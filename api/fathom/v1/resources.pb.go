@@ -33,14 +33,16 @@ type Tenant struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Incremented by each write.
-	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Quota         *Quota `protobuf:"bytes,4,opt,name=quota,proto3" json:"quota,omitempty"`
-	SubnetCount   uint32 `protobuf:"varint,5,opt,name=subnet_count,json=subnetCount,proto3" json:"subnet_count,omitempty"`
-	PortCount     uint32 `protobuf:"varint,6,opt,name=port_count,json=portCount,proto3" json:"port_count,omitempty"`
-	RuleCount     uint32 `protobuf:"varint,7,opt,name=rule_count,json=ruleCount,proto3" json:"rule_count,omitempty"`
-	RouteCount    uint32 `protobuf:"varint,8,opt,name=route_count,json=routeCount,proto3" json:"route_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version            uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Quota              *Quota `protobuf:"bytes,4,opt,name=quota,proto3" json:"quota,omitempty"`
+	SubnetCount        uint32 `protobuf:"varint,5,opt,name=subnet_count,json=subnetCount,proto3" json:"subnet_count,omitempty"`
+	PortCount          uint32 `protobuf:"varint,6,opt,name=port_count,json=portCount,proto3" json:"port_count,omitempty"`
+	RuleCount          uint32 `protobuf:"varint,7,opt,name=rule_count,json=ruleCount,proto3" json:"rule_count,omitempty"`
+	RouteCount         uint32 `protobuf:"varint,8,opt,name=route_count,json=routeCount,proto3" json:"route_count,omitempty"`
+	PublicAddressCount uint32 `protobuf:"varint,9,opt,name=public_address_count,json=publicAddressCount,proto3" json:"public_address_count,omitempty"`
+	NatCount           uint32 `protobuf:"varint,10,opt,name=nat_count,json=natCount,proto3" json:"nat_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
@@ -129,6 +131,20 @@ func (x *Tenant) GetRouteCount() uint32 {
 	return 0
 }
 
+func (x *Tenant) GetPublicAddressCount() uint32 {
+	if x != nil {
+		return x.PublicAddressCount
+	}
+	return 0
+}
+
+func (x *Tenant) GetNatCount() uint32 {
+	if x != nil {
+		return x.NatCount
+	}
+	return 0
+}
+
 // Quota limits one tenant. In a request, 0 keeps the current or default value.
 type Quota struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -137,6 +153,8 @@ type Quota struct {
 	MaxRules           uint32                 `protobuf:"varint,3,opt,name=max_rules,json=maxRules,proto3" json:"max_rules,omitempty"`
 	MaxRoutes          uint32                 `protobuf:"varint,4,opt,name=max_routes,json=maxRoutes,proto3" json:"max_routes,omitempty"`
 	MaxWritesPerSecond uint32                 `protobuf:"varint,5,opt,name=max_writes_per_second,json=maxWritesPerSecond,proto3" json:"max_writes_per_second,omitempty"`
+	MaxPublicAddresses uint32                 `protobuf:"varint,6,opt,name=max_public_addresses,json=maxPublicAddresses,proto3" json:"max_public_addresses,omitempty"`
+	MaxNats            uint32                 `protobuf:"varint,7,opt,name=max_nats,json=maxNats,proto3" json:"max_nats,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -202,6 +220,20 @@ func (x *Quota) GetMaxRoutes() uint32 {
 func (x *Quota) GetMaxWritesPerSecond() uint32 {
 	if x != nil {
 		return x.MaxWritesPerSecond
+	}
+	return 0
+}
+
+func (x *Quota) GetMaxPublicAddresses() uint32 {
+	if x != nil {
+		return x.MaxPublicAddresses
+	}
+	return 0
+}
+
+func (x *Quota) GetMaxNats() uint32 {
+	if x != nil {
+		return x.MaxNats
 	}
 	return 0
 }
@@ -327,8 +359,14 @@ type Port struct {
 	// Limits on the IP packets that the port sends; the excess is dropped. 0 is no limit. A tenant token cannot set them.
 	MaxBitsPerSecond    uint64 `protobuf:"varint,13,opt,name=max_bits_per_second,json=maxBitsPerSecond,proto3" json:"max_bits_per_second,omitempty"`
 	MaxPacketsPerSecond uint64 `protobuf:"varint,14,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The names of its public addresses, at most one of each family, and the IP addresses that they give it.
+	PublicAddresses   []string `protobuf:"bytes,15,rep,name=public_addresses,json=publicAddresses,proto3" json:"public_addresses,omitempty"`
+	PublicIpAddresses []string `protobuf:"bytes,16,rep,name=public_ip_addresses,json=publicIpAddresses,proto3" json:"public_ip_addresses,omitempty"`
+	// The name of its NAT, and its part of that, such as "203.0.113.7:1024-2047".
+	Nat           string `protobuf:"bytes,17,opt,name=nat,proto3" json:"nat,omitempty"`
+	NatBlock      string `protobuf:"bytes,18,opt,name=nat_block,json=natBlock,proto3" json:"nat_block,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Port) Reset() {
@@ -459,6 +497,34 @@ func (x *Port) GetMaxPacketsPerSecond() uint64 {
 	return 0
 }
 
+func (x *Port) GetPublicAddresses() []string {
+	if x != nil {
+		return x.PublicAddresses
+	}
+	return nil
+}
+
+func (x *Port) GetPublicIpAddresses() []string {
+	if x != nil {
+		return x.PublicIpAddresses
+	}
+	return nil
+}
+
+func (x *Port) GetNat() string {
+	if x != nil {
+		return x.Nat
+	}
+	return ""
+}
+
+func (x *Port) GetNatBlock() string {
+	if x != nil {
+		return x.NatBlock
+	}
+	return ""
+}
+
 // A firewall rule. Among matching rules the lowest priority number wins, and
 // deny wins a tie. With no match, ingress is denied and egress is allowed.
 // In JSON an explicitly empty list is refused; omit a list to match everything.
@@ -479,7 +545,8 @@ type FirewallRule struct {
 	Ports []string `protobuf:"bytes,7,rep,name=ports,proto3" json:"ports,omitempty"`
 	// The peer matches if its address is in remote_prefixes or its port has one
 	// of remote_tags. If both are empty, every peer matches. The keyword "internal"
-	// in remote_prefixes stands for the tenant's subnets, and follows their changes.
+	// in remote_prefixes stands for the tenant's subnets, and follows their changes. The keyword
+	// "external" stands for every peer that the port reaches through a public address or a NAT.
 	RemotePrefixes []string `protobuf:"bytes,8,rep,name=remote_prefixes,json=remotePrefixes,proto3" json:"remote_prefixes,omitempty"`
 	RemoteTags     []string `protobuf:"bytes,9,rep,name=remote_tags,json=remoteTags,proto3" json:"remote_tags,omitempty"`
 	// The rule applies to ports with one of these tags. Empty applies to all ports.
@@ -669,6 +736,239 @@ func (x *Route) GetNextHopDeleted() bool {
 	return false
 }
 
+// A public address is an IPv4 address or an IPv6 /64 that is reserved for the tenant. One port or one NAT can have an
+// IPv4 address. Many ports can have a /64, each with the interface identifier of its first IPv6 address.
+type PublicAddress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Output only.
+	Id   uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Default: the pool named "default", or else the only IPv4 pool, or else the only pool.
+	Pool string `protobuf:"bytes,3,opt,name=pool,proto3" json:"pool,omitempty"`
+	// Output only, such as "203.0.113.7" or "2001:db8:0:7::/64".
+	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	// Output only. A restore or recovery has brought the address back without its reservation, so it carries no packets.
+	Lost          bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublicAddress) Reset() {
+	*x = PublicAddress{}
+	mi := &file_fathom_v1_resources_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublicAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublicAddress) ProtoMessage() {}
+
+func (x *PublicAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_resources_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublicAddress.ProtoReflect.Descriptor instead.
+func (*PublicAddress) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PublicAddress) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *PublicAddress) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PublicAddress) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *PublicAddress) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *PublicAddress) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+// A NAT lets ports open IPv4 TCP, UDP and echo connections to the outside from shared public addresses. Each port gets a
+// block of port numbers, all of which it can use for each destination address and port.
+type Nat struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Output only.
+	Id   uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The names of 1 to 64 IPv4 public addresses.
+	PublicAddresses []string `protobuf:"bytes,3,rep,name=public_addresses,json=publicAddresses,proto3" json:"public_addresses,omitempty"`
+	// A power of two from 64 to 32,768; default 1,024.
+	BlockSize uint32 `protobuf:"varint,4,opt,name=block_size,json=blockSize,proto3" json:"block_size,omitempty"`
+	// Output only. The number of ports that can have the NAT, and of those that have it.
+	BlockCount     uint32 `protobuf:"varint,5,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	UsedBlockCount uint32 `protobuf:"varint,6,opt,name=used_block_count,json=usedBlockCount,proto3" json:"used_block_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Nat) Reset() {
+	*x = Nat{}
+	mi := &file_fathom_v1_resources_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Nat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Nat) ProtoMessage() {}
+
+func (x *Nat) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_resources_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Nat.ProtoReflect.Descriptor instead.
+func (*Nat) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Nat) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Nat) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Nat) GetPublicAddresses() []string {
+	if x != nil {
+		return x.PublicAddresses
+	}
+	return nil
+}
+
+func (x *Nat) GetBlockSize() uint32 {
+	if x != nil {
+		return x.BlockSize
+	}
+	return 0
+}
+
+func (x *Nat) GetBlockCount() uint32 {
+	if x != nil {
+		return x.BlockCount
+	}
+	return 0
+}
+
+func (x *Nat) GetUsedBlockCount() uint32 {
+	if x != nil {
+		return x.UsedBlockCount
+	}
+	return 0
+}
+
+// Replaces the non-empty fields. An address can be removed, and block_size can change, only if that affects no port.
+type UpdateNat struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	PublicAddresses []string               `protobuf:"bytes,2,rep,name=public_addresses,json=publicAddresses,proto3" json:"public_addresses,omitempty"`
+	BlockSize       uint32                 `protobuf:"varint,3,opt,name=block_size,json=blockSize,proto3" json:"block_size,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *UpdateNat) Reset() {
+	*x = UpdateNat{}
+	mi := &file_fathom_v1_resources_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateNat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateNat) ProtoMessage() {}
+
+func (x *UpdateNat) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_resources_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateNat.ProtoReflect.Descriptor instead.
+func (*UpdateNat) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *UpdateNat) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UpdateNat) GetPublicAddresses() []string {
+	if x != nil {
+		return x.PublicAddresses
+	}
+	return nil
+}
+
+func (x *UpdateNat) GetBlockSize() uint32 {
+	if x != nil {
+		return x.BlockSize
+	}
+	return 0
+}
+
 // A host runs an agent and its VMs.
 type Host struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -696,7 +996,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[6]
+	mi := &file_fathom_v1_resources_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +1008,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[6]
+	mi := &file_fathom_v1_resources_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +1021,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{6}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Host) GetId() uint64 {
@@ -809,8 +1109,13 @@ type Operation struct {
 	//	*Operation_UpdateRoute
 	//	*Operation_DeleteRoute
 	//	*Operation_UpdateSubnet
+	//	*Operation_CreatePublicAddress
+	//	*Operation_DeletePublicAddress
+	//	*Operation_CreateNat
+	//	*Operation_UpdateNat
+	//	*Operation_DeleteNat
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
-	// If set, the write fails with NOT_FOUND unless the subnet, port, rule or route to change has this ID.
+	// If set, the write fails with NOT_FOUND unless the resource to change has this ID.
 	ExpectedId uint64 `protobuf:"varint,17,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	// If set, the write fails with NOT_FOUND unless the port that a route's next_hop names has this ID.
 	ExpectedNextHopId uint64 `protobuf:"varint,18,opt,name=expected_next_hop_id,json=expectedNextHopId,proto3" json:"expected_next_hop_id,omitempty"`
@@ -820,7 +1125,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[7]
+	mi := &file_fathom_v1_resources_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +1137,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[7]
+	mi := &file_fathom_v1_resources_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1150,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{7}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -999,6 +1304,51 @@ func (x *Operation) GetUpdateSubnet() *UpdateSubnet {
 	return nil
 }
 
+func (x *Operation) GetCreatePublicAddress() *PublicAddress {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_CreatePublicAddress); ok {
+			return x.CreatePublicAddress
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetDeletePublicAddress() *DeleteResource {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_DeletePublicAddress); ok {
+			return x.DeletePublicAddress
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetCreateNat() *Nat {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_CreateNat); ok {
+			return x.CreateNat
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetUpdateNat() *UpdateNat {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_UpdateNat); ok {
+			return x.UpdateNat
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetDeleteNat() *DeleteResource {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_DeleteNat); ok {
+			return x.DeleteNat
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetExpectedId() uint64 {
 	if x != nil {
 		return x.ExpectedId
@@ -1084,6 +1434,28 @@ type Operation_UpdateSubnet struct {
 	UpdateSubnet *UpdateSubnet `protobuf:"bytes,16,opt,name=update_subnet,json=updateSubnet,proto3,oneof"`
 }
 
+type Operation_CreatePublicAddress struct {
+	CreatePublicAddress *PublicAddress `protobuf:"bytes,19,opt,name=create_public_address,json=createPublicAddress,proto3,oneof"`
+}
+
+type Operation_DeletePublicAddress struct {
+	// Refused while a port or a NAT has the address.
+	DeletePublicAddress *DeleteResource `protobuf:"bytes,20,opt,name=delete_public_address,json=deletePublicAddress,proto3,oneof"`
+}
+
+type Operation_CreateNat struct {
+	CreateNat *Nat `protobuf:"bytes,21,opt,name=create_nat,json=createNat,proto3,oneof"`
+}
+
+type Operation_UpdateNat struct {
+	UpdateNat *UpdateNat `protobuf:"bytes,22,opt,name=update_nat,json=updateNat,proto3,oneof"`
+}
+
+type Operation_DeleteNat struct {
+	// Refused while a port has the NAT.
+	DeleteNat *DeleteResource `protobuf:"bytes,23,opt,name=delete_nat,json=deleteNat,proto3,oneof"`
+}
+
 func (*Operation_CreateTenant) isOperation_Kind() {}
 
 func (*Operation_UpdateTenant) isOperation_Kind() {}
@@ -1116,6 +1488,16 @@ func (*Operation_DeleteRoute) isOperation_Kind() {}
 
 func (*Operation_UpdateSubnet) isOperation_Kind() {}
 
+func (*Operation_CreatePublicAddress) isOperation_Kind() {}
+
+func (*Operation_DeletePublicAddress) isOperation_Kind() {}
+
+func (*Operation_CreateNat) isOperation_Kind() {}
+
+func (*Operation_UpdateNat) isOperation_Kind() {}
+
+func (*Operation_DeleteNat) isOperation_Kind() {}
+
 // Creates the tenant that the write names, with the rule "allow-internal".
 type CreateTenant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1128,7 +1510,7 @@ type CreateTenant struct {
 
 func (x *CreateTenant) Reset() {
 	*x = CreateTenant{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[8]
+	mi := &file_fathom_v1_resources_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1522,7 @@ func (x *CreateTenant) String() string {
 func (*CreateTenant) ProtoMessage() {}
 
 func (x *CreateTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[8]
+	mi := &file_fathom_v1_resources_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1535,7 @@ func (x *CreateTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenant.ProtoReflect.Descriptor instead.
 func (*CreateTenant) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{8}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateTenant) GetSubnets() []string {
@@ -1179,7 +1561,7 @@ type UpdateTenant struct {
 
 func (x *UpdateTenant) Reset() {
 	*x = UpdateTenant{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[9]
+	mi := &file_fathom_v1_resources_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1573,7 @@ func (x *UpdateTenant) String() string {
 func (*UpdateTenant) ProtoMessage() {}
 
 func (x *UpdateTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[9]
+	mi := &file_fathom_v1_resources_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1586,7 @@ func (x *UpdateTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTenant.ProtoReflect.Descriptor instead.
 func (*UpdateTenant) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{9}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UpdateTenant) GetQuota() *Quota {
@@ -1224,7 +1606,7 @@ type DeleteTenant struct {
 
 func (x *DeleteTenant) Reset() {
 	*x = DeleteTenant{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[10]
+	mi := &file_fathom_v1_resources_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1618,7 @@ func (x *DeleteTenant) String() string {
 func (*DeleteTenant) ProtoMessage() {}
 
 func (x *DeleteTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[10]
+	mi := &file_fathom_v1_resources_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1631,7 @@ func (x *DeleteTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenant.ProtoReflect.Descriptor instead.
 func (*DeleteTenant) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{10}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteTenant) GetForce() bool {
@@ -1268,7 +1650,7 @@ type DeleteResource struct {
 
 func (x *DeleteResource) Reset() {
 	*x = DeleteResource{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[11]
+	mi := &file_fathom_v1_resources_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1662,7 @@ func (x *DeleteResource) String() string {
 func (*DeleteResource) ProtoMessage() {}
 
 func (x *DeleteResource) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[11]
+	mi := &file_fathom_v1_resources_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1675,7 @@ func (x *DeleteResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResource.ProtoReflect.Descriptor instead.
 func (*DeleteResource) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{11}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteResource) GetName() string {
@@ -1319,7 +1701,7 @@ type UpdateSubnet struct {
 
 func (x *UpdateSubnet) Reset() {
 	*x = UpdateSubnet{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[12]
+	mi := &file_fathom_v1_resources_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1713,7 @@ func (x *UpdateSubnet) String() string {
 func (*UpdateSubnet) ProtoMessage() {}
 
 func (x *UpdateSubnet) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[12]
+	mi := &file_fathom_v1_resources_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1726,7 @@ func (x *UpdateSubnet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSubnet.ProtoReflect.Descriptor instead.
 func (*UpdateSubnet) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{12}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UpdateSubnet) GetName() string {
@@ -1406,13 +1788,16 @@ type CreatePort struct {
 	// A tenant token cannot set the rate limits.
 	MaxBitsPerSecond    uint64 `protobuf:"varint,8,opt,name=max_bits_per_second,json=maxBitsPerSecond,proto3" json:"max_bits_per_second,omitempty"`
 	MaxPacketsPerSecond uint64 `protobuf:"varint,9,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The names of public addresses, at most one of each family, and of a NAT. A host token cannot set them.
+	PublicAddresses []string `protobuf:"bytes,10,rep,name=public_addresses,json=publicAddresses,proto3" json:"public_addresses,omitempty"`
+	Nat             string   `protobuf:"bytes,11,opt,name=nat,proto3" json:"nat,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CreatePort) Reset() {
 	*x = CreatePort{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[13]
+	mi := &file_fathom_v1_resources_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1809,7 @@ func (x *CreatePort) String() string {
 func (*CreatePort) ProtoMessage() {}
 
 func (x *CreatePort) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[13]
+	mi := &file_fathom_v1_resources_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1822,7 @@ func (x *CreatePort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePort.ProtoReflect.Descriptor instead.
 func (*CreatePort) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{13}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreatePort) GetName() string {
@@ -1503,6 +1888,20 @@ func (x *CreatePort) GetMaxPacketsPerSecond() uint64 {
 	return 0
 }
 
+func (x *CreatePort) GetPublicAddresses() []string {
+	if x != nil {
+		return x.PublicAddresses
+	}
+	return nil
+}
+
+func (x *CreatePort) GetNat() string {
+	if x != nil {
+		return x.Nat
+	}
+	return ""
+}
+
 type UpdatePort struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1517,14 +1916,16 @@ type UpdatePort struct {
 	MaxBitsPerSecond    uint64 `protobuf:"varint,7,opt,name=max_bits_per_second,json=maxBitsPerSecond,proto3" json:"max_bits_per_second,omitempty"`
 	MaxPacketsPerSecond uint64 `protobuf:"varint,8,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
 	// Renames the port, which keeps its ID and its attachment.
-	NewName       string `protobuf:"bytes,9,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NewName         string   `protobuf:"bytes,9,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
+	PublicAddresses []string `protobuf:"bytes,10,rep,name=public_addresses,json=publicAddresses,proto3" json:"public_addresses,omitempty"`
+	Nat             string   `protobuf:"bytes,11,opt,name=nat,proto3" json:"nat,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UpdatePort) Reset() {
 	*x = UpdatePort{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[14]
+	mi := &file_fathom_v1_resources_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1937,7 @@ func (x *UpdatePort) String() string {
 func (*UpdatePort) ProtoMessage() {}
 
 func (x *UpdatePort) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[14]
+	mi := &file_fathom_v1_resources_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1950,7 @@ func (x *UpdatePort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePort.ProtoReflect.Descriptor instead.
 func (*UpdatePort) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{14}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdatePort) GetName() string {
@@ -1615,6 +2016,20 @@ func (x *UpdatePort) GetNewName() string {
 	return ""
 }
 
+func (x *UpdatePort) GetPublicAddresses() []string {
+	if x != nil {
+		return x.PublicAddresses
+	}
+	return nil
+}
+
+func (x *UpdatePort) GetNat() string {
+	if x != nil {
+		return x.Nat
+	}
+	return ""
+}
+
 // Binds a port to another host and increments its generation. Naming the
 // current host changes nothing. It needs an operator or scheduler token.
 type MovePort struct {
@@ -1633,7 +2048,7 @@ type MovePort struct {
 
 func (x *MovePort) Reset() {
 	*x = MovePort{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[15]
+	mi := &file_fathom_v1_resources_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +2060,7 @@ func (x *MovePort) String() string {
 func (*MovePort) ProtoMessage() {}
 
 func (x *MovePort) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[15]
+	mi := &file_fathom_v1_resources_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +2073,7 @@ func (x *MovePort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePort.ProtoReflect.Descriptor instead.
 func (*MovePort) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{15}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MovePort) GetName() string {
@@ -1708,7 +2123,7 @@ type DeletePort struct {
 
 func (x *DeletePort) Reset() {
 	*x = DeletePort{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[16]
+	mi := &file_fathom_v1_resources_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +2135,7 @@ func (x *DeletePort) String() string {
 func (*DeletePort) ProtoMessage() {}
 
 func (x *DeletePort) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[16]
+	mi := &file_fathom_v1_resources_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +2148,7 @@ func (x *DeletePort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePort.ProtoReflect.Descriptor instead.
 func (*DeletePort) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{16}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeletePort) GetName() string {
@@ -1772,7 +2187,7 @@ type UpdateRule struct {
 
 func (x *UpdateRule) Reset() {
 	*x = UpdateRule{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[17]
+	mi := &file_fathom_v1_resources_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +2199,7 @@ func (x *UpdateRule) String() string {
 func (*UpdateRule) ProtoMessage() {}
 
 func (x *UpdateRule) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[17]
+	mi := &file_fathom_v1_resources_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +2212,7 @@ func (x *UpdateRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRule.ProtoReflect.Descriptor instead.
 func (*UpdateRule) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{17}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UpdateRule) GetRule() *FirewallRule {
@@ -1833,7 +2248,7 @@ type UpdateRoute struct {
 
 func (x *UpdateRoute) Reset() {
 	*x = UpdateRoute{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[18]
+	mi := &file_fathom_v1_resources_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +2260,7 @@ func (x *UpdateRoute) String() string {
 func (*UpdateRoute) ProtoMessage() {}
 
 func (x *UpdateRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[18]
+	mi := &file_fathom_v1_resources_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +2273,7 @@ func (x *UpdateRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRoute.ProtoReflect.Descriptor instead.
 func (*UpdateRoute) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{18}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdateRoute) GetName() string {
@@ -1892,6 +2307,8 @@ type OperationResult struct {
 	//	*OperationResult_Port
 	//	*OperationResult_Rule
 	//	*OperationResult_Route
+	//	*OperationResult_PublicAddress
+	//	*OperationResult_Nat
 	Resource      isOperationResult_Resource `protobuf_oneof:"resource"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1899,7 +2316,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[19]
+	mi := &file_fathom_v1_resources_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2328,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[19]
+	mi := &file_fathom_v1_resources_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2341,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{19}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OperationResult) GetResource() isOperationResult_Resource {
@@ -1979,6 +2396,24 @@ func (x *OperationResult) GetRoute() *Route {
 	return nil
 }
 
+func (x *OperationResult) GetPublicAddress() *PublicAddress {
+	if x != nil {
+		if x, ok := x.Resource.(*OperationResult_PublicAddress); ok {
+			return x.PublicAddress
+		}
+	}
+	return nil
+}
+
+func (x *OperationResult) GetNat() *Nat {
+	if x != nil {
+		if x, ok := x.Resource.(*OperationResult_Nat); ok {
+			return x.Nat
+		}
+	}
+	return nil
+}
+
 type isOperationResult_Resource interface {
 	isOperationResult_Resource()
 }
@@ -2003,6 +2438,14 @@ type OperationResult_Route struct {
 	Route *Route `protobuf:"bytes,5,opt,name=route,proto3,oneof"`
 }
 
+type OperationResult_PublicAddress struct {
+	PublicAddress *PublicAddress `protobuf:"bytes,6,opt,name=public_address,json=publicAddress,proto3,oneof"`
+}
+
+type OperationResult_Nat struct {
+	Nat *Nat `protobuf:"bytes,7,opt,name=nat,proto3,oneof"`
+}
+
 func (*OperationResult_Tenant) isOperationResult_Resource() {}
 
 func (*OperationResult_Subnet) isOperationResult_Resource() {}
@@ -2013,11 +2456,15 @@ func (*OperationResult_Rule) isOperationResult_Resource() {}
 
 func (*OperationResult_Route) isOperationResult_Resource() {}
 
+func (*OperationResult_PublicAddress) isOperationResult_Resource() {}
+
+func (*OperationResult_Nat) isOperationResult_Resource() {}
+
 var File_fathom_v1_resources_proto protoreflect.FileDescriptor
 
 const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\n" +
-	"\x19fathom/v1/resources.proto\x12\tfathom.v1\"\xf0\x01\n" +
+	"\x19fathom/v1/resources.proto\x12\tfathom.v1\"\xbf\x02\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2029,7 +2476,10 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\n" +
 	"rule_count\x18\a \x01(\rR\truleCount\x12\x1f\n" +
 	"\vroute_count\x18\b \x01(\rR\n" +
-	"routeCount\"\xb4\x01\n" +
+	"routeCount\x120\n" +
+	"\x14public_address_count\x18\t \x01(\rR\x12publicAddressCount\x12\x1b\n" +
+	"\tnat_count\x18\n" +
+	" \x01(\rR\bnatCount\"\x81\x02\n" +
 	"\x05Quota\x12\x1f\n" +
 	"\vmax_subnets\x18\x01 \x01(\rR\n" +
 	"maxSubnets\x12\x1b\n" +
@@ -2037,7 +2487,9 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\tmax_rules\x18\x03 \x01(\rR\bmaxRules\x12\x1d\n" +
 	"\n" +
 	"max_routes\x18\x04 \x01(\rR\tmaxRoutes\x121\n" +
-	"\x15max_writes_per_second\x18\x05 \x01(\rR\x12maxWritesPerSecond\"\xdf\x01\n" +
+	"\x15max_writes_per_second\x18\x05 \x01(\rR\x12maxWritesPerSecond\x120\n" +
+	"\x14max_public_addresses\x18\x06 \x01(\rR\x12maxPublicAddresses\x12\x19\n" +
+	"\bmax_nats\x18\a \x01(\rR\amaxNats\"\xdf\x01\n" +
 	"\x06Subnet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2046,7 +2498,7 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x12used_address_count\x18\x05 \x01(\rR\x10usedAddressCount\x12\x1f\n" +
 	"\vdns_servers\x18\x06 \x03(\tR\n" +
 	"dnsServers\x12#\n" +
-	"\rsearch_domain\x18\a \x01(\tR\fsearchDomain\"\x9e\x03\n" +
+	"\rsearch_domain\x18\a \x01(\tR\fsearchDomain\"\xa8\x04\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -2064,7 +2516,11 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"generation\x12#\n" +
 	"\rbound_version\x18\f \x01(\x04R\fboundVersion\x12-\n" +
 	"\x13max_bits_per_second\x18\r \x01(\x04R\x10maxBitsPerSecond\x123\n" +
-	"\x16max_packets_per_second\x18\x0e \x01(\x04R\x13maxPacketsPerSecond\"\xb3\x02\n" +
+	"\x16max_packets_per_second\x18\x0e \x01(\x04R\x13maxPacketsPerSecond\x12)\n" +
+	"\x10public_addresses\x18\x0f \x03(\tR\x0fpublicAddresses\x12.\n" +
+	"\x13public_ip_addresses\x18\x10 \x03(\tR\x11publicIpAddresses\x12\x10\n" +
+	"\x03nat\x18\x11 \x01(\tR\x03nat\x12\x1b\n" +
+	"\tnat_block\x18\x12 \x01(\tR\bnatBlock\"\xb3\x02\n" +
 	"\fFirewallRule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -2085,7 +2541,27 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x19\n" +
 	"\bnext_hop\x18\x04 \x01(\tR\anextHop\x12(\n" +
-	"\x10next_hop_deleted\x18\x05 \x01(\bR\x0enextHopDeleted\"\x85\x02\n" +
+	"\x10next_hop_deleted\x18\x05 \x01(\bR\x0enextHopDeleted\"u\n" +
+	"\rPublicAddress\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
+	"\x04pool\x18\x03 \x01(\tR\x04pool\x12\x18\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xbe\x01\n" +
+	"\x03Nat\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
+	"\x10public_addresses\x18\x03 \x03(\tR\x0fpublicAddresses\x12\x1d\n" +
+	"\n" +
+	"block_size\x18\x04 \x01(\rR\tblockSize\x12\x1f\n" +
+	"\vblock_count\x18\x05 \x01(\rR\n" +
+	"blockCount\x12(\n" +
+	"\x10used_block_count\x18\x06 \x01(\rR\x0eusedBlockCount\"i\n" +
+	"\tUpdateNat\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
+	"\x10public_addresses\x18\x02 \x03(\tR\x0fpublicAddresses\x12\x1d\n" +
+	"\n" +
+	"block_size\x18\x03 \x01(\rR\tblockSize\"\x85\x02\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -2096,7 +2572,8 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\n" +
 	"disk_error\x18\a \x01(\tR\tdiskError\x12\x18\n" +
 	"\arelease\x18\b \x01(\tR\arelease\x12+\n" +
-	"\x11fence_unconfirmed\x18\t \x01(\bR\x10fenceUnconfirmed\"\xab\b\n" +
+	"\x11fence_unconfirmed\x18\t \x01(\bR\x10fenceUnconfirmed\"\xf0\n" +
+	"\n" +
 	"\tOperation\x12>\n" +
 	"\rcreate_tenant\x18\x01 \x01(\v2\x17.fathom.v1.CreateTenantH\x00R\fcreateTenant\x12>\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x17.fathom.v1.UpdateTenantH\x00R\fupdateTenant\x12>\n" +
@@ -2120,7 +2597,15 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\fcreate_route\x18\r \x01(\v2\x10.fathom.v1.RouteH\x00R\vcreateRoute\x12;\n" +
 	"\fupdate_route\x18\x0e \x01(\v2\x16.fathom.v1.UpdateRouteH\x00R\vupdateRoute\x12>\n" +
 	"\fdelete_route\x18\x0f \x01(\v2\x19.fathom.v1.DeleteResourceH\x00R\vdeleteRoute\x12>\n" +
-	"\rupdate_subnet\x18\x10 \x01(\v2\x17.fathom.v1.UpdateSubnetH\x00R\fupdateSubnet\x12\x1f\n" +
+	"\rupdate_subnet\x18\x10 \x01(\v2\x17.fathom.v1.UpdateSubnetH\x00R\fupdateSubnet\x12N\n" +
+	"\x15create_public_address\x18\x13 \x01(\v2\x18.fathom.v1.PublicAddressH\x00R\x13createPublicAddress\x12O\n" +
+	"\x15delete_public_address\x18\x14 \x01(\v2\x19.fathom.v1.DeleteResourceH\x00R\x13deletePublicAddress\x12/\n" +
+	"\n" +
+	"create_nat\x18\x15 \x01(\v2\x0e.fathom.v1.NatH\x00R\tcreateNat\x125\n" +
+	"\n" +
+	"update_nat\x18\x16 \x01(\v2\x14.fathom.v1.UpdateNatH\x00R\tupdateNat\x12:\n" +
+	"\n" +
+	"delete_nat\x18\x17 \x01(\v2\x19.fathom.v1.DeleteResourceH\x00R\tdeleteNat\x12\x1f\n" +
 	"\vexpected_id\x18\x11 \x01(\x04R\n" +
 	"expectedId\x12/\n" +
 	"\x14expected_next_hop_id\x18\x12 \x01(\x04R\x11expectedNextHopIdB\x06\n" +
@@ -2141,7 +2626,7 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\vdns_servers\x18\x04 \x03(\tR\n" +
 	"dnsServers\x12#\n" +
 	"\rsearch_domain\x18\x05 \x01(\tR\fsearchDomain\x12#\n" +
-	"\rupdate_fields\x18\x06 \x03(\tR\fupdateFields\"\x9b\x02\n" +
+	"\rupdate_fields\x18\x06 \x03(\tR\fupdateFields\"\xd8\x02\n" +
 	"\n" +
 	"CreatePort\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2152,7 +2637,10 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x04tags\x18\x06 \x03(\tR\x04tags\x12#\n" +
 	"\rip_forwarding\x18\a \x01(\bR\fipForwarding\x12-\n" +
 	"\x13max_bits_per_second\x18\b \x01(\x04R\x10maxBitsPerSecond\x123\n" +
-	"\x16max_packets_per_second\x18\t \x01(\x04R\x13maxPacketsPerSecond\"\xad\x02\n" +
+	"\x16max_packets_per_second\x18\t \x01(\x04R\x13maxPacketsPerSecond\x12)\n" +
+	"\x10public_addresses\x18\n" +
+	" \x03(\tR\x0fpublicAddresses\x12\x10\n" +
+	"\x03nat\x18\v \x01(\tR\x03nat\"\xea\x02\n" +
 	"\n" +
 	"UpdatePort\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -2163,7 +2651,10 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\rupdate_fields\x18\x06 \x03(\tR\fupdateFields\x12-\n" +
 	"\x13max_bits_per_second\x18\a \x01(\x04R\x10maxBitsPerSecond\x123\n" +
 	"\x16max_packets_per_second\x18\b \x01(\x04R\x13maxPacketsPerSecond\x12\x19\n" +
-	"\bnew_name\x18\t \x01(\tR\anewName\"\xee\x01\n" +
+	"\bnew_name\x18\t \x01(\tR\anewName\x12)\n" +
+	"\x10public_addresses\x18\n" +
+	" \x03(\tR\x0fpublicAddresses\x12\x10\n" +
+	"\x03nat\x18\v \x01(\tR\x03nat\"\xee\x01\n" +
 	"\bMovePort\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x124\n" +
@@ -2187,13 +2678,15 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\vUpdateRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x19\n" +
-	"\bnext_hop\x18\x03 \x01(\tR\anextHop\"\xf7\x01\n" +
+	"\bnext_hop\x18\x03 \x01(\tR\anextHop\"\xde\x02\n" +
 	"\x0fOperationResult\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x11.fathom.v1.TenantH\x00R\x06tenant\x12+\n" +
 	"\x06subnet\x18\x02 \x01(\v2\x11.fathom.v1.SubnetH\x00R\x06subnet\x12%\n" +
 	"\x04port\x18\x03 \x01(\v2\x0f.fathom.v1.PortH\x00R\x04port\x12-\n" +
 	"\x04rule\x18\x04 \x01(\v2\x17.fathom.v1.FirewallRuleH\x00R\x04rule\x12(\n" +
-	"\x05route\x18\x05 \x01(\v2\x10.fathom.v1.RouteH\x00R\x05routeB\n" +
+	"\x05route\x18\x05 \x01(\v2\x10.fathom.v1.RouteH\x00R\x05route\x12A\n" +
+	"\x0epublic_address\x18\x06 \x01(\v2\x18.fathom.v1.PublicAddressH\x00R\rpublicAddress\x12\"\n" +
+	"\x03nat\x18\a \x01(\v2\x0e.fathom.v1.NatH\x00R\x03natB\n" +
 	"\n" +
 	"\bresourceB\x92\x01\n" +
 	"\rcom.fathom.v1B\x0eResourcesProtoP\x01Z,fathom.example/fathom/api/fathom/v1;fathomv1\xa2\x02\x03FXX\xaa\x02\tFathom.V1\xca\x02\tFathom\\V1\xe2\x02\x15Fathom\\V1\\GPBMetadata\xea\x02\n" +
@@ -2211,7 +2704,7 @@ func file_fathom_v1_resources_proto_rawDescGZIP() []byte {
 	return file_fathom_v1_resources_proto_rawDescData
 }
 
-var file_fathom_v1_resources_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_fathom_v1_resources_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_fathom_v1_resources_proto_goTypes = []any{
 	(*Tenant)(nil),          // 0: fathom.v1.Tenant
 	(*Quota)(nil),           // 1: fathom.v1.Quota
@@ -2219,52 +2712,62 @@ var file_fathom_v1_resources_proto_goTypes = []any{
 	(*Port)(nil),            // 3: fathom.v1.Port
 	(*FirewallRule)(nil),    // 4: fathom.v1.FirewallRule
 	(*Route)(nil),           // 5: fathom.v1.Route
-	(*Host)(nil),            // 6: fathom.v1.Host
-	(*Operation)(nil),       // 7: fathom.v1.Operation
-	(*CreateTenant)(nil),    // 8: fathom.v1.CreateTenant
-	(*UpdateTenant)(nil),    // 9: fathom.v1.UpdateTenant
-	(*DeleteTenant)(nil),    // 10: fathom.v1.DeleteTenant
-	(*DeleteResource)(nil),  // 11: fathom.v1.DeleteResource
-	(*UpdateSubnet)(nil),    // 12: fathom.v1.UpdateSubnet
-	(*CreatePort)(nil),      // 13: fathom.v1.CreatePort
-	(*UpdatePort)(nil),      // 14: fathom.v1.UpdatePort
-	(*MovePort)(nil),        // 15: fathom.v1.MovePort
-	(*DeletePort)(nil),      // 16: fathom.v1.DeletePort
-	(*UpdateRule)(nil),      // 17: fathom.v1.UpdateRule
-	(*UpdateRoute)(nil),     // 18: fathom.v1.UpdateRoute
-	(*OperationResult)(nil), // 19: fathom.v1.OperationResult
+	(*PublicAddress)(nil),   // 6: fathom.v1.PublicAddress
+	(*Nat)(nil),             // 7: fathom.v1.Nat
+	(*UpdateNat)(nil),       // 8: fathom.v1.UpdateNat
+	(*Host)(nil),            // 9: fathom.v1.Host
+	(*Operation)(nil),       // 10: fathom.v1.Operation
+	(*CreateTenant)(nil),    // 11: fathom.v1.CreateTenant
+	(*UpdateTenant)(nil),    // 12: fathom.v1.UpdateTenant
+	(*DeleteTenant)(nil),    // 13: fathom.v1.DeleteTenant
+	(*DeleteResource)(nil),  // 14: fathom.v1.DeleteResource
+	(*UpdateSubnet)(nil),    // 15: fathom.v1.UpdateSubnet
+	(*CreatePort)(nil),      // 16: fathom.v1.CreatePort
+	(*UpdatePort)(nil),      // 17: fathom.v1.UpdatePort
+	(*MovePort)(nil),        // 18: fathom.v1.MovePort
+	(*DeletePort)(nil),      // 19: fathom.v1.DeletePort
+	(*UpdateRule)(nil),      // 20: fathom.v1.UpdateRule
+	(*UpdateRoute)(nil),     // 21: fathom.v1.UpdateRoute
+	(*OperationResult)(nil), // 22: fathom.v1.OperationResult
 }
 var file_fathom_v1_resources_proto_depIdxs = []int32{
 	1,  // 0: fathom.v1.Tenant.quota:type_name -> fathom.v1.Quota
-	8,  // 1: fathom.v1.Operation.create_tenant:type_name -> fathom.v1.CreateTenant
-	9,  // 2: fathom.v1.Operation.update_tenant:type_name -> fathom.v1.UpdateTenant
-	10, // 3: fathom.v1.Operation.delete_tenant:type_name -> fathom.v1.DeleteTenant
+	11, // 1: fathom.v1.Operation.create_tenant:type_name -> fathom.v1.CreateTenant
+	12, // 2: fathom.v1.Operation.update_tenant:type_name -> fathom.v1.UpdateTenant
+	13, // 3: fathom.v1.Operation.delete_tenant:type_name -> fathom.v1.DeleteTenant
 	2,  // 4: fathom.v1.Operation.create_subnet:type_name -> fathom.v1.Subnet
-	11, // 5: fathom.v1.Operation.delete_subnet:type_name -> fathom.v1.DeleteResource
-	13, // 6: fathom.v1.Operation.create_port:type_name -> fathom.v1.CreatePort
-	14, // 7: fathom.v1.Operation.update_port:type_name -> fathom.v1.UpdatePort
-	15, // 8: fathom.v1.Operation.move_port:type_name -> fathom.v1.MovePort
-	16, // 9: fathom.v1.Operation.delete_port:type_name -> fathom.v1.DeletePort
+	14, // 5: fathom.v1.Operation.delete_subnet:type_name -> fathom.v1.DeleteResource
+	16, // 6: fathom.v1.Operation.create_port:type_name -> fathom.v1.CreatePort
+	17, // 7: fathom.v1.Operation.update_port:type_name -> fathom.v1.UpdatePort
+	18, // 8: fathom.v1.Operation.move_port:type_name -> fathom.v1.MovePort
+	19, // 9: fathom.v1.Operation.delete_port:type_name -> fathom.v1.DeletePort
 	4,  // 10: fathom.v1.Operation.create_rule:type_name -> fathom.v1.FirewallRule
-	17, // 11: fathom.v1.Operation.update_rule:type_name -> fathom.v1.UpdateRule
-	11, // 12: fathom.v1.Operation.delete_rule:type_name -> fathom.v1.DeleteResource
+	20, // 11: fathom.v1.Operation.update_rule:type_name -> fathom.v1.UpdateRule
+	14, // 12: fathom.v1.Operation.delete_rule:type_name -> fathom.v1.DeleteResource
 	5,  // 13: fathom.v1.Operation.create_route:type_name -> fathom.v1.Route
-	18, // 14: fathom.v1.Operation.update_route:type_name -> fathom.v1.UpdateRoute
-	11, // 15: fathom.v1.Operation.delete_route:type_name -> fathom.v1.DeleteResource
-	12, // 16: fathom.v1.Operation.update_subnet:type_name -> fathom.v1.UpdateSubnet
-	1,  // 17: fathom.v1.CreateTenant.quota:type_name -> fathom.v1.Quota
-	1,  // 18: fathom.v1.UpdateTenant.quota:type_name -> fathom.v1.Quota
-	4,  // 19: fathom.v1.UpdateRule.rule:type_name -> fathom.v1.FirewallRule
-	0,  // 20: fathom.v1.OperationResult.tenant:type_name -> fathom.v1.Tenant
-	2,  // 21: fathom.v1.OperationResult.subnet:type_name -> fathom.v1.Subnet
-	3,  // 22: fathom.v1.OperationResult.port:type_name -> fathom.v1.Port
-	4,  // 23: fathom.v1.OperationResult.rule:type_name -> fathom.v1.FirewallRule
-	5,  // 24: fathom.v1.OperationResult.route:type_name -> fathom.v1.Route
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	21, // 14: fathom.v1.Operation.update_route:type_name -> fathom.v1.UpdateRoute
+	14, // 15: fathom.v1.Operation.delete_route:type_name -> fathom.v1.DeleteResource
+	15, // 16: fathom.v1.Operation.update_subnet:type_name -> fathom.v1.UpdateSubnet
+	6,  // 17: fathom.v1.Operation.create_public_address:type_name -> fathom.v1.PublicAddress
+	14, // 18: fathom.v1.Operation.delete_public_address:type_name -> fathom.v1.DeleteResource
+	7,  // 19: fathom.v1.Operation.create_nat:type_name -> fathom.v1.Nat
+	8,  // 20: fathom.v1.Operation.update_nat:type_name -> fathom.v1.UpdateNat
+	14, // 21: fathom.v1.Operation.delete_nat:type_name -> fathom.v1.DeleteResource
+	1,  // 22: fathom.v1.CreateTenant.quota:type_name -> fathom.v1.Quota
+	1,  // 23: fathom.v1.UpdateTenant.quota:type_name -> fathom.v1.Quota
+	4,  // 24: fathom.v1.UpdateRule.rule:type_name -> fathom.v1.FirewallRule
+	0,  // 25: fathom.v1.OperationResult.tenant:type_name -> fathom.v1.Tenant
+	2,  // 26: fathom.v1.OperationResult.subnet:type_name -> fathom.v1.Subnet
+	3,  // 27: fathom.v1.OperationResult.port:type_name -> fathom.v1.Port
+	4,  // 28: fathom.v1.OperationResult.rule:type_name -> fathom.v1.FirewallRule
+	5,  // 29: fathom.v1.OperationResult.route:type_name -> fathom.v1.Route
+	6,  // 30: fathom.v1.OperationResult.public_address:type_name -> fathom.v1.PublicAddress
+	7,  // 31: fathom.v1.OperationResult.nat:type_name -> fathom.v1.Nat
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_fathom_v1_resources_proto_init() }
@@ -2273,7 +2776,7 @@ func file_fathom_v1_resources_proto_init() {
 		return
 	}
 	file_fathom_v1_resources_proto_msgTypes[4].OneofWrappers = []any{}
-	file_fathom_v1_resources_proto_msgTypes[7].OneofWrappers = []any{
+	file_fathom_v1_resources_proto_msgTypes[10].OneofWrappers = []any{
 		(*Operation_CreateTenant)(nil),
 		(*Operation_UpdateTenant)(nil),
 		(*Operation_DeleteTenant)(nil),
@@ -2290,15 +2793,22 @@ func file_fathom_v1_resources_proto_init() {
 		(*Operation_UpdateRoute)(nil),
 		(*Operation_DeleteRoute)(nil),
 		(*Operation_UpdateSubnet)(nil),
+		(*Operation_CreatePublicAddress)(nil),
+		(*Operation_DeletePublicAddress)(nil),
+		(*Operation_CreateNat)(nil),
+		(*Operation_UpdateNat)(nil),
+		(*Operation_DeleteNat)(nil),
 	}
-	file_fathom_v1_resources_proto_msgTypes[15].OneofWrappers = []any{}
-	file_fathom_v1_resources_proto_msgTypes[16].OneofWrappers = []any{}
-	file_fathom_v1_resources_proto_msgTypes[19].OneofWrappers = []any{
+	file_fathom_v1_resources_proto_msgTypes[18].OneofWrappers = []any{}
+	file_fathom_v1_resources_proto_msgTypes[19].OneofWrappers = []any{}
+	file_fathom_v1_resources_proto_msgTypes[22].OneofWrappers = []any{
 		(*OperationResult_Tenant)(nil),
 		(*OperationResult_Subnet)(nil),
 		(*OperationResult_Port)(nil),
 		(*OperationResult_Rule)(nil),
 		(*OperationResult_Route)(nil),
+		(*OperationResult_PublicAddress)(nil),
+		(*OperationResult_Nat)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2306,7 +2816,7 @@ func file_fathom_v1_resources_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_v1_resources_proto_rawDesc), len(file_fathom_v1_resources_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,6 +49,10 @@ func newGatewayCommand() *cobra.Command {
 		&config.XDPInterface, "xdp-interface", "",
 		"network interface on which to use AF_XDP, which is faster for light flows; needs IPv4",
 	)
+	flags.StringVar(
+		&config.UplinkNamespace, "uplink-netns", "",
+		"`name` of the network namespace in which to exchange packets with the outside; also needs 'fathom uplink create'",
+	)
 	flags.DurationVar(
 		&config.DrainTimeout, "drain-timeout", gateway.DefaultDrainTimeout,
 		"longest time to keep forwarding after SIGTERM while hosts move away",

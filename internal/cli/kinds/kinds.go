@@ -14,7 +14,7 @@ import (
 )
 
 // All has every kind. One that has a Section follows the others with a Section that it refers to.
-var All = []*Kind{Subnet, Port, Rule, Route}
+var All = []*Kind{Subnet, Port, Rule, Route, PublicAddress, NAT}
 
 // Kind is a kind of named resource that belongs to a tenant.
 type Kind struct {

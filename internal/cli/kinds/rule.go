@@ -32,7 +32,7 @@ func addRuleFlags(command Command, rule *fathomv1.FirewallRule) {
 	flags.StringVar(&rule.Protocol, "protocol", "", "any, tcp, udp, icmp, icmpv6, gre, esp, ah, sctp or a number (default any)")
 	flags.StringSliceVar(&rule.Ports, "ports", nil, "TCP or UDP destination `ports`, such as 22,8000-8999 (default all)")
 	flags.StringSliceVar(&rule.RemotePrefixes, "remote-prefix", nil,
-		"match peers with an address in these `prefixes`; internal stands for the tenant's subnets")
+		"match peers with an address in these `prefixes`; internal stands for the tenant's subnets, and external for the outside")
 	flags.StringSliceVar(&rule.RemoteTags, "remote-tag", nil, "match peers with one of these `tags`")
 	flags.StringSliceVar(&rule.TargetTags, "target-tag", nil, "apply to ports with one of these `tags` (default all ports)")
 	command.CompleteChoices("direction", "ingress", "egress")

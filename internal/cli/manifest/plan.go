@@ -99,8 +99,14 @@ func (p *Plan) compareManifests(desired *Manifest) manifestDiff {
 		rules:    compareSections(p, kinds.Rule.Name, p.current.Rules, desired.Rules, nil),
 		sections: map[*kinds.Kind]kinds.Diff[kinds.Element]{},
 	}
+	completeElement := func(current, element kinds.Element) kinds.Element {
+		if assigned, hasAssignedFields := element.(kinds.AssignedElement); hasAssignedFields {
+			return assigned.KeepAssignedFields(current)
+		}
+		return element
+	}
 	for kind := range iterateSectionKinds() {
-		diff.sections[kind] = compareSections(p, kind.Name, p.current.sections[kind], desired.sections[kind], nil)
+		diff.sections[kind] = compareSections(p, kind.Name, p.current.sections[kind], desired.sections[kind], completeElement)
 	}
 	return diff
 }
@@ -190,9 +196,9 @@ func (p *Plan) releasePorts(ports kinds.Diff[Port]) {
 		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: port.Name}}})
 	}
 	for _, port := range ports.Updated {
-		if !slices.Equal(port.Current.Addresses, port.Desired.Addresses) {
+		if fields := port.Desired.listReleasedFields(port.Current); len(fields) > 0 {
 			p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{
-				UpdatePort: &fathomv1.UpdatePort{Name: port.Current.Name, UpdateFields: []string{"addresses"}},
+				UpdatePort: &fathomv1.UpdatePort{Name: port.Current.Name, UpdateFields: fields},
 			}})
 		}
 	}

@@ -23,6 +23,9 @@ type Port struct {
 
 	MaxBitsPerSecond    *rateLimit `yaml:"max_bits_per_second,omitempty"`
 	MaxPacketsPerSecond *rateLimit `yaml:"max_packets_per_second,omitempty"`
+
+	PublicAddresses kinds.StringList     `yaml:"public_addresses,flow,omitempty" json:",omitempty"`
+	NAT             kinds.NonEmptyString `yaml:"nat,omitempty" json:",omitempty"`
 }
 
 // rateLimit is 0 for no limit.
@@ -50,6 +53,8 @@ func convertPort(p *fathomv1.Port) Port {
 		IPForwarding:        p.IpForwarding,
 		MaxBitsPerSecond:    convertRateLimit(p.MaxBitsPerSecond),
 		MaxPacketsPerSecond: convertRateLimit(p.MaxPacketsPerSecond),
+		PublicAddresses:     p.PublicAddresses,
+		NAT:                 kinds.NonEmptyString(p.Nat),
 	}
 }
 
@@ -65,6 +70,16 @@ func (p Port) Normalize() (_ Port, err error) {
 			return p, err
 		}
 		p.Host = kinds.NonEmptyString(host)
+	}
+	if p.NAT != "" {
+		nat, err := input.NormalizeName("nat", string(p.NAT))
+		if err != nil {
+			return p, err
+		}
+		p.NAT = kinds.NonEmptyString(nat)
+	}
+	if p.PublicAddresses, err = kinds.NormalizeNames("public_addresses", p.PublicAddresses); err != nil {
+		return p, err
 	}
 	if p.MAC != "" {
 		mac, err := input.ParseMAC("mac", string(p.MAC))
@@ -125,6 +140,8 @@ func (p Port) buildCreation() *fathomv1.Operation {
 		IpForwarding:        p.IPForwarding,
 		MaxBitsPerSecond:    p.MaxBitsPerSecond.getValue(),
 		MaxPacketsPerSecond: p.MaxPacketsPerSecond.getValue(),
+		PublicAddresses:     p.PublicAddresses,
+		Nat:                 string(p.NAT),
 	}}}
 }
 
@@ -146,5 +163,28 @@ func (p Port) buildUpdate(current Port) *fathomv1.Operation {
 		update.MaxPacketsPerSecond = limit
 		update.UpdateFields = append(update.UpdateFields, "max_packets_per_second")
 	}
+	// A cluster that is being upgraded refuses these fields, so they are named only if they have a value.
+	if update.PublicAddresses = p.PublicAddresses; len(p.PublicAddresses) > 0 {
+		update.UpdateFields = append(update.UpdateFields, "public_addresses")
+	}
+	if update.Nat = string(p.NAT); p.NAT != "" {
+		update.UpdateFields = append(update.UpdateFields, "nat")
+	}
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: update}}
+}
+
+// listReleasedFields returns the fields of current that are emptied before any port claims its new values. A public IPv6
+// address follows from the port's own.
+func (p Port) listReleasedFields(current Port) (fields []string) {
+	changesAddresses := !slices.Equal(current.Addresses, p.Addresses)
+	if changesAddresses {
+		fields = append(fields, "addresses")
+	}
+	if len(current.PublicAddresses) > 0 && (changesAddresses || !slices.Equal(current.PublicAddresses, p.PublicAddresses)) {
+		fields = append(fields, "public_addresses")
+	}
+	if current.NAT != "" && current.NAT != p.NAT {
+		fields = append(fields, "nat")
+	}
+	return fields
 }

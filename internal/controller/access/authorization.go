@@ -109,7 +109,7 @@ func (c Caller) AuthorizeWrite(request *fathomv1.WriteRequest, tenantID uint64) 
 		case c.GetAccess() == token.AccessScheduler && !isPortOperation(operation):
 			reason = "a scheduler token may change only ports"
 		case c.GetAccess() == token.AccessHost && !isHostOperation(operation, c.GetHost()):
-			reason = "a host token may only delete ports, and create them on " + c.GetHost() + " without ip_forwarding"
+			reason = "a host token may only delete ports, and create them on " + c.GetHost() + " without ip_forwarding, public_addresses or nat"
 		case c.GetTenantId() != 0 && catalog.RequiresOperator(operation):
 			reason = "only an operator token may change a tenant, bind a port to a host or limit its rate"
 		default:
@@ -129,7 +129,7 @@ func isPortOperation(operation *fathomv1.Operation) bool {
 // deleted port, because a move may precede the deletion in the log.
 func isHostOperation(operation *fathomv1.Operation, host string) bool {
 	if port := operation.GetCreatePort(); port != nil {
-		return input.Trim(port.Host) == host && !port.IpForwarding
+		return input.Trim(port.Host) == host && !port.IpForwarding && len(port.PublicAddresses) == 0 && port.Nat == ""
 	}
 	return operation.GetDeletePort() != nil
 }

@@ -45,6 +45,7 @@ func NewHosts(config Config) *Hosts {
 
 // Cluster implements the methods of ClusterService for tokens, controllers, backups and upgrades.
 type Cluster struct {
+	*External
 	shards      *shards.Set
 	writes      *writes.Pipeline
 	issuer      *pki.Issuer
@@ -57,6 +58,7 @@ type Cluster struct {
 // NewCluster returns the methods for the cluster.
 func NewCluster(config Config) *Cluster {
 	return &Cluster{
+		External:    &External{shards: config.Shards, members: config.Members, writes: config.Writes},
 		shards:      config.Shards,
 		writes:      config.Writes,
 		issuer:      config.Issuer,

@@ -109,13 +109,14 @@ func omitsOperatorFields(operation *fathomv1.Operation) bool {
 	return operation.GetCreatePort().GetHost() == "" && !setsRateLimit(operation)
 }
 
-// fitsInlineRecord reports whether a port's update sets no list that needs an overflow record in a replica.
+// fitsInlineRecord reports whether a port's update sets nothing that needs another record in a replica.
 func fitsInlineRecord(operation *fathomv1.Operation) bool {
 	const maxInlineTagCount = 4
 	addresses := operation.GetUpdatePort().GetAddresses()
 	repeatsFamily := len(addresses) > 2 ||
 		len(addresses) == 2 && strings.Contains(addresses[0], ":") == strings.Contains(addresses[1], ":")
-	return !repeatsFamily && len(operation.GetUpdatePort().GetTags()) <= maxInlineTagCount
+	setsAccess := len(operation.GetUpdatePort().GetPublicAddresses()) > 0 || operation.GetUpdatePort().GetNat() != ""
+	return !repeatsFamily && !setsAccess && len(operation.GetUpdatePort().GetTags()) <= maxInlineTagCount
 }
 
 var ruleKind = kinds.Kind{

@@ -27,7 +27,8 @@ import (
 func listSamples() []kindstest.Sample { return append(kindstest.ListSamples(), listWidgetSamples()...) }
 
 func newSampleRequest(operations ...*fathomv1.Operation) Request {
-	return Request{Tenant: "acme", Operations: operations, HostIDs: testHostIDs}
+	reserved := kindstest.ListReservedAddresses(operations, byte(10*len(operations)))
+	return Request{Tenant: "acme", Operations: operations, HostIDs: testHostIDs, ReservedAddresses: reserved}
 }
 
 // newSampleShard returns a shard whose tenant ID is as large as those that follow the clock.
@@ -112,7 +113,8 @@ func TestEveryOperationIsRegisteredAndHasASample(t *testing.T) {
 
 func requireInputFieldsAreSet(t *testing.T, message protoreflect.Message) {
 	// These are output only, or select how the other fields apply.
-	otherFields := strings.Fields("id router_address used_address_count next_hop_deleted update_fields allow_match_all")
+	otherFields := strings.Fields("id router_address used_address_count next_hop_deleted update_fields allow_match_all " +
+		"address lost block_count used_block_count")
 	fields := message.Descriptor().Fields()
 	for index := range fields.Len() {
 		if field := fields.Get(index); !slices.Contains(otherFields, string(field.Name())) {
@@ -128,7 +130,10 @@ func TestKindIDsAreStable(t *testing.T) {
 	for kind := range resource.Kinds() {
 		actual[kind.Name] = int(kind.ID)
 	}
-	expected := map[string]int{"tenant": 0, "subnet": 1, "port": 2, "rule": 3, "route": 4, "tag": 5, "host": 6, "widget": 255}
+	expected := map[string]int{
+		"tenant": 0, "subnet": 1, "port": 2, "rule": 3, "route": 4, "tag": 5, "host": 6, "widget": 255,
+		"address_pool": 16, "uplink": 17, "reservation": 18, "public_address": 19, "nat": 20, "port_access": 21,
+	}
 	require.Equal(t, expected, actual)
 }
 
@@ -170,7 +175,7 @@ func TestDryRunAndFailureRevertEveryOperation(t *testing.T) {
 }
 
 func TestSnapshotsAndTheFeedCarryEveryOperation(t *testing.T) {
-	forEachSample(t, func(t *testing.T, _ kindstest.Sample, shard *Shard, request Request) {
+	forEachSample(t, func(t *testing.T, sample kindstest.Sample, shard *Shard, request Request) {
 		snapshot, stateAtSnapshot := shard.Capture(), dumpState(t, shard)
 		replica := loadChunks(t, shard.Replica().Capture().Chunks(), model.NewLoader(1, model.Options{}))
 		result, err := shard.Write(request)
@@ -179,7 +184,8 @@ func TestSnapshotsAndTheFeedCarryEveryOperation(t *testing.T) {
 		require.Equal(t, expected, dumpState(t, loadChunks(t, shard.Capture().Chunks(), NewLoader(1))), "a later snapshot")
 		var delta model.Delta
 		require.NoError(t, replica.Apply(result.Change, &delta))
-		if len(result.Change.Mutations) > 0 {
+		// Packets depend only on the mappings of ports, and a public address or NAT that has any cannot lose them.
+		if len(result.Change.Mutations) > 0 && !strings.HasSuffix(sample.Name, "_public_address") && !strings.HasSuffix(sample.Name, "_nat") {
 			selectsFlows := delta.AffectsAllFlows || len(delta.Ports)+len(delta.Rules)+len(delta.Prefixes) > 0
 			require.True(t, selectsFlows, "the change has no effect, so direct rules would outlive it")
 		}

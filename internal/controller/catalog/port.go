@@ -8,6 +8,7 @@ import (
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/kinds"
+	"fathom.example/fathom/internal/controller/kinds/public"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/identifier"
@@ -96,7 +97,9 @@ func (w *write) createPort(operation *fathomv1.CreatePort) (*fathomv1.Port, erro
 	}
 	model.SetPortAddresses(port, addresses)
 	w.changeHostUse(port.HostId, 1)
-	return w.putPort(entry, port), nil
+	return w.putPortWithAccess(entry, port, public.PortChange{
+		ReplacesAddresses: true, AddressNames: operation.PublicAddresses, ReplacesNAT: true, NATName: operation.Nat,
+	})
 }
 
 func (w *write) assignAddresses(portID uint64, operation *fathomv1.CreatePort) ([]netip.Addr, error) {
@@ -175,6 +178,15 @@ func (w *write) putPort(entry nameEntry, port *statev1.Port) *fathomv1.Port {
 	return w.describePort(w.tenantEntry.name, entry)
 }
 
+// putPortWithAccess is putPort for an operation that may change the port's addresses, public addresses or NAT.
+func (w *write) putPortWithAccess(entry nameEntry, port *statev1.Port, change public.PortChange) (*fathomv1.Port, error) {
+	w.transaction.PutPort(port)
+	if err := public.ChangePort(w, port.Id, change); err != nil {
+		return nil, err
+	}
+	return w.describePort(w.tenantEntry.name, entry), nil
+}
+
 // NewForeignPortError is the answer to a host token that names a port of another host, or an unbound one.
 func NewForeignPortError(name string) error {
 	return input.NewError(input.NotFound, "name", name, "no such port on the token's host")
@@ -211,6 +223,7 @@ func (w *write) updatePort(operation *fathomv1.UpdatePort) (*fathomv1.Port, erro
 		return nil, err
 	}
 	port := previous.Encode()
+	access := public.PortChange{AddressNames: operation.PublicAddresses, NATName: operation.Nat}
 	fields := []kinds.Field{
 		kinds.NewField("addresses", len(operation.Addresses) > 0, func() error {
 			return w.replaceAddresses(previous, port, operation.Addresses)
@@ -225,15 +238,18 @@ func (w *write) updatePort(operation *fathomv1.UpdatePort) (*fathomv1.Port, erro
 			return setPacketRateLimit(port, operation.MaxPacketsPerSecond)
 		}),
 		kinds.NewField("new_name", operation.NewName != "", func() error { return w.renamePort(&entry, operation.NewName) }),
+		kinds.NewField("public_addresses", len(operation.PublicAddresses) > 0, kinds.AssignValue(&access.ReplacesAddresses, true)),
+		kinds.NewField("nat", operation.Nat != "", kinds.AssignValue(&access.ReplacesNAT, true)),
 	}
 	if w.featureVersion < feature.Version5 {
 		// A refusal lists the fields and is stored as the request's result, so it must equal that of the previous release.
-		fields = fields[:len(fields)-1]
+		const version4FieldCount = 6
+		fields = fields[:version4FieldCount]
 	}
 	if err := kinds.ReplaceFields(operation.UpdateFields, fields); err != nil {
 		return nil, err
 	}
-	return w.putPort(entry, port), nil
+	return w.putPortWithAccess(entry, port, access)
 }
 
 // renamePort changes only the name. Routes, hosts and gateways refer to a port by its ID.
@@ -301,6 +317,7 @@ func (w *write) deletePort(operation *fathomv1.DeletePort) (*fathomv1.Port, erro
 	w.leaveHost(port.HostID())
 	w.releaseAddresses(port)
 	w.releaseTags(listPortTags(port))
+	public.RemovePort(w, entry.id)
 	w.transaction.DeletePort(entry.id)
 	return description, w.unregisterResource(entry)
 }
@@ -309,7 +326,7 @@ func (s *Shard) describePort(tenantName string, entry nameEntry) *fathomv1.Port 
 	port, _ := s.replica.Port(entry.id)
 	mac := port.MAC()
 	var addresses [model.MaxAddressesPerPort]netip.Addr
-	return &fathomv1.Port{
+	description := &fathomv1.Port{
 		Id:                  entry.id,
 		Name:                entry.name,
 		TenantId:            port.TenantID(),
@@ -324,4 +341,10 @@ func (s *Shard) describePort(tenantName string, entry nameEntry) *fathomv1.Port 
 		MaxBitsPerSecond:    port.RateLimits().BitsPerSecond,
 		MaxPacketsPerSecond: port.RateLimits().PacketsPerSecond,
 	}
+	if access := s.replica.Tenant(port.TenantID()).GetAccess(entry.id); access != nil {
+		public.DescribePort(description, access, func(kind resource.KindID, id uint64) string {
+			return s.GetResourceName(port.TenantID(), kind, id)
+		})
+	}
+	return description
 }

@@ -8,6 +8,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/kinds"
+	"fathom.example/fathom/internal/controller/kinds/public"
 	"fathom.example/fathom/internal/controller/kinds/route"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/resource"
@@ -16,7 +17,7 @@ import (
 // The order of the kinds decides which of two invalid quotas a stored refusal names, so a new kind comes last.
 func init() {
 	registerOperations(resource.Tenant, tenantOperations)
-	for _, kind := range []kinds.Kind{subnetKind, portKind, ruleKind, route.Kind} {
+	for _, kind := range []kinds.Kind{subnetKind, portKind, ruleKind, route.Kind, public.AddressKind, public.NATKind} {
 		registerKind(kind)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
@@ -24,6 +25,8 @@ type Request struct {
 	TokenHostID uint64
 	// HostIDs is the result of Registry.ResolveHosts for Operations.
 	HostIDs map[string]uint64
+	// ReservedAddresses has an element for each create_public_address in Operations.
+	ReservedAddresses []*commandv1.ReservedAddress
 	// DryRun computes the result and discards the write.
 	DryRun bool
 	// FeatureVersion selects the validation rules and defaults. Zero selects feature.Latest.
@@ -68,6 +71,8 @@ type write struct {
 	featureVersion feature.Version
 	// editedSettings is the result of editSettings.
 	editedSettings *statev1.TenantSettings
+	// reservedAddresses has those of the request that no operation has taken yet.
+	reservedAddresses []*commandv1.ReservedAddress
 	// clearedPortIDs lists ports whose addresses an operation removed.
 	clearedPortIDs []uint64
 }
@@ -143,6 +148,7 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 	*w = write{tenantView: tenantView{Shard: s}, hostIDs: request.HostIDs, releases: w.releases[:0]}
 	w.tokenHostID, w.epochCounter = request.TokenHostID, request.EpochCounter
 	w.minGeneration = max(uint32(time.UnixMicro(int64(s.epoch)).Unix()), request.DiscardedGeneration+1)
+	w.reservedAddresses = request.ReservedAddresses
 	w.featureVersion = cmp.Or(request.FeatureVersion, feature.Latest)
 	var version uint64
 	isNew := request.Operations[0].GetCreateTenant() != nil

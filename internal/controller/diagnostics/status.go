@@ -45,6 +45,7 @@ func (s *Service) GetStatus(
 	response.ConnectedHostCount = uint64(len(health.Builds))
 	response.HostReleases = health.CountByRelease()
 	response.Problems = append(response.Problems, s.cluster.ListUpgradeProblems(health)...)
+	response.Problems = append(response.Problems, s.cluster.ListExternalProblems(ctx)...)
 	s.certificates.AddToStatus(response)
 	s.addHostProblems(health, response)
 	if shortage := s.writes.DescribeReplicaShortage(); shortage != "" {

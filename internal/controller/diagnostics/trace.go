@@ -29,6 +29,7 @@ type tracedPacket struct {
 	service                           policy.Service
 	// These are set by evaluatePolicy; 0 if there is none.
 	sourceHostID, destinationHostID, destinationPortID uint64
+	outside                                            outsideEnd
 }
 
 // Trace implements DiagnosticService.
@@ -38,7 +39,11 @@ func (s *Service) Trace(ctx context.Context, request *fathomv1.TraceRequest) (*f
 	}
 	var packet tracedPacket
 	var response *fathomv1.TraceResponse
-	evaluatePacket := func(state machine.TenantState, tenant *model.Tenant) error {
+	evaluatePacket := func(state machine.TenantState, tenant *model.Tenant) (err error) {
+		if isFromOutside(state.Catalog, request) {
+			response, err = packet.evaluateInbound(state.Catalog, tenant, request)
+			return err
+		}
 		if err := packet.resolveAddresses(state.Catalog, tenant, request); err != nil {
 			return err
 		}
@@ -57,11 +62,15 @@ func (s *Service) Trace(ctx context.Context, request *fathomv1.TraceRequest) (*f
 	isLocal := response.Path == localPath
 	s.limitVerdictToFence(response, "source", packet.sourceHostID)
 	s.limitVerdictToFence(response, "destination", packet.destinationHostID)
-	if !isLocal && response.GetVerdict() != "drop" {
+	if packet.outside.mapping != nil {
+		s.limitVerdictToRegistry(response, packet.tenantID, packet.outside)
+	} else if !isLocal && response.GetVerdict() != "drop" {
 		response.Path = packet.findPath(source.Response.GetHost())
 	}
-	limitVerdictToHost(response, "source", packet.sourcePortID, source.Response.GetHost())
-	if !isLocal {
+	if packet.sourcePortID != 0 {
+		limitVerdictToHost(response, "source", packet.sourcePortID, source.Response.GetHost())
+	}
+	if !isLocal && packet.destinationPortID != 0 {
 		limitVerdictToHost(response, "destination", packet.destinationPortID, destination.Response.GetHost())
 	}
 	response.StalenessMs = s.getStalenessMs(source, destination)
@@ -201,6 +210,9 @@ func (p *tracedPacket) evaluatePolicy(state *catalog.Shard, tenant *model.Tenant
 		response.Reason = "egress_denied"
 	default:
 		response.Reason = "ingress_denied"
+	}
+	if path.IsOutbound() {
+		p.describeOutbound(tenant, response)
 	}
 	return response
 }

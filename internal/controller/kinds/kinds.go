@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
@@ -89,6 +90,8 @@ type Write interface {
 	// CheckNextHopID compares id with the operation's expected_next_hop_id. The catalog refuses an operation that has
 	// that field but does not call this method.
 	CheckNextHopID(id uint64) error
+	// TakeReservedAddress returns the next of the addresses that the system shard has reserved for the write, or nil.
+	TakeReservedAddress() *commandv1.ReservedAddress
 	// Mutate changes the replica. A mutation that the replica refuses is a defect, and panics.
 	Mutate(mutation *statev1.Mutation)
 	// OnRollback adds a step to the write's undo log.

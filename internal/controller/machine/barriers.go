@@ -52,6 +52,9 @@ func (l *barrierList) isOutdated(write *commandv1.Write) bool {
 			return true
 		}
 	}
+	if l.hasOutdatedAddress(write) {
+		return true
+	}
 	authenticationIndex := write.AuthenticationIndex
 	if authenticationIndex == nil && len(write.GetHostIds()) > 0 {
 		// The write was prepared before feature.Version4.

@@ -152,6 +152,8 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 		if update.GetEpoch() == s.position.Epoch {
 			change = s.registry.UpdateServers(entry.Index, update)
 		}
+	} else if reservations := command.GetReservations(); reservations != nil {
+		change = s.applyReservationCommand(entry, reservations)
 	} else if restored := command.GetSetCertificatePolicy(); restored != nil {
 		// It fails, and changes nothing, if another controller has restored its policy first.
 		_, change, _ = s.setCertificatePolicy(restored)
@@ -227,6 +229,9 @@ func (s *System) execute(
 		response, err := s.tokens.Revoke(kind.RevokeTokenName)
 		return &commandv1.Result{Token: response}, nil, err
 	default:
+		if result, change, isKnown, err := s.executeExternal(command); isKnown {
+			return result, change, err
+		}
 		panic(fmt.Sprintf("log entry %d has a system command that this build does not know", entry.Index))
 	}
 }

@@ -310,15 +310,16 @@ func (t *Tenants) newCatalogRequest(
 	write *commandv1.Write, request *fathomv1.WriteRequest, version feature.Version,
 ) catalog.Request {
 	return catalog.Request{
-		Tenant:           request.GetTenant(),
-		Operations:       request.GetOperations(),
-		ExpectedVersion:  request.ExpectedVersion,
-		ExpectedTenantID: request.GetExpectedTenantId(),
-		TokenHostID:      write.GetTokenHostId(),
-		HostIDs:          write.GetHostIds(),
-		DryRun:           request.GetDryRun(),
-		FeatureVersion:   version,
-		EpochCounter:     t.epochCounter,
+		Tenant:            request.GetTenant(),
+		Operations:        request.GetOperations(),
+		ExpectedVersion:   request.ExpectedVersion,
+		ExpectedTenantID:  request.GetExpectedTenantId(),
+		TokenHostID:       write.GetTokenHostId(),
+		HostIDs:           write.GetHostIds(),
+		ReservedAddresses: write.GetReservedAddresses(),
+		DryRun:            request.GetDryRun(),
+		FeatureVersion:    version,
+		EpochCounter:      t.epochCounter,
 
 		DiscardedGeneration: write.GetDiscardedGeneration(),
 	}

@@ -128,6 +128,7 @@ func New(config Config) *Server {
 	}
 	s.tasks = []func(context.Context){
 		set.RaiseUnsupportedVersion, set.Audit.RepairGaps, certificates.Run, pipeline.Run, waiter.Run, s.network.watchLeaders,
+		cluster.RunReleases,
 	}
 	set.Node.AddPeerProtocol(forwardingProtocol, s.handleForwardedConnection)
 	return s

@@ -182,7 +182,7 @@ func (p *Pipeline) StartWrite(
 		write.addFormerKey(spelling)
 	}
 	write.submitAfterReadBarrier = func() { p.submitAfterReadBarrier(ctx, write, tenants, request) }
-	if access.HasTokenLease(p.shards) && p.resolveHosts(write.command, request) && !request.GetDryRun() {
+	if access.HasTokenLease(p.shards) && !reservesAddresses(request) && p.resolveHosts(write.command, request) && !request.GetDryRun() {
 		p.submitWrite(ctx, write, tenants)
 		return
 	}
@@ -203,8 +203,15 @@ func (p *Pipeline) submitAfterReadBarrier(
 		write.failAttempt(apierror.NewNotSaved(err))
 		return
 	}
-	write.preparationDuration = time.Since(write.receiptTime)
+	write.command.Header.Refusal = nil
 	p.resolveHosts(write.command, request)
+	if reservesAddresses(request) {
+		if failure := p.reserveAddresses(ctx, write, tenants); failure != nil {
+			write.failAttempt(failure)
+			return
+		}
+	}
+	write.preparationDuration = time.Since(write.receiptTime)
 	p.submitWrite(ctx, write, tenants)
 }
 

@@ -16,6 +16,7 @@ import (
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/controller/kinds/kindstest"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
@@ -110,7 +111,10 @@ func (c *testCluster) tryWrite(tenant string, operations ...*fathomv1.Operation)
 		return catalog.Result{}, err
 	}
 	shard := input.ShardOfName(tenant, testShardCount-1)
-	result, err := c.shards[shard].Write(catalog.Request{Tenant: tenant, Operations: operations, HostIDs: hostIDs})
+	result, err := c.shards[shard].Write(catalog.Request{
+		Tenant: tenant, Operations: operations, HostIDs: hostIDs,
+		ReservedAddresses: kindstest.ListReservedAddresses(operations, byte(c.state.Positions.Indexes[shard])),
+	})
 	if err == nil {
 		c.applyRecord(shard, result.Change)
 	}

@@ -15,7 +15,7 @@ import (
 // TestEveryPortFieldReachesTheHost fails for a new field of UpdatePort until the slice has it, or it is listed here.
 func TestEveryPortFieldReachesTheHost(t *testing.T) {
 	// Hosts do not need the first four. TestEveryOperationReachesTheSlice covers the others.
-	otherFields := strings.Fields("name new_name tags update_fields addresses mac")
+	otherFields := strings.Fields("name new_name tags update_fields addresses mac public_addresses nat")
 	samples := map[protoreflect.Kind]string{protoreflect.BoolKind: "true", protoreflect.Uint64Kind: "10000"}
 	f := newOffloadedFlow(t)
 	fields := new(fathomv1.UpdatePort).ProtoReflect().Descriptor().Fields()

@@ -2,9 +2,11 @@ package core
 
 import (
 	"cmp"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,6 +90,7 @@ func (h *testHost) checkPorts() {
 	for _, shard := range h.cluster.shards[1:] {
 		for _, portID := range shard.ListPortIDsOnHost(h.id) {
 			expected := h.cluster.computeExpectedPort(portID)
+			expected.ExternalAccess = computeExpectedAccess(h.cluster.getPort(portID))
 			require.True(t, expected.EqualVT(h.ports[portID]), "host %d has %v: expected %v", h.id, h.ports[portID], expected)
 			expectedTenants[expected.TenantId] = true
 			expectedPortCount++
@@ -163,6 +166,16 @@ func TestEveryOperationReachesTheSlice(t *testing.T) {
 		`update_rule: {rule: {name: "ssh", ports: "23"}, update_fields: "ports"}`,
 		`delete_rule: {name: "ssh"}`,
 		`create_route: {name: "egress", prefix: "172.16.0.0/12", next_hop: "db"}`,
+		`update_route: {name: "egress", prefix: "0.0.0.0/0"}`,
+		`create_public_address: {name: "own"}`,
+		`create_public_address: {name: "shared"}`,
+		`create_nat: {name: "egress", public_addresses: "shared"}`,
+		`update_nat: {name: "egress", block_size: 64}`,
+		`update_port: {name: "web", nat: "egress"}`,
+		`update_port: {name: "web", public_addresses: "own"}`,
+		`update_port: {name: "web", update_fields: ["nat", "public_addresses"]}`,
+		`delete_nat: {name: "egress"}`,
+		`delete_public_address: {name: "own"}`,
 		`update_route: {name: "egress", next_hop: "other"}`,
 		`delete_route: {name: "egress"}`,
 		`move_port: {name: "db", host: "host-2"}`,
@@ -183,4 +196,21 @@ func TestEveryOperationReachesTheSlice(t *testing.T) {
 		testedKinds[message.WhichOneof(message.Descriptor().Oneofs().Get(0)).Name()] = true
 	}
 	require.Len(t, testedKinds, new(fathomv1.Operation).ProtoReflect().Descriptor().Oneofs().Get(0).Fields().Len())
+}
+
+// computeExpectedAccess derives a port's access from its description in the API.
+func computeExpectedAccess(port *fathomv1.Port) *sessionv1.ExternalAccess {
+	access := &sessionv1.ExternalAccess{}
+	for _, address := range port.PublicIpAddresses {
+		access.PublicAddresses = append(access.PublicAddresses, netip.MustParseAddr(address).AsSlice())
+	}
+	if address, ports, hasBlock := strings.Cut(port.NatBlock, ":"); hasBlock {
+		var lastPort uint32
+		_, _ = fmt.Sscanf(ports, "%d-%d", &access.NatFirstPort, &lastPort)
+		access.NatAddress, access.NatPortCount = netip.MustParseAddr(address).AsSlice(), lastPort-access.NatFirstPort+1
+	}
+	if access.SizeVT() == 0 {
+		return nil
+	}
+	return access
 }

@@ -99,6 +99,9 @@ func (r *replayer) applyOperation(operation *fathomv1.Operation, result *fathomv
 	case *fathomv1.Operation_DeleteRoute:
 		_, err := removeResource(r.routes, kind.DeleteRoute.Name, r.version)
 		return err
+	case *fathomv1.Operation_CreatePublicAddress, *fathomv1.Operation_DeletePublicAddress,
+		*fathomv1.Operation_CreateNat, *fathomv1.Operation_UpdateNat, *fathomv1.Operation_DeleteNat:
+		return nil // These change no packet between ports until a port refers to them.
 	default:
 		return errors.New("the reference model does not know this operation")
 	}

@@ -158,3 +158,14 @@ func FindMapping(tables *resource.Tables, public netip.Addr, port uint16) (portI
 	}
 	return 0, nil
 }
+
+// CountMappings returns the number of the tenant's mappings and blocks that have the public address.
+func CountMappings(tables *resource.Tables, public netip.Addr) int {
+	table := resource.GetTable[*accessTable](tables, AccessKind)
+	if table == nil {
+		return 0
+	}
+	first, _ := table.index.search(public, 0)
+	end, _ := table.index.search(public, math.MaxUint16) // No block starts with that port.
+	return end - first
+}

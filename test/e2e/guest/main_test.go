@@ -16,7 +16,7 @@ import (
 const isolatedVariable = "FATHOM_GUEST_TEST_ISOLATED"
 
 var requiredTools = []string{
-	"ip", "nstat", "ping", "curl", "iperf3", "busybox", "udhcpc", "dhclient", "tshark", "nft", "ethtool",
+	"ip", "nstat", "ping", "curl", "iperf3", "busybox", "udhcpc", "dhclient", "tshark", "nft", "ethtool", "bird", "sysctl",
 }
 
 // skipReason says why the tests cannot run on this machine, or is nil.

@@ -83,6 +83,33 @@ const (
 	// ClusterServiceListHopLatenciesProcedure is the fully-qualified name of the ClusterService's
 	// ListHopLatencies RPC.
 	ClusterServiceListHopLatenciesProcedure = "/fathom.v1.ClusterService/ListHopLatencies"
+	// ClusterServiceCreateAddressPoolProcedure is the fully-qualified name of the ClusterService's
+	// CreateAddressPool RPC.
+	ClusterServiceCreateAddressPoolProcedure = "/fathom.v1.ClusterService/CreateAddressPool"
+	// ClusterServiceUpdateAddressPoolProcedure is the fully-qualified name of the ClusterService's
+	// UpdateAddressPool RPC.
+	ClusterServiceUpdateAddressPoolProcedure = "/fathom.v1.ClusterService/UpdateAddressPool"
+	// ClusterServiceDeleteAddressPoolProcedure is the fully-qualified name of the ClusterService's
+	// DeleteAddressPool RPC.
+	ClusterServiceDeleteAddressPoolProcedure = "/fathom.v1.ClusterService/DeleteAddressPool"
+	// ClusterServiceGetAddressPoolProcedure is the fully-qualified name of the ClusterService's
+	// GetAddressPool RPC.
+	ClusterServiceGetAddressPoolProcedure = "/fathom.v1.ClusterService/GetAddressPool"
+	// ClusterServiceListAddressPoolsProcedure is the fully-qualified name of the ClusterService's
+	// ListAddressPools RPC.
+	ClusterServiceListAddressPoolsProcedure = "/fathom.v1.ClusterService/ListAddressPools"
+	// ClusterServiceCreateUplinkProcedure is the fully-qualified name of the ClusterService's
+	// CreateUplink RPC.
+	ClusterServiceCreateUplinkProcedure = "/fathom.v1.ClusterService/CreateUplink"
+	// ClusterServiceDeleteUplinkProcedure is the fully-qualified name of the ClusterService's
+	// DeleteUplink RPC.
+	ClusterServiceDeleteUplinkProcedure = "/fathom.v1.ClusterService/DeleteUplink"
+	// ClusterServiceGetUplinkProcedure is the fully-qualified name of the ClusterService's GetUplink
+	// RPC.
+	ClusterServiceGetUplinkProcedure = "/fathom.v1.ClusterService/GetUplink"
+	// ClusterServiceListUplinksProcedure is the fully-qualified name of the ClusterService's
+	// ListUplinks RPC.
+	ClusterServiceListUplinksProcedure = "/fathom.v1.ClusterService/ListUplinks"
 )
 
 // ClusterServiceClient is a client for the fathom.v1.ClusterService service.
@@ -124,6 +151,19 @@ type ClusterServiceClient interface {
 	ListTenantUsage(context.Context, *v1.ListTenantUsageRequest) (*v1.ListTenantUsageResponse, error)
 	// Lists how long each hop of recent boots, revocations and offloads took. The emergency token needs no quorum.
 	ListHopLatencies(context.Context, *v1.ListHopLatenciesRequest) (*v1.ListHopLatenciesResponse, error)
+	// Waits up to 2 s for the uplinks to acknowledge the pool.
+	CreateAddressPool(context.Context, *v1.CreateAddressPoolRequest) (*v1.AddressPool, error)
+	UpdateAddressPool(context.Context, *v1.UpdateAddressPoolRequest) (*v1.AddressPool, error)
+	// Refused while a tenant has one of its addresses.
+	DeleteAddressPool(context.Context, *v1.DeleteAddressPoolRequest) (*v1.AddressPool, error)
+	GetAddressPool(context.Context, *v1.GetByNameRequest) (*v1.AddressPool, error)
+	ListAddressPools(context.Context, *v1.ListAllRequest) (*v1.ListAddressPoolsResponse, error)
+	// Lets a gateway open its uplink, and waits up to 2 s for that.
+	CreateUplink(context.Context, *v1.CreateUplinkRequest) (*v1.Uplink, error)
+	// The operator's statement that the gateway is linked to a controller, or disconnected from the outside.
+	DeleteUplink(context.Context, *v1.DeleteUplinkRequest) (*v1.Uplink, error)
+	GetUplink(context.Context, *v1.GetByNameRequest) (*v1.Uplink, error)
+	ListUplinks(context.Context, *v1.ListAllRequest) (*v1.ListUplinksResponse, error)
 }
 
 // NewClusterServiceClient constructs a client for the fathom.v1.ClusterService service. By default,
@@ -255,6 +295,69 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		createAddressPool: connect.NewClient[v1.CreateAddressPoolRequest, v1.AddressPool](
+			httpClient,
+			baseURL+ClusterServiceCreateAddressPoolProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("CreateAddressPool")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		updateAddressPool: connect.NewClient[v1.UpdateAddressPoolRequest, v1.AddressPool](
+			httpClient,
+			baseURL+ClusterServiceUpdateAddressPoolProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("UpdateAddressPool")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		deleteAddressPool: connect.NewClient[v1.DeleteAddressPoolRequest, v1.AddressPool](
+			httpClient,
+			baseURL+ClusterServiceDeleteAddressPoolProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("DeleteAddressPool")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		getAddressPool: connect.NewClient[v1.GetByNameRequest, v1.AddressPool](
+			httpClient,
+			baseURL+ClusterServiceGetAddressPoolProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("GetAddressPool")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listAddressPools: connect.NewClient[v1.ListAllRequest, v1.ListAddressPoolsResponse](
+			httpClient,
+			baseURL+ClusterServiceListAddressPoolsProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("ListAddressPools")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		createUplink: connect.NewClient[v1.CreateUplinkRequest, v1.Uplink](
+			httpClient,
+			baseURL+ClusterServiceCreateUplinkProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("CreateUplink")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		deleteUplink: connect.NewClient[v1.DeleteUplinkRequest, v1.Uplink](
+			httpClient,
+			baseURL+ClusterServiceDeleteUplinkProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("DeleteUplink")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		getUplink: connect.NewClient[v1.GetByNameRequest, v1.Uplink](
+			httpClient,
+			baseURL+ClusterServiceGetUplinkProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("GetUplink")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listUplinks: connect.NewClient[v1.ListAllRequest, v1.ListUplinksResponse](
+			httpClient,
+			baseURL+ClusterServiceListUplinksProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("ListUplinks")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -277,6 +380,15 @@ type clusterServiceClient struct {
 	backup                   *connect.Client[v1.BackupRequest, v1.BackupResponse]
 	listTenantUsage          *connect.Client[v1.ListTenantUsageRequest, v1.ListTenantUsageResponse]
 	listHopLatencies         *connect.Client[v1.ListHopLatenciesRequest, v1.ListHopLatenciesResponse]
+	createAddressPool        *connect.Client[v1.CreateAddressPoolRequest, v1.AddressPool]
+	updateAddressPool        *connect.Client[v1.UpdateAddressPoolRequest, v1.AddressPool]
+	deleteAddressPool        *connect.Client[v1.DeleteAddressPoolRequest, v1.AddressPool]
+	getAddressPool           *connect.Client[v1.GetByNameRequest, v1.AddressPool]
+	listAddressPools         *connect.Client[v1.ListAllRequest, v1.ListAddressPoolsResponse]
+	createUplink             *connect.Client[v1.CreateUplinkRequest, v1.Uplink]
+	deleteUplink             *connect.Client[v1.DeleteUplinkRequest, v1.Uplink]
+	getUplink                *connect.Client[v1.GetByNameRequest, v1.Uplink]
+	listUplinks              *connect.Client[v1.ListAllRequest, v1.ListUplinksResponse]
 }
 
 // CreateToken calls fathom.v1.ClusterService.CreateToken.
@@ -428,6 +540,87 @@ func (c *clusterServiceClient) ListHopLatencies(ctx context.Context, req *v1.Lis
 	return nil, err
 }
 
+// CreateAddressPool calls fathom.v1.ClusterService.CreateAddressPool.
+func (c *clusterServiceClient) CreateAddressPool(ctx context.Context, req *v1.CreateAddressPoolRequest) (*v1.AddressPool, error) {
+	response, err := c.createAddressPool.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UpdateAddressPool calls fathom.v1.ClusterService.UpdateAddressPool.
+func (c *clusterServiceClient) UpdateAddressPool(ctx context.Context, req *v1.UpdateAddressPoolRequest) (*v1.AddressPool, error) {
+	response, err := c.updateAddressPool.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteAddressPool calls fathom.v1.ClusterService.DeleteAddressPool.
+func (c *clusterServiceClient) DeleteAddressPool(ctx context.Context, req *v1.DeleteAddressPoolRequest) (*v1.AddressPool, error) {
+	response, err := c.deleteAddressPool.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetAddressPool calls fathom.v1.ClusterService.GetAddressPool.
+func (c *clusterServiceClient) GetAddressPool(ctx context.Context, req *v1.GetByNameRequest) (*v1.AddressPool, error) {
+	response, err := c.getAddressPool.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListAddressPools calls fathom.v1.ClusterService.ListAddressPools.
+func (c *clusterServiceClient) ListAddressPools(ctx context.Context, req *v1.ListAllRequest) (*v1.ListAddressPoolsResponse, error) {
+	response, err := c.listAddressPools.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CreateUplink calls fathom.v1.ClusterService.CreateUplink.
+func (c *clusterServiceClient) CreateUplink(ctx context.Context, req *v1.CreateUplinkRequest) (*v1.Uplink, error) {
+	response, err := c.createUplink.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteUplink calls fathom.v1.ClusterService.DeleteUplink.
+func (c *clusterServiceClient) DeleteUplink(ctx context.Context, req *v1.DeleteUplinkRequest) (*v1.Uplink, error) {
+	response, err := c.deleteUplink.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetUplink calls fathom.v1.ClusterService.GetUplink.
+func (c *clusterServiceClient) GetUplink(ctx context.Context, req *v1.GetByNameRequest) (*v1.Uplink, error) {
+	response, err := c.getUplink.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListUplinks calls fathom.v1.ClusterService.ListUplinks.
+func (c *clusterServiceClient) ListUplinks(ctx context.Context, req *v1.ListAllRequest) (*v1.ListUplinksResponse, error) {
+	response, err := c.listUplinks.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ClusterServiceHandler is an implementation of the fathom.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.TokenWriteResponse, error)
@@ -467,6 +660,19 @@ type ClusterServiceHandler interface {
 	ListTenantUsage(context.Context, *v1.ListTenantUsageRequest) (*v1.ListTenantUsageResponse, error)
 	// Lists how long each hop of recent boots, revocations and offloads took. The emergency token needs no quorum.
 	ListHopLatencies(context.Context, *v1.ListHopLatenciesRequest) (*v1.ListHopLatenciesResponse, error)
+	// Waits up to 2 s for the uplinks to acknowledge the pool.
+	CreateAddressPool(context.Context, *v1.CreateAddressPoolRequest) (*v1.AddressPool, error)
+	UpdateAddressPool(context.Context, *v1.UpdateAddressPoolRequest) (*v1.AddressPool, error)
+	// Refused while a tenant has one of its addresses.
+	DeleteAddressPool(context.Context, *v1.DeleteAddressPoolRequest) (*v1.AddressPool, error)
+	GetAddressPool(context.Context, *v1.GetByNameRequest) (*v1.AddressPool, error)
+	ListAddressPools(context.Context, *v1.ListAllRequest) (*v1.ListAddressPoolsResponse, error)
+	// Lets a gateway open its uplink, and waits up to 2 s for that.
+	CreateUplink(context.Context, *v1.CreateUplinkRequest) (*v1.Uplink, error)
+	// The operator's statement that the gateway is linked to a controller, or disconnected from the outside.
+	DeleteUplink(context.Context, *v1.DeleteUplinkRequest) (*v1.Uplink, error)
+	GetUplink(context.Context, *v1.GetByNameRequest) (*v1.Uplink, error)
+	ListUplinks(context.Context, *v1.ListAllRequest) (*v1.ListUplinksResponse, error)
 }
 
 // NewClusterServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -594,6 +800,69 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceCreateAddressPoolHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceCreateAddressPoolProcedure,
+		svc.CreateAddressPool,
+		connect.WithSchema(clusterServiceMethods.ByName("CreateAddressPool")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceUpdateAddressPoolHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceUpdateAddressPoolProcedure,
+		svc.UpdateAddressPool,
+		connect.WithSchema(clusterServiceMethods.ByName("UpdateAddressPool")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceDeleteAddressPoolHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceDeleteAddressPoolProcedure,
+		svc.DeleteAddressPool,
+		connect.WithSchema(clusterServiceMethods.ByName("DeleteAddressPool")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceGetAddressPoolHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceGetAddressPoolProcedure,
+		svc.GetAddressPool,
+		connect.WithSchema(clusterServiceMethods.ByName("GetAddressPool")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceListAddressPoolsHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceListAddressPoolsProcedure,
+		svc.ListAddressPools,
+		connect.WithSchema(clusterServiceMethods.ByName("ListAddressPools")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceCreateUplinkHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceCreateUplinkProcedure,
+		svc.CreateUplink,
+		connect.WithSchema(clusterServiceMethods.ByName("CreateUplink")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceDeleteUplinkHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceDeleteUplinkProcedure,
+		svc.DeleteUplink,
+		connect.WithSchema(clusterServiceMethods.ByName("DeleteUplink")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceGetUplinkHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceGetUplinkProcedure,
+		svc.GetUplink,
+		connect.WithSchema(clusterServiceMethods.ByName("GetUplink")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceListUplinksHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceListUplinksProcedure,
+		svc.ListUplinks,
+		connect.WithSchema(clusterServiceMethods.ByName("ListUplinks")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fathom.v1.ClusterService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ClusterServiceCreateTokenProcedure:
@@ -630,6 +899,24 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceListTenantUsageHandler.ServeHTTP(w, r)
 		case ClusterServiceListHopLatenciesProcedure:
 			clusterServiceListHopLatenciesHandler.ServeHTTP(w, r)
+		case ClusterServiceCreateAddressPoolProcedure:
+			clusterServiceCreateAddressPoolHandler.ServeHTTP(w, r)
+		case ClusterServiceUpdateAddressPoolProcedure:
+			clusterServiceUpdateAddressPoolHandler.ServeHTTP(w, r)
+		case ClusterServiceDeleteAddressPoolProcedure:
+			clusterServiceDeleteAddressPoolHandler.ServeHTTP(w, r)
+		case ClusterServiceGetAddressPoolProcedure:
+			clusterServiceGetAddressPoolHandler.ServeHTTP(w, r)
+		case ClusterServiceListAddressPoolsProcedure:
+			clusterServiceListAddressPoolsHandler.ServeHTTP(w, r)
+		case ClusterServiceCreateUplinkProcedure:
+			clusterServiceCreateUplinkHandler.ServeHTTP(w, r)
+		case ClusterServiceDeleteUplinkProcedure:
+			clusterServiceDeleteUplinkHandler.ServeHTTP(w, r)
+		case ClusterServiceGetUplinkProcedure:
+			clusterServiceGetUplinkHandler.ServeHTTP(w, r)
+		case ClusterServiceListUplinksProcedure:
+			clusterServiceListUplinksHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -705,4 +992,40 @@ func (UnimplementedClusterServiceHandler) ListTenantUsage(context.Context, *v1.L
 
 func (UnimplementedClusterServiceHandler) ListHopLatencies(context.Context, *v1.ListHopLatenciesRequest) (*v1.ListHopLatenciesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.ListHopLatencies is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) CreateAddressPool(context.Context, *v1.CreateAddressPoolRequest) (*v1.AddressPool, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.CreateAddressPool is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) UpdateAddressPool(context.Context, *v1.UpdateAddressPoolRequest) (*v1.AddressPool, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.UpdateAddressPool is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) DeleteAddressPool(context.Context, *v1.DeleteAddressPoolRequest) (*v1.AddressPool, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.DeleteAddressPool is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) GetAddressPool(context.Context, *v1.GetByNameRequest) (*v1.AddressPool, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.GetAddressPool is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) ListAddressPools(context.Context, *v1.ListAllRequest) (*v1.ListAddressPoolsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.ListAddressPools is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) CreateUplink(context.Context, *v1.CreateUplinkRequest) (*v1.Uplink, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.CreateUplink is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) DeleteUplink(context.Context, *v1.DeleteUplinkRequest) (*v1.Uplink, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.DeleteUplink is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) GetUplink(context.Context, *v1.GetByNameRequest) (*v1.Uplink, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.GetUplink is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) ListUplinks(context.Context, *v1.ListAllRequest) (*v1.ListUplinksResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.ListUplinks is not implemented"))
 }

@@ -71,6 +71,16 @@ const (
 	// NetworkServiceListRoutesProcedure is the fully-qualified name of the NetworkService's ListRoutes
 	// RPC.
 	NetworkServiceListRoutesProcedure = "/fathom.v1.NetworkService/ListRoutes"
+	// NetworkServiceGetPublicAddressProcedure is the fully-qualified name of the NetworkService's
+	// GetPublicAddress RPC.
+	NetworkServiceGetPublicAddressProcedure = "/fathom.v1.NetworkService/GetPublicAddress"
+	// NetworkServiceListPublicAddressesProcedure is the fully-qualified name of the NetworkService's
+	// ListPublicAddresses RPC.
+	NetworkServiceListPublicAddressesProcedure = "/fathom.v1.NetworkService/ListPublicAddresses"
+	// NetworkServiceGetNatProcedure is the fully-qualified name of the NetworkService's GetNat RPC.
+	NetworkServiceGetNatProcedure = "/fathom.v1.NetworkService/GetNat"
+	// NetworkServiceListNatsProcedure is the fully-qualified name of the NetworkService's ListNats RPC.
+	NetworkServiceListNatsProcedure = "/fathom.v1.NetworkService/ListNats"
 	// NetworkServiceListAuditRecordsProcedure is the fully-qualified name of the NetworkService's
 	// ListAuditRecords RPC.
 	NetworkServiceListAuditRecordsProcedure = "/fathom.v1.NetworkService/ListAuditRecords"
@@ -99,6 +109,10 @@ type NetworkServiceClient interface {
 	ListRules(context.Context, *v1.ListRequest) (*v1.ListRulesResponse, error)
 	GetRoute(context.Context, *v1.GetRequest) (*v1.Route, error)
 	ListRoutes(context.Context, *v1.ListRequest) (*v1.ListRoutesResponse, error)
+	GetPublicAddress(context.Context, *v1.GetRequest) (*v1.PublicAddress, error)
+	ListPublicAddresses(context.Context, *v1.ListRequest) (*v1.ListPublicAddressesResponse, error)
+	GetNat(context.Context, *v1.GetRequest) (*v1.Nat, error)
+	ListNats(context.Context, *v1.ListRequest) (*v1.ListNatsResponse, error)
 	// Lists who made each version of the tenant, and what it changed, newest first.
 	ListAuditRecords(context.Context, *v1.ListRequest) (*v1.ListAuditRecordsResponse, error)
 }
@@ -204,6 +218,34 @@ func NewNetworkServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getPublicAddress: connect.NewClient[v1.GetRequest, v1.PublicAddress](
+			httpClient,
+			baseURL+NetworkServiceGetPublicAddressProcedure,
+			connect.WithSchema(networkServiceMethods.ByName("GetPublicAddress")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listPublicAddresses: connect.NewClient[v1.ListRequest, v1.ListPublicAddressesResponse](
+			httpClient,
+			baseURL+NetworkServiceListPublicAddressesProcedure,
+			connect.WithSchema(networkServiceMethods.ByName("ListPublicAddresses")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getNat: connect.NewClient[v1.GetRequest, v1.Nat](
+			httpClient,
+			baseURL+NetworkServiceGetNatProcedure,
+			connect.WithSchema(networkServiceMethods.ByName("GetNat")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listNats: connect.NewClient[v1.ListRequest, v1.ListNatsResponse](
+			httpClient,
+			baseURL+NetworkServiceListNatsProcedure,
+			connect.WithSchema(networkServiceMethods.ByName("ListNats")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		listAuditRecords: connect.NewClient[v1.ListRequest, v1.ListAuditRecordsResponse](
 			httpClient,
 			baseURL+NetworkServiceListAuditRecordsProcedure,
@@ -216,20 +258,24 @@ func NewNetworkServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // networkServiceClient implements NetworkServiceClient.
 type networkServiceClient struct {
-	write            *connect.Client[v1.WriteRequest, v1.WriteResponse]
-	streamWrites     *connect.Client[v1.StreamWritesRequest, v1.StreamWritesResponse]
-	waitForVersion   *connect.Client[v1.WaitForVersionRequest, v1.WaitForVersionResponse]
-	getTenant        *connect.Client[v1.GetTenantRequest, v1.Tenant]
-	listTenants      *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
-	getSubnet        *connect.Client[v1.GetRequest, v1.Subnet]
-	listSubnets      *connect.Client[v1.ListRequest, v1.ListSubnetsResponse]
-	getPort          *connect.Client[v1.GetRequest, v1.Port]
-	listPorts        *connect.Client[v1.ListRequest, v1.ListPortsResponse]
-	getRule          *connect.Client[v1.GetRequest, v1.FirewallRule]
-	listRules        *connect.Client[v1.ListRequest, v1.ListRulesResponse]
-	getRoute         *connect.Client[v1.GetRequest, v1.Route]
-	listRoutes       *connect.Client[v1.ListRequest, v1.ListRoutesResponse]
-	listAuditRecords *connect.Client[v1.ListRequest, v1.ListAuditRecordsResponse]
+	write               *connect.Client[v1.WriteRequest, v1.WriteResponse]
+	streamWrites        *connect.Client[v1.StreamWritesRequest, v1.StreamWritesResponse]
+	waitForVersion      *connect.Client[v1.WaitForVersionRequest, v1.WaitForVersionResponse]
+	getTenant           *connect.Client[v1.GetTenantRequest, v1.Tenant]
+	listTenants         *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
+	getSubnet           *connect.Client[v1.GetRequest, v1.Subnet]
+	listSubnets         *connect.Client[v1.ListRequest, v1.ListSubnetsResponse]
+	getPort             *connect.Client[v1.GetRequest, v1.Port]
+	listPorts           *connect.Client[v1.ListRequest, v1.ListPortsResponse]
+	getRule             *connect.Client[v1.GetRequest, v1.FirewallRule]
+	listRules           *connect.Client[v1.ListRequest, v1.ListRulesResponse]
+	getRoute            *connect.Client[v1.GetRequest, v1.Route]
+	listRoutes          *connect.Client[v1.ListRequest, v1.ListRoutesResponse]
+	getPublicAddress    *connect.Client[v1.GetRequest, v1.PublicAddress]
+	listPublicAddresses *connect.Client[v1.ListRequest, v1.ListPublicAddressesResponse]
+	getNat              *connect.Client[v1.GetRequest, v1.Nat]
+	listNats            *connect.Client[v1.ListRequest, v1.ListNatsResponse]
+	listAuditRecords    *connect.Client[v1.ListRequest, v1.ListAuditRecordsResponse]
 }
 
 // Write calls fathom.v1.NetworkService.Write.
@@ -345,6 +391,42 @@ func (c *networkServiceClient) ListRoutes(ctx context.Context, req *v1.ListReque
 	return nil, err
 }
 
+// GetPublicAddress calls fathom.v1.NetworkService.GetPublicAddress.
+func (c *networkServiceClient) GetPublicAddress(ctx context.Context, req *v1.GetRequest) (*v1.PublicAddress, error) {
+	response, err := c.getPublicAddress.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListPublicAddresses calls fathom.v1.NetworkService.ListPublicAddresses.
+func (c *networkServiceClient) ListPublicAddresses(ctx context.Context, req *v1.ListRequest) (*v1.ListPublicAddressesResponse, error) {
+	response, err := c.listPublicAddresses.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetNat calls fathom.v1.NetworkService.GetNat.
+func (c *networkServiceClient) GetNat(ctx context.Context, req *v1.GetRequest) (*v1.Nat, error) {
+	response, err := c.getNat.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListNats calls fathom.v1.NetworkService.ListNats.
+func (c *networkServiceClient) ListNats(ctx context.Context, req *v1.ListRequest) (*v1.ListNatsResponse, error) {
+	response, err := c.listNats.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListAuditRecords calls fathom.v1.NetworkService.ListAuditRecords.
 func (c *networkServiceClient) ListAuditRecords(ctx context.Context, req *v1.ListRequest) (*v1.ListAuditRecordsResponse, error) {
 	response, err := c.listAuditRecords.CallUnary(ctx, connect.NewRequest(req))
@@ -377,6 +459,10 @@ type NetworkServiceHandler interface {
 	ListRules(context.Context, *v1.ListRequest) (*v1.ListRulesResponse, error)
 	GetRoute(context.Context, *v1.GetRequest) (*v1.Route, error)
 	ListRoutes(context.Context, *v1.ListRequest) (*v1.ListRoutesResponse, error)
+	GetPublicAddress(context.Context, *v1.GetRequest) (*v1.PublicAddress, error)
+	ListPublicAddresses(context.Context, *v1.ListRequest) (*v1.ListPublicAddressesResponse, error)
+	GetNat(context.Context, *v1.GetRequest) (*v1.Nat, error)
+	ListNats(context.Context, *v1.ListRequest) (*v1.ListNatsResponse, error)
 	// Lists who made each version of the tenant, and what it changed, newest first.
 	ListAuditRecords(context.Context, *v1.ListRequest) (*v1.ListAuditRecordsResponse, error)
 }
@@ -478,6 +564,34 @@ func NewNetworkServiceHandler(svc NetworkServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	networkServiceGetPublicAddressHandler := connect.NewUnaryHandlerSimple(
+		NetworkServiceGetPublicAddressProcedure,
+		svc.GetPublicAddress,
+		connect.WithSchema(networkServiceMethods.ByName("GetPublicAddress")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	networkServiceListPublicAddressesHandler := connect.NewUnaryHandlerSimple(
+		NetworkServiceListPublicAddressesProcedure,
+		svc.ListPublicAddresses,
+		connect.WithSchema(networkServiceMethods.ByName("ListPublicAddresses")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	networkServiceGetNatHandler := connect.NewUnaryHandlerSimple(
+		NetworkServiceGetNatProcedure,
+		svc.GetNat,
+		connect.WithSchema(networkServiceMethods.ByName("GetNat")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	networkServiceListNatsHandler := connect.NewUnaryHandlerSimple(
+		NetworkServiceListNatsProcedure,
+		svc.ListNats,
+		connect.WithSchema(networkServiceMethods.ByName("ListNats")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	networkServiceListAuditRecordsHandler := connect.NewUnaryHandlerSimple(
 		NetworkServiceListAuditRecordsProcedure,
 		svc.ListAuditRecords,
@@ -513,6 +627,14 @@ func NewNetworkServiceHandler(svc NetworkServiceHandler, opts ...connect.Handler
 			networkServiceGetRouteHandler.ServeHTTP(w, r)
 		case NetworkServiceListRoutesProcedure:
 			networkServiceListRoutesHandler.ServeHTTP(w, r)
+		case NetworkServiceGetPublicAddressProcedure:
+			networkServiceGetPublicAddressHandler.ServeHTTP(w, r)
+		case NetworkServiceListPublicAddressesProcedure:
+			networkServiceListPublicAddressesHandler.ServeHTTP(w, r)
+		case NetworkServiceGetNatProcedure:
+			networkServiceGetNatHandler.ServeHTTP(w, r)
+		case NetworkServiceListNatsProcedure:
+			networkServiceListNatsHandler.ServeHTTP(w, r)
 		case NetworkServiceListAuditRecordsProcedure:
 			networkServiceListAuditRecordsHandler.ServeHTTP(w, r)
 		default:
@@ -574,6 +696,22 @@ func (UnimplementedNetworkServiceHandler) GetRoute(context.Context, *v1.GetReque
 
 func (UnimplementedNetworkServiceHandler) ListRoutes(context.Context, *v1.ListRequest) (*v1.ListRoutesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.NetworkService.ListRoutes is not implemented"))
+}
+
+func (UnimplementedNetworkServiceHandler) GetPublicAddress(context.Context, *v1.GetRequest) (*v1.PublicAddress, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.NetworkService.GetPublicAddress is not implemented"))
+}
+
+func (UnimplementedNetworkServiceHandler) ListPublicAddresses(context.Context, *v1.ListRequest) (*v1.ListPublicAddressesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.NetworkService.ListPublicAddresses is not implemented"))
+}
+
+func (UnimplementedNetworkServiceHandler) GetNat(context.Context, *v1.GetRequest) (*v1.Nat, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.NetworkService.GetNat is not implemented"))
+}
+
+func (UnimplementedNetworkServiceHandler) ListNats(context.Context, *v1.ListRequest) (*v1.ListNatsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.NetworkService.ListNats is not implemented"))
 }
 
 func (UnimplementedNetworkServiceHandler) ListAuditRecords(context.Context, *v1.ListRequest) (*v1.ListAuditRecordsResponse, error) {

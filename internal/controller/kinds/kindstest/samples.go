@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 )
 
@@ -40,7 +41,23 @@ func ListSetupOperations() []*fathomv1.Operation {
 		parseOperation(`create_port {name: "old" host: "host-1" addresses: "10.0.0.6" tags: "web"}`),
 		parseOperation(`create_rule {name: "old" direction: "ingress" action: "deny" target_tags: "web"}`),
 		parseOperation(`create_route {name: "old" prefix: "192.168.0.0/16" next_hop: "target"}`),
+		parseOperation(`create_public_address {name: "old"}`),
+		parseOperation(`create_public_address {name: "spare"}`),
+		parseOperation(`create_public_address {name: "shared"}`),
+		parseOperation(`create_nat {name: "old" public_addresses: "shared"}`),
 	}
+}
+
+// ListReservedAddresses returns what the pool "public" reserves for operations, from the address firstOctet on.
+func ListReservedAddresses(operations []*fathomv1.Operation, firstOctet byte) (addresses []*commandv1.ReservedAddress) {
+	for _, operation := range operations {
+		if octet := firstOctet + byte(len(addresses)); operation.GetCreatePublicAddress() != nil {
+			addresses = append(addresses, &commandv1.ReservedAddress{
+				ReservationId: uint64(octet) << 8, Prefix: []byte{203, 0, 113, octet, 32}, Pool: "public",
+			})
+		}
+	}
+	return addresses
 }
 
 // ListSamples returns at least one sample of each operation. A creation uses the name "new". The samples of a kind
@@ -76,6 +93,14 @@ func ListSamples() []Sample {
 		newSample(TenantNoGrowth, `update_route {name: "old" prefix: "0.0.0.0/0"}`),
 		newSample(TenantNoGrowth, `update_route {name: "old" next_hop: "drop"}`),
 		newSample(TenantNoGrowth, `delete_route {name: "old"}`),
+
+		newSample(TenantGrowth, `create_public_address {name: "new" pool: "public"}`),
+		newSample(TenantNoGrowth, `delete_public_address {name: "old"}`),
+		newSample(TenantGrowth, `create_nat {name: "new" public_addresses: ["old", "spare"] block_size: 64}`),
+		newSample(TenantGrowth, `update_nat {name: "old" public_addresses: "spare" block_size: 4096}`),
+		newSample(TenantNoGrowth, `delete_nat {name: "old"}`),
+		newSample(TenantGrowth, `create_port {name: "new" public_addresses: "old" nat: "old"}`),
+		newSample(TenantGrowth, `update_port {name: "old" public_addresses: "old" nat: "old"}`),
 	}
 }
 

@@ -1,0 +1,97 @@
+package guest
+
+import (
+	"io"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPortWithNATGainsAndLosesAPublicAddress(t *testing.T) {
+	o := startOutside(t, 1)
+	c, worker := o.cluster, o.cluster.hosts[0].startGuest(10)
+	o.startEchoServer(outsideIPv4)
+	worker.startEchoServer()
+	c.allowFromOutside("acme")
+	natAddress := c.createNAT(1024, worker)
+	worker.requirePing(outsideIPv4)
+	worker.connect("udp", outsideIPv4).requireEcho(100)
+	before := worker.connect("tcp", outsideIPv4)
+	require.Equal(t, natAddress, before.seenAs.Addr())
+	// No rule opens a block to the outside.
+	_, err := o.try("curl -m 1 telnet://%s </dev/null", before.seenAs)
+	require.Error(t, err)
+	o.requireNoReply(natAddress)
+
+	public := worker.givePublicAddresses()
+	during := worker.connect("tcp", outsideIPv4)
+	require.Equal(t, public[0], during.seenAs.Addr())
+	o.connect("tcp", public[0]).requireEcho(100)
+	before.requireEcho(1 << 20)
+
+	c.runFathom("port update %s --tenant acme --clear public-address --wait", worker.name)
+	require.Equal(t, natAddress, worker.connect("tcp", outsideIPv4).seenAs.Addr())
+	before.requireEcho(100)
+	require.ErrorContains(t, during.tryEcho(100), "connection reset", "a connection without a mapping must not hang")
+}
+
+func TestFullBlockAffectsOnlyNewConnectionsToItsDestination(t *testing.T) {
+	const blockSize = 64
+	o := startOutside(t, 1)
+	c := o.cluster
+	worker, neighbor := c.hosts[0].startGuest(10), c.hosts[0].startGuest(11)
+	o.startEchoServer()
+	natAddress := c.createNAT(blockSize, worker, neighbor)
+	o.run("nft 'add table ip t; add chain ip t c { type filter hook prerouting priority 0; }; add rule ip t c ip saddr 10.0.0.0/8 counter'")
+	connectionsByPort := map[uint16]*echoConnection{}
+	for range blockSize {
+		connection := worker.connect("tcp", outsideIPv4)
+		require.Equal(t, natAddress, connection.seenAs.Addr())
+		connectionsByPort[connection.seenAs.Port()] = connection
+	}
+	require.Len(t, connectionsByPort, blockSize)
+
+	output, _ := worker.try("curl --connect-timeout 1 telnet://%s:%d </dev/null", outsideIPv4, echoPort)
+	require.Contains(t, output, "(28)")
+	c.waitForDrops("nat_exhausted")
+	require.Contains(t, o.run("nft list table ip t"), "packets 0 ")
+	worker.connect("tcp", otherOutsideIPv4).requireEcho(100)
+	require.NotContains(t, connectionsByPort, neighbor.connect("tcp", outsideIPv4).seenAs.Port())
+	for _, connection := range connectionsByPort {
+		connection.requireEcho(100)
+	}
+}
+
+func TestClosedConnectionsReturnTheirNATPorts(t *testing.T) {
+	const blockSize = 64
+	o := startOutside(t, 1)
+	c, worker := o.cluster, o.cluster.hosts[0].startGuest(10)
+	c.createNAT(blockSize, worker)
+	// The server closes first, so it has the sockets in TIME_WAIT.
+	listener := openIn(o.namespace, func() (net.Listener, error) { return net.Listen("tcp", ":7000") })
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			_, _ = io.WriteString(connection, connection.RemoteAddr().String()+"\n")
+			connection.Close()
+		}
+	}()
+	openAndClose := func(g *guest, count int) {
+		for range count {
+			connection := g.connect("tcp", outsideIPv4)
+			_, err := io.ReadAll(connection)
+			require.NoError(t, err)
+			connection.Close()
+		}
+	}
+	openAndClose(worker, 3*blockSize)
+
+	c.runFathom("port delete %s --tenant acme", worker.name)
+	successor := c.hosts[1].startGuest(10)
+	c.runFathom("port update %s --tenant acme --nat egress --wait", successor.name)
+	openAndClose(successor, blockSize)
+	require.Zero(t, c.countDrops("nat_exhausted"))
+	// A server may answer a SYN for its socket in TIME_WAIT with an ACK, which costs a RST and a second SYN. The worker has
+	// outrun that timeout, but the successor has another block.
+	require.Zero(t, successor.readKernelCounters()["TcpOutRsts"])
+}
