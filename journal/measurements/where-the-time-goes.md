@@ -58,3 +58,15 @@ The feed's hops start when the write is saved, and include a clock error of up t
 
 The question: do they hold where a tenth of the machines lose a third of their time or more? One machine's injected stalls are regular and have no tunnel, so it cannot show whether a device still overflows,
 whether hosts stay away from slow frontends, or how long a wait for 59 servers takes.
+
+Commit 620c42a9, seed 390171557, the same layout on other machines; **valid, and failed.** These servers were quiet (at most 13% stolen), so the run does not show whether hosts avoid slow frontends, and its hops are not a gain over the first.
+One simulator lost 61% of its time, with a plain UDP round trip of 88 / 463.
+
+| p50 / p99 | Write | Boot | Revocation | In force | Last gateway | Last frontend | Plain UDP |
+|---|---|---|---|---|---|---|---|
+| | 15 / 52 | 34 / 521 | 20 / 63 | 51 / infinite | 10 / 39 | 12 / 55 | 3.3 / 46 |
+
+- Devices dropped nothing, 3 packets were lost, and hosts moved 2,952 times.
+- **The slow simulator fell 8 s behind,** ten times its plain UDP delay. Its 0.9% of the hosts made the boot tail, and 283 of 12,011 waits did not succeed within 5 s.
+- The checker reported 25 waits that answered while those hosts still ran removed ports. No packet of such a port was delivered.
+- Leaders were spread although the load was light, and controllers used 9.0 cores instead of 6.4. Gateways used 5.5 instead of 4.7, and simulators 64 instead of 83.
