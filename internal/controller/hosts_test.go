@@ -107,7 +107,7 @@ func TestWaitForVersionNamesPendingHosts(t *testing.T) {
 	created := c.mustWrite(
 		t, "acme", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1"), newPortCreation("db", "host-2"),
 	)
-	c.requireInForce(t, created)
+	c.requireInForce(t, created, "db")
 	host, err := c.client.GetHost(t.Context(), &fathomv1.GetHostRequest{Name: "host-2"})
 	require.NoError(t, err)
 	require.True(t, host.Connected)
@@ -133,10 +133,10 @@ func TestWaitForVersionNamesPendingHosts(t *testing.T) {
 	require.NoError(t, c.Pause("simhost-2"))
 	added := c.mustWrite(t, "acme", newPortCreation("cache", "host-1"))
 	c.requireInForce(t, added, "cache")
-	requireOnlyHost2Pending(added)
+	requireOnlyHost2Pending(c.mustWrite(t, "acme", newPortCreation("queue", "host-2")))
 
 	// The host has lost its last port, and after these restarts no session remembers it.
-	removed := c.mustWrite(t, "acme", newPortDeletion("db"))
+	removed := c.mustWrite(t, "acme", newPortDeletion("db"), newPortDeletion("queue"))
 	require.NoError(t, c.Kill("frontend-1", "controller-1"))
 	require.NoError(t, c.Start("frontend-1", "controller-1"))
 	requireOnlyHost2Pending(removed)

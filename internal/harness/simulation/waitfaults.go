@@ -15,6 +15,8 @@ import (
 type waitHistory struct {
 	*simulation
 	processIDs map[*frontend]uint64
+	// steadyFlow is nil if the history has the random workload.
+	steadyFlow *steadyFlow
 }
 
 // RunWaits is Run for a history in which a controller waits for every version, while hosts lose their sessions.
@@ -35,13 +37,12 @@ func startWaitHistory(s *simulation) {
 	}
 	h.updateServers(command)
 	s.startWaiter(func(f *frontend) uint64 { return h.processIDs[f] }, h.checkGateways)
-	s.workload = newWorkload(s)
 
 	faults := []faultKind{
-		{"direct_pair_cut_off", (*simulation).cutOffDirectPair},
-		{"direct_pair_moves", (*simulation).moveDirectPair},
-		{"direct_pair_loses_change", (*simulation).cutOffDirectPairAfterChange},
-		{"delayed_hello", (*simulation).delayHello},
+		{"direct_pair_cut_off", h.cutOffDirectPair},
+		{"direct_pair_moves", h.moveDirectPair},
+		{"direct_pair_loses_change", h.cutOffDirectPairAfterChange},
+		{"delayed_hello", h.delayHello},
 		{"abandoned_session", (*simulation).abandonSession},
 		{"clearance_stall", func(s *simulation, end time.Duration) { drawElement(s, s.waiter.links...).stalledUntil = end }},
 		{"clearance_restart", func(s *simulation, _ time.Duration) { drawElement(s, s.waiter.links...).startedCore = nil }},
@@ -52,42 +53,48 @@ func startWaitHistory(s *simulation) {
 			faults = append(faults, kind)
 		}
 	}
+	if s.drawChance(0.3) {
+		s.workload = newWorkload(s)
+	} else {
+		h.steadyFlow = startSteadyFlow(s)
+		faults = append(faults, faultKind{"rules_behind_delayed_hello", h.steadyFlow.hideRulesBehindDelayedHello})
+	}
 	s.scheduleFaults(faults)
 }
 
-func (h *waitHistory) newListingRequest(f *frontend) *statev1.ListingRequest {
-	list := h.controller.registry.Replica().Servers()
+func (w *waitHistory) newListingRequest(f *frontend) *statev1.ListingRequest {
+	list := w.controller.registry.Replica().Servers()
 	return &statev1.ListingRequest{
-		Server:    &statev1.ListedServer{Role: model.RoleFrontend, Name: f.name, Address: f.address.String(), ProcessId: h.processIDs[f]},
+		Server:    &statev1.ListedServer{Role: model.RoleFrontend, Name: f.name, Address: f.address.String(), ProcessId: w.processIDs[f]},
 		ListIndex: list.Index, ListedProcessId: list.Find(model.RoleFrontend, f.name).GetProcessId(),
 	}
 }
 
-func (h *waitHistory) updateServers(command *commandv1.ServerListCommand) {
-	if change := h.controller.registry.UpdateServers(uint64(len(h.controller.logs[model.SystemShard])+1), command); change != nil {
-		h.tracef("the server list changes: %v", change.ServerList)
-		h.controller.commitChange(model.SystemShard, change)
+func (w *waitHistory) updateServers(command *commandv1.ServerListCommand) {
+	if change := w.controller.registry.UpdateServers(uint64(len(w.controller.logs[model.SystemShard])+1), command); change != nil {
+		w.tracef("the server list changes: %v", change.ServerList)
+		w.controller.commitChange(model.SystemShard, change)
 	}
 }
 
-func (h *waitHistory) checkGateways(_ *model.ServerList, version *queryv1.AwaitedVersion) bool {
-	return !slices.ContainsFunc(h.gateways, func(g *gateway) bool { return g.state.Positions.Indexes[version.Shard] < version.Index })
+func (w *waitHistory) checkGateways(_ *model.ServerList, version *queryv1.AwaitedVersion) bool {
+	return !slices.ContainsFunc(w.gateways, func(g *gateway) bool { return g.state.Positions.Indexes[version.Shard] < version.Index })
 }
 
 // restartFrontend lists the new process some time after it has begun to serve.
-func (h *waitHistory) restartFrontend(end time.Duration) {
-	f := drawElement(h.simulation, h.frontends...)
+func (w *waitHistory) restartFrontend(end time.Duration) {
+	f := drawElement(w.simulation, w.frontends...)
 	if !f.isRunning() {
 		return
 	}
-	h.restartProcess(f.name, end, f.crash, func() {
-		h.processIDs[f]++
+	w.restartProcess(f.name, end, f.crash, func() {
+		w.processIDs[f]++
 		f.start()
-		for shard, log := range h.controller.logs {
+		for shard, log := range w.controller.logs {
 			f.applyRecords(f.state, shard, uint64(len(log)), f.observer)
 		}
-		h.scheduleAfter(h.drawDuration(time.Second/2), func() {
-			h.updateServers(&commandv1.ServerListCommand{Requests: []*statev1.ListingRequest{h.newListingRequest(f)}})
+		w.scheduleAfter(w.drawDuration(time.Second/2), func() {
+			w.updateServers(&commandv1.ServerListCommand{Requests: []*statev1.ListingRequest{w.newListingRequest(f)}})
 		})
 	})
 }
@@ -101,55 +108,65 @@ func (s *simulation) listDirectHosts() []*host {
 }
 
 // changeDirectPair makes a change that is likely to revoke the last direct flow, and that leaves its hosts no changed port.
-func (s *simulation) changeDirectPair() {
-	if guest := s.workload.directReceiver; guest != nil && s.drawChance(0.5) {
+func (w *waitHistory) changeDirectPair() {
+	s := w.simulation
+	switch guest := s.workload.directReceiver; {
+	case w.steadyFlow != nil:
+		w.steadyFlow.setDenied(true)
+	case guest != nil && s.drawChance(0.5):
 		s.workload.changePort(drawElement(s, guest, s.workload.directSender), changeDelete)
-	} else {
+	default:
 		s.workload.toggleServerPort()
 	}
 }
 
-func (s *simulation) cutOffDirectPair(end time.Duration) {
+func (w *waitHistory) cutOffDirectPair(s *simulation, end time.Duration) {
 	for _, h := range s.listDirectHosts() {
 		h.cutOff(end)
 	}
-	s.scheduleAfter(s.drawDuration((end-s.now)/2), s.changeDirectPair)
+	s.scheduleAfter(s.drawDuration((end-s.now)/2), w.changeDirectPair)
 }
 
 // cutOffDirectPairAfterChange keeps the sessions open, so that the frontends send what the hosts do not receive.
-func (s *simulation) cutOffDirectPairAfterChange(end time.Duration) {
+func (w *waitHistory) cutOffDirectPairAfterChange(s *simulation, end time.Duration) {
 	for _, h := range s.listDirectHosts() {
 		h.cutOffUntil = max(h.cutOffUntil, end)
 	}
-	s.changeDirectPair()
+	w.changeDirectPair()
 }
 
 // moveDirectPair has both hosts bring their rules to a new session, and cuts them off while that starts.
-func (s *simulation) moveDirectPair(end time.Duration) {
+func (w *waitHistory) moveDirectPair(s *simulation, end time.Duration) {
 	for _, h := range s.listDirectHosts() {
 		h.reconnect()
 		s.scheduleAfter(s.drawDuration(maxReconnectDelay+4*h.maxSessionDelay), func() { h.cutOff(end) })
 	}
-	s.scheduleAfter(s.drawDuration(2*maxReconnectDelay), s.changeDirectPair)
+	s.scheduleAfter(s.drawDuration(2*maxReconnectDelay), w.changeDirectPair)
 }
 
 // delayHello has hosts give up a session whose Hello arrives only at end, when they have opened others or restarted. The
 // hosts are cut off just before.
-func (s *simulation) delayHello(end time.Duration) {
+func (w *waitHistory) delayHello(s *simulation, end time.Duration) {
 	for _, h := range s.hosts {
-		f := drawElement(s, s.frontends...)
-		if !h.isRunning() || !f.isRunning() {
-			continue
-		}
-		h.reconnect()
-		delayed := &connection{simulation: s, host: h, frontend: f, core: f.core, toFrontendAt: end}
-		delayed.sendHello(h.machine.StartSession(nil), nil)
-		delayed.close()
-		if s.drawChance(0.3) {
-			h.crash()
-			h.start()
-		}
+		h.sendDelayedHello(end)
+		h.restartSometimes(0.3)
 		s.scheduleAt(end-time.Microsecond, func() { h.cutOffUntil = max(h.cutOffUntil, min(end+time.Second, activeDuration+maxFaultDuration)) })
 	}
-	s.scheduleAt(end, s.changeDirectPair)
+	s.scheduleAt(end, w.changeDirectPair)
+}
+
+func (h *host) sendDelayedHello(arrivalTime time.Duration) {
+	if f := drawElement(h.simulation, h.frontends...); h.isRunning() && f.isRunning() {
+		h.reconnect()
+		delayed := &connection{simulation: h.simulation, host: h, frontend: f, core: f.core, toFrontendAt: arrivalTime}
+		delayed.sendHello(h.machine.StartSession(nil), nil)
+		delayed.close()
+	}
+}
+
+func (h *host) restartSometimes(probability float64) {
+	if h.isRunning() && h.drawChance(probability) {
+		h.crash()
+		h.start()
+	}
 }
