@@ -146,7 +146,11 @@ func (c *cluster) killProcesses() {
 	assert.NoError(c.t, c.Kill(names...))
 	for _, name := range names {
 		log, _ := os.ReadFile(c.GetLogPath(name)) // A process that never started has no log.
-		for _, marker := range []string{"\npanic: ", "\nfatal error: ", "WARNING: DATA RACE"} {
+		markers := []string{"\npanic: ", "\nfatal error: ", "WARNING: DATA RACE"}
+		if !slices.ContainsFunc(c.ExtraEnvironment[inventory.Gateway], isPanicDirectory) {
+			markers = append(markers, "contained an internal error")
+		}
+		for _, marker := range markers {
 			if index := bytes.Index(log, []byte(marker)); index >= 0 {
 				c.t.Errorf("%s: %s", name, log[index:min(len(log), index+4*printedByteCount)])
 			}

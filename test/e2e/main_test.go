@@ -26,6 +26,7 @@ var namespaceErr error
 
 // TestMain lets the test binary act as the fathom command, and runs the tests in a new network namespace if it can.
 func TestMain(m *testing.M) {
+	installPanicInjector()
 	clitest.RunSubcommandIfPresent()
 	exitCode, err := runInNamespace(m)
 	if err != nil {

@@ -140,10 +140,11 @@ func (r *Recorder) addFailure(failure Failure) bool {
 
 // SetUnrepaired states which tenants still have a failure of a lasting stage. The others' are removed by a later call,
 // after repairRetention, as are the expired failures of other stages.
-func (r *Recorder) SetUnrepaired(now time.Time, stage Stage, tenantIDs map[uint64]bool) {
-	if r == nil {
-		return
-	}
+func (r *Recorder) SetUnrepaired(stage Stage, tenantIDs map[uint64]bool) {
+	r.setUnrepairedAt(time.Now(), stage, tenantIDs)
+}
+
+func (r *Recorder) setUnrepairedAt(now time.Time, stage Stage, tenantIDs map[uint64]bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for tenantID := range tenantIDs {

@@ -40,13 +40,13 @@ func TestLastingFailureIsListedUntilShortlyAfterItsRepair(t *testing.T) {
 	require.Equal(t, []Failure{{2, StageReplica}, {1, StagePacket}}, report.Failures)
 
 	now := time.Now()
-	recorder.SetUnrepaired(now, StagePort, nil)
+	recorder.setUnrepairedAt(now, StagePort, nil)
 	require.Same(t, report, recorder.GetReport())
 	now = now.Add(2 * eventRetention)
-	recorder.SetUnrepaired(now, StageReplica, map[uint64]bool{2: true})
-	recorder.SetUnrepaired(now, StageReplica, nil)
+	recorder.setUnrepairedAt(now, StageReplica, map[uint64]bool{2: true})
+	recorder.setUnrepairedAt(now, StageReplica, nil)
 	require.Equal(t, []Failure{{2, StageReplica}}, recorder.GetReport().Failures)
-	recorder.SetUnrepaired(now.Add(2*repairRetention), StageReplica, nil)
+	recorder.setUnrepairedAt(now.Add(2*repairRetention), StageReplica, nil)
 	require.Empty(t, recorder.GetReport().Failures)
 }
 

@@ -51,6 +51,7 @@ func (s *Service) GetStatus(
 	if shortage := s.writes.DescribeReplicaShortage(); shortage != "" {
 		addProblem("%s", shortage)
 	}
+	s.addFailureProblems(ctx, addProblem)
 	response.Frontends = s.describeReplicas(auth.RoleFrontend, addProblem)
 	response.Gateways = s.describeReplicas(auth.RoleGateway, addProblem)
 	response.ListedServers = s.describeServerList(addProblem)

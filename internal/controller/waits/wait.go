@@ -128,6 +128,9 @@ func (v *Waiter) WaitForVersion(
 		return nil, apierror.New(connect.CodeUnavailable, "no frontend answers this controller, nor does a gateway")
 	}
 	pending.Add(v.waitForFormerOwners(ctx, wait, request, deadline)...)
+	if err := v.waitForRepair(ctx, wait.tenantID, deadline); err != nil {
+		return nil, err
+	}
 	if v.shards.Node.ShardStatus(shardIndex).Applied.Epoch != wait.epoch {
 		// The retry finds out whether the new epoch discarded the version.
 		return nil, apierror.New(connect.CodeUnavailable, "the cluster started a new epoch during the wait")

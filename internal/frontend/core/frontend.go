@@ -88,9 +88,10 @@ type Frontend struct {
 	state  *model.State
 	loops  []*Loop
 	// now is the time of the last RunTimers, and lastBatchAt its value when the replica last advanced.
-	now         time.Duration
-	lastBatchAt time.Duration
-	staleness   time.Duration
+	now            time.Duration
+	lastBatchAt    time.Duration
+	staleness      time.Duration
+	portsRetriedAt time.Duration
 	// Linearizable reads are numbered from 1.
 	startedBarrier   uint64
 	completedBarrier uint64
@@ -300,6 +301,7 @@ func (f *Frontend) RunTimers(now, staleness time.Duration) {
 	if f.thresholds.ObserveGatewayLoad(f.now, f.membership.gatewayLoad) {
 		f.broadcast(partSettings)
 	}
+	f.retryFailedPorts()
 	f.updateStandbyDelay()
 	f.balancer.runTimers(f.now)
 	f.monitorGateways()

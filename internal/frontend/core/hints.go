@@ -182,7 +182,11 @@ func (h *hintSender) buildHint(standby *Standby) *sessionv1.Hint {
 			continue
 		}
 		index := f.state.Positions.Indexes[model.ShardOfID(portID)]
-		hint.Ports = append(hint.Ports, &sessionv1.HintedPort{Port: encodePort(f.state, port), Index: index})
+		message := f.encodePortContained(port)
+		if message == nil {
+			continue
+		}
+		hint.Ports = append(hint.Ports, &sessionv1.HintedPort{Port: message, Index: index})
 		if hint.SizeVT() > sessiontick.MaxHintLength {
 			hint.Ports = hint.Ports[:len(hint.Ports)-1]
 		}

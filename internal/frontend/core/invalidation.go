@@ -277,7 +277,7 @@ func (v *ruleInvalidator) continueScan(rules *tenantRules) {
 }
 
 func (v *ruleInvalidator) visitRule(scan *ruleScan, rule *directRule) {
-	switch scan.classify(rule) {
+	switch v.classifyRule(scan, rule) {
 	case impactNone:
 		return
 	case impactUncovered:

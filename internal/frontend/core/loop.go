@@ -27,6 +27,8 @@ type Loop struct {
 	waits     waitTable
 	clearance *clearanceTracker
 	counters  Counters
+	// failedPorts is keyed by port ID.
+	failedPorts map[uint64]failedPort
 	// gatewayReports holds those since the last RunTimers.
 	gatewayReports []gatewayReport
 	// fenceConfirmations holds those since the last PublishSettlement.
@@ -44,6 +46,7 @@ func newLoop(f *Frontend, index int) *Loop {
 	l.versions = versionScheduler{tenants: l.tenants, scheduler: l.scheduler}
 	l.groups = newGroupTable(f.config.VersionInterval, l.scheduler)
 	l.ticks = tickSender{loop: l, firstNumber: sessiontick.MakeFirstNumber(f.config.FirstTickNumber, index)}
+	l.failedPorts = map[uint64]failedPort{}
 	l.hints = newHintSender(l, index)
 	l.underlay = underlayScheduler{loop: l}
 	l.builder = updateBuilder{frontend: f, loop: l}
@@ -89,7 +92,8 @@ func (l *Loop) CloseSession(now time.Duration, session *Session) {
 
 func (l *Loop) handleChange(delta *model.Delta) {
 	l.waits.handleTenantChange(delta.TenantID)
-	if delta.TenantDeleted {
+	// Hosts may still hold the rules of a quarantined tenant when it returns.
+	if delta.TenantDeleted && l.frontend.state.IsTenantDeleted(delta.TenantID) {
 		l.clearance.handleTenantDeletion(delta.TenantID)
 	}
 	affectsAllPorts := delta.SubnetsChanged || delta.TenantDeleted
@@ -100,7 +104,7 @@ func (l *Loop) handleChange(delta *model.Delta) {
 	if tenant == nil {
 		return
 	}
-	l.rules.invalidator.handleChange(tenant, delta)
+	l.rules.invalidator.scanForChange(tenant, delta)
 	if !affectsAllPorts {
 		return
 	}

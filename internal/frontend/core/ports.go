@@ -111,8 +111,12 @@ func (l *Loop) appendPorts(session *Session, update *sessionv1.Update, heldDiges
 	for _, portID := range session.dirtyPortIDs {
 		held := session.ports.Get(portID)
 		entry := session.tenants.Get(held.tenantID)
-		port, exists := findPort(state, portID)
-		isBound := exists && port.HostID() == session.hostID
+		port, _ := findPort(state, portID)
+		message := l.encodeBoundPort(session, port)
+		isBound := message != nil
+		if !isBound && port.Exists() && port.HostID() == session.hostID {
+			port = model.Port{} // The departure of a failed port names no new host.
+		}
 		if held.isHeld && (!isBound || port.Generation() != held.generation) {
 			update.Departures = append(update.Departures, encodeDeparture(state, portID, held, port))
 			entry.portCount--
@@ -125,7 +129,6 @@ func (l *Loop) appendPorts(session *Session, update *sessionv1.Update, heldDiges
 		if !held.isHeld {
 			entry.portCount++
 		}
-		message := encodePort(state, port)
 		digest := sessioncodec.HashPort(message)
 		session.ports.Set(portID, slicePort{
 			tenantID: held.tenantID, digest: digest, generation: port.Generation(), isHeld: true, isAttached: held.isAttached,

@@ -51,9 +51,8 @@ type ruleResolver struct {
 	compiler policy.Compiler
 }
 
-// findPeer returns the port that receives a reported flow, and the widest remote prefix that one rule can cover.
-// The port's ID is 0 if the flow cannot be offloaded.
-func (r *ruleResolver) findPeer(tenantID uint64, key offload.Key, kind sessionv1.FlowReport_Kind) (netip.Prefix, uint64) {
+// computePeer is findPeer without containment.
+func (r *ruleResolver) computePeer(tenantID uint64, key offload.Key, kind sessionv1.FlowReport_Kind) (netip.Prefix, uint64) {
 	tenant := r.state.GetTenant(tenantID)
 	if tenant == nil {
 		return netip.Prefix{}, 0
@@ -65,9 +64,8 @@ func (r *ruleResolver) findPeer(tenantID uint64, key offload.Key, kind sessionv1
 	return path.Scope(), path.Destination.ID()
 }
 
-// resolve returns the direct rule for key between a binding that the session's host holds and peerPortID. isResolved
-// is false if none is possible or it would permit nothing.
-func (r *ruleResolver) resolve(
+// computeRule is resolve without containment.
+func (r *ruleResolver) computeRule(
 	session *Session, key offload.Key, peerPortID uint64,
 ) (result ruleResult, dependency policy.Dependency, isResolved bool) {
 	held := session.ports.Get(key.PortID)

@@ -84,6 +84,7 @@ func (t *waitTable) evaluate(request *queryv1.WaitRequest) (response *queryv1.Wa
 			}
 		}
 	}
+	t.loop.withholdFailedHosts(request.TenantId, response)
 	return response, pending
 }
 

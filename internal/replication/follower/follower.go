@@ -99,6 +99,7 @@ func NewFollower(config Config) *Follower {
 		Controllers:  config.Controllers,
 		Peers:        config.Peers,
 		Subscriber:   f.Subscriber,
+		Failures:     f.State.Failures,
 		GetInfo:      f.getInfo,
 		HandleQuery:  f.handleQuery,
 

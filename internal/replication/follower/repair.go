@@ -28,7 +28,7 @@ func (f *Follower) repairShards(ctx context.Context) error {
 	var dueAt, neededAt time.Time
 	for notify.Sleep(ctx, repairCheckInterval) == nil {
 		now := time.Now()
-		shards := f.listShardsToRepair(now)
+		shards := f.listShardsToRepair()
 		if len(shards) == 0 {
 			dueAt = time.Time{}
 			continue
@@ -50,10 +50,10 @@ func (f *Follower) repairShards(ctx context.Context) error {
 }
 
 // listShardsToRepair also brings the report of failures up to date.
-func (f *Follower) listShardsToRepair(now time.Time) (shards []int) {
+func (f *Follower) listShardsToRepair() (shards []int) {
 	f.RLock()
 	defer f.RUnlock()
-	f.reportQuarantinedTenants(now)
+	f.reportQuarantinedTenants()
 	for index, shard := range f.State.Shards {
 		if shard.NeedsRepair() {
 			shards = append(shards, index)
@@ -63,8 +63,8 @@ func (f *Follower) listShardsToRepair(now time.Time) (shards []int) {
 }
 
 // reportQuarantinedTenants requires the lock.
-func (f *Follower) reportQuarantinedTenants(now time.Time) {
-	f.State.Failures.SetUnrepaired(now, containment.StageReplica, f.State.ListQuarantinedTenants())
+func (f *Follower) reportQuarantinedTenants() {
+	f.State.Failures.SetUnrepaired(containment.StageReplica, f.State.ListQuarantinedTenants())
 }
 
 // checkSnapshotIsReadable requires the lock. A release that does not know quarantine would take such a tenant for an empty

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -68,7 +67,7 @@ func (s sink) InstallSnapshots(shards []int, positions model.Positions, registry
 	defer s.Unlock()
 	state.IsUnverified, state.IsUnlisted = s.State.IsUnverified, s.State.IsUnlisted
 	*s.State = state
-	s.reportQuarantinedTenants(time.Now())
+	s.reportQuarantinedTenants()
 	s.adoptPolicy()
 	s.lister.handleSystemChange()
 	s.config.Observer.HandleSnapshot(shards)

@@ -11,6 +11,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
@@ -31,6 +32,8 @@ type ClientConfig struct {
 	// Controllers and Peers are feed addresses of controllers and of members. Those in the membership are used as well.
 	Controllers, Peers []string
 	Subscriber         *feed.Subscriber
+	// Failures, if set, is reported to the controllers.
+	Failures *containment.Recorder
 	// GetInfo is called about every 100 ms.
 	GetInfo func() *feedv1.MemberInfo
 	// HandleQuery runs in its own goroutine. Its context ends when the controller stops waiting.

@@ -31,6 +31,8 @@ type Member struct {
 	// Lag is the age of the oldest change that the member lacked at its last report, plus any delay of its next one.
 	Lag         time.Duration
 	LastContact time.Time
+	// Failures is immutable. It is nil for an earlier release.
+	Failures *feedv1.TenantFailures
 }
 
 // IsResponsive reports whether the member has a working link and has caught up since its start.
@@ -200,6 +202,7 @@ func (h *Hub) handleRequest(current *memberLink, request *feedv1.Request) {
 		}
 		record.link = current
 		record.lastConn = current.conn
+		record.Failures = nil
 		current.isAdopted = true
 	}
 	if record.link != current {
@@ -207,6 +210,7 @@ func (h *Hub) handleRequest(current *memberLink, request *feedv1.Request) {
 	}
 	record.LastContact = time.Now()
 	record.excusedSilence = 0
+	record.Failures = cmp.Or(request.TenantFailures, record.Failures)
 	if request.Listing != nil {
 		h.recordListing(record, request.Listing)
 	}

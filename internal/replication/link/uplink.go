@@ -10,6 +10,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
@@ -40,6 +41,7 @@ type uplink struct {
 	settlements      settlementQueue
 	clearances       clearanceQueue
 	sentWitnessState *witnessv1.State
+	sentFailures     *containment.Report
 	sentProgress     *witnessv1.Progress
 	isImmediate      bool
 	awaited          model.Positions
@@ -112,6 +114,7 @@ func (u *uplink) addReport(request *feedv1.Request) {
 	request.Settlements = u.settlements.unsent
 	u.settlements.unsent = nil
 	request.Clearance = u.clearances.takeClearance()
+	u.addFailures(request)
 	if info := u.client.info.Load(); info != u.sentInfo {
 		request.Info = info
 		u.sentInfo = info

@@ -285,9 +285,11 @@ type Request struct {
 	// The member's monotonic clock when it sent the request, or 0. It is also sent to other members.
 	SendTimeUs uint64 `protobuf:"varint,7,opt,name=send_time_us,json=sendTimeUs,proto3" json:"send_time_us,omitempty"`
 	// It is read after acknowledged and settlements, and takes effect before them.
-	Listing       *Listing `protobuf:"bytes,40,opt,name=listing,proto3" json:"listing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Listing *Listing `protobuf:"bytes,40,opt,name=listing,proto3" json:"listing,omitempty"`
+	// Present in a link's first Request and after each change. It is read and takes effect like listing.
+	TenantFailures *TenantFailures `protobuf:"bytes,60,opt,name=tenant_failures,json=tenantFailures,proto3" json:"tenant_failures,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -407,6 +409,13 @@ func (x *Request) GetSendTimeUs() uint64 {
 func (x *Request) GetListing() *Listing {
 	if x != nil {
 		return x.Listing
+	}
+	return nil
+}
+
+func (x *Request) GetTenantFailures() *TenantFailures {
+	if x != nil {
+		return x.TenantFailures
 	}
 	return nil
 }
@@ -1369,7 +1378,7 @@ var File_fathom_feed_v1_feed_proto protoreflect.FileDescriptor
 
 const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19fathom/feed/v1/feed.proto\x12\x0efathom.feed.v1\x1a\x1bfathom/feed/v1/member.proto\x1a\x1ffathom/query/v1/clearance.proto\x1a\x1bfathom/query/v1/query.proto\x1a\x1dfathom/state/v1/servers.proto\x1a\x1ffathom/witness/v1/witness.proto\"\x96\x01\n" +
+	"\x19fathom/feed/v1/feed.proto\x12\x0efathom.feed.v1\x1a\x1dfathom/feed/v1/failures.proto\x1a\x1bfathom/feed/v1/member.proto\x1a\x1ffathom/query/v1/clearance.proto\x1a\x1bfathom/query/v1/query.proto\x1a\x1dfathom/state/v1/servers.proto\x1a\x1ffathom/witness/v1/witness.proto\"\x96\x01\n" +
 	"\x05Hello\x12#\n" +
 	"\rtunnel_target\x18\x02 \x01(\tR\ftunnelTarget\x12\x1b\n" +
 	"\thop_count\x18\x03 \x01(\rR\bhopCount\x12E\n" +
@@ -1380,7 +1389,7 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\rremoval_index\x18\x03 \x01(\x04R\fremovalIndex\"`\n" +
 	"\vPeerBarrier\x127\n" +
 	"\tpositions\x18\x01 \x01(\v2\x19.fathom.feed.v1.PositionsR\tpositions\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal\"\xc4\x05\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\"\x8d\x06\n" +
 	"\aRequest\x12B\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x1c.fathom.feed.v1.SubscriptionR\rsubscriptions\x123\n" +
 	"\bbarriers\x18\x02 \x03(\v2\x17.fathom.feed.v1.BarrierR\bbarriers\x12=\n" +
@@ -1395,7 +1404,8 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\tclearance\x182 \x01(\v2\x1a.fathom.query.v1.ClearanceR\tclearance\x12 \n" +
 	"\fsend_time_us\x18\a \x01(\x04R\n" +
 	"sendTimeUs\x121\n" +
-	"\alisting\x18( \x01(\v2\x17.fathom.feed.v1.ListingR\alistingB\x13\n" +
+	"\alisting\x18( \x01(\v2\x17.fathom.feed.v1.ListingR\alisting\x12G\n" +
+	"\x0ftenant_failures\x18< \x01(\v2\x1e.fathom.feed.v1.TenantFailuresR\x0etenantFailuresB\x13\n" +
 	"\x11_is_status_source\"\xee\x01\n" +
 	"\aListing\x12\x1d\n" +
 	"\n" +
@@ -1527,11 +1537,12 @@ var file_fathom_feed_v1_feed_proto_goTypes = []any{
 	(*v1.Progress)(nil),        // 21: fathom.witness.v1.Progress
 	(*v11.Settlement)(nil),     // 22: fathom.query.v1.Settlement
 	(*v11.Clearance)(nil),      // 23: fathom.query.v1.Clearance
-	(*v12.ListingRequest)(nil), // 24: fathom.state.v1.ListingRequest
-	(*Membership)(nil),         // 25: fathom.feed.v1.Membership
-	(*Query)(nil),              // 26: fathom.feed.v1.Query
-	(*v11.AwaitedVersion)(nil), // 27: fathom.query.v1.AwaitedVersion
-	(*v11.SessionRecord)(nil),  // 28: fathom.query.v1.SessionRecord
+	(*TenantFailures)(nil),     // 24: fathom.feed.v1.TenantFailures
+	(*v12.ListingRequest)(nil), // 25: fathom.state.v1.ListingRequest
+	(*Membership)(nil),         // 26: fathom.feed.v1.Membership
+	(*Query)(nil),              // 27: fathom.feed.v1.Query
+	(*v11.AwaitedVersion)(nil), // 28: fathom.query.v1.AwaitedVersion
+	(*v11.SessionRecord)(nil),  // 29: fathom.query.v1.SessionRecord
 }
 var file_fathom_feed_v1_feed_proto_depIdxs = []int32{
 	2,  // 0: fathom.feed.v1.Hello.peer_barrier:type_name -> fathom.feed.v1.PeerBarrierRequest
@@ -1546,30 +1557,31 @@ var file_fathom_feed_v1_feed_proto_depIdxs = []int32{
 	22, // 9: fathom.feed.v1.Request.settlements:type_name -> fathom.query.v1.Settlement
 	23, // 10: fathom.feed.v1.Request.clearance:type_name -> fathom.query.v1.Clearance
 	5,  // 11: fathom.feed.v1.Request.listing:type_name -> fathom.feed.v1.Listing
-	24, // 12: fathom.feed.v1.Listing.request:type_name -> fathom.state.v1.ListingRequest
-	0,  // 13: fathom.feed.v1.Subscription.kind:type_name -> fathom.feed.v1.Subscription.Kind
-	7,  // 14: fathom.feed.v1.Subscription.last_record:type_name -> fathom.feed.v1.RecordDigest
-	10, // 15: fathom.feed.v1.Frame.rejections:type_name -> fathom.feed.v1.Rejection
-	13, // 16: fathom.feed.v1.Frame.snapshot_chunks:type_name -> fathom.feed.v1.SnapshotChunk
-	12, // 17: fathom.feed.v1.Frame.batches:type_name -> fathom.feed.v1.Batch
-	15, // 18: fathom.feed.v1.Frame.heartbeat:type_name -> fathom.feed.v1.Heartbeat
-	8,  // 19: fathom.feed.v1.Frame.barrier_results:type_name -> fathom.feed.v1.Barrier
-	17, // 20: fathom.feed.v1.Frame.stable:type_name -> fathom.feed.v1.Positions
-	25, // 21: fathom.feed.v1.Frame.membership:type_name -> fathom.feed.v1.Membership
-	17, // 22: fathom.feed.v1.Frame.awaited:type_name -> fathom.feed.v1.Positions
-	26, // 23: fathom.feed.v1.Frame.queries:type_name -> fathom.feed.v1.Query
-	20, // 24: fathom.feed.v1.Frame.witness_update:type_name -> fathom.witness.v1.State
-	21, // 25: fathom.feed.v1.Frame.progress:type_name -> fathom.witness.v1.Progress
-	27, // 26: fathom.feed.v1.Frame.awaited_versions:type_name -> fathom.query.v1.AwaitedVersion
-	28, // 27: fathom.feed.v1.Frame.superseded_sessions:type_name -> fathom.query.v1.SessionRecord
-	11, // 28: fathom.feed.v1.Batch.records:type_name -> fathom.feed.v1.Record
-	14, // 29: fathom.feed.v1.SnapshotChunk.start:type_name -> fathom.feed.v1.SnapshotStart
-	16, // 30: fathom.feed.v1.Heartbeat.offers:type_name -> fathom.feed.v1.ShardOffer
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	24, // 12: fathom.feed.v1.Request.tenant_failures:type_name -> fathom.feed.v1.TenantFailures
+	25, // 13: fathom.feed.v1.Listing.request:type_name -> fathom.state.v1.ListingRequest
+	0,  // 14: fathom.feed.v1.Subscription.kind:type_name -> fathom.feed.v1.Subscription.Kind
+	7,  // 15: fathom.feed.v1.Subscription.last_record:type_name -> fathom.feed.v1.RecordDigest
+	10, // 16: fathom.feed.v1.Frame.rejections:type_name -> fathom.feed.v1.Rejection
+	13, // 17: fathom.feed.v1.Frame.snapshot_chunks:type_name -> fathom.feed.v1.SnapshotChunk
+	12, // 18: fathom.feed.v1.Frame.batches:type_name -> fathom.feed.v1.Batch
+	15, // 19: fathom.feed.v1.Frame.heartbeat:type_name -> fathom.feed.v1.Heartbeat
+	8,  // 20: fathom.feed.v1.Frame.barrier_results:type_name -> fathom.feed.v1.Barrier
+	17, // 21: fathom.feed.v1.Frame.stable:type_name -> fathom.feed.v1.Positions
+	26, // 22: fathom.feed.v1.Frame.membership:type_name -> fathom.feed.v1.Membership
+	17, // 23: fathom.feed.v1.Frame.awaited:type_name -> fathom.feed.v1.Positions
+	27, // 24: fathom.feed.v1.Frame.queries:type_name -> fathom.feed.v1.Query
+	20, // 25: fathom.feed.v1.Frame.witness_update:type_name -> fathom.witness.v1.State
+	21, // 26: fathom.feed.v1.Frame.progress:type_name -> fathom.witness.v1.Progress
+	28, // 27: fathom.feed.v1.Frame.awaited_versions:type_name -> fathom.query.v1.AwaitedVersion
+	29, // 28: fathom.feed.v1.Frame.superseded_sessions:type_name -> fathom.query.v1.SessionRecord
+	11, // 29: fathom.feed.v1.Batch.records:type_name -> fathom.feed.v1.Record
+	14, // 30: fathom.feed.v1.SnapshotChunk.start:type_name -> fathom.feed.v1.SnapshotStart
+	16, // 31: fathom.feed.v1.Heartbeat.offers:type_name -> fathom.feed.v1.ShardOffer
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_fathom_feed_v1_feed_proto_init() }
@@ -1577,6 +1589,7 @@ func file_fathom_feed_v1_feed_proto_init() {
 	if File_fathom_feed_v1_feed_proto != nil {
 		return
 	}
+	file_fathom_feed_v1_failures_proto_init()
 	file_fathom_feed_v1_member_proto_init()
 	file_fathom_feed_v1_feed_proto_msgTypes[3].OneofWrappers = []any{}
 	file_fathom_feed_v1_feed_proto_msgTypes[8].OneofWrappers = []any{}

@@ -90,6 +90,7 @@ func (m *Request) CloneVT() *Request {
 	r.IsLast = m.IsLast
 	r.SendTimeUs = m.SendTimeUs
 	r.Listing = m.Listing.CloneVT()
+	r.TenantFailures = m.TenantFailures.CloneVT()
 	if rhs := m.Subscriptions; rhs != nil {
 		tmpContainer := make([]*Subscription, len(rhs))
 		for k, v := range rhs {
@@ -668,6 +669,9 @@ func (this *Request) EqualVT(that *Request) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Clearance, that.Clearance) {
+		return false
+	}
+	if !this.TenantFailures.EqualVT(that.TenantFailures) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1389,6 +1393,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TenantFailures != nil {
+		size, err := m.TenantFailures.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Clearance != nil {
 		if vtmsg, ok := interface{}(m.Clearance).(interface {
@@ -2634,6 +2650,10 @@ func (m *Request) SizeVT() (n int) {
 		} else {
 			l = proto.Size(m.Clearance)
 		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TenantFailures != nil {
+		l = m.TenantFailures.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3895,6 +3915,42 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Clearance); err != nil {
 					return err
 				}
+			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantFailures", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TenantFailures == nil {
+				m.TenantFailures = &TenantFailures{}
+			}
+			if err := m.TenantFailures.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
