@@ -1,0 +1,52 @@
+# Public addresses and NAT
+
+Status: built. [The manual](../../docs/public-addresses.md) has the behavior, and [the second packet format](packet-format-2.md) the header.
+
+## Problem
+
+Tenants need the outside without running a router VM. Three properties of the product must survive: a gateway keeps no per-flow state, so any one serves any packet;
+no packet crosses tenants, even when an address changes its owner and some gateway is stale; and a tenant that uses none of this pays nothing.
+
+## Where a connection's state lives
+
+| Option | Result |
+|---|---|
+| Kernel NAT on the gateways | A lost gateway breaks its connections, or every mapping must be replicated before its first packet. Inbound routing must be symmetric. Rejected. |
+| Hosts rewrite outbound packets | A host would need routes, to know which packets leave the tenant. Rejected: a host knows only its ports. |
+| **A static block of ports per port; the host proposes a port in the header; the uplink rewrites** | Chosen. A mapping is 2 bytes of the connection entry, so it is saved, handed over in a move and expired by code that existed. The inbound direction needs only the block table. |
+
+The outside is a forwarding port without rules and without a connection table. The stateful firewall for it is the conditional delivery that such a port already gets.
+Mappings are in a table of their own, so a port in a replica has not grown; the session's port message has one more pointer.
+
+## Who owns an address
+
+An address is unique in the cluster, so shard 0 allocates it. Its name, quota and port belong to the tenant's shard.
+
+| Option | Result |
+|---|---|
+| The address is a resource of shard 0 | `apply` and Terraform could not create it atomically with its port, or with a new tenant. Rejected. |
+| Two commits, each failure undone by its caller | Deletion, a deleted tenant, a failed write and a crashed controller each need a path. Rejected. |
+| **Two commits, and one reconciler that releases every reservation that no tenant holds** | Chosen. It first saves a barrier in the tenant's shard, so a delayed write has either taken its reservation or fails. A dry run precedes the reservation, so invalid writes and retries use no address. |
+
+A packet passes only if the tenant's mapping and shard 0's reservation have the same ID. A released address becomes free when every enrolled uplink has saved a registry version with the release, and has
+flushed its packets. A restarted uplink opens only with that version, whichever peer gave it the state. Quarantine is for the outside's caches and logs; isolation does not depend on it.
+
+## Holes that were closed
+
+| Hole | Fix |
+|---|---|
+| A tenant creates and deletes addresses until the whole pool is in quarantine. | At twice its quota it gets its own released addresses. |
+| UDP never closes, so 1,024 ports and a 2 min timeout allow 8 DNS queries/s. | An answered query counts as closed when the block is full. |
+| A segment without a mapping is dropped, so a connection whose entry was evicted hangs. | It gets a new port and a reset, except for 10 s after the port's arrival, when its entry may be in transit. |
+| An ICMP error's source is unchecked, and could match `internal`. | An error is always conditional on the quoted connection. |
+| Gateways learn of a dead uplink from the controllers, which may be gone. | They probe each other every 100 ms. |
+| A router spreads the fragments of one datagram over the uplinks. | Uplinks pass fragments to one owner, by rendezvous hashing. Its table is the only packet state: 16 MiB, for 2 s. |
+| Tenants reach the routing daemon's sockets in the uplink's namespace. | A routing rule skips the local table for the device. It needs no nftables. |
+| A restore forgets a later uplink, which then never acknowledges a release. | Pools are `unconfirmed` until the operator confirms the list. |
+
+## What remains
+
+- A restore returns an address to its former tenant, and does not compare the backup's age with the quarantine.
+- An uplink whose outside link is down still takes outbound packets.
+- When a block's ports return faster than a server's `TIME_WAIT`, some handshakes need a second SYN: 63 of 192 with a block of 64.
+- The checker and the seeded simulation have no model of the outside.
