@@ -95,6 +95,15 @@ func (t *Table) Get(id uint64) (Rule, bool) {
 	return Rule{}, false
 }
 
+// growSlowly makes room for count more elements, and for an eighth of the length. append would double a short slice, which
+// wastes a quarter of the memory of a million small tables.
+func growSlowly[T any](elements []T, count int) []T {
+	if len(elements)+count <= cap(elements) {
+		return elements
+	}
+	return append(slices.Grow([]T(nil), len(elements)+len(elements)/8+count), elements...)
+}
+
 // Insert adds a rule whose ID is not in the table. Lookups scan it until UpdateIndex has reached it.
 func (t *Table) Insert(rule Rule) error {
 	if len(t.records) == maxRuleCount {
@@ -104,9 +113,9 @@ func (t *Table) Insert(rule Rule) error {
 		t.large.appendRule(rule)
 	} else {
 		rule.record.termOffset = uint32(len(t.terms))
-		t.terms = append(t.terms, rule.terms...)
+		t.terms = append(growSlowly(t.terms, len(rule.terms)), rule.terms...)
 	}
-	t.records = append(t.records, rule.record)
+	t.records = append(growSlowly(t.records, 1), rule.record)
 	t.usedTermCount += len(rule.terms)
 	if t.large == nil && (t.Len() > maxCompactRuleCount || t.usedTermCount > maxCompactTermCount) {
 		t.convertToLarge()
