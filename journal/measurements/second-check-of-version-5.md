@@ -7,12 +7,12 @@ and those of the [known limits](../decisions/known-limits.md). Each process had 
 
 | | What happened | In 563cfc69 | Result |
 |---|---|---|---|
-| 1 | A restore kept 3 of 7 controllers, and was given up after one had joined. The four others adopted its epoch from that one, and then refused a recovery, although their logs were intact. The manual said to move those aside. | Worse: the kept ones discarded their logs too | Open: `TestKnownIssueLeftOutMemberKeepsAnAbandonedRestore`. The manual now starts them last, which kept all writes: `TestLeftOutMemberServesIfItStartsAfterARestoreIsGivenUp` |
+| 1 | A restore kept 3 of 7 controllers, and was given up after one had joined. The four others adopted its epoch from that one, and then refused a recovery, although their logs were intact. The manual said to move those aside. | Worse: the kept ones discarded their logs too | Fixed later: `TestLeftOutMemberReturnsFromAnAbandonedRestore` |
 | 2 | Three of seven controllers had joined a restore that was given up. They were a minority, but the majority of four shards, so the manual's steps ended without a serving cluster. | Not tried | The manual names `cluster recover`, which kept all writes. |
 | 3 | The removal of a running controller of a2b6ac0 raised the feature version while it still voted, so it stopped. Of three controllers the others finished the removal. Of two, the other had no quorum until the stopped one was upgraded. No write was lost. | It does not raise the version | Open, and in the manual. It has no test, because the tests build only the previous release. |
 | 4 | A retried `apply --request-id` that could not confirm its write advised a retry with the random ID of its confirming write. | No | Fixed: `TestRetriedApplyDoesNotReportAnUnrecordedWriteAsSaved` |
 
-For find 1, a refusal in memory would not outlast a restart, and a left-out majority could then serve beside the restore. A fix has to store that the logs are of an earlier epoch than the manifest.
+For find 1, a refusal in memory would not outlast a restart, and a left-out majority could then serve beside the restore. So the manifest now keeps the former record. The member returns to it only when the prepared controller, whose marker then refuses the restore, shows that epoch, and it does not adopt the restore again.
 
 For find 3, a leaving member was made to delay the raise while it votes. Then no removal ended, also of a dead member: its votes move only after the write that needs the raise. That change was dropped.
 Delaying the raise while it is reachable was not built, because it would block the removal among three controllers, which now succeeds.

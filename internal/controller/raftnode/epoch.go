@@ -32,10 +32,12 @@ func (e *engine) observeCluster(peerName string, other *shardv1.Cluster) error {
 			other.ClusterId, other.ShardCount, own.ClusterId, own.ShardCount)
 	case other.Membership.Epoch != e.epoch:
 		if other.Membership.Epoch > max(e.epoch, e.node.refusal.Load().getEpoch()) {
-			if err := e.node.checkRestoreSource(peerName, other); err != nil {
+			if err := e.checkRestoreSource(peerName, other); err != nil {
 				return err
 			}
 			e.stop(&identityChange{other})
+		} else if e.isRestoreAbandoned(peerName, other) {
+			e.stop(errRestoreAbandoned)
 		} else if other.Membership.Epoch < e.epoch && isUnservedRestore(own) && own.RestoredMemberName != e.node.name {
 			return newUnstartedRestoreError(e.node.name, own)
 		}

@@ -2,14 +2,10 @@ package raftnode
 
 import (
 	"bytes"
-	"errors"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"fathom.example/fathom/test/knownissues"
 )
 
 // A member that has joined a restore keeps its epoch after the operator has given the restore up.
@@ -80,28 +76,30 @@ func TestLeftOutMemberServesIfItStartsAfterARestoreIsGivenUp(t *testing.T) {
 	c.verify(c.nodes...)
 }
 
-// The left-out member has intact logs, but adopts the abandoned epoch from the joined one, and cannot return from it.
-func TestKnownIssueLeftOutMemberKeepsAnAbandonedRestore(t *testing.T) {
+// The left-out member has intact logs, but adopts the abandoned epoch from the joined one.
+func TestLeftOutMemberReturnsFromAnAbandonedRestore(t *testing.T) {
 	t.Parallel()
 	c, joined, leftOut := abandonRestoreThatLeavesOutAMember(t)
-	c.start(c.nodes...)
-	c.waitUntil(func() error {
-		reason := leftOut.getProcess().Status().WaitReason
-		if !strings.Contains(reason, "is not a member") && !strings.Contains(reason, "has joined a restore") {
-			return errors.New("the left-out member has not met the joined one")
-		}
-		return nil
-	})
+	prepared := c.nodes[0]
+	c.start(c.getOtherNodes(prepared)...)
+	c.waitForReason(c.nodes[2], "has joined a restore")
+	restoreEpoch := joined.getProcess().cluster.Load().Membership.Epoch
+	c.waitUntilAdopted(leftOut, restoreEpoch)
+
+	// Neither a restart nor a peer that has not met the restore shows that it was given up.
+	c.stop(leftOut, joined)
+	c.start(leftOut)
+	c.waitForReason(leftOut, "is not a member")
+	require.Equal(t, restoreEpoch, leftOut.getProcess().cluster.Load().Membership.Epoch)
+
+	c.start(prepared, joined)
+	c.waitUntilAdopted(leftOut, 0)
+	c.waitForReason(joined, "move the data directory of "+joined.member.Name+" aside")
 	c.stop(joined)
 	joined.wipeDisk()
 	c.start(joined)
-	c.waitUntil(func() error {
-		if status := leftOut.getProcess().Status(); status.WaitReason != "" && !strings.Contains(status.WaitReason, "is not a member") {
-			return errors.New(status.WaitReason)
-		}
-		return nil
-	})
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, leftOut.getProcess().Status().WaitReason) })
+	c.waitForEpoch(0, c.nodes...)
+	c.verify(c.nodes...)
 }
 
 func (c *testCluster) waitUntilAdopted(n *testNode, epoch uint64) {

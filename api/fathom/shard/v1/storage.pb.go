@@ -780,6 +780,10 @@ type Manifest struct {
 	InheritedServers []*Server `protobuf:"bytes,4,rep,name=inherited_servers,json=inheritedServers,proto3" json:"inherited_servers,omitempty"`
 	// The epoch of a restore that the node has refused, because later commands may have been saved.
 	OvertakenRestoreEpoch uint64 `protobuf:"varint,5,opt,name=overtaken_restore_epoch,json=overtakenRestoreEpoch,proto3" json:"overtaken_restore_epoch,omitempty"`
+	// Set if cluster is a restore that had not served and leaves the node out: the record to which its logs belong.
+	ClusterBeforeRestore *Cluster `protobuf:"bytes,6,opt,name=cluster_before_restore,json=clusterBeforeRestore,proto3" json:"cluster_before_restore,omitempty"`
+	// The epoch of such a restore, once the node has returned to that record.
+	AbandonedRestoreEpoch uint64 `protobuf:"varint,7,opt,name=abandoned_restore_epoch,json=abandonedRestoreEpoch,proto3" json:"abandoned_restore_epoch,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -845,6 +849,20 @@ func (x *Manifest) GetInheritedServers() []*Server {
 func (x *Manifest) GetOvertakenRestoreEpoch() uint64 {
 	if x != nil {
 		return x.OvertakenRestoreEpoch
+	}
+	return 0
+}
+
+func (x *Manifest) GetClusterBeforeRestore() *Cluster {
+	if x != nil {
+		return x.ClusterBeforeRestore
+	}
+	return nil
+}
+
+func (x *Manifest) GetAbandonedRestoreEpoch() uint64 {
+	if x != nil {
+		return x.AbandonedRestoreEpoch
 	}
 	return 0
 }
@@ -1183,14 +1201,16 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\vshard_index\x18\x02 \x01(\rR\n" +
 	"shardIndex\"+\n" +
 	"\rEpochPayloads\x12\x1a\n" +
-	"\bpayloads\x18\x01 \x03(\fR\bpayloads\"\x8b\x02\n" +
+	"\bpayloads\x18\x01 \x03(\fR\bpayloads\"\x93\x03\n" +
 	"\bManifest\x12\x1f\n" +
 	"\vmember_name\x18\x01 \x01(\tR\n" +
 	"memberName\x122\n" +
 	"\acluster\x18\x02 \x01(\v2\x18.fathom.shard.v1.ClusterR\acluster\x12,\n" +
 	"\x12has_discarded_data\x18\x03 \x01(\bR\x10hasDiscardedData\x12D\n" +
 	"\x11inherited_servers\x18\x04 \x03(\v2\x17.fathom.shard.v1.ServerR\x10inheritedServers\x126\n" +
-	"\x17overtaken_restore_epoch\x18\x05 \x01(\x04R\x15overtakenRestoreEpoch\"\xa5\x01\n" +
+	"\x17overtaken_restore_epoch\x18\x05 \x01(\x04R\x15overtakenRestoreEpoch\x12N\n" +
+	"\x16cluster_before_restore\x18\x06 \x01(\v2\x18.fathom.shard.v1.ClusterR\x14clusterBeforeRestore\x126\n" +
+	"\x17abandoned_restore_epoch\x18\a \x01(\x04R\x15abandonedRestoreEpoch\"\xa5\x01\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12D\n" +
@@ -1259,15 +1279,16 @@ var file_fathom_shard_v1_storage_proto_depIdxs = []int32{
 	14, // 10: fathom.shard.v1.Cluster.replaced_log_ends:type_name -> fathom.witness.v1.Progress
 	6,  // 11: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
 	2,  // 12: fathom.shard.v1.Manifest.inherited_servers:type_name -> fathom.shard.v1.Server
-	5,  // 13: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
-	1,  // 14: fathom.shard.v1.ShardState.membership:type_name -> fathom.shard.v1.Membership
-	10, // 15: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
-	11, // 16: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	6,  // 13: fathom.shard.v1.Manifest.cluster_before_restore:type_name -> fathom.shard.v1.Cluster
+	5,  // 14: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
+	1,  // 15: fathom.shard.v1.ShardState.membership:type_name -> fathom.shard.v1.Membership
+	10, // 16: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
+	11, // 17: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_fathom_shard_v1_storage_proto_init() }

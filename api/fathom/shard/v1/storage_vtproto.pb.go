@@ -298,6 +298,8 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.Cluster = m.Cluster.CloneVT()
 	r.HasDiscardedData = m.HasDiscardedData
 	r.OvertakenRestoreEpoch = m.OvertakenRestoreEpoch
+	r.ClusterBeforeRestore = m.ClusterBeforeRestore.CloneVT()
+	r.AbandonedRestoreEpoch = m.AbandonedRestoreEpoch
 	if rhs := m.InheritedServers; rhs != nil {
 		tmpContainer := make([]*Server, len(rhs))
 		for k, v := range rhs {
@@ -820,6 +822,12 @@ func (this *Manifest) EqualVT(that *Manifest) bool {
 		}
 	}
 	if this.OvertakenRestoreEpoch != that.OvertakenRestoreEpoch {
+		return false
+	}
+	if !this.ClusterBeforeRestore.EqualVT(that.ClusterBeforeRestore) {
+		return false
+	}
+	if this.AbandonedRestoreEpoch != that.AbandonedRestoreEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1705,6 +1713,21 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AbandonedRestoreEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbandonedRestoreEpoch))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.ClusterBeforeRestore != nil {
+		size, err := m.ClusterBeforeRestore.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.OvertakenRestoreEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OvertakenRestoreEpoch))
 		i--
@@ -2299,6 +2322,13 @@ func (m *Manifest) SizeVT() (n int) {
 	}
 	if m.OvertakenRestoreEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OvertakenRestoreEpoch))
+	}
+	if m.ClusterBeforeRestore != nil {
+		l = m.ClusterBeforeRestore.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AbandonedRestoreEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AbandonedRestoreEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4636,6 +4666,61 @@ func (m *Manifest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OvertakenRestoreEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterBeforeRestore", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ClusterBeforeRestore == nil {
+				m.ClusterBeforeRestore = &Cluster{}
+			}
+			if err := m.ClusterBeforeRestore.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedRestoreEpoch", wireType)
+			}
+			m.AbandonedRestoreEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbandonedRestoreEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
