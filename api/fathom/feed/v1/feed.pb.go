@@ -517,9 +517,11 @@ type Subscription struct {
 	Epoch uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Index uint64                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	// The last record that the subscriber received. A source with a different record has forked.
-	LastRecord    *RecordDigest `protobuf:"bytes,6,opt,name=last_record,json=lastRecord,proto3" json:"last_record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastRecord *RecordDigest `protobuf:"bytes,6,opt,name=last_record,json=lastRecord,proto3" json:"last_record,omitempty"`
+	// With KIND_SNAPSHOT: the subscriber reads SnapshotChunk.is_compressed.
+	AcceptsCompression bool `protobuf:"varint,7,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
@@ -592,6 +594,13 @@ func (x *Subscription) GetLastRecord() *RecordDigest {
 		return x.LastRecord
 	}
 	return nil
+}
+
+func (x *Subscription) GetAcceptsCompression() bool {
+	if x != nil {
+		return x.AcceptsCompression
+	}
+	return false
 }
 
 type RecordDigest struct {
@@ -1112,8 +1121,10 @@ type SnapshotChunk struct {
 	Start          *SnapshotStart         `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	Data           []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	IsLast         bool                   `protobuf:"varint,5,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// data is a Zstandard frame.
+	IsCompressed  bool `protobuf:"varint,6,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotChunk) Reset() {
@@ -1177,6 +1188,13 @@ func (x *SnapshotChunk) GetData() []byte {
 func (x *SnapshotChunk) GetIsLast() bool {
 	if x != nil {
 		return x.IsLast
+	}
+	return false
+}
+
+func (x *SnapshotChunk) GetIsCompressed() bool {
+	if x != nil {
+		return x.IsCompressed
 	}
 	return false
 }
@@ -1415,7 +1433,7 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"list_index\x18\x04 \x01(\x04R\tlistIndex\x129\n" +
 	"\arequest\x18\x05 \x01(\v2\x1f.fathom.state.v1.ListingRequestR\arequest\x12&\n" +
-	"\x0fis_save_failing\x18\x06 \x01(\bR\risSaveFailing\"\x98\x02\n" +
+	"\x0fis_save_failing\x18\x06 \x01(\bR\risSaveFailing\"\xc9\x02\n" +
 	"\fSubscription\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.fathom.feed.v1.Subscription.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -1423,7 +1441,8 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12=\n" +
 	"\vlast_record\x18\x06 \x01(\v2\x1c.fathom.feed.v1.RecordDigestR\n" +
-	"lastRecord\"@\n" +
+	"lastRecord\x12/\n" +
+	"\x13accepts_compression\x18\a \x01(\bR\x12acceptsCompression\"@\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_RESUME\x10\x01\x12\x11\n" +
@@ -1473,13 +1492,14 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0eprevious_index\x18\x02 \x01(\x04R\rpreviousIndex\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x120\n" +
-	"\arecords\x18\x04 \x03(\v2\x16.fathom.feed.v1.RecordR\arecords\"\xb0\x01\n" +
+	"\arecords\x18\x04 \x03(\v2\x16.fathom.feed.v1.RecordR\arecords\"\xd5\x01\n" +
 	"\rSnapshotChunk\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x123\n" +
 	"\x05start\x18\x03 \x01(\v2\x1d.fathom.feed.v1.SnapshotStartR\x05start\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x05 \x01(\bR\x06isLast\"L\n" +
+	"\ais_last\x18\x05 \x01(\bR\x06isLast\x12#\n" +
+	"\ris_compressed\x18\x06 \x01(\bR\fisCompressed\"L\n" +
 	"\rSnapshotStart\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
 	"\x0eregistry_index\x18\x02 \x01(\x04R\rregistryIndex\"\x9c\x01\n" +

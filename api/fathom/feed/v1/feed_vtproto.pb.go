@@ -191,6 +191,7 @@ func (m *Subscription) CloneVT() *Subscription {
 	r.Epoch = m.Epoch
 	r.Index = m.Index
 	r.LastRecord = m.LastRecord.CloneVT()
+	r.AcceptsCompression = m.AcceptsCompression
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -416,6 +417,7 @@ func (m *SnapshotChunk) CloneVT() *SnapshotChunk {
 	r.Shard = m.Shard
 	r.Start = m.Start.CloneVT()
 	r.IsLast = m.IsLast
+	r.IsCompressed = m.IsCompressed
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -746,6 +748,9 @@ func (this *Subscription) EqualVT(that *Subscription) bool {
 		return false
 	}
 	if !this.LastRecord.EqualVT(that.LastRecord) {
+		return false
+	}
+	if this.AcceptsCompression != that.AcceptsCompression {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1105,6 +1110,9 @@ func (this *SnapshotChunk) EqualVT(that *SnapshotChunk) bool {
 		return false
 	}
 	if this.IsLast != that.IsLast {
+		return false
+	}
+	if this.IsCompressed != that.IsCompressed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1714,6 +1722,16 @@ func (m *Subscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsCompression {
+		i--
+		if m.AcceptsCompression {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LastRecord != nil {
 		size, err := m.LastRecord.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2307,6 +2325,16 @@ func (m *SnapshotChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCompressed {
+		i--
+		if m.IsCompressed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsLast {
 		i--
 		if m.IsLast {
@@ -2720,6 +2748,9 @@ func (m *Subscription) SizeVT() (n int) {
 		l = m.LastRecord.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AcceptsCompression {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2963,6 +2994,9 @@ func (m *SnapshotChunk) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsLast {
+		n += 2
+	}
+	if m.IsCompressed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4333,6 +4367,26 @@ func (m *Subscription) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsCompression", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsCompression = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5796,6 +5850,26 @@ func (m *SnapshotChunk) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsLast = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCompressed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCompressed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
