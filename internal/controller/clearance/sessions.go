@@ -35,9 +35,15 @@ func (s *session) supersedes(other *session) bool {
 	return s.mark != 0 && other.mark != 0 && cmp.Or(cmp.Compare(s.epoch, other.epoch), cmp.Compare(s.mark, other.mark)) > 0
 }
 
-func isSuperseded(candidate *session, sessions []session) bool {
+// hasBaseline reports whether the host has acknowledged the baseline, and the session follows the changes of its ports.
+func (t *Table) hasBaseline(current *session) bool {
+	return current.frontend.isCounted && current.epoch == t.epoch && current.synchronizedIndex >= t.list.Baseline
+}
+
+// isSuperseded disregards a later session that lacks the baseline, so that a slow host stays tracked while it moves.
+func (t *Table) isSuperseded(candidate *session, sessions []session) bool {
 	for index := range sessions {
-		if later := &sessions[index]; later.frontend.isCounted && later.supersedes(candidate) {
+		if later := &sessions[index]; t.hasBaseline(later) && later.supersedes(candidate) {
 			return true
 		}
 	}
@@ -58,8 +64,8 @@ func (t *Table) indexHost(hostID uint64) {
 	for index := range sessions {
 		switch current := &sessions[index]; {
 		case !current.frontend.isCounted:
-		case !isSuperseded(current, sessions):
-			hasBaseline = hasBaseline || current.epoch == t.epoch && current.synchronizedIndex >= t.list.Baseline
+		case !t.isSuperseded(current, sessions):
+			hasBaseline = hasBaseline || t.hasBaseline(current)
 			hasLostRules = hasLostRules || current.listing.GetHasLostRules()
 			rules = append(rules, current.listing.GetListedRules()...)
 		case current.isEvictable():
@@ -78,7 +84,7 @@ func (t *Table) indexHost(hostID uint64) {
 func (t *Table) isResponsive(hostID uint64) bool {
 	sessions := t.sessions[hostID]
 	for index := range sessions {
-		if current := &sessions[index]; current.frontend.isCounted && current.listing != nil && !isSuperseded(current, sessions) {
+		if current := &sessions[index]; current.frontend.isCounted && current.listing != nil && !t.isSuperseded(current, sessions) {
 			return false
 		}
 	}
@@ -100,7 +106,7 @@ func (t *Table) TakeSupersededSessions() map[string][]*queryv1.SessionRecord {
 	for hostIndex, hostID := range hostIDs {
 		sessions := t.sessions[hostID]
 		for index := range sessions {
-			if current := &sessions[index]; current.isEvictable() && isSuperseded(current, sessions) {
+			if current := &sessions[index]; current.isEvictable() && t.isSuperseded(current, sessions) {
 				record := &queryv1.SessionRecord{HostId: hostID, AgentProcessId: current.agentProcessID, Number: current.number, Mark: current.mark}
 				recordsByFrontend[current.frontend.name] = append(recordsByFrontend[current.frontend.name], record)
 			}

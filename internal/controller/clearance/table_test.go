@@ -115,27 +115,26 @@ func TestOnlyHostsThatListEachOtherBelowTheVersionAreAStalePair(t *testing.T) {
 func TestSessionOfAnotherAgentProcessSupersedesOnlyByAHigherMark(t *testing.T) {
 	for _, test := range []struct {
 		name               string
-		epoch, mark        uint64
+		mark               uint64
 		expectedSuperseded bool
 	}{
-		{"higher mark", testEpoch, 51, true},
-		{"equal mark", testEpoch, 50, false},
-		{"lower mark", testEpoch, 49, false},
-		{"no mark", testEpoch, 0, false},
-		{"later epoch", testEpoch + 1, 1, true},
+		{"higher mark", 51, true},
+		{"equal mark", 50, false},
+		{"lower mark", 49, false},
+		{"no mark", 0, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			table := newTestTable(2)
 			table.publishSessions(0, newClosedRecord(1, 1, 1, 0))
 			other := newOpenRecord(1, 9)
-			other.AgentProcessId, other.Epoch, other.Mark = 2, test.epoch, test.mark
+			other.AgentProcessId, other.Mark = 2, test.mark
 			table.publishSessions(1, other)
 			require.Equal(t, test.expectedSuperseded, len(table.evaluate().StalePairs) == 0)
 		})
 	}
 }
 
-func TestHostIsTrackedOnlyByItsLatestSessionAtTheBaseline(t *testing.T) {
+func TestHostIsTrackedOnlyByASessionAtTheBaseline(t *testing.T) {
 	table := newTestTable(2)
 	table.AddHosts([]uint64{1, 2})
 	listUntracked := func() []uint64 {
@@ -150,7 +149,8 @@ func TestHostIsTrackedOnlyByItsLatestSessionAtTheBaseline(t *testing.T) {
 	starting := newOpenRecord(1, 2)
 	starting.SynchronizedIndex = 0
 	table.publishSessions(1, starting)
-	require.Equal(t, []uint64{1}, listUntracked(), "a later session has not acknowledged")
+	require.Empty(t, listUntracked(), "the earlier session stands in for one that has not acknowledged")
+	require.Empty(t, table.TakeSupersededSessions())
 
 	evicted := &queryv1.SessionRecord{HostId: 1, AgentProcessId: 2, Epoch: testEpoch, Mark: 50, IsListed: true, HasLostRules: true}
 	table.publishSessions(1, evicted)

@@ -7,10 +7,13 @@ import (
 	"time"
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/access"
 	"fathom.example/fathom/internal/controller/clearance"
 	"fathom.example/fathom/internal/controller/fleet"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/link"
 )
 
@@ -31,10 +34,43 @@ func (t versionTarget) encode() *queryv1.AwaitedVersion {
 	}
 }
 
+// rulePreparation holds the round trips that the rule needs for target.
+type rulePreparation struct {
+	target versionTarget
+	// readResult receives the result of a linearizable read of shard 0 that started after target was committed.
+	readResult chan error
+}
+
+func (v *Waiter) prepareRule(ctx context.Context, target versionTarget) *rulePreparation {
+	v.members.Hub.AwaitVersion(target.encode())
+	preparation := &rulePreparation{target, make(chan error, 1)}
+	go func() { preparation.readResult <- v.shards.WaitForShard(ctx, model.SystemShard) }()
+	return preparation
+}
+
+// prepareRuleEarly lets the rule's round trips overlap the linearizable read of the tenant's shard. It returns nil unless
+// the request names a whole tenant by its ID, and the local replica has the version already.
+func (v *Waiter) prepareRuleEarly(ctx context.Context, request *fathomv1.WaitForVersionRequest) *rulePreparation {
+	target := versionTarget{tenantID: request.GetTenantId(), version: request.GetVersion()}
+	if _, list := v.readServerList(); !list.IsActive() || len(request.GetPorts()) > 0 || !access.GetCaller(ctx).ReachesTenant(target.tenantID) {
+		return nil
+	}
+	v.shards.ReadShardOfID(target.tenantID, func(state machine.TenantState) {
+		if tenant := state.Catalog.Replica().Tenant(target.tenantID); tenant != nil && target.version <= tenant.Version() {
+			target.epoch = state.Position.Epoch
+			target.index = state.RecentVersions.FindIndex(target.tenantID, target.version, state.Position.Index)
+		}
+	})
+	if target.index == 0 {
+		return nil
+	}
+	return v.prepareRule(ctx, target)
+}
+
 // startRule returns a channel that is closed once the version of wait is in force on all of its tenant's hosts by the rule
 // of package clearance. It returns nil while the cluster has no server list.
 func (v *Waiter) startRule(ctx context.Context, wait *versionWait) <-chan struct{} {
-	if _, list := v.readServerList(); !list.IsActive() {
+	if _, list := v.readServerList(); !list.IsActive() || wait.omitsRule {
 		return nil
 	}
 	passed := make(chan struct{})
@@ -57,13 +93,20 @@ func (v *Waiter) readServerList() (epoch uint64, list *model.ServerList) {
 func (v *Waiter) waitForRule(ctx context.Context, wait *versionWait) bool {
 	startedAt := time.Now()
 	awaited := wait.encode()
-	v.members.Hub.AwaitVersion(awaited)
+	preparation := wait.early
+	if preparation == nil || preparation.target != wait.versionTarget {
+		preparation = v.prepareRule(ctx, wait.versionTarget)
+	}
+	readErr := <-preparation.readResult
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	// readList is nil until a read of shard 0 has succeeded. An earlier list may lack a server that joined before the version.
 	var readList *model.ServerList
 	for {
-		if readList == nil && v.shards.WaitForShard(ctx, model.SystemShard) == nil {
+		if readErr != nil {
+			readErr = v.shards.WaitForShard(ctx, model.SystemShard)
+		}
+		if readErr == nil && readList == nil {
 			if epoch, list := v.readServerList(); epoch == wait.epoch {
 				readList = list
 			}
@@ -97,6 +140,9 @@ func (v *Waiter) checkServers(readList *model.ServerList, awaited *queryv1.Await
 	if view == nil || view.List.Index < readList.Index || !view.CoversGateways(int(awaited.Shard), awaited.Epoch, awaited.Index) {
 		return nil, changed
 	}
+	if !hub.HasResponsiveMember(auth.RoleGateway) {
+		return nil, changed // A version that no gateway enforces would revoke, but permit nothing.
+	}
 	if published, areClear := v.claims.Clearances.CheckFrontends(view.List, awaited); !areClear {
 		return nil, published
 	}
@@ -125,8 +171,14 @@ func (v *Waiter) evaluateRule(wait *versionWait, view *link.ServerView, awaited 
 		return v.claims.hasClaim(hostID, func(claim hostClaim) bool { return claim.confirmsTarget(wait.versionTarget) }) || v.hasHostStopped(hostID)
 	}
 	// A fence withdraws the trust in a host, so a fenced one counts as untracked.
-	unconfirmedIDs, _, _ := v.claims.listPending(append(result.UntrackedHostIDs, fencedIDs...), wait.versionTarget)
-	if v.hasAwaitedHost(wait.tenantID, unconfirmedIDs) || result.HasStalePair(isConfirmed) {
+	untrackedIDs := append(result.UntrackedHostIDs, fencedIDs...)
+	if result.HasStalePair(isConfirmed) {
+		return false
+	}
+	if !query.IsSelective {
+		untrackedIDs = v.selectAwaitedHosts(wait.tenantID, untrackedIDs)
+	}
+	if len(v.claims.trimConfirmed(untrackedIDs, wait.versionTarget)) > 0 {
 		return false
 	}
 	v.settledDepartures.addHosts(int(awaited.Shard), wait.epoch, result.SettledHostIDs, departureIndexes)
@@ -155,20 +207,23 @@ func (v *Waiter) selectEvaluatedHosts(wait *versionWait, query *clearance.Query)
 	return fencedIDs, true
 }
 
-// hasAwaitedHost reports whether listAwaitedHosts would return one of hostIDs for the whole tenant.
-func (v *Waiter) hasAwaitedHost(tenantID uint64, hostIDs []uint64) (isAwaited bool) {
+// selectAwaitedHosts returns those of hostIDs that listAwaitedHosts would return for the whole tenant.
+func (v *Waiter) selectAwaitedHosts(tenantID uint64, hostIDs []uint64) (awaitedIDs []uint64) {
 	if len(hostIDs) == 0 {
-		return false
+		return nil
 	}
 	v.shards.ReadShardOfID(tenantID, func(state machine.TenantState) {
-		tenant := state.Catalog.Replica().Tenant(tenantID)
-		isAwaited = tenant != nil && len(state.Catalog.SelectHostIDs(tenant, hostIDs)) > 0
+		if tenant := state.Catalog.Replica().Tenant(tenantID); tenant != nil {
+			awaitedIDs = state.Catalog.SelectHostIDs(tenant, hostIDs)
+		}
 	})
-	if isAwaited {
-		return true
-	}
 	// Departures are read last, so that a port which leaves meanwhile is in one of the two lists.
 	departed := fleet.HostSet{}
 	departed.Add(v.shards.Tenants[model.ShardOfID(tenantID)].Departures.ListHosts(tenantID)...)
-	return slices.ContainsFunc(hostIDs, func(hostID uint64) bool { return departed.Contains(hostID) && !v.hasHostStopped(hostID) })
+	for _, hostID := range hostIDs {
+		if departed.Contains(hostID) && !v.hasHostStopped(hostID) {
+			awaitedIDs = append(awaitedIDs, hostID)
+		}
+	}
+	return awaitedIDs
 }

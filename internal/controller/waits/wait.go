@@ -76,6 +76,9 @@ type versionWait struct {
 	isIndexExact bool
 	// portCount is that of the tenant at the start of the wait.
 	portCount int
+	// early is nil unless the rule's requests were sent before the target was confirmed.
+	early                    *rulePreparation
+	omitsRule, hasPassedRule bool
 }
 
 func (w *versionWait) isWholeTenant() bool { return w.portHostIDs == nil }
@@ -94,10 +97,12 @@ func (v *Waiter) WaitForVersion(
 			input.MaxOperationsPerWrite)
 	}
 	deadline := time.Now().Add(timeout)
+	early := v.prepareRuleEarly(ctx, request)
 	wait, err := v.prepareWait(ctx, request)
 	if err != nil {
 		return nil, err
 	}
+	wait.early = early
 	maxIdleTime := reconnectTimeout
 	if request.GetWaitForUnreachableHosts() {
 		maxIdleTime = timeout
@@ -106,6 +111,8 @@ func (v *Waiter) WaitForVersion(
 	if err != nil {
 		return nil, err
 	}
+	// An answer without in_force names every host that lacks the version, so the rule must not leave any out.
+	wait.omitsRule = len(previousEpochHostIDs) > 0
 	pendingIDs, isUnreachable, err := v.waitForRuleOrHosts(ctx, wait, deadline, request.GetWaitForUnreachableHosts())
 	if err != nil {
 		return nil, err
@@ -119,11 +126,14 @@ func (v *Waiter) WaitForVersion(
 	gatewayContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	wasCutFromServers := v.isCutFromServers()
-	if wasCutFromServers {
+	if wasCutFromServers || wait.hasPassedRule {
 		cancel()
 	}
 	shardIndex := model.ShardOfID(wait.tenantID)
 	pendingGateways, gatewayErr := v.members.Hub.WaitForGateways(gatewayContext, shardIndex, wait.epoch, wait.index)
+	if wait.hasPassedRule {
+		gatewayErr = nil // The pending gateways are not listed, or have stopped, and so decide no packet.
+	}
 	if gatewayErr != nil && (wasCutFromServers || v.isCutFromServers()) {
 		return nil, apierror.New(connect.CodeUnavailable, "no frontend answers this controller, nor does a gateway")
 	}
@@ -259,6 +269,7 @@ func (v *Waiter) waitForRuleOrHosts(
 		}
 		select {
 		case <-rulePassed:
+			wait.hasPassedRule = true
 			return nil, false, nil
 		case <-ctx.Done():
 			return nil, false, ctx.Err()
@@ -293,6 +304,7 @@ func (v *Waiter) waitForHosts(
 			logDepartures()
 			return nil, false, nil
 		case <-rulePassed:
+			wait.hasPassedRule = true
 			return nil, false, nil
 		case <-ctx.Done():
 			return nil, false, ctx.Err()
@@ -304,6 +316,7 @@ func (v *Waiter) waitForHosts(
 	pendingIDs = watch.listFinalPending(ctx)
 	select {
 	case <-rulePassed:
+		wait.hasPassedRule = true
 		return nil, false, nil
 	default:
 	}
