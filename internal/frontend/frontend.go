@@ -140,7 +140,7 @@ func Run(ctx context.Context, config Config) error {
 	select {
 	case <-ctx.Done():
 		s.drainSessions(serveContext)
-		s.follower.AnnounceStop(serveContext)
+		s.saveHandover(config.Credentials)
 	case <-serveContext.Done():
 	}
 	stopServing()
@@ -168,16 +168,18 @@ func newServer(config Config, datagrams []*datagramPort, sessionListener, feedLi
 		feedAddress:     feedListener.Addr().String(),
 		barrierRequests: make(chan struct{}, 1),
 	}
+	handover := takeHandover(config.Credentials)
 	s.follower = follower.NewFollower(follower.Config{
 		Credentials: config.Credentials, LocalAddress: netip.MustParseAddrPort(s.feedAddress).Addr(),
 		Controllers: config.Controllers, Peers: config.Peers, IndexHosts: true,
 		Observer: observer{s}, GetInfo: s.getMemberInfo, HandleQuery: queryHandler{s}.handleQuery,
-		FeedListener: feedListener, Monitor: config.Monitor,
+		FeedListener: feedListener, Monitor: config.Monitor, PredecessorID: handover.GetProcessId(),
 	})
 	config.Core.FirstTickNumber = rand.Uint64() >> 1
 	config.Core.ReadStopwatch = s.readClock
 	config.Core.ChargeTenant = config.Monitor.Usage.Charge
 	s.core = core.New(config.Core, s.follower.State)
+	s.core.InheritSessions(handover)
 	for index, loop := range s.core.ListLoops() {
 		s.loops = append(s.loops, newEventLoop(s, loop, datagrams[index]))
 	}

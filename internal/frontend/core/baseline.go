@@ -104,6 +104,7 @@ func (t *clearanceTracker) handleSnapshot() {
 		}
 	}
 	t.isRequested = false
+	t.reviseInheritedHosts()
 }
 
 // followBaseline has every connected host acknowledge a new baseline.

@@ -66,6 +66,7 @@ type clearanceTracker struct {
 	selfListingHostIDs map[uint64]bool
 	// evictedRecords has the record of each host whose latest session is forgotten.
 	evictedRecords map[uint64]*queryv1.SessionRecord
+	inherited      inheritedHosts
 	// requestedBaseline is the baseline that all open sessions have been asked to acknowledge, if isRequested is true.
 	requestedBaseline uint64
 	isRequested       bool

@@ -97,6 +97,7 @@ func (l *Loop) handleChange(delta *model.Delta) {
 		l.clearance.handleTenantDeletion(delta.TenantID)
 	}
 	affectsAllPorts := delta.SubnetsChanged || delta.TenantDeleted
+	l.clearance.handleInheritedChange(delta, affectsAllPorts)
 	if !affectsAllPorts && l.rules.invalidator.ruleCountByTenant[delta.TenantID] == 0 {
 		return
 	}

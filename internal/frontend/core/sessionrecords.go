@@ -70,6 +70,7 @@ func (t *clearanceTracker) forgetRecord(session *Session) {
 func (f *Frontend) EvictSessions(records []*queryv1.SessionRecord) {
 	for _, record := range records {
 		loop := f.GetLoop(record.HostId)
+		loop.clearance.evictInheritedRecord(record)
 		if session := loop.sessions.byHost[record.HostId]; session != nil && session.phase == phaseClosed {
 			order := &session.clearance.sessionOrder
 			if _, mark := order.getPublishedMark(); order.number == record.Number && mark == record.Mark {
@@ -199,6 +200,11 @@ func (t *clearanceTracker) listRules(session *Session) (rules []*queryv1.ListedR
 			addRule(rule.getChangeKey(), t.getExactVersion(rule))
 		}
 	}
+	return compactListedRules(rules)
+}
+
+// compactListedRules sorts rules, and keeps the lowest version of each tenant and peer.
+func compactListedRules(rules []*queryv1.ListedRule) []*queryv1.ListedRule {
 	slices.SortFunc(rules, func(a, b *queryv1.ListedRule) int {
 		return cmp.Or(cmp.Compare(a.TenantId, b.TenantId), cmp.Compare(a.PeerHostId, b.PeerHostId), cmp.Compare(a.ExactVersion, b.ExactVersion))
 	})

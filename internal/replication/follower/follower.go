@@ -135,7 +135,22 @@ func (f *Follower) CheckReadiness() error {
 func (f *Follower) Run(ctx context.Context) error {
 	address := f.config.GetInfo().GetAddress()
 	f.lister.update(func() { f.lister.member.SetAddress(address) })
+	// The links outlive ctx, so that a drained process can announce its stop.
+	stopped := ctx.Done()
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		select {
+		case <-stopped:
+			if f.config.GetInfo().GetIsDraining() {
+				f.lister.announceStop(ctx)
+			}
+			cancel()
+		case <-ctx.Done():
+		}
+		return nil
+	})
 	group.Go(func() error {
 		f.lister.run(ctx)
 		return nil

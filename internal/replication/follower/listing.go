@@ -28,7 +28,7 @@ const (
 	maxPeerBarrierDelay = 5 * time.Second
 	// peerCatchUpTimeout is the time in which the replica must reach a peer's positions before the next peer is asked.
 	peerCatchUpTimeout = 3 * time.Second
-	// stopAnnouncementTimeout bounds AnnounceStop.
+	// stopAnnouncementTimeout bounds announceStop.
 	stopAnnouncementTimeout = time.Second
 )
 
@@ -215,10 +215,10 @@ func (f *Follower) answerPeerBarrier(peer auth.Identity, request *feedv1.PeerBar
 	return positions, err
 }
 
-// AnnounceStop ends the service of the process, and records that in the server list if a quorum is at hand. Waits then do not
-// depend on a stopped gateway. It is called while Run is running.
-func (f *Follower) AnnounceStop(ctx context.Context) {
-	l := f.lister
+// announceStop ends the service of the process, and records that in the server list if it reaches a quorum. Waits then do not
+// depend on a stopped gateway, and a frontend's successor may inherit its sessions.
+func (l *lister) announceStop(ctx context.Context) {
+	f := l.follower
 	l.update(l.member.Stop)
 	ctx, cancel := context.WithTimeout(ctx, stopAnnouncementTimeout)
 	defer cancel()
