@@ -179,6 +179,31 @@ var waitMutations = []mutation{
 	},
 }
 
+// serverMutations are caught by TestServerHistories. Each removes one condition of the server list.
+var serverMutations = []mutation{
+	{"unverified_gateway_decides", "gateway/core/forwarder.go", "config.State.IsUnverified", makeFalse, waitPromises},
+	{"pool_keeps_removed_gateway", "frontend/core/membership.go", "m.servers != nil", makeFalse, waitPromises},
+
+	{"barrier_ends_early", "replication/listing/listing.go", "m.state.Positions.Covers(positions)", makeTrue, waitPromises},
+	{"start_ignores_saved_activation", "replication/listing/listing.go", "m.getAppliedRemoval().Covers(m.config.Saved)", makeTrue, waitPromises},
+	{"removed_server_rejoins_serving", "replication/listing/listing.go", "m.state.IsUnverified = true\n\t\tm.suspensionCount++", skip, waitPromises},
+	{"removed_peer_answers", "replication/listing/listing.go", "|| !m.IsPermitted():", "|| !MUTATED && !m.IsPermitted():", waitPromises},
+	{"peer_lacks_removal", "replication/listing/listing.go", "!m.getAppliedRemoval().Covers(Removal{request.Epoch, request.RemovalIndex})", makeFalse, waitPromises},
+
+	{"confirmation_of_any_list", "replication/link/server_view.go", "listing.GetListIndex() >= list.Index", makeTrue, waitPromises},
+
+	{"removal_without_baseline", "controller/catalog/servers.go", "change.RemovalIndex = change.Index\n\t\tchange.Baseline = change.Index",
+		"change.RemovalIndex = change.Index; if activates || !MUTATED { change.Baseline = change.Index }", waitPromises},
+	{"stop_outlives_peer_start", "model/servers.go", "l.PeerStartIndex\n", "l.PeerStartIndex * map[bool]uint64{false: 1}[MUTATED]\n", waitPromises},
+	{"stop_outlives_crash", "controller/catalog/servers.go", "listed != nil && !isStopped", makeFalse, waitPromises},
+	{"stop_needs_no_confirmation", "controller/catalog/servers.go", "change.UnconfirmedIndex != 0", makeFalse, waitPromises},
+	{"late_stop_accepted", "controller/catalog/servers.go", "request.ListIndex >= e.list.PeerStartIndex", makeTrue, waitPromises},
+	{"late_join_accepted", "controller/catalog/servers.go", "request.ListIndex >= e.list.RemovalIndex", makeTrue, waitPromises},
+
+	{"handover_omits_rules", "frontend/core/handover.go", "change.kind == changeOfRule", makeFalse, waitPromises},
+	{"handover_omits_later_port_change", "frontend/core/handover.go", "len(t.inherited.byID) == 0", makeTrue, waitPromises},
+}
+
 // waitPromises leaves out a wait that never ends, which no removed condition should be caught by.
 const waitPromises = "enforcement|waits"
 
@@ -188,7 +213,7 @@ const mutationVariable = "SIMULATION_MUTATION"
 // switched by mutationVariable. The production files themselves have no such switches.
 func buildMutantBinary(t *testing.T) string {
 	sources := map[string]string{}
-	for _, current := range slices.Concat(mutations, waitMutations, churnMutations) {
+	for _, current := range slices.Concat(mutations, waitMutations, serverMutations, churnMutations) {
 		path, err := filepath.Abs(filepath.Join("../..", current.file))
 		require.NoError(t, err)
 		if sources[path] == "" {
@@ -226,6 +251,7 @@ func TestRemovedCheckIsCaught(t *testing.T) {
 	binaryPath := buildMutantBinary(t)
 	runMutants(t, binaryPath, mutations, "TestRandomHistories", Run)
 	runMutants(t, binaryPath, churnMutations, "TestChurnHistories", RunChurn)
+	runMutants(t, binaryPath, serverMutations, "TestServerHistories", RunServers)
 	runMutants(t, binaryPath, waitMutations, "TestWaitHistories", RunWaits)
 }
 

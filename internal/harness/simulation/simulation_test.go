@@ -38,6 +38,8 @@ func TestChurnHistories(t *testing.T) { runSeeds(t, RunChurn) }
 
 func TestWaitHistories(t *testing.T) { runSeeds(t, RunWaits) }
 
+func TestServerHistories(t *testing.T) { runSeeds(t, RunServers) }
+
 func runSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Statistics, error)) {
 	var trace io.Writer
 	if *isTraced {

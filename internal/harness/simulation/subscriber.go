@@ -22,6 +22,10 @@ type subscriber struct {
 
 	maxFeedDelay time.Duration
 	stalledUntil [shardCount]time.Duration
+	// isFeedCut discards the records that are due.
+	isFeedCut bool
+	// startPositions, if it has indexes, replaces the random lag of the next snapshot.
+	startPositions model.Positions
 }
 
 func newSubscriber(s *simulation, name string, handleAdvance func()) *subscriber {
@@ -40,7 +44,7 @@ func (s *subscriber) isStalled() bool { return s.now < slices.Max(s.stalledUntil
 // scheduleRecord delivers the log of shard up to index after a random delay, and after any stall.
 func (s *subscriber) scheduleRecord(shard int, index uint64) {
 	s.scheduleAt(max(s.now+s.maxFeedDelay-s.drawDuration(s.maxFeedDelay/2), s.stalledUntil[shard]), func() {
-		if s.isRunning() {
+		if s.isRunning() && !s.isFeedCut {
 			s.applyRecords(s.state, shard, index, s.observer)
 			s.handleAdvance()
 		}
@@ -57,13 +61,26 @@ func (s *subscriber) applyRecords(state *model.State, shard int, index uint64, o
 	}
 }
 
+// applyPositions advances state to positions, which another replica has had, and no further.
+func (s *subscriber) applyPositions(state *model.State, positions model.Positions, observer model.Observer) {
+	for shard, index := range positions.Indexes {
+		if applied := state.Positions.Indexes[shard]; applied < index {
+			mustSucceed(state.ApplyBatch(shard, index, s.controller.logs[shard][applied:index], observer))
+		}
+	}
+}
+
 // buildSnapshot returns a state that is up to maxLag records behind in each shard, and schedules those records.
 func (s *subscriber) buildSnapshot(maxLag int) *model.State {
 	state := model.NewState(shardCount, model.Options{IndexHosts: true, IndexRules: true})
+	s.applyPositions(state, s.startPositions, model.NopObserver{})
 	for shard, log := range s.controller.logs {
-		s.applyRecords(state, shard, uint64(max(0, len(log)-s.random.IntN(maxLag+1))), model.NopObserver{})
+		if s.startPositions.Indexes == nil {
+			s.applyRecords(state, shard, uint64(max(0, len(log)-s.random.IntN(maxLag+1))), model.NopObserver{})
+		}
 		s.scheduleRecord(shard, uint64(len(log)))
 	}
+	s.startPositions = model.Positions{}
 	return state
 }
 

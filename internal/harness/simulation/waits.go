@@ -59,7 +59,7 @@ func (s *simulation) startWaiter(getProcessID func(*frontend) uint64, checkServe
 
 func (w *waiter) publishPeriodically(link *clearanceLink, interval time.Duration) {
 	w.scheduleAfter(w.drawDuration(2*interval), func() { w.publishPeriodically(link, interval) })
-	if !link.isRunning() {
+	if !link.isRunning() || link.isFeedCut {
 		return
 	}
 	published := link.core.PublishClearance()
