@@ -95,6 +95,38 @@ func (n *tenant) requireFailedWait(written *fathomv1.WriteResponse, portNames ..
 	}
 }
 
+func TestChangeThatPanicsEverywhereHarmsOnlyItsTenant(t *testing.T) {
+	l, failing, connection := startClusterWithPanics(t, directPath)
+	servers := l.ListNames(inventory.Gateway, inventory.Frontend)
+	stopWrites := l.startWrites()
+	removePanics := failing.injectPanics(servers, containment.SitePortTable)
+	written := failing.write(newRuleDeletion("http"), newPortCreation("new", failing.spareHost))
+	failing.requireFailedWait(written)
+	failing.requireFailedWait(written, "new")
+	failing.waitForFailures(containment.StageReplica, len(servers))
+	for _, port := range []*fathomv1.Port{failing.client, failing.server} { // Their direct rules end with them.
+		failing.waitUntil(func(t *assert.CollectT) {
+			require.NotContains(t, failing.getSimulatedHost(t, parseHostName(port.Host)).PortIds, port.Id)
+		})
+	}
+
+	for _, name := range servers {
+		l.terminate(name)()
+	}
+	failing.waitForFailures(containment.StageReplica, len(servers))
+	failing.requireFailedWait(written)
+	l.requireNewVMsAnswer()
+
+	removePanics()
+	connection.stop()
+	failing.enforce(newRuleCreation("again", "allow", 1, "81"))
+	failing.openConnection(81)
+	l.waitUntilHealthy()
+	stopWrites()
+	l.requireNoLoss(0)
+	l.requireEnforcement()
+}
+
 func TestGatewayPassesThePacketsOfAQuarantinedTenantToAPeer(t *testing.T) {
 	l, failing, connection := startClusterWithPanics(t, gatewayPath)
 	failing.injectPanics([]string{"gateway-1"}, containment.SiteChange, containment.SiteSnapshotTenant)
