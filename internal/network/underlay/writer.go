@@ -72,22 +72,17 @@ type writeGroup struct {
 	control       controlBuffer
 }
 
-// NewWriter returns an empty Writer.
-func NewWriter() *Writer {
-	return &Writer{
-		backpressure: &processBackpressure,
-		arena:        make([]byte, 0, arenaLength),
-		entries:      make([]writeEntry, 0, maxQueuedDatagrams),
-		groups:       make([]writeGroup, 0, maxQueuedDatagrams),
-		messages:     make([]messageHeader, 0, maxQueuedDatagrams),
-		vectors:      make([]unix.Iovec, 0, maxQueuedDatagrams),
-	}
-}
+// NewWriter returns an empty Writer. Its buffers grow with its batches, because a simulator has one for each host that waits
+// for the device.
+func NewWriter() *Writer { return &Writer{backpressure: &processBackpressure} }
 
 // Allocate queues a datagram of length bytes (1 to 65,507) and returns its buffer, which the caller
 // must fill before its next call of any method of the Writer.
 func (writer *Writer) Allocate(socket *Socket, destination netip.AddrPort, length int) []byte {
 	writer.reserve(socket, length)
+	if writer.arena == nil {
+		writer.arena = make([]byte, 0, arenaLength)
+	}
 	start := len(writer.arena)
 	writer.arena = writer.arena[:start+length]
 	data := writer.arena[start : start+length : start+length]
@@ -206,6 +201,7 @@ func (writer *Writer) appendMessage(group *writeGroup) {
 	var message messageHeader
 	message.Name = (*byte)(unsafe.Pointer(&group.raw))
 	message.Namelen = group.raw.getLength()
+	// If a later append moves the vectors, this keeps their old array, which is complete for this message.
 	message.Iov = &writer.vectors[firstVector]
 	message.SetIovlen(len(writer.vectors) - firstVector)
 	if group.count > 1 {
