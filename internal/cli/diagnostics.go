@@ -43,6 +43,7 @@ func newStatusCommand() *cobra.Command {
 					List:    "gateways",
 					Columns: "name address state lag_entry_count load release",
 				},
+				output.Table{Title: "Server list", List: "listed_servers", Columns: listedServerColumns},
 				output.Table{Title: "Agents", List: "host_releases", Columns: "release host_count"},
 				output.Table{Title: "Witnesses", List: "witnesses"},
 			)(s.client.GetStatus(ctx, &fathomv1.GetStatusRequest{}))

@@ -42,6 +42,7 @@ func NewRootCommand() *cobra.Command {
 		newTokenCommand(),
 		newTraceCommand(),
 		newUplinkCommand(),
+		newServerCommand(),
 		newUsageCommand(),
 		newLatencyCommand(),
 		newWaitCommand(),

@@ -49,7 +49,7 @@ type server struct {
 	stateChanged notify.Signal
 	// membership is the last one that HandleStatus saw; the follower's lock guards it.
 	membership *feedv1.Membership
-	// isReady stays true from the first time that the replica is current: a gateway serves without a controller.
+	// isReady is true while the replica is verified, however stale it becomes: a gateway serves without a controller.
 	isReady    atomic.Bool
 	isDraining atomic.Bool
 }
@@ -125,9 +125,8 @@ func (s *server) reportStatus(ctx, serveContext context.Context) {
 		}
 		hasPackets := statistics.Received+statistics.Inbound != receivedCount || s.datapath.GetHeldCount() > 0 || statistics.OverloadedWorkerCount > 0
 		receivedCount = statistics.Received + statistics.Inbound
-		if !s.isReady.Load() && s.follower.CheckReadiness() == nil {
+		if isReady := s.follower.CheckReadiness() == nil; !s.isReady.Swap(isReady) && isReady {
 			slog.Info("ready", "underlay_address", s.datapath.Address(), "worker_count", s.config.WorkerCount)
-			s.isReady.Store(true)
 		}
 		if ctx.Err() != nil && !s.isDraining.Swap(true) {
 			slog.Info("draining", "timeout", s.config.DrainTimeout.String())

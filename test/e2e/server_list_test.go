@@ -17,6 +17,7 @@ import (
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/cli"
 	"fathom.example/fathom/internal/frontend"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
@@ -155,7 +156,10 @@ func TestGatewayRestartsLeaveUnreachableHostsTracked(t *testing.T) {
 	restart = s.terminate("gateway-2")
 	s.waitForListedState("gateway-2", "stopped")
 	s.waitUntilInForce(s.writeUnrelatedRule())
-	s.removeServer("gateway-2")
+	s.runCommand(0, "server", "remove", " Gateway", "gateway-2")
+	s.runCommand(cli.ExitNotSaved, "server", "remove", "gateway", "gateway-2")
+	s.runCommand(cli.ExitNotSaved, "server", "remove", "controller", "controller-1")
+	require.Len(t, s.runCommand(0, "server", "list")["servers"], 3)
 	s.waitUntilInForce(s.writeDenial())
 	startTime := history.Now()
 	restart()
