@@ -31,17 +31,29 @@ func (s *synchronizer) SetHintKey(tickKey []byte) {
 // ReceiveHint takes a datagram of sessiontick.KindHint, and answers it. It returns nil unless that is authentic and newer
 // than all before. The caller passes the result to ApplyHintedPorts, at any later time.
 func (s *synchronizer) ReceiveHint(now Time, datagram packet.Datagram, output Output) *sessionv1.Hint {
-	if s.hints.key == nil {
+	hint := openHint(s.hints.key, &s.hints.lastNumber, datagram, output)
+	if hint == nil {
+		hint = openHint(s.ticks.key, &s.ticks.lastHintNumber, datagram, output)
+	}
+	s.applySuspicions(now, hint.GetSuspectedGateways())
+	return hint
+}
+
+// openHint answers a hint under key, which may be nil, and advances lastNumber to it.
+func openHint(key *sessiontick.Key, lastNumber *uint64, datagram packet.Datagram, output Output) *sessionv1.Hint {
+	if key == nil {
 		return nil
 	}
-	number, content, receipt, isAuthentic := s.hints.key.OpenHint(datagram.Data)
+	number, content, receipt, isAuthentic := key.OpenHint(datagram.Data)
+	if !isAuthentic || number <= *lastNumber {
+		return nil
+	}
 	hint := new(sessionv1.Hint)
-	if !isAuthentic || number <= s.hints.lastNumber || hint.UnmarshalVT(content) != nil {
+	if hint.UnmarshalVT(content) != nil {
 		return nil
 	}
-	s.hints.lastNumber = number
+	*lastNumber = number
 	output.SendSessionDatagram(datagram.Source, sessiontick.AppendReceipts(nil, number, receipt))
-	s.applySuspicions(now, hint.SuspectedGateways)
 	return hint
 }
 

@@ -34,8 +34,10 @@ type tickState struct {
 	// key is nil if the session has none.
 	key        *sessiontick.Key
 	lastNumber uint64
-	pending    []PendingReceipt
-	relay      tickRelay
+	// lastHintNumber is that of the last hint under key.
+	lastHintNumber uint64
+	pending        []PendingReceipt
+	relay          tickRelay
 	// early is the last tick that arrived before its update, or nil.
 	early *earlyTick
 }

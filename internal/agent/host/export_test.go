@@ -6,3 +6,10 @@ func (h *Host) IsOverloadSuspected() bool {
 	defer h.mutex.Unlock()
 	return h.running.Load().session.search.overloadPenalty > 0
 }
+
+// HasHints reports whether the host has subscribed to the hints of a standby frontend.
+func (h *Host) HasHints() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.running.Load().session.hasHints()
+}

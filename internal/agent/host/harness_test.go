@@ -78,6 +78,9 @@ type testFrontend struct {
 	// probeCount counts the probes of standby connections, whose answers wait for probeMutex.
 	probeCount atomic.Int32
 	probeMutex sync.Mutex
+	sendsHints atomic.Bool
+	// primaryAddress is that of the last probe.
+	primaryAddress atomic.Pointer[string]
 }
 
 type testSession struct {
@@ -142,6 +145,7 @@ func (c *testCluster) greetHost(ctx context.Context, frontend *testFrontend, con
 	for {
 		greeting := &sessionv1.Greeting{
 			StalenessMs: frontend.stalenessMs.Load(), TickKey: tickKey, AcceptsStandby: true, StartTimeUs: frontend.startTimeUs.Load(),
+			SendsHints: frontend.sendsHints.Load(),
 		}
 		var message sessionv1.HostMessage
 		if conn.WriteMessage(&sessionv1.FrontendMessage{Greeting: greeting}) != nil || conn.ReadMessage(&message) != nil {
@@ -152,6 +156,7 @@ func (c *testCluster) greetHost(ctx context.Context, frontend *testFrontend, con
 			<-ctx.Done()
 			return
 		}
+		frontend.primaryAddress.Store(&message.PrimaryAddress)
 		frontend.probeCount.Add(1)
 		frontend.probeMutex.Lock()
 		frontend.probeMutex.Unlock() //nolint:staticcheck // The test holds it to delay the answer.

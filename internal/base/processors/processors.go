@@ -26,15 +26,16 @@ const (
 // MaxCount is GOMAXPROCS at the start of the process. Limits of concurrency derive from it.
 var MaxCount = runtime.GOMAXPROCS(0)
 
-// AdaptCount makes GOMAXPROCS follow the CPU load, from minCount to MaxCount, until ctx ends. While a
+// AdaptCount makes GOMAXPROCS follow the CPU load, from minCount to its present value, until ctx ends. While a
 // processor is idle, the runtime wakes a thread for it whenever a goroutine becomes runnable, which in a lightly loaded
 // process costs more than the work; see journal/decisions/scheduler-wake-ups.md. It returns at once if GOMAXPROCS is set.
 func AdaptCount(ctx context.Context, minCount int) {
-	if os.Getenv("GOMAXPROCS") != "" || minCount >= MaxCount {
+	maxCount := runtime.GOMAXPROCS(0)
+	if os.Getenv("GOMAXPROCS") != "" || minCount >= maxCount {
 		return
 	}
-	defer runtime.GOMAXPROCS(MaxCount)
-	scaler := countScaler{minCount: minCount, maxCount: MaxCount, count: MaxCount}
+	defer runtime.GOMAXPROCS(maxCount)
+	scaler := countScaler{minCount: minCount, maxCount: maxCount, count: maxCount}
 	for {
 		startTime := time.Now()
 		startCPUTime := ReadCPUTime()

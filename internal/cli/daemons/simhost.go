@@ -29,7 +29,7 @@ func newSimhostCommand() *cobra.Command {
 				return err
 			}
 			config.Monitor = shared.Monitor
-			simhost.ConfigureProcess(config.HostCount)
+			simhost.ConfigureProcess(ctx, config.HostCount)
 			return simhost.Run(ctx, config)
 		},
 	)

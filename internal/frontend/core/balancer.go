@@ -56,6 +56,8 @@ func (b *balancer) runTimers(now time.Duration) {
 
 func isAnySession(*Session) bool { return true }
 
+func (s *Session) hasDirectRules() bool { return len(s.listFlows()) > 0 }
+
 // evacuateSessions moves hosts to the peers that are not slow, unless too few remain. Hosts with direct rules go first,
 // because their revocations wait for this frontend.
 func (b *balancer) evacuateSessions(now time.Duration) {
@@ -64,8 +66,8 @@ func (b *balancer) evacuateSessions(now time.Duration) {
 	if frontendCount-len(targets) > max(1, frontendCount/spareDivisor) {
 		return
 	}
-	hasRules := func(session *Session) bool { return len(session.listFlows()) > 0 }
-	b.redirectSessions(now, evacuationRate-b.redirectSessions(now, evacuationRate, targets, hasRules), targets, isAnySession)
+	count := b.redirectSessions(now, evacuationRate, targets, (*Session).hasDirectRules)
+	b.redirectSessions(now, evacuationRate-count, targets, isAnySession)
 }
 
 // listTargets returns the peers that can take hosts and have fewer than maxSessionCount.

@@ -201,6 +201,7 @@ type testHost struct {
 	tickCount                                             int
 	// ignoresHints makes the host an agent of release 4.
 	ignoresHints bool
+	hints        []*sessionv1.Hint
 	// suspectedGateways is that of the last tick.
 	suspectedGateways []uint64
 	underlay          testUnderlay

@@ -14,6 +14,9 @@ import (
 const (
 	// portHintDelay lets the host's own frontend deliver a port first, unless that is slow.
 	portHintDelay = 10 * time.Millisecond
+	// A host's own frontend hints a new port whose update is unacknowledged after sessionHintDelay, which is well below the
+	// shortest retransmission timeout of TCP.
+	sessionHintDelay = 80 * time.Millisecond
 	// A hint without a receipt is sent maxHintAttemptCount times, at intervals that double from minHintRetryDelay.
 	maxHintAttemptCount = 6
 	minHintRetryDelay   = 40 * time.Millisecond
@@ -38,6 +41,8 @@ type Standby struct {
 	key            *sessiontick.Key
 	primaryAddress string
 	listIndex      int
+	// session is set if the value only holds one hint for a host of this frontend. It is then not in hintSender.all.
+	session *Session
 	// position is in hintSender.schedule while a hint lacks its receipt.
 	position heapPosition
 	pending  pendingHint
@@ -94,8 +99,10 @@ func (l *Loop) OpenStandby(hostID uint64, tickKey []byte, primaryAddress string)
 func (l *Loop) CloseStandby(standby *Standby) {
 	if standby != nil && l.hints.byHost[standby.hostID] == standby {
 		l.hints.finishHint(standby)
-		l.hints.all.remove(standby)
-		delete(l.hints.byHost, standby.hostID)
+		if standby.session == nil {
+			l.hints.all.remove(standby)
+			delete(l.hints.byHost, standby.hostID)
+		}
 	}
 }
 
@@ -105,16 +112,26 @@ func (f *Frontend) hintPortChange(shard int, index uint64, port model.Port, isNe
 		return
 	}
 	h := &f.GetLoop(port.HostID()).hints
-	standby := h.byHost[port.HostID()]
-	if standby == nil {
-		return
-	}
 	now := max(f.now, h.loop.scheduler.now)
-	if isQueued := standby.position != 0 && len(standby.pending.tokens) == 0; !isQueued {
-		if h.portBudget.getReadyTime(portHintBurst) > now {
-			return
-		}
-		h.portBudget.charge(now, portHintPeriod*time.Duration(len(f.loops)))
+	hasBudget := h.portBudget.getReadyTime(portHintBurst) <= now
+	standby := h.byHost[port.HostID()]
+	if standby != nil && standby.session != nil && standby.session.phase == phaseClosed {
+		h.finishHint(standby)
+		standby = nil
+	}
+	if standby == nil && isNewBinding && hasBudget {
+		standby = h.addSession(f.FindOpenSession(port.HostID()))
+	}
+	switch {
+	case standby == nil:
+		return
+	case standby.position != 0 && len(standby.pending.tokens) == 0: // The first datagram is still to be sent.
+	case !hasBudget:
+		return
+	case standby.session != nil:
+		h.restartHint(standby, (now + sessionHintDelay).Truncate(tickSlot))
+	default:
+		h.chargePortHint(now)
 		h.restartHint(standby, now+portHintDelay)
 	}
 	pending := &standby.pending
@@ -122,6 +139,20 @@ func (f *Frontend) hintPortChange(shard int, index uint64, port model.Port, isNe
 	if isNewBinding && !slices.Contains(pending.portIDs, port.ID()) {
 		pending.portIDs = append(slices.Delete(pending.portIDs, 0, max(0, len(pending.portIDs)+1-maxHintedPortCount)), port.ID())
 	}
+}
+
+// addSession returns nil unless session is open and its host accepts hints.
+func (h *hintSender) addSession(session *Session) *Standby {
+	if session == nil || !session.member.group.acceptsHints {
+		return nil
+	}
+	added := &Standby{hostID: session.hostID, key: session.member.key, session: session}
+	h.byHost[session.hostID] = added
+	return added
+}
+
+func (h *hintSender) chargePortHint(now time.Duration) {
+	h.portBudget.charge(now, portHintPeriod*time.Duration(h.loop.scheduler.loopCount))
 }
 
 // restartHint is called when the hint gets new content, which the receipts of earlier datagrams do not cover.
@@ -137,6 +168,9 @@ func (h *hintSender) finishHint(standby *Standby) {
 	h.restartHint(standby, never)
 	h.schedule.remove(standby)
 	standby.pending = pendingHint{}
+	if standby.session != nil {
+		delete(h.byHost, standby.hostID)
+	}
 }
 
 // getDueTime returns the time at which sendDueHint may be called, or never.
@@ -144,15 +178,20 @@ func (h *hintSender) getDueTime() time.Duration {
 	return max(h.schedule.getMinKey(), h.pacer.getReadyTime(hintPacerBurst))
 }
 
-// sendDueHint returns no datagram if the hint has had its last attempt.
+// sendDueHint returns no datagram if the hint has had its last attempt, or is no longer needed.
 func (h *hintSender) sendDueHint() []Datagram {
 	l := h.loop
 	standby := h.schedule.getMin()
 	attemptCount := len(standby.pending.tokens)
 	address := l.frontend.FindHostAddress(standby.hostID)
-	if attemptCount == maxHintAttemptCount || !address.IsValid() || l.sessions.checkFencing(standby.hostID, model.UnknownEpoch) != nil {
+	isAcknowledged := standby.session != nil && standby.session.countUnacknowledgedPorts() == 0
+	if attemptCount == maxHintAttemptCount || isAcknowledged || !address.IsValid() ||
+		l.sessions.checkFencing(standby.hostID, model.UnknownEpoch) != nil {
 		h.finishHint(standby)
 		return nil
+	}
+	if standby.session != nil && attemptCount == 0 {
+		h.chargePortHint(l.scheduler.now)
 	}
 	content, _ := h.buildHint(standby).MarshalVT() // It fails only for a buffer of the wrong size.
 	data, token := standby.key.SealHint(h.nextNumber, content)

@@ -33,7 +33,9 @@ type stallMeter struct {
 	measuredAt        time.Duration
 	shortSum, longSum time.Duration
 	// suspectedAt is the time at which longSum reached slowStallTime, or 0 unless a comparison is pending.
-	suspectedAt  time.Duration
+	suspectedAt time.Duration
+	// slowPercent is the stall percent at the last comparison that found the frontend slow.
+	slowPercent  uint32
 	slowDuration time.Duration
 	slowUntil    time.Duration
 }
@@ -64,6 +66,7 @@ func (f *Frontend) MeasureStalls(now time.Duration, isLoaded bool) {
 		m.slowDuration = min(2*m.slowDuration, maxSlowDuration)
 	}
 	m.slowUntil = now + m.slowDuration
+	m.slowPercent = f.GetStallPercent()
 }
 
 // GetStallPercent returns feedv1.MemberInfo.stall_percent.
@@ -101,5 +104,8 @@ func (f *Frontend) IsStarved(now time.Duration) bool {
 	return f.stalls.addStall(f.stalls.shortSum, now, starvedTimeConstant) >= starvedStallTime
 }
 
-// IsSlow returns feedv1.MemberInfo.is_slow.
-func (f *Frontend) IsSlow() bool { return f.now < f.stalls.slowUntil }
+// IsSlow returns feedv1.MemberInfo.is_slow. It repeats the comparison, because the reports of peers that were just as slow
+// can arrive late.
+func (f *Frontend) IsSlow() bool {
+	return f.now < f.stalls.slowUntil && f.stalls.slowPercent >= slowFactor*f.membership.findMedianStallPercent()
+}

@@ -37,8 +37,12 @@ func (c *testCluster) findHost(address netip.AddrPort) *testHost {
 // deliverDatagram plays the relay of a bundle, and returns the receipts at once.
 func (c *testCluster) deliverDatagram(datagram Datagram) {
 	relay := c.findHost(datagram.Destination)
-	if kind, _ := sessiontick.GetKind(datagram.Data); kind == sessiontick.KindTick {
+	switch kind, _ := sessiontick.GetKind(datagram.Data); kind {
+	case sessiontick.KindTick:
 		relay.receiveTick(datagram.Data)
+		return
+	case sessiontick.KindHint:
+		relay.receiveHint(datagram.Data)
 		return
 	}
 	bundle, isAuthentic := relay.tickKey.OpenBundle(datagram.Data)

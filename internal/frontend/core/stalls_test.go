@@ -1,0 +1,111 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+)
+
+// runWithStalls measures stalls for duration, in which the process stops for stallDuration after each second.
+func (c *testCluster) runWithStalls(duration, stallDuration time.Duration) {
+	for end := c.now + duration; c.now < end; c.now += stallDuration {
+		for range time.Second / TimerInterval {
+			c.advanceTime(TimerInterval)
+			c.frontend.MeasureStalls(c.now, true)
+		}
+	}
+}
+
+// setPeerStalls lists this frontend, and a peer with its session count for each of stallPercents.
+func (c *testCluster) setPeerStalls(stallPercents ...uint32) []*feedv1.Member {
+	frontends := newServingMembers("frontend", 1+len(stallPercents))
+	for index, percent := range stallPercents {
+		frontends[1+index].Info.StallPercent = percent
+		frontends[1+index].Info.SessionCount = uint32(len(c.hosts))
+	}
+	c.setMembership(&feedv1.Membership{Frontends: frontends})
+	return frontends
+}
+
+func TestOnePauseMakesAFrontendUnattractiveButNotSlow(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.setPeerStalls(0, 0)
+	getGreetingStaleness := func() uint32 { return c.loop.Greet(c.now, c.hosts[0].id).Greeting.StalenessMs }
+	c.runWithStalls(time.Second, 0)
+	require.Zero(t, getGreetingStaleness())
+	c.now += 10 * time.Second
+	require.EqualValues(t, MaxStaleness.Milliseconds(), getGreetingStaleness())
+	c.runWithStalls(5*time.Second, 0)
+	require.Zero(t, getGreetingStaleness())
+	require.False(t, c.frontend.IsSlow())
+}
+
+func TestSlowFrontendPassesItsHostsOnGradually(t *testing.T) {
+	c := newTestCluster(t, 3*evacuationRate)
+	frontends := c.setPeerStalls(0, 0, 0, 0, 30)
+	frontends[5].Info.IsSlow = true
+	for !c.frontend.IsSlow() {
+		require.Less(t, c.now, 10*time.Second)
+		c.runWithStalls(time.Second, 300*time.Millisecond)
+	}
+	c.takeUpdates(hasRedirect)
+	c.advanceTime(balanceInterval)
+	redirects := c.takeUpdates(hasRedirect)
+	require.Len(t, redirects, evacuationRate)
+	for _, update := range redirects {
+		require.NotEqual(t, frontends[5].Info.Address, update.RedirectAddress)
+	}
+}
+
+func TestSlowFrontendPassesOnHostsWithDirectRulesFirst(t *testing.T) {
+	c := newOffloadedFlow(t).testCluster
+	c.setPeerStalls(0)
+	c.advanceTime(minPeerServingTime)
+	c.frontend.balancer.redirectSessions(c.now, len(c.hosts), c.frontend.membership.peers, (*Session).hasDirectRules)
+	c.deliverMessages()
+	require.NotEmpty(t, c.hosts[0].rules)
+	for _, host := range c.hosts {
+		require.Equal(t, len(host.rules) > 0, slices.ContainsFunc(host.updates, hasRedirect))
+	}
+}
+
+func TestFrontendsThatAreAllSlowKeepTheirHosts(t *testing.T) {
+	c := newTestCluster(t, 10)
+	c.setPeerStalls(15, 20, 0)
+	c.runWithStalls(time.Minute, 300*time.Millisecond)
+	require.False(t, c.frontend.IsSlow())
+	require.Empty(t, c.takeUpdates(hasRedirect))
+
+	c.setPeerStalls(0, 0, 0)
+	c.runWithStalls(5*time.Second, 300*time.Millisecond)
+	require.True(t, c.frontend.IsSlow())
+	c.setPeerStalls(15, 20, 0)
+	require.False(t, c.frontend.IsSlow(), "the peers' reports were late")
+}
+
+func TestFrontendStaysSlowLongerEachTime(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.setPeerStalls(0, 0)
+	for _, expected := range []time.Duration{minSlowDuration, 2 * minSlowDuration, 4 * minSlowDuration} {
+		c.runWithStalls(8*time.Second, 300*time.Millisecond)
+		c.runWithStalls(expected-5*time.Second, 0)
+		require.True(t, c.frontend.IsSlow())
+		c.runWithStalls(30*time.Second, 0)
+		require.False(t, c.frontend.IsSlow())
+	}
+}
+
+func TestSlowFrontendIsNotRefilled(t *testing.T) {
+	c := newTestCluster(t, 300)
+	for _, isSlow := range []bool{true, false} {
+		frontends := newServingMembers("frontend", 3)
+		frontends[1].Info.SessionCount, frontends[2].Info.IsSlow = 300, isSlow
+		c.setMembership(&feedv1.Membership{Frontends: frontends})
+		c.advanceTime(2 * minPeerServingTime)
+		require.Equal(t, isSlow, len(c.takeUpdates(hasRedirect)) == 0)
+	}
+}
