@@ -99,27 +99,35 @@ func (c *Client) Close() {
 // writes share one stream to each controller, so tens of thousands of
 // goroutines may call it at once. It neither modifies nor retains request.
 func (c *Client) Write(ctx context.Context, request *fathomv1.WriteRequest) (*fathomv1.WriteResponse, error) {
-	request = request.CloneVT()
-	if request.GetRequestId() == "" {
-		request.RequestId = NewRequestID()
+	requestID := request.GetRequestId()
+	if requestID == "" {
+		requestID = NewRequestID()
 	}
-	size := request.SizeVT()
+	copyRequest := func() *fathomv1.WriteRequest {
+		copied := request.CloneVT()
+		copied.RequestId = requestID
+		return copied
+	}
+	size := request.SizeVT() + len(requestID) - len(request.GetRequestId())
 	if size > maxStreamedSize || len(request.GetOperations()) > maxStreamedOperationCount {
-		return c.writeUnary(ctx, request)
+		return c.writeUnary(ctx, copyRequest())
 	}
-	// A child context would register with ctx, whose mutex thousands of concurrent writes may share.
 	deadline := time.Now().Add(c.timeout)
-	timer := time.NewTimer(c.timeout)
-	defer timer.Stop()
-
 	var response *fathomv1.WriteResponse
 	var failedStream *writeStream
-	failure := c.runAttempts(ctx, deadline, request.GetTenant(), request.GetRequestId(), func() *WriteError {
-		stream, failure := c.router.selectStream(ctx, timer.C, request.GetTenant(), failedStream)
+	failure := c.runAttempts(ctx, deadline, request.GetTenant(), requestID, func() *WriteError {
+		stream, failure := c.router.selectStream(ctx, deadline, request.GetTenant(), failedStream)
 		if failure != nil {
 			return failure
 		}
-		response, failure = stream.write(ctx, timer.C, request, size)
+		// An overload may refuse most calls, so this precedes the copy and the timer.
+		if !stream.backlog.addWrite(request.GetTenant(), time.Now()) {
+			return newBacklogError()
+		}
+		// A child context would register with ctx, whose mutex thousands of concurrent writes may share.
+		timer := time.NewTimer(time.Until(deadline))
+		defer timer.Stop()
+		response, failure = stream.write(ctx, timer.C, copyRequest(), size)
 		if failure != nil && failure.Cause.Code() == connect.CodeUnavailable {
 			failedStream = stream
 		}

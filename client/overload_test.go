@@ -32,11 +32,22 @@ func newTenantWrite(tenant string) *pendingWrite {
 	}
 }
 
+// offerWrite is an attempt of Client.Write without the wait for the result. It returns false for a refusal.
+func (s *writeStream) offerWrite(tenant string) bool {
+	if !s.backlog.addWrite(tenant, time.Now()) {
+		return false
+	}
+	write := newTenantWrite(tenant)
+	s.submitWrite(write)
+	s.enqueueSubmittedWrites()
+	return write.failure == nil
+}
+
 // offerWrites makes offeredPerStep writes in each step of duration, for the tenants that getTenant returns.
 func (s *overloadedStream) offerWrites(duration time.Duration, offeredPerStep int, getTenant func() string) (counts stepCounts) {
 	for range duration / stepDuration {
 		for range offeredPerStep {
-			if s.enqueueWrite(newTenantWrite(getTenant())) != nil {
+			if !s.offerWrite(getTenant()) {
 				counts.refusedAtOnce++
 			}
 		}
@@ -69,13 +80,15 @@ func TestOverloadOfManyTenantsIsRefusedWithoutQueueing(t *testing.T) {
 		stream.offerWrites(2*time.Second, 10*savedPerStep, getNewTenant)
 		counts := stream.offerWrites(5*time.Second, 10*savedPerStep, getNewTenant)
 		require.Equal(t, 5*savedPerSecond, counts.saved)
-		require.Zero(t, counts.expired)
-		require.Less(t, counts.maxQueued, savedPerSecond/2)
+		require.Less(t, counts.expired, counts.saved/10)
+		require.Less(t, counts.maxQueued, 2*minBacklogLimit)
 
-		counts = stream.offerWrites(overloadDuration+stepDuration, savedPerStep/2, getNewTenant)
+		stream.offerWrites(maxSendDelay, savedPerStep/2, getNewTenant)
+		counts = stream.offerWrites(overloadDuration, savedPerStep/2, getNewTenant)
 		require.Zero(t, counts.refusedAtOnce+counts.expired)
+		require.Zero(t, stream.backlog.count.Load())
 		for range 5 * savedPerSecond {
-			require.Nil(t, stream.enqueueWrite(newTenantWrite(getNewTenant())), "a burst after the overload")
+			require.True(t, stream.offerWrite(getNewTenant()), "a burst after the overload")
 		}
 	})
 }
@@ -87,11 +100,28 @@ func TestOverloadOfFewTenantsRefusesNoOther(t *testing.T) {
 			writeCount++
 			return strconv.Itoa(writeCount % 20)
 		})
-		require.True(t, time.Now().Before(stream.overloadEndTime))
 		for isRefused := false; !isRefused; {
-			isRefused = stream.enqueueWrite(newTenantWrite("0")) != nil
+			isRefused = !stream.offerWrite("0")
 		}
-		require.Nil(t, stream.enqueueWrite(newTenantWrite("light")))
+		require.True(t, stream.offerWrite("light"))
+	})
+}
+
+func TestRefusalOfAnOverloadDoesNotWaitForTheStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := newWriteStream()
+		c := &Client{timeout: time.Minute, throttle: newRetryThrottle(), router: newWriteRouter(nil, []*endpoint{{address: "leader"}})}
+		defer c.router.close()
+		c.router.startOnce.Do(func() {})
+		c.router.streams["leader"] = stream
+		for range minBacklogLimit + 1 {
+			require.True(t, stream.offerWrite("acme"))
+		}
+		time.Sleep(maxSendDelay + time.Millisecond)
+		// A write that reached the list would wait until the first one's caller runs, which it never does.
+		stream.submitWrite(newTenantWrite("other"))
+		_, err := c.Write(t.Context(), &fathomv1.WriteRequest{Tenant: "acme"})
+		require.ErrorIs(t, err, errSendBacklog)
 	})
 }
 

@@ -69,7 +69,7 @@ func (r *writeRouter) close() {
 // selectStream returns the stream to the leader of tenant's shard, unless that is
 // excluded or missing; then it returns any other. It blocks while there is none.
 func (r *writeRouter) selectStream(
-	ctx context.Context, timedOut <-chan time.Time, tenant string, excluded *writeStream,
+	ctx context.Context, deadline time.Time, tenant string, excluded *writeStream,
 ) (*writeStream, *WriteError) {
 	r.startOnce.Do(func() {
 		for _, target := range r.endpoints {
@@ -95,7 +95,7 @@ func (r *writeRouter) selectStream(
 		}
 		select {
 		case <-changed:
-		case <-timedOut:
+		case <-time.After(time.Until(deadline)):
 			return nil, newUnavailableError(fathomv1.Outcome_OUTCOME_NOT_SAVED, lastFailure)
 		case <-ctx.Done():
 			return nil, newUnavailableError(fathomv1.Outcome_OUTCOME_NOT_SAVED, lastFailure)

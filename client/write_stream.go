@@ -41,11 +41,6 @@ const (
 	// More would wait in buffers where nobody can refuse them, and a slow controller would save them after their timeouts.
 	minSentCount      = 256
 	targetResultDelay = 500 * time.Millisecond
-	// A write that expires in the queue costs its process as much CPU time as one that is saved, so under overload the
-	// expired writes would displace the others. For overloadDuration after an expiry or such a refusal, a stream thus refuses
-	// a write at once if more precede it than minQueueLength, and than the stream sends in maxSendDelay.
-	overloadDuration = 2 * time.Second
-	minQueueLength   = 1024
 )
 
 var errStreamReplaced = errors.New("the stream was replaced")
@@ -84,6 +79,8 @@ type writeStream struct {
 	lastSubmitted atomic.Pointer[pendingWrite]
 	// leaderAddresses is the controller's latest list, or nil.
 	leaderAddresses atomic.Pointer[[]string]
+	// backlog counts the writes of lastSubmitted and queue. Its limit is what the stream sends in maxSendDelay.
+	backlog backlog
 
 	mutex        sync.Mutex
 	lastSequence uint64
@@ -92,8 +89,6 @@ type writeStream struct {
 	pending map[uint64]*pendingWrite
 	// window counts those of pending that are sent.
 	window inflight.Window
-	// overloadEndTime is overloadDuration after the last write that expired, or that was refused because it would.
-	overloadEndTime time.Time
 	// failure is set when the stream accepts no more writes.
 	failure error
 }
@@ -107,7 +102,7 @@ func newWriteStream() *writeStream {
 	}
 }
 
-// write makes one attempt. size is the encoded size of request.
+// write makes one attempt, which the backlog has accepted. size is the encoded size of request.
 func (s *writeStream) write(
 	ctx context.Context, timedOut <-chan time.Time, request *fathomv1.WriteRequest, size int,
 ) (*fathomv1.WriteResponse, *WriteError) {
@@ -151,6 +146,7 @@ func (s *writeStream) enqueueSubmittedWrites() {
 		write.previous = nil
 		write.failure = s.enqueueWrite(write)
 		if write.failure != nil {
+			s.backlog.removeWrite(write.message.GetRequest().GetTenant())
 			close(write.done)
 		}
 	}
@@ -167,19 +163,11 @@ func (s *writeStream) enqueueWrite(write *pendingWrite) *WriteError {
 	if oldest, ok := s.queue.PeekOldest(tenant); ok && write.queueTime.Sub(oldest.queueTime) > maxSendDelay {
 		return newBacklogError()
 	}
-	if write.queueTime.Before(s.overloadEndTime) && s.queue.EstimatePosition(tenant) >= s.getMaxQueueLength(write.queueTime) {
-		s.overloadEndTime = write.queueTime.Add(overloadDuration)
-		return newBacklogError()
-	}
 	s.lastSequence++
 	write.message.Sequence = s.lastSequence
 	s.pending[s.lastSequence] = write
 	s.queue.Push(tenant, write.size, write)
 	return nil
-}
-
-func (s *writeStream) getMaxQueueLength(now time.Time) int {
-	return max(minQueueLength, int(s.window.GetSize(now)*maxSendDelay.Seconds()/targetResultDelay.Seconds()))
 }
 
 func newBacklogError() *WriteError {
@@ -261,14 +249,11 @@ func (s *writeStream) takeBatch() []*fathomv1.StreamedWrite {
 	hasRoom := func() bool { return s.window.HasRoom(now) || s.failure != nil }
 	for size := 0; s.queue.Len() > 0 && hasRoom(); {
 		for write := range s.queue.PopRound(sendQuantum) {
+			s.backlog.removeWrite(write.message.GetRequest().GetTenant())
 			if s.pending[write.message.GetSequence()] == nil {
 				continue
 			}
-			isExpired := now.Sub(write.queueTime) > maxQueueDelay
-			if isExpired {
-				s.overloadEndTime = now.Add(overloadDuration)
-			}
-			if isExpired || !write.state.CompareAndSwap(stateUnsent, stateSent) {
+			if now.Sub(write.queueTime) > maxQueueDelay || !write.state.CompareAndSwap(stateUnsent, stateSent) {
 				delete(s.pending, write.message.GetSequence())
 				write.failure = newBacklogError()
 				close(write.done)
@@ -323,6 +308,7 @@ func (s *writeStream) removeAnsweredWrites(results []*fathomv1.StreamedResult) [
 			s.window.FinishWork(1, now)
 		}
 	}
+	s.backlog.limit.Store(int64(s.window.GetSize(now) * maxSendDelay.Seconds() / targetResultDelay.Seconds()))
 	return writes
 }
 

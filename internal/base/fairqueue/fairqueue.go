@@ -61,16 +61,6 @@ func (q *Queue[T]) PeekOldest(tenant string) (value T, ok bool) {
 	return value, false
 }
 
-// EstimatePosition returns about how many values would be served before a new one of tenant, if all had the same cost.
-// It is an upper bound, which is exact if every tenant has as many values as this one.
-func (q *Queue[T]) EstimatePosition(tenant string) int {
-	roundCount := 1
-	if queue := q.tenants[tenant]; queue != nil {
-		roundCount += len(queue.items)
-	}
-	return min(q.length, roundCount*len(q.rotation))
-}
-
 // PopRound gives each tenant quantum more credit, and removes and yields its values while it has any.
 // If the caller stops early, the next round starts with the next tenant. The caller must not push meanwhile.
 func (q *Queue[T]) PopRound(quantum int) iter.Seq[T] {

@@ -9,8 +9,8 @@ import (
 	"fathom.example/fathom/internal/harness/bench/plan"
 )
 
-// maxIdleWorkers bounds the goroutines that remain after a spike. It covers 100 ms of 150,000 changes/s.
-const maxIdleWorkers = 16384
+// maxIdleWorkers bounds the goroutines that remain after a spike.
+const maxIdleWorkers = 2048
 
 // dispatcher runs each submitted change in a goroutine once its prerequisites have returned. Until then a
 // change occupies no goroutine: an overload blocks hundreds of thousands, whose stacks would make the generator late.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -18,6 +19,8 @@ const (
 	// A port is deleted once minDeletionBacklog later ones of its client exist.
 	minDeletionBacklog = 1 << 10
 	maxDeletionBacklog = 1 << 16
+	// maxIdleWorkers bounds the goroutines of one client that remain after a stall.
+	maxIdleWorkers = 1024
 )
 
 // dueChange is a change that a worker must make.
@@ -31,10 +34,12 @@ type generator struct {
 	*rig
 	client    *client.Client
 	deletions chan *fathomv1.WriteRequest
+	// idleWorkerCount counts those that wait for a change.
+	idleWorkerCount atomic.Int32
 }
 
 // run returns when every change of periods has its result.
-func (g generator) run(ctx context.Context, periods []*period) {
+func (g *generator) run(ctx context.Context, periods []*period) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	// A worker that is reused has a grown stack, which halves the generator's CPU time.
@@ -55,11 +60,11 @@ func (g generator) run(ctx context.Context, periods []*period) {
 	}
 }
 
-func (g generator) runWorker(ctx context.Context, change dueChange, changes <-chan dueChange) {
+func (g *generator) runWorker(ctx context.Context, change dueChange, changes <-chan dueChange) {
 	// Workers that selected on one context would contend for its channel's lock.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for isOpen := true; isOpen; change, isOpen = <-changes {
+	for isOpen := true; isOpen; change, isOpen = g.waitForChange(changes) {
 		request := g.drawRequest()
 		lateness := time.Since(change.dueTime)
 		_, err := g.client.Write(ctx, request)
@@ -74,7 +79,16 @@ func (g generator) runWorker(ctx context.Context, change dueChange, changes <-ch
 	}
 }
 
-func (g generator) drawRequest() *fathomv1.WriteRequest {
+// waitForChange returns false if the worker is no longer needed.
+func (g *generator) waitForChange(changes <-chan dueChange) (change dueChange, ok bool) {
+	defer g.idleWorkerCount.Add(-1)
+	if g.idleWorkerCount.Add(1) <= maxIdleWorkers {
+		change, ok = <-changes
+	}
+	return change, ok
+}
+
+func (g *generator) drawRequest() *fathomv1.WriteRequest {
 	draw := rand.N(5)
 	if draw < 2 && len(g.deletions) > minDeletionBacklog {
 		select {

@@ -105,7 +105,8 @@ func (r *rig) measureRates(ctx context.Context) error {
 	}
 	var tasks sync.WaitGroup
 	for _, opened := range r.clients {
-		tasks.Go(func() { generator{r, opened, make(chan *fathomv1.WriteRequest, maxDeletionBacklog)}.run(ctx, periods) })
+		changes := &generator{rig: r, client: opened, deletions: make(chan *fathomv1.WriteRequest, maxDeletionBacklog)}
+		tasks.Go(func() { changes.run(ctx, periods) })
 	}
 	errs := make([]error, len(periods))
 	for index, current := range periods {
