@@ -20,6 +20,9 @@ const (
 	// A snapshot is expensive to repeat, so its source may be silent for longer, and take its time between chunks.
 	snapshotSilenceTimeout = time.Second
 	snapshotChunkTimeout   = 5 * time.Second
+	// offerCollectionTime passes between a shard's first offer and the request of its snapshot. Controllers that start
+	// together offer a shard within that time, and all subscribers would otherwise load it from the first.
+	offerCollectionTime = 3 * HeartbeatInterval
 	// maxLeaderBacklog is the number of a shard's log entries, about a second's, that a subscriber may lack when it turns to
 	// the main leader. More would compete with the commits and with the feed of current subscribers.
 	maxLeaderBacklog = 128
@@ -42,6 +45,8 @@ type assignment struct {
 	// rejectionCount counts the subscriptions that were rejected since the shard last reached expectedIndex.
 	rejectionCount int
 	retryAt        time.Duration
+	// wasOffered is set once an upstream has offered the shard in this epoch.
+	wasOffered bool
 }
 
 // selector keeps every shard subscribed to on an upstream that delivers it. Health is progress: a source is
@@ -168,6 +173,9 @@ func (s *selector) selectSource(now time.Duration, shard int) {
 		assigned.previous = nil
 	}
 	s.updateExpectedIndex(now, shard)
+	if !assigned.wasOffered {
+		s.awaitFurtherOffers(now, shard)
+	}
 	switch {
 	case now < assigned.retryAt:
 	case assigned.source == nil || assigned.source.getOffer(s.applier.epoch, shard) == nil:
@@ -176,6 +184,20 @@ func (s *selector) selectSource(now time.Duration, shard int) {
 		s.replaceFailedSource(now, shard)
 	default:
 		s.returnToPreferredSource(now, shard)
+	}
+}
+
+// awaitFurtherOffers delays the first snapshot of shard by offerCollectionTime, unless every linked controller offers it.
+func (s *selector) awaitFurtherOffers(now time.Duration, shard int) {
+	assigned := &s.assignments[shard]
+	isOfferMissing := false
+	for _, upstream := range s.upstreams {
+		offer := upstream.getOffer(s.applier.epoch, shard)
+		assigned.wasOffered = assigned.wasOffered || offer != nil
+		isOfferMissing = isOfferMissing || upstream.IsController && !isFresh(offer)
+	}
+	if assigned.wasOffered && isOfferMissing && !s.applier.shards[shard].canResume() {
+		assigned.retryAt = now + offerCollectionTime
 	}
 }
 
@@ -322,7 +344,7 @@ func (s *selector) subscribe(now time.Duration, upstream *Upstream, shard int) {
 		Index: progress.receivedIndex,
 	}
 	if !s.canResume(upstream.getOffer(s.applier.epoch, shard)) {
-		subscription.Kind = feedv1.Subscription_KIND_SNAPSHOT
+		subscription.Kind, subscription.AcceptsCompression = feedv1.Subscription_KIND_SNAPSHOT, true
 		progress.requireSnapshot()
 	}
 	if last := progress.lastRecord; last != nil {

@@ -37,31 +37,41 @@ func NewChunkEncoder(chunks iter.Seq2[[]byte, error]) func(emit func([]byte) err
 	}
 }
 
+type storedChunk struct {
+	data         []byte
+	isCompressed bool
+}
+
 // encodedSnapshot holds the chunks of a shard's snapshot, which subscribers that start together share.
 // Streams send chunks while later ones are encoded. Source.mutex guards it.
 type encodedSnapshot struct {
 	// minIndex is the head of the log before the capture.
 	minIndex uint64
+	// acceptsCompression is that of its subscriptions.
+	acceptsCompression bool
 	// start is nil until the shard has been captured.
 	start      *feedv1.SnapshotStart
-	chunks     [][]byte
+	chunks     []storedChunk
 	isFinished bool
 	err        error
 }
 
-// getSnapshot returns a snapshot of shard that the log continues, or nil if there is no log.
-// It is at or after minIndex, unless this source is behind that.
-func (s *Source) getSnapshot(shard int, minIndex uint64) *encodedSnapshot {
+// getSnapshot returns a snapshot that the shard's log continues, or nil if there is no log.
+// It is at or after the index of subscription, unless this source is behind that.
+func (s *Source) getSnapshot(subscription *feedv1.Subscription) *encodedSnapshot {
+	shard, minIndex := int(subscription.Shard), subscription.Index
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	log := s.getLog(shard)
 	if log == nil {
 		return nil
 	}
-	if latest := log.snapshot; latest != nil && latest.err == nil && latest.minIndex >= max(minIndex, log.baseIndex) {
+	// A subscriber of the previous release needs a snapshot without compression, which the others can share.
+	if latest := log.snapshot; latest != nil && latest.err == nil && latest.minIndex >= max(minIndex, log.baseIndex) &&
+		(subscription.AcceptsCompression || !latest.acceptsCompression) {
 		return latest
 	}
-	snapshot := &encodedSnapshot{minIndex: log.headIndex}
+	snapshot := &encodedSnapshot{minIndex: log.headIndex, acceptsCompression: subscription.AcceptsCompression}
 	log.snapshot = snapshot
 	go func() {
 		err := s.encodeSnapshot(shard, log.epoch, snapshot)
@@ -102,8 +112,14 @@ func (s *Source) encodeSnapshot(shard int, epoch uint64, snapshot *encodedSnapsh
 	s.updateSnapshot(func() {
 		snapshot.start = &feedv1.SnapshotStart{Index: captured.Index, RegistryIndex: captured.RegistryIndex}
 	})
+	var compressor chunkCompressor
 	return captured.Encode(func(data []byte) error {
-		chunk := bytes.Clone(data)
+		var chunk storedChunk
+		if snapshot.acceptsCompression {
+			chunk = compressor.compressChunk(data)
+		} else {
+			chunk.data = bytes.Clone(data)
+		}
 		s.updateSnapshot(func() { snapshot.chunks = append(snapshot.chunks, chunk) })
 		return nil
 	})

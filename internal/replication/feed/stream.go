@@ -14,8 +14,11 @@ import (
 
 const (
 	barrierTimeout = 2 * time.Second
-	// maxShardBytesPerFrame keeps one shard's backlog or snapshot from delaying the other shards of a link.
+	// maxShardBytesPerFrame keeps one shard's backlog from delaying the other shards of a link.
 	maxShardBytesPerFrame = 64 << 10
+	// maxSnapshotBytesPerFrame applies to all shards together. A subscriber hears nothing until a frame is complete, and
+	// on a congested link would take its source for silent, and start its snapshots again.
+	maxSnapshotBytesPerFrame = 64 << 10
 )
 
 // cursor is the source's side of a subscription. Its Index is that of the last batch that was sent.
@@ -25,6 +28,8 @@ type cursor struct {
 	snapshot       *encodedSnapshot
 	isStartSent    bool
 	sentChunkCount int
+	// endChunkCount is the value of sentChunkCount after the next frame.
+	endChunkCount int
 }
 
 // Stream selects what a Source sends to one subscriber. Its methods are safe for concurrent use.
@@ -38,6 +43,8 @@ type Stream struct {
 	cursors        []*cursor
 	barrierResults []*feedv1.Barrier
 	sentHeartbeat  *feedv1.Heartbeat
+	// nextSnapshotOffset is the index in cursors at which scheduleChunks starts.
+	nextSnapshotOffset int
 	// subscriberClockOrigin is at or after the local time at which the subscriber's clock was 0. It is zero if unknown.
 	subscriberClockOrigin time.Time
 }
@@ -86,7 +93,7 @@ func (s *Stream) subscribe(subscription *feedv1.Subscription) {
 	case feedv1.Subscription_KIND_UNSPECIFIED:
 		return
 	case feedv1.Subscription_KIND_SNAPSHOT:
-		added.snapshot = s.source.getSnapshot(int(subscription.Shard), subscription.Index)
+		added.snapshot = s.source.getSnapshot(subscription)
 	}
 	s.cursors = append(s.cursors, added)
 	s.hasSubscriptions.Store(true)
@@ -119,6 +126,7 @@ func (s *Stream) FillFrame(frame *feedv1.Frame, buffer []byte) []byte {
 	defer s.mutex.Unlock()
 	s.source.mutex.RLock()
 	defer s.source.mutex.RUnlock()
+	s.scheduleChunks()
 	s.cursors = slices.DeleteFunc(s.cursors, func(c *cursor) bool {
 		var err error
 		buffer, err = s.advanceCursor(c, frame, buffer)
@@ -139,6 +147,24 @@ func (s *Stream) FillFrame(frame *feedv1.Frame, buffer []byte) []byte {
 	frame.BarrierResults = s.barrierResults
 	s.barrierResults = nil
 	return buffer
+}
+
+// scheduleChunks divides maxSnapshotBytesPerFrame among the snapshots, which take turns from frame to frame.
+func (s *Stream) scheduleChunks() {
+	byteCount, firstOffset := 0, s.nextSnapshotOffset
+	for step := range s.cursors {
+		offset := (firstOffset + step) % len(s.cursors)
+		c := s.cursors[offset]
+		for c.snapshot != nil && c.endChunkCount < len(c.snapshot.chunks) {
+			if byteCount >= maxSnapshotBytesPerFrame {
+				s.wake()
+				return
+			}
+			byteCount += len(c.snapshot.chunks[c.endChunkCount].data)
+			c.endChunkCount++
+			s.nextSnapshotOffset = offset + 1
+		}
+	}
 }
 
 func (s *Stream) advanceCursor(c *cursor, frame *feedv1.Frame, buffer []byte) ([]byte, error) {
@@ -194,17 +220,11 @@ func (s *Stream) addSnapshotChunks(c *cursor, frame *feedv1.Frame) error {
 		c.isStartSent = true
 		c.Index = snapshot.start.Index
 	}
-	byteCount := 0
-	for _, data := range snapshot.chunks[c.sentChunkCount:] {
-		if byteCount >= maxShardBytesPerFrame {
-			s.wake()
-			return nil
-		}
-		addChunk(&feedv1.SnapshotChunk{Data: data})
-		byteCount += len(data)
-		c.sentChunkCount++
+	for _, stored := range snapshot.chunks[c.sentChunkCount:c.endChunkCount] {
+		addChunk(&feedv1.SnapshotChunk{Data: stored.data, IsCompressed: stored.isCompressed})
 	}
-	if snapshot.isFinished {
+	c.sentChunkCount = c.endChunkCount
+	if snapshot.isFinished && c.sentChunkCount == len(snapshot.chunks) {
 		addChunk(&feedv1.SnapshotChunk{IsLast: true})
 		c.Kind = feedv1.Subscription_KIND_RESUME
 		c.snapshot = nil

@@ -131,6 +131,7 @@ func (s *Subscriber) getSendTime(frame *feedv1.Frame, receivedAt time.Time) time
 func (s *Subscriber) HandleFrames(upstream *Upstream, frames ...*feedv1.Frame) {
 	defer s.changed.Broadcast()
 	receivedAt := time.Now()
+	decompressChunks(frames)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	startedAt := time.Now()
