@@ -25,10 +25,11 @@ const (
 
 	// A member becomes busy above both of these, which are a share of its cores and bytes per second of the logs
 	// that it leads. A follower that catches up is not busy.
-	busyUtilization = 0.6
+	busyUtilization = 0.65
 	busyLogRate     = 1 << 20
 	// While the leaders are spread, lower values suffice, and all of its logs count, because spreading has lowered the load.
-	spreadUtilization = 0.25
+	// It takes at most a third off the busiest member.
+	spreadUtilization = 0.42
 	spreadLogRate     = busyLogRate / 4
 	// busyHoldTime is how long a member stays busy after that.
 	busyHoldTime = 10 * time.Second

@@ -120,6 +120,7 @@ func TestMemberIsBusyWithHysteresis(t *testing.T) {
 		"follower catches up":   {busyLoad, logRates{0, busyLogRate}, false, false},
 		"moderate":              {moderateLoad, logRates{busyLogRate, busyLogRate}, false, false},
 		"moderate while spread": {moderateLoad, logRates{0, spreadLogRate}, true, true},
+		"one leader suffices":   {processors.Load{Utilization: 0.3}, logRates{busyLogRate, busyLogRate}, true, false},
 		"light while spread":    {idleLoad, logRates{busyLogRate, busyLogRate}, true, false},
 	} {
 		var load nodeLoad
