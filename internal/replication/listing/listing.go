@@ -148,13 +148,26 @@ func (m *Member) Stop() {
 func (m *Member) IsStopRecorded() bool { return m.IsListed() && m.getList().IsStopped(m.findEntry()) }
 
 // Barrier identifies the state in which a barrier has started.
-type Barrier struct{ epoch, suspensionCount uint64 }
+type Barrier struct {
+	epoch, suspensionCount uint64
+	// precedesListing is true for a read by a process that was not listed. It counts only if it finds the list inactive.
+	precedesListing bool
+}
 
-func (m *Member) newBarrier() Barrier { return Barrier{m.state.Positions.Epoch, m.suspensionCount} }
+func (m *Member) newBarrier() Barrier {
+	return Barrier{epoch: m.state.Positions.Epoch, suspensionCount: m.suspensionCount}
+}
+
+func (m *Member) isVoid(barrier Barrier) bool {
+	return barrier.epoch != m.state.Positions.Epoch || barrier.suspensionCount != m.suspensionCount ||
+		barrier.precedesListing && m.getList().IsActive()
+}
 
 // StartRead reports whether a linearizable read of all shards that starts now would verify the replica.
 func (m *Member) StartRead() (barrier Barrier, isUseful bool) {
-	return m.newBarrier(), m.state.IsUnverified && !m.isStopped && (m.IsListed() || !m.getList().IsActive())
+	barrier = m.newBarrier()
+	barrier.precedesListing = !m.IsListed()
+	return barrier, m.state.IsUnverified && !m.isStopped && !m.isVoid(barrier)
 }
 
 // StartPeerBarrier returns nil unless a peer barrier may verify the replica. A server without a saved removal has never
@@ -172,7 +185,7 @@ func (m *Member) StartPeerBarrier() (Barrier, *feedv1.PeerBarrierRequest) {
 
 // CompleteBarrier verifies the replica, if it has reached the positions that barrier has returned.
 func (m *Member) CompleteBarrier(barrier Barrier, positions model.Positions) {
-	if barrier == m.newBarrier() && !m.isStopped && m.IsPermitted() && m.state.Positions.Covers(positions) {
+	if !m.isVoid(barrier) && !m.isStopped && m.IsPermitted() && m.state.Positions.Covers(positions) {
 		m.state.IsUnverified = false
 	}
 }
