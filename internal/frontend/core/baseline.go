@@ -23,7 +23,7 @@ type sessionBaseline struct {
 
 // followsPorts reports whether the session records the changes of its host's ports.
 func (s *Session) followsPorts() bool {
-	return s.phase == phaseActive || s.isTrackedWhileClosed()
+	return s.phase == phaseActive || s.isTrackedWhileClosed() || s.phase < phaseActive && s.clearance.synchronizedIndex != 0
 }
 
 func (s *Session) isTrackedWhileClosed() bool {
@@ -87,6 +87,36 @@ func (t *clearanceTracker) untrackSession(session *Session) {
 		return change.kind != changeOfRule && !session.isRefreshing(change.changeKey)
 	})
 	t.listSession(session)
+}
+
+// hostTracking is what a host's next session needs to keep it tracked. The zero value leaves it untracked.
+type hostTracking struct {
+	synchronizedIndex uint64
+	portChanges       []pendingChange
+}
+
+// takeTracking untracks the closed session that hello replaces. A slow host reconnects again and again, and would otherwise
+// block all its tenants from each Hello to the first acknowledgement.
+func (t *clearanceTracker) takeTracking(previous *Session, hello *sessionv1.Hello) (tracking hostTracking) {
+	defer t.untrackSession(previous)
+	state := &previous.clearance
+	// Another process may have lost its disk. A crowded host's Hello omits ports, and so tenants whose subnets may change.
+	if hello.AgentProcessId != state.agentProcessID || hello.Epoch != state.epoch || len(hello.PortDigests) > 0 || !previous.isTrackedWhileClosed() {
+		return hostTracking{}
+	}
+	tracking.synchronizedIndex = state.synchronizedIndex
+	for _, change := range state.changes {
+		if change.kind != changeOfRule {
+			tracking.portChanges = append(tracking.portChanges, pendingChange{change.changeKey, change.exactVersion, unsentSequence})
+		}
+	}
+	return tracking
+}
+
+// continueTracking is called after startRecord.
+func (s *Session) continueTracking(tracking hostTracking) {
+	s.clearance.synchronizedIndex = tracking.synchronizedIndex
+	s.clearance.changes = append(s.clearance.changes, tracking.portChanges...)
 }
 
 // untrackIfBeforeBaseline takes a session that will acknowledge nothing more.

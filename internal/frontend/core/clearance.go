@@ -158,14 +158,17 @@ func (t *clearanceTracker) addScan(tenant *tenantIndex) {
 	}
 }
 
-// recordSentChanges is called after a sequenced update, which has every changed port and every removal of a rule.
+// recordSentChanges is called after a sequenced update, which has every removal of a rule and, in an active session, every
+// changed port.
 func (t *clearanceTracker) recordSentChanges(session *Session) {
 	state := &session.clearance
 	if session.acknowledgedSequence+1 == session.sentSequence {
 		state.unacknowledgedSince = t.loop.scheduler.now
 	}
 	for index := range state.changes {
-		if change := &state.changes[index]; change.sequence == unsentSequence && !session.isRefreshing(change.changeKey) {
+		change := &state.changes[index]
+		isSent := change.kind == changeOfRule || session.phase == phaseActive && !session.isRefreshing(change.changeKey)
+		if isSent && change.sequence == unsentSequence {
 			change.sequence = session.sentSequence
 		}
 	}

@@ -218,3 +218,22 @@ func TestRefusedSessionListsTheRulesOfItsHello(t *testing.T) {
 	require.True(t, f.getRecord(0).IsClosed)
 	require.Equal(t, map[int]uint64{1: 0}, f.listPeers(0))
 }
+
+func TestHostStaysTrackedUntilItsNextSessionIsAcknowledged(t *testing.T) {
+	f := newTrackedFlow(t)
+	host := f.hosts[2]
+	host.disconnect()
+	exactVersion := f.getVersion()
+	f.createPort("new", 2, "10.0.0.20")
+	host.isSilent = true
+	host.connect()
+	f.deliverMessages()
+	require.True(t, f.isTracked(2))
+	require.Equal(t, map[int]uint64{2: exactVersion}, f.listPeers(2))
+
+	host.resumeAcknowledgements()
+	require.Empty(t, f.listPeers(2))
+
+	host.restart()
+	require.False(t, f.isTracked(2))
+}

@@ -80,9 +80,10 @@ func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, tickKe
 		return overtaken
 	}
 	previous := t.byHost[hostID]
+	var tracking hostTracking
 	if previous != nil {
 		t.refuseSession(previous, superseded)
-		t.loop.clearance.untrackSession(previous)
+		tracking = t.loop.clearance.takeTracking(previous, hello)
 	}
 	previousRecord := t.loop.clearance.describeHost(hostID)
 	if previous != nil {
@@ -124,6 +125,7 @@ func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, tickKe
 	t.loop.groups.addMember(session, hello, tickKey)
 	t.loop.tenants.loadHeldPorts(session, hello.Ports)
 	t.loop.clearance.startRecord(session, hello, previousRecord)
+	session.continueTracking(tracking)
 	if refusal != nil {
 		t.refuseSession(session, refusal)
 		return session

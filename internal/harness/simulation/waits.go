@@ -27,6 +27,8 @@ type waiter struct {
 	checkServers func(list *model.ServerList, version *queryv1.AwaitedVersion) bool
 	// usesReports lets a host pass by its report, as by a claim. Without, only the rule decides.
 	usesReports bool
+	// evictsSessions is false if no frontend learns which sessions are superseded, so that those stay tracked.
+	evictsSessions bool
 	// versionsInForce holds each tenant's versions in the order in which they came into force.
 	versionsInForce map[uint64][]reportedVersion
 }
@@ -44,7 +46,7 @@ type clearanceLink struct {
 func (s *simulation) startWaiter(getProcessID func(*frontend) uint64, checkServers func(*model.ServerList, *queryv1.AwaitedVersion) bool) {
 	w := &waiter{
 		simulation: s, table: clearance.NewTable(), getProcessID: getProcessID, checkServers: checkServers,
-		usesReports: s.drawChance(0.5), versionsInForce: map[uint64][]reportedVersion{},
+		usesReports: s.drawChance(0.5), evictsSessions: s.drawChance(0.5), versionsInForce: map[uint64][]reportedVersion{},
 	}
 	s.waiter = w
 	for _, h := range s.hosts {
@@ -54,11 +56,23 @@ func (s *simulation) startWaiter(getProcessID func(*frontend) uint64, checkServe
 		link := &clearanceLink{frontend: f, maxDelay: drawElement(s, 0, 5*time.Millisecond, 100*time.Millisecond)}
 		w.links = append(w.links, link)
 		w.publishPeriodically(link, drawElement(s, 5*time.Millisecond, frontendcore.TimerInterval))
+		// A publication may also come between a change and the loops' first step after it.
+		poll := f.handleAdvance
+		f.handleAdvance = func() {
+			if s.drawChance(0.5) {
+				w.publishClearance(link)
+			}
+			poll()
+		}
 	}
 }
 
 func (w *waiter) publishPeriodically(link *clearanceLink, interval time.Duration) {
 	w.scheduleAfter(w.drawDuration(2*interval), func() { w.publishPeriodically(link, interval) })
+	w.publishClearance(link)
+}
+
+func (w *waiter) publishClearance(link *clearanceLink) {
 	if !link.isRunning() || link.isFeedCut {
 		return
 	}
@@ -82,7 +96,7 @@ func (w *waiter) publishPeriodically(link *clearanceLink, interval time.Duration
 func (w *waiter) sendSupersededSessions() {
 	recordsByFrontend := w.table.TakeSupersededSessions()
 	for _, f := range w.frontends {
-		if records := recordsByFrontend[f.name]; len(records) > 0 {
+		if records := recordsByFrontend[f.name]; len(records) > 0 && w.evictsSessions {
 			w.scheduleAfter(w.drawDuration(drawElement(w.simulation, time.Millisecond, time.Second)), func() {
 				if f.isRunning() {
 					w.statistics["evicted_sessions"] += len(records)
