@@ -43,6 +43,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Keeping a guest's frames from the host's stack](decisions/host-isolation.md)
 - [When a host changes its frontend](decisions/host-reconnection.md)
 - [IDs that no loss of disks reissues](decisions/id-counters.md)
+- [In force without every host's report](decisions/in-force-rule.md)
 - [Which known issues are limits](decisions/known-limits.md)
 - [Library contracts](decisions/library-contracts.md)
 - [When a link is replaced](decisions/link-failover.md)
