@@ -5,7 +5,7 @@ extends: region.yaml
 name: cold-start
 duration: 100s
 
-changes: {timeout: 55s}
+changes: {timeout: 45s}
 
 faults:
   timed:
