@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -30,9 +31,11 @@ type outgoingDatagram struct {
 // host drives one agent core, and is its core.Output.
 type host struct {
 	*simulation
-	id      uint64
-	name    string
-	address netip.AddrPort
+	// onlyFrontend, if set, gets each new session.
+	onlyFrontend *frontend
+	id           uint64
+	name         string
+	address      netip.AddrPort
 	// machine is nil while the agent is down.
 	machine    *core.Machine
 	connection *connection
@@ -141,7 +144,7 @@ func (h *host) disconnect() {
 func (h *host) reconnect() {
 	h.disconnect()
 	h.scheduleAfter(h.drawDuration(maxReconnectDelay), func() {
-		switch target := drawElement(h.simulation, h.frontends...); {
+		switch target := cmp.Or(h.onlyFrontend, drawElement(h.simulation, h.frontends...)); {
 		case !h.isRunning() || h.connection != nil:
 		case !target.isRunning():
 			h.reconnect()

@@ -200,6 +200,16 @@ var serverMutations = []mutation{
 	{"late_stop_accepted", "controller/catalog/servers.go", "request.ListIndex >= e.list.PeerStartIndex", makeTrue, waitPromises},
 	{"late_join_accepted", "controller/catalog/servers.go", "request.ListIndex >= e.list.RemovalIndex", makeTrue, waitPromises},
 
+	{"unverified_frontend_offloads", "frontend/core/rules.go", "state.IsUnverified", makeFalse, waitPromises},
+	{"removed_frontend_offloads", "frontend/core/rules.go", "state.IsUnlisted", makeFalse, waitPromises},
+	{"read_precedes_listing", "replication/listing/listing.go", "barrier.precedesListing && m.getList().IsActive()", makeFalse, waitPromises},
+	{"confirmation_precedes_save", "replication/listing/listing.go", "; !isUnsaved", "; MUTATED || !isUnsaved", waitPromises},
+	{"unverified_peer_answers", "replication/listing/listing.go", "case m.state.IsUnverified", "case !MUTATED && m.state.IsUnverified", waitPromises},
+	{"confirmation_of_any_process", "replication/link/server_view.go", "listing.GetProcessId() == server.ProcessId", makeTrue, waitPromises},
+	{"confirmation_of_any_count", "replication/link/server_view.go", "listing.GetPeerBarrierCount() == server.PeerBarrierCount", makeTrue, waitPromises},
+	{"frontend_crash_without_baseline", "controller/catalog/servers.go", "if e.hasLostSessions &&", "if !MUTATED && e.hasLostSessions &&", waitPromises},
+	{"handover_of_any_process", "controller/catalog/servers.go", "request.PredecessorId == listed.ProcessId", makeTrue, waitPromises},
+	{"handover_omits_pending_port", "frontend/core/handover.go", "!changedKeys[changeKey{changeOfPort, port.TenantID(), port.ID()}]", makeTrue, waitPromises},
 	{"handover_omits_rules", "frontend/core/handover.go", "change.kind == changeOfRule", makeFalse, waitPromises},
 	{"handover_omits_later_port_change", "frontend/core/handover.go", "len(t.inherited.byID) == 0", makeTrue, waitPromises},
 }

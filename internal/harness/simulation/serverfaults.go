@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"io"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -30,9 +31,11 @@ var serverScripts = [][]episodeStep{
 	// A restart from a stale source.
 	{cutOffAllHosts, toggleFirewall, crashSubject, startSubject},
 	// A restart from a peer that catches up later.
+	{cutOffAllHosts, partitionPeer, toggleFirewall, crashSubject, partitionSubject, startSubject, holdRequests, healPeer},
 	{cutOffAllHosts, partitionPeer, toggleFirewall, crashSubject, partitionSubject, startSubject, healPeer},
 	// A restart from a peer that has restarted too.
-	{cutOffAllHosts, toggleFirewall, crashPeer, partitionPeer, startPeer, crashSubject, partitionSubject, startSubject},
+	{cutOffAllHosts, toggleFirewall, crashPeer, crashSubject, startBothInAPartition},
+	{cutOffAllHosts, toggleFirewall, crashPeer, crashSubject, startBothInAPartition, moveHostsToSubject, startHeavyFlow},
 	// A restart from a peer that does not know of its removal.
 	{partitionPeer, removePeer, doNothing, cutOffAllHosts, toggleFirewall, crashSubject, partitionSubject, startSubject},
 	// A restart from a peer that knows of it.
@@ -40,20 +43,24 @@ var serverScripts = [][]episodeStep{
 	// A removal that the hosts miss, one that they acknowledge, and a return.
 	{cutOffAllHosts, partitionPeer, removePeer, toggleFirewall},
 	{partitionPeer, removePeer, doNothing, cutOffAllHosts, toggleFirewall},
-	{removePeerAndDeliver, doNothing, reconnectAllHosts, doNothing, doNothing, cutOffAllHosts, toggleFirewall},
+	{removePeerAndDeliver, doNothing, moveHostsToPeer, startHeavyFlow, doNothing, cutOffAllHosts, toggleFirewall},
 	{partitionPeer, removePeer, doNothing, toggleFirewall, stallPeerTenants, healPeer},
 	{removePeer, doNothing, partitionPeer, removePeer, doNothing, toggleFirewall, doNothing, repeatRequests},
 	// A stopped server that starts from a peer.
 	{cutOffAllHosts, stopSubject, doNothing, partitionSubject, startSubject, doNothing, toggleFirewall, repeatRequests},
 	{cutOffAllHosts, stopSubject, partitionPeer, partitionSubject, startSubject, crashPeer, healPeer, startPeer, toggleFirewall},
 	{cutOffAllHosts, stopSubject, partitionPeer, partitionSubject, startSubject, removeSubject, healPeer, toggleFirewall},
+	{cutOffAllHosts, stopSubject, partitionPeer, partitionSubject, startSubject, crashPeer, holdRequests, restartHealedPeer, toggleFirewall},
 	{cutOffAllHosts, stopSubject, doNothing, toggleFirewall, removeSubject, startSubject},
+	// A stopped server that starts with a quorum, which is slow to list it.
+	{cutOffAllHosts, stopSubject, doNothing, holdRequests, startSubject, stallSubjectTenants, toggleFirewall},
 	// A frontend that hands over its sessions, and one that loses them.
 	{cutOffAllHosts, stopSubject, doNothing, changeRandomPort, startSubject, doNothing, toggleFirewall},
-	{cutOffAllHosts, changeRandomPort, stopSubject, doNothing, startSubject, doNothing, toggleFirewall},
+	{moveHostsToSubject, cutOffAllHosts, changeRandomPort, stopSubject, doNothing, startSubject, doNothing, toggleFirewall},
 	{cutOffAllHosts, stopSubject, doNothing, startSubject, doNothing, toggleFirewall, changeRandomPort},
-	{stopSubject, startSubject, reconnectAllHosts, doNothing, cutOffAllHosts, stopSubject, doNothing, startSubject, toggleFirewall},
-	{reconnectAllHosts, doNothing, doNothing, cutOffAllHosts, crashSubject, startSubject, doNothing, toggleFirewall},
+	{moveHostsToSubject, restartSubjectGracefully, startHeavyFlow, cutOffAllHosts, restartSubjectGracefully, toggleFirewall},
+	{moveHostsToSubject, restartSubjectGracefully, startHeavyFlow, cutOffAllHosts, restartSubjectOnOldHandover, toggleFirewall},
+	{partitionSubject, moveHostsToSubject, startHeavyFlow, doNothing, cutOffAllHosts, crashSubject, restartHealedSubject, toggleFirewall},
 }
 
 // RunServers is Run for a history in which a controller waits for every version, while frontends and gateways crash, stop,
@@ -69,13 +76,25 @@ func RunServers(seed uint64, trace io.Writer) (statistics Statistics, violation 
 		// Ports change only by script, because a changed port on a host that is cut off would block every wait.
 		s.workload = &workload{simulation: s, tenantIDs: map[string]uint64{}}
 		s.workload.changeTenant(tenantNames[0])
-		s.scheduleRepeatedly(100*time.Millisecond, s.workload.startFlow)
+		// Most histories have direct rules only by script too, because one between two such hosts would do the same.
+		if s.drawChance(0.2) {
+			s.scheduleRepeatedly(100*time.Millisecond, s.workload.startFlow)
+		}
+		s.scheduleRepeatedly(50*time.Millisecond, func() { set.drawSend()() })
 		// An old disk is safe unless a removed server answers a peer barrier.
 		hasRollbacks := s.drawChance(0.25)
 		for start := 600 * time.Millisecond; start+episodeDuration/2 < activeDuration; start += episodeDuration {
 			s.scheduleAt(start, func() { set.startEpisode(hasRollbacks) })
 		}
 	})
+}
+
+// drawSend returns a function that sends a packet of one random connection.
+func (set *serverSet) drawSend() func() {
+	sender := set.workload.drawVM()
+	destination := netip.MustParseAddr(getPortAddresses(set.random.IntN(len(portNames)))[0])
+	key := connectionKey{"udp", netip.AddrPortFrom(sender.addresses[0], clientPort), netip.AddrPortFrom(destination, serverPorts[0])}
+	return func() { sender.sendPacket(kindRequest, key) }
 }
 
 func (set *serverSet) startEpisode(hasRollbacks bool) {
@@ -100,6 +119,9 @@ func (set *serverSet) startEpisode(hasRollbacks bool) {
 		dueAt += maxInterval - set.drawDuration(drawElement(set.simulation, maxInterval/4, maxInterval))
 	}
 	set.scheduleAt(e.end, func() {
+		for _, h := range set.hosts {
+			h.onlyFrontend = nil
+		}
 		for _, server := range []*listedServer{e.subject, e.peer} {
 			if server.isStopping {
 				server.crash()
@@ -131,8 +153,42 @@ func changeRandomPort(e *episode) {
 	e.workload.changePort(e.workload.drawVM(), drawElement(e.simulation, changeHost, changeSwapAddresses))
 }
 
-func reconnectAllHosts(e *episode) {
+func holdRequests(e *episode)        { e.requestsHeldUntil = e.end }
+func moveHostsToSubject(e *episode)  { e.moveHosts(e.subject.frontend) }
+func moveHostsToPeer(e *episode)     { e.moveHosts(e.peer.frontend) }
+func stallSubjectTenants(e *episode) { e.stallTenants(e.subject) }
+func stallPeerTenants(e *episode)    { e.stallTenants(e.peer) }
+
+func restartHealedSubject(e *episode) {
+	e.subject.setPartitioned(false)
+	startSubject(e)
+}
+
+func restartHealedPeer(e *episode) {
+	healPeer(e)
+	startPeer(e)
+}
+
+func startBothInAPartition(e *episode) {
+	for _, step := range []episodeStep{partitionSubject, partitionPeer, startSubject, startPeer} {
+		step(e)
+	}
+}
+
+func startHeavyFlow(e *episode) {
+	send := e.drawSend()
+	for dueAt := e.now; dueAt < min(e.end, activeDuration); dueAt += 10 * time.Millisecond {
+		e.scheduleAt(dueAt, send)
+	}
+}
+
+// moveHosts does nothing if target is nil.
+func (e *episode) moveHosts(target *frontend) {
+	if target == nil {
+		return
+	}
 	for _, h := range e.hosts {
+		h.onlyFrontend, h.cutOffUntil = target, 0
 		h.reconnect()
 	}
 }
@@ -154,9 +210,9 @@ func removePeerAndDeliver(e *episode) {
 	}
 }
 
-func stallPeerTenants(e *episode) {
+func (e *episode) stallTenants(server *listedServer) {
 	for shard := model.SystemShard + 1; shard < shardCount; shard++ {
-		e.peer.stalledUntil[shard] = e.end
+		server.stalledUntil[shard] = e.end
 	}
 }
 
@@ -167,8 +223,20 @@ func repeatRequests(e *episode) {
 	}
 }
 
-// stopSubject ends the process once the list has its stop.
-func stopSubject(e *episode) {
+func stopSubject(e *episode) { e.stopSubject(func() {}) }
+func restartSubjectGracefully(e *episode) {
+	e.stopSubject(func() { e.subject.start(e.controller.getHead()) })
+}
+
+func restartSubjectOnOldHandover(e *episode) {
+	e.stopSubject(func() {
+		e.subject.handovers = e.subject.handovers[:max(0, len(e.subject.handovers)-1)]
+		e.subject.start(e.controller.getHead())
+	})
+}
+
+// stopSubject ends the process once the list has its stop, and then calls handleExit.
+func (e *episode) stopSubject(handleExit func()) {
 	server := e.subject
 	if !server.isRunning() {
 		return
@@ -186,6 +254,7 @@ func stopSubject(e *episode) {
 		if server.member.IsStopRecorded() {
 			e.statistics["recorded_stops"]++
 			server.crash()
+			handleExit()
 		} else {
 			server.scheduleInProcess(serverStepInterval, exitIfRecorded)
 		}

@@ -51,7 +51,9 @@ type serverSet struct {
 	all []*listedServer
 	// delayedRequests may be applied again at any time.
 	delayedRequests []*statev1.ListingRequest
-	allowsRemovals  bool
+	// No request is applied before requestsHeldUntil.
+	requestsHeldUntil time.Duration
+	allowsRemovals    bool
 }
 
 // startServerList lists the running servers, as the finalization of an upgrade does, and starts a waiter.
@@ -76,7 +78,7 @@ func (s *simulation) startServerList() *serverSet {
 
 func (set *serverSet) addServer(added *listedServer) {
 	added.servers, added.savedRemovals = set, []listing.Removal{{}}
-	added.maxSaveDelay = drawElement(set.simulation, time.Millisecond, time.Millisecond, 400*time.Millisecond)
+	added.maxSaveDelay = drawElement(set.simulation, time.Millisecond, time.Millisecond, 400*time.Millisecond, 2*time.Second)
 	set.all = append(set.all, added)
 	handleAdvance := added.handleAdvance
 	added.handleAdvance = func() {
@@ -179,7 +181,7 @@ func (l *listedServer) sendReport() {
 		l.reported, l.reportedPositions = reported, positions
 		if request := reported.Request; request != nil {
 			set.delayedRequests = append(set.delayedRequests, request)
-			l.scheduleAfter(l.drawDuration(l.maxFeedDelay), func() { set.applyRequest(request) })
+			l.scheduleAt(max(l.now+l.drawDuration(l.maxFeedDelay), set.requestsHeldUntil), func() { set.applyRequest(request) })
 		}
 		if list := set.getList(); list.UnconfirmedIndex != 0 && set.isListConfirmed(list) {
 			set.updateList(&commandv1.ServerListCommand{ConfirmedIndex: list.Index})
