@@ -79,6 +79,7 @@ func Check(directory string, options Options) (*Result, error) {
 			origin.reports = nil
 		}
 	}
+	c.verifyLateRemovals()
 	return c.total.buildResult(), nil
 }
 

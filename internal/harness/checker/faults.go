@@ -26,6 +26,7 @@ type fault struct {
 	targets      []string
 	snapshotTime int64
 	delay        int64
+	isRemoved    bool
 	isOneWay     bool
 }
 
@@ -140,6 +141,7 @@ func (r recordedFault) convert() fault {
 		plane:        r.getPlane(),
 		targets:      r.Targets,
 		delay:        r.Delay,
+		isRemoved:    r.IsRemoved,
 		isOneWay:     r.IsOneWay,
 		snapshotTime: r.origin.convertTime(r.SnapshotTime) - clockError,
 	}

@@ -1,17 +1,13 @@
 package checker
 
 // An answer in_force does not need every host's report, because only gateways and direct rules decide packets.
-// verifyDelivery judges the packets. This file judges what the answer says about the hosts' ports.
+// verifyDelivery judges the packets. This file judges what the answer says about the ports that it binds.
 
 import (
 	"fmt"
-	"time"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 )
-
-// acknowledgementTimeout is how long a wait depends on a host that does not acknowledge the removal of a port.
-const acknowledgementTimeout = int64(500 * time.Millisecond)
 
 // binding identifies the ports that one version bound to one host.
 type binding struct {
@@ -25,17 +21,23 @@ type attachment struct {
 	time int64
 }
 
-// verifyBindingsInForce checks that no version was in force before the hosts of its ports ran them.
+// verifyBindingsInForce checks that no version was in force before the hosts of its ports ran them. It also records
+// their delays.
 func (c *checker) verifyBindingsInForce(t *tenant, findings *tally) {
-	if t.versionsInForce.count == 0 {
-		return
-	}
 	attachTimes := make(map[binding]int64, len(t.attachments))
 	for _, attached := range t.attachments {
 		attached.version = t.renumberVersion(attached.version)
 		if earlier, found := attachTimes[attached.binding]; !found || attached.time < earlier {
 			attachTimes[attached.binding] = attached.time
 		}
+	}
+	for attached, attachTime := range attachTimes {
+		if attached.version > 0 && attached.version <= uint64(len(t.commits)) {
+			c.recordPortDelay(attached.host, t.commits[attached.version-1], attachTime, findings)
+		}
+	}
+	if t.versionsInForce.count == 0 {
+		return
 	}
 	for _, states := range t.ports {
 		for _, port := range states {
@@ -73,34 +75,6 @@ func findBindingEnd(states []*portState, boundVersion uint64) uint64 {
 		}
 	}
 	return noEnd
-}
-
-// verifyRemovalInForce checks that a host with a working session removed a port before its removal was in force.
-func (c *checker) verifyRemovalInForce(t *tenant, removal *simv1.PortRemoval, findings *tally) {
-	version := findBindingEnd(t.ports[removal.PortId], removal.BoundVersion)
-	answer := t.versionsInForce.findFirstOf(version)
-	if answer.version == 0 || version > uint64(len(t.commits)) {
-		return
-	}
-	origin := c.sources.findSource(removal.Host)
-	clockError := origin.getClockError(answer.time)
-	writeTime := t.commits[version-1].earliestTime
-	endTime := origin.convertTime(removal.EndTime)
-	// A host that returns on an old disk starts the port after the write.
-	if endTime-clockError <= answer.time || origin.convertTime(removal.StartTime)+clockError >= writeTime {
-		return
-	}
-	if origin.convertTime(removal.SessionStartTime)+clockError >= writeTime ||
-		answer.time-writeTime >= acknowledgementTimeout ||
-		!c.faults.hasControlPlane(removal.Host, writeTime-reconnectTime, answer.time) {
-		findings.addExemptions(exemptHostUnreachable, 1)
-		return
-	}
-	findings.addViolation(PromiseReports, answer.time, func() string {
-		return fmt.Sprintf("tenant %d: WaitForVersion returned in_force for %s, but host-%d, whose session had no fault, "+
-			"ran port %d until %s, which version %d took from it", t.id, answer, removal.Host, removal.PortId,
-			formatTime(endTime), version)
-	})
 }
 
 // listPreviousEpochHosts returns the hosts of the tenant that may have held discarded writes when wait returned. A host

@@ -148,6 +148,10 @@ func TestLateWaitHasACauseOnlyIfAFaultCanBlockIt(t *testing.T) {
 			killHosts(b, 2)
 			addServerFault(b, simv1.Role_ROLE_FRONTEND, kill, 20_000)
 		}},
+		"dead host misses a removal": {change: denyIngress("db"), expected: CauseUntrackedHost, addFaults: func(b *builder) {
+			killHosts(b, 2)
+			b.addFault(&simv1.Fault{Role: simv1.Role_ROLE_GATEWAY, Kind: pause, IsRemoved: true}, 20_000, 21_000)
+		}},
 		"host dies after a baseline": {change: denyIngress("db"), expected: CauseUnjustified, addFaults: func(b *builder) {
 			killHosts(b, 2)
 			addServerFault(b, simv1.Role_ROLE_FRONTEND, kill, 1000)
@@ -176,5 +180,33 @@ func TestLateWaitHasACauseOnlyIfAFaultCanBlockIt(t *testing.T) {
 		b.options.VisitLateWait = func(_, _ uint64, cause WaitCause) { causes = append(causes, cause) }
 		b.check()
 		require.Equal(t, []WaitCause{test.expected}, causes, name)
+	}
+}
+
+func TestLateRemovalIsExcusedOnlyByAMeasuredDelayOnItsSimulator(t *testing.T) {
+	for name, test := range map[string]struct {
+		// Another tenant's port boots on host between the two times.
+		host                  uint32
+		writeTime, attachTime int
+		expected              string
+	}{
+		"slow simulator":    {2, 4500, 4900, ""},
+		"quick boot":        {2, 4500, 4700, "whose session had no fault"},
+		"earlier delay":     {2, 3000, 3900, "whose session had no fault"},
+		"later delay":       {2, 5100, 5900, "whose session had no fault"},
+		"another simulator": {3, 4500, 4900, "whose session had no fault"},
+	} {
+		b := newBuilder(t)
+		b.write(other, test.writeTime, createPort("new", history.Endpoint{PortID: 9, Host: test.host}, "10.0.0.12"))
+		b.hosts[test.host].AddEvent(&simv1.Event{Event: &simv1.Event_PortAttachment{PortAttachment: &simv1.PortAttachment{
+			TenantId: other, Host: test.host, BoundVersion: 2, Time: toTime(test.attachTime),
+		}}})
+		for _, host := range []uint32{2, 3} {
+			b.hosts[host].AddReports(history.Report{Time: toTime(6000), TenantID: other, Version: 2, Host: host})
+		}
+		b.write(acme, 5000, deletePort("db"))
+		b.wait(5010, 2)
+		b.removeDB(5050, 0)
+		requireViolation(t, b.check(), test.expected, name)
 	}
 }

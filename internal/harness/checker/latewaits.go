@@ -184,7 +184,7 @@ func (s *faultSchedule) canBeUntracked(absent absence, endTime int64) bool {
 	return !absent.isSilent || absent.endTime <= endTime || hasFault(s.servers, func(f *fault) bool {
 		isRestart := f.role == simv1.Role_ROLE_FRONTEND &&
 			(f.kind == simv1.FaultKind_FAULT_KIND_KILL || f.kind == simv1.FaultKind_FAULT_KIND_GRACEFUL_STOP)
-		if isRestart || min(f.endTime, endTime)-f.startTime >= serverRemovalTime {
+		if isRestart || f.isRemoved || min(f.endTime, endTime)-f.startTime >= serverRemovalTime {
 			return f.overlaps(absent.startTime-reconnectTime, endTime)
 		}
 		return f.overlaps(absent.startTime-reconnectTime, absent.startTime)

@@ -70,7 +70,7 @@ func (c *checker) verifyReports() error {
 		c.verifyBindingsInForce(t, findings)
 		for _, removal := range t.portRemovals {
 			c.verifyRemoval(t, removal, findings)
-			c.verifyRemovalInForce(t, removal, findings)
+			c.inspectRemoval(t, removal, findings)
 			c.verifyFencedRemoval(removal, findings)
 		}
 		if c.options.VisitLateWait != nil {

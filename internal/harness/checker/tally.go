@@ -18,6 +18,7 @@ const (
 	exemptTTLExpired      = "ttl_expired"
 	exemptNotRecorded     = "not_recorded"
 	exemptHostUnreachable = "host_unreachable"
+	exemptSlowMachine     = "slow_machine"
 	// ExemptUnknownState is for the packets and calls of a tenant that the checker cannot judge.
 	ExemptUnknownState = "unknown_tenant_state"
 )
@@ -28,6 +29,8 @@ type tally struct {
 	violationCounts [PromiseAutonomy + 1]int64
 	examples        [PromiseAutonomy + 1][]Violation
 	exemptions      map[string]int64
+	lateRemovals    []lateRemoval
+	portDelays      []portDelay
 }
 
 // addViolation counts a violation. describe is called only if the violation is kept as an example.
@@ -66,6 +69,8 @@ func (t *tally) merge(other *tally) {
 	t.PathChangeCount += other.PathChangeCount
 	t.ReorderedCount += other.ReorderedCount
 	t.DuplicateCount += other.DuplicateCount
+	t.lateRemovals = append(t.lateRemovals, other.lateRemovals...)
+	t.portDelays = append(t.portDelays, other.portDelays...)
 	for promise := PromiseDurability; promise <= PromiseAutonomy; promise++ {
 		t.violationCounts[promise] += other.violationCounts[promise]
 		t.addExamples(promise, other.examples[promise]...)

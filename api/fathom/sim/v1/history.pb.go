@@ -1458,7 +1458,9 @@ type Fault struct {
 	// For a network fault: the roles whose traffic with the targets it affects. Empty means all.
 	PeerRoles []Role `protobuf:"varint,10,rep,packed,name=peer_roles,json=peerRoles,proto3,enum=fathom.sim.v1.Role" json:"peer_roles,omitempty"`
 	// For a partition of a single host's session: set if one direction still works.
-	IsOneWay      bool `protobuf:"varint,11,opt,name=is_one_way,json=isOneWay,proto3" json:"is_one_way,omitempty"`
+	IsOneWay bool `protobuf:"varint,11,opt,name=is_one_way,json=isOneWay,proto3" json:"is_one_way,omitempty"`
+	// For frontends and gateways: set if the operator removed them from the server list during the fault.
+	IsRemoved     bool `protobuf:"varint,12,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1566,6 +1568,13 @@ func (x *Fault) GetPeerRoles() []Role {
 func (x *Fault) GetIsOneWay() bool {
 	if x != nil {
 		return x.IsOneWay
+	}
+	return false
+}
+
+func (x *Fault) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
 	}
 	return false
 }
@@ -1680,7 +1689,7 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\x0ffeature_version\x18\x05 \x01(\rR\x0efeatureVersion\x1aB\n" +
 	"\x14ControllerZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x81\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa0\x03\n" +
 	"\x05Fault\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.fathom.sim.v1.FaultKindR\x04kind\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.fathom.sim.v1.RoleR\x04role\x12\x18\n" +
@@ -1696,7 +1705,9 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"peer_roles\x18\n" +
 	" \x03(\x0e2\x13.fathom.sim.v1.RoleR\tpeerRoles\x12\x1c\n" +
 	"\n" +
-	"is_one_way\x18\v \x01(\bR\bisOneWay*a\n" +
+	"is_one_way\x18\v \x01(\bR\bisOneWay\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\f \x01(\bR\tisRemoved*a\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOUTCOME_SAVED\x10\x01\x12\x15\n" +

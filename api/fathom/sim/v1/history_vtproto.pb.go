@@ -454,6 +454,7 @@ func (m *Fault) CloneVT() *Fault {
 	r.SnapshotTime = m.SnapshotTime
 	r.Delay = m.Delay
 	r.IsOneWay = m.IsOneWay
+	r.IsRemoved = m.IsRemoved
 	if rhs := m.Targets; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1316,6 +1317,9 @@ func (this *Fault) EqualVT(that *Fault) bool {
 		}
 	}
 	if this.IsOneWay != that.IsOneWay {
+		return false
+	}
+	if this.IsRemoved != that.IsRemoved {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2488,6 +2492,16 @@ func (m *Fault) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRemoved {
+		i--
+		if m.IsRemoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.IsOneWay {
 		i--
 		if m.IsOneWay {
@@ -3154,6 +3168,9 @@ func (m *Fault) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.IsOneWay {
+		n += 2
+	}
+	if m.IsRemoved {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6185,6 +6202,26 @@ func (m *Fault) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsOneWay = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,11 +3,16 @@ package faults
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/harness/bench/plan"
 	"fathom.example/fathom/internal/harness/bench/record"
@@ -20,6 +25,8 @@ import (
 // snapshotSuffix is appended to a data directory for its copy.
 const snapshotSuffix = ".snapshot"
 
+const removalRetryInterval = 100 * time.Millisecond
+
 // applyToProcesses applies and undoes fault, records its interval, and sets entry.UndoTime.
 func (i *Injector) applyToProcesses(ctx context.Context, fault plan.Fault, names []string, entry *record.Fault) error {
 	interval := &simv1.Fault{
@@ -27,6 +34,7 @@ func (i *Injector) applyToProcesses(ctx context.Context, fault plan.Fault, names
 		Role:      historyRoles[fault.Role],
 		Targets:   names,
 		PeerRoles: convertPeers(fault.Peers),
+		IsRemoved: fault.Remove,
 		Delay:     int64(getImpairment(fault).delay),
 	}
 	if fault.Kind == workload.FaultRollback {
@@ -38,7 +46,13 @@ func (i *Injector) applyToProcesses(ctx context.Context, fault plan.Fault, names
 	}
 	interval.StartTime = history.Now()
 	defer i.History.AddFault(interval)
-	if err := i.sustainFault(ctx, fault, names); err != nil {
+	var removal errgroup.Group
+	if fault.Remove {
+		removal.Go(func() error { return i.removeServers(ctx, fault, names) })
+	}
+	err := i.sustainFault(ctx, fault, names)
+	removalErr := removal.Wait()
+	if err != nil {
 		return err
 	}
 	entry.UndoTime = history.Now()
@@ -46,6 +60,26 @@ func (i *Injector) applyToProcesses(ctx context.Context, fault plan.Fault, names
 		return err
 	}
 	interval.EndTime = history.Now()
+	return removalErr
+}
+
+// removeServers removes the targets of fault from the server list. The controllers refuse that until they have missed a
+// server for some time, so the calls are repeated from a quarter of the duration until its end.
+func (i *Injector) removeServers(ctx context.Context, fault plan.Fault, names []string) error {
+	ctx, cancel := context.WithTimeout(ctx, fault.Duration)
+	defer cancel()
+	_ = notify.Sleep(ctx, fault.Duration/4) // The first call fails if ctx has ended.
+	for _, name := range names {
+		for {
+			_, err := i.Target.Client.RemoveServer(ctx, &fathomv1.RemoveServerRequest{Role: string(fault.Role), Name: name})
+			if err == nil {
+				break
+			}
+			if notify.Sleep(ctx, removalRetryInterval) != nil {
+				return fmt.Errorf("remove %s from the server list: %w", name, err)
+			}
+		}
+	}
 	return nil
 }
 

@@ -98,6 +98,8 @@ type FaultParameters struct {
 	RevokePair bool `yaml:"revoke_pair"`
 	// Cordon, for role host, binds no further port to the targets during the fault, as a scheduler would.
 	Cordon bool `yaml:"cordon"`
+	// Remove, for frontends and gateways, removes the targets from the server list after a quarter of the duration.
+	Remove bool `yaml:"remove"`
 }
 
 // TimedFault is a fault at a fixed time. Exactly one of Index, Count, All, Leader and Zone selects the targets.
@@ -242,6 +244,8 @@ func (v *validator) checkFaultParameters(field string, parameters FaultParameter
 	v.require(!parameters.ReuseAddress || role == RoleHost, field+".reuse_address", true, "needs role host, not %s",
 		role)
 	v.require(!parameters.RevokePair || role == RoleHost, field+".revoke_pair", true, "needs role host, not %s", role)
+	v.require(!parameters.Remove || role == RoleFrontend || role == RoleGateway, field+".remove", true,
+		"needs role frontend or gateway, not %s", role)
 	v.require(!parameters.Cordon || role == RoleHost, field+".cordon", true, "needs role host, not %s", role)
 	v.require(!parameters.ReuseAddress || !parameters.RevokePair && !parameters.Cordon && !slices.ContainsFunc(kinds, IsFence),
 		field+".reuse_address", true, "excludes revoke_pair, cordon and fences")
