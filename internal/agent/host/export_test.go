@@ -1,5 +1,7 @@
 package host
 
+import "time"
+
 // IsOverloadSuspected reports whether the host's past sessions and attempts would delay its next handshake.
 func (h *Host) IsOverloadSuspected() bool {
 	h.mutex.Lock()
@@ -12,4 +14,11 @@ func (h *Host) HasHints() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.running.Load().session.hasHints()
+}
+
+// GetProbeTimeout returns how long the host would wait for the answer to a probe of its frontend.
+func (h *Host) GetProbeTimeout() time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.running.Load().session.getProbeTimeout()
 }

@@ -19,9 +19,11 @@ const (
 )
 
 // mayDialEarly reports whether a handshake would add to no overload: the frontends have room for standby connections, and
-// the current one last reported no lag from load, which it does as exactly the limit. It requires host.mutex, as does drawEarlyDialDelay.
+// neither the host is slow nor has the current frontend last reported lag from load, which it does as exactly the limit. It
+// requires host.mutex, as does drawEarlyDialDelay.
 func (s *session) mayDialEarly() bool {
-	return s.getStandbyDelay() != 0 && !s.instance.host.config.SkipsStandby && s.health.staleness != s.getMaxStaleness()
+	return s.getStandbyDelay() != 0 && !s.instance.host.config.SkipsStandby && s.health.staleness != s.getMaxStaleness() &&
+		s.getProbeTimeout() < 2*probeTimeout
 }
 
 func (s *session) drawEarlyDialDelay() time.Duration {

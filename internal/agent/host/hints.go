@@ -37,6 +37,7 @@ func (s *session) receiveHint(step *step, datagram *packet.Datagram) {
 	if s.current != nil && hint.UnresponsiveAddress == s.current.address {
 		s.recordSilence(step.now)
 		s.probeOnEvidence(step.now, hint.IsOutage)
+		s.health.isOutage = hint.IsOutage
 	}
 }
 

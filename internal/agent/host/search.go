@@ -25,7 +25,9 @@ var (
 const (
 	// maxStalenessReportDelay exceeds the interval of heartbeats.
 	maxStalenessReportDelay = 1200 * time.Millisecond
-	fencedRetryDelay        = 10 * time.Second
+	// maxSlowAnswerDelay bounds the extra time that a silent frontend gets because the standby was slow too.
+	maxSlowAnswerDelay = 500 * time.Millisecond
+	fencedRetryDelay   = 10 * time.Second
 )
 
 // searchReason says why the host needs another connection.
@@ -310,8 +312,12 @@ func (s *session) reachFrontend(ctx context.Context, plan *attempt) (conn *conne
 
 // getComparisonDelay returns the time before conn is compared with the current connection. After an election both frontends
 // are fresh again, and only the current one has not said so yet. The delay after a stale standby keeps an election from
-// causing dials. host.mutex must be held.
+// causing dials. A slow answer from the standby suggests that the cause of a silence is the host's own, unless an outage
+// explains both. host.mutex must be held.
 func (s *session) getComparisonDelay(plan *attempt, conn *connection) time.Duration {
+	if plan.reason == reasonSilent && !s.health.isOutage {
+		return min(2*conn.answerTime, maxSlowAnswerDelay)
+	}
 	if plan.reason != reasonStale || s.getSearchReason() != reasonStale || plan.skipsStandby && !s.isFresh(conn) {
 		return 0
 	}

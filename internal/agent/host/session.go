@@ -23,8 +23,10 @@ type connection struct {
 	// tickKey is empty if the frontend sends no ticks.
 	tickKey           []byte
 	greetingStaleness time.Duration
-	acceptsStandby    bool
-	sendsHints        bool
+	// answerTime is how long the last probe of a standby connection took, or 0.
+	answerTime     time.Duration
+	acceptsStandby bool
+	sendsHints     bool
 	// primaryAddress is what the probes of a standby connection name, or "".
 	primaryAddress string
 	// startTime identifies the frontend's process, and is 0 if that sent none.

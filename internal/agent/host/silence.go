@@ -14,6 +14,10 @@ const (
 	// probeTimeout is how long a host waits for the answer to its probe before it turns to another frontend. A later
 	// answer still keeps it, if it arrives before the other frontend's.
 	probeTimeout = 150 * time.Millisecond
+	// A host that is slow itself would find every frontend silent, and add a resynchronization and handshakes to its own
+	// overload. It waits for ownRoundTripFactor of its round trips instead, up to maxProbeTimeout.
+	ownRoundTripFactor = 4
+	maxProbeTimeout    = time.Second
 	// Only a fresh frontend is worth leaving for at once. One that lags, or a handshake unless mayDialEarly, would add to an
 	// overload that may be the cause of the silence, so they wait for the heartbeat's timeout and fallbackDialDelay.
 	fallbackDialDelay = 500 * time.Millisecond
@@ -39,6 +43,8 @@ type connectionHealth struct {
 	probedAt core.Time
 	// toleratesStall is true if the host also waits for toleratedStall after that probe has timed out.
 	toleratesStall bool
+	// isOutage is true if a hint has said, since that probe, that many frontends are unresponsive.
+	isOutage bool
 	// missedChange is the latest hint that the session was behind, or nil.
 	missedChange *sessionv1.Hint
 	// nextEvidenceProbeAt is nextEarlyProbeAt for probeOnEvidence.
@@ -93,9 +99,13 @@ func (s *session) isSilent() bool {
 	return s.health.probedAt != 0 && s.instance.host.runtime.getTime() >= s.getMoveTime()
 }
 
+func (s *session) getProbeTimeout() time.Duration {
+	return min(max(probeTimeout, ownRoundTripFactor*s.instance.machine.GetOwnRoundTrip()), maxProbeTimeout)
+}
+
 // getMoveTime returns the time from which the unanswered probe makes the frontend silent.
 func (s *session) getMoveTime() core.Time {
-	timeoutAt := s.health.probedAt + probeTimeout
+	timeoutAt := s.health.probedAt + s.getProbeTimeout()
 	if !s.health.toleratesStall {
 		return timeoutAt
 	}
@@ -104,6 +114,7 @@ func (s *session) getMoveTime() core.Time {
 
 func (s *session) sendProbe(now core.Time) {
 	s.health.probedAt = now
+	s.health.isOutage = false
 	s.health.toleratesStall = s.hasHints() && s.instance.machine.DirectRuleCount() == 0
 	if conn := s.current; s.reportable == conn {
 		// A write that fails leaves the probe unanswered.

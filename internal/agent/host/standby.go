@@ -132,6 +132,7 @@ func probeStandby(ctx context.Context, conn *connection, timeout time.Duration) 
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	stopTimeout := context.AfterFunc(ctx, func() { conn.Close() })
+	startedAt := time.Now()
 	var message sessionv1.FrontendMessage
 	if conn.acceptsStandby {
 		probe := &sessionv1.HostMessage{IsProbe: true, PrimaryAddress: conn.primaryAddress}
@@ -145,6 +146,7 @@ func probeStandby(ctx context.Context, conn *connection, timeout time.Duration) 
 		err = sessionfailure.RefusalError{Refusal: cmp.Or(message.Refusal, &sessionv1.Refusal{Detail: "no standby connection"})}
 	default:
 		conn.greetingStaleness = time.Duration(message.Greeting.StalenessMs) * time.Millisecond
+		conn.answerTime = time.Since(startedAt)
 		return nil
 	}
 	conn.Close()

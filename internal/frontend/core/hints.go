@@ -113,7 +113,8 @@ func (f *Frontend) hintPortChange(shard int, index uint64, port model.Port, isNe
 	}
 	h := &f.GetLoop(port.HostID()).hints
 	now := max(f.now, h.loop.scheduler.now)
-	hasBudget := h.portBudget.getReadyTime(portHintBurst) <= now
+	// A starved frontend needs its time for its own hosts.
+	hasBudget := h.portBudget.getReadyTime(portHintBurst) <= now && f.stalls.shortSum < starvedStallTime
 	standby := h.byHost[port.HostID()]
 	if standby != nil && standby.session != nil && standby.session.phase == phaseClosed {
 		h.finishHint(standby)
