@@ -25,7 +25,8 @@
 //
 // Hints. If Greeting sets sends_hints, a probe with primary_address subscribes to Hint datagrams (package sessiontick)
 // until that connection ends or gets a Hello. They do not depend on the session's frontend, so they deliver a new port
-// while that one is slow, and show its failure sooner than missing ticks do.
+// while that one is slow, and show its failure sooner than missing ticks do. After accepts_hints, the session's frontend
+// also sends a Hint, under that session's key, with a new port whose Update is not acknowledged soon.
 //
 // Ticks. If Greeting has a tick_key and Hello sets accepts_ticks, versions that leave the slice alone arrive as
 // UDP datagrams (package sessiontick) at the host's underlay address. The frontend sends one bundle per interval to a
