@@ -79,8 +79,10 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Host moves under a shared overload](decisions/shared-overload.md)
 - [Fewer, fuller rounds](decisions/shared-rounds.md)
 - [Deterministic simulation](decisions/simulation.md)
+- [Slow frontends and slow hosts](decisions/slow-frontends.md)
 - [Keeping leaders off a slow controller](decisions/slow-leaders.md)
 - [A leader that works stays](decisions/stable-leaders.md)
+- [Hints from the standby frontend, and rarer ticks](decisions/standby-hints.md)
 - [Terraform updates ports in place, and validates no whole plan](decisions/terraform-updates-in-place.md)
 - [Token revocation](decisions/token-revocation.md)
 - [Naming underlay faults](decisions/underlay-faults.md)
