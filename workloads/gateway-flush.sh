@@ -2,16 +2,17 @@
 # Runs WORKLOAD_FILE with gateway-1 behind a transmit queue of QUEUE_LENGTH packets that drains at PACKET_RATE (30000) per
 # second. QUEUE_KIND is "tun", which drops without telling the sender, or "qdisc", whose packets count against the socket's
 # send buffer as those of a network card do. Needs root, and: go build -o BINARY_DIRECTORY/slow-device ./workloads/slow-device
+# ROLE=simhost puts simhost-1 behind the queue instead. With DEVICE_STALLS=1 the device's reader is paused for 43% of the time.
 # Usage: gateway-flush.sh BINARY_DIRECTORY QUEUE_KIND QUEUE_LENGTH WORKLOAD_FILE [arguments of fathom-bench run]
 set -euo pipefail
 if [[ -z ${GATEWAY_FLUSH_NAMESPACE:-} ]]; then
   GATEWAY_FLUSH_NAMESPACE=1 exec unshare --net "$0" "$@"
 fi
-binary_directory=$1 queue_kind=$2 queue_length=$3 packet_rate=${PACKET_RATE:-30000}
+binary_directory=$1 queue_kind=$2 queue_length=$3 packet_rate=${PACKET_RATE:-30000} role=${ROLE:-gateway}
 shift 3
 
-find_gateway_address() {
-  for pid in $(pgrep --ns $$ --nslist net --full "fathom gateway .*gateway-1\b"); do
+find_process_address() {
+  for pid in $(pgrep --ns $$ --nslist net --full "fathom $role .*$role-1\b"); do
     tr '\0' '\n' <"/proc/$pid/cmdline" | grep -x -A1 -e --underlay-address | tail -1 | cut -d: -f1
   done
 }
@@ -42,7 +43,7 @@ ip rule del priority 0
 
 "$binary_directory/fathom-bench" run "$@" &
 benchmark_pid=$!
-until address=$(find_gateway_address) && [[ $address ]]; do
+until address=$(find_process_address) && [[ $address ]]; do
   kill -0 $benchmark_pid
   sleep 0.1
 done
@@ -50,10 +51,16 @@ done
 device_pid=$!
 sleep 0.2
 ip rule add priority 10 iif lo from "$address" to "${address%.*}.0/24" table 100
+while [[ ${DEVICE_STALLS:-} ]] && sleep "0.$((RANDOM % 3 + 1))" && kill -0 $benchmark_pid 2>/dev/null; do
+  kill -STOP $device_pid
+  sleep "0.$((RANDOM % 2 + 1))"
+  kill -CONT $device_pid
+done
 status=0
 wait $benchmark_pid || status=$?
 awk '$1 == "slow0:" { printf "device_packets=%d device_drops=%d ", $11, $13 }' /proc/net/dev
 tc -s qdisc show dev slow0 root | awk '/dropped/ && !seen++ { printf "qdisc_drops=%d ", $7 }'
+awk '/^Tcp: [0-9]/ { printf "tcp_retransmissions=%d ", $13 }' /proc/net/snmp
 kill $device_pid
 wait $device_pid
 exit $status

@@ -53,6 +53,7 @@ func (b *outputBatch) isFull() bool {
 
 // writeMessages empties the batch. Frames go first, because a tick may presuppose one.
 func (b *outputBatch) writeMessages() {
+	underlay.WaitForDevice(len(b.frames))
 	var start int
 	for _, frame := range b.frames {
 		if err := frame.conn.WriteFrames(b.encoded[start:frame.end]); err != nil || frame.isLast {

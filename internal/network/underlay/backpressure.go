@@ -29,16 +29,16 @@ const (
 )
 
 // backpressure keeps the Writers of a process from filling more than half of the transmit queue of the underlay's device.
-// The other half is for TCP and for other processes. A process that resumes after a stall would otherwise send its backlog
-// faster than the device drains (journal/decisions/device-backpressure.md). It is safe for concurrent use.
+// The other half is for TCP acknowledgements, the feed and other processes. A process that resumes after a stall would otherwise
+// send its backlog faster than the device drains (journal/decisions/device-backpressure.md). It is safe for concurrent use.
 type backpressure struct {
 	// credit is the number of packets that may be sent before the queue is measured again.
 	credit atomic.Int64
 	// unsentCount is the credit that Writers have taken for packets that the kernel does not have yet.
 	unsentCount atomic.Int64
-	// countsSegments is true if each datagram of a segmented message takes an element of the queue.
-	countsSegments atomic.Bool
-	waitTime       atomic.Int64
+	// hasRing is that of queue. Each datagram of a segmented message takes an element of a ring.
+	hasRing  atomic.Bool
+	waitTime atomic.Int64
 
 	// mutex is held while waiting for the device, and guards the following fields.
 	mutex sync.Mutex
@@ -64,6 +64,25 @@ func NewDeviceWaitCollector() prometheus.Collector {
 	}, func() float64 { return time.Duration(processBackpressure.waitTime.Load()).Seconds() })
 }
 
+// WaitForDevice precedes packetCount writes to different TCP connections. The congestion control of each does not limit
+// their sum, so thousands of sessions overflow a TUN device, and each lost packet costs a retransmission timeout.
+func WaitForDevice(packetCount int) { processBackpressure.takeConnectionCredit(packetCount) }
+
+// takeConnectionCredit does not wait for a device without a ring, whose measurement needs a socket.
+func (b *backpressure) takeConnectionCredit(packetCount int) {
+	if packetCount == 0 || !b.hasRing.Load() {
+		return
+	}
+	if b.credit.Load() <= 0 {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		if b.credit.Load() <= 0 && b.hasRing.Load() {
+			b.credit.Store(int64(b.waitForCapacity(nil)))
+		}
+	}
+	b.credit.Add(-int64(packetCount))
+}
+
 // acquireCredit waits until the first messageCount of groups, at least one, may be sent from socket. The caller passes
 // packetCount to releaseCredit after the system call.
 func (b *backpressure) acquireCredit(socket *Socket, groups []*writeGroup) (messageCount int, packetCount int64) {
@@ -73,7 +92,7 @@ func (b *backpressure) acquireCredit(socket *Socket, groups []*writeGroup) (mess
 			b.renewCredit(socket, groups[0].destination.Addr())
 			continue
 		}
-		countsSegments := b.countsSegments.Load()
+		countsSegments := b.hasRing.Load()
 		for messageCount, packetCount = 0, 0; messageCount < len(groups) && packetCount < credit; messageCount++ {
 			packetCount++
 			if countsSegments {
@@ -113,7 +132,7 @@ func (b *backpressure) renewCredit(socket *Socket, destination netip.Addr) {
 	b.credit.Store(int64(credit))
 }
 
-// waitForCapacity returns a positive credit. It requires b.mutex.
+// waitForCapacity returns a positive credit. It requires b.mutex, and socket unless the queue has a ring.
 func (b *backpressure) waitForCapacity(socket *Socket) int {
 	queue := b.queue
 	minCredit, maxCredit := queue.limit/8, queue.limit/4
@@ -204,5 +223,5 @@ func (b *backpressure) setDevice(limits deviceLimits, isSelected bool) {
 			})
 		}
 	}
-	b.countsSegments.Store(b.queue != nil && limits.hasRing)
+	b.hasRing.Store(b.queue != nil && limits.hasRing)
 }

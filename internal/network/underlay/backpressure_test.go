@@ -150,3 +150,17 @@ func TestDeviceWithoutAQueueIsNotMeasured(t *testing.T) {
 	fixture.sendDatagrams(4*testQueueLimit, 1)
 	require.Zero(t, fixture.backpressure.waitTime.Load())
 }
+
+func TestWritesOfConnectionsShareTheQueueWithDatagrams(t *testing.T) {
+	fixture := newTunnelFixture(t, "")
+	fixture.startReader(50, time.Millisecond)
+	const packetCount = 10 * testQueueLimit
+	var writers sync.WaitGroup
+	writers.Go(func() { fixture.sendDatagrams(packetCount, 1) })
+	for range packetCount { // A datagram that bypasses the Writer stands for a TCP segment.
+		fixture.backpressure.takeConnectionCredit(1)
+		require.NoError(t, unix.Sendto(fixture.socket.fd, []byte{0}, 0, &unix.SockaddrInet4{Addr: tunnelDestination.Addr().As4(), Port: 1}))
+	}
+	writers.Wait()
+	fixture.waitForReadCount(t, 2*packetCount)
+}
