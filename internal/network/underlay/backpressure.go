@@ -158,12 +158,13 @@ func (b *backpressure) waitForCapacity(socket *Socket) int {
 			queue.emptyLevel, b.fullTime = sample.level, 0
 			return minCredit
 		}
-		if capacity := queue.limit/2 - queue.measureLength(sample) - unsentCount; capacity >= minCredit {
+		length := queue.measureLength(sample) + unsentCount
+		if capacity := queue.limit/2 - length; capacity >= minCredit {
 			b.fullTime = 0
 			return min(capacity, maxCredit)
 		}
 		// Other senders take the capacity first. A packet at the end of the queue would have left by now.
-		if int(int32(sample.transmittedCount-first.transmittedCount)) >= queue.limit {
+		if int(int32(sample.transmittedCount-first.transmittedCount)) >= queue.limit && length+2*minCredit <= queue.limit {
 			return minCredit
 		}
 		sleepStart := time.Now()
