@@ -48,7 +48,7 @@ typedef Entry { unsigned process : 3; unsigned barrierCount : 2; bit isStopped }
 typedef List { unsigned baseline : 3; unsigned removalIndex : 3; unsigned peerStartIndex : 3; unsigned unconfirmedIndex : 3 }
 typedef Server {
   unsigned process : 3; unsigned index : 3; bit version; /* The replica's positions in shard 0 and in the tenant's shard. */
-  bit isVerified; bit hasBarrier; bit isStopped; bit isRolledBack; unsigned barrierCount : 2;
+  bit isVerified; bit hasBarrier; bit isStopped; bit isRolledBack; bit hasHistory; unsigned barrierCount : 2;
   unsigned predecessor : 3; bit hasSession;
   /* The disk. The sessions of savedProcess are those that a frontend has handed over. */
   unsigned savedRemoval : 3; unsigned savedProcess : 3; bit hasSavedSession;
@@ -204,7 +204,7 @@ inline checkConfirmations(index) {
 inline restart() {
   faultCount++; SELF.process++; SELF.index = 0; SELF.version = 0;
   SELF.isVerified = 0; SELF.hasBarrier = 0; SELF.isStopped = 0; SELF.barrierCount = 0;
-  SELF.predecessor = SELF.savedProcess; SELF.hasSession = SELF.hasSavedSession
+  SELF.hasHistory = SELF.savedRemoval > 0; SELF.predecessor = SELF.savedProcess; SELF.hasSession = SELF.hasSavedSession
 }
 
 #ifdef MUTATION_REMOVED_PEER_ANSWERS
@@ -228,7 +228,7 @@ inline restart() {
 #define NEEDS_BARRIER (!SELF.isVerified && !SELF.hasBarrier && !SELF.isStopped)
 #define PEER_BARRIER(p) \
   :: d_step { p < SERVER_COUNT && p != s && NEEDS_BARRIER && MAY_ASK_PEER && peerBarrierCount < MAX_PEER_BARRIERS && \
-       SELF.process > 1 && PERMITS(SELF.index, s) && MAY_ANSWER(p) && PERMITS(servers[p].index, s) && HAS_REMOVALS(p) -> \
+       (SELF.hasHistory || IS_LISTED) && PERMITS(SELF.index, s) && MAY_ANSWER(p) && PERMITS(servers[p].index, s) && HAS_REMOVALS(p) -> \
        peerBarrierCount++; servers[p].barrierCount++; SELF.hasBarrier = 1; SELF.version = SELF.version | servers[p].version; \
        SELF.index = (servers[p].index > SELF.index -> servers[p].index : SELF.index) }
 

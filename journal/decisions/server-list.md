@@ -60,6 +60,16 @@ A slow gateway could record a stop without exiting, and come back as a new proce
 the ports of the hosts that died there, and at 0.1% dead hosts every frontend has some. Retirement takes two log entries and drops packets, so it suits a machine that is slow for minutes, and not
 the stalls of up to a second that make the tail of a large fleet. It is not built.
 
+## Uplinks
+
+A removal relies on the hosts' pools, but packets from the outside reach an uplink without any pool. A removed uplink that still runs would deliver them, at its old
+version, to a host that is cut off too. So the rule is off while an enrolled uplink is not listed. Making hosts check each packet's sender against their pool would
+keep the rule on, but would drop packets whenever a pool is behind.
+
 ## Evidence
+
+`TestServerHistories` drives the production list, listing, frontends and gateways through scripted faults with random timing and omissions, and catches each of 26 removed
+conditions. Its first form caught 16, because its flows were offloaded and a direct rule between two hosts that are cut off blocks every wait.
+It found a bug that the model lacked: a linearizable read that began on a replica from before the list verified a process that was not listed yet.
 
 `spec/check.sh` takes 100 s of CPU time for the two models, and `--full` searches up to 33 million states. They omit epochs, changes of address and batches of requests.

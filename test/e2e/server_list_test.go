@@ -316,7 +316,9 @@ func TestHostsAreTrackedSoonAfterFinalization(t *testing.T) {
 		s.waitForListedState(name, "confirmed")
 	}
 	// No write and no reconnection prompts the hosts.
-	s.waitUntil(func(t *assert.CollectT) { require.FileExists(t, filepath.Join(s.Directory, "gateway-1", witness.RemovalFileName)) })
+	s.waitUntil(func(t *assert.CollectT) {
+		require.FileExists(t, filepath.Join(s.Directory, "gateway-1", witness.RemovalFileName))
+	})
 	time.Sleep(blockedWaitTimeout)
 	s.setHostFault(controlPartition, s.clientHost, s.serverHost)
 	s.waitUntilInForce(s.writeUnrelatedRule())
@@ -359,4 +361,21 @@ func TestFrontendWithTheSessionsOfAnEarlierProcessNeedsEveryHost(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, earlier, 0o600))
 	restart()
 	require.False(t, s.isInForce(s.writeUnrelatedRule()))
+}
+
+func TestWaitsNeedEveryHostWhileAnUplinkIsNotListed(t *testing.T) {
+	s := startServerListTest(t)
+	s.runCommand(0, "uplink", "create", "gateway-1")
+	s.cutOffTrackedHosts()
+	s.pause("gateway-1")
+	s.removeServer("gateway-1")
+	s.reconnectHosts(s.writeUnrelatedRule())
+	s.waitForProblem("controller-1", "fathom uplink delete gateway-1")
+	s.setHostFault(controlPartition, s.clientHost, s.serverHost)
+	written := s.writeUnrelatedRule()
+	require.False(t, s.isInForce(written), "the uplink may still deliver packets from the outside")
+
+	s.runCommand(0, "uplink", "delete", "gateway-1")
+	s.reconnectHosts(written)
+	s.cutOffTrackedHosts()
 }

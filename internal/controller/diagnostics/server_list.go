@@ -5,8 +5,7 @@ import (
 	"fathom.example/fathom/internal/replication/link"
 )
 
-// describeServerList names each listed server that has no link although waits depend on it. describeReplicas reports those
-// that the membership still has.
+// describeServerList adds a problem for each server that makes waits depend on every host.
 func (s *Service) describeServerList(addProblem func(string, ...any)) (described []*fathomv1.ListedServer) {
 	epoch, list := s.shards.System.GetServerList()
 	reports := map[[2]string]link.ServerReport{}
@@ -31,6 +30,10 @@ func (s *Service) describeServerList(addProblem func(string, ...any)) (described
 		} else if report.IsRunning && report.Listing.GetEpoch() == epoch && report.Listing.GetIsSaveFailing() {
 			addProblem("%s %s cannot write to its credentials directory, so waits need every host", server.Role, server.Name)
 		}
+	}
+	_, _, unlistedUplinks := s.shards.System.GetWaitedServerList()
+	for _, name := range unlistedUplinks {
+		addProblem("uplink %[1]s is not in the server list, so waits need every host: start it, or run 'fathom uplink delete %[1]s'", name)
 	}
 	return described
 }

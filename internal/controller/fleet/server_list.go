@@ -43,7 +43,8 @@ func (k ServerListKeeper) Run(ctx context.Context) {
 
 func (k ServerListKeeper) followList(ctx context.Context) {
 	for notify.Sleep(ctx, serverListInterval) == nil {
-		k.Members.Hub.SetServerList(k.Shards.System.GetServerList())
+		epoch, list, _ := k.Shards.System.GetWaitedServerList()
+		k.Members.Hub.SetServerList(epoch, list)
 	}
 }
 

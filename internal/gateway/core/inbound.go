@@ -69,6 +69,10 @@ func (f *Forwarder) identifyTenants(datagrams []packet.Datagram) []inboundPacket
 	}
 	f.gateway.config.StateReadLock.Lock()
 	defer f.gateway.config.StateReadLock.Unlock()
+	if f.gateway.config.State.IsUnlisted { // Waits may have ended without this gateway before it became an uplink.
+		f.drops.addCount(packet.DropKey{Reason: packet.DropNotReady}, uint64(len(datagrams)))
+		return nil
+	}
 	reservations := external.GetReservations(f.gateway.config.State.Registry.GenericTables())
 	f.inbound = f.inbound[:0]
 	var current inboundPacket

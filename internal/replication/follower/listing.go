@@ -103,7 +103,7 @@ func (l *lister) update(call func()) {
 // run keeps the process listed and verified until ctx ends.
 func (l *lister) run(ctx context.Context) {
 	startedAt := time.Now()
-	if l.follower.Subscriber.WaitUntilReady(ctx) != nil {
+	if l.follower.WaitUntilReady(ctx) != nil {
 		return
 	}
 	notify.RunAll(ctx, l.followList, l.runReads, func(ctx context.Context) { l.runPeerBarriers(ctx, startedAt) })
@@ -227,6 +227,7 @@ func (l *lister) announceStop(ctx context.Context) {
 		defer f.RUnlock()
 		return l.member.IsListed() && !l.member.IsStopRecorded()
 	}
-	for isPending() && l.isSystemShardCurrent() && notify.Sleep(ctx, listingRetryInterval/4) == nil {
+	for ctx.Err() == nil && isPending() && l.isSystemShardCurrent() {
+		_ = notify.Sleep(ctx, listingRetryInterval/4) // The loop ends with ctx.
 	}
 }

@@ -170,10 +170,11 @@ func (m *Member) StartRead() (barrier Barrier, isUseful bool) {
 	return barrier, m.state.IsUnverified && !m.isStopped && !m.isVoid(barrier)
 }
 
-// StartPeerBarrier returns nil unless a peer barrier may verify the replica. A server without a saved removal has never
-// confirmed a list or has lost its disk, so it cannot judge a peer.
+// StartPeerBarrier returns nil unless a peer barrier may verify the replica. A server that started without a saved removal is
+// new or has lost its disk. It can judge a peer only once it is listed, because it then has every removal that an earlier
+// process has seen.
 func (m *Member) StartPeerBarrier() (Barrier, *feedv1.PeerBarrierRequest) {
-	if !m.state.IsUnverified || m.isStopped || !m.IsPermitted() || !m.hasHistory {
+	if !m.state.IsUnverified || m.isStopped || !m.IsPermitted() || !m.hasHistory && !m.IsListed() {
 		return Barrier{}, nil
 	}
 	removal := m.config.Saved

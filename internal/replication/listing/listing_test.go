@@ -86,8 +86,17 @@ func TestServerThatCannotSaveJoinsButConfirmsNothing(t *testing.T) {
 
 	f.RecordSave(removal, true)
 	require.EqualValues(t, 7, f.Update(true).ListIndex)
+}
+
+func TestServerWithAnEmptyDiskAsksAPeerOnlyOnceItIsListed(t *testing.T) {
+	f := newFixture(t, Removal{})
+	f.applyList(6, 5, 1)
+	f.RecordSave(Removal{Index: 5}, true)
 	_, request := f.StartPeerBarrier()
-	require.Nil(t, request, "the process started without a saved removal")
+	require.Nil(t, request)
+	f.applyList(9, 8, ownProcessID)
+	_, request = f.StartPeerBarrier()
+	require.EqualValues(t, 8, request.GetRemovalIndex())
 }
 
 func TestSavedRemovalOfALaterEpochNeedsOnlyARead(t *testing.T) {
