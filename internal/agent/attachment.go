@@ -118,7 +118,7 @@ func (a *attachment) ProcessBatch(batch *frameBatch, turn worker.Turn) {
 	}
 	a.writeRouterFrames(decoded)
 	if len(decoded.Packets) > 0 {
-		a.endpoint.SendBatch(host.Batch{Packets: decoded.Packets, HasValidChecksums: !decoded.HasGuestChecksums, Turn: turn})
+		a.endpoint.SendBatch(host.Batch{Packets: decoded.Packets, HasValidChecksums: !decoded.HasUnverifiedChecksums, Turn: turn})
 	}
 	if batch.isDrained {
 		turn.Wait()

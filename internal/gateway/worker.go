@@ -212,7 +212,7 @@ func (w *worker) receive(current *pass, queueIndex int) error {
 		w.moderator.recordSenders(current.now, datagrams)
 		w.forwarder.SetQueueingDelay(busyTime - w.emptyAt[queueIndex])
 		if inbound, isInbound := queue.(*uplinkQueue); isInbound {
-			w.forwarder.ReceiveInbound(current.now, datagrams, inbound.HasValidChecksums)
+			w.forwarder.ReceiveInbound(current.now, datagrams, inbound.HasValidChecksums())
 		} else {
 			w.forwarder.Receive(current.now, datagrams)
 		}

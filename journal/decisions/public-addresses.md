@@ -44,6 +44,20 @@ flushed its packets. A restarted uplink opens only with that version, whichever 
 | Tenants reach the routing daemon's sockets in the uplink's namespace. | A routing rule skips the local table for the device. It needs no nftables. |
 | A restore forgets a later uplink, which then never acknowledges a release. | Pools are `unconfirmed` until the operator confirms the list. |
 
+## Speed
+
+`BenchmarkOutsideIperf` runs one TCP stream, with the whole cluster and both ends on 3 cores of a shared machine, for 6 s per case. Figures are Gbit/s.
+
+| Uplink device | Two guests through a gateway | Address, outbound | Address, inbound | NAT, outbound | NAT, inbound |
+|---|---:|---:|---:|---:|---:|
+| One system call per packet | 4.1 | 1.9 | 3.1 | 1.6 | 2.7 |
+| **With segmentation offload** | 3.8 | 4.5 | 4.2 | 4.5 | 4.2 |
+
+A write to a TUN device runs the whole forwarding path, so the outbound direction gains most. The uplink shares the agent's code for this, in `internal/network/virtio`.
+Small packets still cost one system call each. AF_XDP would avoid that, but would have to replace the namespace's neighbor table and ICMP.
+
+`BenchmarkNewPublicAddress`: 50 ms on average and 60 ms at most in 50 runs, from the start of `public-address create`, over `port update`, to a connection from the outside.
+
 ## What remains
 
 - A restore returns an address to its former tenant, and does not compare the backup's age with the quarantine.

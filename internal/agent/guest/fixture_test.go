@@ -14,6 +14,7 @@ import (
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/network/virtio"
 )
 
 var (
@@ -48,7 +49,7 @@ func newActiveLink() *Link {
 	return link
 }
 
-func buildGuestFrame(offload offloadHeader, ipPacket []byte) []byte {
+func buildGuestFrame(offload virtio.Header, ipPacket []byte) []byte {
 	return append(frameHeader{offload, routerMAC, guestMAC, getEtherType(ipPacket)}.appendTo(nil), ipPacket...)
 }
 
@@ -75,7 +76,7 @@ func buildNeighborQuery(source MAC, sender, target netip.Addr) []byte {
 
 // decodeIndependently parses a frame for the guest with gopacket.
 func decodeIndependently(t *testing.T, frame Frame) gopacket.Packet {
-	decoded := gopacket.NewPacket(slices.Concat(frame...)[offloadHeaderLength:], layers.LayerTypeEthernet, gopacket.Default)
+	decoded := gopacket.NewPacket(slices.Concat(frame...)[virtio.HeaderLength:], layers.LayerTypeEthernet, gopacket.Default)
 	require.Nil(t, decoded.ErrorLayer())
 	return decoded
 }

@@ -4,13 +4,14 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"slices"
+
+	"fathom.example/fathom/internal/network/virtio"
 )
 
 // A frame is a virtio_net_hdr in native byte order, an Ethernet header and a payload.
 const (
-	offloadHeaderLength  = 10
 	ethernetHeaderLength = 14
-	frameHeaderLength    = offloadHeaderLength + ethernetHeaderLength
+	frameHeaderLength    = virtio.HeaderLength + ethernetHeaderLength
 
 	etherTypeIPv4 = 0x0800
 	etherTypeARP  = 0x0806
@@ -27,40 +28,27 @@ var (
 	broadcastMAC = MAC{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
 )
 
-// offloadHeader is a virtio_net_hdr. Its offsets are relative to the Ethernet header.
-type offloadHeader struct {
-	flags, segmentationType       uint8
-	headerLength, segmentLength   uint16
-	checksumStart, checksumOffset uint16
-}
-
 // frameHeader is everything in a frame before the ARP or IP packet.
 type frameHeader struct {
-	offloadHeader
+	offload             virtio.Header
 	destination, source MAC
 	etherType           uint16
 }
 
 // parseFrameHeader requires len(frame) >= frameHeaderLength.
 func parseFrameHeader(frame []byte) frameHeader {
-	native := binary.NativeEndian
 	return frameHeader{
-		offloadHeader: offloadHeader{
-			flags: frame[0], segmentationType: frame[1],
-			headerLength: native.Uint16(frame[2:]), segmentLength: native.Uint16(frame[4:]),
-			checksumStart: native.Uint16(frame[6:]), checksumOffset: native.Uint16(frame[8:]),
-		},
+		offload:     virtio.ParseHeader(frame),
 		destination: MAC(frame[10:]), source: MAC(frame[16:]), etherType: binary.BigEndian.Uint16(frame[22:]),
 	}
 }
 
 func (h frameHeader) appendTo(buffer []byte) []byte {
-	buffer = append(buffer, h.flags, h.segmentationType)
-	for _, field := range [...]uint16{h.headerLength, h.segmentLength, h.checksumStart, h.checksumOffset} {
-		buffer = binary.NativeEndian.AppendUint16(buffer, field)
-	}
-	buffer = append(append(buffer, h.destination[:]...), h.source[:]...)
-	return binary.BigEndian.AppendUint16(buffer, h.etherType)
+	return appendEthernetHeader(h.offload.AppendTo(buffer), h.destination, h.source, h.etherType)
+}
+
+func appendEthernetHeader(buffer []byte, destination, source MAC, etherType uint16) []byte {
+	return binary.BigEndian.AppendUint16(append(append(buffer, destination[:]...), source[:]...), etherType)
 }
 
 func getEtherType(ipPacket []byte) uint16 {

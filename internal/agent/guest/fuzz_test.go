@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/ipv6"
 
 	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/network/virtio"
 )
 
 // FuzzDecode checks that no frame causes a panic, an invalid reply or unbounded output.
@@ -21,7 +22,7 @@ func FuzzDecode(f *testing.F) {
 		buildDiscoveryFrame(guestLocal, ipv6.ICMPTypeRouterSolicitation, "::"),
 		buildDHCPv4Frame(dhcpv4.MessageTypeDiscover),
 		buildDHCPv6Frame(dhcpv6.MessageTypeSolicit, "fd00::10"),
-		buildGuestFrame(offloadHeader{}, packet.AppendEchoRequest(nil, guestIPv4, testPort.Routers[0], 1, 2, nil)),
+		buildGuestFrame(virtio.Header{}, packet.AppendEchoRequest(nil, guestIPv4, testPort.Routers[0], 1, 2, nil)),
 		buildTCPFrame(guestIPv4, packet.TCPAck, 50, 16),
 		buildTCPFrame(guestIPv6, packet.TCPAck, 50, 16),
 		buildTunnelFrame(buildVXLAN, buildTCPFrame(guestIPv4, packet.TCPAck, 50, 16)),
@@ -34,7 +35,7 @@ func FuzzDecode(f *testing.F) {
 		if newActiveLink().Decode(slices.Clone(frame), &batch) != packet.DropNone {
 			require.Equal(t, Batch{}, batch)
 		}
-		require.LessOrEqual(t, len(batch.Packets), maxSegmentCount)
+		require.LessOrEqual(t, len(batch.Packets), virtio.MaxSegmentCount)
 		for _, reply := range slices.Concat(batch.Replies, batch.Probes) {
 			if parseFrameHeader(reply[0]).etherType != etherTypeARP {
 				require.NoError(t, new(packet.Info).Parse(reply[1]))
@@ -90,7 +91,7 @@ func FuzzCoalescingIsReversible(f *testing.F) {
 			frame := slices.Concat(parts...)
 			require.NoError(t, info.Parse(frame[frameHeaderLength:]))
 			require.Equal(t, packet.DropNone,
-				batch.addPacket(parseFrameHeader(frame).offloadHeader, frame[frameHeaderLength:], &info))
+				batch.AddPacket(virtio.ParseHeader(frame), ethernetHeaderLength, frame[frameHeaderLength:], &info))
 		}
 		require.Equal(t, expected, batch.Packets)
 	})

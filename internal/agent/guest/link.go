@@ -11,6 +11,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/network/virtio"
 )
 
 // Link is the Ethernet link between one guest and its virtual router. The zero value is a link whose port is not
@@ -46,10 +47,8 @@ func (l *Link) BuildAnnouncements() []Frame {
 
 // Batch collects the results of Decode. The zero value is empty.
 type Batch struct {
-	// Packets are IP packets to forward, with complete checksums.
-	Packets [][]byte
-	// HasGuestChecksums is true if the guest computed the transport checksum of one of Packets, which may be wrong.
-	HasGuestChecksums bool
+	// Segmenter has the IP packets to forward.
+	virtio.Segmenter
 	// Replies are the virtual router's frames for the guest.
 	Replies []Frame
 	// Probes ask the guest who has one of its addresses. They are to be sent before Replies.
@@ -57,17 +56,12 @@ type Batch struct {
 	// DeferredFrames are the decoded frames whose reply depends on the answer to a probe. The caller should decode a
 	// copy of each again after ProbeTimeout, which may defer it again.
 	DeferredFrames [][]byte
-	// memory holds the elements of Packets.
-	memory []byte
 }
 
 // Reset empties the batch and invalidates its packets.
-func (b *Batch) Reset() { *b = Batch{Packets: b.Packets[:0], memory: b.memory[:0]} }
-
-// AddCopy adds a copy of an IP packet to Packets.
-func (b *Batch) AddCopy(data []byte) {
-	b.memory = append(b.memory, data...)
-	b.Packets = append(b.Packets, b.memory[len(b.memory)-len(data):])
+func (b *Batch) Reset() {
+	b.Segmenter.Reset()
+	*b = Batch{Segmenter: b.Segmenter}
 }
 
 // Decode adds the packets of a frame from the guest, or the reply to it, to batch. It may modify frame.
@@ -89,7 +83,7 @@ func (l *Link) Decode(frame []byte, batch *Batch) packet.DropReason {
 		return packet.DropUnsupported
 	}
 	var info packet.Info
-	data, err := parsePacket(header.offloadHeader, frame[frameHeaderLength:], &info)
+	data, err := virtio.ParsePacket(header.offload, frame[frameHeaderLength:], &info)
 	if err != nil || getEtherType(data) != header.etherType {
 		return packet.DropMalformed
 	}
@@ -100,7 +94,7 @@ func (l *Link) Decode(frame []byte, batch *Batch) packet.DropReason {
 	case answer == nil && port == unboundPort:
 		return packet.DropPortInactive
 	case answer == nil:
-		return batch.addPacket(header.offloadHeader, data, &info)
+		return batch.AddPacket(header.offload, ethernetHeaderLength, data, &info)
 	}
 	r := &request{link: l, port: port, batch: batch, sourceMAC: header.source, info: info, data: data, body: body}
 	reply, reason := answer(r)

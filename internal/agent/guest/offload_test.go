@@ -12,18 +12,25 @@ import (
 	"golang.org/x/sys/unix"
 
 	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/network/virtio"
+)
+
+const (
+	tcpFlagPSH, tcpFlagCWR               = 0x08, 0x80
+	tcpSequenceOffset, udpChecksumOffset = 4, 6
+	greFlagChecksum, greChecksumOffset   = 0x80, 4
 )
 
 // buildTCPFrame returns a frame that requests TCP segmentation of a pseudorandom payload.
 func buildTCPFrame(source netip.Addr, flags uint8, payloadLength, segmentLength int) []byte {
 	payload := make([]byte, payloadLength)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(payload)
-	offload := offloadHeader{
-		segmentationType: getSegmentationType(&packet.Info{Source: source, Protocol: packet.ProtocolTCP}),
-		segmentLength:    uint16(segmentLength),
+	offload := virtio.Header{SegmentationType: unix.VIRTIO_NET_HDR_GSO_TCPV6, SegmentLength: uint16(segmentLength)}
+	if source.Is4() {
+		offload.SegmentationType = unix.VIRTIO_NET_HDR_GSO_TCPV4
 	}
 	if flags&tcpFlagCWR != 0 {
-		offload.segmentationType |= unix.VIRTIO_NET_HDR_GSO_ECN
+		offload.SegmentationType |= unix.VIRTIO_NET_HDR_GSO_ECN
 	}
 	return buildGuestFrame(offload,
 		packet.AppendTCP(nil, netip.AddrPortFrom(source, 4000), netip.AddrPortFrom(source.Next(), 4001), flags, payload))
@@ -63,13 +70,13 @@ func TestUDPOffloads(t *testing.T) {
 	buildDatagram := func(payload string) []byte {
 		return packet.AppendUDP(nil, netip.AddrPortFrom(guestIPv6, 1), netip.AddrPortFrom(guestIPv6.Next(), 2), []byte(payload))
 	}
-	frame := buildGuestFrame(offloadHeader{segmentationType: unix.VIRTIO_NET_HDR_GSO_UDP_L4, segmentLength: 3},
+	frame := buildGuestFrame(virtio.Header{SegmentationType: unix.VIRTIO_NET_HDR_GSO_UDP_L4, SegmentLength: 3},
 		buildDatagram("abcde"))
 	require.Equal(t, [][]byte{buildDatagram("abc"), buildDatagram("de")}, decodePackets(t, frame))
 
 	partial := buildDatagram("abc")
 	binary.BigEndian.PutUint16(partial[46:], packet.SumPseudoHeader(guestIPv6, guestIPv6.Next(), packet.ProtocolUDP, 11))
-	frame = buildGuestFrame(offloadHeader{flags: unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, checksumStart: 54, checksumOffset: 6}, partial)
+	frame = buildGuestFrame(virtio.Header{Flags: unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, ChecksumStart: 54, ChecksumOffset: 6}, partial)
 	require.Equal(t, [][]byte{buildDatagram("abc")}, decodePackets(t, frame))
 }
 
@@ -78,18 +85,18 @@ func TestInvalidFramesAreDropped(t *testing.T) {
 	for expected, frames := range map[packet.DropReason][][]byte{
 		packet.DropMalformed: {
 			make([]byte, frameHeaderLength-1),
-			buildGuestFrame(offloadHeader{}, segment[:30]),
+			buildGuestFrame(virtio.Header{}, segment[:30]),
 			buildARPRequest(broadcastMAC, "10.0.0.10", "10.0.0.1"),
 			buildTCPFrame(guestIPv4, packet.TCPAck, 100, 0),
-			buildTCPFrame(guestIPv4, packet.TCPAck, maxSegmentCount+1, 1),
+			buildTCPFrame(guestIPv4, packet.TCPAck, virtio.MaxSegmentCount+1, 1),
 			buildGuestFrame(
-				offloadHeader{flags: unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, checksumStart: 14, checksumOffset: 12}, segment),
+				virtio.Header{Flags: unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, ChecksumStart: 14, ChecksumOffset: 12}, segment),
 			buildGuestFrame(
-				offloadHeader{flags: unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, checksumStart: 34, checksumOffset: 29}, segment),
+				virtio.Header{Flags: unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, ChecksumStart: 34, ChecksumOffset: 29}, segment),
 		},
 		packet.DropUnsupported: {
 			make([]byte, 100),
-			buildGuestFrame(offloadHeader{segmentationType: unix.VIRTIO_NET_HDR_GSO_TCPV6, segmentLength: 5}, segment),
+			buildGuestFrame(virtio.Header{SegmentationType: unix.VIRTIO_NET_HDR_GSO_TCPV6, SegmentLength: 5}, segment),
 		},
 	} {
 		for index, frame := range frames {
@@ -98,7 +105,7 @@ func TestInvalidFramesAreDropped(t *testing.T) {
 			require.Equal(t, Batch{}, batch)
 		}
 	}
-	require.Equal(t, packet.DropPortInactive, new(Link).Decode(buildGuestFrame(offloadHeader{}, segment), new(Batch)))
+	require.Equal(t, packet.DropPortInactive, new(Link).Decode(buildGuestFrame(virtio.Header{}, segment), new(Batch)))
 }
 
 func TestCoalescingJoinsOnlyConsecutiveSegments(t *testing.T) {

@@ -12,6 +12,8 @@ import (
 	"github.com/insomniacslk/dhcp/dhcpv6"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/ipv6"
+
+	"fathom.example/fathom/internal/network/virtio"
 )
 
 var secondMAC, thirdMAC = MAC{2, 0, 0, 0, 0, 2}, MAC{2, 0, 0, 0, 0, 3}
@@ -174,7 +176,7 @@ func TestAnnouncementMovesAnAddressAtOnce(t *testing.T) {
 		f.setHolders(guestMAC, secondMAC)
 		f.useAddress(guestMAC)
 		f.useAddress(secondMAC)
-		announcement := buildGuestFrame(offloadHeader{}, buildDiscoveryPacket(
+		announcement := buildGuestFrame(virtio.Header{}, buildDiscoveryPacket(
 			guestLocal, netip.IPv6LinkLocalAllNodes(), ipv6.ICMPTypeNeighborAdvertisement, neighborFlagOverride, f.address.AsSlice()))
 		if f.address.Is4() {
 			announcement = buildNeighborQuery(secondMAC, f.address, f.address)

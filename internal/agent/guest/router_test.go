@@ -19,6 +19,7 @@ import (
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/network/virtio"
 	"fathom.example/fathom/test/knownissues"
 )
 
@@ -35,7 +36,7 @@ func TestARP(t *testing.T) {
 }
 
 func buildDiscoveryFrame(source netip.Addr, messageType ipv6.ICMPType, target string) []byte {
-	return buildGuestFrame(offloadHeader{},
+	return buildGuestFrame(virtio.Header{},
 		buildDiscoveryPacket(source, parseAddress("ff02::2"), messageType, 0, parseAddress(target).AsSlice()))
 }
 
@@ -126,7 +127,7 @@ func TestInactiveLinkResolvesAddresses(t *testing.T) {
 func buildRenewalFrame(clientMAC MAC, server string) []byte {
 	message, _ := dhcpv4.New(dhcpv4.WithMessageType(dhcpv4.MessageTypeRequest),
 		dhcpv4.WithClientIP(guestIPv4.AsSlice()), dhcpv4.WithHwAddr(clientMAC[:]))
-	return buildGuestFrame(offloadHeader{}, packet.AppendUDP(nil, netip.AddrPortFrom(guestIPv4, dhcpv4.ClientPort),
+	return buildGuestFrame(virtio.Header{}, packet.AppendUDP(nil, netip.AddrPortFrom(guestIPv4, dhcpv4.ClientPort),
 		netip.AddrPortFrom(parseAddress(server), dhcpv4.ServerPort), message.ToBytes()))
 }
 
@@ -192,7 +193,7 @@ func TestMACsAreLearnedPerAddress(t *testing.T) {
 
 func buildDHCPv4Frame(messageType dhcpv4.MessageType, modifiers ...dhcpv4.Modifier) []byte {
 	request, _ := dhcpv4.New(append(modifiers, dhcpv4.WithMessageType(messageType))...)
-	return buildGuestFrame(offloadHeader{},
+	return buildGuestFrame(virtio.Header{},
 		packet.AppendUDP(nil, netip.MustParseAddrPort("0.0.0.0:68"), netip.AddrPortFrom(limitedBroadcast, 67), request.ToBytes()))
 }
 
@@ -302,7 +303,7 @@ func buildDHCPv6Frame(messageType dhcpv6.MessageType, heldAddress string) []byte
 func buildDHCPv6FrameTo(destination netip.Addr, messageType dhcpv6.MessageType, modifiers ...dhcpv6.Modifier) []byte {
 	request, _ := dhcpv6.NewMessage(modifiers...)
 	request.MessageType = messageType
-	return buildGuestFrame(offloadHeader{},
+	return buildGuestFrame(virtio.Header{},
 		packet.AppendUDP(nil, netip.AddrPortFrom(guestLocal, 546), netip.AddrPortFrom(destination, 547), request.ToBytes()))
 }
 

@@ -56,6 +56,11 @@ func (n *Network) DeleteHost(id uint64) {
 	n.applyRegistryChange(&statev1.RegistryChange{DeleteHostIds: []uint64{id}})
 }
 
+// CommitRegistryResources applies mutations of the system shard's resource kinds.
+func (n *Network) CommitRegistryResources(mutations ...*statev1.Resource) {
+	n.applyRegistryChange(&statev1.RegistryChange{Resources: mutations})
+}
+
 func (n *Network) applyRegistryChange(change *statev1.RegistryChange) {
 	n.Lock()
 	defer n.Unlock()

@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"errors"
+	"math"
 	"os"
 	"sync/atomic"
 
@@ -9,22 +10,29 @@ import (
 
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/network/virtio"
 )
 
-const readBatchSize = 64
+const (
+	// minBatchSize is the number of packets after which Read takes no further frame.
+	minBatchSize = 64
+	// offloads lets a frame hold up to 64 KiB of one TCP connection.
+	offloads       = unix.TUN_F_CSUM | unix.TUN_F_TSO4 | unix.TUN_F_TSO6 | unix.TUN_F_TSO_ECN
+	maxFrameLength = virtio.HeaderLength + packet.IPv6HeaderLength + math.MaxUint16
+)
 
 // Queue is the part of the device that one worker uses. The kernel keeps each flow in one queue.
 type Queue struct {
 	// WriteErrorCount counts the packets that the kernel has refused.
 	WriteErrorCount atomic.Uint64
 
-	// HasValidChecksums is true if the last Read has computed the transport checksums of all its packets.
-	HasValidChecksums bool
-
 	descriptor int
-	memory     []byte
+	frame      []byte
+	segmenter  virtio.Segmenter
 	datagrams  []packet.Datagram
-	unsent     [][]byte
+
+	coalescer virtio.Coalescer
+	unsent    [][]byte
 }
 
 func openQueue(isFirst bool) (*Queue, error) {
@@ -32,7 +40,7 @@ func openQueue(isFirst bool) (*Queue, error) {
 	if err != nil {
 		return nil, err
 	}
-	flags := uint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_MULTI_QUEUE)
+	flags := uint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_MULTI_QUEUE | unix.IFF_VNET_HDR)
 	if isFirst {
 		flags |= unix.IFF_TUN_EXCL
 	}
@@ -41,10 +49,13 @@ func openQueue(isFirst bool) (*Queue, error) {
 	if err != nil {
 		return nil, &os.PathError{Op: "open", Path: "/dev/net/tun", Err: err}
 	}
-	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
+	if err = unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err == nil {
+		err = unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, offloads)
+	}
+	if err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
-	return &Queue{descriptor: descriptor, memory: make([]byte, readBatchSize*geneve.MaxDatagramLength)}, nil
+	return &Queue{descriptor: descriptor, frame: make([]byte, maxFrameLength), segmenter: virtio.Segmenter{Headroom: geneve.HeaderLength}}, nil
 }
 
 // Descriptor is readable while packets wait.
@@ -52,29 +63,47 @@ func (q *Queue) Descriptor() int { return q.descriptor }
 
 // Read returns waiting IP packets, each after geneve.HeaderLength unused bytes. They are valid until the next call.
 func (q *Queue) Read() (datagrams []packet.Datagram, isDrained bool, err error) {
-	q.datagrams = q.datagrams[:0]
-	for free := q.memory; len(q.datagrams) < readBatchSize; {
-		length, err := unix.Read(q.descriptor, free[geneve.HeaderLength:geneve.MaxDatagramLength])
-		if errors.Is(err, unix.EAGAIN) {
-			return q.datagrams, true, nil
-		} else if err != nil {
+	q.segmenter.Reset()
+	for !isDrained && len(q.segmenter.Packets) < minBatchSize {
+		length, err := unix.Read(q.descriptor, q.frame)
+		if isDrained = errors.Is(err, unix.EAGAIN); err == nil {
+			q.addFrame(q.frame[:length])
+		} else if !isDrained {
 			return nil, true, os.NewSyscallError("read "+DeviceName, err)
 		}
-		length += geneve.HeaderLength
-		q.datagrams = append(q.datagrams, packet.Datagram{Data: free[:length:length]})
-		free = free[length:]
 	}
-	return q.datagrams, false, nil
+	q.datagrams = q.datagrams[:0]
+	for _, data := range q.segmenter.Packets {
+		// The kernel enforces the device's MTU. If an operator raises that, a truncated packet counts as malformed.
+		q.datagrams = append(q.datagrams, packet.Datagram{Data: data[:min(len(data), geneve.MaxDatagramLength)]})
+	}
+	return q.datagrams, isDrained, nil
 }
 
+// addFrame adds an empty packet for an invalid frame, so that the forwarder counts it as malformed.
+func (q *Queue) addFrame(frame []byte) {
+	var info packet.Info
+	header := virtio.ParseHeader(frame)
+	data, err := virtio.ParsePacket(header, frame[virtio.HeaderLength:], &info)
+	if err != nil || q.segmenter.AddPacket(header, 0, data, &info) != packet.DropNone {
+		q.segmenter.AddCopy(nil)
+	}
+}
+
+// HasValidChecksums reports whether the last Read has computed the transport checksums of all its packets.
+func (q *Queue) HasValidChecksums() bool { return !q.segmenter.HasUnverifiedChecksums }
+
 // Send implements core.Uplink.
-func (q *Queue) Send(data []byte, _ bool) { q.unsent = append(q.unsent, data) }
+func (q *Queue) Send(data []byte, hasValidChecksum bool) {
+	q.coalescer.TrustsChecksums = hasValidChecksum && (q.coalescer.TrustsChecksums || len(q.unsent) == 0)
+	q.unsent = append(q.unsent, data)
+}
 
 // Flush implements core.Uplink.
 func (q *Queue) Flush() {
-	for _, data := range q.unsent {
-		if _, err := unix.Write(q.descriptor, data); err != nil {
-			q.WriteErrorCount.Add(1)
+	for _, parts := range q.coalescer.Coalesce(q.unsent, nil, nil) {
+		if _, err := unix.Writev(q.descriptor, parts); err != nil {
+			q.WriteErrorCount.Add(uint64(len(parts) - 1))
 		}
 	}
 	clear(q.unsent)

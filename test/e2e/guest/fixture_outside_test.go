@@ -62,7 +62,11 @@ protocol bgp { local as 65000; neighbor 2001:db8:%[1]d::2 as 65001; passive; ipv
 
 // startOutside returns a cluster of two gateways, of which uplinkCount are uplinks, with the pools ipv4 and ipv6.
 func startOutside(t testing.TB, uplinkCount int) *outside {
-	c := startCluster(t, offloadForever)
+	return startOutsideWithOffload(t, uplinkCount, offloadForever)
+}
+
+func startOutsideWithOffload(t testing.TB, uplinkCount int, offloadFlags string) *outside {
+	c := startCluster(t, offloadFlags)
 	o := &outside{namespace: createNamespace(t), cluster: c}
 	o.run("sysctl -w net.ipv4.fib_multipath_hash_policy=1 net.ipv6.fib_multipath_hash_policy=1 net.ipv6.conf.default.accept_dad=0")
 	o.run("for address in %s %s %s; do ip address add $address dev lo; done", outsideIPv4, otherOutsideIPv4, outsideIPv6)
@@ -112,6 +116,14 @@ func (g *guest) givePublicAddresses() (addresses []netip.Addr) {
 		addresses = append(addresses, netip.MustParseAddr(text.(string)))
 	}
 	return addresses
+}
+
+// giveNewIPv4Address replaces the public addresses of g, and does not wait for that.
+func (g *guest) giveNewIPv4Address() netip.Addr {
+	name := fmt.Sprint("address-", lastNameNumber.Add(1))
+	address := g.host.cluster.runFathom("public-address create %s --tenant %s", name, g.tenant)["address"].(string)
+	g.host.cluster.runFathom("port update %s --tenant %s --public-address %s", g.name, g.tenant, name)
+	return netip.MustParseAddr(address)
 }
 
 // createNAT creates the NAT egress in tenant acme, and returns its address.

@@ -1,8 +1,11 @@
 package guest
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -192,7 +195,9 @@ func TestOutsideConnectionsSurviveFaults(t *testing.T) {
 	// Without controllers, the saved version lets a gateway open its uplink with the state of its peers.
 	c.startProcesses("gateway-2")
 	o.waitForNextHops(2)
-	c.runFathom("rule update echo --tenant acme --priority 999 --wait") // The hosts then know both gateways.
+	for _, h := range c.hosts {
+		waitUntil(t, h.Name+" knows both gateways", func() bool { return len(h.getStatus().GetGateways()) == 2 })
+	}
 	require.NoError(t, c.Kill("controller-1", "gateway-2"))
 	o.waitForNextHops(1)
 	c.startProcesses("gateway-2")
@@ -228,4 +233,31 @@ func TestPathMTUAndFragmentsCrossTheUplinks(t *testing.T) {
 	require.Contains(t, output, "mtu = 1340")
 	// An ICMP error reaches the socket that has caused it.
 	require.ErrorContains(t, worker.connect("udp", otherOutsideIPv4).tryEcho(10), "connection refused")
+}
+
+// The file stands for an acknowledgement that is ahead of the state with which the gateway restarts.
+func TestUplinkStaysClosedBelowItsSavedVersion(t *testing.T) {
+	o := startOutside(t, 1)
+	c := o.cluster
+	require.NoError(t, c.Kill("gateway-1"))
+	o.waitForNextHops(0)
+	path := filepath.Join(c.Directory, "gateway-1", "uplink.json")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var position map[string]uint64
+	require.NoError(t, json.Unmarshal(content, &position))
+	const missingCount = 20
+	position["registry_version"] += missingCount
+	content, err = json.Marshal(position)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+
+	c.startProcesses("gateway-1")
+	c.runFathom("tenant create probe --wait")
+	require.Equal(t, "closed", c.runFathom("uplink get gateway-1")["state"])
+	require.Empty(t, o.uplinks[0].run("ip route show table all dev fathom0 %s", ipv4Pool))
+	for index := range missingCount {
+		c.runFathom("address-pool update ipv4 --quarantine %dh", 1+index)
+	}
+	o.waitForNextHops(1)
 }

@@ -1,4 +1,4 @@
-package guest
+package virtio
 
 import (
 	"encoding/binary"
@@ -18,13 +18,12 @@ const (
 )
 
 // findSegmentedPacket returns the IP packet whose payload is to be segmented, and its offset in data. That is outer
-// itself unless the guest uses tunnel offload. The result is zero for an unsupported tunnel.
+// itself unless the sender uses tunnel offload. The result is zero for an unsupported tunnel.
 //
 // A packet socket reports only the offset of the inner transport header. The inner packet is therefore the one that
 // has its transport header there and ends with data, whichever encapsulation precedes it.
-func findSegmentedPacket(offload offloadHeader, data []byte, outer *packet.Info) (inner packet.Info, offset int) {
-	transportOffset := int(offload.checksumStart) - ethernetHeaderLength
-	if offload.flags&unix.VIRTIO_NET_HDR_F_NEEDS_CSUM == 0 || transportOffset <= outer.TransportOffset {
+func findSegmentedPacket(offload Header, transportOffset int, data []byte, outer *packet.Info) (inner packet.Info, offset int) {
+	if offload.Flags&unix.VIRTIO_NET_HDR_F_NEEDS_CSUM == 0 || transportOffset <= outer.TransportOffset {
 		return *outer, 0
 	}
 	if !isTunnelProtocol(outer.Protocol) || outer.IsFragment() || transportOffset > min(len(data), maxSegmentHeaderLength) {

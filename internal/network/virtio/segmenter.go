@@ -1,18 +1,19 @@
-package guest
+package virtio
 
 import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"fathom.example/fathom/internal/network/packet"
 )
 
-// These limits bound the memory and the time that one frame can cost.
 const (
-	maxSegmentCount        = 2048
+	// MaxSegmentCount and maxSegmentHeaderLength bound the memory and the time that one frame can cost.
+	MaxSegmentCount        = 2048
 	maxSegmentHeaderLength = 256
 )
 
@@ -30,14 +31,14 @@ const (
 // jumboOptionPrefix follows the next header field in a hop-by-hop header with only a jumbo payload option (RFC 2675).
 var jumboOptionPrefix = []byte{0, 0xc2, 4}
 
-// parsePacket parses the IP packet of a frame into info, and returns it without padding. A packet for segmentation
+// ParsePacket parses the IP packet of a frame into info, and returns it without padding. A packet for segmentation
 // can be too long for its length field, which is then zero (BIG TCP); info.Length is its true length.
-func parsePacket(offload offloadHeader, data []byte, info *packet.Info) ([]byte, error) {
+func ParsePacket(offload Header, data []byte, info *packet.Info) ([]byte, error) {
 	const jumboHeaderLength = 8
-	isOversized := offload.segmentationType != unix.VIRTIO_NET_HDR_GSO_NONE && len(data) > math.MaxUint16
+	isOversized := offload.SegmentationType != unix.VIRTIO_NET_HDR_GSO_NONE && len(data) > math.MaxUint16
 	if isOversized {
 		extension := data[packet.IPv6HeaderLength:]
-		if getEtherType(data) == etherTypeIPv6 && data[6] == unix.IPPROTO_HOPOPTS &&
+		if isIPv6(data) && data[6] == unix.IPPROTO_HOPOPTS &&
 			bytes.HasPrefix(extension[1:], jumboOptionPrefix) {
 			data[6] = extension[0]
 			copy(data[jumboHeaderLength:], data[:packet.IPv6HeaderLength])
@@ -54,14 +55,41 @@ func parsePacket(offload offloadHeader, data []byte, info *packet.Info) ([]byte,
 	return data[:info.Length], nil
 }
 
-// addPacket performs the offloads that the guest requested for the IP packet in data, and adds the result.
-func (b *Batch) addPacket(offload offloadHeader, data []byte, info *packet.Info) packet.DropReason {
-	if offload.segmentationType != unix.VIRTIO_NET_HDR_GSO_NONE {
-		return b.addSegments(offload, data, info)
+// Segmenter collects complete IP packets. The zero value is empty.
+type Segmenter struct {
+	// Headroom is the number of unused bytes with which each element of Packets starts.
+	Headroom int
+	Packets  [][]byte
+	// HasUnverifiedChecksums is true if the sender computed the transport checksum of one of Packets, which may be wrong.
+	HasUnverifiedChecksums bool
+	// memory holds the elements of Packets.
+	memory []byte
+}
+
+// Reset empties s and invalidates its packets.
+func (s *Segmenter) Reset() {
+	*s = Segmenter{Headroom: s.Headroom, Packets: s.Packets[:0], memory: s.memory[:0]}
+}
+
+// AddCopy adds a copy of an IP packet to Packets.
+func (s *Segmenter) AddCopy(data []byte) { s.addConcatenation(nil, data) }
+
+// addConcatenation returns the added packet without its headroom.
+func (s *Segmenter) addConcatenation(headers, payload []byte) []byte {
+	start := len(s.memory)
+	s.memory = append(append(slices.Grow(s.memory, s.Headroom)[:start+s.Headroom], headers...), payload...)
+	s.Packets = append(s.Packets, s.memory[start:])
+	return s.memory[start+s.Headroom:]
+}
+
+// AddPacket performs the offloads that the sender requested for a result of ParsePacket, and adds the outcome.
+func (s *Segmenter) AddPacket(offload Header, linkHeaderLength int, data []byte, info *packet.Info) packet.DropReason {
+	start := int(offload.ChecksumStart) - linkHeaderLength
+	if offload.SegmentationType != unix.VIRTIO_NET_HDR_GSO_NONE {
+		return s.addSegments(offload, start, data, info)
 	}
-	if offload.flags&unix.VIRTIO_NET_HDR_F_NEEDS_CSUM != 0 {
-		start := int(offload.checksumStart) - ethernetHeaderLength
-		fieldOffset := start + int(offload.checksumOffset)
+	if offload.Flags&unix.VIRTIO_NET_HDR_F_NEEDS_CSUM != 0 {
+		fieldOffset := start + int(offload.ChecksumOffset)
 		if start < info.TransportOffset || fieldOffset+2 > len(data) ||
 			info.IsICMP() && fieldOffset < info.TransportOffset+2 {
 			return packet.DropMalformed // The checksum would overwrite a field by which the packet was classified.
@@ -69,14 +97,14 @@ func (b *Batch) addPacket(offload offloadHeader, data []byte, info *packet.Info)
 		// The field holds the sum of the pseudo-header.
 		checksum := ^packet.Sum(data[start:], 0)
 		// In UDP, zero means that there is no checksum. Only the field's offset identifies a datagram inside a tunnel.
-		if checksum == 0 && offload.checksumOffset == udpChecksumOffset {
+		if checksum == 0 && offload.ChecksumOffset == udpChecksumOffset {
 			checksum = 0xffff
 		}
 		binary.BigEndian.PutUint16(data[fieldOffset:], checksum)
 	} else {
-		b.HasGuestChecksums = true
+		s.HasUnverifiedChecksums = true
 	}
-	b.AddCopy(data)
+	s.AddCopy(data)
 	return packet.DropNone
 }
 
@@ -95,30 +123,28 @@ func getSegmentationType(info *packet.Info) uint8 {
 }
 
 // matchesSegmentationType reports whether the segmentation that offload requests applies to the packet info.
-func matchesSegmentationType(offload offloadHeader, info *packet.Info) bool {
+func matchesSegmentationType(offload Header, info *packet.Info) bool {
 	applicable := getSegmentationType(info)
-	requested := offload.segmentationType &^ unix.VIRTIO_NET_HDR_GSO_ECN
+	requested := offload.SegmentationType &^ unix.VIRTIO_NET_HDR_GSO_ECN
 	return applicable != unix.VIRTIO_NET_HDR_GSO_NONE && requested == applicable
 }
 
 // addSegments divides the payload of a TCP or UDP packet, which may be inside a tunnel, among packets with
-// offload.segmentLength bytes of it.
-func (b *Batch) addSegments(offload offloadHeader, data []byte, outer *packet.Info) packet.DropReason {
-	inner, innerOffset := findSegmentedPacket(offload, data, outer)
+// offload.SegmentLength bytes of it.
+func (s *Segmenter) addSegments(offload Header, checksumStart int, data []byte, outer *packet.Info) packet.DropReason {
+	inner, innerOffset := findSegmentedPacket(offload, checksumStart, data, outer)
 	if !matchesSegmentationType(offload, &inner) {
 		return packet.DropUnsupported
 	}
 	headers := data[:innerOffset+inner.PayloadOffset]
 	payload := data[len(headers):]
-	segmentLength := int(offload.segmentLength)
-	if len(payload) == 0 || len(payload) > segmentLength*maxSegmentCount || len(headers) > maxSegmentHeaderLength {
+	segmentLength := int(offload.SegmentLength)
+	if len(payload) == 0 || len(payload) > segmentLength*MaxSegmentCount || len(headers) > maxSegmentHeaderLength {
 		return packet.DropMalformed
 	}
 	for index := range (len(payload) + segmentLength - 1) / segmentLength {
 		offset := index * segmentLength
-		start := len(b.memory)
-		b.memory = append(append(b.memory, headers...), payload[offset:min(offset+segmentLength, len(payload))]...)
-		segment := b.memory[start:]
+		segment := s.addConcatenation(headers, payload[offset:min(offset+segmentLength, len(payload))])
 		transport := finishIPHeader(segment[innerOffset:], &inner, index)
 		if inner.Protocol == packet.ProtocolUDP {
 			binary.BigEndian.PutUint16(transport[udpLengthOffset:], uint16(len(transport)))
@@ -129,7 +155,6 @@ func (b *Batch) addSegments(offload offloadHeader, data []byte, outer *packet.In
 		if innerOffset > 0 {
 			finishTunnelHeader(finishIPHeader(segment, outer, index), outer)
 		}
-		b.Packets = append(b.Packets, segment)
 	}
 	return packet.DropNone
 }
@@ -145,21 +170,21 @@ func finishIPHeader(segment []byte, info *packet.Info, index int) []byte {
 }
 
 // advanceTCPHeader turns a copy of an unsegmented packet's header into that of the segment at payloadOffset.
-func advanceTCPHeader(header []byte, offload offloadHeader, payloadOffset, payloadLength int) {
+func advanceTCPHeader(header []byte, offload Header, payloadOffset, payloadLength int) {
 	sequence := header[tcpSequenceOffset:]
 	binary.BigEndian.PutUint32(sequence, binary.BigEndian.Uint32(sequence)+uint32(payloadOffset))
 	// Without the ECN offload the flag is a bit of the counter of Accurate ECN, which every segment carries.
-	if payloadOffset > 0 && offload.segmentationType&unix.VIRTIO_NET_HDR_GSO_ECN != 0 {
+	if payloadOffset > 0 && offload.SegmentationType&unix.VIRTIO_NET_HDR_GSO_ECN != 0 {
 		header[tcpFlagsOffset] &^= tcpFlagCWR
 	}
-	if payloadOffset+int(offload.segmentLength) < payloadLength {
+	if payloadOffset+int(offload.SegmentLength) < payloadLength {
 		header[tcpFlagsOffset] &^= packet.TCPFin | tcpFlagPSH
 	}
 }
 
 // setIPLength sets the length field, and any checksum, of the IP header of a packet of packetLength bytes.
 func setIPLength(header []byte, packetLength int) {
-	if getEtherType(header) == etherTypeIPv6 {
+	if isIPv6(header) {
 		binary.BigEndian.PutUint16(header[4:], uint16(packetLength-packet.IPv6HeaderLength))
 		return
 	}
