@@ -8,13 +8,12 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 )
 
 // WriteJSON writes the object with sorted keys and indentation, and a newline.
 func (o Object) WriteJSON(writer io.Writer) error {
-	w := &jsonWriter{output: bufio.NewWriterSize(writer, 64<<10)}
-	w.leafEncoder = json.NewEncoder(&w.leaf)
-	w.leafEncoder.SetEscapeHTML(false)
+	w := newJSONWriter(writer)
 	w.writeValue(o, 0)
 	w.writeLineBreak(0)
 	return cmp.Or(w.err, w.output.Flush())
@@ -29,6 +28,31 @@ type jsonWriter struct {
 	err         error
 }
 
+func newJSONWriter(writer io.Writer) *jsonWriter {
+	w := &jsonWriter{output: bufio.NewWriterSize(writer, 64<<10)}
+	w.leafEncoder = json.NewEncoder(&w.leaf)
+	w.leafEncoder.SetEscapeHTML(false)
+	return w
+}
+
+func (w *jsonWriter) writeMessages(messages messageList, depth int) {
+	var mutex sync.Mutex
+	w.writeText("[")
+	writeBlocks(w.output, messages.Len(), func(buffer *bytes.Buffer, first, end int) {
+		block := newJSONWriter(buffer)
+		block.writeElementRange(first, end, messages.Len(), depth, func(index int) {
+			message, fields := messages.Get(index).Message(), messages.sortedFields
+			block.writeElements("{", "}", len(fields), depth+1, func(index int) {
+				block.writeField(string(fields[index].Name()), convertField(message, fields[index]), depth+2)
+			})
+		})
+		mutex.Lock()
+		defer mutex.Unlock()
+		w.err = cmp.Or(w.err, block.err, block.output.Flush())
+	})
+	w.writeText("]")
+}
+
 func (w *jsonWriter) writeValue(value any, depth int) {
 	switch value := value.(type) {
 	case Object:
@@ -36,12 +60,7 @@ func (w *jsonWriter) writeValue(value any, depth int) {
 		slices.Sort(names)
 		w.writeElements("{", "}", len(names), depth, func(index int) { w.writeField(names[index], value[names[index]], depth+1) })
 	case messageList:
-		w.writeElements("[", "]", value.Len(), depth, func(index int) {
-			message, fields := value.Get(index).Message(), value.sortedFields
-			w.writeElements("{", "}", len(fields), depth+1, func(index int) {
-				w.writeField(string(fields[index].Name()), convertField(message, fields[index]), depth+2)
-			})
-		})
+		w.writeMessages(value, depth)
 	case []any:
 		w.writeElements("[", "]", len(value), depth, func(index int) { w.writeValue(value[index], depth+1) })
 	default:
@@ -59,7 +78,13 @@ func (w *jsonWriter) writeField(name string, value any, depth int) {
 
 func (w *jsonWriter) writeElements(opening, closing string, count, depth int, writeElement func(index int)) {
 	w.writeText(opening)
-	for index := range count {
+	w.writeElementRange(0, count, count, depth, writeElement)
+	w.writeText(closing)
+}
+
+// writeElementRange writes the elements from first to before end of a list or object that has count.
+func (w *jsonWriter) writeElementRange(first, end, count, depth int, writeElement func(index int)) {
+	for index := first; index < end; index++ {
 		w.writeLineBreak(depth + 1)
 		writeElement(index)
 		if index < count-1 {
@@ -68,7 +93,6 @@ func (w *jsonWriter) writeElements(opening, closing string, count, depth int, wr
 			w.writeLineBreak(depth)
 		}
 	}
-	w.writeText(closing)
 }
 
 func (w *jsonWriter) writeLineBreak(depth int) {

@@ -39,8 +39,8 @@ func listSortedFields(descriptor protoreflect.MessageDescriptor) (fields []proto
 	return fields
 }
 
-// selectRows returns a function that converts what table needs of the element at an index. Each call overwrites the last result.
-func (l messageList) selectRows(table Table) func(index int) any {
+// newRowReader converts only the fields that table needs.
+func (l messageList) newRowReader(table Table) rowReader {
 	fields := slices.DeleteFunc(slices.Clone(l.sortedFields), func(field protoreflect.FieldDescriptor) bool {
 		return table.Computed == nil && !slices.ContainsFunc(strings.Fields(table.Columns), func(column string) bool {
 			name, _, _ := strings.Cut(column, ".")

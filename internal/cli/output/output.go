@@ -3,6 +3,7 @@ package output
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -88,7 +89,7 @@ func (o Object) WriteTables(writer io.Writer, tables ...Table) error {
 	buffered := bufio.NewWriter(writer)
 	aligner := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
 	for i, table := range tables {
-		rowCount, getRow := o.selectRows(table)
+		rowCount, newRowReader := o.selectRows(table)
 		if i > 0 && rowCount == 0 {
 			continue
 		}
@@ -98,34 +99,42 @@ func (o Object) WriteTables(writer io.Writer, tables ...Table) error {
 		if table.Title != "" {
 			fmt.Fprintln(aligner, table.Title+":")
 		}
-		table.writeRows(aligner, rowCount, getRow)
+		table.writeHeading(aligner)
+		writeBlocks(aligner, rowCount, func(buffer *bytes.Buffer, first, end int) { table.writeRows(buffer, newRowReader(), first, end) })
 	}
 	return cmp.Or(aligner.Flush(), buffered.Flush())
 }
 
-func (o Object) selectRows(table Table) (rowCount int, getRow func(index int) any) {
+// rowReader returns the row at index, which is valid until the next call.
+type rowReader func(index int) any
+
+func (o Object) selectRows(table Table) (rowCount int, newRowReader func() rowReader) {
 	if messages, isMessageList := o[table.List].(messageList); isMessageList {
-		return messages.Len(), messages.selectRows(table)
+		return messages.Len(), func() rowReader { return messages.newRowReader(table) }
 	}
 	rows := []any{o}
 	if table.List != "" {
 		rows, _ = o[table.List].([]any)
 	}
-	return len(rows), func(index int) any { return rows[index] }
+	return len(rows), func() rowReader { return func(index int) any { return rows[index] } }
 }
 
-// writeRows writes a heading and the rows or, without columns, a line per scalar row.
-func (t Table) writeRows(writer io.Writer, rowCount int, getRow func(index int) any) {
+func (t Table) writeHeading(writer io.Writer) {
 	columns := strings.Fields(t.Columns)
-	cells := make([]string, len(columns))
 	for i, column := range columns {
-		cells[i] = strings.ToUpper(column[strings.LastIndexByte(column, '.')+1:])
+		columns[i] = strings.ToUpper(column[strings.LastIndexByte(column, '.')+1:])
 	}
 	if len(columns) > 0 {
-		fmt.Fprintln(writer, strings.Join(cells, "\t"))
+		fmt.Fprintln(writer, strings.Join(columns, "\t"))
 	}
-	for index := range rowCount {
-		row := getRow(index)
+}
+
+// writeRows writes the rows from first to before end. A scalar row is a line by itself.
+func (t Table) writeRows(writer io.Writer, readRow rowReader, first, end int) {
+	columns := strings.Fields(t.Columns)
+	cells := make([]string, len(columns))
+	for index := first; index < end; index++ {
+		row := readRow(index)
 		object, isObject := row.(Object)
 		if !isObject {
 			fmt.Fprintln(writer, formatCell(row))

@@ -115,28 +115,34 @@ func (r *readAdmitter) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc 
 				cost += time.Duration(len(record.GetChanges())) * auditChangeCost
 			}
 		}
-		byteCount := proto.Size(response.Any().(proto.Message))
-		if _, isPortList := response.Any().(*fathomv1.ListPortsResponse); isPortList {
-			shareFactor = r.computePortListFactor(tenantID)
-		}
-		finish(byteCount)
+		shareFactor = r.computeShareFactor(tenantID, request.Any(), response.Any())
+		finish(proto.Size(response.Any().(proto.Message)))
 		return response, nil
 	}
 }
 
-// maxPortListFactor lets the lists of one tenant's ports take about one core.
-const maxPortListFactor = 4
+// maxShareFactor lets the long lists of one tenant or token take about one core.
+const maxShareFactor = 4
 
-// computePortListFactor returns by how much a tenant's share grows for lists of its ports. It is proportional to its size
-// above the default quota, which only an operator can grant.
-func (r *readAdmitter) computePortListFactor(tenantID uint64) float64 {
+// computeShareFactor returns by how much the share of reads grows for a list whose length follows the number of ports.
+// It is proportional to a tenant's size above the default quota, which only an operator can grant.
+func (r *readAdmitter) computeShareFactor(tenantID uint64, request, response any) float64 {
+	// With the usual share, an export could not keep up with 30,000 changes per second.
+	if _, isExport := request.(*fathomv1.ListAllAuditRecordsRequest); isExport {
+		return maxShareFactor
+	}
+	switch response.(type) {
+	case *fathomv1.ListPortsResponse, *fathomv1.ListAuditRecordsResponse:
+	default:
+		return 1
+	}
 	portCount := 0
 	r.shards.ReadShardOfID(tenantID, func(state machine.TenantState) {
 		if tenant := state.Catalog.Replica().Tenant(tenantID); tenant != nil {
 			portCount = tenant.PortCount()
 		}
 	})
-	return min(max(1, float64(portCount)/catalog.DefaultPortQuota), maxPortListFactor)
+	return min(max(1, float64(portCount)/catalog.DefaultPortQuota), maxShareFactor)
 }
 
 // findTenantID returns the tenant that an operator's request names, or 0.
