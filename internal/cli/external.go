@@ -132,7 +132,7 @@ func newUplinkCommand() *cobra.Command {
 			func(ctx context.Context, name string) (proto.Message, error) {
 				uplink, err := creator.client.CreateUplink(ctx, &fathomv1.CreateUplinkRequest{RequestId: creator.requestID, Name: name})
 				if err == nil && uplink.GetState() != "open" {
-					creator.printWarning("uplink %s is %s: run the gateway of this name with --uplink-netns", uplink.GetName(), uplink.GetState())
+					creator.printWarning("uplink %s is %s: run the gateway of this name with --uplink-netns, and check the interface there", uplink.GetName(), uplink.GetState())
 				}
 				return uplink, err
 			}),

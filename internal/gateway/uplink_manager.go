@@ -33,6 +33,7 @@ const (
 	// peer's is younger than maxCurrentStaleness, so the last uplinks keep announcing without the controllers.
 	maxAnnouncedStaleness = 3 * time.Second
 	maxCurrentStaleness   = 1500 * time.Millisecond
+	carrierCheckInterval  = 100 * time.Millisecond
 )
 
 // registryPosition is the content of uplinkFileName.
@@ -69,8 +70,11 @@ type uplinkManager struct {
 	path      string
 	startedAt time.Time
 
-	// view belongs to the goroutine that calls update.
-	view                uplinkView
+	// These belong to the goroutine that calls update.
+	view           uplinkView
+	hasLostCarrier bool
+	carrierCheck   rate.Sometimes
+
 	isOpen, isAnnounced atomic.Bool
 	errorLog            rate.Sometimes
 
@@ -82,7 +86,7 @@ type uplinkManager struct {
 func newUplinkManager(config *Config, source *follower.Follower, datapath *Datapath) (_ *uplinkManager, err error) {
 	m := &uplinkManager{
 		follower: source, datapath: datapath, name: config.Credentials.Identity().Name, startedAt: time.Now(),
-		errorLog: rate.Sometimes{Interval: time.Minute},
+		errorLog: rate.Sometimes{Interval: time.Minute}, carrierCheck: rate.Sometimes{Interval: carrierCheckInterval},
 	}
 	if directory := config.Credentials.Directory(); directory != "" {
 		m.path = filepath.Join(directory, uplinkFileName)
@@ -146,8 +150,11 @@ func (m *uplinkManager) update(now time.Time, isReady, isDraining bool) {
 	if isOpen && m.saved.Load() == nil && wasCurrent {
 		m.logError(m.savePosition(view.position))
 	}
+	if isOpen {
+		m.carrierCheck.Do(m.checkCarrier)
+	}
 	saved := m.saved.Load()
-	isOpen = isOpen && saved != nil && (m.isOpen.Load() || !view.position.isBefore(*saved))
+	isOpen = isOpen && !m.hasLostCarrier && saved != nil && (m.isOpen.Load() || !view.position.isBefore(*saved))
 	staleness := m.follower.GetStaleness()
 	status := core.UplinkStatus{IsOpen: isOpen, IsCurrent: staleness < maxCurrentStaleness, Address: m.datapath.Address(), Peers: view.peers}
 	if m.datapath.SetUplinkStatus(now, status) {
@@ -168,6 +175,15 @@ func (m *uplinkManager) update(now time.Time, isReady, isDraining bool) {
 	if wasOpen, wasAnnounced := m.isOpen.Swap(isOpen), m.isAnnounced.Swap(isAnnounced); wasOpen != isOpen || wasAnnounced != isAnnounced {
 		slog.Info("uplink changed", "is_open", isOpen, "is_announced", isAnnounced)
 	}
+}
+
+func (m *uplinkManager) checkCarrier() {
+	hasLostCarrier, err := m.device.HasLostCarrier()
+	m.logError(err)
+	if hasLostCarrier && !m.hasLostCarrier {
+		slog.Warn("closing the uplink, because every outside interface is down")
+	}
+	m.hasLostCarrier = hasLostCarrier
 }
 
 func (m *uplinkManager) logError(err error) {

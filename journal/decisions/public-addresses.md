@@ -61,6 +61,6 @@ Small packets still cost one system call each. AF_XDP would avoid that, but woul
 ## What remains
 
 - A restore returns an address to its former tenant, and does not compare the backup's age with the quarantine.
-- An uplink whose outside link is down still takes outbound packets.
+- An uplink whose outside path fails while its interface has a carrier still takes outbound packets.
 - When a block's ports return faster than a server's `TIME_WAIT`, some handshakes need a second SYN: 63 of 192 with a block of 64.
 - The checker and the seeded simulation have no model of the outside.

@@ -309,7 +309,7 @@ type Uplink struct {
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The name of the gateway.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Set by GetUplink and ListUplinks: "open", "closed" if the gateway has no uplink device or has not caught up, or
+	// Set by GetUplink and ListUplinks: "open", "closed" if the gateway has no uplink device, no carrier or an old state, or
 	// "unreachable".
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// The registry version below which the gateway never opens its uplink.

@@ -192,7 +192,7 @@ func (e *External) ListExternalProblems(ctx context.Context) (problems []string)
 	isUnreachable := map[string]bool{}
 	for _, uplink := range uplinks {
 		if isUnreachable[uplink.Name] = uplink.State == uplinkUnreachable; uplink.State == uplinkClosed {
-			problems = append(problems, fmt.Sprintf("uplink %s is closed: its gateway lacks --uplink-netns, or has not caught up", uplink.Name))
+			problems = append(problems, fmt.Sprintf("uplink %s is closed: its gateway lacks --uplink-netns or a carrier there, or has not caught up", uplink.Name))
 		} else if uplink.State == uplinkUnreachable {
 			problems = append(problems, fmt.Sprintf("uplink %s is unreachable", uplink.Name))
 		}

@@ -161,6 +161,16 @@ func (d *Device) replaceRoutes(table int, prefixes []netip.Prefix) error {
 	return nil
 }
 
+// HasLostCarrier reports whether the namespace has outside interfaces, and all of them are down.
+func (d *Device) HasLostCarrier() (bool, error) {
+	links, err := d.handle.LinkList()
+	links = slices.DeleteFunc(links, func(link netlink.Link) bool {
+		return link.Attrs().Name == DeviceName || link.Attrs().Flags&net.FlagLoopback != 0
+	})
+	hasCarrier := slices.ContainsFunc(links, func(link netlink.Link) bool { return link.Attrs().RawFlags&unix.IFF_LOWER_UP != 0 })
+	return err == nil && len(links) > 0 && !hasCarrier, err
+}
+
 // ReadOverflowCount returns the number of packets that the kernel has dropped because a queue was full. It may be called
 // from any goroutine.
 func (d *Device) ReadOverflowCount() (uint64, error) {

@@ -261,3 +261,18 @@ func TestUplinkStaysClosedBelowItsSavedVersion(t *testing.T) {
 	}
 	o.waitForNextHops(1)
 }
+
+func TestOutboundPacketsLeaveAnUplinkWithoutACarrier(t *testing.T) {
+	o := startOutside(t, 2)
+	web := o.cluster.hosts[0].startGuest(10)
+	web.givePublicAddresses()
+	o.startEchoServer()
+	o.run("ip link set %s down", o.uplinks[0].name)
+	o.waitForNextHops(1)
+	for range 16 {
+		web.connect("tcp", outsideIPv4).requireEcho(100)
+	}
+	require.Equal(t, "closed", o.cluster.runFathom("uplink get gateway-1")["state"])
+	o.run("ip link set %s up", o.uplinks[0].name)
+	waitUntil(t, "the uplink is open", func() bool { return o.cluster.runFathom("uplink get gateway-1")["state"] == "open" })
+}

@@ -93,7 +93,7 @@ func replaceNATAddresses(w kinds.Write, nat *external.NAT, names []string) error
 			return input.NewInvalidError(field, name, "is IPv6, but NAT covers only IPv4")
 		}
 		if user := findUser(w, id); user != "" && !slices.Contains(nat.PublicAddressIDs, id) {
-			return input.NewError(input.FailedPrecondition, field, name, "is in use by %s", user)
+			return input.NewError(input.AlreadyExists, field, name, "is in use by %s", user)
 		}
 		w.CountReference(id, 1)
 	}

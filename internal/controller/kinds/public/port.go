@@ -140,7 +140,7 @@ func mapAddress(view kinds.View, portID uint64, addresses []netip.Addr, mapping 
 		user = "port " + view.GetName(portKind, otherID)
 	}
 	if user != "" {
-		return input.NewError(input.FailedPrecondition, field, name, "%s is in use by %s", mapping.Public, user)
+		return input.NewError(input.AlreadyExists, field, name, "%s is in use by %s", mapping.Public, user)
 	}
 	return nil
 }
