@@ -19,8 +19,10 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Renewal, revocation and replacing the CA](decisions/certificates.md)
 - [Generating 150,000 changes a second](decisions/change-generator.md)
 - [The history format and the checker](decisions/checker.md)
+- [The start of all servers at once](decisions/cold-start.md)
 - [Connection tracking](decisions/connection-tracking.md)
 - [Controllers did not level off in the soak](decisions/controller-growth.md)
+- [A controller's memory and the cost of applying a write](decisions/controller-memory.md)
 - [The cost of a write](decisions/controller-write-path.md)
 - [Terraform, `fathom apply` and CNI beside failures and other writers](decisions/declarative-tools.md)
 - [The default rule's remote addresses](decisions/default-rule.md)
@@ -96,6 +98,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 ## measurements
 
 - [The baseline](measurements/baseline.md)
+- [Every call on a large tenant and in a large cluster](measurements/calls-at-the-target.md)
 - [Tests that fail by chance on a machine that loses CPU time](measurements/chance-failures.md)
 - [An independent check of the clients at feature version 5](measurements/check-of-clients.md)
 - [Check of confirmed fences and of the upgrade to feature version 5](measurements/check-of-confirmed-fences-and-upgrade.md)

@@ -1,0 +1,59 @@
+# The start of all servers at once
+
+## Problem
+
+After every controller, frontend and gateway is killed, each promise must hold within 60 s of their start. At the target, 110 frontends and 40 gateways then each load 1.3 GB from the
+controllers: 200 GB in all.
+
+## The stages
+
+Measured with the whole target state (20,000,000 ports, 1,000,000 tenants, 500,000 hosts), one server of each role, all on the same 4 cores of a busy Xeon VM. One run, before the changes below.
+
+| Stage | Ready after, s | CPU s | Estimate for 15 controllers of 8 cores, and servers of 4 |
+|---|---:|---:|---|
+| A controller loads its snapshots, and replays its logs | 42 | 102 | A third of the shards: 5 s. With 5 controllers, 13 s. |
+| A gateway loads the state | 48 | 28 | 8 s, with decompression |
+| A frontend loads the state | 51 | 36 | 10 s |
+| The snapshots cross the network | | | Below; it overlaps the loading |
+| Hosts connect | | | 1 s of backoff, and a few seconds of handshakes. Not measured at this size. |
+
+| The network, at 10 Gbit/s per controller | 15 controllers | 5 |
+|---|---:|---:|
+| Before, if evenly spread | 11 s | 32 s |
+| Before, from the first controller that offers a shard | Up to 53 s | 160 s |
+| Now | 3 s | 9 s |
+
+So the estimate is 20 to 25 s with 15 controllers, and 30 to 35 s with 5. It has not run on that many machines.
+
+## What failed at a congested controller
+
+3 controllers, 2 frontends and 10 gateways with 1,000,000 ports, on those 4 cores. `tc` limited each controller's feed to 64 Mbit/s. That gives a subscriber as long a transfer as 5 controllers
+at 10 Gbit/s do at the target, and each link as little bandwidth as they would at 1 Gbit/s. One run each, and two of the last.
+
+| Build | Last server ready, s | MB sent |
+|---|---:|---:|
+| Before | None within 75 s | 1,640 |
+| Without compression | 55 | 1,025 |
+| Without the bound on a frame | 19 | 314 |
+| All three changes | 19, 15 | 221, 195 |
+
+1. **Frames.** A frame had one chunk of every shard, about 5 MB. A subscriber hears nothing until a frame is complete, so it took its source for silent, and asked another for all snapshots again, without end.
+   A frame now has 64 KiB of all snapshots together, or one chunk, and the shards take turns.
+2. **Compression.** A source compresses a snapshot once for all subscribers. A subscriber of the previous release does not ask for that, and gets its own.
+
+   | Codec, on 24.5 MB of chunks | Size | Compression, MB/s | Decompression, MB/s |
+   |---|---:|---:|---:|
+   | S2 | 44% | 380 | 890 |
+   | **Zstandard, fastest** | 28% | 98 | 466 |
+   | Zstandard, default | 26% | 65 | 490 |
+
+   It costs a subscriber 10% more CPU at its start, and more than doubles a source's time for one snapshot. A single server's restart pays that too.
+3. **The first offer.** Controllers offer a shard at their next heartbeat after its election, so up to 50 ms apart, and a subscriber took the first. It now waits 150 ms unless every linked controller offers the shard.
+   The three controllers above each sent 29 to 42%. The effect was not measured by itself; `TestFirstSnapshotsComeFromThePreferredControllerAlthoughAnotherOffersThemFirst` shows the choice.
+
+Loading from peers that are ready was not built. All of them finish at about the same time, so it would need a tree that forwards chunks while it loads them.
+
+## What remains
+
+- A shard's changes queue for up to 32 MiB while its snapshot loads, and its source retains 16 MiB more. At 15,000 changes/s in one tenant that is about 33 s, after which that shard's snapshot starts again.
+- `workloads/cold-start.yaml` is judged with the verdict's recovery times of 4 to 6 s at any size, so at scale 1 only its window `recovered` and its violations count.
