@@ -59,6 +59,8 @@ type engine struct {
 	mutex          sync.Mutex
 	tasks          sync.WaitGroup
 	inboundStreams map[uint64]*inboundStream
+	// copySenders has the *copySender of each connected peer, by member ID.
+	copySenders sync.Map
 
 	// Only the event loop uses the following fields.
 	peers         map[uint64]*peer

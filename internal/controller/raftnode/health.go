@@ -50,6 +50,7 @@ type peerHealth struct {
 	exclusionTime time.Time
 	isExcluded    bool
 	fragmentTime  time.Time
+	loss          lossMeter
 }
 
 // nodeHealth is this node's own condition. Only the event loop uses it.
@@ -60,7 +61,9 @@ type nodeHealth struct {
 	outlierPollCount int
 	// timelyTickCount is the number of consecutive ticks in which a majority of the members answered in time.
 	timelyTickCount int
-	isImpaired      bool
+	// isLossy is set if this node loses packets to several peers, and reaches none without loss.
+	isLossy    bool
+	isImpaired bool
 }
 
 // getClock returns Unix microseconds that are monotonic during the engine's life.
@@ -95,6 +98,7 @@ func (e *engine) handleReport(senderID uint64, report *shardv1.NodeReport) {
 
 // exchangeReports judges this node, tells its peers, and publishes the resulting view.
 func (e *engine) exchangeReports(now time.Time) {
+	e.measureLoss(now)
 	e.updateHealth(now)
 	e.updateLoad(now)
 	ledShards, loadingShards := e.reportShards()
@@ -145,11 +149,12 @@ func (e *engine) updateHealth(now time.Time) {
 	if health.responsiveCount >= highestCount && health.commitDelay <= slowDelayFactor*medianDelay+slowDelayMargin {
 		health.outlierPollCount = 0
 	}
-	isImpaired := health.outlierPollCount >= minImpairedPolls
+	isImpaired := health.isLossy || health.outlierPollCount >= minImpairedPolls
 	if isImpaired && !health.isImpaired {
 		e.node.logger.Warn("this controller is slow or partly disconnected, and hands over the shards that it leads",
 			"commit_delay", health.commitDelay.String(), "sync_delay", syncDelay.String(),
-			"median_commit_delay", medianDelay.String(), "responsive_peer_count", health.responsiveCount)
+			"median_commit_delay", medianDelay.String(), "responsive_peer_count", health.responsiveCount,
+			"loses_packets", health.isLossy)
 	}
 	health.isImpaired = isImpaired
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,7 +18,8 @@ import (
 type inboundStream struct {
 	conn *wire.Conn
 	// done is closed after its last message has been posted.
-	done chan struct{}
+	done    chan struct{}
+	batches *batchMerger
 }
 
 // serveConnection handles an accepted connection until it or the engine ends.
@@ -51,8 +51,14 @@ func (e *engine) handleInbound(conn *wire.Conn) error {
 		return e.serveBackup(conn, hello)
 	}
 	stream := &inboundStream{conn: conn, done: make(chan struct{})}
+	stream.batches = &batchMerger{
+		channel:   e.newCopyChannel(findMemberByID(e.getMembership(), hello.SenderId).GetPeerAddress(), hello.CopyKey),
+		postBatch: func(batch *shardv1.Batch) error { return e.postBatch(hello.SenderId, batch) },
+	}
 	defer close(stream.done)
+	defer stream.batches.close()
 	e.replaceInboundStream(hello.SenderId, stream)
+	stream.batches.open()
 	e.post(e.startRejoinRounds)
 
 	ctx, cancel := context.WithCancel(e.ctx)
@@ -61,7 +67,7 @@ func (e *engine) handleInbound(conn *wire.Conn) error {
 	defer cancel()
 	defer conn.Close()
 	statusWriter.Go(func() { e.writePeerStatus(ctx, conn, hello.SenderId) })
-	return e.readBatches(conn, hello.SenderId)
+	return e.readBatches(conn, hello.SenderId, stream.batches)
 }
 
 // announceRemoval sends the membership to a revoked peer that is not in it, which then stops answering as a member.
@@ -112,42 +118,42 @@ func (e *engine) writePeerStatus(ctx context.Context, conn *wire.Conn, peerID ui
 
 // readBatches needs no backpressure: the sender's limits on unacknowledged
 // appends and pending proposals bound what it can have in the event queue.
-func (e *engine) readBatches(conn *wire.Conn, senderID uint64) error {
+func (e *engine) readBatches(conn *wire.Conn, senderID uint64, batches *batchMerger) error {
 	if err := conn.SetReadDeadline(time.Time{}); err != nil {
 		return err
 	}
-	for {
+	for number := uint64(0); ; number++ {
 		batch, err := e.readBatch(conn, senderID)
 		if err != nil {
 			return err
 		}
 		delayAcknowledgements(conn)
-		messages := make([]peerMessage, len(batch.Envelopes))
-		for i, envelope := range batch.Envelopes {
-			messages[i], err = e.decodeEnvelope(envelope)
-			if err != nil {
-				return err
-			}
+		if err := batches.addOriginal(number, batch); err != nil {
+			return err
 		}
-		e.post(func() {
-			for _, message := range messages {
-				e.receive(senderID, message)
-			}
-		})
 	}
+}
+
+func (e *engine) postBatch(senderID uint64, batch *shardv1.Batch) (err error) {
+	messages := make([]peerMessage, len(batch.Envelopes))
+	for i, envelope := range batch.Envelopes {
+		if messages[i], err = e.decodeEnvelope(envelope); err != nil {
+			return err
+		}
+	}
+	e.post(func() {
+		for _, message := range messages {
+			e.receive(senderID, message)
+		}
+	})
+	return nil
 }
 
 // delayAcknowledgements makes TCP acknowledge every second segment instead of each
 // one, as it does on a connection that carries no replies. The kernel resets the option.
 func delayAcknowledgements(conn *wire.Conn) {
-	if socket, ok := conn.NetConn().(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err == nil {
-			// A failure costs only packets.
-			_ = raw.Control(func(descriptor uintptr) {
-				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
-			})
-		}
-	}
+	// A failure costs only packets.
+	controlSocket(conn, func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) })
 }
 
 // readBatch returns the next batch, which it reassembles if it is fragmented.

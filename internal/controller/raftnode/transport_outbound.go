@@ -44,6 +44,7 @@ type peer struct {
 type outboundStream struct {
 	messages    *queue[peerMessage]
 	queuedBytes atomic.Int64
+	copies      *copySender
 }
 
 // send returns false if message was certainly not sent.
@@ -101,11 +102,15 @@ func (e *engine) runDialer(ctx context.Context, p *peer) {
 func (e *engine) runOutboundStream(ctx context.Context, p *peer) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
-		conn, closeConn, err := e.dialMember(ctx, p.member, e.newHello(p.member.ID))
+		hello := e.newHello(p.member.ID)
+		hello.CopyKey = newCopyKey()
+		conn, closeConn, err := e.dialMember(ctx, p.member, hello)
 		if err != nil {
 			return err
 		}
-		stream := &outboundStream{messages: newQueue[peerMessage]()}
+		copies := newCopySender(conn, e.newCopyChannel(p.member.PeerAddress, hello.CopyKey))
+		stream := &outboundStream{messages: newQueue[peerMessage](), copies: copies}
+		tasks.Go(func() error { return e.runCopySender(ctx, p.member.ID, copies) })
 		e.post(func() { e.setStream(p, stream, nil) })
 		tasks.Go(func() error { return stream.writeBatches(ctx, conn) })
 		defer closeConn()
@@ -120,6 +125,7 @@ func (e *engine) setStream(p *peer, stream *outboundStream, err error) {
 	p.flush()
 	p.stream = stream
 	p.lastError = err
+	p.health.loss.totals = segmentCounts{}
 	p.readyTime = time.Time{}
 	if wasConnected && p.health.report != nil {
 		p.health.report.LedShards = nil // The peer may restart before its next report.
@@ -177,6 +183,7 @@ func (s *outboundStream) writeBatches(ctx context.Context, conn *wire.Conn) erro
 				batch.Envelopes = append(batch.Envelopes, remaining[0].encode())
 				size += remaining[0].estimateSize()
 			}
+			s.copies.addBatch(batch, size)
 			if err := writeBatch(conn, batch); err != nil {
 				return err
 			}

@@ -41,7 +41,9 @@ type Hello struct {
 	// Set if SnapshotChunk messages follow, which hold this many bytes of the encoded epoch_payloads of cluster.
 	EpochPayloadsSize uint64 `protobuf:"varint,7,opt,name=epoch_payloads_size,json=epochPayloadsSize,proto3" json:"epoch_payloads_size,omitempty"`
 	// Why the sender keeps its logs out of a recovery that names it.
-	EpochRefusal  string `protobuf:"bytes,8,opt,name=epoch_refusal,json=epochRefusal,proto3" json:"epoch_refusal,omitempty"`
+	EpochRefusal string `protobuf:"bytes,8,opt,name=epoch_refusal,json=epochRefusal,proto3" json:"epoch_refusal,omitempty"`
+	// Set by the dialer of a connection for batches: the AES key of its BatchCopy datagrams.
+	CopyKey       []byte `protobuf:"bytes,9,opt,name=copy_key,json=copyKey,proto3" json:"copy_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +134,84 @@ func (x *Hello) GetEpochRefusal() string {
 	return ""
 }
 
+func (x *Hello) GetCopyKey() []byte {
+	if x != nil {
+		return x.CopyKey
+	}
+	return nil
+}
+
+// BatchCopy repeats a part of a connection's Batch in a UDP datagram. Batches are numbered from 0, after the
+// reassembly of fragments. Without parts it is the dialer's request for, or the acceptor's answer with, the number
+// of the first batch that the acceptor lacks.
+type BatchCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	PartIndex     uint32                 `protobuf:"varint,2,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
+	PartCount     uint32                 `protobuf:"varint,3,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	Part          []byte                 `protobuf:"bytes,4,opt,name=part,proto3" json:"part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchCopy) Reset() {
+	*x = BatchCopy{}
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchCopy) ProtoMessage() {}
+
+func (x *BatchCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchCopy.ProtoReflect.Descriptor instead.
+func (*BatchCopy) Descriptor() ([]byte, []int) {
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BatchCopy) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *BatchCopy) GetPartIndex() uint32 {
+	if x != nil {
+		return x.PartIndex
+	}
+	return 0
+}
+
+func (x *BatchCopy) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *BatchCopy) GetPart() []byte {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
 // PeerStatus is the heartbeat of a connection.
 type PeerStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -143,7 +223,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[1]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -155,7 +235,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[1]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -168,7 +248,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{1}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PeerStatus) GetIsReady() bool {
@@ -188,7 +268,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[2]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +280,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[2]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +293,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SnapshotChunk) GetData() []byte {
@@ -236,7 +316,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[3]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +328,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[3]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +341,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Batch) GetEnvelopes() []*Envelope {
@@ -308,7 +388,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[4]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +400,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[4]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +413,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Envelope) GetShardIndex() uint32 {
@@ -536,7 +616,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[5]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +628,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[5]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +641,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeReport) GetSendTimeUs() int64 {
@@ -664,7 +744,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[6]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +756,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[6]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +769,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardReport) GetIndex() uint32 {
@@ -739,7 +819,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[7]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +831,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[7]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +844,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Call) GetId() uint64 {
@@ -799,7 +879,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[8]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +891,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[8]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +904,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Forward) GetTerm() uint64 {
@@ -853,7 +933,7 @@ type ForwardRejection struct {
 
 func (x *ForwardRejection) Reset() {
 	*x = ForwardRejection{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[9]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +945,7 @@ func (x *ForwardRejection) String() string {
 func (*ForwardRejection) ProtoMessage() {}
 
 func (x *ForwardRejection) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[9]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +958,7 @@ func (x *ForwardRejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRejection.ProtoReflect.Descriptor instead.
 func (*ForwardRejection) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ForwardRejection) GetTerm() uint64 {
@@ -918,7 +998,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[10]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1010,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[10]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1023,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RejoinRequest) GetIncarnation() uint64 {
@@ -998,7 +1078,7 @@ type RejoinReport struct {
 
 func (x *RejoinReport) Reset() {
 	*x = RejoinReport{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[11]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1090,7 @@ func (x *RejoinReport) String() string {
 func (*RejoinReport) ProtoMessage() {}
 
 func (x *RejoinReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[11]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1103,7 @@ func (x *RejoinReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReport.ProtoReflect.Descriptor instead.
 func (*RejoinReport) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RejoinReport) GetRequest() *RejoinRequest {
@@ -1109,7 +1189,7 @@ type RejoinGrant struct {
 
 func (x *RejoinGrant) Reset() {
 	*x = RejoinGrant{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[12]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1201,7 @@ func (x *RejoinGrant) String() string {
 func (*RejoinGrant) ProtoMessage() {}
 
 func (x *RejoinGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[12]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1214,7 @@ func (x *RejoinGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinGrant.ProtoReflect.Descriptor instead.
 func (*RejoinGrant) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RejoinGrant) GetIncarnation() uint64 {
@@ -1162,7 +1242,7 @@ var File_fathom_shard_v1_peer_proto protoreflect.FileDescriptor
 
 const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1afathom/shard/v1/peer.proto\x12\x0ffathom.shard.v1\x1a\x1dfathom/shard/v1/storage.proto\x1a\x1ffathom/witness/v1/witness.proto\"\x94\x03\n" +
+	"\x1afathom/shard/v1/peer.proto\x12\x0ffathom.shard.v1\x1a\x1dfathom/shard/v1/storage.proto\x1a\x1ffathom/witness/v1/witness.proto\"\xaf\x03\n" +
 	"\x05Hello\x122\n" +
 	"\acluster\x18\x01 \x01(\v2\x18.fathom.shard.v1.ClusterR\acluster\x12\x1b\n" +
 	"\tsender_id\x18\x02 \x01(\x04R\bsenderId\x12!\n" +
@@ -1171,8 +1251,16 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"\x12backup_shard_index\x18\x05 \x01(\rH\x00R\x10backupShardIndex\x88\x01\x01\x126\n" +
 	"\x17requests_capture_notice\x18\x06 \x01(\bR\x15requestsCaptureNotice\x12.\n" +
 	"\x13epoch_payloads_size\x18\a \x01(\x04R\x11epochPayloadsSize\x12#\n" +
-	"\repoch_refusal\x18\b \x01(\tR\fepochRefusalB\x15\n" +
-	"\x13_backup_shard_index\"'\n" +
+	"\repoch_refusal\x18\b \x01(\tR\fepochRefusal\x12\x19\n" +
+	"\bcopy_key\x18\t \x01(\fR\acopyKeyB\x15\n" +
+	"\x13_backup_shard_index\"u\n" +
+	"\tBatchCopy\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
+	"\n" +
+	"part_index\x18\x02 \x01(\rR\tpartIndex\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x03 \x01(\rR\tpartCount\x12\x12\n" +
+	"\x04part\x18\x04 \x01(\fR\x04part\"'\n" +
 	"\n" +
 	"PeerStatus\x12\x19\n" +
 	"\bis_ready\x18\x01 \x01(\bR\aisReady\"#\n" +
@@ -1274,43 +1362,44 @@ func file_fathom_shard_v1_peer_proto_rawDescGZIP() []byte {
 	return file_fathom_shard_v1_peer_proto_rawDescData
 }
 
-var file_fathom_shard_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fathom_shard_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fathom_shard_v1_peer_proto_goTypes = []any{
 	(*Hello)(nil),            // 0: fathom.shard.v1.Hello
-	(*PeerStatus)(nil),       // 1: fathom.shard.v1.PeerStatus
-	(*SnapshotChunk)(nil),    // 2: fathom.shard.v1.SnapshotChunk
-	(*Batch)(nil),            // 3: fathom.shard.v1.Batch
-	(*Envelope)(nil),         // 4: fathom.shard.v1.Envelope
-	(*NodeReport)(nil),       // 5: fathom.shard.v1.NodeReport
-	(*ShardReport)(nil),      // 6: fathom.shard.v1.ShardReport
-	(*Call)(nil),             // 7: fathom.shard.v1.Call
-	(*Forward)(nil),          // 8: fathom.shard.v1.Forward
-	(*ForwardRejection)(nil), // 9: fathom.shard.v1.ForwardRejection
-	(*RejoinRequest)(nil),    // 10: fathom.shard.v1.RejoinRequest
-	(*RejoinReport)(nil),     // 11: fathom.shard.v1.RejoinReport
-	(*RejoinGrant)(nil),      // 12: fathom.shard.v1.RejoinGrant
-	(*Cluster)(nil),          // 13: fathom.shard.v1.Cluster
-	(*Configuration)(nil),    // 14: fathom.shard.v1.Configuration
-	(*v1.ShardProgress)(nil), // 15: fathom.witness.v1.ShardProgress
+	(*BatchCopy)(nil),        // 1: fathom.shard.v1.BatchCopy
+	(*PeerStatus)(nil),       // 2: fathom.shard.v1.PeerStatus
+	(*SnapshotChunk)(nil),    // 3: fathom.shard.v1.SnapshotChunk
+	(*Batch)(nil),            // 4: fathom.shard.v1.Batch
+	(*Envelope)(nil),         // 5: fathom.shard.v1.Envelope
+	(*NodeReport)(nil),       // 6: fathom.shard.v1.NodeReport
+	(*ShardReport)(nil),      // 7: fathom.shard.v1.ShardReport
+	(*Call)(nil),             // 8: fathom.shard.v1.Call
+	(*Forward)(nil),          // 9: fathom.shard.v1.Forward
+	(*ForwardRejection)(nil), // 10: fathom.shard.v1.ForwardRejection
+	(*RejoinRequest)(nil),    // 11: fathom.shard.v1.RejoinRequest
+	(*RejoinReport)(nil),     // 12: fathom.shard.v1.RejoinReport
+	(*RejoinGrant)(nil),      // 13: fathom.shard.v1.RejoinGrant
+	(*Cluster)(nil),          // 14: fathom.shard.v1.Cluster
+	(*Configuration)(nil),    // 15: fathom.shard.v1.Configuration
+	(*v1.ShardProgress)(nil), // 16: fathom.witness.v1.ShardProgress
 }
 var file_fathom_shard_v1_peer_proto_depIdxs = []int32{
-	13, // 0: fathom.shard.v1.Hello.cluster:type_name -> fathom.shard.v1.Cluster
-	4,  // 1: fathom.shard.v1.Hello.snapshot_offer:type_name -> fathom.shard.v1.Envelope
-	4,  // 2: fathom.shard.v1.Batch.envelopes:type_name -> fathom.shard.v1.Envelope
-	8,  // 3: fathom.shard.v1.Envelope.forward:type_name -> fathom.shard.v1.Forward
-	9,  // 4: fathom.shard.v1.Envelope.forward_rejection:type_name -> fathom.shard.v1.ForwardRejection
-	10, // 5: fathom.shard.v1.Envelope.rejoin_request:type_name -> fathom.shard.v1.RejoinRequest
-	11, // 6: fathom.shard.v1.Envelope.rejoin_report:type_name -> fathom.shard.v1.RejoinReport
-	12, // 7: fathom.shard.v1.Envelope.rejoin_grant:type_name -> fathom.shard.v1.RejoinGrant
-	5,  // 8: fathom.shard.v1.Envelope.node_report:type_name -> fathom.shard.v1.NodeReport
-	7,  // 9: fathom.shard.v1.Envelope.call:type_name -> fathom.shard.v1.Call
-	7,  // 10: fathom.shard.v1.Envelope.call_result:type_name -> fathom.shard.v1.Call
-	7,  // 11: fathom.shard.v1.Envelope.save_progress:type_name -> fathom.shard.v1.Call
-	6,  // 12: fathom.shard.v1.NodeReport.led_shards:type_name -> fathom.shard.v1.ShardReport
-	14, // 13: fathom.shard.v1.ShardReport.configuration:type_name -> fathom.shard.v1.Configuration
-	10, // 14: fathom.shard.v1.RejoinReport.request:type_name -> fathom.shard.v1.RejoinRequest
-	14, // 15: fathom.shard.v1.RejoinReport.configuration:type_name -> fathom.shard.v1.Configuration
-	15, // 16: fathom.shard.v1.RejoinReport.progress:type_name -> fathom.witness.v1.ShardProgress
+	14, // 0: fathom.shard.v1.Hello.cluster:type_name -> fathom.shard.v1.Cluster
+	5,  // 1: fathom.shard.v1.Hello.snapshot_offer:type_name -> fathom.shard.v1.Envelope
+	5,  // 2: fathom.shard.v1.Batch.envelopes:type_name -> fathom.shard.v1.Envelope
+	9,  // 3: fathom.shard.v1.Envelope.forward:type_name -> fathom.shard.v1.Forward
+	10, // 4: fathom.shard.v1.Envelope.forward_rejection:type_name -> fathom.shard.v1.ForwardRejection
+	11, // 5: fathom.shard.v1.Envelope.rejoin_request:type_name -> fathom.shard.v1.RejoinRequest
+	12, // 6: fathom.shard.v1.Envelope.rejoin_report:type_name -> fathom.shard.v1.RejoinReport
+	13, // 7: fathom.shard.v1.Envelope.rejoin_grant:type_name -> fathom.shard.v1.RejoinGrant
+	6,  // 8: fathom.shard.v1.Envelope.node_report:type_name -> fathom.shard.v1.NodeReport
+	8,  // 9: fathom.shard.v1.Envelope.call:type_name -> fathom.shard.v1.Call
+	8,  // 10: fathom.shard.v1.Envelope.call_result:type_name -> fathom.shard.v1.Call
+	8,  // 11: fathom.shard.v1.Envelope.save_progress:type_name -> fathom.shard.v1.Call
+	7,  // 12: fathom.shard.v1.NodeReport.led_shards:type_name -> fathom.shard.v1.ShardReport
+	15, // 13: fathom.shard.v1.ShardReport.configuration:type_name -> fathom.shard.v1.Configuration
+	11, // 14: fathom.shard.v1.RejoinReport.request:type_name -> fathom.shard.v1.RejoinRequest
+	15, // 15: fathom.shard.v1.RejoinReport.configuration:type_name -> fathom.shard.v1.Configuration
+	16, // 16: fathom.shard.v1.RejoinReport.progress:type_name -> fathom.witness.v1.ShardProgress
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
@@ -1325,7 +1414,7 @@ func file_fathom_shard_v1_peer_proto_init() {
 	}
 	file_fathom_shard_v1_storage_proto_init()
 	file_fathom_shard_v1_peer_proto_msgTypes[0].OneofWrappers = []any{}
-	file_fathom_shard_v1_peer_proto_msgTypes[4].OneofWrappers = []any{
+	file_fathom_shard_v1_peer_proto_msgTypes[5].OneofWrappers = []any{
 		(*Envelope_RaftMessage)(nil),
 		(*Envelope_Forward)(nil),
 		(*Envelope_ForwardRejection)(nil),
@@ -1343,7 +1432,7 @@ func file_fathom_shard_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_shard_v1_peer_proto_rawDesc), len(file_fathom_shard_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

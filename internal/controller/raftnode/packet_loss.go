@@ -1,0 +1,102 @@
+package raftnode
+
+// A connection that loses many packets gets copies of its batches, see transport_copies.go. A node whose connections all
+// lose packets is impaired. See journal/decisions/lossy-controllers.md.
+
+import (
+	"math"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"fathom.example/fathom/internal/network/wire"
+)
+
+const (
+	// A connection is lossy for lossHoldTime after minLostCount of its recent segments, and minLossShare of them, were
+	// lost. lossDecay is the time constant of those counts.
+	minLostCount = 1.5
+	minLossShare = 0.05
+	lossDecay    = time.Second
+	lossHoldTime = 3 * time.Second
+	// Copies are also sent for timeoutHoldTime after any retransmission timeout, which precedes that evidence.
+	timeoutHoldTime = 500 * time.Millisecond
+	// maxBridgedStall bounds the time for which copies keep a connection that delivers nothing. A new one recovers sooner.
+	maxBridgedStall = 8 * time.Second
+)
+
+// segmentCounts are the totals of one connection.
+type segmentCounts struct{ sent, repeated, delivered uint32 }
+
+// lossMeter follows the retransmissions to one peer. Only the event loop uses it.
+type lossMeter struct {
+	// totals are those at updateTime.
+	totals                            segmentCounts
+	sentCount, lostCount              float64
+	updateTime, lossTime, timeoutTime time.Time
+}
+
+// addSample counts retransmissions only once the peer has acknowledged something, so a dead peer is not lossy.
+func (m *lossMeter) addSample(totals segmentCounts, now time.Time) {
+	if totals.delivered == m.totals.delivered {
+		return
+	}
+	factor := math.Exp(-float64(now.Sub(m.updateTime)) / float64(lossDecay))
+	m.sentCount = m.sentCount*factor + float64(totals.sent-m.totals.sent)
+	// All retransmissions during one outage count once.
+	m.lostCount = m.lostCount*factor + float64(min(totals.repeated-m.totals.repeated, totals.delivered-m.totals.delivered))
+	m.totals, m.updateTime = totals, now
+	if m.lostCount >= max(minLostCount, minLossShare*m.sentCount) {
+		m.lossTime = now
+	}
+}
+
+func (m *lossMeter) isLossy(now time.Time) bool { return now.Sub(m.lossTime) < lossHoldTime }
+
+// noteTimeout records that TCP is repeating a segment after a timeout. If the peer answers copies meanwhile, it is not dead.
+func (m *lossMeter) noteTimeout(isAnswered bool, now time.Time) {
+	m.timeoutTime = now
+	if isAnswered && m.isLossy(now) {
+		m.lossTime = now
+	}
+}
+
+func (m *lossMeter) needsCopies(now time.Time) bool {
+	return now.Sub(m.updateTime) < maxBridgedStall && (m.isLossy(now) || now.Sub(m.timeoutTime) < timeoutHoldTime)
+}
+
+// controlSocket calls control with the descriptor of conn, unless that is closed or has none.
+func controlSocket(conn *wire.Conn, control func(descriptor int)) {
+	if socket, ok := conn.NetConn().(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { control(int(descriptor)) })
+		}
+	}
+}
+
+// measureLoss updates each peer's lossMeter, and starts or stops the copies to it.
+func (e *engine) measureLoss(now time.Time) {
+	lossyCount, cleanCount := 0, 0
+	for _, p := range e.peers {
+		if p.stream == nil {
+			continue
+		}
+		loss, copies := &p.health.loss, p.stream.copies
+		controlSocket(copies.conn, func(descriptor int) {
+			if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				loss.addSample(segmentCounts{info.Data_segs_out, info.Total_retrans, info.Delivered}, now)
+				if info.Retransmits > 0 {
+					loss.noteTimeout(copies.takeAnswered(), now)
+				}
+			}
+		})
+		copies.setEnabled(loss.needsCopies(now))
+		if loss.isLossy(now) {
+			lossyCount++
+		} else if now.Sub(p.health.echoTime) < e.node.config.ElectionTimeout/2 {
+			cleanCount++
+		}
+	}
+	e.health.isLossy = lossyCount > 1 && cleanCount == 0
+}

@@ -1,0 +1,199 @@
+package raftnode
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+)
+
+// copyLink joins a copySender and a batchMerger through datagrams that the test delivers.
+type copyLink struct {
+	sender    *copySender
+	merger    *batchMerger
+	datagrams [][]byte
+	// sent and posted have all batches in order.
+	sent, posted []*shardv1.Batch
+}
+
+func newCopyLink() *copyLink {
+	link := &copyLink{}
+	channel := copyChannel{
+		cipher: newCopyCipher(newCopyKey()), sendDatagram: func(datagram []byte) { link.datagrams = append(link.datagrams, datagram) },
+	}
+	link.sender = newCopySender(nil, channel)
+	link.sender.setEnabled(true)
+	link.merger = &batchMerger{channel: channel, postBatch: func(batch *shardv1.Batch) error {
+		link.posted = append(link.posted, batch)
+		return nil
+	}}
+	link.merger.open()
+	return link
+}
+
+func (l *copyLink) sendBatch(size int) {
+	call := &shardv1.Call{Id: uint64(len(l.sent)), Payload: slices.Repeat([]byte{byte(len(l.sent))}, size)}
+	batch := &shardv1.Batch{Envelopes: []*shardv1.Envelope{{Payload: &shardv1.Envelope_Call{Call: call}}}}
+	l.sent = append(l.sent, batch)
+	l.sender.addBatch(batch, int64(size))
+}
+
+func (l *copyLink) deliverDatagram(t *testing.T, datagram []byte) {
+	if datagram[0] == kindCopyAnswer {
+		l.sender.handleAnswer(datagram)
+	} else {
+		require.NoError(t, l.merger.handleDatagram(datagram))
+	}
+}
+
+// exchangeCopies runs a few intervals without loss.
+func (l *copyLink) exchangeCopies(t *testing.T) {
+	for range 4 {
+		for l.sender.sendCopies(); len(l.datagrams) > 0; l.datagrams = l.datagrams[1:] {
+			l.deliverDatagram(t, l.datagrams[0])
+		}
+	}
+}
+
+func (l *copyLink) requirePosted(t *testing.T, expectedCount int) {
+	require.Len(t, l.posted, expectedCount)
+	for index, batch := range l.posted {
+		require.True(t, l.sent[index].EqualVT(batch), "batch %d", index)
+	}
+}
+
+func TestCopiesDeliverEachBatchOnceAndInOrder(t *testing.T) {
+	for seed := range uint64(20) {
+		random, link := rand.New(rand.NewPCG(seed, 0)), newCopyLink()
+		originalCount := 0
+		for interval := range 600 {
+			if interval < 500 && random.IntN(2) == 0 {
+				link.sendBatch(random.IntN(3 * copyPartSize))
+			}
+			// The connection delivers half of the batches, in bursts.
+			for ; interval%50 == 0 && originalCount < len(link.sent)/2; originalCount++ {
+				require.NoError(t, link.merger.addOriginal(uint64(originalCount), link.sent[originalCount]))
+			}
+			link.sender.sendCopies()
+			pending := link.datagrams
+			link.datagrams = nil
+			for _, datagram := range pending {
+				if random.IntN(2) == 0 {
+					link.deliverDatagram(t, datagram)
+				}
+				if random.IntN(5) == 0 {
+					link.datagrams = append(link.datagrams, datagram) // It arrives late, or again.
+				}
+			}
+		}
+		link.requirePosted(t, len(link.sent))
+		for ; originalCount < len(link.sent); originalCount++ {
+			require.NoError(t, link.merger.addOriginal(uint64(originalCount), link.sent[originalCount]))
+		}
+		link.requirePosted(t, len(link.sent))
+	}
+}
+
+func TestCopiesDoNotOvertakeALargeBatch(t *testing.T) {
+	link := newCopyLink()
+	for _, size := range []int{1, maxCopiesPerInterval * copyPartSize, 1} {
+		link.sendBatch(size)
+	}
+	link.exchangeCopies(t)
+	link.requirePosted(t, 1)
+	for number := range 2 {
+		require.NoError(t, link.merger.addOriginal(uint64(number), link.sent[number]))
+	}
+	link.exchangeCopies(t)
+	link.requirePosted(t, 3)
+}
+
+func TestForeignAndLateCopiesAreIgnored(t *testing.T) {
+	link, other := newCopyLink(), newCopyLink()
+	link.exchangeCopies(t)
+	link.sendBatch(1)
+	link.sender.sendCopies()
+	datagram := link.datagrams[0]
+	other.deliverDatagram(t, datagram)
+	other.requirePosted(t, 0)
+	for index := range datagram {
+		corrupted := slices.Clone(datagram)
+		corrupted[index] ^= 1
+		link.deliverDatagram(t, corrupted)
+	}
+	link.merger.close()
+	link.deliverDatagram(t, datagram)
+	link.requirePosted(t, 0)
+	link.merger.open()
+	link.deliverDatagram(t, datagram)
+	link.requirePosted(t, 1)
+}
+
+func TestSilentPeerGetsOnlyRequestsForAnAnswer(t *testing.T) {
+	link := newCopyLink()
+	link.exchangeCopies(t)
+	link.sendBatch(1)
+	for range 10 * maxUnansweredIntervals {
+		link.sender.sendCopies()
+	}
+	require.Len(t, link.datagrams, 11*maxUnansweredIntervals)
+}
+
+func TestCopiesReachAPeerOverUDP(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{})
+	stopLoad := c.startLoad(2)
+	for _, n := range c.nodes {
+		e, answeredIDs := n.getProcess().engine.Load(), map[any]bool{}
+		c.waitUntil(func() error {
+			for id, stored := range e.copySenders.Range {
+				sender := stored.(*copySender)
+				sender.setEnabled(true)
+				answeredIDs[id] = answeredIDs[id] || sender.takeAnswered()
+			}
+			for _, peer := range c.getOtherNodes(n) {
+				if !answeredIDs[peer.getProcess().engine.Load().selfID] {
+					return fmt.Errorf("%s has not answered %s", peer.member.Name, n.member.Name)
+				}
+			}
+			return nil
+		})
+	}
+	stopLoad()
+	c.verify(c.nodes...)
+}
+
+func TestOnlyRepeatedLossMakesAConnectionLossy(t *testing.T) {
+	for name, test := range map[string]struct {
+		// perPoll is added to the totals at each of ten polls, and afterwards once.
+		perPoll, afterwards segmentCounts
+		expected            bool
+	}{
+		"clean":           {perPoll: segmentCounts{10, 0, 10}},
+		"rare loss":       {perPoll: segmentCounts{1000, 1, 999}},
+		"30% loss":        {perPoll: segmentCounts{10, 3, 7}, expected: true},
+		"dead peer":       {perPoll: segmentCounts{1, 1, 0}},
+		"one long outage": {perPoll: segmentCounts{1, 1, 0}, afterwards: segmentCounts{1, 0, 1}},
+	} {
+		var meter lossMeter
+		var totals segmentCounts
+		now := time.Now()
+		for _, added := range append(slices.Repeat([]segmentCounts{test.perPoll}, 10), test.afterwards) {
+			now = now.Add(60 * time.Millisecond)
+			totals = segmentCounts{totals.sent + added.sent, totals.repeated + added.repeated, totals.delivered + added.delivered}
+			meter.addSample(totals, now)
+		}
+		require.Equal(t, test.expected, meter.isLossy(now), name)
+		require.Equal(t, test.expected, meter.needsCopies(now), name)
+		for end := now.Add(maxBridgedStall); now.Before(end); now = now.Add(time.Second) {
+			meter.noteTimeout(true, now)
+		}
+		meter.noteTimeout(true, now)
+		require.False(t, meter.needsCopies(now), name)
+	}
+}
