@@ -47,9 +47,11 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [IDs that no loss of disks reissues](decisions/id-counters.md)
 - [In force without every host's report](decisions/in-force-rule.md)
 - [Which known issues are limits](decisions/known-limits.md)
+- [Leaders follow stalls and load](decisions/leader-placement.md)
 - [Library contracts](decisions/library-contracts.md)
 - [When a link is replaced](decisions/link-failover.md)
 - [How a host checks its next hops](decisions/liveness.md)
+- [Raft's batches are repeated as datagrams](decisions/lossy-controllers.md)
 - [Connections whose entries are lost](decisions/lost-connection-entries.md)
 - [The gateway pool is soft state](decisions/membership.md)
 - [The offload policy](decisions/offload-policy.md)
@@ -91,6 +93,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A write that no voter records has an unknown outcome](decisions/unrecorded-writes.md)
 - [The version interval](decisions/version-interval.md)
 - [Keeping former configurations from serving](decisions/witnesses.md)
+- [The collapse under overload was in the client](decisions/write-collapse.md)
 - [One limit on writes](decisions/write-limit.md)
 - [Validating and allocating on the controller](decisions/write-validation.md)
 - [AF_XDP lost packets on an interface with fewer transmit than receive queues](decisions/xdp-transmit-queues.md)

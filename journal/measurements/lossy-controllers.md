@@ -1,6 +1,6 @@
 # Three lossy controllers delay changes
 
-**Found by** a model's [independent check](independent-check.md). **Open.** While three of five controllers lose 30% of their packets, the latency promises are missed. No answer is wrong.
+**Found by** a model's [independent check](independent-check.md). **Fixed** by [datagrams](../decisions/lossy-controllers.md). While three of five controllers lose 30% of their packets, the latency promises are missed. No answer is wrong.
 
 **Likely cause.** Every quorum includes a lossy member. TCP repeats a segment after at least 200 ms and doubles that, so three losses in a row, 2.7% of all cases, take 1.4 s on one hop.
 
@@ -27,5 +27,3 @@ A second attempt set such options for every socket, the clients' too, and varied
 
 The best p99 was 2.1 s, and equal runs differ more than the options do, so the first attempt's gain may have been chance. The elections suggest that connections still
 stall for over 400 ms. Between two lossy controllers half of the packets are lost. Sending Raft's messages and the feed as repeated datagrams was not tried.
-
-**Test.** `test/knownissues/lossy-controllers-delay-boots`, expected to fail.
