@@ -278,10 +278,12 @@ func TestWaitIgnoresTheProcessBeforeAStartFromAPeer(t *testing.T) {
 }
 
 func TestHostsAreTrackedAgainAfterAFrontendCrashAndARestore(t *testing.T) {
-	s := startServerListTest(t)
+	s := newServerListTest(startCluster(t, devcluster.Size{Frontends: 3}))
 	s.runCommand(0, "cluster", "backup", backupFileName)
 	s.cutOffTrackedHosts()
-	s.kill("frontend-1")()
+	// The hosts' last known sessions survive, but the controllers cannot know that those are the last.
+	usedFrontends := []string{s.getHost(t, s.clientHost).Frontend, s.getHost(t, s.serverHost).Frontend}
+	s.kill(slices.DeleteFunc(s.ListNames(inventory.Frontend), func(name string) bool { return slices.Contains(usedFrontends, name) })[0])()
 	written := s.writeUnrelatedRule()
 	require.False(t, s.isInForce(written), "the crashed frontend may have given the hosts direct rules")
 	s.reconnectHosts(written)
