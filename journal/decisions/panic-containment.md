@@ -1,0 +1,43 @@
+# Containing a bad record or packet in frontends and gateways
+
+Every replica applies the same records. A panic in one tenant's change would have ended all frontends and gateways within milliseconds, and each again when it loaded its snapshot.
+No such bug is known; the tests inject one at twelve sites. The injector is set only from test files.
+
+## A change or a snapshot
+
+| Option | Result |
+|---|---|
+| Recover and skip the record | The tenant keeps an old or half-changed state while the server acknowledges later positions: a wrong answer. |
+| Recover and roll the change back | The same, and the undo log runs the code that has just failed. |
+| Stop following the shard | It harms every tenant of the shard, and stops the stable position. |
+| **Drop the tenant's state, and treat it as not yet known** | Chosen |
+
+"Not yet known" needed no new code on the packet path. A gateway already holds such a packet and passes it to a peer that has the version, so a failure on one gateway loses nothing.
+A frontend is told of a deletion, which withdraws the ports and direct rules by a tested path. Keeping the ports frozen would be gentler, but every claim of the frontend
+would then need an exception. Only the listed rules of dead hosts survive that deletion, because the tenant may return.
+
+A shard's tenants share one port table. A flag shows whether the panic interrupted an insertion or a removal, and only then are the indexes rebuilt from the records, under the write lock.
+An error of a tenant's content in a snapshot is treated like a panic, since it would repeat in every snapshot too. Content of a later release still stops the server.
+
+A snapshot does not repeat the change that failed, so the server loads one after 1 to 2 s. That delays the shard's other tenants, so the delay doubles, and a tenant that fails in the snapshot too
+is tried again only after it has changed. A peer's snapshot marks a quarantined tenant with version 0. The previous release would read that as an empty tenant, so such a snapshot is refused until the server list is active.
+
+## Waits
+
+The server keeps acknowledging positions, for the other tenants' sake. It lists its failures in the same request, read after the positions, and a wait checks the list after it has seen the positions.
+A failure stays listed for 3 s after its repair, because the hosts' earlier claims already cover the versions. That time is a judgement, not a proof: a host that takes longer to get its ports back can
+still lack a new port when a wait succeeds. It cannot deliver a denied packet, because it has no port. One affected gateway blocks the tenant's waits although its peers carry the packets.
+
+## Packets, ports and rules
+
+A deferred call per packet would cost a few nanoseconds. Each loop over a batch has one instead, and resumes at the next packet. Seven alternating runs, thousands of packets per CPU second:
+light flows 159 (157 to 168) before and 166 (156 to 170) after; runs of small packets 1,189 (1,169 to 1,228) and 1,166 (1,117 to 1,200).
+
+Quarantining a tenant for a bad packet was rejected: one packet from the outside could then take a tenant down. Likewise a frontend withholds only the port or the direct rule that it cannot compute.
+
+## Not contained
+
+- Records of shard 0, which include the reservations of public addresses.
+- A frontend's bookkeeping of sessions, including the encoding of a computed rule. It changes state that tenants share, and nothing can rebuild that but a restart.
+- Endless loops, exhausted memory and fatal errors of the runtime.
+- A controller of the previous release ignores the list of failures.
