@@ -26,6 +26,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [The cost of a write](decisions/controller-write-path.md)
 - [Terraform, `fathom apply` and CNI beside failures and other writers](decisions/declarative-tools.md)
 - [The default rule's remote addresses](decisions/default-rule.md)
+- [A resumed process overflowed its own device](decisions/device-backpressure.md)
 - [Time limits for the checker's exemptions](decisions/exemption-limits.md)
 - [Keeping replicas of different builds equal](decisions/feature-version.md)
 - [Where a frontend or gateway takes the feed from](decisions/feed-sources.md)
@@ -58,6 +59,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Writing only at feature version 4 or later](decisions/oldest-supported-feature-version.md)
 - [The second packet format](decisions/packet-format-2.md)
 - [Packet format and authentication](decisions/packet-format.md)
+- [Containing a bad record or packet in frontends and gateways](decisions/panic-containment.md)
 - [A renamed port keeps its position in a list](decisions/port-rename-and-page-tokens.md)
 - [Public addresses and NAT](decisions/public-addresses.md)
 - [The election timeout](decisions/raft-elections.md)

@@ -25,8 +25,9 @@ is tried again only after it has changed. A peer's snapshot marks a quarantined 
 ## Waits
 
 The server keeps acknowledging positions, for the other tenants' sake. It lists its failures in the same request, read after the positions, and a wait checks the list after it has seen the positions.
-A failure stays listed for 3 s after its repair, because the hosts' earlier claims already cover the versions. That time is a judgement, not a proof: a host that takes longer to get its ports back can
-still lack a new port when a wait succeeds. It cannot deliver a denied packet, because it has no port. One affected gateway blocks the tenant's waits although its peers carry the packets.
+The hosts' claims cover the versions while they lack the ports. A first version listed a failure for 3 s after its repair, and a test with a paused host got a false `in_force` after that.
+It now stays listed until each connected host has acknowledged its ports. A host whose session ends first can still lack a new port when a wait succeeds. It cannot deliver a denied packet, because it has no port.
+One affected gateway blocks the tenant's waits although its peers carry the packets.
 
 ## Packets, ports and rules
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
@@ -161,4 +162,27 @@ func TestPanicInAFrontendWithholdsOnlyThePortOrTheDirectRule(t *testing.T) {
 	connection.requireNoLoss(0, failing.server)
 	l.requireNoLoss(0)
 	l.requireEnforcement()
+}
+
+func TestRestoredPortIsNotInForceUntilItsHostHasIt(t *testing.T) {
+	for _, site := range []containment.Site{containment.SitePort, containment.SitePortTable} {
+		t.Run(string(site), func(t *testing.T) {
+			l, failing, connection := startClusterWithPanics(t, gatewayPath)
+			connection.stop()
+			removePanics := failing.injectPanics(l.ListNames(inventory.Frontend), site)
+			written := failing.write(newPortCreation("new", failing.spareHost))
+			failing.requireFailedWait(written, "new")
+			l.requireNewVMsAnswer() // The host's claims now cover the position of the write.
+
+			resume := l.pause("simhost-2")
+			removePanics()
+			failing.write(newTagChange("client", "changed")) // A quarantined tenant is loaded again after a change.
+			// That outlasts the reload and the time for which a repaired failure stays listed, but not the host's session.
+			for endAt := time.Now().Add(9 * time.Second); time.Now().Before(endAt); {
+				failing.requireFailedWait(written, "new")
+			}
+			resume()
+			failing.waitUntilInForce(written, "new")
+		})
+	}
 }

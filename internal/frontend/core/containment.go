@@ -22,6 +22,13 @@ const portRetryInterval = time.Second
 // failedPort is a port that is bound to a host of the loop, and that the host has not been given.
 type failedPort struct{ tenantID, hostID uint64 }
 
+// pendingRepair is an update that returns a tenant's ports to a host. The host's claims covered their versions while it lacked
+// them, so the tenant stays listed as failed until the host has acknowledged sequence.
+type pendingRepair struct {
+	session            *Session
+	tenantID, sequence uint64
+}
+
 // encodePortContained returns nil if encoding panics.
 func (f *Frontend) encodePortContained(port model.Port) (message *sessionv1.Port) {
 	f.state.Failures.Run(containment.StagePort, port.TenantID(), func() {
@@ -39,8 +46,9 @@ func (l *Loop) encodeBoundPort(session *Session, port model.Port) *sessionv1.Por
 	message := l.frontend.encodePortContained(port)
 	if message == nil {
 		l.failedPorts[port.ID()] = failedPort{port.TenantID(), session.hostID}
-	} else if len(l.failedPorts) > 0 {
+	} else if _, hasFailed := l.failedPorts[port.ID()]; hasFailed {
 		delete(l.failedPorts, port.ID())
+		l.repairs = append(l.repairs, pendingRepair{session, port.TenantID(), session.sentSequence + 1})
 	}
 	return message
 }
@@ -53,6 +61,7 @@ func (f *Frontend) retryFailedPorts() {
 	f.portsRetriedAt = f.now
 	tenantIDs := map[uint64]bool{}
 	for _, loop := range f.loops {
+		loop.collectPendingRepairs(tenantIDs)
 		for _, portID := range sortKeys(loop.failedPorts) {
 			failed := loop.failedPorts[portID]
 			port, exists := findPort(f.state, portID)
@@ -70,6 +79,30 @@ func (f *Frontend) retryFailedPorts() {
 		}
 	}
 	f.state.Failures.SetUnrepaired(containment.StagePort, tenantIDs)
+}
+
+// collectPendingRepairs adds their tenants to tenantIDs. A restored tenant stays in the report for longer than portRetryInterval.
+func (l *Loop) collectPendingRepairs(tenantIDs map[uint64]bool) {
+	state := l.frontend.state
+	for _, failure := range state.Failures.GetReport().Failures {
+		tenant := l.tenants.byID[failure.TenantID]
+		if failure.Stage != containment.StageReplica || tenant == nil || state.GetTenant(tenant.id) == nil {
+			continue
+		}
+		for _, entry := range tenant.hosts {
+			repair := pendingRepair{entry.session, tenant.id, entry.session.sentSequence}
+			if entry.session.hasPortChange {
+				repair.sequence++
+			}
+			l.repairs = append(l.repairs, repair)
+		}
+	}
+	l.repairs = slices.DeleteFunc(l.repairs, func(repair pendingRepair) bool {
+		return repair.session.phase == phaseClosed || repair.session.acknowledgedSequence >= repair.sequence
+	})
+	for _, repair := range l.repairs {
+		tenantIDs[repair.tenantID] = true
+	}
 }
 
 // withholdFailedHosts makes the hosts that lack a port of the tenant pending in response. An answer may overtake the

@@ -29,6 +29,7 @@ type Loop struct {
 	counters  Counters
 	// failedPorts is keyed by port ID.
 	failedPorts map[uint64]failedPort
+	repairs     []pendingRepair
 	// gatewayReports holds those since the last RunTimers.
 	gatewayReports []gatewayReport
 	// fenceConfirmations holds those since the last PublishSettlement.
