@@ -219,3 +219,25 @@ func TestPortsGetDisjointBlocksAndConflictsAreRefused(t *testing.T) {
 	c.mustRunLine(t, "nat update egress --tenant acme --public-address egress,web")
 	require.Contains(t, c.mustRunLine(t, "port create fifth --tenant acme --nat egress")["nat_block"], "203.0.113.1:")
 }
+
+func TestApplyExchangesAddressesInOneWrite(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	c := startClusterWithPool(t, 1, "--prefix 203.0.113.0/24")
+	path := filepath.Join(t.TempDir(), "tenant.yaml")
+	applyFile := func(blueAddress, greenAddress, natAddress string) map[string]string {
+		require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `{format_version: 2, tenant: new, subnets: [{name: main, prefix: 10.0.0.0/24}],
+  public_addresses: [{name: a}, {name: b}, {name: c}], nats: [{name: %[3]s, public_addresses: [%[3]s]}],
+  ports: [{name: blue, public_addresses: [%[1]s]}, {name: green, public_addresses: [%[2]s]}, {name: worker, nat: %[3]s}], end: true}`,
+			blueAddress, greenAddress, natAddress), 0o600))
+		c.mustRunLine(t, "apply -f %s", path)
+		addresses := map[string]string{}
+		for _, port := range c.listPorts(t, "new") {
+			addresses[port.Name], _, _ = strings.Cut(strings.Join(port.PublicIpAddresses, "")+port.NatBlock, ":")
+		}
+		return addresses
+	}
+	first := applyFile("a", "b", "c")
+	require.Equal(t, map[string]string{"blue": first["green"], "green": first["blue"], "worker": first["worker"]}, applyFile("b", "a", "c"))
+	require.Equal(t, map[string]string{"blue": first["worker"], "green": first["green"], "worker": first["blue"]}, applyFile("c", "b", "a"))
+	c.waitForPoolUsage(t, 3, 0)
+}

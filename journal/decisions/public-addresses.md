@@ -56,6 +56,9 @@ flushed its packets. A restarted uplink opens only with that version, whichever 
 A write to a TUN device runs the whole forwarding path, so the outbound direction gains most. The uplink shares the agent's code for this, in `internal/network/virtio`.
 Small packets still cost one system call each. AF_XDP would avoid that, but would have to replace the namespace's neighbor table and ICMP.
 
+A tenant without these resources pays a few branches. Before and after the packet path's changes, the best of repeated runs differed by 1% for a gateway's forwarder (754 and 761 ns per packet),
+and by −6% to +5% for the cases of the agent's `BenchmarkMachine`, which is this machine's noise.
+
 `BenchmarkNewPublicAddress`: 50 ms on average and 60 ms at most in 50 runs, from the start of `public-address create`, over `port update`, to a connection from the outside.
 
 ## What remains
