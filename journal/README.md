@@ -86,6 +86,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Fewer, fuller rounds](decisions/shared-rounds.md)
 - [Deterministic simulation](decisions/simulation.md)
 - [Slow frontends and slow hosts](decisions/slow-frontends.md)
+- [Avoiding a gateway that keeps stalling](decisions/slow-gateways.md)
 - [Keeping leaders off a slow controller](decisions/slow-leaders.md)
 - [A leader that works stays](decisions/stable-leaders.md)
 - [Hints from the standby frontend, and rarer ticks](decisions/standby-hints.md)

@@ -105,6 +105,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Host {{ $labels.instance }} has no session with a frontend, and applies no changes. Its /readyz gives the cause."
+      - alert: FathomContainedError
+        expr: increase(fathom_contained_errors_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has limited an internal error to one tenant. `fathom status` names it."
       - alert: FathomGatewayBusy
         expr: fathom_gateway_load_ratio > 0.8
         for: 5m
