@@ -31,6 +31,9 @@ a tenant of up to 128 ports, and after 100 ms plus 1 µs per port for the others
 
 In one run of `dead-hosts.yaml --scale 0.1`, 2 of 2,276 waits never ended, both behind a changed port on a dead host. The others had a p99 of 19.1.
 
+`gray-machines.yaml --scale 0.1` at commit f8521858, three alternating pairs on a machine that lost CPU time to other guests: p99 1,400, 1,560 and 1,418 with claims only, and 793, 806 and 763 with
+the rule; p50 519 to 585, and 24 to 67. The second run of each side failed its verdict, without a violation of the checker. One frontend pauses for up to 800 ms, and the wait follows it.
+
 The limit is the write, one more call, and the slower of two round trips: to a quorum, and to the last frontend and its host. The write's own p99 was 9.7 and 9.2.
 
 With 500,000 hosts on 110 frontends and 500 dead hosts, the controller's table takes 4.6 µs per evaluation, 0.6 µs per publication, and 0.23 s in batches for a new baseline
@@ -49,6 +52,14 @@ With 500,000 hosts on 110 frontends and 500 dead hosts, the controller's table t
 | Departures | Logging them before the answer adds a commit to most waits. | The rule logs those of responsive hosts after its answer, in batches. |
 | Fenced hosts | The rule would be safe for a host that is merely isolated. | Untracked, since a fence also withdraws trust. |
 | Former owners of an address | The design replaced them by the rule. Every `port create --wait` would then fail while any dead host of the tenant is untracked, and feature version 4 needs the code anyway. | Kept. Either test ends the wait. |
+
+## Checks
+
+`TestWaitHistories` evaluates the rule for every version, with late clearances, cut-off pairs, delayed Hellos and restarts, and binds every later packet to the result. It catches 22 mutants, each within 300 seeds.
+The random workload alone missed 9 of them in 60 seeds: its flows seldom outlive a fault, and a frontend published only after its loops had finished. So most histories now have one steady flow,
+and publish between two steps. Three more mutants survive the histories, because another part of the record lists the same rule or the histories lack their cause; unit tests catch them.
+
+The steady flow also found a gap in the oracle. After both hosts had lost a connection's entry, it counted a late reply as the new opener only on delivery, and not when it was sent.
 
 ## What failed
 

@@ -45,7 +45,8 @@ func TestHostViewNeverComesFromAnAbandonedSession(t *testing.T) {
 	// The first frontend never learns that the host has left it.
 	c.dropPackets(abandoned, "ip daddr $process ip saddr "+c.getProcess("simhost-1").IP.String(),
 		"ip saddr $process ip daddr "+c.getProcess("simhost-1").IP.String())
-	change := n.enforce(newRuleCreation("no-ssh", "deny", 100, "22"))
+	change := n.write(newRuleCreation("no-ssh", "deny", 100, "22"))
+	n.waitUntilInForce(change, "client")
 	var current *fathomv1.GetHostResponse
 	c.waitUntil(func(t *assert.CollectT) {
 		current = c.getHost(t, n.clientHost)

@@ -237,3 +237,11 @@ func TestHostStaysTrackedUntilItsNextSessionIsAcknowledged(t *testing.T) {
 	host.restart()
 	require.False(t, f.isTracked(2))
 }
+
+func TestSilentSessionListsTheRulesThatNoChangeHasTouched(t *testing.T) {
+	f := newTrackedFlow(t)
+	f.hosts[0].isSilent = true
+	f.createPort("new", 0, "10.0.0.20")
+	f.advanceTime(listingTimeout)
+	require.Equal(t, map[int]uint64{0: f.getVersion() - 1, 1: f.getVersion()}, f.listPeers(0))
+}

@@ -21,6 +21,8 @@ type frontend struct {
 	// core is nil while the process is down.
 	core   *core.Frontend
 	pollAt time.Duration
+	// handleStep, if not nil, is called after each step of a loop.
+	handleStep func()
 	// The linearizable read for barrierSequence returned barrierPositions. The sequence is 0 if none is pending.
 	barrierSequence  uint64
 	barrierPositions model.Positions
@@ -105,6 +107,9 @@ func (f *frontend) poll() {
 	nextPollAt := time.Duration(math.MaxInt64)
 	for _, loop := range f.core.ListLoops() {
 		for output, hasRun := loop.Poll(f.now); hasRun; output, hasRun = loop.Poll(f.now) {
+			if f.handleStep != nil {
+				f.handleStep()
+			}
 			if output.Session != nil {
 				output.Session.Transport.(*connection).sendMessage(output.Message)
 			}

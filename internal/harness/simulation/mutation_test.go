@@ -157,18 +157,36 @@ var churnMutations = []mutation{
 // waitMutations are caught by TestWaitHistories. Each removes one condition of the in-force rule.
 var waitMutations = []mutation{
 	{"wait_ignores_frontend_clearance", "controller/clearance/evaluate.go", "!source.latest.Covers(version)", makeFalse, waitPromises},
+	{
+		"wait_trusts_unlisted_process", "controller/clearance/evaluate.go", "source.latest.ProcessId != server.ProcessId", makeFalse,
+		waitPromises,
+	},
 	{"wait_ignores_baseline", "controller/clearance/sessions.go", "current.synchronizedIndex >= t.list.Baseline", makeTrue, waitPromises},
 	{"wait_ignores_stale_pairs", "controller/clearance/sessions.go", "t.rules.setRules(hostID, rules)", skip, waitPromises},
 	{"wait_ignores_pair_on_one_host", "controller/clearance/rules.go", "!isMutual", "(ORIGINAL || MUTATED && key == key.reverse())", waitPromises},
+	{
+		"wait_trusts_earlier_session", "controller/clearance/sessions.go", "s.number > other.number",
+		"map[bool]bool{false: ORIGINAL, true: s.number < other.number}[MUTATED]", waitPromises,
+	},
+	{
+		"wait_orders_processes_by_number", "controller/clearance/sessions.go", "s.agentProcessID == other.agentProcessID", makeTrue,
+		waitPromises,
+	},
 	{"wait_settles_listed_host", "controller/clearance/evaluate.go", "t.isResponsive(hostID)", makeTrue, waitPromises},
 
 	{"clearance_omits_pending_change", "frontend/core/clearance.go", "addException(change.tenantID, change.exactVersion)", skip, waitPromises},
+	{"clearance_omits_stale_rule", "frontend/core/clearance.go", "addException(entry.tenant.id, limit)", skip, waitPromises},
+	{"clearance_omits_pending_scan", "frontend/core/clearance.go", "addException(tenant.id, limit)", skip, waitPromises},
 	{"clearance_omits_subnet_change", "frontend/core/loop.go", "l.clearance.addTenantChange(entry, delta.Version-1)", skip, waitPromises},
 	{"clearance_omits_port_change", "frontend/core/frontend.go", "loop.clearance.addPortChange(session, port, version)", skip, waitPromises},
 	{"clearance_omits_closed_port_change", "frontend/core/baseline.go", "|| s.isTrackedWhileClosed()", "ORIGINAL && !MUTATED", waitPromises},
 	{
 		"clearance_omits_withdrawn_rule", "frontend/core/rules.go", "d.clearance.addRuleChange(rule)\n\trules.table",
 		"if !MUTATED { d.clearance.addRuleChange(rule) }\n\trules.table", waitPromises,
+	},
+	{
+		"clearance_omits_replaced_rule", "frontend/core/rules.go", "d.clearance.addRuleChange(rule)\n\trule.sent",
+		"if !MUTATED { d.clearance.addRuleChange(rule) }\n\trule.sent", waitPromises,
 	},
 	{"closed_session_forgets_rules", "frontend/core/sessionrecords.go", "t.addRuleChange(flow.Value)", skip, waitPromises},
 	{"snapshot_keeps_hosts_tracked", "frontend/core/sessions.go", "t.loop.clearance.handleSnapshot()", skip, waitPromises},
@@ -177,6 +195,12 @@ var waitMutations = []mutation{
 		"ORIGINAL; defer func() { if MUTATED { state.synchronizedIndex = state.proposedIndex; t.changedHostIDs[session.hostID] = true } }()",
 		waitPromises,
 	},
+	{"overtaken_hello_is_accepted", "frontend/core/sessions.go", "t.loop.clearance.isOvertaken(hostID, hello)", makeFalse, waitPromises},
+	{
+		"hello_of_other_process_discards_rules", "frontend/core/sessionrecords.go", "hello.AgentProcessId == previous.GetAgentProcessId()",
+		makeTrue, waitPromises,
+	},
+	{"new_session_omits_port_changes", "frontend/core/baseline.go", "s.clearance.changes = append(s.clearance.changes, tracking.portChanges...)", skip, waitPromises},
 }
 
 // serverMutations are caught by TestServerHistories. Each removes one condition of the server list.
@@ -214,7 +238,7 @@ var serverMutations = []mutation{
 	{"handover_omits_later_port_change", "frontend/core/handover.go", "len(t.inherited.byID) == 0", makeTrue, waitPromises},
 }
 
-// waitPromises leaves out a wait that never ends, which no removed condition should be caught by.
+// waitPromises leaves out liveness, so that a mutant is caught only by a false answer.
 const waitPromises = "enforcement|waits"
 
 const mutationVariable = "SIMULATION_MUTATION"

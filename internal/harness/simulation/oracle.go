@@ -51,6 +51,8 @@ type oracle struct {
 	openerPortIDs map[serverConnection][]uint64
 	// lastSends holds the times at which a port, as the key's server, last sent on a connection from each host.
 	lastSends map[serverConnection]map[*host]time.Duration
+	// reopeningHosts has, by the same keys, the host that has sent a reply after it lost the connection's entry.
+	reopeningHosts map[serverConnection]*host
 
 	// poolFaults are the times in which a stale gateway may not reach a current peer.
 	poolFaults []interval
@@ -61,6 +63,7 @@ func newOracle(s *simulation) *oracle {
 		simulation: s, tenants: map[uint64][]*tenantVersion{},
 		reports: map[hostTenant][]reportedVersion{}, highestReports: map[hostTenant]uint64{},
 		openerPortIDs: map[serverConnection][]uint64{}, lastSends: map[serverConnection]map[*host]time.Duration{},
+		reopeningHosts: map[serverConnection]*host{},
 	}
 }
 
@@ -175,6 +178,9 @@ func (o *oracle) verifyTransmission(p *sentPacket) {
 			o.lastSends[key] = map[*host]time.Duration{}
 		}
 		o.lastSends[key][p.sender.host] = o.now
+		if p.kind == kindReply && !p.isTracked() && p.sender.host.connectionsLostAt != 0 {
+			o.reopeningHosts[key] = p.sender.host
+		}
 	}
 	floor := o.getReportedVersion(p.sender.host.id, p.sender.tenantID, p.sentAt)
 	if !slices.ContainsFunc(o.tenants[p.sender.tenantID][floor:], func(version *tenantVersion) bool {
@@ -215,6 +221,10 @@ func (o *oracle) verifyDelivery(p *sentPacket, receiver *vm) {
 		o.waiter.getVersionInForce(tenantID, p.sentAt),
 	)
 	key := serverConnection{receiver.portID, p.getAnsweredConnection().reverse()}
+	// If both hosts have lost the entry, such a reply opens the connection when it is sent, even if p crosses it.
+	if o.reopeningHosts[key] == receiver.host && p.sender.host.connectionsLostAt != 0 {
+		openerPortIDs = append(slices.Clip(openerPortIDs), receiver.portID)
+	}
 	// A connection that a routed address has opened passes to another forwarding port, if the rules permit that port's
 	// packet as an opening.
 	isRouteFailover := len(o.openerPortIDs[key]) > 0 && !isInSubnet(p.source) &&

@@ -44,15 +44,19 @@ func (f *steadyFlow) setDenied(isDenied bool) {
 		return
 	}
 	f.isDenied = isDenied
-	operation := &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: "deny"}}}
 	if isDenied {
-		rule := &fathomv1.FirewallRule{Name: "deny", Direction: "ingress", Action: "deny"}
-		if f.drawChance(0.5) {
-			rule.Protocol, rule.Ports = "udp", []string{fmt.Sprint(serverPorts[0])}
-		}
-		operation.Kind = &fathomv1.Operation_CreateRule{CreateRule: rule}
+		f.createDenyRule(f.drawChance(0.5))
+		return
 	}
-	f.controller.write(steadyTenantName, operation)
+	f.controller.write(steadyTenantName, &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: "deny"}}})
+}
+
+func (f *steadyFlow) createDenyRule(isForOnePort bool) {
+	rule := &fathomv1.FirewallRule{Name: "deny", Direction: "ingress", Action: "deny"}
+	if isForOnePort {
+		rule.Protocol, rule.Ports = "udp", []string{fmt.Sprint(serverPorts[0])}
+	}
+	f.controller.write(steadyTenantName, &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}})
 }
 
 func (f *steadyFlow) listHosts() []*host {
@@ -60,15 +64,17 @@ func (f *steadyFlow) listHosts() []*host {
 }
 
 // hideRulesBehindDelayedHello gives each host a session without rules, and then one with rules. A Hello from before both
-// arrives just before the hosts are cut off and the flow is denied. Its process may have restarted since.
-func (f *steadyFlow) hideRulesBehindDelayedHello(*simulation, time.Duration) {
+// arrives at end, when the hosts are cut off and the flow is denied. Its process may have restarted since.
+func (f *steadyFlow) hideRulesBehindDelayedHello() (end time.Duration, hasStarted bool) {
 	const step = 400 * time.Millisecond
-	end := f.now + 4*step
+	end = f.now + 4*step
 	if f.now < f.toggledFrom || end > activeDuration {
-		return
+		return 0, false
 	}
 	f.toggledFrom = end + 2*step
-	f.setDenied(true)
+	f.setDenied(false)
+	f.isDenied = true
+	f.createDenyRule(false)
 	for _, h := range f.listHosts() {
 		f.scheduleAfter(step, func() {
 			h.restartSometimes(1)
@@ -80,4 +86,5 @@ func (f *steadyFlow) hideRulesBehindDelayedHello(*simulation, time.Duration) {
 	}
 	f.scheduleAfter(5*step/2, func() { f.setDenied(false) })
 	f.scheduleAt(end, func() { f.setDenied(true) })
+	return end, true
 }

@@ -57,7 +57,8 @@ func startWaitHistory(s *simulation) {
 		s.workload = newWorkload(s)
 	} else {
 		h.steadyFlow = startSteadyFlow(s)
-		faults = append(faults, faultKind{"rules_behind_delayed_hello", h.steadyFlow.hideRulesBehindDelayedHello})
+		hiding := faultKind{"hidden_rules", func(*simulation, time.Duration) { h.hideRules() }}
+		faults = drawElement(s, append(faults, hiding), []faultKind{hiding})
 	}
 	s.scheduleFaults(faults)
 }
@@ -97,6 +98,13 @@ func (w *waitHistory) restartFrontend(end time.Duration) {
 			w.updateServers(&commandv1.ServerListCommand{Requests: []*statev1.ListingRequest{w.newListingRequest(f)}})
 		})
 	})
+}
+
+// hideRules may also restart a frontend just after the hosts are cut off, so that it forgets their rules.
+func (w *waitHistory) hideRules() {
+	if end, hasStarted := w.steadyFlow.hideRulesBehindDelayedHello(); hasStarted && w.drawChance(0.5) {
+		w.scheduleAt(end, func() { w.restartFrontend(end) })
+	}
 }
 
 // listDirectHosts returns the hosts at the two ends of the last direct delivery.

@@ -40,6 +40,7 @@ type clearanceLink struct {
 	startedCore           *frontendcore.Frontend
 	maxDelay, lastArrival time.Duration
 	stalledUntil          time.Duration
+	lastAdvanceAt         time.Duration
 }
 
 // startWaiter must follow the enrollment of the hosts.
@@ -56,9 +57,15 @@ func (s *simulation) startWaiter(getProcessID func(*frontend) uint64, checkServe
 		link := &clearanceLink{frontend: f, maxDelay: drawElement(s, 0, 5*time.Millisecond, 100*time.Millisecond)}
 		w.links = append(w.links, link)
 		w.publishPeriodically(link, drawElement(s, 5*time.Millisecond, frontendcore.TimerInterval))
-		// A publication may also come between a change and the loops' first step after it.
+		// A publication may also come between a change and the loops' first step after it, or between two steps.
+		f.handleStep = func() {
+			if s.now < link.lastAdvanceAt+time.Millisecond && s.drawChance(0.3) {
+				w.publishClearance(link)
+			}
+		}
 		poll := f.handleAdvance
 		f.handleAdvance = func() {
+			link.lastAdvanceAt = s.now
 			if s.drawChance(0.5) {
 				w.publishClearance(link)
 			}
