@@ -49,7 +49,7 @@ at 10 Gbit/s do at the target, and each link as little bandwidth as they would a
 
    It costs a subscriber 10% more CPU at its start, and more than doubles a source's time for one snapshot. A single server's restart pays that too.
 3. **The first offer.** Controllers offer a shard at their next heartbeat after its election, so up to 50 ms apart, and a subscriber took the first. It now waits 150 ms unless every linked controller offers the shard.
-   The three controllers above each sent 29 to 42%. The effect was not measured by itself; `TestFirstSnapshotsComeFromThePreferredControllerAlthoughAnotherOffersThemFirst` shows the choice.
+   The three controllers above each sent 21 to 45%. The effect was not measured by itself; `TestFirstSnapshotsComeFromThePreferredControllerAlthoughAnotherOffersThemFirst` shows the choice.
 
 Loading from peers that are ready was not built. All of them finish at about the same time, so it would need a tree that forwards chunks while it loads them.
 

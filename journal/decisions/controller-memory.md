@@ -68,5 +68,5 @@ That controller holds every shard. One of 15 holds a third.
 
 None was built: together they might reach 300 live bytes, but not 300 resident ones.
 
-The profile of a write is now flat: 41 allocations take 3 µs, of which the generated decoders make a third, and the rest is about 25 cache misses. Only a batch of writes could overlap those,
+The profile of a write is now flat: 41 allocations take 3 µs, and the searches of names 4. Most of the rest appears to be single cache misses. Only a batch of writes could overlap those,
 and at 30,000 changes/s over 30 shards a log entry has one to four.

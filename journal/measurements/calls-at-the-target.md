@@ -5,7 +5,7 @@ all servers, and ran once each. Meanwhile 90 other tenants, in every shard, wrot
 
 | Command | Before, s | Now, s | Slowest other write, ms | Cause |
 |---|---:|---:|---:|---|
-| `tenant export` | 74 on a faster machine | 12 to 14 | 72 | The YAML library took 40 µs per port; fingerprints on one core; the share of reads |
+| `tenant export` | 74 on a faster machine | 12 to 14 | 72 | The YAML library took 35 µs per port; fingerprints on one core; the share of reads |
 | `port list` | 17 on that machine; 21 here | 7.6 | 53 | The share of reads; a map for each port; formatting on one core |
 | `port list -o json` | 23 | 8.1 to 8.9 | 67 | The same |
 | `audit list` of that tenant | 49 | 11 | 61 | The share of reads |
@@ -25,8 +25,8 @@ a page of `audit list`, `flow list`, `drop list`, `usage list`, `latency list`, 
 - **The share of reads** was the whole 17 s: a list of 1,000,000 ports is charged 5 s, and a tenant gets 0.25 s per second. The charge is near the real cost, 3 µs per port here. So the share of such lists grows with the
   tenant's size above the default quota, up to one core. A larger burst for every tenant would have let any of them take two cores for seconds.
 - **The export's encoder** writes the usual scalars itself, and passes any record with another to the library. A property test requires the same bytes from both. Encoding blocks in parallel with the library would
-  have divided the 40 CPU seconds, but not removed them.
-- **Defaults.** `--max-replica-mib` is 6,144: the target needs about 3,500 by the replica's own estimate, and wide rules are refused from 75%. The highest port quota is 2,000,000, so that a tenant of 1,000,000 can still boot before it deletes.
+  have divided the 35 CPU seconds, but not removed them.
+- **Defaults.** `--max-replica-mib` is 6,144: the target needs about 3,500, computed from the replica's sizes, and wide rules are refused from 75%. The highest port quota is 2,000,000, so that a tenant of 1,000,000 can still boot before it deletes.
   30 shards give each of 15 controllers 10, and a page of 5,000 takes 15 ms, so both stay.
 
 ## What remains

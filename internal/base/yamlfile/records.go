@@ -1,6 +1,6 @@
 package yamlfile
 
-// The library takes 40 µs for one small struct, and keeps all events of a document in memory. A list of a million records
+// The library takes 35 µs for one small struct, and keeps all events of a document in memory. A list of a million records
 // needs this file's encoder. It handles the usual values, and passes each record with any other to the library.
 
 import (
