@@ -53,6 +53,12 @@ With datagrams alone, TCP from thousands of connections had priority over receip
 
 A waiting host holds a Writer, which had 0.5 MB of buffers from its creation. They now grow with its batches.
 
+## At 200,000 hosts
+
+One run on 174 machines, before TCP writes waited, had no transmit drop in its measured time, against 67,743 in the run before. It lost 3 of 19 million packets, all to hosts of one simulator whose machine lost 61% of its CPU time.
+Six other simulators had waited for 1.0 to 2.3 s in total, which suggests that they reached the bound, although their plain UDP round trip never exceeded 460 ms in the measured time. The handshakes of their start may have kept the queue
+full; that is a guess. A drift of the counters would look the same, but after 672,705 packets of a simulator on one machine they were equal. Reaching the bound is now logged.
+
 ## What remains
 
 - TCP handshakes, acknowledgements and retransmissions are not limited, and still overflow the queue of a simulator.

@@ -55,7 +55,10 @@ type backpressure struct {
 // processBackpressure is shared by all Writers, because the hosts of a simulator and the workers of a server share a device.
 var processBackpressure backpressure
 
-var deviceErrorLog = rate.Sometimes{Interval: time.Hour}
+var (
+	deviceErrorLog = rate.Sometimes{Interval: time.Hour}
+	fullQueueLog   = rate.Sometimes{Interval: 10 * time.Second}
+)
 
 // NewDeviceWaitCollector returns the metric of the time for which the Writers of this process have waited for the device.
 func NewDeviceWaitCollector() prometheus.Collector {
@@ -155,6 +158,10 @@ func (b *backpressure) waitForCapacity(socket *Socket) int {
 		// The device has stopped, other senders keep the queue full, or the ring has been emptied without a count.
 		// Waiting helps in none of these cases, so the present level counts as empty until a lower one is seen.
 		if b.fullTime >= maxDeviceWait {
+			fullQueueLog.Do(func() {
+				slog.Warn("the transmit queue stays full, so packets may be lost", "interface_index", queue.interfaceIndex,
+					"queued_packets", queue.measureLength(sample), "limit", queue.limit)
+			})
 			queue.emptyLevel, b.fullTime = sample.level, 0
 			return minCredit
 		}
