@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
+	"net/netip"
 	"os"
 	"regexp"
 	"slices"
@@ -46,7 +49,7 @@ func (c *cluster) compactLogs() {
 	}
 	// The lasting tenant comes first, so that the snapshot of a lagging replica has it too.
 	write("padding", newTenantCreation(ipv4.subnet))
-	write("padding", creations...)
+	write("padding", randomizePrefixes(creations)...)
 	// Admission limits the rate of one tenant's large writes, so each round has its own tenant.
 	for round := range 3 * raftnode.DefaultSnapshotThreshold / 2 / (ruleCount * prefixCount * prefixByteCount) {
 		tenant := fmt.Sprint("padding-", round)
@@ -54,6 +57,22 @@ func (c *cluster) compactLogs() {
 		write(tenant, creations...)
 		write(tenant, deletions...)
 	}
+}
+
+// randomizePrefixes returns a copy of the rule creations with 8 random bytes in each prefix, so that a snapshot of them
+// stays large although the feed compresses it.
+func randomizePrefixes(creations []*fathomv1.Operation) (randomized []*fathomv1.Operation) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, creation := range creations {
+		creation = creation.CloneVT()
+		for index := range creation.GetCreateRule().RemotePrefixes {
+			address := [16]byte{0x20, 0x01, 0x0d, 0xb8}
+			binary.BigEndian.PutUint64(address[4:], random.Uint64())
+			creation.GetCreateRule().RemotePrefixes[index] = netip.PrefixFrom(netip.AddrFrom16(address), 96).String()
+		}
+		randomized = append(randomized, creation)
+	}
+	return randomized
 }
 
 func TestHostKeepsItsOldSliceUntilAResynchronizationCompletes(t *testing.T) {
