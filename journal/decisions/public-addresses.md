@@ -41,6 +41,7 @@ flushed its packets. A restarted uplink opens only with that version, whichever 
 | An ICMP error's source is unchecked, and could match `internal`. | An error is always conditional on the quoted connection. |
 | Gateways learn of a dead uplink from the controllers, which may be gone. | They probe each other every 100 ms. |
 | A router spreads the fragments of one datagram over the uplinks. | Uplinks pass fragments to one owner, by rendezvous hashing. Its table is the only packet state: 16 MiB, for 2 s. |
+| A lagging uplink passes a packet to a peer that has the version but no uplink, which passes it back, up to the hop limit. The simulation found this in 3 of 200 seeds. | The peer tries the next uplink. From the fourth hop on, the packet waits for its version. |
 | Tenants reach the routing daemon's sockets in the uplink's namespace. | A routing rule skips the local table for the device. It needs no nftables. |
 | A restore forgets a later uplink, which then never acknowledges a release. | Pools are `unconfirmed` until the operator confirms the list. |
 
@@ -66,4 +67,5 @@ and by −6% to +5% for the cases of the agent's `BenchmarkMachine`, which is th
 - A restore returns an address to its former tenant, and does not compare the backup's age with the quarantine.
 - An uplink whose outside path fails while its interface has a carrier still takes outbound packets.
 - When a block's ports return faster than a server's `TIME_WAIT`, some handshakes need a second SYN: 63 of 192 with a block of 64.
-- The checker and the seeded simulation have no model of the outside.
+- The checker has no model of the outside. `TestOutsideHistories` has UDP only, and models the reconciler and the uplink's file instead of running them.
+- An uplink whose disk is rolled back, and which starts from a stale peer, is covered only by the quarantine.

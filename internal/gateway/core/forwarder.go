@@ -276,7 +276,7 @@ func (f *Forwarder) decideBatch(now time.Time) {
 			}
 			if current.verdict.isStateTooOld {
 				current.verdict.nextHop, current.verdict.dropReason = f.gateway.hold.admit(
-					now, current.request.tenantID, current.request.version, current.sender, current.datagram)
+					now, current.request.tenantID, current.request.version, current.sender, current.header.HopCount, current.datagram)
 			}
 		}
 	}, func() uint64 {

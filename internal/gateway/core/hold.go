@@ -33,6 +33,9 @@ const (
 	peersPerQuery   = 2
 	// peerAnswerLifetime is how long packets are passed to a peer after its last answer.
 	peerAnswerLifetime = 250 * time.Millisecond
+	// A peer without an uplink passes an outbound packet to another uplink than its sender, if there is one. From
+	// minLoopHopCount on, the packet therefore waits here instead of going back to that peer.
+	minLoopHopCount = 4
 )
 
 // hold keeps the packets that need a newer tenant version than the gateway has, until the version
@@ -89,11 +92,16 @@ func (t *heldTenant) getPeerVersion(now time.Time) uint64 {
 	return t.peerVersion
 }
 
+// canPassPacket reports whether the peer can take a packet from sender that needs version.
+func (t *heldTenant) canPassPacket(now time.Time, version uint64, sender netip.AddrPort, hopCount uint8) bool {
+	return t.getPeerVersion(now) >= version && (sender != t.peer || hopCount < minLoopHopCount)
+}
+
 // admit takes a packet that needs version. It returns the peer to pass the packet to, or a reason
 // to drop it, or neither if it kept a copy. The caller holds the state lock, so that the state
 // change that releases the packet cannot be reported before the packet is here.
 func (h *hold) admit(
-	now time.Time, tenantID, version uint64, sender netip.AddrPort, datagram []byte,
+	now time.Time, tenantID, version uint64, sender netip.AddrPort, hopCount uint8, datagram []byte,
 ) (netip.AddrPort, packet.DropReason) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -108,7 +116,7 @@ func (h *hold) admit(
 		h.isActive.Store(true)
 	}
 	tenant.lastPacketAt = now
-	if tenant.getPeerVersion(now) >= version {
+	if tenant.canPassPacket(now, version, sender, hopCount) {
 		return tenant.peer, packet.DropNone
 	}
 	if !h.memory.hasCapacity(&tenant.queue, HoldLimitBytes) {
@@ -120,7 +128,7 @@ func (h *hold) admit(
 		tenant.queryDelay = firstQueryDelay
 	}
 	queued := h.memory.push(&tenant.queue, sender, datagram)
-	queued.version = version
+	queued.version, queued.hopCount = version, hopCount
 	queued.expiresAt = now.Add(HoldTimeout)
 	return netip.AddrPort{}, packet.DropNone
 }
@@ -190,7 +198,7 @@ func (h *hold) scan(now time.Time, state *model.State, result *scanResult, drops
 		peerVersion := tenant.getPeerVersion(now)
 		for head := tenant.queue.getHead(); head != nil; head = tenant.queue.getHead() {
 			wasPaused := now.After(head.expiresAt.Add(maxScanDelay))
-			if !wasPaused && head.version <= max(ownVersion, peerVersion) {
+			if !wasPaused && (head.version <= ownVersion || tenant.canPassPacket(now, head.version, head.sender, head.hopCount)) {
 				result.released = append(result.released, h.memory.pop(&tenant.queue))
 			} else if !wasPaused && isIsolated && now.After(head.expiresAt.Add(isolatedHoldTimeout-HoldTimeout)) {
 				result.returned = append(result.returned, h.memory.pop(&tenant.queue))

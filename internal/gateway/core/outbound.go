@@ -79,7 +79,7 @@ func (f *Forwarder) sendOutbound(current *job) packet.DropReason {
 		f.outboundCount++
 		return packet.DropNone
 	default:
-		if nextHop = f.gateway.uplinks.selectPeer(header); !nextHop.IsValid() {
+		if nextHop = f.gateway.uplinks.selectPeer(header, current.sender); !nextHop.IsValid() {
 			return packet.DropNoUplink
 		}
 	}

@@ -157,6 +157,17 @@ func TestOutboundPacketsLeaveASilentUplink(t *testing.T) {
 	require.Equal(t, peerGateways[:1], listUsedPeers())
 }
 
+func TestPacketFromALaggingUplinkGoesToAnother(t *testing.T) {
+	f := newOutsideFixture(t, 0)
+	f.gateway.SetUplinkStatus(f.now, UplinkStatus{Address: ownGateway, Peers: peerGateways})
+	f.advance(0)
+	for index, lagging := range peerGateways {
+		outbound := newOutbound(serverOffset, externalAddress, 0)
+		outbound.address = lagging
+		require.Equal(t, peerGateways[1-index], f.requireOne(f.receive(outbound)).address)
+	}
+}
+
 // buildFragments returns the two fragments of a datagram from source to servicePort of destination.
 func buildFragments(t *testing.T, source, destination netip.Addr, id uint16) (first, last []byte) {
 	data := packet.AppendUDP(nil, netip.AddrPortFrom(source, 1), netip.AddrPortFrom(destination, servicePort), make([]byte, 2000))

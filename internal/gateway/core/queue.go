@@ -22,8 +22,9 @@ type queuedPacket struct {
 	data   []byte
 	digest geneve.TailDigest
 	sender netip.AddrPort
-	// version and expiresAt are set only in the hold.
+	// version, hopCount and expiresAt are set only in the hold.
 	version   uint64
+	hopCount  uint8
 	expiresAt time.Time
 	// emptiedChunk is set by pop in the last packet of a chunk.
 	emptiedChunk *queueChunk

@@ -173,8 +173,9 @@ func (f *Forwarder) handleUplinkProbe(now time.Time, header *geneve.Header, sour
 }
 
 // selectPeer returns the uplink for a packet that this gateway cannot send out, or an invalid address. The subpath index
-// is a hash of the flow, so a flow stays in order.
-func (t *uplinkTable) selectPeer(header *geneve.Header) netip.AddrPort {
+// is a hash of the flow, so a flow stays in order. An uplink that is the sender lacks the packet's version, so the next one
+// gets it.
+func (t *uplinkTable) selectPeer(header *geneve.Header, sender netip.AddrPort) netip.AddrPort {
 	selection := t.selection.Load()
 	if selection == nil {
 		return netip.AddrPort{}
@@ -185,6 +186,9 @@ func (t *uplinkTable) selectPeer(header *geneve.Header) netip.AddrPort {
 	}
 	if len(peers) == 0 {
 		return netip.AddrPort{}
+	}
+	if index := slices.Index(peers, sender); index >= 0 {
+		return peers[(index+1)%len(peers)]
 	}
 	return peers[int(fibonaccihash.GetBucket(header.Source.PortID+uint64(header.SubpathIndex)<<32, 16))%len(peers)]
 }

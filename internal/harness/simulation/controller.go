@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/catalog"
@@ -60,10 +61,16 @@ func (c *controller) commitChange(shard int, change interface{ MarshalVT() ([]by
 
 // write commits operations as one version, and returns nil if the catalog refuses them.
 func (c *controller) write(tenant string, operations ...*fathomv1.Operation) []*fathomv1.OperationResult {
+	return c.writeWithAddresses(tenant, nil, operations)
+}
+
+func (c *controller) writeWithAddresses(
+	tenant string, reserved []*commandv1.ReservedAddress, operations []*fathomv1.Operation,
+) []*fathomv1.OperationResult {
 	hostIDs, err := c.registry.ResolveHosts(operations)
 	mustSucceed(err)
 	shard := input.ShardOfName(tenant, shardCount-1)
-	result, err := c.shards[shard].Write(catalog.Request{Tenant: tenant, Operations: operations, HostIDs: hostIDs})
+	result, err := c.shards[shard].Write(catalog.Request{Tenant: tenant, Operations: operations, HostIDs: hostIDs, ReservedAddresses: reserved})
 	if err != nil {
 		return nil
 	}

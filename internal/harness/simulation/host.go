@@ -289,6 +289,10 @@ func (h *host) AllocateDatagram(destination netip.AddrPort, length int) []byte {
 func (h *host) DeliverPacket(portID uint64, delivery core.Delivery) {
 	h.statistics["deliveries_"+delivery.Path.String()]++
 	receiver := h.findVM(portID)
+	if h.outside != nil {
+		h.outside.judge.verifyDelivery(receiver, delivery.Packet)
+		return
+	}
 	delivered := h.oracle.findPacket(delivery.Packet)
 	if delivery.Path == core.PathDirect {
 		h.workload.directSender = delivered.sender

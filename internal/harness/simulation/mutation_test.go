@@ -238,6 +238,15 @@ var serverMutations = []mutation{
 	{"handover_omits_later_port_change", "frontend/core/handover.go", "len(t.inherited.byID) == 0", makeTrue, waitPromises},
 }
 
+// outsideMutations are caught by TestOutsideHistories.
+var outsideMutations = []mutation{
+	{"reuse_ignores_uplinks", "controller/catalog/reservations.go", "reservation.ReleaseVersion <= minVersion", makeTrue, "isolation"},
+	{"gateway_ignores_release", "model/policy/external.go", "reservation.IsReleased()", makeFalse, "isolation"},
+	{"gateway_ignores_block", "gateway/core/outbound.go", "mapping.ContainsPort(natPort)", makeTrue, "enforcement"},
+	{"source_omits_second_proposal", "agent/core/receive.go", "r.tracker.restoreProposal(now, header, payload, &info)", skip, "delivery"},
+	{"lagging_uplink_passes_back", "gateway/core/hold.go", "hopCount < minLoopHopCount", makeTrue, "delivery"},
+}
+
 // waitPromises leaves out liveness, so that a mutant is caught only by a false answer.
 const waitPromises = "enforcement|waits"
 
@@ -247,7 +256,7 @@ const mutationVariable = "SIMULATION_MUTATION"
 // switched by mutationVariable. The production files themselves have no such switches.
 func buildMutantBinary(t *testing.T) string {
 	sources := map[string]string{}
-	for _, current := range slices.Concat(mutations, waitMutations, serverMutations, churnMutations) {
+	for _, current := range slices.Concat(mutations, waitMutations, serverMutations, outsideMutations, churnMutations) {
 		path, err := filepath.Abs(filepath.Join("../..", current.file))
 		require.NoError(t, err)
 		if sources[path] == "" {
@@ -286,6 +295,7 @@ func TestRemovedCheckIsCaught(t *testing.T) {
 	runMutants(t, binaryPath, mutations, "TestRandomHistories", Run)
 	runMutants(t, binaryPath, churnMutations, "TestChurnHistories", RunChurn)
 	runMutants(t, binaryPath, serverMutations, "TestServerHistories", RunServers)
+	runMutants(t, binaryPath, outsideMutations, "TestOutsideHistories", RunOutside)
 	runMutants(t, binaryPath, waitMutations, "TestWaitHistories", RunWaits)
 }
 

@@ -83,7 +83,7 @@ func (n *network) sendDatagram(source, destination netip.AddrPort, datagram []by
 	var header geneve.Header
 	mustSucceed(header.Decode(datagram))
 	var carried *sentPacket
-	if header.Control == geneve.ControlNone {
+	if header.Control == geneve.ControlNone && n.outside == nil {
 		carried = n.oracle.findPacket(datagram)
 		if index := slices.IndexFunc(carried.holders, func(h *host) bool { return h.address == source }); index >= 0 {
 			carried.holders = slices.Delete(carried.holders, index, index+1)

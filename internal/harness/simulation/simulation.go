@@ -51,6 +51,8 @@ type simulation struct {
 	frontends  []*frontend
 	// waiter is nil in a history without waits.
 	waiter *waiter
+	// outside is nil except in RunOutside, whose packets it judges instead of oracle.
+	outside *outsideWorkload
 }
 
 // Run simulates the history of seed and returns its first violation, if any. The message of that
