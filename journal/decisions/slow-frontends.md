@@ -17,6 +17,19 @@ balancer sent them back 3 s later. `gray-machines.yaml --scale 0.1` repeats that
 The frontend measures its own stalls, from the lateness of its 50 ms timer. The controllers see only silences of 300 ms, and a process that runs for half of every 100 ms has none.
 The price is that a frontend whose network alone is slow is never marked. Hints cover its boots.
 
+## Results
+
+`gray-machines.yaml --scale 0.1` at be5d91d2 on 32 noisy cores, three runs, which passed:
+
+| Figure | 563cfc69 | Now |
+|---|---|---|
+| Boot p99, ms | 163 to 201 | 80, 92, 82 |
+| Revocation p99, ms | 63 to 124 | 75, 82, 67 |
+| Host moves | 7,763 to 8,108 | 1,959, 1,411, 1,862 |
+
+Writes alone had a p99 of 70 to 73 ms there, from the slow leader, which is why revocations miss their target of 60. With only the frontend's pauses, at scale 0.015, boots had 31 and revocations 16.
+Most of the moves are the evacuation itself. In the noisiest run a second frontend was marked slow, and with two of four the evacuation stops.
+
 ## Wrong guesses
 
 - **An absolute threshold.** The median frontend of that fleet lost 9% of its time, so most might have been slow and none emptied. The threshold is now also three times the peers' median.

@@ -57,6 +57,21 @@ Agents of 563cfc69 know no hints, so they are in groups of their own at 150 ms. 
 
 A tick costs a simulator about 40 µs, so ticks took 5.3 cores at 150 ms, and take 2.1 at 380. From there to 480 they would save 0.4. 380 ms is the longest interval with a version p99 below 400.
 
+## Results
+
+Commit be5d91d2 on 32 cores, one run each, all valid and passed. The machine was noisy: writes had a p99 of 18 to 20 ms, against 9 in the quiet runs above. The earlier figures are from other days.
+
+| Run | Simulators' cores | Frontends' cores | Version p99, all and small tenants | Boot p99, and its worst 10 s |
+|---|---:|---:|---|---|
+| `reference.yaml --scale 0.1`; before, 9.0 to 9.9 and 1.6 cores | 6.16 | 1.34 | 392, 31 | 24, 33 |
+| The same for 30 s, with a profile | 7.39 | 1.75 | 394, 37 | 30, 31 |
+| Two of six frontends, two controllers and a gateway silent; before, 262 to 337 in the worst 10 s | | | 396, 114 | 41, 85 |
+
+The target of 6 cores is missed. About 4 of the 6.16 are not ticks, but the workload's packets and the simulators' wake-ups, so no interval reaches the goal of 4.
+
+With agents of 563cfc69 on new frontends, and the reverse, `gray-control.yaml --scale 0.005` moved no host, and a pause of one frontend for 6 s passed. In `faulty-frontend.yaml --scale 0.005` the slowest boot took 100 ms.
+Its slowest version took 1.9 s, which is the timeout of a host that has had no tick yet or may not probe early.
+
 ## What else a simulator spends
 
 In a profile at 380 ms, 40% was system calls and 19% the Go scheduler. By cause, sending the workload's packets took 22%, receiving all datagrams 33%, and saves with their receipts 19%. No function of the agent reached 2%.
