@@ -13,6 +13,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 )
@@ -244,4 +245,17 @@ func TestSilentSessionListsTheRulesThatNoChangeHasTouched(t *testing.T) {
 	f.createPort("new", 0, "10.0.0.20")
 	f.advanceTime(listingTimeout)
 	require.Equal(t, map[int]uint64{0: f.getVersion() - 1, 1: f.getVersion()}, f.listPeers(0))
+}
+
+func TestPortThatCannotBeEncodedCountsAsChangedOnADeadHost(t *testing.T) {
+	f := newTrackedFlow(t)
+	f.state.Failures = containment.NewRecorder()
+	f.hosts[2].disconnect()
+	containment.SetInjectorForTest(func(site containment.Site, tenantID uint64) bool {
+		return site == containment.SitePort && tenantID == f.web.TenantId
+	})
+	t.Cleanup(func() { containment.SetInjectorForTest(nil) })
+	_, err := f.tryWrite(testTenant, parseOperation(`create_subnet: {name: "other", prefix: "10.1.0.0/24"}`))
+	require.NoError(t, err)
+	require.Contains(t, f.listPeers(2), 2)
 }

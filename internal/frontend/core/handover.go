@@ -12,7 +12,6 @@ import (
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 // inheritedHosts follows the ports of the tracked hosts of a handover. Their current records are in evictedRecords.
@@ -68,7 +67,9 @@ func (t *clearanceTracker) handOverSession(session *Session) *queryv1.HandedOver
 	state := t.loop.frontend.state
 	for port := range iteratePortsOnHost(state, session.hostID) {
 		if !changedKeys[changeKey{changeOfPort, port.TenantID(), port.ID()}] && !changedKeys[changeKey{changeOfTenant, port.TenantID(), 0}] {
-			host.PortDigests[port.ID()] = sessioncodec.HashPort(encodePort(state, port)).Complete
+			if digest, isEncoded := t.computeDigest(port); isEncoded {
+				host.PortDigests[port.ID()] = digest
+			}
 		}
 	}
 	return host
@@ -168,7 +169,7 @@ func (t *clearanceTracker) reviseInheritedHost(hostID uint64) {
 	var tenantIDs []uint64
 	for port := range iteratePortsOnHost(t.loop.frontend.state, hostID) {
 		tenantIDs = append(tenantIDs, port.TenantID())
-		if digest, isSaved := host.PortDigests[port.ID()]; !isSaved || digest != sessioncodec.HashPort(encodePort(t.loop.frontend.state, port)).Complete {
+		if digest, isSaved := host.PortDigests[port.ID()]; !isSaved || !t.hasDigest(port, digest) {
 			record.ListedRules = append(record.ListedRules, &queryv1.ListedRule{TenantId: port.TenantID(), PeerHostId: hostID})
 		}
 	}

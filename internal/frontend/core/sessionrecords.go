@@ -170,7 +170,7 @@ func (t *clearanceTracker) isChangeRelevant(session *Session, change pendingChan
 		comparesDigests := session.phase == phaseClosed && change.sequence == unsentSequence
 		for port := range state.Shards[model.ShardOfID(change.tenantID)].PortsOnHost(session.hostID) {
 			if port.TenantID() == change.tenantID &&
-				(!comparesDigests || sessioncodec.HashPort(encodePort(state, port)) != session.ports.Get(port.ID()).digest) {
+				(!comparesDigests || !t.hasDigest(port, session.ports.Get(port.ID()).digest.Complete)) {
 				return true
 			}
 		}
@@ -180,6 +180,19 @@ func (t *clearanceTracker) isChangeRelevant(session *Session, change pendingChan
 		return false
 	}
 	return true
+}
+
+// computeDigest returns the complete digest of port as its host should hold it. isEncoded is false if encoding panics.
+func (t *clearanceTracker) computeDigest(port model.Port) (digest uint64, isEncoded bool) {
+	if message := t.loop.frontend.encodePortContained(port); message != nil {
+		return sessioncodec.HashPort(message).Complete, true
+	}
+	return 0, false
+}
+
+func (t *clearanceTracker) hasDigest(port model.Port, expected uint64) bool {
+	digest, isEncoded := t.computeDigest(port)
+	return isEncoded && digest == expected
 }
 
 // listRules returns queryv1.SessionRecord.listed_rules, sorted.
