@@ -39,6 +39,9 @@ Under a flood it forwarded 168 (154 to 184) and 158 (156 to 167), and the second
 - After 1 s without capacity the present length counts as empty. That also repairs the estimate after a reader has closed the device, which empties the ring without a count.
 - If other senders keep the queue above half, a Writer gets an eighth of the queue each time that the device has sent a whole one.
 
+The backlog itself is bounded by the socket's buffer and the tenants' queues, and by the hosts, which leave a gateway that answers late. With a device of 7,000 packets/s, lastingly below the
+offered 10,000, one run lost 1 packet, and had a round trip of 988 ms at p99 and 1,550 ms at most.
+
 ## Simulators and TCP
 
 `simulator-flush.yaml` puts 2,000 hosts behind a queue of 2,000 packets whose reader is paused for 43% of the time. Six seeds on 8 quiet cores each:

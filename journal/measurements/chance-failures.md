@@ -28,7 +28,7 @@ Each cell is one run, so the counts alone prove little. The evidence for a cause
 | 3 | `TestUnwritableCredentialsDirectoryFailsReadinessAndWrites` | Product | If the deadline falls into a call's last attempt, the error was "no response", without the cause that earlier attempts had got. This is by reading: 12 repetitions did not fail. | The error also has the last answer. |
 | 4 | `TestRestoreRefusesALaterEpochAndExceedsItWhenRepeated` | Test | It stopped the cluster before a member had published its metadata. 25 repetitions did not fail, but a delay of 700 ms in the publication failed it and two other tests. | The fixture waits for the metadata. All 148 tests pass with that delay. |
 | 5 | `TestEveryControllerAnswersForEveryShard`, at 30% | Test | A controller that has not heard from its quorum for 600 ms must refuse calls. | None. Asking again after that refusal was tried and undone, as it is a retry. |
-| 6 | `TestReplicasRestartFromPeersWithoutControllers`, at 30% | Product | 72 packets were lost when a gateway ended its drain after 2.8 of 5 s, without controllers. The gateway counts its own pause towards the idle second that ends a drain, but it is not shown that this happened. | None yet. |
+| 6 | `TestReplicasRestartFromPeersWithoutControllers`, at 30% | Product | 72 packets were lost when a gateway ended its drain after 2.8 of 5 s, without controllers. The gateway counts its own pause towards the idle second that ends a drain, but it is not shown that this happened. | A stall no longer counts as idle time. Nine repetitions at 30% passed both with and without that, so the loss remains a known issue. |
 
 A full CI run on an idle machine found a seventh, in the product. A member that had joined an unstarted restore named the remedy only in the error of the prepared member.
 If that one had answered before its disk was erased, the reason had no remedy, and `TestEpochWhoseOnlyCopyIsErasedDoesNotServe` timed out. A new test forces that order.
