@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,8 +23,8 @@ const (
 	listingRetryInterval = 20 * time.Millisecond
 	// saveRetryInterval separates the attempts to save a removal.
 	saveRetryInterval = time.Second
-	// minPeerBarrierDelay outlasts an election, and maxPeerBarrierDelay a busy quorum. A peer barrier is the second choice,
-	// because it ends the benefits of other servers' graceful stops.
+	// A peer barrier is the second choice, because it ends the benefits of other servers' graceful stops. It follows
+	// minPeerBarrierDelay without a quorum, which outlasts an election, or else maxPeerBarrierDelay without a read.
 	minPeerBarrierDelay = time.Second
 	maxPeerBarrierDelay = 5 * time.Second
 	// peerCatchUpTimeout is the time in which the replica must reach a peer's positions before the next peer is asked.
@@ -150,23 +151,40 @@ func (l *lister) runReads(ctx context.Context) {
 			case <-updated:
 			case <-ctx.Done():
 			}
-		} else if unreadShards, err := l.follower.ReadBarrier(ctx); err == nil && len(unreadShards) == 0 {
+		} else if l.readAllShards(ctx) {
 			l.update(func() { l.member.CompleteBarrier(barrier, model.Positions{}) })
-		} else {
-			_ = notify.Sleep(ctx, feed.HeartbeatInterval)
 		}
 	}
 }
 
-func (l *lister) runPeerBarriers(ctx context.Context, unverifiedSince time.Time) {
+// readAllShards reports whether each shard has been read since the call. Under load, few single reads find all of them current.
+// It gives up if a peer barrier verifies the replica first.
+func (l *lister) readAllShards(ctx context.Context) bool {
+	pendingShards, err := l.follower.ReadBarrier(ctx)
+	for err == nil && len(pendingShards) > 0 && !l.isVerified.Load() && notify.Sleep(ctx, feed.HeartbeatInterval) == nil {
+		var unreadShards []int
+		unreadShards, err = l.follower.ReadBarrier(ctx)
+		pendingShards = slices.DeleteFunc(pendingShards, func(shard int) bool { return !slices.Contains(unreadShards, shard) })
+	}
+	return err == nil && len(pendingShards) == 0
+}
+
+// runPeerBarriers is called when the replica has caught up. The time that it took to load is no reason to ask a peer.
+func (l *lister) runPeerBarriers(ctx context.Context, startedAt time.Time) {
 	var peers []string
+	unverifiedSince, quorumSeenAt := time.Now(), startedAt
+	if l.follower.GetFreshOfferAge() < minPeerBarrierDelay {
+		quorumSeenAt = unverifiedSince
+	}
 	for notify.Sleep(ctx, listingRetryInterval) == nil {
 		if l.isVerified.Load() {
 			l.waitUntilUnverified(ctx)
-			unverifiedSince = time.Now()
+			unverifiedSince, quorumSeenAt = time.Now(), time.Now()
 		}
-		delay := time.Since(unverifiedSince)
-		if delay < minPeerBarrierDelay || delay < maxPeerBarrierDelay && !l.follower.NeedsMemberSources() {
+		if !l.follower.NeedsMemberSources() || l.follower.IsBehindSources() {
+			quorumSeenAt = time.Now()
+		}
+		if time.Since(quorumSeenAt) < minPeerBarrierDelay && time.Since(unverifiedSince) < maxPeerBarrierDelay {
 			continue
 		}
 		if len(peers) == 0 {
