@@ -67,5 +67,6 @@ and by −6% to +5% for the cases of the agent's `BenchmarkMachine`, which is th
 - A restore returns an address to its former tenant, and does not compare the backup's age with the quarantine.
 - An uplink whose outside path fails while its interface has a carrier still takes outbound packets.
 - When a block's ports return faster than a server's `TIME_WAIT`, some handshakes need a second SYN: 63 of 192 with a block of 64.
+- A UDP connection that the outside opened through a former public address gets no NAT port, because its entry makes each packet a reply. The port should become its opener. `TestOutsideHistories` reports such a loss in 3 of 3,500 seeds: 650, 2654 and 2987.
 - The checker has no model of the outside. `TestOutsideHistories` has UDP only, and models the reconciler and the uplink's file instead of running them.
 - An uplink whose disk is rolled back, and which starts from a stale peer, is covered only by the quarantine.

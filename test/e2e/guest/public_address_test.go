@@ -253,7 +253,7 @@ func TestUplinkStaysClosedBelowItsSavedVersion(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 
 	c.startProcesses("gateway-1")
-	c.runFathom("tenant create probe --wait")
+	waitUntil(t, "the gateway answers", func() bool { return c.runFathom("uplink get gateway-1")["state"] != "unreachable" })
 	require.Equal(t, "closed", c.runFathom("uplink get gateway-1")["state"])
 	require.Empty(t, o.uplinks[0].run("ip route show table all dev fathom0 %s", ipv4Pool))
 	for index := range missingCount {
