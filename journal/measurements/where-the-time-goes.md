@@ -68,5 +68,9 @@ One simulator lost 61% of its time, with a plain UDP round trip of 88 / 463.
 
 - Devices dropped nothing, 3 packets were lost, and hosts moved 2,952 times.
 - **The slow simulator fell 8 s behind,** ten times its plain UDP delay. Its 0.9% of the hosts made the boot tail, and 283 of 12,011 waits did not succeed within 5 s.
-- The checker reported 25 waits that answered while those hosts still ran removed ports. No packet of such a port was delivered.
+- The checker reported 25 waits that answered while those hosts still ran removed ports. No packet broke a rule. Their sessions had timed out, which the check now recognizes.
 - Leaders were spread although the load was light, and controllers used 9.0 cores instead of 6.4. Gateways used 5.5 instead of 4.7, and simulators 64 instead of 83.
+
+## The same fleet after those findings, and through the loss of a zone
+
+The question: does a starved simulator now fall behind only in proportion, do waits then succeed, and do the promises hold when 22 servers become silent and a third of 200,000 hosts fail over by hints?
