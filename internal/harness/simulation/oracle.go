@@ -53,6 +53,8 @@ type oracle struct {
 	lastSends map[serverConnection]map[*host]time.Duration
 	// reopeningHosts has, by the same keys, the host that has sent a reply after it lost the connection's entry.
 	reopeningHosts map[serverConnection]*host
+	// firstSendTimes holds, by the same keys, the time of the first send.
+	firstSendTimes map[serverConnection]time.Duration
 
 	// poolFaults are the times in which a stale gateway may not reach a current peer.
 	poolFaults []interval
@@ -63,7 +65,7 @@ func newOracle(s *simulation) *oracle {
 		simulation: s, tenants: map[uint64][]*tenantVersion{},
 		reports: map[hostTenant][]reportedVersion{}, highestReports: map[hostTenant]uint64{},
 		openerPortIDs: map[serverConnection][]uint64{}, lastSends: map[serverConnection]map[*host]time.Duration{},
-		reopeningHosts: map[serverConnection]*host{},
+		reopeningHosts: map[serverConnection]*host{}, firstSendTimes: map[serverConnection]time.Duration{},
 	}
 }
 
@@ -176,6 +178,7 @@ func (o *oracle) verifyTransmission(p *sentPacket) {
 	if key := (serverConnection{p.sender.portID, p.getAnsweredConnection()}); p.kind != kindICMPError {
 		if o.lastSends[key] == nil {
 			o.lastSends[key] = map[*host]time.Duration{}
+			o.firstSendTimes[key] = o.now
 		}
 		o.lastSends[key][p.sender.host] = o.now
 		if p.kind == kindReply && !p.isTracked() && p.sender.host.connectionsLostAt != 0 {
@@ -222,7 +225,8 @@ func (o *oracle) verifyDelivery(p *sentPacket, receiver *vm) {
 	)
 	key := serverConnection{receiver.portID, p.getAnsweredConnection().reverse()}
 	// If both hosts have lost the entry, such a reply opens the connection when it is sent, even if p crosses it.
-	if o.reopeningHosts[key] == receiver.host && p.sender.host.connectionsLostAt != 0 {
+	hasSenderLostEntry := p.sender.host.connectionsLostAt > o.firstSendTimes[serverConnection{p.sender.portID, p.getAnsweredConnection()}]
+	if o.reopeningHosts[key] == receiver.host && hasSenderLostEntry {
 		openerPortIDs = append(slices.Clip(openerPortIDs), receiver.portID)
 	}
 	// A connection that a routed address has opened passes to another forwarding port, if the rules permit that port's
