@@ -97,9 +97,10 @@ func (w *workspace) reserveHost() string {
 	return host
 }
 
-// killHosts makes every later change pending, and keeps the provider from waiting long for it.
+// killHosts makes every later change pending, and keeps the provider from waiting long for it. The frontend's crash
+// untracks the dead hosts, which would otherwise block only the changes of their own ports.
 func (w *workspace) killHosts() {
-	w.runCommand("fathom dev kill simhost-1")
+	w.runCommand("fathom dev kill simhost-1 frontend-1 && fathom dev start frontend-1")
 	w.shortenWaitTimeout()
 }
 
