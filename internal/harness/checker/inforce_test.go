@@ -75,21 +75,30 @@ func requireViolation(t *testing.T, result *Result, expected, name string) {
 
 func TestConfirmedFenceEndsAHostsPortsAndPackets(t *testing.T) {
 	const expected = "was confirmed at"
+	killHost := func(b *builder, host uint32) { b.addFault(newHostFault(host, kill, allPlanes), 200, 200_000) }
 	for name, test := range map[string]struct {
+		// The fence of host is confirmed at 300 ms.
+		host     uint32
 		record   func(b *builder)
 		expected string
 	}{
-		"port removed before":  {func(b *builder) { b.confirmFence(2, 300); b.removeDB(299, 0) }, ""},
-		"port removed after":   {func(b *builder) { b.confirmFence(2, 300); b.removeDB(301, 0) }, expected},
-		"packet before":        {func(b *builder) { b.confirmFence(2, 300); b.deliver(b.send(298), db, direct) }, ""},
-		"packet to the host":   {func(b *builder) { b.confirmFence(2, 300); b.deliver(b.send(300), db, direct) }, expected},
-		"packet from the host": {func(b *builder) { b.confirmFence(1, 300); b.deliver(b.send(301), db, direct) }, expected},
-		"packet still in flight": {func(b *builder) {
-			b.confirmFence(1, 300)
-			b.hosts[2].AddDelivery(history.Delivery{Send: b.send(299), Time: toTime(305), Receiver: db})
+		"port removed before":  {2, func(b *builder) { b.removeDB(299, 0) }, ""},
+		"port removed after":   {2, func(b *builder) { b.removeDB(301, 0) }, expected},
+		"port never removed":   {2, func(*builder) {}, "never removed port 2"},
+		"host is shut down":    {2, func(b *builder) { killHost(b, 2) }, ""},
+		"packet before":        {2, func(b *builder) { b.removeDB(299, 0); b.deliver(b.send(297), db, direct) }, ""},
+		"packet to the host":   {2, func(b *builder) { b.removeDB(299, 0); b.deliver(b.send(300), db, direct) }, expected},
+		"packet from the host": {1, func(b *builder) { killHost(b, 1); b.deliver(b.send(301), db, direct) }, expected},
+		"packet still in flight": {1, func(b *builder) {
+			killHost(b, 1)
+			b.hosts[2].AddDelivery(history.Delivery{Send: b.send(199), Time: toTime(305), Receiver: db})
 		}, ""},
 	} {
 		b := newBuilder(t)
+		b.hosts[2].AddEvent(&simv1.Event{Event: &simv1.Event_PortRemoval{PortRemoval: &simv1.PortRemoval{
+			TenantId: other, Host: 2, PortId: foreign.PortID, BoundVersion: 1, StartTime: toTime(0), EndTime: toTime(250),
+		}}})
+		b.confirmFence(test.host, 300)
 		test.record(b)
 		requireViolation(t, b.check(), test.expected, name)
 	}

@@ -68,6 +68,7 @@ func (c *checker) verifyReports() error {
 		}
 		c.verifyWaits(t, residences, findings)
 		c.verifyBindingsInForce(t, findings)
+		c.verifyFencedPorts(t, findings)
 		for _, removal := range t.portRemovals {
 			c.verifyRemoval(t, removal, findings)
 			c.inspectRemoval(t, removal, findings)
