@@ -172,6 +172,7 @@ func (x *TenantException) GetExactVersion() uint64 {
 //
 // One session supersedes another if it is known to be later: both have one nonzero agent_process_id and its number is
 // higher, or both have a nonzero mark and its (epoch, mark) is higher. No clock and no disk of the host is involved.
+// A controller disregards the earlier session only once the later one has acknowledged the baseline.
 type SessionRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	HostId uint64                 `protobuf:"varint,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
