@@ -31,6 +31,18 @@ The price against the saved limit: if all frontends and gateways are down at onc
 start with a quorum is one log entry and one read. Requests that arrive within 20 ms share an entry, and a list change is a delta: the whole list in each
 change would have been an estimated 0.8 GB of feed for 300 servers that start one by one.
 
+After `fathom dev kill` of 30 frontends and 30 gateways on three shared cores, `fathom dev start` had them all ready after:
+
+| Build | Seconds, by run |
+|---|---|
+| Release 4 | 3.5, 4.2, 3.6, 4.2, 3.9, 4.3 |
+| One read had to find all 31 shards current | 5.8, 7.2 |
+| Reads of shards add up, and a peer is asked only after 1 s without any quorum | 3.8, 4.7 |
+| The same, not counting the time to load the replica (current) | 6.2, 4.3, 5.9 |
+
+The noise is as large as the differences. About 50 of the 60 servers still used a peer, probably because the starved controllers offered no current shard. 300 real servers have not
+been started; `TestServersThatStartTogetherShareOneEntry` covers only their log entries.
+
 ## Fewer baselines
 
 | Change | What it gains by itself |
