@@ -52,3 +52,19 @@ What remains is flat: 28 allocations for each port. Executing before the commit 
 
 The hosts that a port has left were a map of maps, which cost misses on each deletion and was copied under the shard's lock for each snapshot.
 They are now an append-only list that snapshots share. This was not measured alone.
+
+## Toward 80,000 changes/s
+
+| Change | What it gained |
+|---|---|
+| The save beside the credentials starts at the commit, once for all shards of a round, and runs while they apply. Large batches of results are returned in parallel. | A prototype took the median write from 5.0–6.8 to 4.5–5.1 ms at 500/s, and the stage that returns results from 3–105 to 1.7–2.6 ms at 100,000/s. |
+| The record of a save is built in one pass. It was merged once per shard. | 22 of the leader's 140 allocations per write at 20,000/s |
+| The index of retained results is one table with linear probing instead of two maps. | The maps' lookups and growth were about 2 µs per write in a profile. Not timed alone. |
+| Audit entries and charges are passed on per log entry, after its writes. | Not measured alone |
+| A stream's long messages are started by up to four goroutines. | Its one reader used 56% of a core at 75,000/s. Not measured alone. |
+
+The save cannot start before the commit: it would name an entry that a new leader may replace, which a restart takes for a rolled-back disk. Excluding it from the length of a round gave another 0.7 ms for 4% more CPU time and no quicker boot, and was left out.
+
+A follower's profile at 75,000/s, before the [smaller catalog and the larger headroom of the collector](controller-memory.md), had 40 µs per change: 11 in the catalog, 10 in the rest of apply, 3 in the collector's workers, 2.4 in Pebble's
+flushes and compactions, and 2 in waits. Allocation was 6 of those, spread over 55 objects. No single function is over 4%. The leader adds 21 µs, half of it in the API.
+The audit store orders an hour's entries by tenant, so its compactions grow with the rate for longer than these runs last.

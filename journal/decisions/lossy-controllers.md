@@ -24,8 +24,8 @@ The handover is needed too. Healthy controllers had judged themselves partly dis
 
 ## Design
 
-The connection stays, and so does its contract that messages are neither repeated nor reordered, on which forwarding and rejoining depend. Both ends number its batches. While TCP times out or has lost 5% of its recent
-segments, the sender also repeats the batches that the recipient lacks, every 5 ms, sealed with a key from the connection's hello. The recipient posts each number once.
+The connection stays, and so does its contract that messages are neither repeated nor reordered, on which forwarding and rejoining depend. Both ends number its batches. While TCP times out or has lost 10% of its recent
+segments, not counting those that were only late, the sender also repeats the batches that the recipient lacks, every 5 ms, sealed with a key from the connection's hello. The recipient posts each number once.
 
 A healthy connection pays one `getsockopt` per poll, and keeps references to its last megabyte of batches. A release-4 peer, or a firewall that admits only TCP, answers no request and gets no copy.
 

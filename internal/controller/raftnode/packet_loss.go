@@ -17,7 +17,7 @@ const (
 	// A connection is lossy for lossHoldTime after minLostCount of its recent segments, and minLossShare of them, were
 	// lost. lossDecay is the time constant of those counts.
 	minLostCount = 1.5
-	minLossShare = 0.05
+	minLossShare = 0.1
 	lossDecay    = time.Second
 	lossHoldTime = 3 * time.Second
 	// Copies are also sent for timeoutHoldTime after any retransmission timeout, which precedes that evidence.
@@ -26,7 +26,8 @@ const (
 	maxBridgedStall = 8 * time.Second
 )
 
-// segmentCounts are the totals of one connection.
+// segmentCounts are the totals of one connection. repeated excludes the segments that the peer has reported as
+// duplicates, which a varying delay causes. It falls when such a report arrives.
 type segmentCounts struct{ sent, repeated, delivered uint32 }
 
 // lossMeter follows the retransmissions to one peer. Only the event loop uses it.
@@ -45,7 +46,8 @@ func (m *lossMeter) addSample(totals segmentCounts, now time.Time) {
 	factor := math.Exp(-float64(now.Sub(m.updateTime)) / float64(lossDecay))
 	m.sentCount = m.sentCount*factor + float64(totals.sent-m.totals.sent)
 	// All retransmissions during one outage count once.
-	m.lostCount = m.lostCount*factor + float64(min(totals.repeated-m.totals.repeated, totals.delivered-m.totals.delivered))
+	addedCount := min(int32(totals.repeated-m.totals.repeated), int32(totals.delivered-m.totals.delivered))
+	m.lostCount = max(0, m.lostCount*factor+float64(addedCount))
 	m.totals, m.updateTime = totals, now
 	if m.lostCount >= max(minLostCount, minLossShare*m.sentCount) {
 		m.lossTime = now
@@ -85,7 +87,7 @@ func (e *engine) measureLoss(now time.Time) {
 		loss, copies := &p.health.loss, p.stream.copies
 		controlSocket(copies.conn, func(descriptor int) {
 			if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				loss.addSample(segmentCounts{info.Data_segs_out, info.Total_retrans, info.Delivered}, now)
+				loss.addSample(segmentCounts{info.Data_segs_out, info.Total_retrans - info.Dsack_dups, info.Delivered}, now)
 				if info.Retransmits > 0 {
 					loss.noteTimeout(copies.takeAnswered(), now)
 				}

@@ -168,6 +168,17 @@ func TestCopiesReachAPeerOverUDP(t *testing.T) {
 	c.verify(c.nodes...)
 }
 
+func TestRetransmissionsOfDelayedSegmentsAreNoLoss(t *testing.T) {
+	var meter lossMeter
+	now := time.Now()
+	for poll := range uint32(100) {
+		now = now.Add(60 * time.Millisecond)
+		// Each retransmission is reported as a duplicate one poll later.
+		meter.addSample(segmentCounts{sent: 2 * poll, repeated: poll % 2, delivered: 2 * poll}, now)
+		require.False(t, meter.isLossy(now))
+	}
+}
+
 func TestOnlyRepeatedLossMakesAConnectionLossy(t *testing.T) {
 	for name, test := range map[string]struct {
 		// perPoll is added to the totals at each of ten polls, and afterwards once.
