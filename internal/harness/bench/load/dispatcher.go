@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"fathom.example/fathom/internal/harness/bench/contextpool"
 	"fathom.example/fathom/internal/harness/bench/plan"
 )
 
@@ -15,8 +16,9 @@ const maxIdleWorkers = 2048
 // dispatcher runs each submitted change in a goroutine once its prerequisites have returned. Until then a
 // change occupies no goroutine: an overload blocks hundreds of thousands, whose stacks would make the generator late.
 type dispatcher struct {
-	ctx  context.Context
-	plan *plan.Plan
+	contexts       *contextpool.Pool
+	cancelContexts func()
+	plan           *plan.Plan
 	// run must call markReturned for its change.
 	run func(ctx context.Context, index int32)
 	// unfinished counts the submitted changes whose run has not ended.
@@ -37,7 +39,8 @@ type dispatchState struct {
 
 func newDispatcher(ctx context.Context, p *plan.Plan, run func(ctx context.Context, index int32)) *dispatcher {
 	states := slices.Repeat([]dispatchState{{firstBlocked: plan.None}}, len(p.Changes))
-	return &dispatcher{ctx: ctx, plan: p, run: run, idleWorkers: make(chan int32), states: states}
+	contexts, cancel := contextpool.New(ctx)
+	return &dispatcher{contexts: contexts, cancelContexts: cancel, plan: p, run: run, idleWorkers: make(chan int32), states: states}
 }
 
 // submit takes a change whose prerequisites have been submitted. onBlocked is called, before run, if it has to wait.
@@ -93,9 +96,7 @@ func (d *dispatcher) start(index int32) {
 }
 
 func (d *dispatcher) runWorker(index int32) {
-	// Every select locks its channels, so thousands of writes must not share the Done channel of one context.
-	ctx, cancel := context.WithCancel(d.ctx)
-	defer cancel()
+	ctx := d.contexts.DrawContext()
 	for hasChange := true; hasChange; {
 		d.run(ctx, index)
 		d.unfinished.Done()
@@ -111,4 +112,5 @@ func (d *dispatcher) runWorker(index int32) {
 func (d *dispatcher) close() {
 	d.unfinished.Wait()
 	close(d.idleWorkers)
+	d.cancelContexts()
 }

@@ -10,6 +10,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/harness/bench/contextpool"
 	"fathom.example/fathom/internal/harness/bench/stats"
 )
 
@@ -40,6 +41,8 @@ type generator struct {
 
 // run returns when every change of periods has its result.
 func (g *generator) run(ctx context.Context, periods []*period) {
+	contexts, cancel := contextpool.New(ctx)
+	defer cancel()
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	// A worker that is reused has a grown stack, which halves the generator's CPU time.
@@ -53,7 +56,7 @@ func (g *generator) run(ctx context.Context, periods []*period) {
 			select {
 			case changes <- change:
 			default:
-				workers.Go(func() { g.runWorker(ctx, change, changes) })
+				workers.Go(func() { g.runWorker(contexts.DrawContext(), change, changes) })
 			}
 			dueTime = dueTime.Add(time.Duration(rand.ExpFloat64() * meanInterval))
 		}
@@ -61,9 +64,6 @@ func (g *generator) run(ctx context.Context, periods []*period) {
 }
 
 func (g *generator) runWorker(ctx context.Context, change dueChange, changes <-chan dueChange) {
-	// Workers that selected on one context would contend for its channel's lock.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	for isOpen := true; isOpen; change, isOpen = g.waitForChange(changes) {
 		request := g.drawRequest()
 		lateness := time.Since(change.dueTime)
