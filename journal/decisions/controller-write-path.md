@@ -68,3 +68,19 @@ The save cannot start before the commit: it would name an entry that a new leade
 A follower's profile at 75,000/s, before the [smaller catalog and the larger headroom of the collector](controller-memory.md), had 40 µs per change: 11 in the catalog, 10 in the rest of apply, 3 in the collector's workers, 2.4 in Pebble's
 flushes and compactions, and 2 in waits. Allocation was 6 of those, spread over 55 objects. No single function is over 4%. The leader adds 21 µs, half of it in the API.
 The audit store orders an hour's entries by tenant, so its compactions grow with the rate for longer than these runs last.
+
+`late-reuse.yaml --scale 0.02 --duration 12s` on 32 cores, with the other changes of this release up to 63e8d7ca. One run each, on a host that withheld 2 to 8% of the CPU time. Times are p50 / p99 in ms.
+
+| Changes/s | Write | Boot | Cores: three controllers | Two frontends | Verdict |
+|---:|---|---|---:|---:|---|
+| 5,000, release 4 | 5.0 / 10 | 9.3 / 14 | 3.4 | 1.2 | Passed |
+| 5,000 | 10.5 / 24 | 14 / 28 | 3.0 | 1.5 | Passed |
+| 5,000, at 60ca282b | 5.2 / 9.9 | 9.5 / 14 | 3.6 | 1.6 | Passed |
+| 60,000 | 17 / 49 | 25 / 109 | 7.9 | 5.1 | Passed |
+| 80,000, twice | 90; 43 / infinite | 164; 83 / infinite | 7.9; 8.8 | 3.5; 4.1 | Invalid; 17% and 11% refused |
+
+**80,000 is not reached, nor a marginal 25 µs:** it is 26 to 30. I take the second row for stolen time, because two alternating pairs at 1,500/s on five cores had median writes of 4.2 and 3.2 ms against release 4's 5.6 and 4.0, at equal CPU time.
+
+The controllers are no longer the first limit. With `fathom-bench load` and 2,000,000 ports, three of them saved 100,000/s at 23 / 78 ms, where release 4 saved at most 71,000. They saved 60,000/s, half of it in one tenant of 500,000 ports, at 7 / 25 ms.
+At 80,000 with every host connected, the feed's median delay was 36 ms to frontends and 1.5 to gateways, and a frontend's queue had a p99 of 284, although frontends used fewer cores than at 60,000. The feed and the
+event loops exclude each other there through the replica's lock, which is the next suspect. It was not isolated.

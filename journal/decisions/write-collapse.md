@@ -18,7 +18,7 @@ Saved writes per second. Each cell is one run. A: 32 cores, three controllers, 2
 | Release 4 | 29,000; 64,000; 71,000 | 3,000 | 14,000 | | | |
 | After the first expiry, refuse under the mutex what would expire | 97,000; 27,000 | 77,000; 16,000 | 50,000; 0 | 3,500 | 67 | 51 |
 | Refuse without a lock, from 250 ms of backlog | | | | 30,700 | 5,500 | all |
-| The same before the request is copied and its timer is made (chosen) | | | | 43,100 | 9,600 | all |
+| The same before the request is copied and its timer is made (chosen) | all | 59,000 | all, with the backlog | 43,100 | 9,600 | all |
 
 The second row's first run on A made me think that it was enough. Its second run, on a host that withheld a fifth of the CPU time, collapsed again: a refusal still parked its goroutine behind the mutex, and came 500 ms too late.
 
@@ -27,6 +27,8 @@ A burst may exceed the limit for 250 ms, unless a refusal was less than 2 s ago.
 
 ## What remains
 
+- In A's last run, with a third of the CPU time stolen, 400,000 offered saved 74,000, but the generator ran up to 30 s late, so the recovery was not shown. Each of its new workers took one context's mutex.
+  They now draw from a pool, which was not measured on 32 cores.
 - In B at 200,000, making the calls alone needs more than the generator's two cores, and it runs seconds late. A library cannot give its goroutines priority over its callers'. It recovers within 2 s.
 - The window follows results with a time constant of 500 ms, so a path whose fixed delay exceeds that carries few writes. No measured case reached it once the backlog was bounded.
 
