@@ -207,3 +207,10 @@ func (t *Table) CountTrackedHosts() int {
 	}
 	return len(t.sessions) - t.untracked.Len()
 }
+
+// HasSession reports whether any frontend has published a session of the host.
+func (t *Table) HasSession(hostID uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.sessions[hostID]) > 0
+}

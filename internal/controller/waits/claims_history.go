@@ -12,8 +12,12 @@ import (
 	"fathom.example/fathom/internal/replication/link"
 )
 
-// mayHaveConnected is false only for a host without a claim that was enrolled after every frontend's link had started.
+// mayHaveConnected is false only for a host without a claim or a published session that was enrolled after every frontend's
+// link had started.
 func (t *ClaimTable) mayHaveConnected(hostID uint64) bool {
+	if t.Clearances.HasSession(hostID) {
+		return true
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return model.CounterOfID(hostID) < t.firstObservedCounter || len(t.byHost[hostID]) > 0

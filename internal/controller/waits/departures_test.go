@@ -99,3 +99,14 @@ func TestOnlyAHostEnrolledAfterTheLastLinkStartedCountsAsNeverConnected(t *testi
 		require.True(t, table.mayHaveConnected(newHostID))
 	})
 }
+
+// A wait can end by the rule before the frontend has published the host's first claim.
+func TestHostThatOnlyAClearanceNamesMayHaveConnected(t *testing.T) {
+	table := NewClaimTable()
+	table.firstObservedCounter = 1
+	hostID := model.MakeID(2, model.SystemShard)
+	table.Clearances.AddHosts([]uint64{hostID})
+	require.False(t, table.mayHaveConnected(hostID))
+	table.ApplyClearance(firstFrontend, &queryv1.Clearance{IsComplete: true, Sessions: []*queryv1.SessionRecord{{HostId: hostID}}})
+	require.True(t, table.mayHaveConnected(hostID))
+}
