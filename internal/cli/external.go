@@ -65,7 +65,7 @@ func (s *session) addPoolFlags(betweenTenants *bool, privateDestinations *[]stri
 
 func (s *session) warnOfPendingUplinks(pool *fathomv1.AddressPool) {
 	if pool.GetState() == "pending" {
-		s.printWarning("the pool gives out no address until these uplinks have acknowledged it: %v", pool.GetPendingUplinks())
+		s.printWarning("the pool gives out no address and carries no packets until these uplinks have acknowledged it: %v", pool.GetPendingUplinks())
 	}
 }
 
@@ -113,7 +113,7 @@ func newAddressPoolUpdateCommand() *cobra.Command {
 		})
 	getQuarantine = w.addPoolFlags(&update.BetweenTenants, &update.PrivateDestinations)
 	w.flags.BoolVar(&update.ConfirmUplinks, "confirm-uplinks", false,
-		"after a restore or recovery, state that 'uplink list' has every gateway that may announce the pool")
+		"after a restore or recovery, state that 'uplink list' has every gateway that may announce the pool, and that no tenant holds an address that it had lost")
 	w.addClearFlag(command, fields)
 	return command
 }

@@ -44,6 +44,7 @@ flushed its packets. A restarted uplink opens only with that version, whichever 
 | A lagging uplink passes a packet to a peer that has the version but no uplink, which passes it back, up to the hop limit. The simulation found this in 3 of 200 seeds. | The peer tries the next uplink. From the fourth hop on, the packet waits for its version. |
 | Tenants reach the routing daemon's sockets in the uplink's namespace. | A routing rule skips the local table for the device. It needs no nftables. |
 | A restore forgets a later uplink, which then never acknowledges a release. | Pools are `unconfirmed` until the operator confirms the list. |
+| A restore returns an address to its former tenant, while an uplink of the earlier epoch serves the later one. | A pool carries no packets until it is confirmed and every uplink has acknowledged that. Comparing the backup's age with the quarantine was rejected: the discarded history may have shortened the quarantine or deleted the pool. |
 
 ## Speed
 
@@ -64,7 +65,7 @@ and by −6% to +5% for the cases of the agent's `BenchmarkMachine`, which is th
 
 ## What remains
 
-- A restore returns an address to its former tenant, and does not compare the backup's age with the quarantine.
+- After a restore or recovery, a pool carries no packets until it is confirmed, even if no release was lost.
 - An uplink whose outside path fails while its interface has a carrier still takes outbound packets.
 - When a block's ports return faster than a server's `TIME_WAIT`, some handshakes need a second SYN: 63 of 192 with a block of 64.
 - A UDP connection that the outside opened through a former public address gets no NAT port, because its entry makes each packet a reply. The port should become its opener. `TestOutsideHistories` reports such a loss in 3 of 3,500 seeds: 650, 2654 and 2987.

@@ -105,7 +105,7 @@ func (s *Service) limitVerdictToRegistry(response *fathomv1.TraceResponse, tenan
 		return
 	}
 	s.shards.System.Read(func(state machine.SystemState) {
-		reason := policy.CheckOutsidePeer(state.Registry.Replica(), tenantID, outside.mapping, outside.peer)
+		reason := policy.CheckOutsidePeer(state.Registry.Replica(), state.Position.Epoch, tenantID, outside.mapping, outside.peer)
 		if reason == packet.DropNone && len(state.Registry.ListUplinks()) == 0 {
 			reason = packet.DropNoUplink
 		}

@@ -164,7 +164,7 @@ func computeInboundVerdict(state *model.State, tenant *model.Tenant, r *request)
 	if r.quoted.RemoteAddress.IsValid() {
 		peer = r.quoted.RemoteAddress
 	}
-	if reason := policy.CheckOutsidePeer(state.Registry, r.tenantID, mapping, peer); reason != packet.DropNone {
+	if reason := policy.CheckOutsidePeer(state.Registry, state.Positions.Epoch, r.tenantID, mapping, peer); reason != packet.DropNone {
 		return verdict{dropReason: reason}
 	}
 	path := policy.ResolveInbound(tenant, portID, mapping, peer)

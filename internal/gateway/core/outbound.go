@@ -43,7 +43,7 @@ func computeOutboundVerdict(state *model.State, tenant *model.Tenant, r *request
 	if block != nil && (mapping == nil || r.natPort != 0) {
 		mapping, natPort = block, r.natPort
 	}
-	if reason := policy.CheckOutsidePeer(state.Registry, r.tenantID, mapping, r.destinationAddress); reason != packet.DropNone {
+	if reason := policy.CheckOutsidePeer(state.Registry, state.Positions.Epoch, r.tenantID, mapping, r.destinationAddress); reason != packet.DropNone {
 		return verdict{dropReason: reason}
 	}
 	switch {

@@ -24,7 +24,7 @@ const (
 	// uplinkCount leaves one gateway that passes its outbound packets on.
 	uplinkCount        = gatewayCount - 1
 	uplinkPollInterval = 20 * time.Millisecond
-	poolEpoch          = 1
+	poolEpoch          = 0
 	openRuleName       = "open"
 	egressRouteName    = "egress"
 )

@@ -27,7 +27,8 @@ func (p *Path) selectOutside() bool {
 }
 
 // CheckOutsidePeer returns the reason why the tenant may not exchange packets with peer through mapping, or DropNone.
-func CheckOutsidePeer(registry *model.Registry, tenantID uint64, mapping *external.Mapping, peer netip.Addr) packet.DropReason {
+// epoch is that of registry.
+func CheckOutsidePeer(registry *model.Registry, epoch, tenantID uint64, mapping *external.Mapping, peer netip.Addr) packet.DropReason {
 	tables := registry.GenericTables()
 	reservations := external.GetReservations(tables)
 	reservation, isReserved := reservations.Get(mapping.ReservationID)
@@ -37,6 +38,10 @@ func CheckOutsidePeer(registry *model.Registry, tenantID uint64, mapping *extern
 	}
 	pool, _ := external.GetPools(tables).Get(reservation.PoolID)
 	switch peerPool := external.FindPool(tables, peer); {
+	case pool.Epoch != epoch || pool.PendingVersion != 0:
+		// A restore or recovery may have discarded the address's release and its reservation by another tenant. Only the
+		// operator can rule that out, and an uplink of the earlier epoch serves that tenant until it has acknowledged the pool.
+		return packet.DropPoolUnconfirmed
 	case peerPool == nil && !pool.AllowsPeer(peer):
 		return packet.DropOutsideAddress
 	case peerPool == nil, pool.AllowsBetweenTenants && peerPool.AllowsBetweenTenants, reservations.FindOwner(peer) == tenantID:

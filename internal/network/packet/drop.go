@@ -46,9 +46,10 @@ const (
 	DropNATExhausted       DropReason = 35 // The port's NAT block has no free port for this destination.
 	DropNoTranslation      DropReason = 36 // The packet belongs to no NAT mapping, and cannot create one.
 	DropInternalError      DropReason = 37 // Handling the packet caused a panic.
+	DropPoolUnconfirmed    DropReason = 38 // After a restore or recovery, the address pool waits for the operator or an uplink.
 
 	// DropReasonCount is the length of an array indexed by DropReason.
-	DropReasonCount = 38
+	DropReasonCount = 39
 )
 
 var dropReasonNames = [DropReasonCount]string{
@@ -90,6 +91,7 @@ var dropReasonNames = [DropReasonCount]string{
 	DropNATExhausted:       "nat_exhausted",
 	DropNoTranslation:      "no_translation",
 	DropInternalError:      "internal_error",
+	DropPoolUnconfirmed:    "pool_unconfirmed",
 }
 
 // String returns the reason's stable name.
