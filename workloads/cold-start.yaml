@@ -5,7 +5,16 @@ extends: region.yaml
 name: cold-start
 duration: 100s
 
+policy: {allow_list_share: 0.1}
 changes: {timeout: 45s}
+# The traffic of region.yaml, and a few TCP streams that show whether the restart loses connection state.
+traffic:
+  - {name: light, pattern: random_pairs, flows: 272000, packets_per_second: 0.6, packet_bytes: 200, replies: true,
+     duration_seconds: {kind: exponential, mean: 20, min: 2, max: 300}}
+  - {name: heavy, pattern: random_pairs, flows: 2750, packets_per_second: 80, packet_bytes: 1200, heavy: true,
+     duration_seconds: {kind: lognormal, median: 30, sigma: 0.8, min: 2, max: 600}}
+  - {name: connections, pattern: random_pairs, protocol: tcp, flows: 1000, packets_per_second: 0.2, server_packets_per_second: 0.5,
+     packet_bytes: 200}
 
 faults:
   timed:

@@ -5,6 +5,8 @@ name: simulator-flush
 
 traffic:
   - {name: light, pattern: random_pairs, flows: 10000, packets_per_second: 0.6, packet_bytes: 200, replies: true}
+  - {name: connections, pattern: random_pairs, protocol: tcp, flows: 30, packets_per_second: 0.2, server_packets_per_second: 0.5,
+     packet_bytes: 200}
 
 faults:
   timed:

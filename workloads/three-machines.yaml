@@ -13,6 +13,7 @@ tenants:
     - {name: burst, ports: 200, subnet: 10.0.0.0/16}
   sizes: {kind: pareto, alpha: 1.1, min: 2, max: 2000}
 
+policy: {allow_list_share: 0.1}
 changes: {rate: 300}
 bursts:
   - {tenant: burst, start: 1s, duration: 59s, ports: 2000, batch_size: 100}
@@ -23,6 +24,8 @@ traffic:
   - {name: heavy, pattern: random_pairs, flows: 50, packets_per_second: 80, packet_bytes: 1200, heavy: true,
      duration_seconds: {kind: lognormal, median: 30, sigma: 0.8, min: 2, max: 600}}
   - {name: continuity, pattern: random_pairs, flows: 20, packets_per_second: 100, packet_bytes: 64, measure_gaps: true}
+  - {name: connections, pattern: random_pairs, protocol: tcp, flows: 30, packets_per_second: 0.2, server_packets_per_second: 0.5,
+     packet_bytes: 200}
 
 probes: {boots: 1200, revocations: 1200, offloads: 200, minimum_samples: 150, timeout: 4s}
 
