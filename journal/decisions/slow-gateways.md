@@ -28,6 +28,15 @@ those hosts refuse its old verdicts. The faster rule still needs every listed ga
 | Before, one run | 230 | 26 | 735 |
 | After, two runs | 7, 7 | 13, 15 | 526, 417 |
 
+`gray-machines.yaml --scale 0.1` at 30e1d579 on 32 cores of an EPYC guest, alternating with a build that marks no gateway as slow. All six runs passed; p99 in ms:
+
+| | Round trip | Boot | Revocation | In force |
+|---|---|---|---|---|
+| Without | 170, 215, 189 | 101, 81, 103 | 60.3, 53, 56 | 791, 769, 772 |
+| With | 10, 10, 11 | 75, 67, 64 | 58, 57, 61.3 | 736, 725, 747 |
+
+Writes alone had a p99 of 54 to 60 ms there, from the slow leader, which sets that of revocations. Waits follow the frontend that pauses for up to 800 ms.
+
 ## What remains
 
 - The first two stalls still delay the packets that meet them.
