@@ -34,6 +34,17 @@ func TestRepliesOutliveTheRouterOfTheirOpening(t *testing.T) {
 	})
 }
 
+func TestRepliesOutliveTheForwardingOfTheRouterOfTheirOpening(t *testing.T) {
+	runInEachFamily(t, func(_ *testing.T, n *network) {
+		_, server, rules := n.connectThroughOtherRouter(rule{protocol: tcp, port: 443})
+		n.secondRouter.isForwarding = false
+		n.bindPort(n.secondRouter, n.secondRouter.host)
+		n.requireDelivery(server.buildData())
+		n.setRules(rules...)
+		n.requireDrop(server.buildData())
+	})
+}
+
 func TestOpenerBehindAnotherRouterRestoresALostEntry(t *testing.T) {
 	runInEachFamily(t, func(_ *testing.T, n *network) {
 		client, server, rules := n.connectThroughOtherRouter(rule{protocol: tcp, port: 443})

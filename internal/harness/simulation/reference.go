@@ -181,6 +181,10 @@ func (v *tenantVersion) findReceiver(p *sentPacket, openerPortIDs []uint64) *ref
 		opener := v.ports[openerPortID]
 		isOtherNextHop := opener != nil && opener.IpForwarding && !isInSubnet(p.destination) && ingress.Allowed &&
 			v.findDestination(p.source) == source
+		// The next hop succeeds a port that was deleted or no longer forwards.
+		if (opener == nil || !opener.IpForwarding) && !isInSubnet(p.destination) && ingress.Allowed && !answered.isGuess() {
+			opener = destination
+		}
 		if (opener == destination || isOtherNextHop) &&
 			v.allowsFlow(opener, p.destination, source, p.source, answered.getService()) {
 			return destination
