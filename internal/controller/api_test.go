@@ -306,6 +306,7 @@ func testTrace(t *testing.T, c *testCluster) {
 				},
 			},
 		),
+		"web", "db", // A wait for the whole tenant needs no report of their hosts.
 	)
 	for _, test := range []struct {
 		to, protocol, sourceAddress string

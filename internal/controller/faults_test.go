@@ -249,7 +249,8 @@ func TestRestoreStartsNewEpoch(t *testing.T) {
 	next := c.mustWrite(t, "acme", newPortCreation("port-149", "host-1"))
 	require.Greater(t, next.Version, last.Version)
 	require.Greater(t, next.Results[0].GetPort().Id, last.Results[0].GetPort().Id)
-	c.requireInForce(t, next, "port-149")
+	c.requireInForce(t, next)
+	c.requireInForce(t, next, "port-149") // Only this wait needs the host's report.
 	host, err := c.client.GetHost(ctx, &fathomv1.GetHostRequest{Name: "host-1"})
 	require.NoError(t, err)
 	require.Equal(t, next.Version, host.Tenants[0].AppliedVersion)

@@ -107,7 +107,8 @@ func TestWaitForVersionNamesPendingHosts(t *testing.T) {
 	created := c.mustWrite(
 		t, "acme", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1"), newPortCreation("db", "host-2"),
 	)
-	c.requireInForce(t, created, "db")
+	c.requireInForce(t, created)
+	c.requireInForce(t, created, "db") // Only this wait needs the host's report.
 	host, err := c.client.GetHost(t.Context(), &fathomv1.GetHostRequest{Name: "host-2"})
 	require.NoError(t, err)
 	require.True(t, host.Connected)

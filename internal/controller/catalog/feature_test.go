@@ -74,12 +74,12 @@ func TestLargeTenantIsDeletedInSteps(t *testing.T) {
 
 	result := mustWrite(t, shard, `{"delete_tenant": {"force": true}}`)
 	require.Equal(t, []uint64{testHostIDs["host-2"]}, result.LeftHostIDs)
-	require.Zero(t, loadChunks(t, shard.Capture().Chunks(), NewLoader(1)).names.countNames())
+	require.Zero(t, loadChunks(t, shard.Capture().Chunks(), NewLoader(1)).names.entries.Len())
 	require.Greater(t, shard.names.countNames(), 2*maxScannedPortCount)
 	for shard.HasDeferredWork() {
 		nameCount := shard.names.countNames()
 		shard.RunDeferredWork()
 		require.LessOrEqual(t, nameCount-shard.names.countNames(), nameRemovalsPerStep)
 	}
-	require.Zero(t, shard.names.countNames())
+	require.Zero(t, shard.names.entries.Len())
 }
