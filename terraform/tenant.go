@@ -151,27 +151,30 @@ func requireEmptyTenant(ctx context.Context, fathom *client.Client, deletion *fa
 	}
 	// The write answers NOT_FOUND for a tenant with another ID.
 	isOther := deletion.ExpectedTenantId != 0 && deletion.ExpectedTenantId != tenant.Id
-	counts, totalCount := describeResourceCounts(tenant)
-	if err != nil || isOther || totalCount == 0 {
+	counts := describeResourceCounts(tenant)
+	if err != nil || isOther || counts == "" {
 		return err
 	}
 	return fmt.Errorf("tenant %q: has %s that the plan does not delete; "+
 		"delete them, or set their tenant attribute to the id of fathom_tenant", tenant.Name, counts)
 }
 
-// describeResourceCounts returns a phrase such as "1 subnets, 2 ports and 0 rules", and the sum of its numbers. It reads
+// describeResourceCounts returns a phrase such as "1 subnets, 2 ports and 3 rules", or "" if every count is 0. It reads
 // every field KIND_count, so that the resources of a new kind prevent a deletion too.
-func describeResourceCounts(tenant *fathomv1.Tenant) (_ string, totalCount uint64) {
+func describeResourceCounts(tenant *fathomv1.Tenant) string {
 	var counts []string
 	fields := tenant.ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
-		if noun, isCount := strings.CutSuffix(string(fields.Get(index).Name()), "_count"); isCount {
-			count := tenant.ProtoReflect().Get(fields.Get(index)).Uint()
+		field := fields.Get(index)
+		if noun, isCount := strings.CutSuffix(string(field.Name()), "_count"); isCount && tenant.ProtoReflect().Has(field) {
 			if strings.HasSuffix(noun, "s") {
 				noun += "e"
 			}
-			counts, totalCount = append(counts, fmt.Sprintf("%d %ss", count, strings.ReplaceAll(noun, "_", " "))), totalCount+count
+			counts = append(counts, fmt.Sprintf("%d %ss", tenant.ProtoReflect().Get(field).Uint(), strings.ReplaceAll(noun, "_", " ")))
 		}
 	}
-	return strings.Join(counts[:len(counts)-1], ", ") + " and " + counts[len(counts)-1], totalCount
+	if len(counts) < 2 {
+		return strings.Join(counts, "")
+	}
+	return strings.Join(counts[:len(counts)-1], ", ") + " and " + counts[len(counts)-1]
 }

@@ -105,7 +105,7 @@ func TestOnlyPlannedResourcesAreDeleted(t *testing.T) {
 	w.applyConfiguration(byName)
 	output, _ := w.tryCommand("tofu apply -auto-approve -replace fathom_tenant.acme")
 	w.runCommand("fathom rule get deny --tenant acme")
-	require.Contains(t, output, "1 rules and 0 routes that the plan does not delete")
+	require.Contains(t, output, "has 1 rules that the plan does not delete")
 
 	byID := strings.Replace(byName, "acme.name", "acme.id", 1)
 	require.Contains(t, w.applyConfiguration(byID), "0 added, 1 changed, 0 destroyed")
