@@ -38,6 +38,7 @@ flushed its packets. A restarted uplink opens only with that version, whichever 
 | A tenant creates and deletes addresses until the whole pool is in quarantine. | At twice its quota it gets its own released addresses. |
 | UDP never closes, so 1,024 ports and a 2 min timeout allow 8 DNS queries/s. | An answered query counts as closed when the block is full. |
 | A segment without a mapping is dropped, so a connection whose entry was evicted hangs. | It gets a new port and a reset, except for 10 s after the port's arrival, when its entry may be in transit. |
+| A UDP flow that the outside opened got no NAT port after the port lost its public address, because each packet was a reply. The simulation found this in 3 of 3,500 seeds. | The port becomes the opener with its next datagram, so the egress rules judge it. |
 | An ICMP error's source is unchecked, and could match `internal`. | An error is always conditional on the quoted connection. |
 | Gateways learn of a dead uplink from the controllers, which may be gone. | They probe each other every 100 ms. |
 | A router spreads the fragments of one datagram over the uplinks. | Uplinks pass fragments to one owner, by rendezvous hashing. Its table is the only packet state: 16 MiB, for 2 s. |
@@ -68,6 +69,5 @@ and by −6% to +5% for the cases of the agent's `BenchmarkMachine`, which is th
 - After a restore or recovery, a pool carries no packets until it is confirmed, even if no release was lost.
 - An uplink whose outside path fails while its interface has a carrier still takes outbound packets.
 - When a block's ports return faster than a server's `TIME_WAIT`, some handshakes need a second SYN: 63 of 192 with a block of 64.
-- A UDP connection that the outside opened through a former public address gets no NAT port, because its entry makes each packet a reply. The port should become its opener. `TestOutsideHistories` reports such a loss in 3 of 3,500 seeds: 650, 2654 and 2987.
 - The checker has no model of the outside. `TestOutsideHistories` has UDP only, and models the reconciler and the uplink's file instead of running them.
 - An uplink whose disk is rolled back, and which starts from a stale peer, is covered only by the quarantine.

@@ -73,6 +73,17 @@ func (t *Table) GetNATPort(now time.Duration, info *packet.Info, data []byte, bl
 	return 0
 }
 
+// TakeOverOpening makes the local port the opener of the UDP flow of an outbound packet that TrackOutbound has recorded.
+func (t *Table) TakeOverOpening(now time.Duration, info *packet.Info) {
+	connection, _ := makeKey(info, sideLocal)
+	if tracked := t.findLive(now, connection); tracked != nil {
+		previous := tracked.state
+		tracked.state = state{}
+		tracked.ends[sideLocal] = endSent
+		t.commitChange(now, connection, tracked, previous)
+	}
+}
+
 // findFreePort returns a random free port. Otherwise it takes the port of the connection that has been closed for the
 // longest time, or else of the one that has been idle for the longest beyond minReusableIdleTime. Otherwise it returns 0.
 func (t *Table) findFreePort(now time.Duration, connection key, block Block) uint16 {

@@ -59,6 +59,11 @@ func (c *connectionTracker) recordUntracked(now Time, p *port, info *packet.Info
 // trackOutbound records and classifies a packet of p that has its transport header.
 func (c *connectionTracker) trackOutbound(now Time, p *port, data []byte, info *packet.Info) classification {
 	marks := c.getConnections(now, p).TrackOutbound(now, c.getSendVersion(p), info, data)
+	if p.repliesThroughFormerAddress(info, &marks) {
+		// A NAT carries only what the port opens. UDP has no handshake, so the socket's next datagram is that opening.
+		p.connections.TakeOverOpening(now, info)
+		marks = p.connections.TrackOutbound(now, c.getSendVersion(p), info, data)
+	}
 	c.countEvictions(now, p)
 	if !slices.Contains(p.Addresses, info.Source) {
 		marks.MarkForwarded(info)

@@ -36,6 +36,18 @@ func (p *Port) findFirstAddress(other netip.Addr) netip.Addr {
 	return netip.Addr{}
 }
 
+// usesNAT reports whether new IPv4 connections get a NAT port. It accepts nil.
+func usesNAT(access *sessionv1.ExternalAccess) bool {
+	return len(access.GetNatAddress()) > 0 && !slices.ContainsFunc(access.PublicAddresses, func(address []byte) bool { return len(address) == 4 })
+}
+
+// repliesThroughFormerAddress reports whether a packet with marks belongs to a UDP flow that the outside has opened
+// through a public address that p has since lost, so that only the NAT can carry it.
+func (p *Port) repliesThroughFormerAddress(info *packet.Info, marks *conntrack.Marks) bool {
+	return marks.OpenerPortID == geneve.ExternalPortID && info.Protocol == packet.ProtocolUDP && info.Source.Is4() &&
+		usesNAT(p.Message.ExternalAccess)
+}
+
 // proposeNATPort returns the geneve.Header.NATPort for a tracked packet of p, which has an ExternalAccess.
 func (c *connectionTracker) proposeNATPort(now Time, p *port, data []byte, info *packet.Info) uint16 {
 	access := p.Message.ExternalAccess
@@ -43,9 +55,8 @@ func (c *connectionTracker) proposeNATPort(now Time, p *port, data []byte, info 
 	if len(access.NatAddress) == 0 || !info.Source.Is4() || info.Source != p.findFirstAddress(info.Source) || isInSubnet {
 		return 0
 	}
-	hasPublicAddress := slices.ContainsFunc(access.PublicAddresses, func(address []byte) bool { return len(address) == 4 })
 	block := conntrack.Block{FirstPort: uint16(access.NatFirstPort), PortCount: uint16(access.NatPortCount)}
-	return c.getConnections(now, p).GetNATPort(now, info, data, block, !hasPublicAddress)
+	return c.getConnections(now, p).GetNATPort(now, info, data, block, usesNAT(access))
 }
 
 // restoreProposal is for a packet that a gateway has sent back undecided, which it does if the proposal was overwritten.

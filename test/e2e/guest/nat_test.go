@@ -3,7 +3,9 @@ package guest
 import (
 	"io"
 	"net"
+	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -94,4 +96,40 @@ func TestClosedConnectionsReturnTheirNATPorts(t *testing.T) {
 	// A server may answer a SYN for its socket in TIME_WAIT with an ACK, which costs a RST and a second SYN. The worker has
 	// outrun that timeout, but the successor has another block.
 	require.Zero(t, successor.readKernelCounters()["TcpOutRsts"])
+}
+
+func TestUDPFlowThatTheOutsideOpenedContinuesThroughNAT(t *testing.T) {
+	o := startOutside(t, 1)
+	c, worker := o.cluster, o.cluster.hosts[0].startGuest(10)
+	c.allowFromOutside("acme")
+	natAddress := c.createNAT(1024, worker)
+	public := worker.givePublicAddresses()
+	listen := func(n namespace, address netip.Addr) *net.UDPConn {
+		return openIn(n, func() (*net.UDPConn, error) {
+			return net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, echoPort)))
+		})
+	}
+	// sendDatagram returns the source that receiver sees.
+	sendDatagram := func(sender, receiver *net.UDPConn, destination netip.AddrPort) netip.AddrPort {
+		_, err := sender.WriteToUDPAddrPort([]byte("data"), destination)
+		require.NoError(t, err)
+		require.NoError(t, receiver.SetDeadline(time.Now().Add(waitTimeout)))
+		_, source, err := receiver.ReadFromUDPAddrPort(make([]byte, 10))
+		require.NoError(t, err)
+		return source
+	}
+	peerSocket, workerSocket := listen(o.namespace, outsideIPv4), listen(worker.namespace, worker.ipv4)
+	peer := sendDatagram(peerSocket, workerSocket, netip.AddrPortFrom(public[0], echoPort))
+	require.Equal(t, public[0], sendDatagram(workerSocket, peerSocket, peer).Addr())
+
+	c.runFathom("port update %s --tenant acme --clear public-address --wait", worker.name)
+	source := sendDatagram(workerSocket, peerSocket, peer)
+	require.Equal(t, natAddress, source.Addr())
+	require.Equal(t, peer, sendDatagram(peerSocket, workerSocket, source))
+
+	// The port is now the opener, so the egress rules decide, although an ingress rule admits the peer.
+	c.runFathom("rule create closed --tenant acme --direction egress --action deny --remote-prefix external --wait")
+	_, err := workerSocket.WriteToUDPAddrPort([]byte("data"), peer)
+	require.NoError(t, err)
+	c.waitForDrops("firewall")
 }
