@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
@@ -240,4 +242,37 @@ func TestApplyExchangesAddressesInOneWrite(t *testing.T) {
 	require.Equal(t, map[string]string{"blue": first["green"], "green": first["blue"], "worker": first["worker"]}, applyFile("b", "a", "c"))
 	require.Equal(t, map[string]string{"blue": first["worker"], "green": first["green"], "worker": first["blue"]}, applyFile("c", "b", "a"))
 	c.waitForPoolUsage(t, 3, 0)
+}
+
+func TestTenantAboveALoweredQuotaGetsTheQuotaError(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithPool(t, 1, "--prefix 203.0.113.0/24")
+	c.createAddress(t, "acme", "first")
+	c.createAddress(t, "acme", "second")
+	c.mustRunLine(t, "quota update --tenant acme --max-public-addresses 1")
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	_, err := c.client.Write(ctx, newWrite("acme", newAddressCreation("third")))
+	requireError(t, err, connect.CodeResourceExhausted, "quota of 1 public_addresses")
+}
+
+func TestPrivateDestinationWithoutAPrivateAddressIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithPool(t, 1, "--prefix 203.0.113.0/24 --private-destination 0.0.0.0/0,100.64.1.0/24,fd00::/8,fec0::/64")
+	for _, prefix := range []string{"127.0.0.0/8", "169.254.0.0/16", "198.51.100.0/24", "fe80::/10"} {
+		_, err := c.client.UpdateAddressPool(t.Context(), &fathomv1.UpdateAddressPoolRequest{Name: "default", PrivateDestinations: []string{prefix}})
+		requireError(t, err, connect.CodeInvalidArgument, prefix)
+	}
+}
+
+func TestTraceFromTheOutsideShowsTheActionOfItsRule(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithPool(t, 1, "--prefix 203.0.113.0/24")
+	c.createAddress(t, "acme", "web")
+	c.mustRunLine(t, "port create unbound --tenant acme --public-address web")
+	c.mustRunLine(t, "rule create open --tenant acme --direction ingress --action allow --remote-prefix external")
+	const trace = "trace --tenant acme --from external --to unbound --source-address %s"
+	require.Subset(t, c.mustRunLine(t, trace, "198.51.100.1")["destination"], map[string]any{"rule": "open", "action": "allow"})
+	// No rule judges a packet with a spoofed source.
+	require.Subset(t, c.mustRunLine(t, trace, "10.0.0.7")["destination"], map[string]any{"rule": "", "action": ""})
 }

@@ -129,8 +129,16 @@ func setQuarantine(pool *external.Pool, seconds *uint32) error {
 	return nil
 }
 
+func parsePrivateDestination(field, value string) (netip.Prefix, error) {
+	prefix, err := input.ParsePrefix(field, value)
+	if err == nil && !external.HasPrivateAddress(prefix) {
+		err = input.NewInvalidError(field, prefix, "contains no private or shared address; public peers need no entry, and special ones are never allowed")
+	}
+	return prefix, err
+}
+
 func setPrivateDestinations(pool *external.Pool, values []string) (err error) {
-	pool.PrivateDestinations, err = input.ParseList("private_destinations", values, MaxPrivateDestinationCount, input.ParsePrefix)
+	pool.PrivateDestinations, err = input.ParseList("private_destinations", values, MaxPrivateDestinationCount, parsePrivateDestination)
 	slices.SortFunc(pool.PrivateDestinations, netip.Prefix.Compare)
 	pool.PrivateDestinations = slices.Compact(pool.PrivateDestinations)
 	return err

@@ -86,13 +86,18 @@ func (p *tracedPacket) evaluateInbound(
 	destination.Port, destination.Address = state.PortName(portID), mapping.Private.String()
 	ingress := path.Explain(policy.Traffic{Service: p.service}).Ingress
 	destination.Rule, destination.Action = state.RuleName(p.tenantID, ingress.RuleID), "deny"
+	if ingress.Allowed {
+		destination.Action = "allow"
+	}
 	switch {
 	case mapping.IsBlock():
-		destination.Rule, response.Reason = "", packet.DropNoTranslation.String()
+		destination.Rule, destination.Action, response.Reason = "", "deny", packet.DropNoTranslation.String()
+	case path.Outcome == policy.SpoofedSource:
+		destination.Rule, destination.Action, response.Reason = "", "", path.Outcome.String()
 	case path.Outcome != policy.Resolved:
 		response.Reason = path.Outcome.String()
 	case ingress.Allowed:
-		destination.Action, response.Verdict, response.Reason = "allow", "deliver", ""
+		response.Verdict, response.Reason = "deliver", ""
 	default:
 		response.Reason = "ingress_denied"
 	}

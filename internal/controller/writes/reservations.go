@@ -11,6 +11,7 @@ import (
 	"fathom.example/fathom/internal/controller/kinds/public"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/shards"
+	"fathom.example/fathom/internal/model/external"
 )
 
 // A public address is created in two commits: a reservation in the system shard, and then the tenant's write, which
@@ -60,6 +61,8 @@ func newReservationRequest(request *fathomv1.WriteRequest, tenants *shards.Tenan
 	tenants.Read(func(state machine.TenantState) {
 		if tenant, err := state.Catalog.FindTenant(request.GetTenant()); err == nil {
 			reservation.TenantId, reservation.Quota = tenant.ID(), state.Catalog.Quota(tenant.ID()).GetMaxPublicAddresses()
+			// A tenant above a lowered quota is left to its own check too.
+			reservation.Quota = max(reservation.Quota, uint32(external.GetPublicAddresses(tenant.GenericTables()).Len()))
 		}
 	})
 	for _, operation := range request.GetOperations() {

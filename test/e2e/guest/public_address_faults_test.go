@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"fathom.example/fathom/test/knownissues"
 	"fathom.example/fathom/test/previousrelease"
 )
 
@@ -169,6 +170,17 @@ func TestAddressIsNotReusedWhileAStaleUplinkServesIt(t *testing.T) {
 	c.runFathom("port update %s --tenant other --public-address ip", successor.name)
 	successorReceiver.waitForNewDatagram(stream)
 	formerReceiver.requireNoNewDatagram(stream)
+}
+
+func TestKnownIssueTraceIgnoresThatAnEarlierAgentDropsOutsidePackets(t *testing.T) {
+	o := startOutside(t, 1)
+	c, web := o.cluster, o.cluster.hosts[0].startGuest(10)
+	web.host.restartAs(previousrelease.Load(t).Program)
+	public := web.givePublicAddresses()
+	c.allowFromOutside("acme")
+	o.requireNoReply(public[0])
+	trace := c.runFathom("trace --tenant acme --from external --source-address %s --to %s", outsideIPv4, web.name)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "drop", trace["verdict"]) })
 }
 
 func TestAgentOfThePreviousReleaseDeliversNoOutsidePacket(t *testing.T) {
