@@ -43,15 +43,15 @@ With 500,000 hosts on 110 frontends and 500 dead hosts, the controller's table t
 
 | Question | Options | Choice |
 |---|---|---|
-| When to publish | After every change, at most every 5 ms, as the prototype did: 330,000 messages/s for 110 frontends and 15 controllers. While awaited positions are open: under load some exception always is. | The controller names the tenant and version, and the frontend answers once, when that is covered. Both sides batch, to at most 20,000 messages/s per controller. |
+| When to publish | After every change, at most every 5 ms: 330,000 messages/s for 110 frontends and 15 controllers. While awaited positions are open: under load some exception always is. | The controller names the tenant and version, and the frontend answers once, when that is covered. Both sides batch, to at most 20,000 messages/s per controller. |
 | Which message | In the settlement's queue, 32 urgent publications would replace a stalled link's backlog by a complete settlement. | Its own message. A link merges sessions by host, so its backlog is bounded. |
 | Acknowledging the baseline | An empty tick's receipt would have to wait for the disk. | One sequenced update with the pool. Baselines are rare. |
-| Ordering sessions | A number from the disk and the clock can fall. A counter per process alone keeps an earlier process's rules for good. Shard 0's index is too often equal. | A counter within a process, and between processes the sum of the acknowledged indexes. Sessions that neither orders are all counted. |
+| Ordering sessions | A number from the disk and the clock can fall. A counter per process alone keeps an earlier process's rules permanently. Shard 0's index is too often equal. | A counter within a process, and between processes the sum of the acknowledged indexes. Sessions that neither orders are all counted. |
 | Closed sessions | Evicting after an hour would untrack every dead host. Keeping all would publish each port change of every host that has ever moved. | Keep them, and let the controllers name the superseded ones. |
-| A subnet's change on a dead host | Listing the host for any such change lets a new subnet block the tenant for good. | Compare the digests of its ports. |
+| A subnet's change on a dead host | Listing the host for any such change lets a new subnet block the tenant permanently. | Compare the digests of its ports. |
 | Departures | Logging them before the answer adds a commit to most waits. | The rule logs those of responsive hosts after its answer, in batches. |
 | Fenced hosts | The rule would be safe for a host that is merely isolated. | Untracked, since a fence also withdraws trust. |
-| Former owners of an address | The design replaced them by the rule. Every `port create --wait` would then fail while any dead host of the tenant is untracked, and feature version 4 needs the code anyway. | Kept. Either test ends the wait. |
+| Former owners of an address | The rule could replace their check. Every `port create --wait` would then fail while any dead host of the tenant is untracked, and feature version 4 needs the code anyway. | Kept. Either test ends the wait. |
 
 ## Checks
 

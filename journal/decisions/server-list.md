@@ -27,7 +27,7 @@ The peer has published everything that a finished wait relied on. Three races ne
 What remains needs an old credentials directory, no quorum, and a removed server that still runs in the same partition. The model shows that any two of the three are
 harmless. A lease on the peer would close it, but would end restarts 5 minutes into an outage.
 
-The price against the saved limit: if all frontends and gateways are down at once, a controller without a quorum cannot bring them back. The price of a
+The cost against the saved limit: if all frontends and gateways are down at once, a controller without a quorum cannot bring them back. The cost of a
 start with a quorum is one log entry and one read. Requests that arrive within 20 ms share an entry, and a list change is a delta: the whole list in each
 change would have been an estimated 0.8 GB of feed for 300 servers that start one by one.
 
@@ -56,7 +56,7 @@ such a start was reported. That is too late for an entry that has already relied
 unconfirmed until all servers have seen it, and a possible peer start in that window makes the baseline after all.
 
 The handover first carried only direct rules. Ports that change between the two processes are then missed, and a wait would claim them for a dead host. It now
-carries a digest of each port. The file is believed only if the list has its process as stopped, so an old image costs a baseline and nothing else.
+carries a digest of each port. The file is used only if the list has its process as stopped, so an old image costs a baseline and nothing else.
 
 A frontend's crash still makes a baseline: any dead host may have returned, taken a rule there and died again. Avoiding that needs the owner of each session in
 shard 0, which would make offload depend on a quorum.

@@ -10,7 +10,7 @@ balancer sent them back 3 s later. `gray-machines.yaml --scale 0.1` repeats that
 | Option | Result |
 |---|---|
 | Refill no frontend for 60 s after the controllers have missed it | A prototype cut the moves to a third at scale 0.02. But all hosts still left at once, and the refill after a crash waited too. |
-| Hosts wait out a stall, and get their ports as [hints](standby-hints.md) | No herd, and no slow boot. Versions, offloads and revocations between two of its hosts still wait for the frontend, for ever if it stays slow. |
+| Hosts wait out a stall, and get their ports as [hints](standby-hints.md) | No simultaneous moves, and no slow boot. Versions, offloads and revocations between two of its hosts still wait for the frontend, indefinitely if it stays slow. |
 | Empty a slow frontend at once | 5,000 moves, and as many handshakes, for what may be a few seconds of noise |
 | **Wait out stalls, and empty a slow frontend at 100 hosts/s** | Hosts with direct rules leave in the first seconds. A frontend of 4,500 hosts is empty after 45 s. |
 
@@ -21,7 +21,7 @@ The price is that a frontend whose network alone is slow is never marked. Hints 
 
 `gray-machines.yaml --scale 0.1` at be5d91d2 on 32 noisy cores, three runs, which passed:
 
-| Figure | 563cfc69 | Now |
+| Figure | Release 4 | Now |
 |---|---|---|
 | Boot p99, ms | 163 to 201 | 80, 92, 82 |
 | Revocation p99, ms | 63 to 124 | 75, 82, 67 |
@@ -42,7 +42,7 @@ Most of the moves are the evacuation itself. In the noisiest run a second fronte
 | Build | Sessions | Moves for silence or staleness |
 |---|---|---|
 | Before | 44, 177 | 44, 105 |
-| A starved frontend greets as lagging | 0, 62 | 0, 1 |
+| A starved frontend reports lag in its handshake | 0, 62 | 0, 1 |
 | The comparison waits 1.5 s | 0, 122, 0 | 0, 4, 0 |
 | It is repeated | 27, 0, 2, 15 | 0, 0, 2, 4 |
 

@@ -38,7 +38,7 @@ No mutation of the checks for fenced and restarted hosts was caught in 5,000 see
 | Only that hint, or missing ticks | 900 ms after the tick was due. Only versions wait, and a pause of 800 ms moves no idle host. |
 | Missing ticks, without a standby | One missed tick, 225 ms and a probe |
 
-Agents of 563cfc69 know no hints, so they are in groups of their own at 150 ms. A stale frontend ticks that fast too: its hosts wait for two ticks before they leave, which would have taken 1.7 s in all.
+Agents of release 4 know no hints, so they are in groups of their own at 150 ms. A stale frontend ticks that fast too: its hosts wait for two ticks before they leave, which would have taken 1.7 s in all.
 
 ## The interval
 
@@ -69,7 +69,7 @@ Commit be5d91d2 on 32 cores, one run each, all valid and passed. The machine was
 
 The target of 6 cores is missed. About 4 of the 6.16 are not ticks, but the workload's packets and the simulators' wake-ups, so no interval reaches the goal of 4.
 
-With agents of 563cfc69 on new frontends, and the reverse, `gray-control.yaml --scale 0.005` moved no host, and a pause of one frontend for 6 s passed. In `faulty-frontend.yaml --scale 0.005` the slowest boot took 100 ms.
+With agents of release 4 on new frontends, and the reverse, `gray-control.yaml --scale 0.005` moved no host, and a pause of one frontend for 6 s passed. In `faulty-frontend.yaml --scale 0.005` the slowest boot took 100 ms.
 Its slowest version took 1.9 s, which is the timeout of a host that has had no tick yet or may not probe early.
 
 ## What else a simulator spends
@@ -78,7 +78,7 @@ In a profile at 380 ms, 40% was system calls and 19% the Go scheduler. By cause,
 
 - A host's watchdog expired after every second tick, each time in a new goroutine. Ticks now postpone it. This was not measured alone.
 - On a large machine, a simulator's processor count now [follows its load](scheduler-wake-ups.md), from 2. That is the harness's own overhead, and saves a real host nothing.
-- Omitting ticks without news would save at most 15%: 85% of the ticks caused a save.
+- Omitting ticks without a new version would save at most 15%: 85% of the ticks caused a save.
 - Half of a tick's cost is the kernel's, for two datagrams. Only dropping the receipt, and with it the host's report, would remove much more.
 
 ## Lossy frontends

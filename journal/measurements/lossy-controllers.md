@@ -1,6 +1,6 @@
 # Three lossy controllers delay changes
 
-**Found by** a model's [independent check](independent-check.md). **Fixed** by [datagrams](../decisions/lossy-controllers.md). While three of five controllers lose 30% of their packets, the latency promises are missed. No answer is wrong.
+**Found by** a model's [independent check](independent-check.md). **Fixed** by [datagrams](../decisions/lossy-controllers.md). While three of five controllers lost 30% of their packets, the latency promises were missed. No answer was wrong.
 
 **Likely cause.** Every quorum includes a lossy member. TCP repeats a segment after at least 200 ms and doubles that, so three losses in a row, 2.7% of all cases, take 1.4 s on one hop.
 

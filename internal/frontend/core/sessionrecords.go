@@ -52,7 +52,7 @@ func (t *clearanceTracker) closeRecord(session *Session) {
 // evictRecord frees what a closed session lists. Its host is untracked unless a later session supersedes this one.
 func (t *clearanceTracker) evictRecord(session *Session) {
 	t.untrackSession(session)
-	// A session without a mark may never be superseded, so that the loss of its rules would untrack the host for good.
+	// A session without a mark may never be superseded, so that the loss of its rules would untrack the host permanently.
 	if state := &session.clearance; state.hasPublishedMark() {
 		state.hasLostRules = state.hasLostRules || len(state.changes) > 0
 		state.changes = nil

@@ -149,7 +149,7 @@ func (s *Stream) FillFrame(frame *feedv1.Frame, buffer []byte) []byte {
 	return buffer
 }
 
-// scheduleChunks divides maxSnapshotBytesPerFrame among the snapshots, which take turns from frame to frame.
+// scheduleChunks divides maxSnapshotBytesPerFrame among the snapshots, in round-robin order across frames.
 func (s *Stream) scheduleChunks() {
 	byteCount, firstOffset := 0, s.nextSnapshotOffset
 	for step := range s.cursors {

@@ -18,7 +18,7 @@ const repairCheckInterval = 250 * time.Millisecond
 
 // repairDelays separates the snapshots that a replica loads to restore quarantined tenants. Each delays the changes of a
 // shard's other tenants, so a tenant that fails again and again must not cause many. Up to as much again is added at
-// random, so that replicas take turns. The delay starts again after repairDelays.Max without a need for repair.
+// random, so that replicas do not reload together. The delay starts again after repairDelays.Max without a need for repair.
 var repairDelays = backoff.Exponential{Min: time.Second, Max: 10 * time.Minute}
 
 // repairShards reloads the shards that have a quarantined tenant, until ctx ends. A snapshot does not repeat the change that

@@ -72,7 +72,7 @@ func markSlowGateways(now time.Time, gateways []*memberRecord, poolSize int) {
 		// If most are late at once, the cause is a burst of changes or this controller.
 		gateway.lateness.advanceTime(now, 2*lateCount <= len(gateways))
 	}
-	// A slow gateway keeps its rank until another is twice as late, so that similar ones do not take turns.
+	// A slow gateway keeps its rank until another is twice as late, so that similar ones do not alternate.
 	getWeightedTime := func(gateway *memberRecord) time.Duration {
 		if gateway.lateness.isSlow {
 			return 2 * gateway.lateness.lateTime

@@ -138,7 +138,7 @@ func (m *Member) Update(isCurrent bool) *feedv1.Listing {
 	return listing
 }
 
-// Stop ends the service of the process for good.
+// Stop ends the service of the process permanently.
 func (m *Member) Stop() {
 	m.isStopped = true
 	m.state.IsUnverified = true

@@ -85,7 +85,7 @@ type Injector struct {
 	affected, lostDisks map[string]bool
 }
 
-// NeedsCluster reports whether fault is applied only in a local cluster: it affects a process, or fences hosts for good.
+// NeedsCluster reports whether fault is applied only in a local cluster: it affects a process, or fences hosts permanently.
 func NeedsCluster(fault plan.Fault) bool {
 	return fault.Role != workload.RoleHost && fault.Kind != workload.FaultCutControl || workload.IsFence(fault.Kind)
 }

@@ -47,7 +47,7 @@ const (
 	FaultFence Keyword = "fence"
 	// FaultFenceCutOff fences hosts that have a FaultCutControl for the duration, and so confirm only afterwards.
 	FaultFenceCutOff Keyword = "fence_cut_off"
-	// FaultFenceStopped kills hosts for good, and fences them with the statement that they are shut down.
+	// FaultFenceStopped kills hosts permanently, and fences them with the statement that they are shut down.
 	FaultFenceStopped Keyword = "fence_stopped"
 )
 
