@@ -62,6 +62,6 @@ func TestSlicesBeyondRateLimitDoNotStopVersions(t *testing.T) {
 	}
 	overloadFor(TimerInterval)
 	result := c.writeUnrelatedChange()
-	overloadFor(c.loop.groups.interval + TimerInterval)
+	overloadFor(430 * time.Millisecond) // One tick interval, and one TimerInterval.
 	require.Equal(t, pacedHostCount, c.countCurrentHosts(result))
 }

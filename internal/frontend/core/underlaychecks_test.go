@@ -134,7 +134,7 @@ func TestQueryOfAnIdleHostChecksItsUnderlay(t *testing.T) {
 	host := c.hosts[40]
 	host.underlay.fault = "no_gateway"
 	require.Empty(t, c.loop.DescribeHost(c.now, host.id).UnderlayFault)
-	c.runChecks(2*c.loop.groups.interval + 1700*time.Millisecond) // A padded tick carries no request.
+	c.runChecks(2460 * time.Millisecond) // The request may take two ticks, because a padded one carries none.
 	require.Equal(t, "no_gateway", c.loop.DescribeHost(c.now, host.id).UnderlayFault)
 }
 
