@@ -208,3 +208,30 @@ func TestAgentOfThePreviousReleaseDeliversNoOutsidePacket(t *testing.T) {
 	o.waitForSuccess("ping -c 1 -W 0.2 %s", public[0])
 	worker.connect("tcp", outsideIPv4).requireEcho(100)
 }
+
+func TestPublicAddressTakesAnOffloadedFlowFromARoute(t *testing.T) {
+	o := startOutside(t, 1)
+	c := o.cluster
+	web, router := c.hosts[0].startGuest(10), c.hosts[1].startGuest(11)
+	c.runFathom("port update %s --tenant acme --ip-forwarding", router.name)
+	router.run("ip address add %s/32 dev lo", outsideIPv4)
+	stream, routerReceiver, outsideReceiver := web.startStream(outsideIPv4), router.receiveStream(), o.receiveStream()
+	offloadToRouter := func(routeName, prefix string) {
+		c.runFathom("route create %s --tenant acme --prefix %s --next-hop %s --wait", routeName, prefix, router.name)
+		outsideReceiver.requireNoNewDatagram(stream)
+		routerReceiver.waitForNewDatagram(stream)
+		waitUntil(t, "the flow is offloaded", func() bool {
+			web.run("ping -q -f -c 200 -s 1200 %s", outsideIPv4)
+			return web.hasDirectPath(outsideIPv4)
+		})
+	}
+	offloadToRouter("default", "0.0.0.0/0")
+	web.givePublicAddresses()
+	routerReceiver.requireNoNewDatagram(stream)
+	outsideReceiver.waitForNewDatagram(stream)
+
+	offloadToRouter("vpn", "198.51.100.0/24")
+	c.runFathom("route delete vpn --tenant acme --wait")
+	routerReceiver.requireNoNewDatagram(stream)
+	outsideReceiver.waitForNewDatagram(stream)
+}

@@ -60,3 +60,19 @@ func TestRestoredAddressWaitsForTheOperatorAndEveryUplink(t *testing.T) {
 	o.waitForSuccess("ping -c 1 -W 0.2 %s", address)
 	c.waitForDrops("pool_unconfirmed")
 }
+
+func TestRecoveredPoolsCarryPacketsAsEachIsConfirmed(t *testing.T) {
+	o := startOutside(t, 1)
+	c, web := o.cluster, o.cluster.hosts[0].startGuest(10)
+	public := web.givePublicAddresses()
+	c.allowFromOutside("acme")
+	require.NoError(t, c.Stop("controller-1"))
+	namespace{t: t}.run("%s cluster recover --data-dir %s --survivors controller-1", c.Command[0], filepath.Join(c.Directory, "data", "controller-1"))
+	c.startProcesses("controller-1")
+	c.runFathom("wait --tenant acme")
+	for index, pool := range []string{"ipv4", "ipv6"} {
+		o.requireNoReply(public[index])
+		c.runFathom("address-pool update %s --confirm-uplinks", pool)
+		o.waitForSuccess("ping -c 1 -W 0.2 %s", public[index])
+	}
+}
