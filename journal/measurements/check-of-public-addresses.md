@@ -38,11 +38,11 @@ would avoid that, but the discarded history may have shortened the quarantine. T
 | 16 busy TCP connections, while each gateway and two agents are paused and killed twice, and a NAT port moves | None broke. The longest exchange of 50 kB took 1.06 s. |
 | Two tenants with one private address on one host, with `--between-tenants` | TCP and fragmented UDP worked in both families and from a NAT. The receiver's rules and their revocation applied. |
 | A flow that is offloaded to a router, when the port gets a public address or the route goes | The router got no later datagram. |
-| 16 forged sources: ports, the subnet's router and broadcast, a route's far end, special addresses, and pool addresses of another tenant or of none | None arrived. |
+| 17 forged sources: ports, the subnet's router and broadcast, a route's far end, special addresses, and pool addresses of another tenant or of none | None arrived. |
 | Fragments that are reversed, denied, alone, tiny, or have two first ones | Only permitted ones arrived. |
 | ICMP errors without a connection, about an internal one, or about another tenant's; redirects; TTLs of 1 to 3 | Only errors about the port's outside connections arrived, with translated quotes. |
 | 40,000 mutated packets | No process failed, and the other tenant received nothing. |
-| 55 commands, most with bad input | Clear errors, apart from those above. |
+| About 50 commands, most with bad input | Clear errors, apart from those above. |
 
 ## Not checked
 
