@@ -158,7 +158,7 @@ func (o *outsideOracle) verifyLosses() {
 		for _, version := range versions {
 			if port := version.ports[p.sender.portID]; isRequired && version.committedAt < p.sentAt+lossWindow {
 				isRequired = port != nil && port.Generation == first.Generation && port.NatBlock == first.NatBlock &&
-					slices.Equal(port.PublicIpAddresses, first.PublicIpAddresses)
+					slices.Equal(port.PublicIpAddresses, first.PublicIpAddresses) && o.hasRouterHostStarted(version, p.sentAt)
 			}
 		}
 		if isRequired {
@@ -168,4 +168,19 @@ func (o *outsideOracle) verifyLosses() {
 			}
 		}
 	}
+}
+
+// hasRouterHostStarted returns false if version has the egress route, and its next hop's host had made no report before
+// sentAt. That host may then lack the packet keys.
+func (o *outsideOracle) hasRouterHostStarted(version *tenantVersion, sentAt time.Duration) bool {
+	router := version.ports[version.routes[egressRouteName].nextHopPortID]
+	if router == nil {
+		return true
+	}
+	for key, reports := range o.oracle.reports {
+		if key.hostID == router.HostId && reports[0].since < sentAt {
+			return true
+		}
+	}
+	return false
 }
