@@ -111,6 +111,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [An independent check of the clients at feature version 5](measurements/check-of-clients.md)
 - [Check of confirmed fences and of the upgrade to feature version 5](measurements/check-of-confirmed-fences-and-upgrade.md)
 - [Check of guests and sessions](measurements/check-of-guests-and-sessions.md)
+- [Independent check of hints, slow frontends and the in-force rule](measurements/check-of-hints.md)
 - [An independent check of public addresses and NAT](measurements/check-of-public-addresses.md)
 - [An independent check of restores, acknowledgements and the audit log](measurements/check-of-restores.md)
 - [Checks that could not see a bug](measurements/checks-that-missed-bugs.md)
