@@ -114,6 +114,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Independent check of hints, slow frontends and the in-force rule](measurements/check-of-hints.md)
 - [An independent check of public addresses and NAT](measurements/check-of-public-addresses.md)
 - [An independent check of restores, acknowledgements and the audit log](measurements/check-of-restores.md)
+- [An independent check of waits, the write path and the upgrade](measurements/check-of-waits-and-writes.md)
 - [Checks that could not see a bug](measurements/checks-that-missed-bugs.md)
 - [What the restructuring and the fixes of feature version 5 cost](measurements/cost-of-version-5.md)
 - [Measurements that were not repeated](measurements/earlier-measurements.md)
