@@ -24,7 +24,7 @@ These were left as they are:
 
 | Trial | Result |
 |---|---|
-| `TestRandomOperations*`: 12 tenants revoke one flow after another, by a rule, a deleted sender or receiver, or a changed address. Hosts lose their sessions or restart without one. Servers are killed, stopped, paused, separated and removed. One variant mixes releases and finalizes; one restores a backup from before finalization. | 11 runs with fresh seeds, of 95 to 220 s. None of 3,670,000 packets was delivered after one of 8,275 revocations was in force. Every cluster became healthy, with all hosts tracked. The first three runs had only rules, and no restarts of hosts. |
+| `TestRandomOperations`: 12 tenants revoke one flow after another, by a rule, a deleted sender or receiver, or a changed address. Hosts lose their sessions or restart without one. Servers are killed, stopped, paused, separated and removed. One variant mixes releases and finalizes; one restores a backup from before finalization. | 11 runs with fresh seeds, of 95 to 220 s. None of 3,670,000 packets was delivered after one of 8,275 revocations was in force. Every cluster became healthy, with all hosts tracked. The first three runs had only rules, and no restarts of hosts. |
 | `fathom-bench run`, 200 hosts, 90 s: 97 faults, among them stale pairs, reused addresses, rolled-back and wiped hosts, the three fences and removals | 5,372 waits, no violation, and no late wait without a cause |
 | Hosts reach only a removed frontend and gateway that still permit the flow; also after their agents restart, as either release | Nothing is delivered. `TestHostsThatReachOnlyRemovedServersDeliverNoDeniedPacket` |
 | A stopped gateway returns as release 4 after finalization | Nothing is delivered. `TestServersOfThePreviousReleaseDecideNoPacketAfterFinalization` |

@@ -24,8 +24,8 @@ import (
 )
 
 var (
-	operationsDuration = flag.Duration("operations-duration", 0, "length of each phase of the TestRandomOperations tests; 0 skips them")
-	operationsSeed     = flag.Uint64("operations-seed", 0, "seed of the faults of the TestRandomOperations tests; 0 means a fresh one")
+	operationsDuration = flag.Duration("operations-duration", 0, "length of each phase of TestRandomOperations; 0 skips it")
+	operationsSeed     = flag.Uint64("operations-seed", 0, "seed of the faults of TestRandomOperations; 0 means a fresh one")
 )
 
 // deniedFlowLifetime is how long a flow keeps sending after its denial is in force, so that it meets later faults.
@@ -59,7 +59,14 @@ type activeFault struct {
 	undo    func()
 }
 
-func TestRandomOperationsAtTheLatestFeatureVersion(t *testing.T) {
+func TestRandomOperations(t *testing.T) {
+	t.Parallel()
+	t.Run("latest feature version", runOperationsAtTheLatestFeatureVersion)
+	t.Run("upgrade", runOperationsAcrossAnUpgrade)
+	t.Run("restore", runOperationsAcrossARestore)
+}
+
+func runOperationsAtTheLatestFeatureVersion(t *testing.T) {
 	o := startRandomOperations(t, false)
 	stop := o.startRevocations()
 	o.runPhase()
@@ -68,7 +75,7 @@ func TestRandomOperationsAtTheLatestFeatureVersion(t *testing.T) {
 	o.requireRecovery()
 }
 
-func TestRandomOperationsAcrossAnUpgrade(t *testing.T) {
+func runOperationsAcrossAnUpgrade(t *testing.T) {
 	o := startRandomOperations(t, true)
 	stop := o.startRevocations()
 	o.chooseCommand = func(inventory.Role) []string {
@@ -86,7 +93,7 @@ func TestRandomOperationsAcrossAnUpgrade(t *testing.T) {
 	o.requireRecovery()
 }
 
-func TestRandomOperationsAcrossRestores(t *testing.T) {
+func runOperationsAcrossARestore(t *testing.T) {
 	o := startRandomOperations(t, true)
 	o.runCommand(0, "cluster", "backup", backupFileName)
 	stop := o.startRevocations()
