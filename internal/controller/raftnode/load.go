@@ -8,6 +8,7 @@ package raftnode
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"fathom.example/fathom/internal/base/processors"
@@ -129,20 +130,25 @@ func (g *group) leaveStallingLeader(now time.Time) {
 		return
 	}
 	view := g.engine.node.view.Load()
-	var bestID uint64
-	bestStall := load.Stall
-	for _, id := range g.rankVoters() {
-		if !g.canLead(id) || !view.members[getMemberID(id)].isFitToLead() {
-			continue
-		}
-		if stall := g.engine.peers[getMemberID(id)].getStall(); stall < bestStall && isMuchLonger(load.Stall, stall) {
+	candidateIDs := slices.DeleteFunc(g.rankVoters(), func(id uint64) bool {
+		return !g.canLead(id) || !view.members[getMemberID(id)].isFitToLead()
+	})
+	getStall := func(id uint64) time.Duration { return g.engine.peers[getMemberID(id)].getStall() }
+	if successorID := load.chooseSuccessor(candidateIDs, getStall); successorID != 0 {
+		load.yieldedStall, load.yieldTime = load.Stall, now
+		g.transferLeadership(successorID, now)
+	}
+}
+
+// chooseSuccessor returns the first of candidateIDs that stalls least, or 0 unless that is much less than l.Stall.
+func (l *nodeLoad) chooseSuccessor(candidateIDs []uint64, getStall func(id uint64) time.Duration) (bestID uint64) {
+	bestStall := l.Stall
+	for _, id := range candidateIDs {
+		if stall := getStall(id); stall < bestStall && isMuchLonger(l.Stall, stall) {
 			bestID, bestStall = id, stall
 		}
 	}
-	if bestID != 0 {
-		load.yieldedStall, load.yieldTime = load.Stall, now
-		g.transferLeadership(bestID, now)
-	}
+	return bestID
 }
 
 // rateMeter averages a rate with the time constant logRateDecay.

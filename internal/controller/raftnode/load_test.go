@@ -54,29 +54,48 @@ func (n *testNode) countLedShards() (count int) {
 	return count
 }
 
-func TestLeadersLeaveAStallingMemberForTheOneThatStallsLeast(t *testing.T) {
+// Either peer may succeed, because only those that are available and caught up at that poll are candidates.
+func TestLeadersLeaveAStallingMember(t *testing.T) {
 	t.Parallel()
 	var hasRecovered atomic.Bool
 	c := startLoadedCluster(t, func(c *testCluster, n *testNode) processors.Load {
-		switch {
-		case n == c.nodes[0] && !hasRecovered.Load():
+		if n == c.nodes[0] && !hasRecovered.Load() {
 			return stallingLoad
-		case n == c.nodes[1]:
-			return processors.Load{Stall: 2 * idleLoad.Stall}
 		}
 		return idleLoad
 	})
 	stopLoad := c.startLoad(2)
-	c.waitForCommonLeader(c.nodes[2])
+	leader := c.waitForCommonLeader(c.nodes[1:]...)
 	stopLoad()
 	hasRecovered.Store(true)
+	follower := c.getOtherNodes(c.nodes[0], leader)[0]
 	c.waitUntil(func() error {
-		if c.nodes[2].getProcess().view.Load().compareLeaders(1, 2) > 0 {
-			return fmt.Errorf("%s is preferred to %s", c.nodes[0].member.Name, c.nodes[1].member.Name)
+		if leader.getProcess().view.Load().compareLeaders(1, follower.getProcess().engine.Load().selfID) > 0 {
+			return fmt.Errorf("%s is preferred to %s", c.nodes[0].member.Name, follower.member.Name)
 		}
 		return nil
 	})
 	c.verify(c.nodes...)
+}
+
+func TestSuccessorIsTheCandidateThatStallsLeast(t *testing.T) {
+	const unmeasuredID, similarID, slowerID, fastestID, equallyFastID = 1, 2, 3, 4, 5
+	stalls := map[uint64]time.Duration{
+		similarID: stallingLoad.Stall / 2, slowerID: 2 * idleLoad.Stall, fastestID: idleLoad.Stall, equallyFastID: idleLoad.Stall,
+	}
+	for name, test := range map[string]struct {
+		candidateIDs []uint64
+		expectedID   uint64
+	}{
+		"least is last":       {[]uint64{unmeasuredID, similarID, slowerID, fastestID}, fastestID},
+		"least is first":      {[]uint64{fastestID, slowerID}, fastestID},
+		"rank decides a tie":  {[]uint64{equallyFastID, fastestID}, equallyFastID},
+		"one stalls far less": {[]uint64{similarID, slowerID}, slowerID},
+		"none stall far less": {[]uint64{unmeasuredID, similarID}, 0},
+	} {
+		load := nodeLoad{Load: stallingLoad}
+		require.Equal(t, test.expectedID, load.chooseSuccessor(test.candidateIDs, func(id uint64) time.Duration { return stalls[id] }), name)
+	}
 }
 
 func TestMemberIsSlowOnlyForAMuchLongerStallThatItsLoadDoesNotExplain(t *testing.T) {
