@@ -25,8 +25,18 @@ is tried again only after it has changed. A peer's snapshot marks a quarantined 
 ## Waits
 
 The server keeps acknowledging positions, for the other tenants' sake. It lists its failures in the same request, read after the positions, and a wait checks the list after it has seen the positions.
-The hosts' claims cover the versions while they lack the ports. A first version listed a failure for 3 s after its repair, and a test with a paused host got a false `in_force` after that.
-It now stays listed until each connected host has acknowledged its ports. A host whose session ends first can still lack a new port when a wait succeeds. It cannot deliver a denied packet, because it has no port.
+That is enough for a gateway, but a frontend's repair does not yet give the hosts their ports.
+
+| Option for frontends | Result |
+|---|---|
+| List a failure for 3 s after its repair | A false `in_force` with a paused host. |
+| List it until each connected host has acknowledged its ports | A false `in_force` once the host's session has ended. A wait that spanned the repair also used what it had read during the failure. |
+| Make no claim for such a host | Not built: it would block the host's other tenants. |
+| **Except the tenant in the claims, the clearance and the answers to queries** | Chosen. A closed session keeps its last claim, and lists its withheld ports as pending changes. |
+
+A quarantining frontend does not know the tenant's hosts, so all its claims have the exception, and none is shared until the repair. The cost of that is not measured.
+A host is told no further version of a tenant while one of its ports is withheld. A host on which the tenant is new still starts at the slice version, and reports it if another of its ports could be encoded. No wait uses that report.
+The repair's snapshot untracks the frontend's dead hosts, like any snapshot. Comparing their ports' digests, as after a handover, would avoid that.
 One affected gateway blocks the tenant's waits although its peers carry the packets.
 
 ## Packets, ports and rules

@@ -273,6 +273,7 @@ func (f *Frontend) PublishClearance() *queryv1.Clearance {
 		loop.clearance.collectExceptions(exactVersions)
 		clearance.Sessions = loop.clearance.appendChangedRecords(clearance.Sessions)
 	}
+	f.collectWithheldExceptions(exactVersions)
 	for _, tenantID := range sortKeys(exactVersions) {
 		exception := &queryv1.TenantException{TenantId: tenantID, ExactVersion: exactVersions[tenantID]}
 		clearance.Exceptions = append(clearance.Exceptions, exception)

@@ -124,6 +124,7 @@ func New(config Config, state *model.State) *Frontend {
 	f.silences.hints = map[string]silenceHint{}
 	f.stable.reset(state.Positions)
 	f.settlement.frontend = f
+	f.followQuarantine()
 	f.settlement.advancePositionSnapshot(state.Positions, &f.stable)
 	for index := range config.LoopCount {
 		f.loops = append(f.loops, newLoop(f, index))
@@ -162,6 +163,7 @@ func (f *Frontend) FindHostAddress(hostID uint64) netip.AddrPort {
 // HandleSnapshot is called after the state of shards has been replaced. With the system shard, any other may have been too.
 func (f *Frontend) HandleSnapshot(shards []int) {
 	f.stable.reset(f.state.Positions)
+	f.followQuarantine()
 	for _, loop := range f.loops {
 		loop.sessions.handleSnapshot(shards)
 		for _, tenantID := range sortKeys(loop.tenants.byID) {
@@ -176,6 +178,9 @@ func (f *Frontend) HandleSnapshot(shards []int) {
 // HandleChange is called after the replica has applied the change at index of shard. It resolves and encodes nothing.
 func (f *Frontend) HandleChange(shard int, index uint64, delta *model.Delta) {
 	f.changeCount++
+	if delta.TenantDeleted {
+		f.followQuarantine()
+	}
 	f.stable.recordChange(shard, index, delta.TenantID, delta.Version)
 	for _, change := range delta.Ports {
 		if change.BindingChanged() {
@@ -301,7 +306,7 @@ func (f *Frontend) RunTimers(now, staleness time.Duration) {
 	if f.thresholds.ObserveGatewayLoad(f.now, f.membership.gatewayLoad) {
 		f.broadcast(partSettings)
 	}
-	f.retryFailedPorts()
+	f.retryWithheldPorts()
 	f.updateStandbyDelay()
 	f.balancer.runTimers(f.now)
 	f.monitorGateways()

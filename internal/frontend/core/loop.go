@@ -27,9 +27,8 @@ type Loop struct {
 	waits     waitTable
 	clearance *clearanceTracker
 	counters  Counters
-	// failedPorts is keyed by port ID.
-	failedPorts map[uint64]failedPort
-	repairs     []pendingRepair
+	// withholdingSessions has at least the open sessions with a withheld port, by host ID.
+	withholdingSessions map[uint64]*Session
 	// gatewayReports holds those since the last RunTimers.
 	gatewayReports []gatewayReport
 	// fenceConfirmations holds those since the last PublishSettlement.
@@ -47,7 +46,7 @@ func newLoop(f *Frontend, index int) *Loop {
 	l.versions = versionScheduler{tenants: l.tenants, scheduler: l.scheduler}
 	l.groups = newGroupTable(f.config.VersionInterval, l.scheduler)
 	l.ticks = tickSender{loop: l, firstNumber: sessiontick.MakeFirstNumber(f.config.FirstTickNumber, index)}
-	l.failedPorts = map[uint64]failedPort{}
+	l.withholdingSessions = map[uint64]*Session{}
 	l.hints = newHintSender(l, index)
 	l.underlay = underlayScheduler{loop: l}
 	l.builder = updateBuilder{frontend: f, loop: l}

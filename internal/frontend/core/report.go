@@ -73,6 +73,7 @@ func (l *Loop) HandleReport(now time.Duration, session *Session, report *session
 		session.recordAcknowledgement(report.AcknowledgedSequence)
 		l.tenants.deleteRemovedEntries(session)
 		session.settleByAcknowledgement()
+		session.deleteAcknowledgedPorts()
 		l.clearance.handleAcknowledgement(session)
 	}
 	if applied := max(report.AcknowledgedSequence, report.AppliedSequence); applied > session.appliedSequence {

@@ -78,6 +78,8 @@ type Session struct {
 	// What the host holds once it has applied every update that was sent.
 	ports   densemap.Map[uint64, slicePort]
 	tenants densemap.Map[uint64, *hostTenant]
+	// withheldPorts is keyed by port ID.
+	withheldPorts map[uint64]withheldPort
 	// helloDigests is Hello.port_digests, until the first replace.
 	helloDigests []uint64
 	// rules is nil until the host has a direct rule.

@@ -46,6 +46,7 @@ func (t *clearanceTracker) closeRecord(session *Session) {
 	for _, flow := range session.listFlows() {
 		t.addRuleChange(flow.Value)
 	}
+	t.listWithheldPorts(session)
 	t.untrackIfBeforeBaseline(session)
 }
 

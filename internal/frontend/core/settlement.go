@@ -19,6 +19,8 @@ const (
 // positionSnapshot holds the positions from which the tenants' stable versions were taken at some time. They never change.
 type positionSnapshot struct {
 	model.Positions
+	// quarantinedTenantIDs is sorted. A claim at this snapshot does not cover those tenants.
+	quarantinedTenantIDs []uint64
 	// number orders the snapshots. usedAt is the last time at which this one was current.
 	number uint64
 	usedAt time.Duration
@@ -55,7 +57,7 @@ func (s *Session) settle(reached *positionSnapshot, targets []versionTarget) {
 	if settled.snapshot != nil && settled.snapshot.number > reached.number {
 		return
 	}
-	*settled = progressReport{snapshot: reached}
+	*settled = progressReport{snapshot: reached, exceptions: s.listWithheldExceptions(reached)}
 	if reached.number >= s.settlement.requiredPositionNumber {
 		s.settlement.requiredPositionNumber = 0
 	}
@@ -86,6 +88,8 @@ type settlementTracker struct {
 	positions     model.Positions
 	current       *positionSnapshot
 	snapshotCount uint64
+	// quarantinedTenantIDs is that of current, and immutable.
+	quarantinedTenantIDs []uint64
 	// Among the snapshots from firstSnapshotNumber on, a later one covers an earlier one.
 	firstSnapshotNumber uint64
 	// shared is nil while no host is covered.
@@ -116,8 +120,14 @@ func (t *settlementTracker) advancePositionSnapshot(replica model.Positions, sta
 		}
 	}
 	if t.current == nil {
-		t.snapshotCount++
-		t.current = &positionSnapshot{Positions: t.positions.Clone(), number: t.snapshotCount, usedAt: t.frontend.now}
+		t.addPositionSnapshot()
+	}
+}
+
+func (t *settlementTracker) addPositionSnapshot() {
+	t.snapshotCount++
+	t.current = &positionSnapshot{
+		Positions: t.positions.Clone(), quarantinedTenantIDs: t.quarantinedTenantIDs, number: t.snapshotCount, usedAt: t.frontend.now,
 	}
 }
 

@@ -42,7 +42,7 @@ func (h *hostTenant) lacksStableVersion() bool {
 // getEnforcedVersion returns the highest version that the host may be told in a message without ports and direct rules.
 func (h *hostTenant) getEnforcedVersion() uint64 {
 	hasUnsentRemoval := h.rules != nil && h.session.rules != nil && len(h.session.rules.removedKeys) > 0
-	if h.isSliceChanged || hasUnsentRemoval {
+	if h.isSliceChanged || hasUnsentRemoval || h.session.lacksPort(h.tenant.id, h.session.sentSequence+1) {
 		return 0
 	}
 	version := min(h.tenant.stableVersion, h.getRuleVersionLimit())

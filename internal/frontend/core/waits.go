@@ -51,6 +51,9 @@ func (t *waitTable) hasVersion(request *queryv1.WaitRequest) bool {
 }
 
 func (t *waitTable) isConfirmed(session *Session, request *queryv1.WaitRequest) bool {
+	if session.lacksPort(request.TenantId, session.acknowledgedSequence) {
+		return false
+	}
 	if entry := session.tenants.Get(request.TenantId); entry != nil {
 		return entry.reportedVersion >= request.Version
 	}
@@ -77,14 +80,13 @@ func (t *waitTable) evaluate(request *queryv1.WaitRequest) (response *queryv1.Wa
 	}
 	if tenant := t.loop.tenants.byID[request.TenantId]; tenant != nil && len(request.HostIds) == 0 {
 		for _, entry := range tenant.hosts {
-			if entry.reportedVersion >= request.Version {
+			if t.isConfirmed(entry.session, request) {
 				response.ConfirmedHostIds = append(response.ConfirmedHostIds, entry.session.hostID)
 			} else {
 				addPending(entry.session)
 			}
 		}
 	}
-	t.loop.withholdFailedHosts(request.TenantId, response)
 	return response, pending
 }
 

@@ -24,6 +24,7 @@ var skipReason error
 
 // TestMain lets the test binary act as the fathom command.
 func TestMain(m *testing.M) {
+	installPanicInjector()
 	clitest.RunSubcommandIfPresent()
 	if os.Getenv(isolatedVariable) != "" {
 		os.Exit(m.Run())
