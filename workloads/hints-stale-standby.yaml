@@ -21,6 +21,8 @@ traffic:
   - {name: short, pattern: random_pairs, flows: 100, packets_per_second: 8, packet_bytes: 120, replies: true, duration_seconds: 1}
   - {name: heavy, pattern: random_pairs, flows: 16, packets_per_second: 45, packet_bytes: 1300, replies: true, heavy: true, duration_seconds: 5}
   - {name: routed, pattern: routed, flows: 10, packets_per_second: 10, packet_bytes: 1200, duration_seconds: 3}
+  - {name: connections, pattern: random_pairs, protocol: tcp, flows: 30, packets_per_second: 0.2, server_packets_per_second: 0.5,
+     packet_bytes: 200}
 
 probes: {boots: 400, revocations: 100, wait_interval: 30ms}
 latency_promises: {disabled: true}
