@@ -74,3 +74,40 @@ One simulator lost 61% of its time, with a plain UDP round trip of 88 / 463.
 ## The same fleet after those findings, and through the loss of a zone
 
 The question: does a starved simulator now fall behind only in proportion, do waits then succeed, and do the promises hold when 22 servers become silent and a third of 200,000 hosts fail over by hints?
+
+Commit edc54bdc, the same layout on other machines; one valid run of each workload (seeds 952479399 and 938711376), and both failed. [The manual](../../docs/performance.md#the-full-fleet) has their figures.
+No simulator was as starved as in the second run (at most 40% stolen), so the first half of the question stays open. The silent zone was the first, and not chosen as the leader's.
+
+The reference run against its limit, counted as above, with a loaded trip of 1.4:
+
+| Figure | Limit | At the loaded trip | p50 | p50 over the loaded limit | p99 over the plain UDP p99 |
+|---|---:|---:|---:|---:|---:|
+| Write | 5 | 6.6 | 14 | 2.1 | 1.1 |
+| Boot | 10.5 | 13.3 | 29 | 2.2 | 2.4 |
+| Revocation | 8 | 10 | 16 | 1.6 | 1.8 |
+| In force | 9 | 12.2 | 60 | 4.9 | 41 |
+
+| Hop | Samples | p50 | p90 | p99 | Max | Processes of the slowest 1% |
+|---|---|---|---|---|---|---|
+| change: queue_and_commit | 24906 | 9.0 | 13.2 | 29.3 | 631.7 | controller-5 87% (1.07 cores, 26% stolen), controller-4 12% (1.69 cores, 4% stolen) |
+| change: feed_to_gateway | 329011 | 2.4 | 5.9 | 23.0 | 143.1 | gateway-4 32% (0.37 cores, 16% stolen), gateway-3 18% (0.36 cores, 10% stolen), gateway-5 13% (0.34 cores, 13% stolen) |
+| change: feed_to_frontend | 1067430 | 2.2 | 5.7 | 26.3 | 2140.9 | frontend-8 38% (0.39 cores, 47% stolen), frontend-38 13% (0.34 cores, 38% stolen), frontend-16 5% (0.30 cores, 14% stolen) |
+| boot: frontend_queue | 10627 | 0.2 | 0.4 | 3.1 | 55.5 | frontend-8 33% (0.39 cores, 47% stolen), frontend-38 10% (0.34 cores, 38% stolen), frontend-29 5% (0.35 cores, 26% stolen) |
+| boot: host_round_trip | 9949 | 8.0 | 17.4 | 68.7 | 1655.5 | frontend-8 19% (0.39 cores, 47% stolen), frontend-37 6% (0.31 cores, 23% stolen), frontend-38 6% (0.34 cores, 38% stolen) |
+| revocation: frontend_queue | 2424 | 0.2 | 0.5 | 3.3 | 146.7 | frontend-8 28% (0.39 cores, 47% stolen), frontend-38 24% (0.34 cores, 38% stolen), frontend-44 8% (0.36 cores, 27% stolen) |
+| revocation: host_round_trip | 2258 | 7.7 | 16.8 | 78.6 | 874.5 | frontend-8 17% (0.39 cores, 47% stolen), frontend-24 8% (0.29 cores, 3% stolen), frontend-34 8% (0.30 cores, 12% stolen) |
+
+| Fan-out, p50 / p99 of the changes | Changes | Half of the processes | 90% | The last | Which was last |
+|---|---|---|---|---|---|
+| feed_to_gateway | 22647 | 2.2 / 7.4 | 4.9 / 24.8 | 8.3 / 71.8 | gateway-6 21% (0.22 cores, 24% stolen), gateway-4 20% (0.37 cores, 16% stolen), gateway-3 10% (0.36 cores, 10% stolen) |
+| feed_to_frontend | 22645 | 2.0 / 10.1 | 4.5 / 21.0 | 18.3 / 1456.5 | frontend-8 30% (0.39 cores, 47% stolen), frontend-38 11% (0.34 cores, 38% stolen), frontend-29 5% (0.35 cores, 26% stolen) |
+
+| Median / highest process | Own cores: computing | In the kernel | Waiting for a core | Machine, %: computing | Kernel and network | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|
+| controller | 0.84 / 1.30 | 0.27 / 0.39 | 0.15 / 0.51 | 10.37 / 16.78 | 13.56 / 19.44 | 1.94 / 2.00 | 6.80 / 26.04 | 63.96 / 74.82 |
+| frontend | 0.22 / 0.29 | 0.07 / 0.14 | 0.03 / 0.45 | 6.81 / 8.71 | 14.52 / 19.02 | 0.08 / 0.20 | 5.44 / 47.01 | 72.58 / 79.89 |
+| gateway | 0.17 / 0.19 | 0.18 / 0.19 | 0.21 / 0.26 | 7.66 / 8.69 | 31.13 / 34.91 | 0.07 / 0.11 | 7.11 / 24.02 | 51.98 / 77.57 |
+| simhost | 0.27 / 0.35 | 0.23 / 0.40 | 0.43 / 1.63 | 9.42 / 12.96 | 29.61 / 40.59 | 1.98 / 4.87 | 5.78 / 40.34 | 50.95 / 66.30 |
+
+**What stands in the way.** Machines are still half idle or more, and writes, boots and revocations are near twice their limit. Waits are not: they need the last frontend, which lost 47% of its time and had a change after
+1,457 at p99, where 90% had it after 21. That is a matter of coordination, and [a design](../decisions/waits-past-stalled-servers.md) removes it. That page also explains the other findings of both runs.
