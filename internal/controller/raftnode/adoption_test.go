@@ -2,6 +2,7 @@ package raftnode
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -206,11 +207,15 @@ func TestServersStayKnownAcrossARestore(t *testing.T) {
 		}
 	}})
 	waitForServerCount := func(expected int) {
-		require.Eventually(t, func() bool {
-			return !slices.ContainsFunc(c.nodes, func(n *testNode) bool {
-				return len(n.getProcess().cluster.Load().Membership.Servers) != expected
-			})
-		}, testTimeout, testPollInterval)
+		t.Helper()
+		c.waitUntil(func() error {
+			for _, n := range c.nodes {
+				if servers := n.getProcess().cluster.Load().Membership.Servers; len(servers) != expected {
+					return fmt.Errorf("%s records the servers %v, expected %d", n.member.Name, servers, expected)
+				}
+			}
+			return nil
+		})
 	}
 	waitForServerCount(1)
 	backup := c.takeBackup(c.nodes[0])

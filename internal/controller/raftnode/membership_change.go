@@ -146,12 +146,17 @@ func (e *engine) maintainMembership() {
 	ticker := time.NewTicker(membershipPollInterval)
 	defer ticker.Stop()
 	for {
+		// The last pass starts after the stop, and so saves the final membership, which a recovery or a restore reads.
+		isLastPass := e.ctx.Err() != nil
 		cluster := e.node.cluster.Load()
 		if cluster.Membership.Version > manifest.Cluster.Membership.Version {
 			manifest.Cluster = cluster
 			if err := e.directory.WriteManifest(manifest); err != nil {
 				e.stop(err)
 			}
+		}
+		if isLastPass {
+			return
 		}
 		corrected := cluster.Membership.CloneVT()
 		e.correctMembership(corrected)
@@ -164,10 +169,6 @@ func (e *engine) maintainMembership() {
 			if err != nil && !errors.Is(err, context.Canceled) {
 				e.node.logger.Debug("membership update failed", "error", err)
 			}
-		}
-		// The last pass saves the final membership, which a recovery reads.
-		if e.ctx.Err() != nil {
-			return
 		}
 		select {
 		case <-e.ctx.Done():

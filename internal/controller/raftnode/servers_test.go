@@ -1,6 +1,7 @@
 package raftnode
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,4 +35,35 @@ func TestRunningProcessSupersedesOneWhoseClockWasAhead(t *testing.T) {
 	require.Equal(t, recorded[0].StartTimeUs, merge(recorded, correctedTime, false)[0].StartTimeUs, "the record must settle")
 	require.False(t, merge(recorded, aheadTime, true)[0].IsStopped)
 	require.True(t, merge(recorded, correctedTime, true)[0].IsStopped)
+}
+
+// A restore or a recovery reads the manifest, so it must have a membership that was applied just before the stop.
+func TestStopDuringAMembershipPollSavesTheFinalMembership(t *testing.T) {
+	t.Parallel()
+	var blockedEngine atomic.Pointer[engine]
+	isBlocked := make(chan struct{})
+	c := startTestCluster(t, clusterOptions{memberCount: 1, configure: func(_ *testNode, config *Config) {
+		config.Servers = &ServerConfig{
+			ListObserved: func() []*shardv1.Server {
+				if e := blockedEngine.Swap(nil); e != nil {
+					close(isBlocked)
+					<-e.ctx.Done()
+				}
+				return nil
+			},
+			IsRetired: func(*shardv1.Server) bool { return false },
+		}
+	}})
+	n := c.nodes[0]
+	blockedEngine.Store(n.getProcess().engine.Load())
+	<-isBlocked
+	require.NoError(t, n.getProcess().updateMembership(t.Context(), func(membership *shardv1.Membership) error {
+		membership.Servers = []*shardv1.Server{{Name: "gateway"}}
+		return nil
+	}))
+	c.stop(n)
+	directory, manifest, err := openStoppedDirectory(n.disk, dataDirectory)
+	require.NoError(t, err)
+	require.NoError(t, directory.Close())
+	require.Len(t, manifest.Cluster.Membership.Servers, 1)
 }
