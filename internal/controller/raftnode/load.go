@@ -80,7 +80,6 @@ func (l *nodeLoad) getReportedStall(now time.Time) time.Duration {
 // update judges this node. peerStall is the median of the peers.
 func (l *nodeLoad) update(measured processors.Load, peerStall time.Duration, rates logRates, isSpread bool, now time.Time) {
 	l.Load = measured
-	l.Stall = max(l.Stall, time.Microsecond)
 	l.isStalling = l.Utilization < busyUtilization && isMuchLonger(l.Stall, peerStall)
 	if l.isStalling {
 		l.slowTime = now

@@ -241,3 +241,11 @@ func TestLeaderOfAHotShardLeadsNoOther(t *testing.T) {
 		require.Less(t, getMemberID(placement.LeaderId), uint64(4), "a slow or recently returned member")
 	}
 }
+
+func TestUnmeasuredStallMakesNoPeerSlow(t *testing.T) {
+	now := time.Now()
+	var starting, peer nodeLoad
+	starting.update(processors.Load{}, 0, logRates{}, false, now)
+	peer.update(processors.Load{Stall: 3 * time.Millisecond}, starting.getReportedStall(now), logRates{}, false, now)
+	require.False(t, peer.isSlow(now))
+}
