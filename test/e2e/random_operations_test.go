@@ -1,3 +1,5 @@
+//go:build soak
+
 package e2e
 
 import (
@@ -24,7 +26,7 @@ import (
 )
 
 var (
-	operationsDuration = flag.Duration("operations-duration", 0, "length of each phase of TestRandomOperations; 0 skips it")
+	operationsDuration = flag.Duration("operations-duration", 90*time.Second, "length of each phase of TestRandomOperations")
 	operationsSeed     = flag.Uint64("operations-seed", 0, "seed of the faults of TestRandomOperations; 0 means a fresh one")
 )
 
@@ -113,9 +115,6 @@ func runOperationsAcrossARestore(t *testing.T) {
 }
 
 func startRandomOperations(t *testing.T, startsWithPreviousRelease bool) *randomOperations {
-	if *operationsDuration == 0 {
-		t.Skip("needs -operations-duration")
-	}
 	t.Parallel()
 	seed := *operationsSeed
 	if seed == 0 {
