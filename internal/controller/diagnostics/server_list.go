@@ -2,10 +2,12 @@ package diagnostics
 
 import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/link"
 )
 
-// describeServerList adds a problem for each server that makes waits depend on every host.
+// describeServerList adds a problem for each server that makes waits depend on every host, unless the operator has stopped
+// or revoked it. That is how a pool shrinks, and the list removes such a server after its silence.
 func (s *Service) describeServerList(addProblem func(string, ...any)) (described []*fathomv1.ListedServer) {
 	epoch, list := s.shards.System.GetServerList()
 	reports := map[[2]string]link.ServerReport{}
@@ -24,9 +26,10 @@ func (s *Service) describeServerList(addProblem func(string, ...any)) (described
 			state = "unconfirmed"
 		}
 		described = append(described, &fathomv1.ListedServer{Role: server.Role, Name: server.Name, Address: server.Address, State: state})
-		if !report.IsRunning && link.IsAwaited(list, server) {
-			addProblem("listed %[1]s %[2]s is %[3]s, so waits need every host: start it, or run 'fathom server remove %[1]s %[2]s'",
-				server.Role, server.Name, state)
+		if !report.IsRunning && !list.IsStopped(server) && link.IsAwaited(list, server) &&
+			!s.shards.HasRevocation(auth.Identity{Role: auth.Role(server.Role), Name: server.Name}) {
+			addProblem("listed %[1]s %[2]s is absent, so waits need every host: start it, or run 'fathom server remove %[1]s %[2]s'",
+				server.Role, server.Name)
 		} else if report.IsRunning && report.Listing.GetEpoch() == epoch && report.Listing.GetIsSaveFailing() {
 			addProblem("%s %s cannot write to its credentials directory, so waits need every host", server.Role, server.Name)
 		}

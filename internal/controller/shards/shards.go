@@ -110,3 +110,8 @@ func (s *Set) IsLocal(shardIndex int) bool {
 	status := s.Node.ShardStatus(shardIndex)
 	return status.Placement == raftnode.Placed || status.IsLeader
 }
+
+// HasRevocation reports whether the certificate policy has revoked any certificate of identity.
+func (s *Set) HasRevocation(identity auth.Identity) bool {
+	return s.trust.IsVersionRevoked(identity, 0)
+}
