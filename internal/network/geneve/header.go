@@ -148,6 +148,9 @@ const (
 	ControlUplinkProbe ControlType = 13
 	// ControlOutsideFragment passes a fragment from the outside, its body, to the gateway that tracks its datagram.
 	ControlOutsideFragment ControlType = 14
+	// ControlNameQuery asks a gateway for a name or an address of TenantID, on behalf of the binding Source, at Version or
+	// later. The answer has FlagReply, the gateway's Version, and the query's other fields. Package namequery has the bodies.
+	ControlNameQuery ControlType = 15
 	// ControlFirstHostType is the first of the types that hosts define for messages between hosts.
 	ControlFirstHostType ControlType = 16
 )
