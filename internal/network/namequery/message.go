@@ -3,11 +3,8 @@
 package namequery
 
 import (
-	"encoding/binary"
-	"hash/crc64"
 	"net/netip"
-
-	"fathom.example/fathom/internal/network/geneve"
+	"slices"
 )
 
 // Type selects the records of an answer.
@@ -58,14 +55,14 @@ const (
 	// MaxLabelLength is the limit of RFC 1035.
 	MaxLabelLength = 63
 
-	queryHeaderLength  = 5
-	answerHeaderLength = 14
-	// minBodyLength has room for the longest label in a query and in an answer, and for 7 IPv6 addresses.
-	minBodyLength = 128
-	maxBodyLength = geneve.TenantMTU
-)
+	// MaxRecordDataLength is that of 8 IPv6 addresses.
+	MaxRecordDataLength = 128
 
-var checksumTable = crc64.MakeTable(crc64.ECMA)
+	queryHeaderLength  = 3
+	answerHeaderLength = 2
+	// QueryLength is the length of every query body. No answer is longer, so that a replayed query amplifies nothing.
+	QueryLength = answerHeaderLength + MaxRecordDataLength
+)
 
 // Question is what an agent asks.
 type Question struct {
@@ -77,6 +74,53 @@ type Question struct {
 	Address netip.Addr
 }
 
+// Answer is a decoded answer body.
+type Answer struct {
+	Status Status
+	// Kind and Label are set for TypeReverse with StatusFound.
+	Kind  Kind
+	Label string
+	// Addresses are set for TypeIPv4 and TypeIPv6 with StatusFound.
+	Addresses []netip.Addr
+}
+
+// AppendQuery appends the body of a query.
+func (question Question) AppendQuery(buffer []byte) []byte {
+	key := []byte(question.Label)
+	if question.Type == TypeReverse {
+		key = question.Address.AsSlice()
+	}
+	body := [QueryLength]byte{byte(question.Type), byte(question.Kind), byte(len(key))}
+	copy(body[queryHeaderLength:], key)
+	return append(buffer, body[:]...)
+}
+
+// DecodeAnswer decodes the body of an answer whose header the caller has matched with the query's.
+func (question Question) DecodeAnswer(body []byte) (answer Answer, isWellFormed bool) {
+	if len(body) < answerHeaderLength || Status(body[0]) > StatusUnavailable {
+		return Answer{}, false
+	}
+	answer.Status = Status(body[0])
+	recordData, addressLength := body[answerHeaderLength:], 16
+	switch {
+	case answer.Status != StatusFound || question.Type == TypeExistence:
+		return answer, true
+	case question.Type == TypeReverse:
+		answer.Kind, answer.Label = Kind(body[1]), string(recordData)
+		return answer, len(recordData) > 0 && len(recordData) <= MaxLabelLength
+	case question.Type == TypeIPv4:
+		addressLength = 4
+	}
+	if len(recordData)%addressLength != 0 {
+		return Answer{}, false
+	}
+	for encoded := range slices.Chunk(recordData, addressLength) {
+		address, _ := netip.AddrFromSlice(encoded)
+		answer.Addresses = append(answer.Addresses, address)
+	}
+	return answer, true
+}
+
 // Query is a decoded query body, which references its input.
 type Query struct {
 	Type Type
@@ -84,17 +128,15 @@ type Query struct {
 	// Label is set unless Type is TypeReverse, and Address only if it is.
 	Label   []byte
 	Address netip.Addr
-
-	offset, bodyLength int
 }
 
 // Decode overwrites query with body, and reports whether body is well formed. It accepts any Kind.
 func (query *Query) Decode(body []byte) bool {
-	if len(body) < minBodyLength || len(body) > maxBodyLength || body[4] > MaxLabelLength {
+	if len(body) != QueryLength || body[2] > MaxLabelLength {
 		return false
 	}
-	*query = Query{Type: Type(body[0]), Kind: Kind(body[1]), offset: int(binary.BigEndian.Uint16(body[2:])), bodyLength: len(body)}
-	key := body[queryHeaderLength:][:body[4]]
+	*query = Query{Type: Type(body[0]), Kind: Kind(body[1])}
+	key := body[queryHeaderLength:][:body[2]]
 	if query.Type == TypeReverse {
 		query.Address, _ = netip.AddrFromSlice(key)
 		return query.Address.IsValid()
@@ -103,13 +145,8 @@ func (query *Query) Decode(body []byte) bool {
 	return query.Type < TypeReverse && len(key) > 0
 }
 
-// AppendAnswer appends the body that answers query. recordData is a label or concatenated addresses, of at most 65,535
-// bytes. The body is no longer than the query's, so that a replayed query amplifies nothing.
-func (query *Query) AppendAnswer(buffer []byte, status Status, kind Kind, recordData []byte) []byte {
-	buffer = append(buffer, byte(status), byte(kind))
-	buffer = binary.BigEndian.AppendUint16(buffer, uint16(query.offset))
-	buffer = binary.BigEndian.AppendUint16(buffer, uint16(len(recordData)))
-	buffer = binary.BigEndian.AppendUint64(buffer, crc64.Checksum(recordData, checksumTable))
-	page := recordData[min(query.offset, len(recordData)):]
-	return append(buffer, page[:min(len(page), query.bodyLength-answerHeaderLength)]...)
+// AppendAnswer appends the body that answers the query. recordData is a label or concatenated addresses, of at most
+// MaxRecordDataLength bytes.
+func (*Query) AppendAnswer(buffer []byte, status Status, kind Kind, recordData []byte) []byte {
+	return append(append(buffer, byte(status), byte(kind)), recordData...)
 }
