@@ -168,6 +168,20 @@ func TestGatewayRestartsLeaveUnreachableHostsTracked(t *testing.T) {
 	requireNoDelivery(startTime, s.connection)
 }
 
+func TestStoppedOrRevokedServerIsNoProblemOfTheServerList(t *testing.T) {
+	c := startCluster(t, devcluster.Size{})
+	c.waitForListedState("frontend-1", "confirmed")
+	c.waitForListedState("gateway-1", "confirmed")
+	c.terminate("frontend-1")
+	c.waitForListedState("frontend-1", "stopped")
+	c.kill("gateway-1")
+	c.waitForProblem("controller-1", "fathom server remove gateway gateway-1")
+	c.runCommand(0, "certificate", "revoke", "gateway", "gateway-1")
+	c.waitUntil(func(t *assert.CollectT) {
+		require.NotContains(t, fmt.Sprint(c.getStatus(t, c.api).Problems), "fathom server remove")
+	})
+}
+
 func TestRemovalOfAPausedServerNeedsEveryHostOnce(t *testing.T) {
 	for _, name := range []string{"gateway-1", "frontend-1"} {
 		t.Run(name, func(t *testing.T) {

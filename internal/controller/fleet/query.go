@@ -39,17 +39,29 @@ type Answer struct {
 	Response *queryv1.Response
 }
 
-// QueryMembers sends request to every responsive member with role, and yields an
-// answer for every member as it arrives. Ending the iteration cancels the rest.
+// QueryMembers sends request to the members with role, and yields an answer for every member as it arrives. Ending the
+// iteration cancels the rest. It omits only those that have been silent for QueryTimeout, because a member's state
+// reacts to much shorter stalls, and follows its start with a delay.
 func (q *Querier) QueryMembers(
 	ctx context.Context, role auth.Role, request *queryv1.Request,
 ) iter.Seq[Answer] {
-	return q.QueryListedMembers(ctx, q.Hub.ListMembers(role), request)
+	now := time.Now()
+	return q.querySelectedMembers(ctx, q.Hub.ListMembers(role), func(member link.Member) bool { return mayAnswer(member, now) }, request)
 }
 
-// QueryListedMembers is QueryMembers for members.
+func mayAnswer(member link.Member, now time.Time) bool {
+	return member.IsResponsive() || now.Sub(member.LastContact) < QueryTimeout
+}
+
+// QueryListedMembers is QueryMembers for members, of which it asks only the responsive ones.
 func (q *Querier) QueryListedMembers(
 	ctx context.Context, members []link.Member, request *queryv1.Request,
+) iter.Seq[Answer] {
+	return q.querySelectedMembers(ctx, members, link.Member.IsResponsive, request)
+}
+
+func (q *Querier) querySelectedMembers(
+	ctx context.Context, members []link.Member, isSelected func(link.Member) bool, request *queryv1.Request,
 ) iter.Seq[Answer] {
 	return func(yield func(Answer) bool) {
 		ctx, cancel := context.WithTimeout(ctx,
@@ -62,7 +74,7 @@ func (q *Querier) QueryListedMembers(
 		for _, member := range members {
 			queries.Go(func() {
 				answer := Answer{Member: member.Identity}
-				if member.IsResponsive() {
+				if isSelected(member) {
 					response := &queryv1.Response{}
 					body, err := q.Hub.Query(ctx, member.Identity, encoded)
 					if err == nil && response.UnmarshalVT(body) == nil {
