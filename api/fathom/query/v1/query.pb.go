@@ -107,7 +107,7 @@ func (x HopEvent_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HopEvent_Stage.Descriptor instead.
 func (HopEvent_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{30, 0}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // Request is one query. A gateway answers only drop_counters, tenant_usage, hop_events and uplink.
@@ -922,9 +922,11 @@ type HostClaim struct {
 	HostId         uint64                 `protobuf:"varint,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
 	IsDisconnected bool                   `protobuf:"varint,2,opt,name=is_disconnected,json=isDisconnected,proto3" json:"is_disconnected,omitempty"`
 	// Pairs (tenant ID, version) of the tenants of which the host has reported less than the claim says.
-	Exceptions    []uint64 `protobuf:"varint,3,rep,packed,name=exceptions,proto3" json:"exceptions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Exceptions []uint64 `protobuf:"varint,3,rep,packed,name=exceptions,proto3" json:"exceptions,omitempty"`
+	// At most one for each tenant. exceptions has those tenants at version 0.
+	UnsupportedPorts []*UnsupportedPort `protobuf:"bytes,10,rep,name=unsupported_ports,json=unsupportedPorts,proto3" json:"unsupported_ports,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HostClaim) Reset() {
@@ -978,6 +980,75 @@ func (x *HostClaim) GetExceptions() []uint64 {
 	return nil
 }
 
+func (x *HostClaim) GetUnsupportedPorts() []*UnsupportedPort {
+	if x != nil {
+		return x.UnsupportedPorts
+	}
+	return nil
+}
+
+// UnsupportedPort is a port that needs an ability which the agent of its host lacks.
+type UnsupportedPort struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	PortId   uint64                 `protobuf:"varint,2,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
+	// The Description of a feature.Ability.
+	Ability       string `protobuf:"bytes,3,opt,name=ability,proto3" json:"ability,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnsupportedPort) Reset() {
+	*x = UnsupportedPort{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnsupportedPort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnsupportedPort) ProtoMessage() {}
+
+func (x *UnsupportedPort) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnsupportedPort.ProtoReflect.Descriptor instead.
+func (*UnsupportedPort) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *UnsupportedPort) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *UnsupportedPort) GetPortId() uint64 {
+	if x != nil {
+		return x.PortId
+	}
+	return 0
+}
+
+func (x *UnsupportedPort) GetAbility() string {
+	if x != nil {
+		return x.Ability
+	}
+	return ""
+}
+
 // SettledHostsRequest asks which hosts hold no tenant that has left them. It is for a peer of feature version 2, which
 // has no Settlement.
 type SettledHostsRequest struct {
@@ -988,7 +1059,7 @@ type SettledHostsRequest struct {
 
 func (x *SettledHostsRequest) Reset() {
 	*x = SettledHostsRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1071,7 @@ func (x *SettledHostsRequest) String() string {
 func (*SettledHostsRequest) ProtoMessage() {}
 
 func (x *SettledHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1084,7 @@ func (x *SettledHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettledHostsRequest.ProtoReflect.Descriptor instead.
 func (*SettledHostsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{9}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{10}
 }
 
 // SettledHostsResponse lists the connected hosts that have acknowledged the removal
@@ -1029,7 +1100,7 @@ type SettledHostsResponse struct {
 
 func (x *SettledHostsResponse) Reset() {
 	*x = SettledHostsResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1112,7 @@ func (x *SettledHostsResponse) String() string {
 func (*SettledHostsResponse) ProtoMessage() {}
 
 func (x *SettledHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1125,7 @@ func (x *SettledHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettledHostsResponse.ProtoReflect.Descriptor instead.
 func (*SettledHostsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{10}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SettledHostsResponse) GetEpoch() uint64 {
@@ -1091,7 +1162,7 @@ type HostRequest struct {
 
 func (x *HostRequest) Reset() {
 	*x = HostRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1174,7 @@ func (x *HostRequest) String() string {
 func (*HostRequest) ProtoMessage() {}
 
 func (x *HostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1187,7 @@ func (x *HostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRequest.ProtoReflect.Descriptor instead.
 func (*HostRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{11}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostRequest) GetHostId() uint64 {
@@ -1163,13 +1234,15 @@ type HostResponse struct {
 	HistoryMs uint64 `protobuf:"varint,11,opt,name=history_ms,json=historyMs,proto3" json:"history_ms,omitempty"`
 	// As fathom.session.v1.Report.underlay_fault.
 	UnderlayFault string `protobuf:"bytes,20,opt,name=underlay_fault,json=underlayFault,proto3" json:"underlay_fault,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As fathom.session.v1.Hello.feature_version. 0 from a frontend before feature version 5.
+	AgentFeatureVersion uint32 `protobuf:"varint,25,opt,name=agent_feature_version,json=agentFeatureVersion,proto3" json:"agent_feature_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HostResponse) Reset() {
 	*x = HostResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1254,7 @@ func (x *HostResponse) String() string {
 func (*HostResponse) ProtoMessage() {}
 
 func (x *HostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1267,7 @@ func (x *HostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostResponse.ProtoReflect.Descriptor instead.
 func (*HostResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{12}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HostResponse) GetKnown() bool {
@@ -1281,6 +1354,13 @@ func (x *HostResponse) GetUnderlayFault() string {
 	return ""
 }
 
+func (x *HostResponse) GetAgentFeatureVersion() uint32 {
+	if x != nil {
+		return x.AgentFeatureVersion
+	}
+	return 0
+}
+
 // TenantVersions are a host's version numbers for one tenant.
 type TenantVersions struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1295,7 +1375,7 @@ type TenantVersions struct {
 
 func (x *TenantVersions) Reset() {
 	*x = TenantVersions{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1387,7 @@ func (x *TenantVersions) String() string {
 func (*TenantVersions) ProtoMessage() {}
 
 func (x *TenantVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1400,7 @@ func (x *TenantVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantVersions.ProtoReflect.Descriptor instead.
 func (*TenantVersions) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{13}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TenantVersions) GetTenantId() uint64 {
@@ -1369,7 +1449,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1461,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1474,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{14}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Flow) GetTenantId() uint64 {
@@ -1498,7 +1578,7 @@ type FlowsRequest struct {
 
 func (x *FlowsRequest) Reset() {
 	*x = FlowsRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1590,7 @@ func (x *FlowsRequest) String() string {
 func (*FlowsRequest) ProtoMessage() {}
 
 func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1603,7 @@ func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsRequest.ProtoReflect.Descriptor instead.
 func (*FlowsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{15}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FlowsRequest) GetTenantId() uint64 {
@@ -1573,7 +1653,7 @@ type FlowsResponse struct {
 
 func (x *FlowsResponse) Reset() {
 	*x = FlowsResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1665,7 @@ func (x *FlowsResponse) String() string {
 func (*FlowsResponse) ProtoMessage() {}
 
 func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1678,7 @@ func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsResponse.ProtoReflect.Descriptor instead.
 func (*FlowsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{16}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FlowsResponse) GetFlows() []*Flow {
@@ -1626,7 +1706,7 @@ type PacketKeyRequest struct {
 
 func (x *PacketKeyRequest) Reset() {
 	*x = PacketKeyRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1718,7 @@ func (x *PacketKeyRequest) String() string {
 func (*PacketKeyRequest) ProtoMessage() {}
 
 func (x *PacketKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1731,7 @@ func (x *PacketKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeyRequest.ProtoReflect.Descriptor instead.
 func (*PacketKeyRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{17}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PacketKeyRequest) GetKeySetVersion() uint64 {
@@ -1672,7 +1752,7 @@ type PacketKeyResponse struct {
 
 func (x *PacketKeyResponse) Reset() {
 	*x = PacketKeyResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1764,7 @@ func (x *PacketKeyResponse) String() string {
 func (*PacketKeyResponse) ProtoMessage() {}
 
 func (x *PacketKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1777,7 @@ func (x *PacketKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeyResponse.ProtoReflect.Descriptor instead.
 func (*PacketKeyResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{18}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PacketKeyResponse) GetAcknowledgedHostIds() []uint64 {
@@ -1718,7 +1798,7 @@ type DropCountersRequest struct {
 
 func (x *DropCountersRequest) Reset() {
 	*x = DropCountersRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1810,7 @@ func (x *DropCountersRequest) String() string {
 func (*DropCountersRequest) ProtoMessage() {}
 
 func (x *DropCountersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1823,7 @@ func (x *DropCountersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCountersRequest.ProtoReflect.Descriptor instead.
 func (*DropCountersRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{19}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DropCountersRequest) GetTenantId() uint64 {
@@ -1765,7 +1845,7 @@ type DropCountersResponse struct {
 
 func (x *DropCountersResponse) Reset() {
 	*x = DropCountersResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1857,7 @@ func (x *DropCountersResponse) String() string {
 func (*DropCountersResponse) ProtoMessage() {}
 
 func (x *DropCountersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1870,7 @@ func (x *DropCountersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCountersResponse.ProtoReflect.Descriptor instead.
 func (*DropCountersResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{20}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DropCountersResponse) GetCounters() []*DropCounter {
@@ -1818,7 +1898,7 @@ type DropCounter struct {
 
 func (x *DropCounter) Reset() {
 	*x = DropCounter{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1910,7 @@ func (x *DropCounter) String() string {
 func (*DropCounter) ProtoMessage() {}
 
 func (x *DropCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1923,7 @@ func (x *DropCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCounter.ProtoReflect.Descriptor instead.
 func (*DropCounter) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{21}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DropCounter) GetTenantId() uint64 {
@@ -1889,7 +1969,7 @@ type TenantUsageRequest struct {
 
 func (x *TenantUsageRequest) Reset() {
 	*x = TenantUsageRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1981,7 @@ func (x *TenantUsageRequest) String() string {
 func (*TenantUsageRequest) ProtoMessage() {}
 
 func (x *TenantUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +1994,7 @@ func (x *TenantUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsageRequest.ProtoReflect.Descriptor instead.
 func (*TenantUsageRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{22}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{23}
 }
 
 // TenantUsageResponse has the 100 tenants that have recently cost the responder the most CPU time.
@@ -1927,7 +2007,7 @@ type TenantUsageResponse struct {
 
 func (x *TenantUsageResponse) Reset() {
 	*x = TenantUsageResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2019,7 @@ func (x *TenantUsageResponse) String() string {
 func (*TenantUsageResponse) ProtoMessage() {}
 
 func (x *TenantUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2032,7 @@ func (x *TenantUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsageResponse.ProtoReflect.Descriptor instead.
 func (*TenantUsageResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{23}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TenantUsageResponse) GetTenants() []*TenantUsage {
@@ -1973,7 +2053,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2065,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2078,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{24}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TenantUsage) GetTenantId() uint64 {
@@ -2032,7 +2112,7 @@ type HostHealthRequest struct {
 
 func (x *HostHealthRequest) Reset() {
 	*x = HostHealthRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2124,7 @@ func (x *HostHealthRequest) String() string {
 func (*HostHealthRequest) ProtoMessage() {}
 
 func (x *HostHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2137,7 @@ func (x *HostHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHealthRequest.ProtoReflect.Descriptor instead.
 func (*HostHealthRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{25}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HostHealthRequest) GetHostIds() []uint64 {
@@ -2082,7 +2162,7 @@ type HostHealthResponse struct {
 
 func (x *HostHealthResponse) Reset() {
 	*x = HostHealthResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[26]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2174,7 @@ func (x *HostHealthResponse) String() string {
 func (*HostHealthResponse) ProtoMessage() {}
 
 func (x *HostHealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[26]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2187,7 @@ func (x *HostHealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHealthResponse.ProtoReflect.Descriptor instead.
 func (*HostHealthResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{26}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HostHealthResponse) GetConnectedHostIds() []uint64 {
@@ -2150,7 +2230,7 @@ type HostBuild struct {
 
 func (x *HostBuild) Reset() {
 	*x = HostBuild{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[27]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2242,7 @@ func (x *HostBuild) String() string {
 func (*HostBuild) ProtoMessage() {}
 
 func (x *HostBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[27]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2255,7 @@ func (x *HostBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostBuild.ProtoReflect.Descriptor instead.
 func (*HostBuild) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{27}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HostBuild) GetFeatureVersion() uint32 {
@@ -2208,7 +2288,7 @@ type HopEventsRequest struct {
 
 func (x *HopEventsRequest) Reset() {
 	*x = HopEventsRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[28]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2300,7 @@ func (x *HopEventsRequest) String() string {
 func (*HopEventsRequest) ProtoMessage() {}
 
 func (x *HopEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[28]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2313,7 @@ func (x *HopEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEventsRequest.ProtoReflect.Descriptor instead.
 func (*HopEventsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{28}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{29}
 }
 
 // HopEventsResponse has them in no particular order.
@@ -2246,7 +2326,7 @@ type HopEventsResponse struct {
 
 func (x *HopEventsResponse) Reset() {
 	*x = HopEventsResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[29]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2338,7 @@ func (x *HopEventsResponse) String() string {
 func (*HopEventsResponse) ProtoMessage() {}
 
 func (x *HopEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[29]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2351,7 @@ func (x *HopEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEventsResponse.ProtoReflect.Descriptor instead.
 func (*HopEventsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{29}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HopEventsResponse) GetEvents() []*HopEvent {
@@ -2295,7 +2375,7 @@ type HopEvent struct {
 
 func (x *HopEvent) Reset() {
 	*x = HopEvent{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[30]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2387,7 @@ func (x *HopEvent) String() string {
 func (*HopEvent) ProtoMessage() {}
 
 func (x *HopEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[30]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2400,7 @@ func (x *HopEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEvent.ProtoReflect.Descriptor instead.
 func (*HopEvent) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{30}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HopEvent) GetTenantId() uint64 {
@@ -2362,7 +2442,7 @@ type UplinkRequest struct {
 
 func (x *UplinkRequest) Reset() {
 	*x = UplinkRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[31]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2454,7 @@ func (x *UplinkRequest) String() string {
 func (*UplinkRequest) ProtoMessage() {}
 
 func (x *UplinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[31]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2467,7 @@ func (x *UplinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UplinkRequest.ProtoReflect.Descriptor instead.
 func (*UplinkRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{31}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UplinkRequest) GetRequiredVersion() uint64 {
@@ -2408,7 +2488,7 @@ type UplinkResponse struct {
 
 func (x *UplinkResponse) Reset() {
 	*x = UplinkResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[32]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2500,7 @@ func (x *UplinkResponse) String() string {
 func (*UplinkResponse) ProtoMessage() {}
 
 func (x *UplinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[32]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2513,7 @@ func (x *UplinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UplinkResponse.ProtoReflect.Descriptor instead.
 func (*UplinkResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{32}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UplinkResponse) GetIsOpen() bool {
@@ -2512,13 +2592,19 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"HostClaims\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.fathom.query.v1.ClaimR\x05claim\x120\n" +
-	"\x05hosts\x18\x02 \x03(\v2\x1a.fathom.query.v1.HostClaimR\x05hosts\"m\n" +
+	"\x05hosts\x18\x02 \x03(\v2\x1a.fathom.query.v1.HostClaimR\x05hosts\"\xbc\x01\n" +
 	"\tHostClaim\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12'\n" +
 	"\x0fis_disconnected\x18\x02 \x01(\bR\x0eisDisconnected\x12\x1e\n" +
 	"\n" +
 	"exceptions\x18\x03 \x03(\x04R\n" +
-	"exceptions\"\x15\n" +
+	"exceptions\x12M\n" +
+	"\x11unsupported_ports\x18\n" +
+	" \x03(\v2 .fathom.query.v1.UnsupportedPortR\x10unsupportedPorts\"a\n" +
+	"\x0fUnsupportedPort\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
+	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x18\n" +
+	"\aability\x18\x03 \x01(\tR\aability\"\x15\n" +
 	"\x13SettledHostsRequest\"a\n" +
 	"\x14SettledHostsResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2527,7 +2613,7 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\vHostRequest\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x17\n" +
-	"\aport_id\x18\x03 \x01(\x04R\x06portId\"\x85\x04\n" +
+	"\aport_id\x18\x03 \x01(\x04R\x06portId\"\xb9\x04\n" +
 	"\fHostResponse\x12\x14\n" +
 	"\x05known\x18\x01 \x01(\bR\x05known\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12-\n" +
@@ -2543,7 +2629,8 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	" \x01(\bR\visConfirmed\x12\x1d\n" +
 	"\n" +
 	"history_ms\x18\v \x01(\x04R\thistoryMs\x12%\n" +
-	"\x0eunderlay_fault\x18\x14 \x01(\tR\runderlayFault\"{\n" +
+	"\x0eunderlay_fault\x18\x14 \x01(\tR\runderlayFault\x122\n" +
+	"\x15agent_feature_version\x18\x19 \x01(\rR\x13agentFeatureVersion\"{\n" +
 	"\x0eTenantVersions\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12#\n" +
 	"\rslice_version\x18\x02 \x01(\x04R\fsliceVersion\x12'\n" +
@@ -2659,7 +2746,7 @@ func file_fathom_query_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_query_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_fathom_query_v1_query_proto_goTypes = []any{
 	(HopEvent_Stage)(0),          // 0: fathom.query.v1.HopEvent.Stage
 	(*Request)(nil),              // 1: fathom.query.v1.Request
@@ -2671,77 +2758,79 @@ var file_fathom_query_v1_query_proto_goTypes = []any{
 	(*Claim)(nil),                // 7: fathom.query.v1.Claim
 	(*HostClaims)(nil),           // 8: fathom.query.v1.HostClaims
 	(*HostClaim)(nil),            // 9: fathom.query.v1.HostClaim
-	(*SettledHostsRequest)(nil),  // 10: fathom.query.v1.SettledHostsRequest
-	(*SettledHostsResponse)(nil), // 11: fathom.query.v1.SettledHostsResponse
-	(*HostRequest)(nil),          // 12: fathom.query.v1.HostRequest
-	(*HostResponse)(nil),         // 13: fathom.query.v1.HostResponse
-	(*TenantVersions)(nil),       // 14: fathom.query.v1.TenantVersions
-	(*Flow)(nil),                 // 15: fathom.query.v1.Flow
-	(*FlowsRequest)(nil),         // 16: fathom.query.v1.FlowsRequest
-	(*FlowsResponse)(nil),        // 17: fathom.query.v1.FlowsResponse
-	(*PacketKeyRequest)(nil),     // 18: fathom.query.v1.PacketKeyRequest
-	(*PacketKeyResponse)(nil),    // 19: fathom.query.v1.PacketKeyResponse
-	(*DropCountersRequest)(nil),  // 20: fathom.query.v1.DropCountersRequest
-	(*DropCountersResponse)(nil), // 21: fathom.query.v1.DropCountersResponse
-	(*DropCounter)(nil),          // 22: fathom.query.v1.DropCounter
-	(*TenantUsageRequest)(nil),   // 23: fathom.query.v1.TenantUsageRequest
-	(*TenantUsageResponse)(nil),  // 24: fathom.query.v1.TenantUsageResponse
-	(*TenantUsage)(nil),          // 25: fathom.query.v1.TenantUsage
-	(*HostHealthRequest)(nil),    // 26: fathom.query.v1.HostHealthRequest
-	(*HostHealthResponse)(nil),   // 27: fathom.query.v1.HostHealthResponse
-	(*HostBuild)(nil),            // 28: fathom.query.v1.HostBuild
-	(*HopEventsRequest)(nil),     // 29: fathom.query.v1.HopEventsRequest
-	(*HopEventsResponse)(nil),    // 30: fathom.query.v1.HopEventsResponse
-	(*HopEvent)(nil),             // 31: fathom.query.v1.HopEvent
-	(*UplinkRequest)(nil),        // 32: fathom.query.v1.UplinkRequest
-	(*UplinkResponse)(nil),       // 33: fathom.query.v1.UplinkResponse
-	nil,                          // 34: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
-	nil,                          // 35: fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
-	(v1.RulePath)(0),             // 36: fathom.session.v1.RulePath
+	(*UnsupportedPort)(nil),      // 10: fathom.query.v1.UnsupportedPort
+	(*SettledHostsRequest)(nil),  // 11: fathom.query.v1.SettledHostsRequest
+	(*SettledHostsResponse)(nil), // 12: fathom.query.v1.SettledHostsResponse
+	(*HostRequest)(nil),          // 13: fathom.query.v1.HostRequest
+	(*HostResponse)(nil),         // 14: fathom.query.v1.HostResponse
+	(*TenantVersions)(nil),       // 15: fathom.query.v1.TenantVersions
+	(*Flow)(nil),                 // 16: fathom.query.v1.Flow
+	(*FlowsRequest)(nil),         // 17: fathom.query.v1.FlowsRequest
+	(*FlowsResponse)(nil),        // 18: fathom.query.v1.FlowsResponse
+	(*PacketKeyRequest)(nil),     // 19: fathom.query.v1.PacketKeyRequest
+	(*PacketKeyResponse)(nil),    // 20: fathom.query.v1.PacketKeyResponse
+	(*DropCountersRequest)(nil),  // 21: fathom.query.v1.DropCountersRequest
+	(*DropCountersResponse)(nil), // 22: fathom.query.v1.DropCountersResponse
+	(*DropCounter)(nil),          // 23: fathom.query.v1.DropCounter
+	(*TenantUsageRequest)(nil),   // 24: fathom.query.v1.TenantUsageRequest
+	(*TenantUsageResponse)(nil),  // 25: fathom.query.v1.TenantUsageResponse
+	(*TenantUsage)(nil),          // 26: fathom.query.v1.TenantUsage
+	(*HostHealthRequest)(nil),    // 27: fathom.query.v1.HostHealthRequest
+	(*HostHealthResponse)(nil),   // 28: fathom.query.v1.HostHealthResponse
+	(*HostBuild)(nil),            // 29: fathom.query.v1.HostBuild
+	(*HopEventsRequest)(nil),     // 30: fathom.query.v1.HopEventsRequest
+	(*HopEventsResponse)(nil),    // 31: fathom.query.v1.HopEventsResponse
+	(*HopEvent)(nil),             // 32: fathom.query.v1.HopEvent
+	(*UplinkRequest)(nil),        // 33: fathom.query.v1.UplinkRequest
+	(*UplinkResponse)(nil),       // 34: fathom.query.v1.UplinkResponse
+	nil,                          // 35: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	nil,                          // 36: fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
+	(v1.RulePath)(0),             // 37: fathom.session.v1.RulePath
 }
 var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	3,  // 0: fathom.query.v1.Request.wait:type_name -> fathom.query.v1.WaitRequest
-	12, // 1: fathom.query.v1.Request.host:type_name -> fathom.query.v1.HostRequest
-	16, // 2: fathom.query.v1.Request.flows:type_name -> fathom.query.v1.FlowsRequest
-	18, // 3: fathom.query.v1.Request.packet_key:type_name -> fathom.query.v1.PacketKeyRequest
-	20, // 4: fathom.query.v1.Request.drop_counters:type_name -> fathom.query.v1.DropCountersRequest
-	10, // 5: fathom.query.v1.Request.settled_hosts:type_name -> fathom.query.v1.SettledHostsRequest
-	23, // 6: fathom.query.v1.Request.tenant_usage:type_name -> fathom.query.v1.TenantUsageRequest
-	29, // 7: fathom.query.v1.Request.hop_events:type_name -> fathom.query.v1.HopEventsRequest
-	26, // 8: fathom.query.v1.Request.host_health:type_name -> fathom.query.v1.HostHealthRequest
-	32, // 9: fathom.query.v1.Request.uplink:type_name -> fathom.query.v1.UplinkRequest
+	13, // 1: fathom.query.v1.Request.host:type_name -> fathom.query.v1.HostRequest
+	17, // 2: fathom.query.v1.Request.flows:type_name -> fathom.query.v1.FlowsRequest
+	19, // 3: fathom.query.v1.Request.packet_key:type_name -> fathom.query.v1.PacketKeyRequest
+	21, // 4: fathom.query.v1.Request.drop_counters:type_name -> fathom.query.v1.DropCountersRequest
+	11, // 5: fathom.query.v1.Request.settled_hosts:type_name -> fathom.query.v1.SettledHostsRequest
+	24, // 6: fathom.query.v1.Request.tenant_usage:type_name -> fathom.query.v1.TenantUsageRequest
+	30, // 7: fathom.query.v1.Request.hop_events:type_name -> fathom.query.v1.HopEventsRequest
+	27, // 8: fathom.query.v1.Request.host_health:type_name -> fathom.query.v1.HostHealthRequest
+	33, // 9: fathom.query.v1.Request.uplink:type_name -> fathom.query.v1.UplinkRequest
 	4,  // 10: fathom.query.v1.Response.wait:type_name -> fathom.query.v1.WaitResponse
-	13, // 11: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
-	17, // 12: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
-	19, // 13: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
-	21, // 14: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
-	11, // 15: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
-	24, // 16: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
-	30, // 17: fathom.query.v1.Response.hop_events:type_name -> fathom.query.v1.HopEventsResponse
-	27, // 18: fathom.query.v1.Response.host_health:type_name -> fathom.query.v1.HostHealthResponse
-	33, // 19: fathom.query.v1.Response.uplink:type_name -> fathom.query.v1.UplinkResponse
+	14, // 11: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
+	18, // 12: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
+	20, // 13: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
+	22, // 14: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
+	12, // 15: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
+	25, // 16: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
+	31, // 17: fathom.query.v1.Response.hop_events:type_name -> fathom.query.v1.HopEventsResponse
+	28, // 18: fathom.query.v1.Response.host_health:type_name -> fathom.query.v1.HostHealthResponse
+	34, // 19: fathom.query.v1.Response.uplink:type_name -> fathom.query.v1.UplinkResponse
 	7,  // 20: fathom.query.v1.Settlement.shared:type_name -> fathom.query.v1.Claim
 	8,  // 21: fathom.query.v1.Settlement.others:type_name -> fathom.query.v1.HostClaims
 	6,  // 22: fathom.query.v1.Settlement.fence_confirmations:type_name -> fathom.query.v1.FenceConfirmation
 	7,  // 23: fathom.query.v1.HostClaims.claim:type_name -> fathom.query.v1.Claim
 	9,  // 24: fathom.query.v1.HostClaims.hosts:type_name -> fathom.query.v1.HostClaim
-	14, // 25: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
-	15, // 26: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
-	22, // 27: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
-	36, // 28: fathom.query.v1.Flow.path:type_name -> fathom.session.v1.RulePath
-	15, // 29: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
-	22, // 30: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
-	25, // 31: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
-	34, // 32: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
-	28, // 33: fathom.query.v1.HostHealthResponse.builds:type_name -> fathom.query.v1.HostBuild
-	35, // 34: fathom.query.v1.HostHealthResponse.underlay_faults:type_name -> fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
-	31, // 35: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
-	0,  // 36: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	10, // 25: fathom.query.v1.HostClaim.unsupported_ports:type_name -> fathom.query.v1.UnsupportedPort
+	15, // 26: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
+	16, // 27: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
+	23, // 28: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
+	37, // 29: fathom.query.v1.Flow.path:type_name -> fathom.session.v1.RulePath
+	16, // 30: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
+	23, // 31: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
+	26, // 32: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
+	35, // 33: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	29, // 34: fathom.query.v1.HostHealthResponse.builds:type_name -> fathom.query.v1.HostBuild
+	36, // 35: fathom.query.v1.HostHealthResponse.underlay_faults:type_name -> fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
+	32, // 36: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
+	0,  // 37: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_fathom_query_v1_query_proto_init() }
@@ -2779,7 +2868,7 @@ func file_fathom_query_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_query_v1_query_proto_rawDesc), len(file_fathom_query_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

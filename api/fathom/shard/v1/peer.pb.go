@@ -609,7 +609,8 @@ type NodeReport struct {
 	// Set while the sender's stalls are, or recently were, much longer than those of its peers.
 	IsSlow bool `protobuf:"varint,11,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	// Set while the sender's load is a reason to spread the leaders.
-	IsBusy        bool `protobuf:"varint,12,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	IsBusy        bool            `protobuf:"varint,12,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	Failures      []*ShardFailure `protobuf:"bytes,20,rep,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -728,6 +729,90 @@ func (x *NodeReport) GetIsBusy() bool {
 	return false
 }
 
+func (x *NodeReport) GetFailures() []*ShardFailure {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
+}
+
+// ShardFailure is a raftnode.Failure of one of the sender's replicas.
+type ShardFailure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardIndex    uint32                 `protobuf:"varint,1,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
+	Stage         string                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	LogIndex      uint64                 `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	TenantId      uint64                 `protobuf:"varint,4,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	IsStopped     bool                   `protobuf:"varint,5,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardFailure) Reset() {
+	*x = ShardFailure{}
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardFailure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardFailure) ProtoMessage() {}
+
+func (x *ShardFailure) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardFailure.ProtoReflect.Descriptor instead.
+func (*ShardFailure) Descriptor() ([]byte, []int) {
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ShardFailure) GetShardIndex() uint32 {
+	if x != nil {
+		return x.ShardIndex
+	}
+	return 0
+}
+
+func (x *ShardFailure) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *ShardFailure) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *ShardFailure) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *ShardFailure) GetIsStopped() bool {
+	if x != nil {
+		return x.IsStopped
+	}
+	return false
+}
+
 // ShardReport is a leader's view of its shard.
 type ShardReport struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -744,7 +829,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[7]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +841,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[7]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +854,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardReport) GetIndex() uint32 {
@@ -819,7 +904,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[8]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +916,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[8]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +929,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Call) GetId() uint64 {
@@ -879,7 +964,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[9]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +976,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[9]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +989,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Forward) GetTerm() uint64 {
@@ -933,7 +1018,7 @@ type ForwardRejection struct {
 
 func (x *ForwardRejection) Reset() {
 	*x = ForwardRejection{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[10]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1030,7 @@ func (x *ForwardRejection) String() string {
 func (*ForwardRejection) ProtoMessage() {}
 
 func (x *ForwardRejection) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[10]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1043,7 @@ func (x *ForwardRejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRejection.ProtoReflect.Descriptor instead.
 func (*ForwardRejection) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ForwardRejection) GetTerm() uint64 {
@@ -998,7 +1083,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[11]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1095,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[11]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1108,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RejoinRequest) GetIncarnation() uint64 {
@@ -1078,7 +1163,7 @@ type RejoinReport struct {
 
 func (x *RejoinReport) Reset() {
 	*x = RejoinReport{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[12]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1175,7 @@ func (x *RejoinReport) String() string {
 func (*RejoinReport) ProtoMessage() {}
 
 func (x *RejoinReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[12]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1188,7 @@ func (x *RejoinReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReport.ProtoReflect.Descriptor instead.
 func (*RejoinReport) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RejoinReport) GetRequest() *RejoinRequest {
@@ -1189,7 +1274,7 @@ type RejoinGrant struct {
 
 func (x *RejoinGrant) Reset() {
 	*x = RejoinGrant{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[13]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1286,7 @@ func (x *RejoinGrant) String() string {
 func (*RejoinGrant) ProtoMessage() {}
 
 func (x *RejoinGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[13]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1299,7 @@ func (x *RejoinGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinGrant.ProtoReflect.Descriptor instead.
 func (*RejoinGrant) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RejoinGrant) GetIncarnation() uint64 {
@@ -1286,7 +1371,7 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	" \x01(\v2\x15.fathom.shard.v1.CallH\x00R\n" +
 	"callResult\x12<\n" +
 	"\rsave_progress\x18\v \x01(\v2\x15.fathom.shard.v1.CallH\x00R\fsaveProgressB\t\n" +
-	"\apayload\"\xdb\x03\n" +
+	"\apayload\"\x96\x04\n" +
 	"\n" +
 	"NodeReport\x12 \n" +
 	"\fsend_time_us\x18\x01 \x01(\x03R\n" +
@@ -1304,7 +1389,16 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"\bstall_us\x18\n" +
 	" \x01(\x03R\astallUs\x12\x17\n" +
 	"\ais_slow\x18\v \x01(\bR\x06isSlow\x12\x17\n" +
-	"\ais_busy\x18\f \x01(\bR\x06isBusy\"\xd7\x01\n" +
+	"\ais_busy\x18\f \x01(\bR\x06isBusy\x129\n" +
+	"\bfailures\x18\x14 \x03(\v2\x1d.fathom.shard.v1.ShardFailureR\bfailures\"\x9e\x01\n" +
+	"\fShardFailure\x12\x1f\n" +
+	"\vshard_index\x18\x01 \x01(\rR\n" +
+	"shardIndex\x12\x14\n" +
+	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x1b\n" +
+	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\x12\x1b\n" +
+	"\ttenant_id\x18\x04 \x01(\x04R\btenantId\x12\x1d\n" +
+	"\n" +
+	"is_stopped\x18\x05 \x01(\bR\tisStopped\"\xd7\x01\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -1362,7 +1456,7 @@ func file_fathom_shard_v1_peer_proto_rawDescGZIP() []byte {
 	return file_fathom_shard_v1_peer_proto_rawDescData
 }
 
-var file_fathom_shard_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_fathom_shard_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fathom_shard_v1_peer_proto_goTypes = []any{
 	(*Hello)(nil),            // 0: fathom.shard.v1.Hello
 	(*BatchCopy)(nil),        // 1: fathom.shard.v1.BatchCopy
@@ -1371,40 +1465,42 @@ var file_fathom_shard_v1_peer_proto_goTypes = []any{
 	(*Batch)(nil),            // 4: fathom.shard.v1.Batch
 	(*Envelope)(nil),         // 5: fathom.shard.v1.Envelope
 	(*NodeReport)(nil),       // 6: fathom.shard.v1.NodeReport
-	(*ShardReport)(nil),      // 7: fathom.shard.v1.ShardReport
-	(*Call)(nil),             // 8: fathom.shard.v1.Call
-	(*Forward)(nil),          // 9: fathom.shard.v1.Forward
-	(*ForwardRejection)(nil), // 10: fathom.shard.v1.ForwardRejection
-	(*RejoinRequest)(nil),    // 11: fathom.shard.v1.RejoinRequest
-	(*RejoinReport)(nil),     // 12: fathom.shard.v1.RejoinReport
-	(*RejoinGrant)(nil),      // 13: fathom.shard.v1.RejoinGrant
-	(*Cluster)(nil),          // 14: fathom.shard.v1.Cluster
-	(*Configuration)(nil),    // 15: fathom.shard.v1.Configuration
-	(*v1.ShardProgress)(nil), // 16: fathom.witness.v1.ShardProgress
+	(*ShardFailure)(nil),     // 7: fathom.shard.v1.ShardFailure
+	(*ShardReport)(nil),      // 8: fathom.shard.v1.ShardReport
+	(*Call)(nil),             // 9: fathom.shard.v1.Call
+	(*Forward)(nil),          // 10: fathom.shard.v1.Forward
+	(*ForwardRejection)(nil), // 11: fathom.shard.v1.ForwardRejection
+	(*RejoinRequest)(nil),    // 12: fathom.shard.v1.RejoinRequest
+	(*RejoinReport)(nil),     // 13: fathom.shard.v1.RejoinReport
+	(*RejoinGrant)(nil),      // 14: fathom.shard.v1.RejoinGrant
+	(*Cluster)(nil),          // 15: fathom.shard.v1.Cluster
+	(*Configuration)(nil),    // 16: fathom.shard.v1.Configuration
+	(*v1.ShardProgress)(nil), // 17: fathom.witness.v1.ShardProgress
 }
 var file_fathom_shard_v1_peer_proto_depIdxs = []int32{
-	14, // 0: fathom.shard.v1.Hello.cluster:type_name -> fathom.shard.v1.Cluster
+	15, // 0: fathom.shard.v1.Hello.cluster:type_name -> fathom.shard.v1.Cluster
 	5,  // 1: fathom.shard.v1.Hello.snapshot_offer:type_name -> fathom.shard.v1.Envelope
 	5,  // 2: fathom.shard.v1.Batch.envelopes:type_name -> fathom.shard.v1.Envelope
-	9,  // 3: fathom.shard.v1.Envelope.forward:type_name -> fathom.shard.v1.Forward
-	10, // 4: fathom.shard.v1.Envelope.forward_rejection:type_name -> fathom.shard.v1.ForwardRejection
-	11, // 5: fathom.shard.v1.Envelope.rejoin_request:type_name -> fathom.shard.v1.RejoinRequest
-	12, // 6: fathom.shard.v1.Envelope.rejoin_report:type_name -> fathom.shard.v1.RejoinReport
-	13, // 7: fathom.shard.v1.Envelope.rejoin_grant:type_name -> fathom.shard.v1.RejoinGrant
+	10, // 3: fathom.shard.v1.Envelope.forward:type_name -> fathom.shard.v1.Forward
+	11, // 4: fathom.shard.v1.Envelope.forward_rejection:type_name -> fathom.shard.v1.ForwardRejection
+	12, // 5: fathom.shard.v1.Envelope.rejoin_request:type_name -> fathom.shard.v1.RejoinRequest
+	13, // 6: fathom.shard.v1.Envelope.rejoin_report:type_name -> fathom.shard.v1.RejoinReport
+	14, // 7: fathom.shard.v1.Envelope.rejoin_grant:type_name -> fathom.shard.v1.RejoinGrant
 	6,  // 8: fathom.shard.v1.Envelope.node_report:type_name -> fathom.shard.v1.NodeReport
-	8,  // 9: fathom.shard.v1.Envelope.call:type_name -> fathom.shard.v1.Call
-	8,  // 10: fathom.shard.v1.Envelope.call_result:type_name -> fathom.shard.v1.Call
-	8,  // 11: fathom.shard.v1.Envelope.save_progress:type_name -> fathom.shard.v1.Call
-	7,  // 12: fathom.shard.v1.NodeReport.led_shards:type_name -> fathom.shard.v1.ShardReport
-	15, // 13: fathom.shard.v1.ShardReport.configuration:type_name -> fathom.shard.v1.Configuration
-	11, // 14: fathom.shard.v1.RejoinReport.request:type_name -> fathom.shard.v1.RejoinRequest
-	15, // 15: fathom.shard.v1.RejoinReport.configuration:type_name -> fathom.shard.v1.Configuration
-	16, // 16: fathom.shard.v1.RejoinReport.progress:type_name -> fathom.witness.v1.ShardProgress
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 9: fathom.shard.v1.Envelope.call:type_name -> fathom.shard.v1.Call
+	9,  // 10: fathom.shard.v1.Envelope.call_result:type_name -> fathom.shard.v1.Call
+	9,  // 11: fathom.shard.v1.Envelope.save_progress:type_name -> fathom.shard.v1.Call
+	8,  // 12: fathom.shard.v1.NodeReport.led_shards:type_name -> fathom.shard.v1.ShardReport
+	7,  // 13: fathom.shard.v1.NodeReport.failures:type_name -> fathom.shard.v1.ShardFailure
+	16, // 14: fathom.shard.v1.ShardReport.configuration:type_name -> fathom.shard.v1.Configuration
+	12, // 15: fathom.shard.v1.RejoinReport.request:type_name -> fathom.shard.v1.RejoinRequest
+	16, // 16: fathom.shard.v1.RejoinReport.configuration:type_name -> fathom.shard.v1.Configuration
+	17, // 17: fathom.shard.v1.RejoinReport.progress:type_name -> fathom.witness.v1.ShardProgress
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_fathom_shard_v1_peer_proto_init() }
@@ -1432,7 +1528,7 @@ func file_fathom_shard_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_shard_v1_peer_proto_rawDesc), len(file_fathom_shard_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
