@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
@@ -17,7 +16,6 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
-	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/apicodec"
 	"fathom.example/fathom/internal/network/auth"
@@ -97,15 +95,15 @@ func TestOperatorCallsWithoutATenantHaveAShare(t *testing.T) {
 	c := startCluster(t, 1, 0)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	operator := c.newClient(t, func(*client.Config) {})
-	// The deadline is too near for a retry, and the estimate of 500 full pages exceeds the share.
+	// This client does not retry a refusal.
+	httpClient := newHTTPClient(t, c.client.Config())
+	operator := fathomv1connect.NewClusterServiceClient(httpClient, httpClient.baseURL)
+	// The estimate of 500 full pages exceeds the share.
 	waitUntil(t, func(collect *assert.CollectT) {
 		var refusalCount atomic.Int64
 		var exports sync.WaitGroup
 		for range 500 {
 			exports.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, 250*time.Millisecond)
-				defer cancel()
 				_, err := operator.ListAllAuditRecords(ctx, &fathomv1.ListAllAuditRecordsRequest{PageSize: input.MaxPageSize})
 				if connect.CodeOf(err) == connect.CodeResourceExhausted {
 					refusalCount.Add(1)
@@ -115,6 +113,6 @@ func TestOperatorCallsWithoutATenantHaveAShare(t *testing.T) {
 		exports.Wait()
 		require.Positive(collect, refusalCount.Load())
 	})
-	_, err := operator.GetStatus(ctx, &fathomv1.GetStatusRequest{})
+	_, err := c.client.GetStatus(ctx, &fathomv1.GetStatusRequest{})
 	require.NoError(t, err)
 }
