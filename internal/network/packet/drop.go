@@ -47,9 +47,10 @@ const (
 	DropNoTranslation      DropReason = 36 // The packet belongs to no NAT mapping, and cannot create one.
 	DropInternalError      DropReason = 37 // Handling the packet caused a panic.
 	DropPoolUnconfirmed    DropReason = 38 // After a restore or recovery, the address pool waits for the operator or an uplink.
+	DropExpired            DropReason = 39 // The packet waited too long for a stalled gateway.
 
 	// DropReasonCount is the length of an array indexed by DropReason.
-	DropReasonCount = 39
+	DropReasonCount = 40
 )
 
 var dropReasonNames = [DropReasonCount]string{
@@ -92,6 +93,7 @@ var dropReasonNames = [DropReasonCount]string{
 	DropNoTranslation:      "no_translation",
 	DropInternalError:      "internal_error",
 	DropPoolUnconfirmed:    "pool_unconfirmed",
+	DropExpired:            "expired",
 }
 
 // String returns the reason's stable name.

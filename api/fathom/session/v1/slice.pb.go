@@ -803,7 +803,9 @@ type FrontendList struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Addresses []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// The zone of each address.
-	Zones         []string `protobuf:"bytes,2,rep,name=zones,proto3" json:"zones,omitempty"`
+	Zones []string `protobuf:"bytes,2,rep,name=zones,proto3" json:"zones,omitempty"`
+	// The elements of addresses whose frontends are slow. A host tries them last, also for its standby connection.
+	SlowAddresses []string `protobuf:"bytes,3,rep,name=slow_addresses,json=slowAddresses,proto3" json:"slow_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -848,6 +850,13 @@ func (x *FrontendList) GetAddresses() []string {
 func (x *FrontendList) GetZones() []string {
 	if x != nil {
 		return x.Zones
+	}
+	return nil
+}
+
+func (x *FrontendList) GetSlowAddresses() []string {
+	if x != nil {
+		return x.SlowAddresses
 	}
 	return nil
 }
@@ -1049,10 +1058,11 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\x0fpreferred_count\x18\x02 \x01(\rR\x0epreferredCount\x12+\n" +
 	"\x11suspected_indexes\x18\x03 \x03(\rR\x10suspectedIndexes\x12*\n" +
 	"\x11check_interval_ms\x18\x04 \x01(\rR\x0fcheckIntervalMs\x122\n" +
-	"\x15frontend_zone_indexes\x18\x05 \x03(\rR\x13frontendZoneIndexes\"B\n" +
+	"\x15frontend_zone_indexes\x18\x05 \x03(\rR\x13frontendZoneIndexes\"i\n" +
 	"\fFrontendList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
-	"\x05zones\x18\x02 \x03(\tR\x05zones\"\xac\x01\n" +
+	"\x05zones\x18\x02 \x03(\tR\x05zones\x12%\n" +
+	"\x0eslow_addresses\x18\x03 \x03(\tR\rslowAddresses\"\xac\x01\n" +
 	"\n" +
 	"PacketKeys\x120\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1c.fathom.session.v1.PacketKeyR\x04keys\x12\x1e\n" +

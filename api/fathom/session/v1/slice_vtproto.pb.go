@@ -301,6 +301,11 @@ func (m *FrontendList) CloneVT() *FrontendList {
 		copy(tmpContainer, rhs)
 		r.Zones = tmpContainer
 	}
+	if rhs := m.SlowAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SlowAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -737,6 +742,15 @@ func (this *FrontendList) EqualVT(that *FrontendList) bool {
 	}
 	for i, vx := range this.Zones {
 		vy := that.Zones[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.SlowAddresses) != len(that.SlowAddresses) {
+		return false
+	}
+	for i, vx := range this.SlowAddresses {
+		vy := that.SlowAddresses[i]
 		if vx != vy {
 			return false
 		}
@@ -1532,6 +1546,15 @@ func (m *FrontendList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SlowAddresses) > 0 {
+		for iNdEx := len(m.SlowAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SlowAddresses[iNdEx])
+			copy(dAtA[i:], m.SlowAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlowAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.Zones) > 0 {
 		for iNdEx := len(m.Zones) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Zones[iNdEx])
@@ -1967,6 +1990,12 @@ func (m *FrontendList) SizeVT() (n int) {
 	}
 	if len(m.Zones) > 0 {
 		for _, s := range m.Zones {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.SlowAddresses) > 0 {
+		for _, s := range m.SlowAddresses {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4149,6 +4178,38 @@ func (m *FrontendList) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Zones = append(m.Zones, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SlowAddresses = append(m.SlowAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
