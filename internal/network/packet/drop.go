@@ -48,9 +48,10 @@ const (
 	DropInternalError      DropReason = 37 // Handling the packet caused a panic.
 	DropPoolUnconfirmed    DropReason = 38 // After a restore or recovery, the address pool waits for the operator or an uplink.
 	DropExpired            DropReason = 39 // The packet waited too long for a stalled gateway.
+	DropDNSLimit           DropReason = 40 // The port exceeded a limit of its DNS resolver.
 
 	// DropReasonCount is the length of an array indexed by DropReason.
-	DropReasonCount = 40
+	DropReasonCount = 41
 )
 
 var dropReasonNames = [DropReasonCount]string{
@@ -94,6 +95,7 @@ var dropReasonNames = [DropReasonCount]string{
 	DropInternalError:      "internal_error",
 	DropPoolUnconfirmed:    "pool_unconfirmed",
 	DropExpired:            "expired",
+	DropDNSLimit:           "dns_limit",
 }
 
 // String returns the reason's stable name.

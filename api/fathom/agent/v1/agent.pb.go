@@ -542,9 +542,11 @@ type AddressConfiguration struct {
 	// The address with the length of its subnet, such as "10.0.0.5/24".
 	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The next hop of the default route: the subnet's router for IPv4, and "fe80::1" for IPv6.
-	Router        string   `protobuf:"bytes,2,opt,name=router,proto3" json:"router,omitempty"`
-	DnsServers    []string `protobuf:"bytes,3,rep,name=dns_servers,json=dnsServers,proto3" json:"dns_servers,omitempty"`
+	Router     string   `protobuf:"bytes,2,opt,name=router,proto3" json:"router,omitempty"`
+	DnsServers []string `protobuf:"bytes,3,rep,name=dns_servers,json=dnsServers,proto3" json:"dns_servers,omitempty"`
+	// The first of search_domains.
 	SearchDomain  string   `protobuf:"bytes,4,opt,name=search_domain,json=searchDomain,proto3" json:"search_domain,omitempty"`
+	SearchDomains []string `protobuf:"bytes,5,rep,name=search_domains,json=searchDomains,proto3" json:"search_domains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +607,13 @@ func (x *AddressConfiguration) GetSearchDomain() string {
 		return x.SearchDomain
 	}
 	return ""
+}
+
+func (x *AddressConfiguration) GetSearchDomains() []string {
+	if x != nil {
+		return x.SearchDomains
+	}
+	return nil
 }
 
 type DirectRule struct {
@@ -877,13 +886,14 @@ const file_fathom_agent_v1_agent_proto_rawDesc = "" +
 	" \x01(\tR\tinterface\x12\\\n" +
 	"\x16address_configurations\x18\r \x03(\v2%.fathom.agent.v1.AddressConfigurationR\x15addressConfigurations\x12)\n" +
 	"\x10connection_count\x18\v \x01(\rR\x0fconnectionCount\x124\n" +
-	"\bcounters\x18\f \x03(\v2\x18.fathom.agent.v1.CounterR\bcounters\"\x8c\x01\n" +
+	"\bcounters\x18\f \x03(\v2\x18.fathom.agent.v1.CounterR\bcounters\"\xb3\x01\n" +
 	"\x14AddressConfiguration\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06router\x18\x02 \x01(\tR\x06router\x12\x1f\n" +
 	"\vdns_servers\x18\x03 \x03(\tR\n" +
 	"dnsServers\x12#\n" +
-	"\rsearch_domain\x18\x04 \x01(\tR\fsearchDomain\"\xb0\x02\n" +
+	"\rsearch_domain\x18\x04 \x01(\tR\fsearchDomain\x12%\n" +
+	"\x0esearch_domains\x18\x05 \x03(\tR\rsearchDomains\"\xb0\x02\n" +
 	"\n" +
 	"DirectRule\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\x12!\n" +

@@ -728,8 +728,10 @@ type GatewayPool struct {
 	// Indexes into addresses of the gateways in the frontend's zone, unless all are. The host suspects them when the
 	// frontend falls silent.
 	FrontendZoneIndexes []uint32 `protobuf:"varint,5,rep,packed,name=frontend_zone_indexes,json=frontendZoneIndexes,proto3" json:"frontend_zone_indexes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// True from feature version 5: the gateways answer name queries, so the host is its guests' DNS resolver.
+	AnswersNames  bool `protobuf:"varint,6,opt,name=answers_names,json=answersNames,proto3" json:"answers_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayPool) Reset() {
@@ -795,6 +797,13 @@ func (x *GatewayPool) GetFrontendZoneIndexes() []uint32 {
 		return x.FrontendZoneIndexes
 	}
 	return nil
+}
+
+func (x *GatewayPool) GetAnswersNames() bool {
+	if x != nil {
+		return x.AnswersNames
+	}
+	return false
 }
 
 // FrontendList has the session addresses (host:port) of the frontends that
@@ -1052,13 +1061,14 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x18\n" +
 	"\aforward\x18\x01 \x03(\rR\aforward\x12\x14\n" +
 	"\x05reply\x18\x02 \x03(\rR\x05reply\x12\x16\n" +
-	"\x06denied\x18\x03 \x03(\rR\x06denied\"\xe1\x01\n" +
+	"\x06denied\x18\x03 \x03(\rR\x06denied\"\x86\x02\n" +
 	"\vGatewayPool\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\fR\taddresses\x12'\n" +
 	"\x0fpreferred_count\x18\x02 \x01(\rR\x0epreferredCount\x12+\n" +
 	"\x11suspected_indexes\x18\x03 \x03(\rR\x10suspectedIndexes\x12*\n" +
 	"\x11check_interval_ms\x18\x04 \x01(\rR\x0fcheckIntervalMs\x122\n" +
-	"\x15frontend_zone_indexes\x18\x05 \x03(\rR\x13frontendZoneIndexes\"i\n" +
+	"\x15frontend_zone_indexes\x18\x05 \x03(\rR\x13frontendZoneIndexes\x12#\n" +
+	"\ranswers_names\x18\x06 \x01(\bR\fanswersNames\"i\n" +
 	"\fFrontendList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05zones\x18\x02 \x03(\tR\x05zones\x12%\n" +

@@ -256,6 +256,7 @@ func (m *GatewayPool) CloneVT() *GatewayPool {
 	r := new(GatewayPool)
 	r.PreferredCount = m.PreferredCount
 	r.CheckIntervalMs = m.CheckIntervalMs
+	r.AnswersNames = m.AnswersNames
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -711,6 +712,9 @@ func (this *GatewayPool) EqualVT(that *GatewayPool) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.AnswersNames != that.AnswersNames {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1454,6 +1458,16 @@ func (m *GatewayPool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AnswersNames {
+		i--
+		if m.AnswersNames {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.FrontendZoneIndexes) > 0 {
 		var pksize2 int
 		for _, num := range m.FrontendZoneIndexes {
@@ -1971,6 +1985,9 @@ func (m *GatewayPool) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.AnswersNames {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4056,6 +4073,26 @@ func (m *GatewayPool) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FrontendZoneIndexes", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnswersNames", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnswersNames = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
