@@ -231,6 +231,7 @@ func (s *server) wakeLoops() {
 func (s *server) getLoop(hostID uint64) *eventLoop { return s.loops[s.core.GetLoopIndex(hostID)] }
 
 func (s *server) runTimers(ctx context.Context) {
+	var wasSlow bool
 	for notify.Sleep(ctx, core.TimerInterval) == nil {
 		isLoaded := s.follower.CheckReadiness() == nil
 		s.callExclusively(func() {
@@ -240,6 +241,10 @@ func (s *server) runTimers(ctx context.Context) {
 			s.follower.PublishSettlement(s.core.PublishSettlement(), s.core.DescribeSettlement)
 			s.core.EvictSessions(s.follower.TakeSupersededSessions())
 			s.publishClearance()
+			if s.core.IsSlow() != wasSlow {
+				wasSlow = !wasSlow
+				s.logSpeedChange(wasSlow)
+			}
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
@@ -62,4 +63,14 @@ func (s *server) getStalenessForHosts() time.Duration {
 		return min(staleness, core.MaxStaleness)
 	}
 	return staleness
+}
+
+// logSpeedChange requires the lock.
+func (s *server) logSpeedChange(isSlow bool) {
+	logger := slog.With("stall_percent", s.core.GetStallPercent(), "session_count", s.core.GetSessionCount())
+	if isSlow {
+		logger.Warn("this frontend is much slower than the others, and passes its hosts on")
+	} else {
+		logger.Info("this frontend is no longer slow")
+	}
 }

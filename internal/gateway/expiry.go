@@ -1,10 +1,14 @@
 package gateway
 
 import (
+	"net/netip"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"fathom.example/fathom/internal/base/expirylog"
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 // maxDatagramAge is the time after which a datagram that waited for a stalled worker is dropped. Its sender has left the
@@ -45,7 +49,7 @@ func (w *worker) dropXDPFrames() {
 	for _, queue := range w.queues[1:] {
 		for startedAt := time.Now(); time.Since(startedAt) < maxXDPDropDuration; {
 			datagrams, isDrained, err := queue.Read()
-			w.forwarder.CountOverloadDrops(0, uint64(len(datagrams)))
+			w.forwarder.CountExpiredDrops(0, uint64(len(datagrams)))
 			if isDrained || err != nil {
 				break
 			}
@@ -55,13 +59,38 @@ func (w *worker) dropXDPFrames() {
 
 // dropExpiredDatagrams drops the datagrams of the UDP socket that are older than maxDatagramAge.
 func (w *worker) dropExpiredDatagrams(now time.Time) {
+	start := make([]byte, geneve.HeaderLength+1)
 	for descriptor := w.udp.Descriptor(); ; {
-		var firstByte [1]byte
-		_, _, err := unix.Recvfrom(descriptor, firstByte[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
-		if arrivedAt, isKnown := readArrivalTime(descriptor); err != nil || !isKnown || now.Sub(arrivedAt) <= maxDatagramAge {
+		length, sender, err := unix.Recvfrom(descriptor, start, unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		arrivedAt, isKnown := readArrivalTime(descriptor)
+		if err != nil || !isKnown || now.Sub(arrivedAt) <= maxDatagramAge {
 			return
 		}
-		_, _ = unix.Read(descriptor, firstByte[:]) // The next peek finds any error.
-		w.forwarder.CountOverloadDrops(0, 1)
+		_, _ = unix.Read(descriptor, start) // The next peek finds any error.
+		w.forwarder.CountExpiredDrops(0, 1)
+		var header geneve.Header
+		if w.expiredPackets != nil && header.Decode(start[:length]) == nil && header.Control == geneve.ControlNone {
+			w.expiredPackets.AddPacket(arrivedAt, expirylog.Packet{
+				Sender: header.GetReplyAddress(convertSocketAddress(sender)), TenantID: header.TenantID,
+				SourcePortID: header.Source.PortID, HopCount: header.HopCount, IsReturned: header.Flags&geneve.FlagReturned != 0,
+			})
+		}
+	}
+}
+
+func convertSocketAddress(address unix.Sockaddr) netip.AddrPort {
+	switch address := address.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrPortFrom(netip.AddrFrom4(address.Addr), uint16(address.Port))
+	case *unix.SockaddrInet6:
+		return netip.AddrPortFrom(netip.AddrFrom16(address.Addr).Unmap(), uint16(address.Port))
+	}
+	return netip.AddrPort{}
+}
+
+// RecordExpiredPackets must precede Run.
+func (d *Datapath) RecordExpiredPackets(log *expirylog.Log) {
+	for _, w := range d.workers {
+		w.expiredPackets = log
 	}
 }

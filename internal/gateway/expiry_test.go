@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"fathom.example/fathom/internal/base/expirylog"
 	"fathom.example/fathom/internal/network/packet"
 )
 
@@ -28,6 +29,8 @@ func newPausedWorker(t *testing.T) (*fixture, *Datapath, *worker) {
 
 func TestWorkerDropsOnlyTheDatagramsThatExpiredDuringItsPause(t *testing.T) {
 	f, datapath, paused := newPausedWorker(t)
+	var log expirylog.Log
+	datapath.RecordExpiredPackets(&log)
 	for range 3 {
 		f.send(datapath.Address(), newHeader(tenantID, 1))
 	}
@@ -38,7 +41,13 @@ func TestWorkerDropsOnlyTheDatagramsThatExpiredDuringItsPause(t *testing.T) {
 	require.EqualValues(t, otherTenantID, f.receive().TenantID)
 	dropCounts, err := datapath.ReadDropCounts()
 	require.NoError(t, err)
-	require.Equal(t, map[packet.DropKey]uint64{{Reason: packet.DropOverload}: 3}, dropCounts)
+	require.Equal(t, map[packet.DropKey]uint64{{Reason: packet.DropExpired}: 3}, dropCounts)
+	expired := log.ListPackets()
+	require.Len(t, expired, 3)
+	require.EqualValues(t, tenantID, expired[0].TenantID)
+	require.Equal(t, newHeader(tenantID, 1).Source.PortID, expired[0].SourcePortID)
+	require.True(t, expired[0].Sender.Addr().IsLoopback())
+	require.Greater(t, expired[0].Age, maxDatagramAge)
 }
 
 func TestWorkerThatIsPausedWithinAPassForwardsNoExpiredDatagram(t *testing.T) {

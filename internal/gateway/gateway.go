@@ -80,6 +80,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("underlay-address: %w", err)
 	}
 	defer s.datapath.Close()
+	s.datapath.RecordExpiredPackets(&config.Monitor.ExpiredPackets)
 	if config.XDPInterface != "" {
 		if err := s.datapath.EnableXDP(config.XDPInterface); err != nil {
 			return fmt.Errorf("xdp-interface: %w", err)

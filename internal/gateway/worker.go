@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fathom.example/fathom/internal/base/expirylog"
 	"fathom.example/fathom/internal/gateway/core"
 	"fathom.example/fathom/internal/gateway/xdp"
 	"fathom.example/fathom/internal/network/packet"
@@ -58,6 +59,8 @@ type worker struct {
 	moderator *moderator
 	output    output
 	forwarder *core.Forwarder
+	// expiredPackets may be nil.
+	expiredPackets *expirylog.Log
 	// usesThrottle is false with a configured capacity, which leaves time to read every packet.
 	usesThrottle bool
 	// emptyAt holds, for each queue, the worker's busy time when the queue was last empty. The busy time

@@ -48,6 +48,9 @@ type gatewaySelector struct {
 	silenceEndedAt   Time
 	// active holds indexes into pool. It is empty only if pool is.
 	active []int
+	// isObserved is false from a selection until TakeGatewayChange has compared it with observed.
+	isObserved bool
+	observed   ActiveGateways
 	// isDegraded is true while a gateway that the host would use first has failed.
 	isDegraded bool
 	budget     probeBudget
@@ -158,6 +161,7 @@ func (s *gatewaySelector) listAddresses() []netip.AddrPort {
 func (s *gatewaySelector) selectActive(now Time) {
 	primaryCount := min(activeGatewayCount, s.preferredCount)
 	s.active = s.active[:0]
+	s.isObserved = false
 	s.isDegraded = false
 	for index := range s.pool {
 		candidate := &s.pool[index]
@@ -250,4 +254,21 @@ func (s *gatewaySelector) isLatencyOutlier(candidate *gateway) bool {
 	return roundTrip > 2*minAnswerTimeout && slices.ContainsFunc(s.active, func(index int) bool {
 		return s.pool[index].state == gatewayUp && s.pool[index].liveness.roundTrip.latest < roundTrip/2
 	})
+}
+
+// ActiveGateways holds the addresses of the gateways in use, followed by zero values.
+type ActiveGateways [activeGatewayCount]netip.AddrPort
+
+// TakeGatewayChange returns true if the gateways in use differ from those at the previous call.
+func (m *Machine) TakeGatewayChange() (current ActiveGateways, hasChanged bool) {
+	s := &m.selector.gateways
+	if s.isObserved {
+		return current, false
+	}
+	for position, index := range s.active {
+		current[position] = s.pool[index].address
+	}
+	hasChanged = current != s.observed
+	s.observed, s.isObserved = current, true
+	return current, hasChanged
 }

@@ -81,6 +81,10 @@ type Observer struct {
 	// SessionChanged is called with the frontend's address when a session has received its first slice, and with ""
 	// when that session ends.
 	SessionChanged func(frontend string)
+	// SessionLeft precedes the call of SessionChanged with "". reason is a label of fathom_agent_moves_total.
+	SessionLeft func(reason string)
+	// GatewaysChanged is called with the gateways in use when they change. It must not call the Host.
+	GatewaysChanged func(gateways core.ActiveGateways)
 }
 
 // Attachment is the VM's side of a port: a simulated VM or a TAP device.

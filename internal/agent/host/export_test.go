@@ -22,3 +22,6 @@ func (h *Host) GetProbeTimeout() time.Duration {
 	defer h.mutex.Unlock()
 	return h.running.Load().session.getProbeTimeout()
 }
+
+// CheckStandby starts the periodic check of the standby connection now.
+func (h *Host) CheckStandby() { h.running.Load().session.startStandbyMaintenance() }

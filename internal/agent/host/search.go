@@ -219,7 +219,12 @@ func (s *session) orderFrontends() []string {
 	if s.current != nil {
 		avoidedAddress = s.current.address
 	}
-	return sessionorder.OrderFrontends(s.instance.host.rackKey, s.listFrontendZones(), avoidedAddress)
+	return sessionorder.OrderFrontends(s.instance.host.rackKey, s.listFrontendZones(), avoidedAddress, s.listDegradedFrontends()...)
+}
+
+// listDegradedFrontends returns the addresses that the host tries only after all others. host.mutex must be held.
+func (s *session) listDegradedFrontends() []string {
+	return s.instance.machine.GetFrontendList().GetSlowAddresses()
 }
 
 // beginDial returns false if the reason for plan has ended during its delay.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -125,7 +126,9 @@ func (s *session) run() {
 			s.stopForwardingIfFenced(err)
 			next.Close()
 			s.recordFailure(next.address, err)
+			var leaveReason searchReason
 			s.withLock(func() {
+				leaveReason = cmp.Or(next.leaveReason, reasonDisconnected)
 				s.search.recordSessionEnd(sessionEnd{
 					conn: next, duration: s.getSessionAge(), err: err, wasLagging: s.health.staleness >= s.getMaxStaleness(),
 				})
@@ -136,6 +139,9 @@ func (s *session) run() {
 				s.reportable = nil
 				s.startSearch()
 			})
+			if next.hasSlice && host.config.Observer.SessionLeft != nil {
+				host.config.Observer.SessionLeft(reasonNames[leaveReason])
+			}
 			if next.hasSlice && host.config.Observer.SessionChanged != nil {
 				host.config.Observer.SessionChanged("")
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
@@ -64,7 +65,7 @@ func (s *session) startStandbyMaintenance() {
 		s.standby.isMaintaining = true
 		address := candidates[s.standby.failureCount%(len(candidates)-1)]
 		conn := s.takeStandby()
-		if conn != nil && !s.isIndependent(conn.address, address) {
+		if conn != nil && (!s.isIndependent(conn.address, address) || s.isMoreDegraded(conn.address, address)) {
 			conn.Close()
 			conn = nil
 		}
@@ -80,6 +81,12 @@ func (s *session) isIndependent(address, preferredAddress string) bool {
 	currentZone := zoneByAddress[s.current.address]
 	return address != s.current.address &&
 		(zoneByAddress[address] != currentZone || zoneByAddress[preferredAddress] == currentZone)
+}
+
+// isMoreDegraded requires host.mutex.
+func (s *session) isMoreDegraded(address, preferredAddress string) bool {
+	degraded := s.listDegradedFrontends()
+	return slices.Contains(degraded, address) && !slices.Contains(degraded, preferredAddress)
 }
 
 // maintainStandby probes conn, or a new connection to address if that is nil, and keeps it if it answers.

@@ -126,6 +126,11 @@ func (s *step) RecordPathChange(change core.PathChange) {
 func (s *step) end() {
 	i := s.instance
 	i.scheduleWork(s.now)
+	if observe := i.host.config.Observer.GatewaysChanged; observe != nil {
+		if gateways, hasChanged := s.machine.TakeGatewayChange(); hasChanged {
+			observe(gateways)
+		}
+	}
 	i.host.mutex.Unlock()
 	s.sendDatagrams()
 

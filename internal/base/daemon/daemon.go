@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"fathom.example/fathom/internal/base/expirylog"
 	"fathom.example/fathom/internal/base/hoptrace"
 	"fathom.example/fathom/internal/base/usage"
 	"fathom.example/fathom/internal/network/auth"
@@ -33,6 +34,8 @@ type Monitor struct {
 	Usage *usage.Meter
 	// Hops receives the stages that changes and offloads pass in a server.
 	Hops *hoptrace.Recorder
+	// ExpiredPackets receives the packets that a gateway drops after a stall.
+	ExpiredPackets expirylog.Log
 
 	checkReadiness atomic.Pointer[func() error]
 	// credentials is nil in a process without a certificate of its own.
@@ -74,7 +77,7 @@ func (m *Monitor) ExportCertificateExpiry(credentials *auth.Credentials) {
 	}, func() float64 { return float64(credentials.Certificate().NotAfter.Unix()) }))
 }
 
-// Serve answers /healthz, /readyz, /metrics, /debug/timing and /debug/pprof/ on listener until ctx ends.
+// Serve answers /healthz, /readyz, /metrics, /debug/timing, /debug/expired-packets and /debug/pprof/ on listener until ctx ends.
 func (m *Monitor) Serve(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
@@ -92,6 +95,7 @@ func (m *Monitor) Serve(ctx context.Context, listener net.Listener) error {
 	})
 	mux.Handle("/metrics", promhttp.HandlerFor(m.Registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc(TimingPath, m.serveTiming)
+	mux.Handle(expirylog.Path, &m.ExpiredPackets)
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)

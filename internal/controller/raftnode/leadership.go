@@ -84,7 +84,8 @@ func (g *group) scheduleCampaign(excludedID uint64) {
 	if rank < 0 {
 		return
 	}
-	if g.mustYieldLeadership() {
+	// A slow member would hand the shard on at once.
+	if g.mustYieldLeadership() || g.engine.load.isSlow(time.Now()) {
 		rank += len(ranked)
 	}
 	staggerTicks := max(campaignStaggerTicks, g.convertToTicks(g.leadership.quorumRoundTrip))

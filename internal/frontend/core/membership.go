@@ -168,6 +168,9 @@ func (m *membership) updateFrontends(now time.Duration, members []*feedv1.Member
 		}
 		list.Addresses = append(list.Addresses, member.Info.GetAddress())
 		list.Zones = append(list.Zones, member.Info.GetZone())
+		if member.Info.GetIsSlow() {
+			list.SlowAddresses = append(list.SlowAddresses, member.Info.GetAddress())
+		}
 		if member.Name != ownName && member.State == feedv1.MemberState_MEMBER_STATE_SERVING {
 			current := peer{member.Info, sessionorder.HashAddress(member.Info.GetAddress()), now}
 			index := slices.IndexFunc(previousPeers, func(p peer) bool { return p.GetAddress() == current.GetAddress() })

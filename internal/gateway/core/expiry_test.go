@@ -26,5 +26,5 @@ func TestDroppedBacklogIsCountedAndFreed(t *testing.T) {
 	f.forwarder.DropBacklog()
 	require.Empty(t, f.advance(time.Second))
 	require.Zero(t, f.forwarder.backlog.memory)
-	require.EqualValues(t, packetCount-forwardedCount, f.getDropCounts()[packet.DropKey{TenantID: tenantID, Reason: packet.DropOverload}])
+	require.EqualValues(t, packetCount-forwardedCount, f.getDropCounts()[packet.DropKey{TenantID: tenantID, Reason: packet.DropExpired}])
 }

@@ -16,6 +16,7 @@ import (
 	"fathom.example/fathom/internal/harness/bench/record"
 	"fathom.example/fathom/internal/harness/bench/target"
 	"fathom.example/fathom/internal/harness/bench/workload"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/harness/history"
 )
 
@@ -87,6 +88,8 @@ func (r *runner) measure(ctx context.Context) error {
 	stopMonitors()
 	monitors.Wait()
 	r.fetchUnderlay(ctx, origin)
+	r.record.ExpiredPackets = monitor.FetchExpiredPackets(ctx, r.target.ListByRole(inventory.Gateway),
+		r.record.StartTime-int64(r.Workload.Warmup))
 	r.completeRecord(append(errs, r.fetchRecordings(ctx)))
 	return ctx.Err()
 }

@@ -101,6 +101,7 @@ func (r *runner) runPrimary(ctx context.Context) error {
 	if err := r.loadInitialState(ctx); err != nil {
 		return err
 	}
+	r.waitForLeaders(ctx)
 	return r.measure(ctx)
 }
 
@@ -214,6 +215,7 @@ func (r *runner) newRecord() *record.Run {
 		}
 		run.Processes = append(run.Processes, record.Process{
 			Name: process.Name, Role: workload.Keyword(process.Role), Zone: process.Zone,
+			Address: process.Address, FirstHostAddress: process.FirstHostAddress,
 			FirstHost: process.FirstHost, HostCount: process.HostCount,
 		})
 	}

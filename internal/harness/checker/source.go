@@ -165,6 +165,7 @@ func (s *source) getRelativeError(other *source, converted int64) int64 {
 }
 
 // convertCallTimes converts the times of an API call to the driver's clock, and widens the call by the clock error.
+// It also converts the time of HostServers.
 func (s *source) convertCallTimes(event *simv1.Event) {
 	convertCall := func(invokeTime, returnTime *int64) {
 		*invokeTime = s.convertTime(*invokeTime)
@@ -182,5 +183,7 @@ func (s *source) convertCallTimes(event *simv1.Event) {
 		convertCall(&call.Read.InvokeTime, &call.Read.ReturnTime)
 	case *simv1.Event_Wait:
 		convertCall(&call.Wait.InvokeTime, &call.Wait.ReturnTime)
+	case *simv1.Event_HostServers:
+		call.HostServers.Time = s.convertTime(call.HostServers.Time)
 	}
 }

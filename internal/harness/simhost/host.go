@@ -25,6 +25,7 @@ type simulatedHost struct {
 	// sessionStartTime is when the current session became synchronized, or 0.
 	sessionStartTime atomic.Int64
 	faults           faultState
+	servers          hostServers
 
 	// mutex guards vms and tenants.
 	mutex   sync.Mutex
@@ -45,6 +46,8 @@ func (h *simulatedHost) newObserver() host.Observer {
 		PortRemoved:      h.removePort,
 		VersionsReported: h.recordVersions,
 		SessionChanged:   h.setFrontend,
+		SessionLeft:      h.recordSessionEnd,
+		GatewaysChanged:  h.recordGateways,
 	}
 }
 
@@ -53,6 +56,7 @@ func (h *simulatedHost) setFrontend(frontend string) {
 	if frontend != "" {
 		startTime = history.Now()
 		h.simulator.lastConnectTime.Store(startTime)
+		h.recordServers("", func(servers *hostServers) { servers.frontend = frontend })
 	}
 	h.sessionStartTime.Store(startTime)
 }

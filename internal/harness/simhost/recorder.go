@@ -112,6 +112,7 @@ func (r *recorder) openFile(source string) error {
 	for _, h := range r.hosts {
 		h.recordInitialVersions(writer)
 		h.recordOpenFaults()
+		h.recordServers("", func(*hostServers) {})
 	}
 	return writer.Flush()
 }

@@ -23,17 +23,22 @@ func ComputeWeight(rackKey, frontendKey uint64) uint64 {
 
 // OrderFrontends returns the addresses in the order in which a host tries them. The zones take turns, so that a
 // failed zone costs one attempt at a time. avoidedAddress, which may be "", is last, and its zone loses its first turn.
-func OrderFrontends(rackKey uint64, zoneByAddress map[string]string, avoidedAddress string) []string {
+// degradedAddresses come right before it.
+func OrderFrontends(rackKey uint64, zoneByAddress map[string]string, avoidedAddress string, degradedAddresses ...string) []string {
 	addresses := slices.SortedFunc(maps.Keys(zoneByAddress), func(a, b string) int {
 		return cmp.Compare(ComputeWeight(rackKey, HashAddress(b)), ComputeWeight(rackKey, HashAddress(a)))
 	})
-	turnByAddress := map[string]int{avoidedAddress: len(addresses)}
+	turnByAddress := map[string]int{avoidedAddress: len(addresses) + 1}
 	nextTurnByZone := map[string]int{}
 	if zone, isKnown := zoneByAddress[avoidedAddress]; isKnown {
 		nextTurnByZone[zone] = 1
 	}
 	for _, address := range addresses {
-		if address != avoidedAddress {
+		switch {
+		case address == avoidedAddress:
+		case slices.Contains(degradedAddresses, address):
+			turnByAddress[address] = len(addresses)
+		default:
 			turnByAddress[address] = nextTurnByZone[zoneByAddress[address]]
 			nextTurnByZone[zoneByAddress[address]]++
 		}

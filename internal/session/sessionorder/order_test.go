@@ -24,3 +24,13 @@ func TestZonesTakeTurns(t *testing.T) {
 		require.ElementsMatch(t, []string{"zone-0", "zone-1", "zone-2"}, zones)
 	}
 }
+
+func TestDegradedFrontendsPrecedeOnlyTheAvoidedOne(t *testing.T) {
+	zoneByAddress := map[string]string{"a1": "a", "a2": "a", "b1": "b", "b2": "b", "c1": "c"}
+	for rackKey := range uint64(50) {
+		order := OrderFrontends(rackKey, zoneByAddress, "a1", "b1", "c1", "a1")
+		require.Equal(t, []string{"b2", "a2"}, order[:2])
+		require.ElementsMatch(t, []string{"b1", "c1"}, order[2:4])
+		require.Equal(t, "a1", order[4])
+	}
+}

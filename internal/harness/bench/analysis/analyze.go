@@ -36,6 +36,7 @@ type collector struct {
 	excludedCounts map[string]map[string]int
 	waitCauses     map[tenantVersion]checker.WaitCause
 	groups         map[string]*GroupFigures
+	diagnoser      *diagnoser
 }
 
 // Analyze judges the history in directory and computes the figures of run. memoryBytes is checker.Options.MemoryBytes.
@@ -64,7 +65,7 @@ func newCollector(run *record.Run) *collector {
 		samples:      map[string][]stats.Sample{},
 		exclusions:   newExclusions(run), unjudgedTenants: map[uint64]bool{},
 		excludedCounts: map[string]map[string]int{}, groups: map[string]*GroupFigures{},
-		waitCauses: map[tenantVersion]checker.WaitCause{},
+		waitCauses: map[tenantVersion]checker.WaitCause{}, diagnoser: newDiagnoser(run),
 	}
 	for _, group := range run.TenantGroups {
 		if c.groups[group] == nil {
@@ -110,6 +111,12 @@ func (c *collector) visitEvent(event *simv1.Event) {
 	if sample := event.GetClockSample(); sample != nil {
 		c.clockErrors = append(c.clockErrors, time.Duration(sample.Error))
 	}
+	if servers := event.GetHostServers(); servers != nil {
+		c.diagnoser.addEvent(servers)
+	}
+	for _, host := range event.GetWait().GetPendingHosts() {
+		c.diagnoser.getTail(host).PendingHostCount++
+	}
 	write := event.GetWrite()
 	if write.GetOutcome() == simv1.Outcome_OUTCOME_UNKNOWN {
 		c.unjudgedTenants[write.TenantId] = true
@@ -148,6 +155,7 @@ func (c *collector) visitVersion(version *checker.VersionLatencies) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.savedVersions = append(c.savedVersions, sample)
+	c.diagnoser.addVersion(version)
 }
 
 func (c *collector) visitCatchUp(faultEndTime, reportTime int64) {
@@ -176,6 +184,11 @@ func (c *collector) visitFlow(trace *checker.FlowTrace) {
 	for reason, count := range excludedCounts {
 		c.countExclusions(FigureRoundTrip, reason, count)
 	}
+	for _, loss := range trace.Losses {
+		if loss.Exemption == "" {
+			c.diagnoser.addLoss(loss)
+		}
+	}
 	if group := c.groups[c.run.TenantGroups[trace.TenantID]]; group != nil {
 		group.SentPacketCount += int64(len(trace.Sends))
 		group.LostPacketCount += int64(len(trace.Losses))
@@ -201,6 +214,8 @@ func (c *collector) addProbeSamples() (infiniteCounts map[string]int, examples m
 		if !c.addUnlessExcluded(probeFigures[probe.Kind], sample, probe.Hosts[:]...) {
 			continue
 		}
+		figure := probeFigures[probe.Kind]
+		c.diagnoser.probes[figure] = append(c.diagnoser.probes[figure], probeSample{index, result.latency})
 		if result.wasDirect {
 			c.addSample(FigureOffloadedRevocation, probe.TenantID, probe.DueTime, result.latency)
 		}
@@ -244,6 +259,7 @@ func (c *collector) buildResult(verdict *checker.Result) *Result {
 		InfiniteProbes:         infiniteProbes,
 		InfiniteProbeExamples:  infiniteExamples,
 		Waits:                  waits,
+		Diagnosis:              c.diagnoser.buildDiagnosis(c.probePackets),
 		ExcludedSamples:        c.excludedCounts,
 		UnjudgedTenantCount:    len(c.unjudgedTenants),
 		Calls:                  run.Calls,

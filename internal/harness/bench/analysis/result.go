@@ -99,6 +99,7 @@ type Result struct {
 	Classes map[string]*TrafficFigures `json:"traffic_classes"`
 	*checker.Result
 
+	Diagnosis Diagnosis           `json:"diagnosis"`
 	FanOut    FanOut              `json:"fan_out"`
 	Faults    []Recovery          `json:"faults"`
 	Resources []RoleResources     `json:"resources"`

@@ -5,11 +5,13 @@ package record
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 
+	"fathom.example/fathom/internal/base/expirylog"
 	"fathom.example/fathom/internal/harness/bench/plan"
 	"fathom.example/fathom/internal/harness/bench/stats"
 	"fathom.example/fathom/internal/harness/bench/workload"
@@ -53,6 +55,7 @@ type Run struct {
 	// Processes lists the cluster at the start of the run. Records of earlier releases lack it.
 	Processes         []Process          `json:"processes"`
 	Drops             []DropCount        `json:"drops"`
+	ExpiredPackets    []ExpiredPacket    `json:"expired_packets,omitempty"`
 	Failovers         Failovers          `json:"failovers"`
 	Underlay          *Underlay          `json:"underlay,omitempty"`
 	ControllerChanges []ControllerChange `json:"controller_changes"`
@@ -120,6 +123,9 @@ type Process struct {
 	Name string           `json:"name"`
 	Role workload.Keyword `json:"role"`
 	Zone string           `json:"zone,omitempty"`
+	// Address is inventory.Process.Address, and FirstHostAddress the underlay address of a simhost's first host.
+	Address          netip.AddrPort `json:"address,omitzero"`
+	FirstHostAddress netip.AddrPort `json:"first_host_address,omitzero"`
 	// FirstHost and HostCount give the hosts of a simhost.
 	FirstHost int `json:"first_host,omitempty"`
 	HostCount int `json:"host_count,omitempty"`
@@ -133,6 +139,13 @@ type DropCount struct {
 	PacketCount int64  `json:"packet_count"`
 	// BySource divides PacketCount by process, or by machine for the kernel's counters.
 	BySource map[string]int64 `json:"by_source"`
+}
+
+// ExpiredPacket is one of the last data packets that waited too long in a stalled gateway.
+type ExpiredPacket struct {
+	expirylog.Packet
+	Gateway     string `json:"gateway"`
+	ArrivalTime int64  `json:"arrival_time"`
 }
 
 // The kinds of failover.

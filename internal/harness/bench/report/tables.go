@@ -45,6 +45,7 @@ func buildTables(r *analysis.Result) []*table {
 	}
 	tables := []*table{
 		buildLatencyTable(r), buildUnderlayTable(r), buildGroupTable(r), buildCallTable(r), buildTrafficTable(r), buildDropTable(r),
+		buildSimulatorTable(r), buildMoveTable(r),
 		buildFanOutTable(r), buildFaultTable(r), buildResourceTable(r), buildLevelTable(r), exemptions,
 	}
 	return slices.DeleteFunc(tables, func(t *table) bool { return len(t.Rows) == 0 })

@@ -108,7 +108,8 @@ func describeFailovers(failovers record.Failovers) (description string, totalCou
 	return strings.Join(parts, ", "), totalCount
 }
 
-func describeVerdict(r *analysis.Result) (lines []string) {
+func describeVerdict(r *analysis.Result) []string {
+	lines := describeTail(r)
 	for _, violation := range r.Violations[:min(len(r.Violations), maxPrintedViolations)] {
 		offset := time.Duration(violation.Time - r.Timeline.Run.StartTime)
 		lines = append(lines, fmt.Sprintf("Violation of %s at %.3f s: %s", violation.Promise, offset.Seconds(),

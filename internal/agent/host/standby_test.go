@@ -1,0 +1,28 @@
+package host_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+)
+
+// findThirdFrontend returns the frontend of a cluster of three that is neither first nor second.
+func findThirdFrontend(cluster *testCluster, first, second *testFrontend) *testFrontend {
+	return cluster.frontends[slices.IndexFunc(cluster.frontends, func(other *testFrontend) bool { return other != first && other != second })]
+}
+
+func TestHostReplacesAStandbyThatHasBecomeSlow(t *testing.T) {
+	cluster := newCluster(t, 3)
+	agent, session := startHostWithStandbyDelay(cluster, 10*time.Millisecond)
+	standby := waitForStandby(cluster)
+	session.applyUpdate(&sessionv1.Update{Frontends: &sessionv1.FrontendList{SlowAddresses: []string{standby.address}}})
+	third := findThirdFrontend(cluster, session.frontend, standby)
+	require.Eventually(t, func() bool {
+		agent.CheckStandby()
+		return third.probeCount.Load() > 0
+	}, eventTimeout, time.Millisecond)
+}
