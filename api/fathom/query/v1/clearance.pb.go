@@ -37,8 +37,16 @@ type Clearance struct {
 	Exceptions []*TenantException `protobuf:"bytes,4,rep,name=exceptions,proto3" json:"exceptions,omitempty"`
 	// True if sessions has a record of every host that has had a session with this process, and false if it has only those
 	// that have changed.
-	IsComplete    bool             `protobuf:"varint,5,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	Sessions      []*SessionRecord `protobuf:"bytes,6,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	IsComplete bool             `protobuf:"varint,5,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	Sessions   []*SessionRecord `protobuf:"bytes,6,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// Counts the frontend's registrations. Before it sends a direct rule that sessions does not name, or changes registrars, it
+	// raises this number, gives it to one of these registrars, and reaches the positions of the answer.
+	RegistrationSequence uint64 `protobuf:"varint,7,opt,name=registration_sequence,json=registrationSequence,proto3" json:"registration_sequence,omitempty"`
+	// The names of other frontends. A wait may skip this frontend if there are some, and each of them has the wait's position
+	// and no higher registration_sequence.
+	Registrars []string `protobuf:"bytes,8,rep,name=registrars,proto3" json:"registrars,omitempty"`
+	// The latest registration of each frontend that has used this process as its registrar, sorted by name.
+	Registrations []*Registration `protobuf:"bytes,9,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,6 +123,205 @@ func (x *Clearance) GetSessions() []*SessionRecord {
 	return nil
 }
 
+func (x *Clearance) GetRegistrationSequence() uint64 {
+	if x != nil {
+		return x.RegistrationSequence
+	}
+	return 0
+}
+
+func (x *Clearance) GetRegistrars() []string {
+	if x != nil {
+		return x.Registrars
+	}
+	return nil
+}
+
+func (x *Clearance) GetRegistrations() []*Registration {
+	if x != nil {
+		return x.Registrations
+	}
+	return nil
+}
+
+// Registration goes from a frontend to its registrar, which takes the name from the certificate.
+type Registration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Registration) Reset() {
+	*x = Registration{}
+	mi := &file_fathom_query_v1_clearance_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Registration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Registration) ProtoMessage() {}
+
+func (x *Registration) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_clearance_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Registration.ProtoReflect.Descriptor instead.
+func (*Registration) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_clearance_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Registration) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Registration) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+// RegistrationAnswer says that the registrar has published no later position without sequence.
+type RegistrationAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest that the registrar has had under the frontend's name. That of an earlier process can exceed the request's.
+	Sequence uint64   `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Epoch    uint64   `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Indexes  []uint64 `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// As fathom.state.v1.ListedServer.address, of the registrar.
+	Address       string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegistrationAnswer) Reset() {
+	*x = RegistrationAnswer{}
+	mi := &file_fathom_query_v1_clearance_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegistrationAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegistrationAnswer) ProtoMessage() {}
+
+func (x *RegistrationAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_clearance_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegistrationAnswer.ProtoReflect.Descriptor instead.
+func (*RegistrationAnswer) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_clearance_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RegistrationAnswer) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RegistrationAnswer) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RegistrationAnswer) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *RegistrationAnswer) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+// AwaitedHosts names hosts that block a wait because their frontend is silent.
+type AwaitedHosts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The session address of that frontend.
+	FrontendAddress string   `protobuf:"bytes,1,opt,name=frontend_address,json=frontendAddress,proto3" json:"frontend_address,omitempty"`
+	HostIds         []uint64 `protobuf:"varint,2,rep,packed,name=host_ids,json=hostIds,proto3" json:"host_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AwaitedHosts) Reset() {
+	*x = AwaitedHosts{}
+	mi := &file_fathom_query_v1_clearance_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitedHosts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitedHosts) ProtoMessage() {}
+
+func (x *AwaitedHosts) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_clearance_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitedHosts.ProtoReflect.Descriptor instead.
+func (*AwaitedHosts) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_clearance_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AwaitedHosts) GetFrontendAddress() string {
+	if x != nil {
+		return x.FrontendAddress
+	}
+	return ""
+}
+
+func (x *AwaitedHosts) GetHostIds() []uint64 {
+	if x != nil {
+		return x.HostIds
+	}
+	return nil
+}
+
 // TenantException says that the work for the tenant's versions above exact_version is unfinished.
 type TenantException struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -126,7 +333,7 @@ type TenantException struct {
 
 func (x *TenantException) Reset() {
 	*x = TenantException{}
-	mi := &file_fathom_query_v1_clearance_proto_msgTypes[1]
+	mi := &file_fathom_query_v1_clearance_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -138,7 +345,7 @@ func (x *TenantException) String() string {
 func (*TenantException) ProtoMessage() {}
 
 func (x *TenantException) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_clearance_proto_msgTypes[1]
+	mi := &file_fathom_query_v1_clearance_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -151,7 +358,7 @@ func (x *TenantException) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantException.ProtoReflect.Descriptor instead.
 func (*TenantException) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_clearance_proto_rawDescGZIP(), []int{1}
+	return file_fathom_query_v1_clearance_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TenantException) GetTenantId() uint64 {
@@ -192,14 +399,17 @@ type SessionRecord struct {
 	IsClosed    bool          `protobuf:"varint,8,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
 	ListedRules []*ListedRule `protobuf:"bytes,9,rep,name=listed_rules,json=listedRules,proto3" json:"listed_rules,omitempty"`
 	// True if listed_rules has been discarded, so that the host may hold any rule.
-	HasLostRules  bool `protobuf:"varint,10,opt,name=has_lost_rules,json=hasLostRules,proto3" json:"has_lost_rules,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasLostRules bool `protobuf:"varint,10,opt,name=has_lost_rules,json=hasLostRules,proto3" json:"has_lost_rules,omitempty"`
+	// The direct rules that the host of an open session may hold, or may be sent without another registration. Their
+	// exact_version is 0.
+	RegisteredRules []*ListedRule `protobuf:"bytes,11,rep,name=registered_rules,json=registeredRules,proto3" json:"registered_rules,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SessionRecord) Reset() {
 	*x = SessionRecord{}
-	mi := &file_fathom_query_v1_clearance_proto_msgTypes[2]
+	mi := &file_fathom_query_v1_clearance_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +421,7 @@ func (x *SessionRecord) String() string {
 func (*SessionRecord) ProtoMessage() {}
 
 func (x *SessionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_clearance_proto_msgTypes[2]
+	mi := &file_fathom_query_v1_clearance_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +434,7 @@ func (x *SessionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRecord.ProtoReflect.Descriptor instead.
 func (*SessionRecord) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_clearance_proto_rawDescGZIP(), []int{2}
+	return file_fathom_query_v1_clearance_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SessionRecord) GetHostId() uint64 {
@@ -297,6 +507,13 @@ func (x *SessionRecord) GetHasLostRules() bool {
 	return false
 }
 
+func (x *SessionRecord) GetRegisteredRules() []*ListedRule {
+	if x != nil {
+		return x.RegisteredRules
+	}
+	return nil
+}
+
 // ListedRule stands for the direct rules of one tenant that a host may hold toward one peer. The host is its own peer if it
 // may lack a change of a port that is still bound to it, or if the peer is unknown.
 type ListedRule struct {
@@ -311,7 +528,7 @@ type ListedRule struct {
 
 func (x *ListedRule) Reset() {
 	*x = ListedRule{}
-	mi := &file_fathom_query_v1_clearance_proto_msgTypes[3]
+	mi := &file_fathom_query_v1_clearance_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +540,7 @@ func (x *ListedRule) String() string {
 func (*ListedRule) ProtoMessage() {}
 
 func (x *ListedRule) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_clearance_proto_msgTypes[3]
+	mi := &file_fathom_query_v1_clearance_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +553,7 @@ func (x *ListedRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedRule.ProtoReflect.Descriptor instead.
 func (*ListedRule) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_clearance_proto_rawDescGZIP(), []int{3}
+	return file_fathom_query_v1_clearance_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListedRule) GetTenantId() uint64 {
@@ -374,7 +591,7 @@ type AwaitedVersion struct {
 
 func (x *AwaitedVersion) Reset() {
 	*x = AwaitedVersion{}
-	mi := &file_fathom_query_v1_clearance_proto_msgTypes[4]
+	mi := &file_fathom_query_v1_clearance_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +603,7 @@ func (x *AwaitedVersion) String() string {
 func (*AwaitedVersion) ProtoMessage() {}
 
 func (x *AwaitedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_clearance_proto_msgTypes[4]
+	mi := &file_fathom_query_v1_clearance_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +616,7 @@ func (x *AwaitedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedVersion.ProtoReflect.Descriptor instead.
 func (*AwaitedVersion) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_clearance_proto_rawDescGZIP(), []int{4}
+	return file_fathom_query_v1_clearance_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AwaitedVersion) GetTenantId() uint64 {
@@ -441,7 +658,7 @@ var File_fathom_query_v1_clearance_proto protoreflect.FileDescriptor
 
 const file_fathom_query_v1_clearance_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffathom/query/v1/clearance.proto\x12\x0ffathom.query.v1\"\xf9\x01\n" +
+	"\x1ffathom/query/v1/clearance.proto\x12\x0ffathom.query.v1\"\x93\x03\n" +
 	"\tClearance\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x14\n" +
@@ -452,10 +669,26 @@ const file_fathom_query_v1_clearance_proto_rawDesc = "" +
 	"exceptions\x12\x1f\n" +
 	"\vis_complete\x18\x05 \x01(\bR\n" +
 	"isComplete\x12:\n" +
-	"\bsessions\x18\x06 \x03(\v2\x1e.fathom.query.v1.SessionRecordR\bsessions\"S\n" +
+	"\bsessions\x18\x06 \x03(\v2\x1e.fathom.query.v1.SessionRecordR\bsessions\x123\n" +
+	"\x15registration_sequence\x18\a \x01(\x04R\x14registrationSequence\x12\x1e\n" +
+	"\n" +
+	"registrars\x18\b \x03(\tR\n" +
+	"registrars\x12C\n" +
+	"\rregistrations\x18\t \x03(\v2\x1d.fathom.query.v1.RegistrationR\rregistrations\">\n" +
+	"\fRegistration\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"z\n" +
+	"\x12RegistrationAnswer\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aindexes\x18\x03 \x03(\x04R\aindexes\x12\x18\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"T\n" +
+	"\fAwaitedHosts\x12)\n" +
+	"\x10frontend_address\x18\x01 \x01(\tR\x0ffrontendAddress\x12\x19\n" +
+	"\bhost_ids\x18\x02 \x03(\x04R\ahostIds\"S\n" +
 	"\x0fTenantException\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12#\n" +
-	"\rexact_version\x18\x02 \x01(\x04R\fexactVersion\"\xe3\x02\n" +
+	"\rexact_version\x18\x02 \x01(\x04R\fexactVersion\"\xab\x03\n" +
 	"\rSessionRecord\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12(\n" +
 	"\x10agent_process_id\x18\x02 \x01(\x06R\x0eagentProcessId\x12\x16\n" +
@@ -467,7 +700,8 @@ const file_fathom_query_v1_clearance_proto_rawDesc = "" +
 	"\tis_closed\x18\b \x01(\bR\bisClosed\x12>\n" +
 	"\flisted_rules\x18\t \x03(\v2\x1b.fathom.query.v1.ListedRuleR\vlistedRules\x12$\n" +
 	"\x0ehas_lost_rules\x18\n" +
-	" \x01(\bR\fhasLostRules\"p\n" +
+	" \x01(\bR\fhasLostRules\x12F\n" +
+	"\x10registered_rules\x18\v \x03(\v2\x1b.fathom.query.v1.ListedRuleR\x0fregisteredRules\"p\n" +
 	"\n" +
 	"ListedRule\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12 \n" +
@@ -494,23 +728,28 @@ func file_fathom_query_v1_clearance_proto_rawDescGZIP() []byte {
 	return file_fathom_query_v1_clearance_proto_rawDescData
 }
 
-var file_fathom_query_v1_clearance_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_fathom_query_v1_clearance_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fathom_query_v1_clearance_proto_goTypes = []any{
-	(*Clearance)(nil),       // 0: fathom.query.v1.Clearance
-	(*TenantException)(nil), // 1: fathom.query.v1.TenantException
-	(*SessionRecord)(nil),   // 2: fathom.query.v1.SessionRecord
-	(*ListedRule)(nil),      // 3: fathom.query.v1.ListedRule
-	(*AwaitedVersion)(nil),  // 4: fathom.query.v1.AwaitedVersion
+	(*Clearance)(nil),          // 0: fathom.query.v1.Clearance
+	(*Registration)(nil),       // 1: fathom.query.v1.Registration
+	(*RegistrationAnswer)(nil), // 2: fathom.query.v1.RegistrationAnswer
+	(*AwaitedHosts)(nil),       // 3: fathom.query.v1.AwaitedHosts
+	(*TenantException)(nil),    // 4: fathom.query.v1.TenantException
+	(*SessionRecord)(nil),      // 5: fathom.query.v1.SessionRecord
+	(*ListedRule)(nil),         // 6: fathom.query.v1.ListedRule
+	(*AwaitedVersion)(nil),     // 7: fathom.query.v1.AwaitedVersion
 }
 var file_fathom_query_v1_clearance_proto_depIdxs = []int32{
-	1, // 0: fathom.query.v1.Clearance.exceptions:type_name -> fathom.query.v1.TenantException
-	2, // 1: fathom.query.v1.Clearance.sessions:type_name -> fathom.query.v1.SessionRecord
-	3, // 2: fathom.query.v1.SessionRecord.listed_rules:type_name -> fathom.query.v1.ListedRule
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: fathom.query.v1.Clearance.exceptions:type_name -> fathom.query.v1.TenantException
+	5, // 1: fathom.query.v1.Clearance.sessions:type_name -> fathom.query.v1.SessionRecord
+	1, // 2: fathom.query.v1.Clearance.registrations:type_name -> fathom.query.v1.Registration
+	6, // 3: fathom.query.v1.SessionRecord.listed_rules:type_name -> fathom.query.v1.ListedRule
+	6, // 4: fathom.query.v1.SessionRecord.registered_rules:type_name -> fathom.query.v1.ListedRule
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_fathom_query_v1_clearance_proto_init() }
@@ -524,7 +763,7 @@ func file_fathom_query_v1_clearance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_query_v1_clearance_proto_rawDesc), len(file_fathom_query_v1_clearance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -503,8 +503,10 @@ type Hint struct {
 	IsOutage bool `protobuf:"varint,6,opt,name=is_outage,json=isOutage,proto3" json:"is_outage,omitempty"`
 	// As in a tick.
 	SuspectedGateways []uint64 `protobuf:"fixed64,7,rep,packed,name=suspected_gateways,json=suspectedGateways,proto3" json:"suspected_gateways,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// HostMessage.primary_address if that frontend is silent, and a wait needs this host. The host then moves without a timeout.
+	AwaitedAddress string `protobuf:"bytes,8,opt,name=awaited_address,json=awaitedAddress,proto3" json:"awaited_address,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hint) Reset() {
@@ -584,6 +586,13 @@ func (x *Hint) GetSuspectedGateways() []uint64 {
 		return x.SuspectedGateways
 	}
 	return nil
+}
+
+func (x *Hint) GetAwaitedAddress() string {
+	if x != nil {
+		return x.AwaitedAddress
+	}
+	return ""
 }
 
 // HintedPort is a port that is bound to the host at index of its tenant's shard. A host whose session is behind that index
@@ -1895,7 +1904,7 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\rstart_time_us\x18\x05 \x01(\x03R\vstartTimeUs\x12\x1f\n" +
 	"\vsends_hints\x18\n" +
 	" \x01(\bR\n" +
-	"sendsHintsJ\x04\b\x02\x10\x03\"\x9a\x02\n" +
+	"sendsHintsJ\x04\b\x02\x10\x03\"\xc3\x02\n" +
 	"\x04Hint\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
 	"\x05ports\x18\x02 \x03(\v2\x1d.fathom.session.v1.HintedPortR\x05ports\x12#\n" +
@@ -1903,7 +1912,8 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\rchanged_index\x18\x04 \x01(\x04R\fchangedIndex\x121\n" +
 	"\x14unresponsive_address\x18\x05 \x01(\tR\x13unresponsiveAddress\x12\x1b\n" +
 	"\tis_outage\x18\x06 \x01(\bR\bisOutage\x12-\n" +
-	"\x12suspected_gateways\x18\a \x03(\x06R\x11suspectedGateways\"O\n" +
+	"\x12suspected_gateways\x18\a \x03(\x06R\x11suspectedGateways\x12'\n" +
+	"\x0fawaited_address\x18\b \x01(\tR\x0eawaitedAddress\"O\n" +
 	"\n" +
 	"HintedPort\x12+\n" +
 	"\x04port\x18\x01 \x01(\v2\x17.fathom.session.v1.PortR\x04port\x12\x14\n" +

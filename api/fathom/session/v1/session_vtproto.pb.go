@@ -96,6 +96,7 @@ func (m *Hint) CloneVT() *Hint {
 	r.ChangedIndex = m.ChangedIndex
 	r.UnresponsiveAddress = m.UnresponsiveAddress
 	r.IsOutage = m.IsOutage
+	r.AwaitedAddress = m.AwaitedAddress
 	if rhs := m.Ports; rhs != nil {
 		tmpContainer := make([]*HintedPort, len(rhs))
 		for k, v := range rhs {
@@ -673,6 +674,9 @@ func (this *Hint) EqualVT(that *Hint) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.AwaitedAddress != that.AwaitedAddress {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1622,6 +1626,13 @@ func (m *Hint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AwaitedAddress) > 0 {
+		i -= len(m.AwaitedAddress)
+		copy(dAtA[i:], m.AwaitedAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AwaitedAddress)))
+		i--
+		dAtA[i] = 0x42
 	}
 	if len(m.SuspectedGateways) > 0 {
 		for iNdEx := len(m.SuspectedGateways) - 1; iNdEx >= 0; iNdEx-- {
@@ -3029,6 +3040,10 @@ func (m *Hint) SizeVT() (n int) {
 	if len(m.SuspectedGateways) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SuspectedGateways)*8)) + len(m.SuspectedGateways)*8
 	}
+	l = len(m.AwaitedAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4314,6 +4329,38 @@ func (m *Hint) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SuspectedGateways", wireType)
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AwaitedAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
