@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxQueuedBytes bounds the changes of one shard that wait for a snapshot or for the registry.
+	// maxQueuedBytes bounds the changes of one shard that wait for the registry. See isQueueFull for snapshots.
 	maxQueuedBytes = 32 << 20
 	// maxMergedRecordCount bounds the batches that are merged to save calls of the sink.
 	maxMergedRecordCount = 32
@@ -47,6 +47,8 @@ type shardProgress struct {
 	receivedIndex uint64
 	lastRecord    *Record
 	snapshot      *feedv1.SnapshotStart
+	// snapshotBytes is the size of the chunks that have arrived and are not installed.
+	snapshotBytes int
 	// queue holds the batches that the sink has not applied.
 	queue       []*feedv1.Batch
 	queuedBytes int
@@ -95,6 +97,7 @@ func (a *applier) receiveChunk(chunk *feedv1.SnapshotChunk) {
 	case chunk.IsLast:
 		progress.phase = phaseAwaitingInstall
 	default:
+		progress.snapshotBytes += len(chunk.Data)
 		a.sink.AddChunk(shard, chunk.Data)
 	}
 }
@@ -104,7 +107,7 @@ func (a *applier) receiveChunk(chunk *feedv1.SnapshotChunk) {
 func (a *applier) receiveBatch(batch *feedv1.Batch) {
 	progress := &a.shards[batch.Shard]
 	isNext := batch.PreviousIndex <= progress.receivedIndex && batch.Index > progress.receivedIndex
-	if !isNext || progress.phase == phaseNeedsSnapshot || progress.queuedBytes > maxQueuedBytes {
+	if !isNext || progress.phase == phaseNeedsSnapshot || a.isQueueFull(progress) {
 		return
 	}
 	for len(batch.Records) > 0 && batch.Records[0].Index <= progress.receivedIndex {
@@ -229,6 +232,7 @@ func (a *applier) installSnapshots(shards []int) {
 	a.applied = positions
 	for _, shard := range shards {
 		a.shards[shard].phase = phaseFollowing
+		a.shards[shard].snapshotBytes = 0
 		if a.relay != nil {
 			a.relay.Reset(shard, len(a.shards), a.epoch, positions.Indexes[shard])
 		}

@@ -36,13 +36,16 @@ type shardLog struct {
 	byteCount int
 	// snapshot is the latest one that subscribers may still share, or nil.
 	snapshot *encodedSnapshot
+	// If hasCatchUp is set, a subscriber of a recent snapshot has received nothing above catchUpIndex.
+	hasCatchUp   bool
+	catchUpIndex uint64
 }
 
 func (l *shardLog) appendEntry(entry logEntry) {
 	l.entries = append(l.entries, entry)
 	l.headIndex = entry.index
 	l.byteCount += entry.getSize()
-	for l.byteCount > retainedBytesPerShard && len(l.entries) > 1 {
+	for l.byteCount > retainedBytesPerShard && len(l.entries) > 1 && !l.isOldestNeeded() {
 		l.discardOldest()
 	}
 }

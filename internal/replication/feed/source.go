@@ -106,24 +106,41 @@ func (s *Source) Publish(shard int, index uint64, records []*Record) {
 }
 
 // discardOldestEntries enforces RetainedBytes, of which busy shards thus get more. It keeps the latest entry.
+// A log whose oldest entry a subscriber needs after a snapshot counts only toward a higher limit.
 func (s *Source) discardOldestEntries() {
 	for {
-		var oldest *shardLog
-		byteCount := 0
+		var oldest, oldestNeeded *shardLog
+		var byteCount, neededByteCount int
 		for _, log := range s.logs {
 			if log == nil || len(log.entries) == 0 {
 				continue
 			}
-			byteCount += log.byteCount
-			if oldest == nil || log.entries[0].sequence < oldest.entries[0].sequence {
-				oldest = log
+			if log.isOldestNeeded() {
+				neededByteCount += log.byteCount
+				oldestNeeded = selectOlderLog(oldestNeeded, log)
+			} else {
+				byteCount += log.byteCount
+				oldest = selectOlderLog(oldest, log)
 			}
 		}
-		if byteCount <= s.config.RetainedBytes || oldest.entries[0].sequence == s.publishedCount {
+		if neededByteCount > catchUpRetentionFactor*s.config.RetainedBytes {
+			oldest = oldestNeeded
+		} else if byteCount <= s.config.RetainedBytes {
+			return
+		}
+		if oldest.entries[0].sequence == s.publishedCount {
 			return
 		}
 		oldest.discardOldest()
 	}
+}
+
+// selectOlderLog returns the log whose first entry is older. a may be nil.
+func selectOlderLog(a, b *shardLog) *shardLog {
+	if a == nil || b.entries[0].sequence < a.entries[0].sequence {
+		return b
+	}
+	return a
 }
 
 // getLog returns nil for a shard that has not been reset. s.mutex must be held.
@@ -189,8 +206,14 @@ func (s *Source) updateHeartbeat() {
 		offer.StalenessMs = uint64(stalenessByShard[offer.Shard].Milliseconds())
 	}
 	isMainLeader := s.config.IsMainLeader != nil && s.config.IsMainLeader()
+	catchUpIndexes := s.findCatchUpIndexes()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for shard, log := range s.logs {
+		if log != nil {
+			log.catchUpIndex, log.hasCatchUp = catchUpIndexes[uint32(shard)]
+		}
+	}
 	s.publishRate += (float64(s.newByteCount)/HeartbeatInterval.Seconds() - s.publishRate) / rateSmoothing
 	s.newByteCount = 0
 	sendRate := s.publishRate * float64(len(s.streams))

@@ -30,6 +30,8 @@ type cursor struct {
 	sentChunkCount int
 	// endChunkCount is the value of sentChunkCount after the next frame.
 	endChunkCount int
+	// catchUpEnd is catchUpTime after the last chunk of a snapshot was sent.
+	catchUpEnd time.Time
 }
 
 // Stream selects what a Source sends to one subscriber. Its methods are safe for concurrent use.
@@ -228,6 +230,7 @@ func (s *Stream) addSnapshotChunks(c *cursor, frame *feedv1.Frame) error {
 		addChunk(&feedv1.SnapshotChunk{IsLast: true})
 		c.Kind = feedv1.Subscription_KIND_RESUME
 		c.snapshot = nil
+		c.catchUpEnd = time.Now().Add(catchUpTime)
 	}
 	return nil
 }
