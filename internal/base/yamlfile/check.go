@@ -21,6 +21,8 @@ type nodeChecker struct {
 	format Format
 	// isChecked keeps the work linear in the file's size, however aliases are nested.
 	isChecked map[aliasUse]bool
+	// fieldTypes caches the results of listFieldTypes.
+	fieldTypes map[reflect.Type]map[string]reflect.Type
 }
 
 type aliasUse struct {
@@ -63,7 +65,11 @@ func (c nodeChecker) checkNode(node *yaml.Node, target reflect.Type, path string
 }
 
 func (c nodeChecker) checkMapping(node *yaml.Node, target reflect.Type, path string) error {
-	fieldTypes := listFieldTypes(target)
+	fieldTypes, isCached := c.fieldTypes[target]
+	if !isCached {
+		fieldTypes = listFieldTypes(target)
+		c.fieldTypes[target] = fieldTypes
+	}
 	lineByKey := map[string]int{}
 	for key, value := range iterateEntries(node) {
 		fieldPath := strings.TrimPrefix(fmt.Sprintf("%s.%.100s", path, key.Value), ".")

@@ -17,8 +17,12 @@ import (
 // versionField is the top-level key of the format version. A file without it has version 1.
 const versionField = "format_version"
 
-// maxEntryCount bounds the memory of the parser, which builds the whole tree at about 200 bytes for each node.
-const maxEntryCount = 3_000_000
+// The parser builds the whole tree, at about 200 bytes for each node. So a file may have baseEntryCount keys and list
+// elements, or one for each minBytesPerEntry bytes if that is more.
+const (
+	baseEntryCount   = 3_000_000
+	minBytesPerEntry = 12
+)
 
 // Format describes one kind of file.
 type Format struct {
@@ -52,8 +56,8 @@ func (f Format) Decode(input io.Reader, target any) error {
 	if len(content) > f.MaxSize {
 		return fmt.Errorf("the file is larger than the limit of %d bytes", f.MaxSize)
 	}
-	if count := countEntries(content); count > maxEntryCount {
-		return fmt.Errorf("the file has up to %d keys and list elements; the limit is %d", count, maxEntryCount)
+	if count, limit := countEntries(content), max(baseEntryCount, len(content)/minBytesPerEntry); count > limit {
+		return fmt.Errorf("the file has up to %d keys and list elements; the limit is %d", count, limit)
 	}
 	root, err := parseDocument(content)
 	if err != nil {
@@ -63,7 +67,7 @@ func (f Format) Decode(input io.Reader, target any) error {
 	if err := f.checkVersion(root); err != nil {
 		return err
 	}
-	checker := nodeChecker{format: f, isChecked: map[aliasUse]bool{}}
+	checker := nodeChecker{format: f, isChecked: map[aliasUse]bool{}, fieldTypes: map[reflect.Type]map[string]reflect.Type{}}
 	if err := checker.checkNode(root, reflect.TypeOf(target), ""); err != nil {
 		return addLikelyCause(err, content)
 	}

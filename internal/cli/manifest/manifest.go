@@ -14,8 +14,8 @@ import (
 // FormatVersion is the version of an export. Unlike version 1, it requires the key end.
 const FormatVersion = 2
 
-// MaxFileSize is the limit on a manifest in bytes. It holds a tenant at the default quotas.
-const MaxFileSize = 32 << 20
+// MaxFileSize is the limit on a manifest in bytes. It holds the export of a tenant at the highest port quota.
+const MaxFileSize = 512 << 20
 
 // Manifest describes a tenant. A nil section leaves that kind of resource alone;
 // any other section lists all resources of its kind.
