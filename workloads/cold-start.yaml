@@ -5,7 +5,6 @@ extends: region.yaml
 name: cold-start
 duration: 100s
 
-policy: {allow_list_share: 0.1}
 changes: {timeout: 45s}
 # The traffic of region.yaml, and a few TCP streams that show whether the restart loses connection state.
 traffic:

@@ -61,7 +61,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newRunCommand(), newCheckCommand(), newCompareCommand(), newSearchCommand(),
-		newLayoutCommand(), newProbeCommand(), newDatapathCommand(), newLoadCommand())
+		newLayoutCommand(), newEnrollCommand(), newProbeCommand(), newDatapathCommand(), newLoadCommand())
 	return root
 }
 
@@ -148,6 +148,19 @@ func newLayoutCommand() *cobra.Command {
 				fmt.Fprintln(command.OutOrStdout(), process.Name, process.IP)
 			}
 			return nil
+		},
+	}
+}
+
+func newEnrollCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "enroll DIR",
+		Short: "Enroll the hosts of a layout before their simulators start, for run --load-only",
+		Long: "Enroll the hosts of a layout before their simulators start, for run --load-only.\n\n" +
+			"Only the controllers must run. Afterwards, copy each DIR/data/simhost-K to the data directory of its machine.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return bench.EnrollHosts(command.Context(), arguments[0])
 		},
 	}
 }

@@ -57,6 +57,7 @@ type result struct {
 	ViolationCount int `json:"violation_count"`
 	DeliveryCount  int `json:"delivery_count"`
 	Violations     []struct{ Description string }
+	Exemptions     map[string]int
 	Faults         []analysis.Recovery
 	Calls          []record.CallCounts
 	Failovers      record.Failovers
@@ -103,6 +104,14 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 
 // startLayout starts a cluster from the scripts that layout writes, with loopback addresses for machines.
 func startLayout(t *testing.T) (directory string) {
+	directory, scripts := writeLayout(t)
+	// The second execution of a script finds its processes running.
+	runScripts(t, append(scripts, scripts...)...)
+	return directory
+}
+
+// writeLayout returns the start scripts of the servers and of the simulators. Their processes end with the test.
+func writeLayout(t *testing.T) (directory string, scripts []string) {
 	directory = filepath.Join(t.TempDir(), "cluster with spaces")
 	network := fmt.Sprintf("127.%d.%d", 1+rand.IntN(254), rand.IntN(255))
 	machines := writeFile(t, fmt.Sprintf(`hosts: 100
@@ -125,14 +134,16 @@ machines:
 	scripts, err := filepath.Glob(filepath.Join(directory, "start", "*.sh"))
 	require.NoError(t, err)
 	require.Len(t, scripts, 2)
-	// The second execution of a script finds its processes running.
-	for _, script := range append(scripts, scripts...) {
+	return directory, scripts
+}
+
+func runScripts(t *testing.T, scripts ...string) {
+	for _, script := range scripts {
 		command := exec.Command(script)
 		command.Env = append(os.Environ(), "FATHOM="+filepath.Join(binaryDirectory, "fathom"))
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, string(output))
 	}
-	return directory
 }
 
 func TestRunOnExistingClusterAndCheckAgain(t *testing.T) {

@@ -74,6 +74,10 @@ func newRunCommand() *cobra.Command {
 		"`DIR` of an existing cluster, from layout or fathom dev up")
 	flags.BoolVar(&f.options.KeepState, "keep-state", false,
 		"keep the local cluster's data, or the run's tenants in an existing cluster")
+	flags.BoolVar(&f.options.LoadOnly, "load-only", false,
+		"only create the tenants in an existing cluster, for later runs with --after; only its controllers must run")
+	flags.StringVar(&f.options.EarlierDirectory, "after", "",
+		"continue on the tenants of the last run, whose output is in `DIR` and which had --keep-state or --load-only")
 	flags.BoolVar(&f.options.ExternalFaults, "external-faults", false,
 		"omit the workload's faults of processes, and the check: apply faults yourself, then use check --faults")
 	flags.TextVar(&f.options.Share, "generator", plan.Share{},
@@ -84,6 +88,7 @@ func newRunCommand() *cobra.Command {
 	for _, name := range []string{"controllers", "argument", "fathom"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
+	command.MarkFlagsMutuallyExclusive("load-only", "after")
 	return command
 }
 
@@ -96,7 +101,7 @@ func (f *runFlags) run(command *cobra.Command, arguments []string) error {
 	if errors.Is(err, faults.ErrNeedsNamespace) {
 		return repeatInNamespace(command.Context(), f.options.Workload.Seed)
 	}
-	if err != nil || f.options.ExternalFaults || f.skipsCheck || f.options.Share.Count > 1 {
+	if err != nil || f.options.ExternalFaults || f.skipsCheck || f.options.LoadOnly || f.options.Share.Count > 1 {
 		return err
 	}
 	return checkRun(command, f.options.OutputDirectory, "", *f.format)
@@ -107,6 +112,9 @@ func (f *runFlags) completeOptions(path string) (err error) {
 	options := &f.options
 	if options.Share.Count > 1 && (options.ClusterDirectory == "" || f.overrides.Seed == 0) {
 		return errors.New("--generator needs --cluster and --seed")
+	}
+	if (options.LoadOnly || options.EarlierDirectory != "") && options.ClusterDirectory == "" {
+		return errors.New("--load-only and --after need --cluster")
 	}
 	if f.startTime != 0 {
 		options.MeasurementStart = time.Unix(f.startTime, 0)

@@ -36,6 +36,10 @@ type Options struct {
 	FathomPath string
 	// KeepState keeps a local cluster's data, or the run's tenants in an existing cluster.
 	KeepState bool
+	// LoadOnly ends the run once the tenants exist, and keeps them. It needs only the controllers of an existing cluster.
+	LoadOnly bool
+	// EarlierDirectory, unless it is empty, is the output directory of the last run on the tenants that this one uses.
+	EarlierDirectory string
 	// Profile saves a CPU profile of the first process of each role.
 	Profile bool
 	// ExternalFaults means that another program applies the faults of processes. Run omits those of
@@ -59,6 +63,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	// Each collection delays the generator, which allocates over 100 MB/s at 50,000 changes/s.
 	relaxCollector(300)
+	options.KeepState = options.KeepState || options.LoadOnly
 	r := &runner{Options: options, startTime: time.Now()}
 	return errors.Join(r.execute(ctx), r.close(ctx))
 }

@@ -16,8 +16,12 @@ import (
 )
 
 func (r *runner) generatePlan(targetCounts map[workload.Keyword]int) (err error) {
-	r.plan, err = plan.Generate(r.Workload, targetCounts)
-	if err == nil && r.ExternalFaults {
+	if err := r.readEarlierRun(); err != nil {
+		return err
+	}
+	r.inputs = append(r.inputs, plan.Input{Workload: r.Workload, TargetCounts: targetCounts, IsLoadOnly: r.LoadOnly})
+	r.plan, err = plan.GenerateContinuation(r.inputs)
+	if err == nil && (r.ExternalFaults || r.LoadOnly) {
 		r.plan.Faults = slices.DeleteFunc(r.plan.Faults, faults.NeedsCluster)
 	}
 	return err
@@ -104,8 +108,12 @@ func (r *runner) openExistingCluster(ctx context.Context) (err error) {
 	if len(r.Workload.ControllerChanges) > 0 && !r.ExternalFaults {
 		return errors.New("controller_changes needs a local cluster; pass --external-faults, and make them yourself")
 	}
-	r.logf("seed %d: waiting for %d processes", r.Workload.Seed, len(r.target.Processes))
-	for _, process := range r.target.Processes {
+	processes := r.target.Processes
+	if r.LoadOnly {
+		processes = r.target.ListByRole(inventory.Controller)
+	}
+	r.logf("seed %d: waiting for %d processes", r.Workload.Seed, len(processes))
+	for _, process := range processes {
 		if err := r.waitUntil(ctx, readinessTimeout, process.Name+" is not ready", process.CheckReadiness); err != nil {
 			return err
 		}

@@ -38,6 +38,11 @@ type runner struct {
 	Options
 	startTime time.Time
 	plan      *plan.Plan
+	// inputs ends with that of this run. earlierState is nil unless the run continues another and has not yet written.
+	inputs       []plan.Input
+	earlierState *load.State
+	// hasAdoptedEarlierRun is set once the earlier run's leftover ports are deleted.
+	hasAdoptedEarlierRun bool
 	// cluster, network and disks are set only for a local cluster.
 	cluster *devcluster.Cluster
 	network *faults.Network
@@ -66,10 +71,16 @@ func (r *runner) execute(ctx context.Context) (err error) {
 	r.record = r.newRecord()
 	if r.Share.Count > 1 {
 		r.rendezvous = load.NewRendezvous(r.target.Client, r.plan, r.Workload.Seed, r.Share.Count)
+	}
+	if r.earlierState == nil {
 		r.plan.SelectShare(r.Share)
+	} else {
+		r.plan.SelectTenants(func(tenant int) bool { return r.earlierState.TenantIDs[tenant] != 0 })
 	}
 	run := r.runPrimary
-	if r.Share.Index > 0 {
+	if r.LoadOnly {
+		run = r.loadTenants
+	} else if r.Share.Index > 0 {
 		run = r.runSecondary
 		description := "waiting for a first generator with the same workload and flags"
 		if err := r.waitUntil(ctx, maxRendezvousDelay, description, r.rendezvous.CheckOpen); err != nil {
@@ -83,10 +94,19 @@ func (r *runner) execute(ctx context.Context) (err error) {
 	}
 	r.driver = load.NewDriver(r.plan, r.target, r.history, r.Workload.Changes.Timeout)
 	err = run(ctx)
-	if err := errors.Join(err, r.history.Close()); err != nil {
+	if err := r.history.Close(); err != nil {
 		return err
 	}
-	return r.record.SaveGenerator(r.OutputDirectory, r.Share.Index)
+	if err != nil {
+		return errors.Join(err, r.saveUnchangedState(ctx))
+	}
+	if !r.LoadOnly {
+		err = r.record.SaveGenerator(r.OutputDirectory, r.Share.Index)
+	}
+	if r.KeepState && r.cluster == nil {
+		err = errors.Join(err, r.saveState())
+	}
+	return err
 }
 
 // runPrimary is the run of the only generator, or of the first.
@@ -98,7 +118,11 @@ func (r *runner) runPrimary(ctx context.Context) error {
 	topology := r.target.BuildTopology()
 	topology.FeatureVersion = status.FeatureVersion
 	r.history.AddEvent(&simv1.Event{Event: &simv1.Event_Topology{Topology: topology}})
-	if err := r.loadInitialState(ctx); err != nil {
+	prepare := r.loadInitialState
+	if r.earlierState != nil {
+		prepare = r.continueEarlierRun
+	}
+	if err := prepare(ctx); err != nil {
 		return err
 	}
 	r.waitForLeaders(ctx)
@@ -184,6 +208,7 @@ func (r *runner) loadTenants(ctx context.Context) error {
 	if err := r.driver.LoadInitialState(ctx); err != nil {
 		return fmt.Errorf("load the initial state: %w", err)
 	}
+	r.logf("loaded all %d ports of this generator", r.driver.LoadedPortCount.Load())
 	return nil
 }
 
@@ -234,8 +259,6 @@ func (r *runner) newRecord() *record.Run {
 func (r *runner) deleteTenants(ctx context.Context) (err error) {
 	if r.Share.Index > 0 {
 		err = r.waitUntil(ctx, maxRendezvousDelay, "waiting for the first generator to end", r.rendezvous.CheckClosed)
-	} else if r.rendezvous != nil {
-		err = r.rendezvous.Close(ctx)
 	}
 	r.logf("deleting the tenants")
 	return errors.Join(err, r.driver.DeleteTenants(ctx))
@@ -244,6 +267,11 @@ func (r *runner) deleteTenants(ctx context.Context) (err error) {
 // close stops a local cluster and removes the run's state.
 func (r *runner) close(ctx context.Context) error {
 	var errs []error
+	if r.rendezvous != nil && r.Share.Index == 0 && r.driver != nil && !r.LoadOnly && ctx.Err() == nil {
+		if err := r.rendezvous.Close(ctx); err != nil {
+			r.logf("the generators' tenant remains: %v", err)
+		}
+	}
 	if r.driver != nil && r.cluster == nil && !r.KeepState && ctx.Err() == nil {
 		if err := r.deleteTenants(ctx); err != nil {
 			r.logf("some tenants remain: %v", err)

@@ -11,7 +11,7 @@ import (
 // runSecondary is the run of a generator other than the first. It makes its share of the load, and
 // leaves the recording, the monitors and the faults to the first.
 func (r *runner) runSecondary(ctx context.Context) error {
-	if err := r.loadTenants(ctx); err != nil {
+	if err := r.prepareTenants(ctx); err != nil {
 		return err
 	}
 	runtime.GC()
@@ -39,4 +39,15 @@ func (r *runner) runSecondary(ctx context.Context) error {
 	r.logf("saved %d changes; lateness p99 %.1f ms",
 		r.driver.SavedChangeCount.Load(), r.record.Generator.LatenessP99Milliseconds)
 	return ctx.Err()
+}
+
+// prepareTenants loads the tenants of a generator other than the first, or continues on those of the earlier run.
+func (r *runner) prepareTenants(ctx context.Context) error {
+	if r.earlierState == nil {
+		return r.loadTenants(ctx)
+	}
+	if err := r.adoptEarlierRun(ctx); err != nil {
+		return err
+	}
+	return r.rendezvous.PublishPortCount(ctx, r.Share.Index, r.driver.CountEarlierPorts())
 }

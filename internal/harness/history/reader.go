@@ -21,6 +21,8 @@ type File struct {
 	Path   string
 	Header *simv1.Header
 	blocks []block
+	// isEarlier is set for a file of a run that the history's run continued.
+	isEarlier bool
 }
 
 // block locates the compressed payload of one block.
@@ -43,6 +45,20 @@ type Visitor struct {
 
 // ListFiles returns the history files in directory, ordered by source and start time.
 func ListFiles(directory string) ([]File, error) {
+	files, err := indexFiles(directory)
+	if err != nil {
+		return nil, err
+	}
+	earlierFiles, err := listEarlierFiles(directory)
+	if err != nil {
+		return nil, err
+	}
+	return slices.SortedFunc(slices.Values(append(files, earlierFiles...)), func(a, b File) int {
+		return cmp.Or(cmp.Compare(a.Header.Source, b.Header.Source), cmp.Compare(a.Header.StartTime, b.Header.StartTime))
+	}), nil
+}
+
+func indexFiles(directory string) ([]File, error) {
 	entries, err := os.ReadDir(directory)
 	if err != nil {
 		return nil, err
@@ -58,9 +74,6 @@ func ListFiles(directory string) ([]File, error) {
 		}
 		files = append(files, file)
 	}
-	slices.SortFunc(files, func(a, b File) int {
-		return cmp.Or(cmp.Compare(a.Header.Source, b.Header.Source), cmp.Compare(a.Header.StartTime, b.Header.StartTime))
-	})
 	return files, nil
 }
 
@@ -99,7 +112,7 @@ func (f File) Split(partBytes int64) (parts []File) {
 	first := 0
 	for index, current := range f.blocks {
 		if current.offset-f.blocks[first].offset >= partBytes || index == len(f.blocks)-1 {
-			parts = append(parts, File{f.Path, f.Header, f.blocks[first : index+1]})
+			parts = append(parts, File{f.Path, f.Header, f.blocks[first : index+1], f.isEarlier})
 			first = index + 1
 		}
 	}
@@ -127,6 +140,9 @@ func (f File) CountBytes() (sizes Sizes) {
 // Read passes the records of the file to visitor. endTime is 0 if the
 // file has no end block, because its writer was killed or is still running.
 func (f File) Read(visitor Visitor) (endTime int64, err error) {
+	if f.isEarlier {
+		visitor = visitor.restrictToWrites()
+	}
 	err = readBlocks(f.Path, func(reader *blockReader) (err error) {
 		for _, current := range f.blocks {
 			switch current.kind {

@@ -44,6 +44,15 @@ type enrolledHost struct {
 	Certificate []byte `json:"certificate"`
 }
 
+// Enroll enrolls the hosts of a simulator before its first start, and saves their credentials in its data directory.
+func Enroll(ctx context.Context, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	_, _, err := enrollHosts(ctx, &config, filepath.Join(config.DataDirectory, "credentials"))
+	return err
+}
+
 // enrollHosts returns the configured hosts in order, from directory or newly
 // enrolled. It calls the API only for hosts that have no saved certificate.
 func enrollHosts(

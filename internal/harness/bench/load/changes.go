@@ -66,7 +66,7 @@ func (d *Driver) runChange(ctx context.Context, index int32, origin int64) {
 		d.dispatcher.markReturned(index)
 		return
 	}
-	response, err := d.sendChange(ctx, *change, strconv.Itoa(int(index)), origin)
+	response, err := d.sendChange(ctx, *change, d.requestIDPrefix+strconv.Itoa(int(index)), origin)
 	d.changes[index].isSaved = err == nil
 	d.changes[index].latency = time.Duration(history.Now()-origin) - change.Due
 	d.dispatcher.markReturned(index)

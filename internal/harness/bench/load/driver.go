@@ -4,6 +4,7 @@ package load
 
 import (
 	"context"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,8 @@ type Driver struct {
 	target        *target.Target
 	history       *history.Writer
 	changeTimeout time.Duration
+	// requestIDPrefix separates the request IDs of the runs on the same tenants.
+	requestIDPrefix string
 
 	// tenantIDs and portIDs hold 0 until the creation is saved.
 	tenantIDs, portIDs   []atomic.Uint64
@@ -67,6 +70,9 @@ func NewDriver(p *plan.Plan, target *target.Target, writer *history.Writer, chan
 		refusals:      map[string]*record.Refusal{},
 	}
 	d.lastChangedTenant.Store(plan.None)
+	if p.RunIndex > 0 {
+		d.requestIDPrefix = "run-" + strconv.Itoa(p.RunIndex) + "-"
+	}
 	return d
 }
 

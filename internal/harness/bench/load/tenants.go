@@ -24,6 +24,8 @@ const (
 	// limit the rate of small ones.
 	maxLoadOperations = 128 * input.MaxOperationsPerWrite
 	minTenantWeight   = 128
+	// maxWritesPerTenant batches of ports are in progress at a time, so that a large tenant does not end the load alone.
+	maxWritesPerTenant = 8
 	// loadTimeout bounds the attempts of one write that the cluster is too busy to save.
 	loadTimeout = 5 * time.Minute
 	// maxLoadBytes keeps a write of wide rules well below the API's limits on requests and results.
@@ -83,7 +85,7 @@ func (d *Driver) writeUnmeasured(
 	ctx context.Context, tenant int32, requestPrefix string, operations []*fathomv1.Operation,
 ) (*fathomv1.WriteResponse, error) {
 	return writePersistently(ctx, func(attempt int) (*fathomv1.WriteResponse, error) {
-		requestID := requestPrefix + "-" + strconv.Itoa(attempt)
+		requestID := d.requestIDPrefix + requestPrefix + "-" + strconv.Itoa(attempt)
 		return d.write(ctx, writeCall{tenant: tenant, requestID: requestID, operations: operations})
 	})
 }
@@ -121,15 +123,31 @@ func (d *Driver) loadTenant(ctx context.Context, index int32) error {
 	for _, step := range steps {
 		operations = append(operations, d.buildOperations(&step)...)
 	}
-	var results []*fathomv1.OperationResult
-	for len(results) < len(operations) {
-		batch := selectBatch(operations[len(results):])
-		response, err := d.writeUnmeasured(ctx, index, "load-"+strconv.Itoa(len(results)), batch)
-		if err != nil {
+	results := make([]*fathomv1.OperationResult, len(operations))
+	writeBatch := func(first int, batch []*fathomv1.Operation) error {
+		response, err := d.writeUnmeasured(ctx, index, "load-"+strconv.Itoa(first), batch)
+		if err == nil {
+			d.tenantIDs[index].Store(response.TenantId)
+			copy(results[first:], response.Results)
+		}
+		return err
+	}
+	// The first batch creates the tenant, and routes name ports. Only the batches between those are independent.
+	var portWrites errgroup.Group
+	portWrites.SetLimit(maxWritesPerTenant)
+	for end := 0; end < len(operations); {
+		first, batch := end, selectBatch(operations[end:])
+		end += len(batch)
+		if first > 0 && end < firstPortResult+int(tenant.Ports.Count) {
+			portWrites.Go(func() error { return writeBatch(first, batch) })
+			continue
+		}
+		if err := portWrites.Wait(); err != nil {
 			return err
 		}
-		d.tenantIDs[index].Store(response.TenantId)
-		results = append(results, response.Results...)
+		if err := writeBatch(first, batch); err != nil {
+			return err
+		}
 	}
 	for _, step := range steps {
 		d.noteSaved(&step, results[firstPortResult:])

@@ -40,7 +40,10 @@ type arrival struct {
 }
 
 // burstBatch is shared by the arrivals that boot and delete one batch. ports.First is set by the boot.
-type burstBatch struct{ ports Range }
+type burstBatch struct {
+	ports     Range
+	isDeleted bool
+}
 
 func newMixChoice(mix workload.Mix) weightedChoice {
 	return newWeightedChoice(mix.Boot, mix.Delete, mix.Firewall, mix.Route, mix.Move, mix.Tag)
@@ -135,7 +138,7 @@ func (g *generator) scheduleBurst(burst workload.Burst) {
 			callCount = portCount
 		}
 		for range callCount {
-			batch := &burstBatch{Range{Count: int32(portCount / callCount)}}
+			batch := &burstBatch{ports: Range{Count: int32(portCount / callCount)}}
 			next := arrival{tenant: tenant, batch: batch, isExtra: g.tenants[tenant].specification.Heavy}
 			if bootTime < g.workload.Duration {
 				next.due = bootTime
@@ -185,8 +188,10 @@ func (g *generator) addArrivalChange(arrival *arrival) {
 	case arrival.batch != nil && kind == mixBoot:
 		arrival.batch.ports.First = int32(len(g.Ports))
 		g.bootPorts(tenant, int(arrival.batch.ports.Count), arrival.probeCount)
+		g.bootedBatches = append(g.bootedBatches, arrival.batch)
 	case arrival.batch != nil:
 		g.deletePorts(arrival.batch.ports)
+		arrival.batch.isDeleted = true
 	case arrival.probeCount > 0 && kind == mixFirewall:
 		g.probeRevocation(tenant)
 	case kind == mixFirewall:
@@ -281,6 +286,10 @@ func (g *generator) bootPorts(tenant int32, count, probeCount int) {
 
 func (g *generator) deletePorts(ports Range) {
 	g.addPortChange(Change{Kind: DeletePort, Resources: ports})
+	g.freeAddresses(ports)
+}
+
+func (g *generator) freeAddresses(ports Range) {
 	state := &g.tenants[g.Ports[ports.First].Tenant]
 	for port := ports.First; port < ports.End(); port++ {
 		state.freedAddresses = append(state.freedAddresses, port)

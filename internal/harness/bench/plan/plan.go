@@ -29,6 +29,10 @@ type Plan struct {
 	Flows   []Flow
 	Probes  []Probe
 	Faults  []Fault
+	// RunIndex is the number of earlier runs on the same tenants, and EarlierPortCount that of their elements of Ports.
+	RunIndex, EarlierPortCount int
+	// LeftoverPorts holds the ports that the bursts of the previous run did not delete. The plan counts them as deleted.
+	LeftoverPorts []Range
 	// prerequisites holds the lists that Change.prerequisites selects.
 	prerequisites []int32
 }
@@ -243,6 +247,10 @@ type generator struct {
 	deletionDeficit int
 	// probedPorts holds, oldest first, the new ports that become mutable when their boot probe has ended.
 	probedPorts []int32
+	// bootedBatches holds the batches of bursts, in the order of their boots.
+	bootedBatches []*burstBatch
+	// earlierFlowCount is the number of flows in the runs that this one continues.
+	earlierFlowCount int
 	// heavyFlows, lightFlows and routedFlows index Flows. They include ended flows until a draw removes them.
 	heavyFlows, lightFlows, routedFlows []int32
 	// sentFlows indexes Flows by their mutable source port. It holds those that started on the port's current host.
@@ -261,29 +269,22 @@ type generator struct {
 
 // Generate expands w. targetCounts gives the number of processes or hosts of each role, for faults.
 func Generate(w *workload.Workload, targetCounts map[workload.Keyword]int) (*Plan, error) {
-	g := &generator{
-		Plan:             &Plan{},
-		workload:         w,
-		random:           rand.New(rand.NewPCG(w.Seed, 0)),
-		offloadedPairs:   map[[2]int32]bool{},
-		sentFlows:        map[int32][]int32{},
-		cordonEnds:       map[uint32]time.Duration{},
-		revokedPairFlows: map[uint64]bool{},
-	}
+	return GenerateContinuation([]Input{{Workload: w, TargetCounts: targetCounts}})
+}
+
+// generateRun adds the changes, flows, probes and faults of g.workload.
+func (g *generator) generateRun(targetCounts map[workload.Keyword]int) error {
 	for _, step := range []func() error{
-		g.generatePopulation, g.scheduleChanges, g.scheduleTraffic, g.scheduleTransientTenants,
-		func() error { return g.scheduleFaults(targetCounts) },
+		g.scheduleChanges, g.scheduleTraffic, g.scheduleTransientTenants,
+		func() error { return g.scheduleFaults(targetCounts) }, g.runEvents,
 	} {
 		if err := step(); err != nil {
-			return nil, err
+			return err
 		}
-	}
-	if err := g.runEvents(); err != nil {
-		return nil, err
 	}
 	slices.SortFunc(g.Flows, func(a, b Flow) int { return cmp.Compare(a.Start, b.Start) })
 	slices.SortStableFunc(g.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
-	return g.Plan, nil
+	return nil
 }
 
 func (g *generator) schedule(time time.Duration, run func()) {

@@ -66,11 +66,16 @@ func (g *generator) changeResource(tenant int32, kind ChangeKind, resource poole
 	return resource
 }
 
+// isObserved reports whether the probes of change have ended. change is None for one of an earlier run.
+func (g *generator) isObserved(change int32) bool {
+	return change == None || g.now-g.Changes[change].Due > g.workload.Probes.Timeout+time.Second
+}
+
 // changePool deletes an aimed resource whose effect has been observed, or else deletes or creates a random one.
 func (g *generator) changePool(tenant int32, pool *resourcePool, createRandom func(tenant int32)) {
 	var resource pooledResource
 	switch {
-	case len(pool.aimed) > 0 && g.now-g.Changes[pool.aimed[0].change].Due > g.workload.Probes.Timeout+time.Second:
+	case len(pool.aimed) > 0 && g.isObserved(pool.aimed[0].change):
 		resource = removeFirst(&pool.aimed)
 	case len(pool.random) > pool.initialSize:
 		resource = removeAt(&pool.random, g.random.IntN(max(1, len(pool.random)-1)))

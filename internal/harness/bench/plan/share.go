@@ -52,11 +52,20 @@ func (p *Plan) SelectShare(share Share) {
 		costs[p.Changes[index].Tenant]++
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(costs[b], costs[a]) })
+	isOwn := make([]bool, len(p.Tenants))
 	totals := make([]int, share.Count)
 	for _, tenant := range order {
 		lightest := slices.Index(totals, slices.Min(totals))
 		totals[lightest] += costs[tenant]
-		p.Tenants[tenant].IsInOtherShare = lightest != share.Index
+		isOwn[tenant] = lightest == share.Index
+	}
+	p.SelectTenants(func(tenant int) bool { return isOwn[tenant] })
+}
+
+// SelectTenants is SelectShare for the share with the tenants whose index isOwn accepts.
+func (p *Plan) SelectTenants(isOwn func(tenant int) bool) {
+	for tenant := range p.Tenants {
+		p.Tenants[tenant].IsInOtherShare = !isOwn(tenant)
 	}
 	p.Flows = slices.DeleteFunc(p.Flows, func(flow Flow) bool {
 		return p.Tenants[p.Ports[flow.Source].Tenant].IsInOtherShare

@@ -220,9 +220,10 @@ func (g *generator) drawSameHostPair(classIndex int) (portPair, error) {
 
 // addFlow assigns the ID, the host and a missing source port of flow, and returns its index.
 func (g *generator) addFlow(classIndex int, flow Flow) int32 {
-	flow.ID = uint64(classIndex+1)<<flowClassShift | uint64(len(g.Flows)+1)
+	number := g.earlierFlowCount + len(g.Flows)
+	flow.ID = uint64(classIndex+1)<<flowClassShift | uint64(number+1)
 	flow.Host = g.ports[flow.Source].host
-	flow.SourcePort = cmp.Or(flow.SourcePort, uint16(firstSourcePort+len(g.Flows)%(1<<16-firstSourcePort)))
+	flow.SourcePort = cmp.Or(flow.SourcePort, uint16(firstSourcePort+number%(1<<16-firstSourcePort)))
 	index := int32(len(g.Flows))
 	g.Flows = append(g.Flows, flow)
 	if g.isMutable(flow.Source) {

@@ -61,7 +61,11 @@ func (w *Workload) decode(path string, depth int) error {
 		if depth == maxExtensionDepth {
 			return fmt.Errorf("%s: extends: %q exceeds the limit of %d levels", path, own.Extends, maxExtensionDepth)
 		}
-		if err := w.decode(filepath.Join(filepath.Dir(path), own.Extends), depth+1); err != nil {
+		basePath := own.Extends
+		if !filepath.IsAbs(basePath) {
+			basePath = filepath.Join(filepath.Dir(path), basePath)
+		}
+		if err := w.decode(basePath, depth+1); err != nil {
 			return err
 		}
 	}
