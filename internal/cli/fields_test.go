@@ -36,7 +36,7 @@ func TestEveryFieldPassesThroughCommandsAndManifests(t *testing.T) {
 				"max_packets_per_second": {"max-packets-per-second", "1000", "2000"},
 			},
 			// The last four need other resources, so TestEveryOperationPassesThroughTokensCommandsAndFiles has them.
-			otherFields: "id name tenant_id tenant host host_id generation bound_version subnets new_name update_fields " +
+			otherFields: "id name dns_name tenant_id tenant host host_id generation bound_version subnets new_name update_fields " +
 				"public_addresses public_ip_addresses nat nat_block",
 		},
 		"subnet": {

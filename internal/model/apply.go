@@ -99,7 +99,7 @@ func (t *Tenant) putPort(message *statev1.Port, delta *Delta) error {
 		if before.TenantID() != t.id {
 			return fmt.Errorf("port %d belongs to tenant %d", message.Id, before.TenantID())
 		}
-		ports.remove(t, slot)
+		ports.removeRecord(t, slot)
 	}
 	slot, err := ports.insert(t, message)
 	if err != nil {

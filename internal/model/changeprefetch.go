@@ -62,6 +62,7 @@ func (p *changePrefetcher) addChangedIndexEntries(change *prefetchedChange) {
 	if port := change.mutation.GetPutPort(); port != nil {
 		p.addPortInsertion(ports, change.tenantID, port)
 		p.addHostHeadEntry(change, port.HostId)
+		p.addLabelEntry(ports, change.tenantID, port.DnsLabel)
 	} else if change.portID != 0 {
 		p.addHashEntry(&ports.byID, hashID(change.portID))
 	}
@@ -81,6 +82,9 @@ func (p *changePrefetcher) addChangedRecords(change *prefetchedChange) {
 		change.portSlot = addIndexedRecord(&p.Prefetcher, &ports.byID, &ports.records, hashID(change.portID))
 		p.addLink(&ports.tenantLists, change.portSlot)
 		p.addLink(&ports.hostLists, change.portSlot)
+		if change.mutation.GetDeletePortId() != 0 {
+			p.addLabelHead(ports, change.portSlot)
+		}
 	}
 }
 
@@ -99,6 +103,10 @@ func (p *changePrefetcher) addNeighbors(change *prefetchedChange) {
 		p.addHashEntry(&ports.byAddress, hashAddress(port.TenantID(), port.address(0)))
 	}
 	p.addHostHeadEntry(change, port.HostID())
+	if ports.labels != nil && change.mutation.GetDeletePortId() != 0 {
+		var buffer labelBuffer
+		p.addLabelEntry(ports, port.TenantID(), ports.labels.getPages().appendLabel(buffer[:0], change.portSlot))
+	}
 	for _, lists := range [...]*slotLists{&ports.tenantLists, &ports.hostLists} {
 		if own := lists.findLink(change.portSlot); own != nil {
 			p.addLink(lists, own.previous)

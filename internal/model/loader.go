@@ -19,9 +19,11 @@ const maxReservedPortCount = 1 << 22
 
 // Field numbers of statev1.ShardChunk and statev1.Tenant.
 const (
-	chunkHeaderField  = 1
-	chunkTenantsField = 2
-	chunkPortsField   = 3
+	chunkHeaderField       = 1
+	chunkTenantsField      = 2
+	chunkPortsField        = 3
+	chunkLabelsField       = 4
+	chunkHasAllLabelsField = 5
 
 	tenantIDField        = 1
 	tenantVersionField   = 2
@@ -52,6 +54,7 @@ type Loader struct {
 	receivedPortCount int
 	// hasUnknownFields is set once a decoder has skipped a field.
 	hasUnknownFields bool
+	hasAllLabels     bool
 }
 
 // NewLoader returns a Loader for the tenant shard with this index.
@@ -89,7 +92,7 @@ func visitFields(encoded []byte, visit func(field protowire.Number, number uint6
 
 // Load adds the next chunk, and does not retain it.
 func (l *Loader) Load(encoded []byte) error {
-	err := visitFields(encoded, func(field protowire.Number, _ uint64, content []byte) error {
+	err := visitFields(encoded, func(field protowire.Number, number uint64, content []byte) error {
 		switch {
 		case field == chunkHeaderField:
 			return l.loadHeader(content)
@@ -99,6 +102,11 @@ func (l *Loader) Load(encoded []byte) error {
 			return l.loadContained(func() error { return l.loadTenant(content) }, func() uint64 { return l.tenant.id })
 		case field == chunkPortsField:
 			return l.loadPort(content)
+		case field == chunkLabelsField:
+			return l.loadLabels(content)
+		case field == chunkHasAllLabelsField:
+			l.hasAllLabels = number != 0
+			return nil
 		}
 		l.hasUnknownFields = true
 		return nil
@@ -266,6 +274,9 @@ func (l *Loader) Finish() (*Shard, error) {
 	if uint64(tenantCount) != l.header.TenantCount || uint64(portCount) != l.header.PortCount {
 		return nil, fmt.Errorf("snapshot has %d tenants and %d ports, expected %d and %d",
 			tenantCount, portCount, l.header.TenantCount, l.header.PortCount)
+	}
+	if !l.hasAllLabels && l.shard.PortCount() > 0 {
+		l.shard.ports.labels = nil
 	}
 	return l.shard, nil
 }

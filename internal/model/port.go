@@ -189,6 +189,9 @@ func decodePort(tenantID uint64, message *statev1.Port, record *portRecord, over
 		return false, fmt.Errorf("port %d is malformed: %d IPv4 bytes, %d IPv6 bytes, %d tags",
 			message.Id, len(ipv4), len(ipv6), len(message.TagIds))
 	}
+	if len(message.DnsLabel) > maxLabelLength {
+		return false, fmt.Errorf("port %d is malformed: its label has %d bytes", message.Id, len(message.DnsLabel))
+	}
 	*record = portRecord{
 		id:           message.Id,
 		tenantID:     tenantID,

@@ -21,10 +21,20 @@ type portTable struct {
 	hostLists  slotLists
 	hostHeads  hashIndex
 	indexHosts bool
+	// labels is nil unless it has the label of every port.
+	labels *labelTable
 	// isChanging is true during an insertion or a removal, so after a panic it shows that the indexes may be inconsistent.
 	isChanging bool
 	// overflowByteCount is the sum of estimateOverflowBytes.
 	overflowByteCount int
+}
+
+func makePortTable(options Options) portTable {
+	var labels *labelTable
+	if options.IndexLabels {
+		labels = &labelTable{}
+	}
+	return portTable{indexHosts: options.IndexHosts, labels: labels}
 }
 
 func viewPort(record *portRecord, overflows slabPages[portOverflow]) Port {
@@ -98,10 +108,18 @@ func (t *portTable) insert(tenant *Tenant, message *statev1.Port) (uint32, error
 		t.replaceHostHead(record.hostID, head, slot)
 	}
 	t.isChanging = false
+	t.updateLabel(tenant.id, slot, message.DnsLabel)
 	return slot, nil
 }
 
+// remove deletes the port in slot with its label.
 func (t *portTable) remove(tenant *Tenant, slot uint32) {
+	t.updateLabel(tenant.id, slot, []byte{})
+	t.removeRecord(tenant, slot)
+}
+
+// removeRecord leaves the label in slot. The next insert must be of the same port, and reuses the slot.
+func (t *portTable) removeRecord(tenant *Tenant, slot uint32) {
 	t.isChanging = true
 	port := t.get(slot)
 	t.byID.remove(hashID(port.ID()), slot)

@@ -67,16 +67,21 @@ func (s *Shard) quarantineTenant(tenantID uint64) {
 // rebuildPortTable derives the indexes, which all tenants share, from the records again. A record is written whole.
 func (s *Shard) rebuildPortTable() {
 	records, overflows := s.ports.records.pages, s.ports.overflows.pages
-	s.ports = portTable{indexHosts: s.options.IndexHosts}
+	labels := s.ports.labels
+	s.ports = makePortTable(Options{IndexHosts: s.options.IndexHosts, IndexLabels: labels != nil})
 	s.deletedTenants, s.deletedPortCount = nil, 0
 	for tenant := range s.Tenants() {
 		tenant.firstPortSlot, tenant.portCount = 0, 0
 	}
 	var message statev1.Port
-	for _, page := range records {
+	var label labelBuffer
+	for pageIndex, page := range records {
 		for index := range page {
 			if tenant := s.Tenant(page[index].tenantID); tenant != nil {
 				viewPort(&page[index], overflows).encodeInto(&message)
+				if labels != nil {
+					message.DnsLabel = labels.getPages().appendLabel(label[:0], uint32(pageIndex*slabPageSize+index))
+				}
 				_, _ = s.ports.insert(tenant, &message) // It succeeded for the same port before.
 			}
 		}

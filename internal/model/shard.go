@@ -11,6 +11,8 @@ type Options struct {
 	IndexHosts bool
 	// IndexRules makes the lookups of a tenant with many rules fast, at some cost in memory and in time per change.
 	IndexRules bool
+	// IndexLabels keeps the DNS labels of ports, if the snapshot and the changes have them. See HasPortLabels.
+	IndexLabels bool
 }
 
 // Shard is the state of all tenants of one shard.
@@ -34,7 +36,7 @@ type Shard struct {
 
 // NewShard returns the empty state of the tenant shard with this index.
 func NewShard(index int, options Options) *Shard {
-	return &Shard{index: index, options: options, nextCounter: 1, ports: portTable{indexHosts: options.IndexHosts}}
+	return &Shard{index: index, options: options, nextCounter: 1, ports: makePortTable(options)}
 }
 
 // Index returns the shard's index.

@@ -20,7 +20,7 @@ func estimateOverflowBytes(port Port) int {
 
 // EstimateBytes returns about the memory of the shard's tenants. It visits each of them.
 func (s *Shard) EstimateBytes() int {
-	byteCount := s.PortCount()*portBytes + s.ports.overflowByteCount
+	byteCount := s.PortCount()*portBytes + s.ports.overflowByteCount + s.ports.labels.estimateBytes()
 	for tenant := range s.Tenants() {
 		byteCount += tenantBytes + tenant.estimateTableBytes() + tenant.rules.EstimateBytes()
 	}

@@ -25,6 +25,8 @@ type Snapshot struct {
 	overflows slabPages[portOverflow]
 	// deletedTenantIDs identifies the ports that the snapshot omits.
 	deletedTenantIDs map[uint64]bool
+	// labels is nil if the snapshot has no labels.
+	labels iter.Seq2[uint64, []byte]
 }
 
 type capturedTenant struct {
@@ -49,6 +51,10 @@ func (s *Shard) Capture() *Snapshot {
 		ports:            s.ports.records.capture(),
 		overflows:        s.ports.overflows.capture(),
 		deletedTenantIDs: map[uint64]bool{},
+	}
+	// A port with a label shows that the cluster has feature version 5, and so that the reader knows these chunks.
+	if s.HasPortLabels() && s.PortCount() > 0 {
+		snapshot.labels = snapshot.iterateLabels(s.ports.labels.capture())
 	}
 	for _, tenant := range s.deletedTenants {
 		snapshot.deletedTenantIDs[tenant.id] = true
@@ -104,6 +110,9 @@ func (s *Snapshot) Chunks() iter.Seq2[[]byte, error] {
 			if chunk := s.encodePorts(pages, messages); len(chunk.Ports) > 0 && !yield(chunk.MarshalVT()) {
 				return
 			}
+		}
+		if s.labels != nil {
+			s.encodeLabels(yield)
 		}
 	}
 }

@@ -110,10 +110,13 @@ func (t *Transaction) apply(mutation *statev1.Mutation, delta *Delta) error {
 	tenant := t.tenant
 	switch kind := mutation.GetKind().(type) {
 	case *statev1.Mutation_PutPort:
-		t.undo.addPort(tenant, kind.PutPort.GetId())
+		hasLabel := kind.PutPort.GetDnsLabel() != nil
+		if existed := t.undo.addPort(tenant, kind.PutPort.GetId(), hasLabel); !existed && !hasLabel {
+			tenant.shard.ports.labels = nil // The change is of feature version 4.
+		}
 		return tenant.putPort(kind.PutPort, delta)
 	case *statev1.Mutation_DeletePortId:
-		t.undo.addPort(tenant, kind.DeletePortId)
+		t.undo.addPort(tenant, kind.DeletePortId, true)
 		return tenant.deletePort(kind.DeletePortId, delta)
 	case *statev1.Mutation_PutRule:
 		var rule Rule

@@ -14,15 +14,22 @@ type undoLog struct {
 type undoRecord struct {
 	portID uint64
 	port   Port
+	// label is nil if the mutation keeps the port's label.
+	label  []byte
 	ruleID uint64
 	rule   Rule
 }
 
 func (l *undoLog) addStep(step func()) { l.steps = append(l.steps, step) }
 
-func (l *undoLog) addPort(tenant *Tenant, id uint64) {
-	port, _ := tenant.Port(id)
-	l.steps, l.records = append(l.steps, nil), append(l.records, undoRecord{portID: id, port: port.Clone()})
+func (l *undoLog) addPort(tenant *Tenant, id uint64, changesLabel bool) (existed bool) {
+	port, existed := tenant.Port(id)
+	record := undoRecord{portID: id, port: port.Clone()}
+	if existed && changesLabel {
+		record.label = tenant.shard.ports.cloneLabel(id)
+	}
+	l.steps, l.records = append(l.steps, nil), append(l.records, record)
+	return existed
 }
 
 func (l *undoLog) addRule(tenant *Tenant, id uint64) {
@@ -46,7 +53,9 @@ func (l *undoLog) revert(tenant *Tenant) {
 func (r *undoRecord) restore(tenant *Tenant) error {
 	switch {
 	case r.port.Exists():
-		return tenant.putPort(r.port.Encode(), nil)
+		message := r.port.Encode()
+		message.DnsLabel = r.label
+		return tenant.putPort(message, nil)
 	case r.rule.Exists():
 		return tenant.putRule(r.rule, nil)
 	case r.ruleID != 0:

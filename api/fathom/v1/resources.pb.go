@@ -363,8 +363,11 @@ type Port struct {
 	PublicAddresses   []string `protobuf:"bytes,15,rep,name=public_addresses,json=publicAddresses,proto3" json:"public_addresses,omitempty"`
 	PublicIpAddresses []string `protobuf:"bytes,16,rep,name=public_ip_addresses,json=publicIpAddresses,proto3" json:"public_ip_addresses,omitempty"`
 	// The name of its NAT, and its part of that, such as "203.0.113.7:1024-2047".
-	Nat           string `protobuf:"bytes,17,opt,name=nat,proto3" json:"nat,omitempty"`
-	NatBlock      string `protobuf:"bytes,18,opt,name=nat_block,json=natBlock,proto3" json:"nat_block,omitempty"`
+	Nat      string `protobuf:"bytes,17,opt,name=nat,proto3" json:"nat,omitempty"`
+	NatBlock string `protobuf:"bytes,18,opt,name=nat_block,json=natBlock,proto3" json:"nat_block,omitempty"`
+	// The name under which the tenant's guests resolve the port, such as "db.internal". Empty unless name is a DNS label
+	// in lower case.
+	DnsName       string `protobuf:"bytes,19,opt,name=dns_name,json=dnsName,proto3" json:"dns_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +524,13 @@ func (x *Port) GetNat() string {
 func (x *Port) GetNatBlock() string {
 	if x != nil {
 		return x.NatBlock
+	}
+	return ""
+}
+
+func (x *Port) GetDnsName() string {
+	if x != nil {
+		return x.DnsName
 	}
 	return ""
 }
@@ -2498,7 +2508,7 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x12used_address_count\x18\x05 \x01(\rR\x10usedAddressCount\x12\x1f\n" +
 	"\vdns_servers\x18\x06 \x03(\tR\n" +
 	"dnsServers\x12#\n" +
-	"\rsearch_domain\x18\a \x01(\tR\fsearchDomain\"\xa8\x04\n" +
+	"\rsearch_domain\x18\a \x01(\tR\fsearchDomain\"\xc3\x04\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -2520,7 +2530,8 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x10public_addresses\x18\x0f \x03(\tR\x0fpublicAddresses\x12.\n" +
 	"\x13public_ip_addresses\x18\x10 \x03(\tR\x11publicIpAddresses\x12\x10\n" +
 	"\x03nat\x18\x11 \x01(\tR\x03nat\x12\x1b\n" +
-	"\tnat_block\x18\x12 \x01(\tR\bnatBlock\"\xb3\x02\n" +
+	"\tnat_block\x18\x12 \x01(\tR\bnatBlock\x12\x19\n" +
+	"\bdns_name\x18\x13 \x01(\tR\adnsName\"\xb3\x02\n" +
 	"\fFirewallRule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +

@@ -9,6 +9,7 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // maxListedHosts bounds a list of pending or blocking hosts.
@@ -66,8 +67,10 @@ func DescribePortHosts(ctx context.Context, set *shards.Set, ports ...*fathomv1.
 	return nil
 }
 
-// describePortHost names the port's host for an operator, and hides it from others.
+// describePortHost names the port's host for an operator, and hides it from others. It also adds the DNS name, which would
+// only enlarge the results that the shards retain.
 func describePortHost(caller Caller, state machine.SystemState, port *fathomv1.Port) {
+	port.DnsName = input.FormatPortDNSName(port.GetName())
 	if !caller.IsOperator() {
 		port.HostId = 0
 	} else if host, ok := state.Registry.Replica().Host(port.GetHostId()); ok {

@@ -72,6 +72,7 @@ func (w *write) createPort(operation *fathomv1.CreatePort) (*fathomv1.Port, erro
 		return nil, err
 	}
 	port := &statev1.Port{Id: entry.id, IpForwarding: operation.IpForwarding}
+	w.setLabel(port, entry.name)
 	if err := setMAC(port, operation.Mac); err != nil {
 		return nil, err
 	}
@@ -237,7 +238,7 @@ func (w *write) updatePort(operation *fathomv1.UpdatePort) (*fathomv1.Port, erro
 		kinds.NewField("max_packets_per_second", operation.MaxPacketsPerSecond != 0, func() error {
 			return setPacketRateLimit(port, operation.MaxPacketsPerSecond)
 		}),
-		kinds.NewField("new_name", operation.NewName != "", func() error { return w.renamePort(&entry, operation.NewName) }),
+		kinds.NewField("new_name", operation.NewName != "", func() error { return w.renamePort(&entry, port, operation.NewName) }),
 		kinds.NewField("public_addresses", len(operation.PublicAddresses) > 0, kinds.AssignValue(&access.ReplacesAddresses, true)),
 		kinds.NewField("nat", operation.Nat != "", kinds.AssignValue(&access.ReplacesNAT, true)),
 	}
@@ -252,12 +253,13 @@ func (w *write) updatePort(operation *fathomv1.UpdatePort) (*fathomv1.Port, erro
 	return w.putPortWithAccess(entry, port, access)
 }
 
-// renamePort changes only the name. Routes, hosts and gateways refer to a port by its ID.
-func (w *write) renamePort(entry *nameEntry, newName string) error {
+// renamePort changes only the name and the DNS label. Routes, hosts and gateways refer to a port by its ID.
+func (w *write) renamePort(entry *nameEntry, port *statev1.Port, newName string) error {
 	previousName := entry.name
 	if err := w.renameResource(entry, newName); err != nil || entry.name == previousName {
 		return err
 	}
+	w.setLabel(port, entry.name)
 	settings := w.editSettings()
 	w.portRenames = append(w.portRenames, portRename{w.tenant.ID(), entry.id, previousName, settings.PortRenameVersion})
 	settings.PortRenameVersion = w.tenant.Version()

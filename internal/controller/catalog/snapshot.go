@@ -48,14 +48,19 @@ type Snapshot struct {
 
 // Capture returns the current state, at the cost of model.Shard.Capture.
 func (s *Shard) Capture() *Snapshot {
+	return &Snapshot{
+		s.replica.Capture(), s.names.capture(), slices.Collect(maps.Values(s.settings)), s.epoch, s.collectDeletedTenantIDs(),
+		s.addressReleases.Capture(), s.replica.Index(),
+	}
+}
+
+// collectDeletedTenantIDs returns the set of the deleted tenants that may still have names.
+func (s *Shard) collectDeletedTenantIDs() map[uint64]bool {
 	isDeleted := map[uint64]bool{}
 	for _, tenantID := range s.deletedTenantIDs {
 		isDeleted[tenantID] = true
 	}
-	return &Snapshot{
-		s.replica.Capture(), s.names.capture(), slices.Collect(maps.Values(s.settings)), s.epoch, isDeleted, s.addressReleases.Capture(),
-		s.replica.Index(),
-	}
+	return isDeleted
 }
 
 // Chunks iterates over encoded statev1.CatalogChunk messages, which the caller

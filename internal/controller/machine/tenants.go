@@ -402,15 +402,20 @@ func (t *Tenants) Restore(position raftnode.Position, snapshot io.Reader) error 
 	return nil
 }
 
-// CaptureReplica returns the state that frontends and gateways load.
-func (t *Tenants) CaptureReplica() feed.ShardSnapshot {
+// CaptureReplica returns the state that frontends and gateways load. clusterVersion is the system shard's feature
+// version, which the shard's own reaches only with its next log entry.
+func (t *Tenants) CaptureReplica(clusterVersion feature.Version) feed.ShardSnapshot {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
+	capture := t.catalog.Replica().Capture
+	if max(clusterVersion, t.GetFeatureVersion()) >= feature.Version5 {
+		capture = t.catalog.CaptureReplicaWithLabels
+	}
 	return feed.ShardSnapshot{
 		Epoch:         t.position.Epoch,
 		Index:         t.position.Index,
 		RegistryIndex: t.requiredRegistryIndex,
-		Encode:        feed.NewChunkEncoder(t.catalog.Replica().Capture().Chunks()),
+		Encode:        feed.NewChunkEncoder(capture().Chunks()),
 	}
 }
 

@@ -35,7 +35,7 @@ func (f feedSource) captureShard(shardIndex int) (feed.ShardSnapshot, error) {
 		_ = f.shards.trust.UpdatePolicy(f.shards.System.GetCertificatePolicy())
 		return snapshot, nil
 	}
-	return f.shards.Tenants[shardIndex].CaptureReplica(), nil
+	return f.shards.Tenants[shardIndex].CaptureReplica(f.shards.System.GetFeatureVersion()), nil
 }
 
 // isMainLeader reports whether this controller leads more than three quarters of the shards. Spread leaders have fewer.

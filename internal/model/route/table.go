@@ -192,6 +192,19 @@ func (t *Table) FindWithin(prefix netip.Prefix) (Route, bool) {
 	return Route{}, false
 }
 
+// OverlapsSubnet reports whether prefix lies inside a subnet or contains one.
+func (t *Table) OverlapsSubnet(prefix netip.Prefix) bool {
+	if entry, _ := t.Match(prefix.Addr()); entry.Subnet {
+		return true
+	}
+	for index, _ := t.findIndex(makeKey(prefix.Addr(), prefix.Bits())); index < len(t.records); index++ {
+		if entry := t.records[index].toRoute(); entry.Subnet || !prefix.Overlaps(entry.Prefix) {
+			return prefix.Overlaps(entry.Prefix)
+		}
+	}
+	return false
+}
+
 // ComputeUniformLength returns the length of the widest prefix around address that is entirely inside or
 // entirely outside each entry. The two neighbors of address in the table decide that.
 func (t *Table) ComputeUniformLength(address netip.Addr) (length int) {

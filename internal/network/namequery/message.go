@@ -19,6 +19,9 @@ const (
 	TypeIPv6
 	// TypeReverse asks for the label of an address.
 	TypeReverse
+	// TypeSubnetOverlap asks whether a prefix lies inside a subnet or contains one, for the inner nodes of the reverse zones.
+	// The answer has StatusFound or StatusNotInternal.
+	TypeSubnetOverlap
 )
 
 // Kind is the kind of resource that a label names.
@@ -67,11 +70,13 @@ const (
 // Question is what an agent asks.
 type Question struct {
 	Type Type
-	// Kind and Label are valid unless Type is TypeReverse. Label is in lower case, and has 1 to MaxLabelLength bytes.
+	// Kind and Label are valid for a Type below TypeReverse. Label is in lower case, and has 1 to MaxLabelLength bytes.
 	Kind  Kind
 	Label string
 	// Address is valid if Type is TypeReverse.
 	Address netip.Addr
+	// Prefix is valid if Type is TypeSubnetOverlap.
+	Prefix netip.Prefix
 }
 
 // Answer is a decoded answer body.
@@ -87,8 +92,12 @@ type Answer struct {
 // AppendQuery appends the body of a query.
 func (question Question) AppendQuery(buffer []byte) []byte {
 	key := []byte(question.Label)
-	if question.Type == TypeReverse {
+	switch question.Type {
+	case TypeReverse:
 		key = question.Address.AsSlice()
+	case TypeSubnetOverlap:
+		key = append(question.Prefix.Addr().AsSlice(), byte(question.Prefix.Bits()))
+	default:
 	}
 	body := [QueryLength]byte{byte(question.Type), byte(question.Kind), byte(len(key))}
 	copy(body[queryHeaderLength:], key)
@@ -103,7 +112,7 @@ func (question Question) DecodeAnswer(body []byte) (answer Answer, isWellFormed 
 	answer.Status = Status(body[0])
 	recordData, addressLength := body[answerHeaderLength:], 16
 	switch {
-	case answer.Status != StatusFound || question.Type == TypeExistence:
+	case answer.Status != StatusFound || question.Type == TypeExistence || question.Type == TypeSubnetOverlap:
 		return answer, true
 	case question.Type == TypeReverse:
 		answer.Kind, answer.Label = Kind(body[1]), string(recordData)
@@ -125,9 +134,10 @@ func (question Question) DecodeAnswer(body []byte) (answer Answer, isWellFormed 
 type Query struct {
 	Type Type
 	Kind Kind
-	// Label is set unless Type is TypeReverse, and Address only if it is.
+	// One of these is set, as in Question. Prefix is masked.
 	Label   []byte
 	Address netip.Addr
+	Prefix  netip.Prefix
 }
 
 // Decode overwrites query with body, and reports whether body is well formed. It accepts any Kind.
@@ -140,6 +150,11 @@ func (query *Query) Decode(body []byte) bool {
 	if query.Type == TypeReverse {
 		query.Address, _ = netip.AddrFromSlice(key)
 		return query.Address.IsValid()
+	}
+	if query.Type == TypeSubnetOverlap {
+		err := query.Prefix.UnmarshalBinary(key)
+		query.Prefix = query.Prefix.Masked()
+		return err == nil && query.Prefix.IsValid()
 	}
 	query.Label = key
 	return query.Type < TypeReverse && len(key) > 0

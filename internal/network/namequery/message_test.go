@@ -20,11 +20,13 @@ func TestQueriesAndAnswersRoundTrip(t *testing.T) {
 		{Question{Type: TypeIPv6, Label: "db"}, slices.Repeat(ipv6.AsSlice(), 8), Answer{Addresses: slices.Repeat([]netip.Addr{ipv6}, 8)}},
 		{Question{Type: TypeIPv6, Label: "db"}, nil, Answer{}},
 		{Question{Type: TypeExistence, Kind: KindBalancer, Label: "db"}, nil, Answer{Status: StatusNotFound}},
+		{Question{Type: TypeSubnetOverlap, Prefix: netip.MustParsePrefix("fd00::/12")}, nil, Answer{}},
 		{Question{Type: TypeReverse, Address: ipv6}, []byte(label), Answer{Kind: KindBalancer, Label: label}},
 	} {
 		question := test.question
 		var query Query
-		if !query.Decode(question.AppendQuery(nil)) || (Question{query.Type, query.Kind, string(query.Label), query.Address}) != question {
+		if !query.Decode(question.AppendQuery(nil)) ||
+			(Question{query.Type, query.Kind, string(query.Label), query.Address, query.Prefix}) != question {
 			t.Fatalf("decoded %+v, expected %+v", query, question)
 		}
 		body := query.AppendAnswer(nil, test.expected.Status, test.expected.Kind, test.recordData)
@@ -39,7 +41,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add([]byte{byte(StatusFound), byte(KindPort), 10, 0, 0, 1, 10})
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var query Query
-		if query.Decode(body) && query.Address.IsValid() == (len(query.Label) > 0) {
+		if query.Decode(body) && (query.Address.IsValid() || query.Prefix.IsValid()) == (len(query.Label) > 0) {
 			t.Errorf("query %+v does not have exactly one key", query)
 		}
 		answer, _ := Question{Type: TypeIPv4}.DecodeAnswer(body)

@@ -1258,7 +1258,9 @@ type Heartbeat struct {
 	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	Offers     []*ShardOffer          `protobuf:"bytes,3,rep,name=offers,proto3" json:"offers,omitempty"`
 	// The sender leads most shards, and so has their changes first, and it can send them to every member.
-	IsMainLeader  bool `protobuf:"varint,4,opt,name=is_main_leader,json=isMainLeader,proto3" json:"is_main_leader,omitempty"`
+	IsMainLeader bool `protobuf:"varint,4,opt,name=is_main_leader,json=isMainLeader,proto3" json:"is_main_leader,omitempty"`
+	// The sender is a member whose snapshots have the DNS labels of all ports.
+	HasPortLabels bool `protobuf:"varint,5,opt,name=has_port_labels,json=hasPortLabels,proto3" json:"has_port_labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1317,6 +1319,13 @@ func (x *Heartbeat) GetOffers() []*ShardOffer {
 func (x *Heartbeat) GetIsMainLeader() bool {
 	if x != nil {
 		return x.IsMainLeader
+	}
+	return false
+}
+
+func (x *Heartbeat) GetHasPortLabels() bool {
+	if x != nil {
+		return x.HasPortLabels
 	}
 	return false
 }
@@ -1502,13 +1511,14 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\ris_compressed\x18\x06 \x01(\bR\fisCompressed\"L\n" +
 	"\rSnapshotStart\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
-	"\x0eregistry_index\x18\x02 \x01(\x04R\rregistryIndex\"\x9c\x01\n" +
+	"\x0eregistry_index\x18\x02 \x01(\x04R\rregistryIndex\"\xc4\x01\n" +
 	"\tHeartbeat\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x122\n" +
 	"\x06offers\x18\x03 \x03(\v2\x1a.fathom.feed.v1.ShardOfferR\x06offers\x12$\n" +
-	"\x0eis_main_leader\x18\x04 \x01(\bR\fisMainLeader\"z\n" +
+	"\x0eis_main_leader\x18\x04 \x01(\bR\fisMainLeader\x12&\n" +
+	"\x0fhas_port_labels\x18\x05 \x01(\bR\rhasPortLabels\"z\n" +
 	"\n" +
 	"ShardOffer\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +

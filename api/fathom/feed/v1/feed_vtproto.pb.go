@@ -460,6 +460,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Epoch = m.Epoch
 	r.ShardCount = m.ShardCount
 	r.IsMainLeader = m.IsMainLeader
+	r.HasPortLabels = m.HasPortLabels
 	if rhs := m.Offers; rhs != nil {
 		tmpContainer := make([]*ShardOffer, len(rhs))
 		for k, v := range rhs {
@@ -1177,6 +1178,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		}
 	}
 	if this.IsMainLeader != that.IsMainLeader {
+		return false
+	}
+	if this.HasPortLabels != that.HasPortLabels {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2448,6 +2452,16 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasPortLabels {
+		i--
+		if m.HasPortLabels {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsMainLeader {
 		i--
 		if m.IsMainLeader {
@@ -3038,6 +3052,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 		}
 	}
 	if m.IsMainLeader {
+		n += 2
+	}
+	if m.HasPortLabels {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6118,6 +6135,26 @@ func (m *Heartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsMainLeader = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPortLabels", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPortLabels = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -363,8 +363,11 @@ type Port struct {
 	// 0 is no limit.
 	MaxBitsPerSecond    uint64 `protobuf:"varint,11,opt,name=max_bits_per_second,json=maxBitsPerSecond,proto3" json:"max_bits_per_second,omitempty"`
 	MaxPacketsPerSecond uint64 `protobuf:"varint,12,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The port's name if that is a DNS label, and otherwise empty. Since feature version 5, it is present in each change
+	// that creates or renames the port, and never in a snapshot.
+	DnsLabel      []byte `protobuf:"bytes,13,opt,name=dns_label,json=dnsLabel,proto3,oneof" json:"dns_label,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Port) Reset() {
@@ -479,6 +482,13 @@ func (x *Port) GetMaxPacketsPerSecond() uint64 {
 		return x.MaxPacketsPerSecond
 	}
 	return 0
+}
+
+func (x *Port) GetDnsLabel() []byte {
+	if x != nil {
+		return x.DnsLabel
+	}
+	return nil
 }
 
 type Rule struct {
@@ -745,14 +755,18 @@ func (x *DnsSettings) GetSearchDomain() string {
 }
 
 // One chunk of a tenant shard's snapshot. The header is in the first chunk, and
-// all tenants precede all ports.
+// all tenants precede all ports, which precede all labels.
 type ShardChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *SnapshotHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Tenants       []*Tenant              `protobuf:"bytes,2,rep,name=tenants,proto3" json:"tenants,omitempty"`
-	Ports         []*Port                `protobuf:"bytes,3,rep,name=ports,proto3" json:"ports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Header  *SnapshotHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Tenants []*Tenant              `protobuf:"bytes,2,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	Ports   []*Port                `protobuf:"bytes,3,rep,name=ports,proto3" json:"ports,omitempty"`
+	// Concatenated DNS labels, each after its port's ID as a fixed64 and its length as one byte. Since feature version 5.
+	PortLabels []byte `protobuf:"bytes,4,opt,name=port_labels,json=portLabels,proto3" json:"port_labels,omitempty"`
+	// In the last chunk, if the snapshot has the label of every port that has one. Since feature version 5.
+	HasAllPortLabels bool `protobuf:"varint,5,opt,name=has_all_port_labels,json=hasAllPortLabels,proto3" json:"has_all_port_labels,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardChunk) Reset() {
@@ -804,6 +818,20 @@ func (x *ShardChunk) GetPorts() []*Port {
 		return x.Ports
 	}
 	return nil
+}
+
+func (x *ShardChunk) GetPortLabels() []byte {
+	if x != nil {
+		return x.PortLabels
+	}
+	return nil
+}
+
+func (x *ShardChunk) GetHasAllPortLabels() bool {
+	if x != nil {
+		return x.HasAllPortLabels
+	}
+	return false
 }
 
 type SnapshotHeader struct {
@@ -1890,7 +1918,7 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x04 \x01(\bR\tisDeleted\"\x93\x03\n" +
+	"is_deleted\x18\x04 \x01(\bR\tisDeleted\"\xc3\x03\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\x12\x1e\n" +
@@ -1906,7 +1934,10 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\ttenant_id\x18\n" +
 	" \x01(\x04R\btenantId\x12-\n" +
 	"\x13max_bits_per_second\x18\v \x01(\x04R\x10maxBitsPerSecond\x123\n" +
-	"\x16max_packets_per_second\x18\f \x01(\x04R\x13maxPacketsPerSecond\"\xe2\x02\n" +
+	"\x16max_packets_per_second\x18\f \x01(\x04R\x13maxPacketsPerSecond\x12 \n" +
+	"\tdns_label\x18\r \x01(\fH\x00R\bdnsLabel\x88\x01\x01B\f\n" +
+	"\n" +
+	"_dns_label\"\xe2\x02\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\rR\bpriority\x12\x16\n" +
@@ -1929,12 +1960,15 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\x03dns\x18\x05 \x01(\v2\x1c.fathom.state.v1.DnsSettingsR\x03dns\"L\n" +
 	"\vDnsSettings\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\fR\aservers\x12#\n" +
-	"\rsearch_domain\x18\x02 \x01(\tR\fsearchDomain\"\xa5\x01\n" +
+	"\rsearch_domain\x18\x02 \x01(\tR\fsearchDomain\"\xf5\x01\n" +
 	"\n" +
 	"ShardChunk\x127\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.fathom.state.v1.SnapshotHeaderR\x06header\x121\n" +
 	"\atenants\x18\x02 \x03(\v2\x17.fathom.state.v1.TenantR\atenants\x12+\n" +
-	"\x05ports\x18\x03 \x03(\v2\x15.fathom.state.v1.PortR\x05ports\"\xae\x02\n" +
+	"\x05ports\x18\x03 \x03(\v2\x15.fathom.state.v1.PortR\x05ports\x12\x1f\n" +
+	"\vport_labels\x18\x04 \x01(\fR\n" +
+	"portLabels\x12-\n" +
+	"\x13has_all_port_labels\x18\x05 \x01(\bR\x10hasAllPortLabels\"\xae\x02\n" +
 	"\x0eSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vshard_index\x18\x02 \x01(\rR\n" +
@@ -2122,6 +2156,7 @@ func file_fathom_state_v1_state_proto_init() {
 		(*Mutation_DeleteRoutePrefix)(nil),
 		(*Mutation_Resource)(nil),
 	}
+	file_fathom_state_v1_state_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

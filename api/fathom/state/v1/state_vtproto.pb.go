@@ -191,6 +191,11 @@ func (m *Port) CloneVT() *Port {
 		copy(tmpContainer, rhs)
 		r.TagIds = tmpContainer
 	}
+	if rhs := m.DnsLabel; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.DnsLabel = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -306,6 +311,7 @@ func (m *ShardChunk) CloneVT() *ShardChunk {
 	}
 	r := new(ShardChunk)
 	r.Header = m.Header.CloneVT()
+	r.HasAllPortLabels = m.HasAllPortLabels
 	if rhs := m.Tenants; rhs != nil {
 		tmpContainer := make([]*Tenant, len(rhs))
 		for k, v := range rhs {
@@ -319,6 +325,11 @@ func (m *ShardChunk) CloneVT() *ShardChunk {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Ports = tmpContainer
+	}
+	if rhs := m.PortLabels; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PortLabels = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1014,6 +1025,9 @@ func (this *Port) EqualVT(that *Port) bool {
 	if this.MaxPacketsPerSecond != that.MaxPacketsPerSecond {
 		return false
 	}
+	if p, q := this.DnsLabel, that.DnsLabel; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1198,6 +1212,12 @@ func (this *ShardChunk) EqualVT(that *ShardChunk) bool {
 				return false
 			}
 		}
+	}
+	if string(this.PortLabels) != string(that.PortLabels) {
+		return false
+	}
+	if this.HasAllPortLabels != that.HasAllPortLabels {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2159,6 +2179,13 @@ func (m *Port) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DnsLabel != nil {
+		i -= len(m.DnsLabel)
+		copy(dAtA[i:], m.DnsLabel)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DnsLabel)))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if m.MaxPacketsPerSecond != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxPacketsPerSecond))
 		i--
@@ -2542,6 +2569,23 @@ func (m *ShardChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasAllPortLabels {
+		i--
+		if m.HasAllPortLabels {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.PortLabels) > 0 {
+		i -= len(m.PortLabels)
+		copy(dAtA[i:], m.PortLabels)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PortLabels)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.Ports) > 0 {
 		for iNdEx := len(m.Ports) - 1; iNdEx >= 0; iNdEx-- {
@@ -3740,6 +3784,10 @@ func (m *Port) SizeVT() (n int) {
 	if m.MaxPacketsPerSecond != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxPacketsPerSecond))
 	}
+	if m.DnsLabel != nil {
+		l = len(m.DnsLabel)
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3866,6 +3914,13 @@ func (m *ShardChunk) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.PortLabels)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasAllPortLabels {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5255,6 +5310,40 @@ func (m *Port) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DnsLabel", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DnsLabel = append(m.DnsLabel[:0], dAtA[iNdEx:postIndex]...)
+			if m.DnsLabel == nil {
+				m.DnsLabel = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6160,6 +6249,60 @@ func (m *ShardChunk) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PortLabels", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PortLabels = append(m.PortLabels[:0], dAtA[iNdEx:postIndex]...)
+			if m.PortLabels == nil {
+				m.PortLabels = []byte{}
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAllPortLabels", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAllPortLabels = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
