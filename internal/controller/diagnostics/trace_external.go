@@ -12,6 +12,7 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/external"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/network/packet"
@@ -33,6 +34,7 @@ func isFromOutside(state *catalog.Shard, request *fathomv1.TraceRequest) bool {
 func (p *tracedPacket) describeOutbound(tenant *model.Tenant, response *fathomv1.TraceResponse) {
 	p.outside = outsideEnd{cmp.Or(tenant.GetAccess(p.sourcePortID).FindMappings(p.sourceAddress)), p.destinationAddress}
 	p.destinationPortID = 0
+	p.sourceAbility = feature.OutsideAccess
 	response.Source.PublicAddress = p.outside.mapping.Public.String()
 	response.Destination = &fathomv1.TraceEndpoint{Port: input.ExternalKeyword, Address: p.destinationAddress.String()}
 	protocol := p.service.Protocol
@@ -81,6 +83,7 @@ func (p *tracedPacket) evaluateInbound(
 	}
 	path := policy.ResolveInbound(tenant, portID, mapping, p.sourceAddress)
 	p.outside = outsideEnd{mapping, p.sourceAddress}
+	p.destinationAbility = feature.OutsideAccess
 	p.destinationPortID, p.destinationHostID = portID, path.Destination.HostID()
 	destination := response.Destination
 	destination.Port, destination.Address = state.PortName(portID), mapping.Private.String()

@@ -112,7 +112,7 @@ func (l *Loop) appendPorts(session *Session, update *sessionv1.Update, heldDiges
 		held := session.ports.Get(portID)
 		entry := session.tenants.Get(held.tenantID)
 		port, _ := findPort(state, portID)
-		message := l.encodeBoundPort(session, portID, port)
+		message := l.encodeBoundPort(session, held.tenantID, portID, port)
 		isBound := message != nil
 		if !isBound && port.Exists() && port.HostID() == session.hostID {
 			port = model.Port{} // The departure of a failed port names no new host.

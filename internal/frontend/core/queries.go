@@ -116,6 +116,7 @@ func (l *Loop) describeHost(now time.Duration, request *queryv1.HostRequest) *qu
 	flows.AddSession(session)
 	response := &queryv1.HostResponse{
 		UnderlayFault:       session.underlayFault,
+		AgentFeatureVersion: uint32(session.getAgentVersion()),
 		Known:               true,
 		Connected:           session.phase != phaseClosed,
 		HistoryMs:           historyMs,
@@ -135,7 +136,7 @@ func (l *Loop) describeHost(now time.Duration, request *queryv1.HostRequest) *qu
 		}
 		response.PortCount += uint32(entry.portCount)
 		response.Tenants = append(response.Tenants, &queryv1.TenantVersions{
-			TenantId: tenantID, SliceVersion: entry.sentSliceVersion, AppliedVersion: entry.reportedVersion,
+			TenantId: tenantID, SliceVersion: entry.sentSliceVersion, AppliedVersion: entry.getCompleteVersion(),
 		})
 	}
 	for _, portID := range portIDs {

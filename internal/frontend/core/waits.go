@@ -55,7 +55,9 @@ func (t *waitTable) isConfirmed(session *Session, request *queryv1.WaitRequest) 
 		return false
 	}
 	if entry := session.tenants.Get(request.TenantId); entry != nil {
-		return entry.reportedVersion >= request.Version
+		// The versions of a Hello do not show whether another frontend has withheld a port.
+		hasSlice := session.replaceSequence != 0 && session.acknowledgedSequence >= session.replaceSequence
+		return hasSlice && entry.reportedVersion >= request.Version
 	}
 	return t.hasVersion(request) && session.isSynchronized()
 }

@@ -1,45 +1,101 @@
 package core
 
-// A host lacks a port that cannot be encoded, and every port of a quarantined tenant, while its positions advance. So each
-// source of a wait's answer excepts the tenant: the claims, the clearance, and the answers to queries.
+// A host lacks a port that cannot be encoded, every port of a quarantined tenant, and the parts of a port that its agent does
+// not support, while its positions advance. So each source of a wait's answer excepts the tenant: the claims, the clearance,
+// and the answers to queries.
 
 import (
 	"maps"
 	"slices"
 	"time"
 
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 // portRetryInterval separates the attempts to encode a port that has failed.
 const portRetryInterval = time.Second
 
-// withheldPort is a port whose encoding has failed. It remains until the host acknowledges sequence.
+// withheldPort is a port that the host does not have in full. It remains until the host acknowledges sequence.
 type withheldPort struct {
 	tenantID uint64
-	// sequence is that of the update that had the port or found it unbound, or unsentSequence.
+	// sequence is that of the update that had the whole port or found it unbound, or unsentSequence.
 	sequence uint64
+	// boundVersion is that of the port, or 0 if isQuarantined is true.
+	boundVersion uint64
+	// missingAbility is nil unless the host has been sent the port, but its agent ignores a part of it.
+	missingAbility *feature.Ability
+	isQuarantined  bool
 }
 
 // encodeBoundPort returns nil unless port exists, is bound to the session's host, and can be encoded. The result is for
 // the session's next update.
-func (l *Loop) encodeBoundPort(session *Session, portID uint64, port model.Port) (message *sessionv1.Port) {
+func (l *Loop) encodeBoundPort(session *Session, tenantID, portID uint64, port model.Port) (message *sessionv1.Port) {
+	withheld := withheldPort{tenantID: tenantID, sequence: unsentSequence, isQuarantined: l.frontend.isQuarantined(tenantID)}
+	isWithheld := withheld.isQuarantined
 	if port.Exists() && port.HostID() == session.hostID {
-		if message = l.frontend.encodePortContained(port); message == nil {
-			if session.withheldPorts == nil {
-				session.withheldPorts = map[uint64]withheldPort{}
-			}
-			session.withheldPorts[portID] = withheldPort{port.TenantID(), unsentSequence}
-			l.withholdingSessions[session.hostID] = session
-			return nil
+		withheld.boundVersion = port.BoundVersion()
+		if message = l.frontend.encodePortContained(port); message != nil {
+			withheld.missingAbility = sessioncodec.FindMissingAbility(message, session.getAgentVersion())
 		}
+		isWithheld = message == nil || withheld.missingAbility != nil
 	}
-	if withheld := session.withheldPorts[portID]; withheld.sequence == unsentSequence {
-		session.withheldPorts[portID] = withheldPort{withheld.tenantID, session.sentSequence + 1}
+	if isWithheld {
+		l.withholdPort(session, portID, withheld)
+	} else if previous := session.withheldPorts[portID]; previous.sequence == unsentSequence {
+		previous.sequence = session.sentSequence + 1
+		session.withheldPorts[portID] = previous
 	}
 	return message
+}
+
+func (l *Loop) withholdPort(session *Session, portID uint64, withheld withheldPort) {
+	// The host may drop the port and fail before it settles again, so its current claim gets the exception too. A controller
+	// uses a tenant's first exception.
+	if settled := &session.settlement.settled; !session.lacksPort(withheld.tenantID, 0) {
+		settled.exceptions = slices.Concat([]uint64{withheld.tenantID, 0}, settled.exceptions)
+	}
+	if session.withheldPorts == nil {
+		session.withheldPorts = map[uint64]withheldPort{}
+	}
+	session.withheldPorts[portID] = withheld
+	l.withholdingSessions[session.hostID] = session
+}
+
+func (f *Frontend) isQuarantined(tenantID uint64) bool {
+	_, isFound := slices.BinarySearch(f.settlement.quarantinedTenantIDs, tenantID)
+	return isFound
+}
+
+func (s *Session) getAgentVersion() feature.Version { return s.build.Value().Version }
+
+// getCompleteVersion returns the version that the host has reported, or 0 if that includes a port which the host lacks.
+func (h *hostTenant) getCompleteVersion() uint64 {
+	for _, withheld := range h.session.withheldPorts {
+		if withheld.tenantID == h.tenant.id && withheld.boundVersion <= h.reportedVersion {
+			return 0
+		}
+	}
+	return h.reportedVersion
+}
+
+// listUnsupportedPorts returns queryv1.HostClaim.unsupported_ports.
+func (s *Session) listUnsupportedPorts() (ports []*queryv1.UnsupportedPort) {
+	if len(s.withheldPorts) == 0 {
+		return nil
+	}
+	for _, portID := range sortKeys(s.withheldPorts) {
+		withheld := s.withheldPorts[portID]
+		isOfTenant := func(port *queryv1.UnsupportedPort) bool { return port.TenantId == withheld.tenantID }
+		if withheld.missingAbility != nil && withheld.sequence == unsentSequence && !slices.ContainsFunc(ports, isOfTenant) {
+			ports = append(ports, &queryv1.UnsupportedPort{TenantId: withheld.tenantID, PortId: portID, Ability: withheld.missingAbility.Description})
+		}
+	}
+	return ports
 }
 
 // lacksPort reports whether a port of the tenant is still withheld once the host has applied the update with sequence.
@@ -111,8 +167,13 @@ func (f *Frontend) retryWithheldPorts() {
 			}
 			for _, portID := range sortKeys(session.withheldPorts) {
 				withheld := session.withheldPorts[portID]
-				tenantIDs[withheld.tenantID] = true
-				if withheld.sequence == unsentSequence {
+				if withheld.missingAbility != nil {
+					continue // An upgraded agent opens a new session.
+				}
+				if !withheld.isQuarantined {
+					tenantIDs[withheld.tenantID] = true
+				}
+				if withheld.sequence == unsentSequence && !f.isQuarantined(withheld.tenantID) {
 					entry := loop.tenants.ensureEntry(session, withheld.tenantID)
 					entry.markPort(portID, 0)
 					loop.scheduler.enqueueEntry(entry, classPorts)
