@@ -30,10 +30,12 @@ const (
 	// uplinkFileName is in the credentials directory.
 	uplinkFileName = "uplink.json"
 	// A gateway whose state is older than maxAnnouncedStaleness lacks new addresses. It stops announcing the pools if a
-	// peer's is younger than maxCurrentStaleness, so the last uplinks keep announcing without the controllers.
+	// peer's is younger than maxCurrentStaleness, or if it is isolated. So the last uplinks keep announcing without the controllers.
 	maxAnnouncedStaleness = 3 * time.Second
 	maxCurrentStaleness   = 1500 * time.Millisecond
-	carrierCheckInterval  = 100 * time.Millisecond
+	// maxProbedHostCount is the size of the sample of hosts by which a stale uplink finds out whether it is isolated.
+	maxProbedHostCount   = 128
+	carrierCheckInterval = 100 * time.Millisecond
 )
 
 // registryPosition is the content of uplinkFileName.
@@ -73,6 +75,8 @@ type uplinkManager struct {
 	// These belong to the goroutine that calls update.
 	view           uplinkView
 	hasLostCarrier bool
+	lacksRoute     [2]bool
+	probedHosts    []netip.AddrPort
 	carrierCheck   rate.Sometimes
 
 	isOpen, isAnnounced atomic.Bool
@@ -151,19 +155,28 @@ func (m *uplinkManager) update(now time.Time, isReady, isDraining bool) {
 		m.logError(m.savePosition(view.position))
 	}
 	if isOpen {
-		m.carrierCheck.Do(m.checkCarrier)
+		m.carrierCheck.Do(m.checkOutsidePath)
 	}
 	saved := m.saved.Load()
 	isOpen = isOpen && !m.hasLostCarrier && saved != nil && (m.isOpen.Load() || !view.position.isBefore(*saved))
 	staleness := m.follower.GetStaleness()
-	status := core.UplinkStatus{IsOpen: isOpen, IsCurrent: staleness < maxCurrentStaleness, Address: m.datapath.Address(), Peers: view.peers}
+	status := core.UplinkStatus{
+		IsOpen: isOpen, IsCurrent: staleness < maxCurrentStaleness, LacksRoute: m.lacksRoute, Address: m.datapath.Address(), Peers: view.peers,
+	}
+	if !isOpen || status.IsCurrent || len(view.peers) == 0 {
+		m.probedHosts = nil
+	} else if m.probedHosts == nil {
+		m.probedHosts = m.sampleHosts()
+	}
+	status.Hosts = m.probedHosts
 	if m.datapath.SetUplinkStatus(now, status) {
 		m.datapath.workers[0].poller.Wake()
 	}
 	if m.device == nil || view.mtu == 0 {
 		return
 	}
-	isAnnounced := isOpen && !isDraining && (staleness < maxAnnouncedStaleness || !m.datapath.HasCurrentUplinkPeer())
+	isAnnounced := isOpen && !isDraining &&
+		(staleness < maxAnnouncedStaleness || !m.datapath.HasCurrentUplinkPeer() && !m.datapath.IsUplinkIsolated(now))
 	var forwarded, announced []netip.Prefix
 	if isOpen {
 		forwarded = view.pools
@@ -177,7 +190,28 @@ func (m *uplinkManager) update(now time.Time, isReady, isDraining bool) {
 	}
 }
 
-func (m *uplinkManager) checkCarrier() {
+// sampleHosts returns the addresses of up to maxProbedHostCount hosts, evenly spaced in the registry.
+func (m *uplinkManager) sampleHosts() (addresses []netip.AddrPort) {
+	m.follower.RLock()
+	defer m.follower.RUnlock()
+	registry := m.follower.State.Registry
+	stride, index := registry.HostCount()/maxProbedHostCount+1, 0
+	for host := range registry.Hosts() {
+		if index%stride == 0 && host.UnderlayAddress.IsValid() {
+			addresses = append(addresses, host.UnderlayAddress)
+		}
+		index++
+	}
+	return addresses
+}
+
+// checkOutsidePath reads the carrier and the default routes.
+func (m *uplinkManager) checkOutsidePath() {
+	lacksRoute := m.device.FindMissingDefaultRoutes()
+	if lacksRoute != m.lacksRoute {
+		slog.Info("default routes of the uplink changed", "has_ipv4", !lacksRoute[0], "has_ipv6", !lacksRoute[1])
+	}
+	m.lacksRoute = lacksRoute
 	hasLostCarrier, err := m.device.HasLostCarrier()
 	m.logError(err)
 	if hasLostCarrier && !m.hasLostCarrier {

@@ -25,6 +25,7 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 		f.answerFenceQuery(header, datagram)
 	case geneve.ControlHostReply:
 		f.gateway.hosts.recordAnswer(now, datagram.Source, header.GatewayToken)
+		f.gateway.uplinks.isolation.recordAnswer(now)
 	case geneve.ControlDetour:
 		if header.HopCount == 0 {
 			f.relayMessage(now, header, datagram)

@@ -62,7 +62,7 @@ func (f *Forwarder) sendOutbound(current *job) packet.DropReason {
 	payload := current.datagram[geneve.HeaderLength:]
 	var info packet.Info
 	_ = info.Parse(payload) // It succeeded in addJob.
-	nextHop := current.verdict.nextHop
+	nextHop, family := current.verdict.nextHop, getFamily(info.Destination)
 	switch {
 	case current.verdict.outbound == requireProposal:
 		if header.Flags&geneve.FlagReturned == 0 && header.Destination.PortID == 0 {
@@ -71,7 +71,7 @@ func (f *Forwarder) sendOutbound(current *job) packet.DropReason {
 		// An earlier decision has overwritten the proposal with a destination. The source host makes it again.
 		header.Flags &^= geneve.FlagReturned
 		header.Destination, header.Token = geneve.Binding{}, 0
-	case f.uplink != nil && f.gateway.uplinks.isOpen.Load():
+	case f.uplink != nil && f.gateway.uplinks.canSend(family):
 		if nextHop != netip.AddrPortFrom(info.Source, 0) {
 			packet.TranslateSource(payload, &info, nextHop.Addr(), nextHop.Port())
 		}
@@ -79,7 +79,7 @@ func (f *Forwarder) sendOutbound(current *job) packet.DropReason {
 		f.outboundCount++
 		return packet.DropNone
 	default:
-		if nextHop = f.gateway.uplinks.selectPeer(header, current.sender); !nextHop.IsValid() {
+		if nextHop = f.gateway.uplinks.selectPeer(header, current.sender, family); !nextHop.IsValid() {
 			return packet.DropNoUplink
 		}
 	}

@@ -25,6 +25,8 @@ const (
 	uplinkIsOpen = 1 << iota
 	uplinkIsServing
 	uplinkIsCurrent
+	// uplinkLacksRoute is for IPv4, and the next bit for IPv6.
+	uplinkLacksRoute
 )
 
 // UplinkStatus is what a gateway knows about the uplinks without asking them.
@@ -33,6 +35,10 @@ type UplinkStatus struct {
 	IsOpen bool
 	// IsCurrent is true if the state has recently been in touch with the controllers.
 	IsCurrent bool
+	// LacksRoute is true for IPv4 or IPv6 if the uplink has no default route of that family.
+	LacksRoute [2]bool
+	// Hosts is a sample of the hosts while the gateway is to find out whether it is isolated, and nil otherwise.
+	Hosts []netip.AddrPort
 	// Address is this gateway's, and Peers has those of the other enrolled uplinks.
 	Address netip.AddrPort
 	Peers   []netip.AddrPort
@@ -54,6 +60,8 @@ type uplinkTable struct {
 	mutex  sync.Mutex
 	status UplinkStatus
 	peers  []uplinkPeer
+
+	isolation isolationDetector
 }
 
 // uplinkSelection is immutable.
@@ -62,6 +70,9 @@ type uplinkSelection struct {
 	// working has the peers that answer and serve. If there is none, fallback has those that are not known to be closed.
 	working, fallback []netip.AddrPort
 	hasCurrentPeer    bool
+	// routed has the working peers with a default route, for IPv4 and IPv6. lacksRoute is this gateway's.
+	routed     [2][]netip.AddrPort
+	lacksRoute [2]bool
 }
 
 // SetUplinkStatus retains status. If it returns true, the caller should call Poll on some Forwarder.
@@ -82,6 +93,7 @@ func (g *Gateway) SetUplinkStatus(now time.Time, status UplinkStatus) (needsPoll
 		t.updateSelection(now)
 	}
 	t.status = status
+	t.isolation.setHosts(now, status.Hosts)
 	t.isOpen.Store(status.IsOpen)
 	if !status.IsOpen && len(status.Peers) == 0 {
 		t.nextProbeAt.Store(0)
@@ -104,7 +116,7 @@ func (t *uplinkTable) findPeer(address netip.AddrPort) *uplinkPeer {
 }
 
 func (t *uplinkTable) updateSelection(now time.Time) {
-	selection := &uplinkSelection{ownAddress: t.status.Address}
+	selection := &uplinkSelection{ownAddress: t.status.Address, lacksRoute: t.status.LacksRoute}
 	var lastAnswerAt time.Time
 	for _, peer := range t.peers {
 		if peer.statusBits&uplinkIsOpen != 0 && peer.answeredAt.After(lastAnswerAt) {
@@ -117,6 +129,11 @@ func (t *uplinkTable) updateSelection(now time.Time) {
 		case peer.statusBits&uplinkIsServing != 0 && now.Sub(peer.answeredAt) < uplinkSilence:
 			selection.working = append(selection.working, peer.address)
 			selection.hasCurrentPeer = selection.hasCurrentPeer || peer.statusBits&uplinkIsCurrent != 0
+			for family := range selection.routed {
+				if peer.statusBits&(uplinkLacksRoute<<family) == 0 {
+					selection.routed[family] = append(selection.routed[family], peer.address)
+				}
+			}
 		case lastAnswerAt.Sub(peer.answeredAt) < uplinkSilence:
 			selection.fallback = append(selection.fallback, peer.address)
 		}
@@ -138,12 +155,15 @@ func (f *Forwarder) pollUplinks(now time.Time) time.Time {
 	}
 	t.mutex.Lock()
 	t.updateSelection(now)
-	peers := t.status.Peers
+	peers, hosts := t.status.Peers, t.isolation.selectHosts()
 	t.mutex.Unlock()
 	f.gateway.fragments.removeExpired(now, &f.drops)
 	if f.updateKeys(); f.ring != nil {
 		for _, peer := range peers {
 			f.sendControl(&geneve.Header{Control: geneve.ControlUplinkProbe}, peer, nil)
+		}
+		for _, host := range hosts {
+			f.sendControl(&geneve.Header{Control: geneve.ControlDetour, Flags: geneve.FlagConfirm}, host, nil)
 		}
 		f.flush(now)
 	}
@@ -157,13 +177,16 @@ func (f *Forwarder) handleUplinkProbe(now time.Time, header *geneve.Header, sour
 	defer t.mutex.Unlock()
 	if header.Flags&geneve.FlagReply == 0 {
 		answer := geneve.Header{Control: geneve.ControlUplinkProbe, Flags: geneve.FlagReply}
-		for index, isSet := range [...]bool{t.status.IsOpen, f.gateway.isServing.Load(), t.status.IsCurrent} {
+		for index, isSet := range [...]bool{
+			t.status.IsOpen, f.gateway.isServing.Load(), t.status.IsCurrent, t.status.LacksRoute[0], t.status.LacksRoute[1],
+		} {
 			if isSet {
 				answer.Version |= 1 << index
 			}
 		}
 		f.sendControl(&answer, source, nil)
 	} else if peer := t.findPeer(source); peer != nil {
+		t.isolation.recordAnswer(now)
 		isChanged := peer.statusBits != header.Version || now.Sub(peer.answeredAt) >= uplinkSilence
 		peer.statusBits, peer.answeredAt = header.Version, now
 		if isChanged {
@@ -172,15 +195,33 @@ func (f *Forwarder) handleUplinkProbe(now time.Time, header *geneve.Header, sour
 	}
 }
 
+// getFamily returns the index of the family of address in UplinkStatus.LacksRoute.
+func getFamily(address netip.Addr) int {
+	if address.Is4() {
+		return 0
+	}
+	return 1
+}
+
+// canSend reports whether this gateway's uplink is to take a packet of family. Without a default route it does so only if no
+// peer has one, because it may have other routes.
+func (t *uplinkTable) canSend(family int) bool {
+	selection := t.selection.Load()
+	return t.isOpen.Load() && (selection == nil || !selection.lacksRoute[family] || len(selection.routed[family]) == 0)
+}
+
 // selectPeer returns the uplink for a packet that this gateway cannot send out, or an invalid address. The subpath index
 // is a hash of the flow, so a flow stays in order. An uplink that is the sender lacks the packet's version, so the next one
 // gets it.
-func (t *uplinkTable) selectPeer(header *geneve.Header, sender netip.AddrPort) netip.AddrPort {
+func (t *uplinkTable) selectPeer(header *geneve.Header, sender netip.AddrPort, family int) netip.AddrPort {
 	selection := t.selection.Load()
 	if selection == nil {
 		return netip.AddrPort{}
 	}
-	peers := selection.working
+	peers := selection.routed[family]
+	if len(peers) == 0 {
+		peers = selection.working
+	}
 	if len(peers) == 0 {
 		peers = selection.fallback
 	}

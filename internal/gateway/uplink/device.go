@@ -23,8 +23,6 @@ const (
 	ExportTable = 200
 	// transmitQueueLength is the number of packets that wait for one worker.
 	transmitQueueLength = 4096
-	// localRulePriority is that of the rule that replaces the kernel's lookup of local addresses.
-	localRulePriority = 1
 )
 
 // Device is the TUN device. Its methods are not safe for concurrent use.
@@ -35,6 +33,8 @@ type Device struct {
 	mtu    int
 	// routesByTable has the prefixes that lead to the device.
 	routesByTable map[int][]netip.Prefix
+	// filteredSources has the prefixes that only packets from the device may have as their source.
+	filteredSources []netip.Prefix
 }
 
 // Open creates the device with queueCount queues in the named namespace, and makes that namespace forward.
@@ -98,24 +98,9 @@ func (d *Device) create(queueCount int) (err error) {
 	}
 	return errors.Join(
 		d.hideLocalAddresses(unix.AF_INET), d.hideLocalAddresses(unix.AF_INET6),
+		d.resetSourceFilter(unix.AF_INET), d.resetSourceFilter(unix.AF_INET6),
 		d.handle.LinkSetTxQLen(d.link, transmitQueueLength), d.handle.LinkSetUp(d.link),
 	)
-}
-
-// hideLocalAddresses keeps tenants from the namespace's own sockets, such as the routing daemon's. The rule also matches
-// every packet while the device does not exist.
-func (d *Device) hideLocalAddresses(family int) error {
-	replacement, original := netlink.NewRule(), netlink.NewRule()
-	replacement.Family, replacement.Table, replacement.Priority = family, unix.RT_TABLE_LOCAL, localRulePriority
-	replacement.IifName, replacement.Invert = DeviceName, true
-	if err := d.handle.RuleAdd(replacement); err != nil && !errors.Is(err, unix.EEXIST) {
-		return fmt.Errorf("add routing rule %d: %w", localRulePriority, err)
-	}
-	original.Family, original.Table, original.Priority = family, unix.RT_TABLE_LOCAL, 0
-	if err := d.handle.RuleDel(original); err != nil && !errors.Is(err, unix.ENOENT) {
-		return fmt.Errorf("delete routing rule 0: %w", err)
-	}
-	return nil
 }
 
 // Configure sets the MTU, routes the prefixes of forwarded to the device, and puts those of announced into ExportTable.
@@ -126,6 +111,9 @@ func (d *Device) Configure(mtu int, forwarded, announced []netip.Prefix) error {
 			return fmt.Errorf("set the MTU of %s to %d: %w", DeviceName, mtu, err)
 		}
 		d.mtu = mtu
+	}
+	if err := d.filterSources(forwarded); err != nil {
+		return errors.Join(err, d.replaceRoutes(ExportTable, nil))
 	}
 	if err := d.replaceRoutes(unix.RT_TABLE_MAIN, forwarded); err != nil {
 		return errors.Join(err, d.replaceRoutes(ExportTable, nil))
@@ -139,8 +127,7 @@ func (d *Device) replaceRoutes(table int, prefixes []netip.Prefix) error {
 		return nil
 	}
 	makeRoute := func(prefix netip.Prefix) *netlink.Route {
-		destination := &net.IPNet{IP: prefix.Addr().AsSlice(), Mask: net.CIDRMask(prefix.Bits(), prefix.Addr().BitLen())}
-		return &netlink.Route{LinkIndex: d.link.Attrs().Index, Dst: destination, Table: table}
+		return &netlink.Route{LinkIndex: d.link.Attrs().Index, Dst: convertPrefix(prefix), Table: table}
 	}
 	for _, prefix := range current {
 		if slices.Contains(prefixes, prefix) {
@@ -169,6 +156,19 @@ func (d *Device) HasLostCarrier() (bool, error) {
 	})
 	hasCarrier := slices.ContainsFunc(links, func(link netlink.Link) bool { return link.Attrs().RawFlags&unix.IFF_LOWER_UP != 0 })
 	return err == nil && len(links) > 0 && !hasCarrier, err
+}
+
+// defaultRouteDestinations are unallocated addresses of IPv4 and IPv6, so only a default route matches them.
+var defaultRouteDestinations = [2]net.IP{net.ParseIP("240.0.0.1"), net.ParseIP("4000::1")}
+
+// FindMissingDefaultRoutes reports, for IPv4 and IPv6, whether the namespace has no default route. The routing daemon
+// removes a learned one with its session, which is the only sign of an outside path that has failed with a carrier.
+func (d *Device) FindMissingDefaultRoutes() (isMissing [2]bool) {
+	for family, destination := range defaultRouteDestinations {
+		_, err := d.handle.RouteGet(destination)
+		isMissing[family] = err != nil
+	}
+	return isMissing
 }
 
 // ReadOverflowCount returns the number of packets that the kernel has dropped because a queue was full. It may be called

@@ -40,24 +40,36 @@ type outside struct {
 	uplinks []namespace
 }
 
-// uplinkSpeakerConfig is that of docs/public-addresses.md, with short timers.
+// uplinkSpeakerConfig is that of docs/public-addresses.md, with short timers for the start and a long one for BFD.
 const uplinkSpeakerConfig = `router id 192.0.2.%[2]d;
 protocol device {}
-protocol kernel { kernel table 200; learn; scan time 1; ipv4 { import all; export none; }; }
-protocol kernel { kernel table 200; learn; scan time 1; ipv6 { import all; export none; }; }
-template bgp upstream { local as 65001; connect delay time 1; connect retry time 1; }
-protocol bgp from upstream { neighbor 192.0.2.%[1]d as 65000; ipv4 { import none; export all; }; }
-protocol bgp from upstream { neighbor 2001:db8:%[1]d::1 as 65000; ipv6 { import none; export all; }; }
+protocol bfd { interface "*" { interval 250 ms; multiplier 12; }; }
+ipv4 table pools4;
+ipv6 table pools6;
+protocol kernel { kernel table 200; learn; scan time 1; ipv4 { table pools4; import all; export none; }; }
+protocol kernel { kernel table 200; learn; scan time 1; ipv6 { table pools6; import all; export none; }; }
+protocol pipe { table master4; peer table pools4; import all; export none; }
+protocol pipe { table master6; peer table pools6; import all; export none; }
+protocol kernel { ipv4 { import none; export where source = RTS_BGP; }; }
+protocol kernel { ipv6 { import none; export where source = RTS_BGP; }; }
+template bgp upstream { local as 65001; bfd on; connect delay time 1; connect retry time 1; error wait time 1, 1; }
+protocol bgp from upstream { neighbor 192.0.2.%[1]d as 65000; ipv4 { import where net.len = 0; export where source = RTS_INHERIT; }; }
+protocol bgp from upstream { neighbor 2001:db8:%[1]d::1 as 65000; ipv6 { import where net.len = 0; export where source = RTS_INHERIT; }; }
 `
 
+// routerConfig has BFD and the default routes disabled. The uplinks start with static ones.
 const routerConfig = `router id 192.0.2.255;
 protocol device {}
-protocol kernel { merge paths; ipv4 { export all; }; }
-protocol kernel { merge paths; ipv6 { export all; }; }
+protocol bfd { disabled; interface "*" { interval 250 ms; multiplier 12; }; }
+protocol static { disabled; ipv4; route 0.0.0.0/0 unreachable; }
+protocol static { disabled; ipv6; route ::/0 unreachable; }
+protocol kernel { merge paths; ipv4 { export where source = RTS_BGP; }; }
+protocol kernel { merge paths; ipv6 { export where source = RTS_BGP; }; }
+template bgp uplink { local as 65000; passive; bfd on; error wait time 1, 1; }
 `
 
-const routerSessionsConfig = `protocol bgp { local as 65000; neighbor 192.0.2.%[2]d as 65001; passive; ipv4 { import all; export none; }; }
-protocol bgp { local as 65000; neighbor 2001:db8:%[1]d::2 as 65001; passive; ipv6 { import all; export none; }; }
+const routerSessionsConfig = `protocol bgp from uplink { neighbor 192.0.2.%[2]d as 65001; ipv4 { import all; export where source = RTS_STATIC; }; }
+protocol bgp from uplink { neighbor 2001:db8:%[1]d::2 as 65001; ipv6 { import all; export where source = RTS_STATIC; }; }
 `
 
 // startOutside returns a cluster of two gateways, of which uplinkCount are uplinks, with the pools ipv4 and ipv6.
