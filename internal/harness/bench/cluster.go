@@ -32,7 +32,8 @@ func (r *runner) startLocalCluster(ctx context.Context) (err error) {
 	if err = r.generatePlan(counts); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(r.plan.Faults, faults.NeedsNetwork) || slices.ContainsFunc(r.plan.Faults, faults.NeedsDisk) {
+	if slices.ContainsFunc(r.plan.Faults, faults.NeedsNetwork) || slices.ContainsFunc(r.plan.Faults, faults.NeedsDisk) ||
+		r.Workload.Outside != nil {
 		r.network, err = faults.NewNetwork()
 		if err != nil {
 			return err
@@ -63,6 +64,9 @@ func (r *runner) startLocalCluster(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := r.createUplinkNamespaces(); err != nil {
+		return err
+	}
 	r.cluster.Command = []string{r.FathomPath}
 	if coreCount := r.Workload.Cluster.ControllerCores; coreCount > 0 {
 		r.cluster.ExtraEnvironment = map[inventory.Role][]string{inventory.Controller: {fmt.Sprintf("GOMAXPROCS=%d",
@@ -86,6 +90,9 @@ func convertArguments(arguments map[workload.Keyword][]string) map[inventory.Rol
 }
 
 func (r *runner) openExistingCluster(ctx context.Context) (err error) {
+	if r.Workload.Outside != nil {
+		return fmt.Errorf("outside: needs a local cluster, not the one in %s", r.ClusterDirectory)
+	}
 	r.target, err = target.Open(r.ClusterDirectory, r.Workload.Changes.Timeout)
 	if err != nil {
 		return err

@@ -116,6 +116,9 @@ func (r *runner) completeRecord(errs []error) {
 		}
 	}
 	r.driver.FillRecord(r.record)
+	if r.outside != nil {
+		r.outside.driver.FillRecord(r.record)
+	}
 }
 
 // setStartTime selects the start of the measured period, and publishes it to the other generators.
@@ -211,14 +214,15 @@ func (r *runner) runLoad(ctx context.Context) []error {
 	if len(r.Workload.Changes.Surges) > 0 {
 		defer runtime.KeepAlive(make([]byte, surgeBallastSize))
 	}
-	var flowErr, callErr error
+	var flowErr, callErr, outsideErr error
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.driver.RunChanges(ctx, r.record.StartTime) })
+	tasks.Go(func() { outsideErr = r.runOutside(ctx) })
 	tasks.Go(func() { flowErr = r.driver.RunFlows(ctx, r.record.StartTime) })
 	tasks.Go(func() { callErr = r.driver.RunCalls(ctx, r.record.StartTime, r.Workload.Duration) })
 	_ = notify.Sleep(ctx, time.Until(r.getOrigin().Add(r.Workload.Duration+r.Workload.Probes.Timeout)))
 	tasks.Wait()
-	return []error{flowErr, callErr}
+	return []error{flowErr, callErr, outsideErr}
 }
 
 // startDisruptions starts the faults, the controller changes and the profiles. wait returns when all have ended.

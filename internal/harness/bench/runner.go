@@ -47,6 +47,8 @@ type runner struct {
 	cluster *devcluster.Cluster
 	network *faults.Network
 	disks   map[string]*faults.Disk
+	// outside is set only for a workload that has one.
+	outside *outsideRun
 	// rendezvous is set only in a run with several generators.
 	rendezvous *load.Rendezvous
 	target     *target.Target
@@ -126,6 +128,9 @@ func (r *runner) runPrimary(ctx context.Context) error {
 		return err
 	}
 	r.waitForLeaders(ctx)
+	if err := r.loadOutside(ctx); err != nil {
+		return fmt.Errorf("load the outside: %w", err)
+	}
 	return r.measure(ctx)
 }
 
@@ -277,6 +282,7 @@ func (r *runner) close(ctx context.Context) error {
 			r.logf("some tenants remain: %v", err)
 		}
 	}
+	errs = append(errs, r.closeOutside())
 	if r.target != nil {
 		r.target.Close()
 	}

@@ -99,13 +99,15 @@ func (b *builder) addFlow(flowID uint64, destination string) {
 type change struct {
 	operation *fathomv1.Operation
 	port      *fathomv1.Port
+	// publicAddress replaces port as the result.
+	publicAddress *fathomv1.PublicAddress
 }
 
 func createPort(name string, port history.Endpoint, address string) change {
 	request := &fathomv1.CreatePort{Name: name, Host: fmt.Sprint("host-", port.Host), Tags: []string{name}}
 	return change{
-		&fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: request}},
-		&fathomv1.Port{Id: port.PortID, Addresses: []string{address}},
+		operation: &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: request}},
+		port:      &fathomv1.Port{Id: port.PortID, Addresses: []string{address}},
 	}
 }
 
@@ -154,8 +156,11 @@ func buildWrite(tenantID, version uint64, milliseconds int, changes ...change) *
 	}
 	for _, entry := range changes {
 		write.Operations = append(write.Operations, entry.operation)
-		write.Results = append(write.Results,
-			&fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Port{Port: entry.port}})
+		result := &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Port{Port: entry.port}}
+		if entry.publicAddress != nil {
+			result.Resource = &fathomv1.OperationResult_PublicAddress{PublicAddress: entry.publicAddress}
+		}
+		write.Results = append(write.Results, result)
 	}
 	return write
 }

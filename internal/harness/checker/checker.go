@@ -40,6 +40,7 @@ type checker struct {
 	fenceConfirmations map[uint32]int64
 	// topology is nil if the history does not state it.
 	topology *simv1.Topology
+	outsideHistory
 
 	mutex sync.Mutex
 	total tally
@@ -67,9 +68,16 @@ func Check(directory string, options Options) (*Result, error) {
 		return nil, err
 	}
 	partitionCount := countPartitions(files, options.MemoryBytes)
+	stages := []func() error{c.readTenantEvents, c.verifyAPIHistory, c.verifyReports, c.verifyPackets}
+	if c.hasOutside() {
+		// A flow from the outside reaches each tenant that holds its address in turn.
+		partitionCount = 1
+		c.indexConnectionStarts()
+		stages = append(slices.Insert(stages, 2, c.verifyHoldings), c.verifyMappings)
+	}
 	for index := range partitionCount {
 		c.partition = tenantPartition{index, partitionCount}
-		for _, stage := range []func() error{c.readTenantEvents, c.verifyAPIHistory, c.verifyReports, c.verifyPackets} {
+		for _, stage := range stages {
 			if err := stage(); err != nil {
 				return nil, err
 			}

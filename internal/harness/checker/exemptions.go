@@ -52,7 +52,7 @@ func (f *flowVerifier) findExemption(lost *lostPacket) string {
 	if !lost.Refused && !lost.wasOnDirectPath() && f.canGatewayHaveDropped(lost) {
 		return exemptGatewayFault
 	}
-	return ""
+	return f.findOutsideExemption(lost)
 }
 
 func (f *flowVerifier) canBeBehind(host uint32, lost *lostPacket) bool {

@@ -50,6 +50,8 @@ type ruleState struct {
 	remotePrefixes []netip.Prefix
 	// matchesInternal is set by the remote prefix "internal", which stands for the tenant's subnets.
 	matchesInternal bool
+	// matchesExternal is set by the remote prefix "external", which stands for the outside.
+	matchesExternal bool
 	remoteTags      []string
 	targetTags      []string
 }
@@ -75,6 +77,9 @@ func (t *tenant) applyFirewall(from, to party, opened service, version uint64, u
 	if egress != nil && !egress.allow {
 		return false, egress
 	}
+	if to.port == outsidePort {
+		return true, egress
+	}
 	ingress := t.findRule(directionIngress, to.port, from, opened, version, until)
 	return ingress != nil && ingress.allow, ingress
 }
@@ -84,6 +89,9 @@ func (t *tenant) applyFirewall(from, to party, opened service, version uint64, u
 func (t *tenant) findRule(
 	ingress bool, local *portState, remote party, opened service, version uint64, until *uint64,
 ) *ruleState {
+	if local == outsidePort {
+		return nil
+	}
 	var winner *ruleState
 	// Rules are ordered by lifetime.from, so the winner is final when the first future rule is reached.
 	for _, rule := range t.rules {
@@ -125,8 +133,9 @@ func (r *ruleState) matches(local *portState, remote party, opened service) bool
 	if len(r.targetTags) > 0 && !haveCommonTag(r.targetTags, local.tags) {
 		return false
 	}
-	matchesAll := len(r.remotePrefixes)+len(r.remoteTags) == 0 && !r.matchesInternal
-	return matchesAll || r.matchesInternal && remote.isInternal || haveCommonTag(r.remoteTags, remote.port.tags) ||
+	matchesAll := len(r.remotePrefixes)+len(r.remoteTags) == 0 && !r.matchesInternal && !r.matchesExternal
+	return matchesAll || r.matchesInternal && remote.isInternal || r.matchesExternal && remote.port == outsidePort ||
+		haveCommonTag(r.remoteTags, remote.port.tags) ||
 		slices.ContainsFunc(r.remotePrefixes, func(prefix netip.Prefix) bool { return prefix.Contains(remote.address) })
 }
 
@@ -162,8 +171,10 @@ func parseRule(rule *fathomv1.FirewallRule) (*ruleState, error) {
 	}
 	isInternal := func(text string) bool { return normalizeKeyword(text) == internalKeyword }
 	state.matchesInternal = slices.ContainsFunc(rule.GetRemotePrefixes(), isInternal)
-	state.remotePrefixes, err = parseEach(slices.DeleteFunc(slices.Clone(rule.GetRemotePrefixes()), isInternal),
-		parsePrefix)
+	isExternal := func(text string) bool { return normalizeKeyword(text) == externalKeyword }
+	state.matchesExternal = slices.ContainsFunc(rule.GetRemotePrefixes(), isExternal)
+	isKeyword := func(text string) bool { return isInternal(text) || isExternal(text) }
+	state.remotePrefixes, err = parseEach(slices.DeleteFunc(slices.Clone(rule.GetRemotePrefixes()), isKeyword), parsePrefix)
 	return state, err
 }
 

@@ -66,6 +66,12 @@ func (c *checker) verifyFlow(flowID uint64, trace *FlowTrace, findings *tally) {
 	} else {
 		trace.Flow = verifier.flow.Flow
 		trace.TenantID = c.portTenants[verifier.flow.PortId]
+		if c.sockets != nil {
+			verifier.retainMappings()
+		}
+		if holder := c.findHolder(verifier.flow.destination, verifier.flow.StartTime); holder != nil && trace.TenantID == 0 {
+			trace.TenantID = holder.id
+		}
 		verifier.matchPackets()
 		verifier.retainRequests()
 	}
@@ -96,6 +102,9 @@ func (f *flowVerifier) addViolation(promise Promise, send *history.Send, describ
 func (f *flowVerifier) verifyIsolation(delivery *history.Delivery) bool {
 	sender := delivery.Send.Sender
 	receiver := delivery.Receiver
+	if sender.IsOutside() || receiver.IsOutside() {
+		return f.verifyPublicAddress(delivery)
+	}
 	senderTenantID := cmp.Or(f.portTenants[sender.PortID], sender.TenantID)
 	receiverTenantID := cmp.Or(f.portTenants[receiver.PortID], receiver.TenantID)
 	if senderTenantID == receiverTenantID && sender.TenantID == receiver.TenantID {
@@ -168,9 +177,12 @@ func (f *flowVerifier) matchPackets() {
 }
 
 // buildQuestion returns the question for send, whose position in the deliveries is deliveryIndex.
-func (f *flowVerifier) buildQuestion(send *history.Send, deliveryIndex int) question {
+func (f *flowVerifier) buildQuestion(send *history.Send, deliveryIndex int) (q question) {
+	if f.holdings != nil {
+		defer f.adaptQuestion(&q, send)
+	}
 	flow := f.flow
-	q := question{
+	q = question{
 		senderPortID: send.Sender.PortID,
 		senderHost:   send.Sender.Host,
 		service:      flow.request,
@@ -213,6 +225,7 @@ func (f *flowVerifier) getVerdicts(q *question) *[]verdict {
 func (f *flowVerifier) findVerdict(
 	t *tenant, q *question, first, last uint64, match func(verdict) bool,
 ) (verdict, bool) {
+	q.tenantID = t.id
 	cache := f.getVerdicts(q)
 	for version := first; version <= last; {
 		index := sort.Search(len(*cache), func(i int) bool { return (*cache)[i].from > version })
@@ -239,7 +252,7 @@ func (f *flowVerifier) verifyDelivery(delivery *history.Delivery, index int) {
 	senderSource := f.sources.findSource(send.Sender.Host)
 	receiverSource := f.sources.findSource(receiver.Host)
 	latestTime := delivery.Time + receiverSource.getClockError(delivery.Time)
-	t := f.tenants[receiver.TenantID]
+	t := f.tenants[cmp.Or(receiver.TenantID, send.Sender.TenantID)]
 	if t == nil {
 		f.findings.addExemptions(ExemptUnknownState, 1)
 		return
@@ -251,6 +264,9 @@ func (f *flowVerifier) verifyDelivery(delivery *history.Delivery, index int) {
 		q.opening = f.flow.reply
 	}
 	isDelivery := func(v verdict) bool {
+		if receiver.IsOutside() {
+			return f.isDeliveredOutside(v, &q, delivery)
+		}
 		return v.receiver != nil && v.receiver.id == receiver.PortID && v.receiver.host == receiver.Host
 	}
 	// No valid report is above the newest version, so what that version delivers needs no search of the reports.
@@ -300,14 +316,23 @@ func (f *flowVerifier) describePacket(send *history.Send) string {
 			history.GetDestination(flow.destination, flow.DestinationCount, send.Sequence), flow.request.port,
 			flow.PacketsPerSecond)
 	}
-	return fmt.Sprintf("tenant %d, flow %d (%s): %s %d, hop %d, sent at %s by port %d on host-%d,",
+	return fmt.Sprintf("tenant %d, flow %d (%s): %s %d, hop %d, sent at %s by %s,",
 		send.Sender.TenantID, send.FlowID, definition, kind, send.Sequence, send.Hop, formatTime(send.Time),
-		send.Sender.PortID, send.Sender.Host)
+		describeEndpoint(send.Sender))
+}
+
+func describeEndpoint(endpoint history.Endpoint) string {
+	switch {
+	case endpoint.Host == history.OutsideHost:
+		return "the outside"
+	case endpoint.IsOutside():
+		return fmt.Sprintf("socket %d of the outside through gateway-%d", endpoint.PortID, endpoint.Host-history.OutsideHost)
+	}
+	return fmt.Sprintf("port %d on host-%d", endpoint.PortID, endpoint.Host)
 }
 
 func describeDelivery(delivery *history.Delivery) string {
-	return fmt.Sprintf("was delivered (%s) at %s to port %d on host-%d", delivery.Path, formatTime(delivery.Time),
-		delivery.Receiver.PortID, delivery.Receiver.Host)
+	return fmt.Sprintf("was delivered (%s) at %s to %s", delivery.Path, formatTime(delivery.Time), describeEndpoint(delivery.Receiver))
 }
 
 // describeVerdicts lists the distinct verdicts of q in the versions from first to last.
@@ -317,7 +342,7 @@ func (f *flowVerifier) describeVerdicts(t *tenant, q question, first, last uint6
 	f.findVerdict(t, &q, first, last, func(v verdict) bool {
 		outcome := v.reason
 		if v.receiver != nil {
-			outcome = fmt.Sprintf("to port %d on host-%d", v.receiver.id, v.receiver.host)
+			outcome = "to " + describeEndpoint(history.Endpoint{PortID: v.receiver.id, Host: v.receiver.host})
 		} else if v.rule != nil {
 			outcome += fmt.Sprintf(" by rule %q", v.rule.name)
 		}

@@ -22,6 +22,10 @@ const (
 
 // verifyLoss judges a packet that no VM received. deliveryIndex is its position in the deliveries.
 func (f *flowVerifier) verifyLoss(send *history.Send, deliveryIndex int) {
+	if send.Sender.IsOutside() {
+		f.verifyInboundLoss(send, deliveryIndex)
+		return
+	}
 	t := f.tenants[send.Sender.TenantID]
 	senderSource := f.sources.findSource(send.Sender.Host)
 	if t == nil {
@@ -31,13 +35,18 @@ func (f *flowVerifier) verifyLoss(send *history.Send, deliveryIndex int) {
 	// The applicable versions start at the source host's report: no component may decide by an older one.
 	senderReport, senderIsCurrent := f.findBindingReport(send.Sender.Host,
 		senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
-	clockError := senderSource.getClockError(send.Time)
 	q := f.buildQuestion(send, deliveryIndex)
 	if openerPortID := f.findOpenerPort(t, send); openerPortID != 0 {
 		q.isReply = true
 		q.openerPortID = openerPortID
 		q.opening = f.flow.reply
 	}
+	f.judgeLoss(t, q, send, deliveryIndex, senderReport, senderIsCurrent)
+}
+
+// judgeLoss completes verifyLoss for the versions from that of senderReport.
+func (f *flowVerifier) judgeLoss(t *tenant, q question, send *history.Send, deliveryIndex int, senderReport report, senderIsCurrent bool) {
+	clockError := f.sources.findSource(send.Sender.Host).getClockError(send.Time)
 	first := senderReport.version
 	arrivalTime := send.Time + clockError
 	if initial, found := f.findVerdict(t, &q, first, first, func(v verdict) bool { return v.receiver != nil }); found {
@@ -58,12 +67,17 @@ func (f *flowVerifier) verifyLoss(send *history.Send, deliveryIndex int) {
 	lost := lostPacket{
 		Send:            send,
 		tenant:          t,
+		question:        q,
 		receivers:       receivers,
 		isSenderCurrent: senderIsCurrent,
 		sendTime:        send.Time - clockError,
 		arrivalTime:     arrivalTime,
 		previous:        f.findNeighbor(send, deliveryIndex-1, -1),
 		next:            f.findNeighbor(send, deliveryIndex, 1),
+	}
+	if f.hasConnectionEnded(&lost, q, first, last) {
+		f.findings.DeniedCount++
+		return
 	}
 	reason := f.findExemption(&lost)
 	f.trace.Losses = append(f.trace.Losses, Loss{*send, receivers[0].host, reason})
@@ -86,7 +100,8 @@ func (f *flowVerifier) verifyLoss(send *history.Send, deliveryIndex int) {
 // lostPacket is an undelivered packet that every applicable version permits.
 type lostPacket struct {
 	*history.Send
-	tenant *tenant
+	tenant   *tenant
+	question question
 	// receivers holds its destination in each applicable version.
 	receivers []*portState
 	// isSenderCurrent is false if the source host had lost its disk and not yet resynchronized.

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 const (
@@ -45,6 +46,8 @@ type portState struct {
 	host         uint32
 	moved        bool
 	forwarding   bool
+	// access is nil for a port without a public address or a NAT block.
+	access *outsideAccess
 }
 
 type subnetState struct {
@@ -98,6 +101,9 @@ type tenant struct {
 	subnets []*subnetState
 	rules   []*ruleState
 	routes  []*routeState
+	// accessPorts holds the states of ports by their public addresses and the address of their block.
+	accessPorts     map[netip.Addr][]*portState
+	publicAddresses []*publicAddressState
 }
 
 // getNewestVersion returns the highest known version that can exist at the given time.
@@ -122,6 +128,8 @@ type service struct {
 
 // question describes a packet whose verdict is needed.
 type question struct {
+	// tenantID separates the cached verdicts of the tenants that a flow from the outside reaches in turn.
+	tenantID            uint64
 	senderPortID        uint64
 	senderHost          uint32
 	source, destination netip.Addr
@@ -133,6 +141,8 @@ type question struct {
 	opening      service
 	// isGuess is set if no SYN opened that connection. Such a reply never overrides an explicit deny rule.
 	isGuess bool
+	// isPeerPublic is set if the address on the outside's side is one that some tenant has ever reserved.
+	isPeerPublic bool
 }
 
 // verdict is the answer to a question for a range of versions.
@@ -143,10 +153,24 @@ type verdict struct {
 	// reason says why the packet is not delivered; rule is the rule that denies it, if any.
 	reason string
 	rule   *ruleState
+	// access is that of the VM, for a packet from or to the outside.
+	access *outsideAccess
+}
+
+// complete stores the decision of the firewall about a packet for receiver.
+func (v *verdict) complete(permitted bool, rule *ruleState, receiver *portState) {
+	if permitted {
+		v.receiver = receiver
+	} else {
+		v.reason, v.rule = "the firewall denies it", rule
+	}
 }
 
 // decide returns the verdict at version, with a lifetime from version that ends at or before the verdict changes.
 func (t *tenant) decide(q *question, version uint64) verdict {
+	if q.senderHost == history.OutsideHost {
+		return t.decideInbound(q, version)
+	}
 	result := verdict{lifetime: lifetime{version, noEnd}}
 	until := &result.to
 	sender := findPort(t.ports[q.senderPortID], version, until)
@@ -154,11 +178,14 @@ func (t *tenant) decide(q *question, version uint64) verdict {
 	case sender == nil:
 		result.reason = "the source port does not exist"
 		return result
-	case sender.host != q.senderHost:
+	case sender.host != q.senderHost && q.senderHost != anyHost:
 		result.reason = "the source port is not bound to the source host"
 		return result
 	case !sender.forwarding && !slices.Contains(sender.addresses, q.source):
 		result.reason = "the source port does not own the source address"
+		return result
+	case sender.access != nil && t.isOutbound(sender, q.source, q.destination, version, until):
+		t.decideOutbound(q, sender, &result)
 		return result
 	}
 	receiver := t.resolve(q.destination, version, until)
@@ -173,12 +200,7 @@ func (t *tenant) decide(q *question, version uint64) verdict {
 	if !isFinal && q.isReply && (q.openerPortID == 0 || q.openerPortID == receiver.id) {
 		permitted, rule = t.applyFirewall(to, from, q.opening, version, until)
 	}
-	if permitted {
-		result.receiver = receiver
-	} else {
-		result.reason = "the firewall denies it"
-		result.rule = rule
-	}
+	result.complete(permitted, rule, receiver)
 	return result
 }
 

@@ -26,6 +26,8 @@ type replayer struct {
 	subnets map[string]*subnetState
 	rules   map[string]*ruleState
 	routes  map[string]*routeState
+
+	publicAddresses map[string]*publicAddressState
 }
 
 func newReplayer(t *tenant, featureVersion uint32) *replayer {
@@ -38,6 +40,8 @@ func newReplayer(t *tenant, featureVersion uint32) *replayer {
 		subnets:        map[string]*subnetState{},
 		rules:          map[string]*ruleState{},
 		routes:         map[string]*routeState{},
+
+		publicAddresses: map[string]*publicAddressState{},
 	}
 }
 
@@ -61,6 +65,9 @@ func (r *replayer) applyOperation(operation *fathomv1.Operation, result *fathomv
 	case *fathomv1.Operation_DeleteTenant:
 		for _, port := range r.ports {
 			port.to = r.version
+		}
+		for _, address := range r.publicAddresses {
+			address.to = r.version
 		}
 		return nil
 	case *fathomv1.Operation_CreateSubnet:
@@ -99,9 +106,12 @@ func (r *replayer) applyOperation(operation *fathomv1.Operation, result *fathomv
 	case *fathomv1.Operation_DeleteRoute:
 		_, err := removeResource(r.routes, kind.DeleteRoute.Name, r.version)
 		return err
-	case *fathomv1.Operation_CreatePublicAddress, *fathomv1.Operation_DeletePublicAddress,
-		*fathomv1.Operation_CreateNat, *fathomv1.Operation_UpdateNat, *fathomv1.Operation_DeleteNat:
-		return nil // These change no packet between ports until a port refers to them.
+	case *fathomv1.Operation_CreatePublicAddress:
+		return r.createPublicAddress(kind.CreatePublicAddress, result.GetPublicAddress())
+	case *fathomv1.Operation_DeletePublicAddress:
+		return r.deletePublicAddress(kind.DeletePublicAddress.Name)
+	case *fathomv1.Operation_CreateNat, *fathomv1.Operation_UpdateNat, *fathomv1.Operation_DeleteNat:
+		return nil // These change no port's block.
 	default:
 		return errors.New("the reference model does not know this operation")
 	}
@@ -205,7 +215,8 @@ func (r *replayer) addRoute(route routeState, prefix, nextHop string) (err error
 func (r *replayer) createPort(request *fathomv1.CreatePort, result *fathomv1.Port) error {
 	requested, requestErr := parseEach(request.Addresses, netip.ParseAddr)
 	addresses, resultErr := parseEach(result.GetAddresses(), netip.ParseAddr)
-	if err := errors.Join(requestErr, resultErr); err != nil {
+	access, accessErr := parseAccess(result)
+	if err := errors.Join(requestErr, resultErr, accessErr); err != nil {
 		return err
 	}
 	for _, address := range requested {
@@ -224,6 +235,7 @@ func (r *replayer) createPort(request *fathomv1.CreatePort, result *fathomv1.Por
 		forwarding:   request.IpForwarding,
 		host:         parseHostName(request.Host),
 		boundVersion: r.version,
+		access:       access,
 	})
 }
 
@@ -236,6 +248,9 @@ func (r *replayer) updatePort(request *fathomv1.UpdatePort, result *fathomv1.Por
 	port.name = cmp.Or(strings.TrimSpace(request.NewName), port.name)
 	port.tags = normalizeTags(result.GetTags())
 	port.forwarding = result.GetIpForwarding()
+	if port.access, err = parseAccess(result); err != nil {
+		return err
+	}
 	port.addresses, err = parseEach(result.GetAddresses(), netip.ParseAddr)
 	if err != nil {
 		return err
@@ -266,7 +281,7 @@ func (r *replayer) addPort(port portState) error {
 		t.owners[address] = append(t.owners[address], &port)
 	}
 	t.ports[port.id] = append(t.ports[port.id], &port)
-	return addResource(r.ports, port.name, &port, r.version)
+	return errors.Join(r.addAccess(&port), addResource(r.ports, port.name, &port, r.version))
 }
 
 // parseHostName returns K for "host-K".

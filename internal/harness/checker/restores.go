@@ -138,12 +138,15 @@ func (r *replayer) applyRestore(version, restoredVersion uint64) {
 		func(rule *ruleState) string { return rule.name })...)
 	t.routes = append(t.routes, restoreResources(r.routes, t.routes, version, restoredVersion,
 		func(route *routeState) string { return route.name })...)
+	t.publicAddresses = append(t.publicAddresses, restoreResources(r.publicAddresses, t.publicAddresses, version, restoredVersion,
+		func(address *publicAddressState) string { return address.name })...)
 	allPorts := slices.Concat(slices.Collect(maps.Values(t.ports))...)
 	for _, port := range restoreResources(r.ports, allPorts, version, restoredVersion, func(port *portState) string { return port.name }) {
 		if previous := findPort(t.ports[port.id], version-1, new(uint64)); previous == nil || previous.boundVersion != port.boundVersion {
 			port.boundVersion, port.moved = version, false
 		}
 		t.ports[port.id] = append(t.ports[port.id], port)
+		t.indexAccess(port)
 		for _, address := range port.addresses {
 			t.owners[address] = append(t.owners[address], port)
 		}

@@ -125,6 +125,10 @@ type Counts struct {
 	// ReorderedCount counts packets delivered after a later packet of their flow.
 	ReorderedCount int64 `json:"reordered_count"`
 	DuplicateCount int64 `json:"duplicate_count"`
+	// OutsideDeliveryCount is the part of DeliveryCount from or to the outside.
+	OutsideDeliveryCount int64 `json:"outside_delivery_count,omitempty"`
+	// ReusedAddressCount counts the reservations of a public address that another tenant had held before.
+	ReusedAddressCount int64 `json:"reused_address_count,omitempty"`
 }
 
 // Result is the verdict on a history.

@@ -12,6 +12,7 @@ const maxExamplesPerPromise = 20
 const (
 	exemptHostFault       = "host_fault"
 	exemptGatewayFault    = "gateway_fault"
+	exemptUplinkFault     = "uplink_fault"
 	exemptDirectPathFault = "direct_path_fault"
 	exemptVMNotStarted    = "vm_not_started"
 	exemptBestEffort      = "best_effort"
@@ -65,6 +66,7 @@ func (t *tally) merge(other *tally) {
 	t.FlowCount += other.FlowCount
 	t.SendCount += other.SendCount
 	t.DeliveryCount += other.DeliveryCount
+	t.OutsideDeliveryCount += other.OutsideDeliveryCount
 	t.DeniedCount += other.DeniedCount
 	t.PathChangeCount += other.PathChangeCount
 	t.ReorderedCount += other.ReorderedCount

@@ -420,6 +420,7 @@ type Event struct {
 	//	*Event_Flow
 	//	*Event_PortRemoval
 	//	*Event_PortAttachment
+	//	*Event_OutsideSocket
 	//	*Event_HostServers
 	Event         isEvent_Event `protobuf_oneof:"event"`
 	unknownFields protoimpl.UnknownFields
@@ -562,6 +563,15 @@ func (x *Event) GetPortAttachment() *PortAttachment {
 	return nil
 }
 
+func (x *Event) GetOutsideSocket() *OutsideSocket {
+	if x != nil {
+		if x, ok := x.Event.(*Event_OutsideSocket); ok {
+			return x.OutsideSocket
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetHostServers() *HostServers {
 	if x != nil {
 		if x, ok := x.Event.(*Event_HostServers); ok {
@@ -624,6 +634,11 @@ type Event_PortAttachment struct {
 	PortAttachment *PortAttachment `protobuf:"bytes,10,opt,name=port_attachment,json=portAttachment,proto3,oneof"`
 }
 
+type Event_OutsideSocket struct {
+	// Written by the outside before the first packet of the socket.
+	OutsideSocket *OutsideSocket `protobuf:"bytes,16,opt,name=outside_socket,json=outsideSocket,proto3,oneof"`
+}
+
 type Event_HostServers struct {
 	// Written by a simulator at the start of the recording, and when a host's frontend or gateways change.
 	HostServers *HostServers `protobuf:"bytes,20,opt,name=host_servers,json=hostServers,proto3,oneof"`
@@ -650,6 +665,8 @@ func (*Event_Flow) isEvent_Event() {}
 func (*Event_PortRemoval) isEvent_Event() {}
 
 func (*Event_PortAttachment) isEvent_Event() {}
+
+func (*Event_OutsideSocket) isEvent_Event() {}
 
 func (*Event_HostServers) isEvent_Event() {}
 
@@ -733,6 +750,69 @@ func (x *HostServers) GetLeaveReason() string {
 	return ""
 }
 
+// OutsideSocket is a pair of addresses with which the outside has sent or received a packet. Such a packet's sender or
+// receiver has the socket's ID as its port ID.
+type OutsideSocket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// IP:PORT of the outside's end, and of the tenant's end as the outside sees it.
+	LocalAddress  string `protobuf:"bytes,2,opt,name=local_address,json=localAddress,proto3" json:"local_address,omitempty"`
+	RemoteAddress string `protobuf:"bytes,3,opt,name=remote_address,json=remoteAddress,proto3" json:"remote_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutsideSocket) Reset() {
+	*x = OutsideSocket{}
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutsideSocket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutsideSocket) ProtoMessage() {}
+
+func (x *OutsideSocket) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutsideSocket.ProtoReflect.Descriptor instead.
+func (*OutsideSocket) Descriptor() ([]byte, []int) {
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OutsideSocket) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *OutsideSocket) GetLocalAddress() string {
+	if x != nil {
+		return x.LocalAddress
+	}
+	return ""
+}
+
+func (x *OutsideSocket) GetRemoteAddress() string {
+	if x != nil {
+		return x.RemoteAddress
+	}
+	return ""
+}
+
 // Restore is a restore or a recovery. The outage of the controllers is a separate Fault.
 type Restore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -749,7 +829,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[4]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +841,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[4]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +854,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{4}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Restore) GetEpoch() uint64 {
@@ -824,7 +904,7 @@ type PortRemoval struct {
 
 func (x *PortRemoval) Reset() {
 	*x = PortRemoval{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +916,7 @@ func (x *PortRemoval) String() string {
 func (*PortRemoval) ProtoMessage() {}
 
 func (x *PortRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +929,7 @@ func (x *PortRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortRemoval.ProtoReflect.Descriptor instead.
 func (*PortRemoval) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{5}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PortRemoval) GetTenantId() uint64 {
@@ -921,7 +1001,7 @@ type PortAttachment struct {
 
 func (x *PortAttachment) Reset() {
 	*x = PortAttachment{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1013,7 @@ func (x *PortAttachment) String() string {
 func (*PortAttachment) ProtoMessage() {}
 
 func (x *PortAttachment) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1026,7 @@ func (x *PortAttachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortAttachment.ProtoReflect.Descriptor instead.
 func (*PortAttachment) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{6}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PortAttachment) GetTenantId() uint64 {
@@ -989,7 +1069,7 @@ type FenceConfirmation struct {
 
 func (x *FenceConfirmation) Reset() {
 	*x = FenceConfirmation{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1081,7 @@ func (x *FenceConfirmation) String() string {
 func (*FenceConfirmation) ProtoMessage() {}
 
 func (x *FenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1094,7 @@ func (x *FenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceConfirmation.ProtoReflect.Descriptor instead.
 func (*FenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{7}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FenceConfirmation) GetHost() uint32 {
@@ -1049,7 +1129,7 @@ type Write struct {
 	Version    uint64          `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	Operations []*v1.Operation `protobuf:"bytes,8,rep,name=operations,proto3" json:"operations,omitempty"`
 	// Set for OUTCOME_SAVED: the API's result for each operation. The checker reads
-	// only the id and addresses of a created port, and the result of an update.
+	// only the id, addresses and NAT block of a created port, a created public address, and the result of an update.
 	Results       []*v1.OperationResult `protobuf:"bytes,9,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1057,7 +1137,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1149,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1162,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{8}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Write) GetRequestId() string {
@@ -1169,7 +1249,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1261,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1274,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{9}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Read) GetInvokeTime() int64 {
@@ -1288,7 +1368,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[10]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1380,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[10]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1393,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{10}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Wait) GetInvokeTime() int64 {
@@ -1396,7 +1476,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[11]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1488,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[11]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1501,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{11}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClockSample) GetSource() string {
@@ -1469,7 +1549,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[12]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1561,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[12]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1574,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{12}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Topology) GetControllerCount() uint32 {
@@ -1564,7 +1644,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[13]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1656,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[13]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1669,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{13}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Fault) GetKind() FaultKind {
@@ -1692,7 +1772,7 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\x0ffeature_version\x18\x05 \x01(\rR\x0efeatureVersion\":\n" +
 	"\n" +
 	"EventBatch\x12,\n" +
-	"\x06events\x18\x01 \x03(\v2\x14.fathom.sim.v1.EventR\x06events\"\xb8\x05\n" +
+	"\x06events\x18\x01 \x03(\v2\x14.fathom.sim.v1.EventR\x06events\"\xff\x05\n" +
 	"\x05Event\x12,\n" +
 	"\x05write\x18\x01 \x01(\v2\x14.fathom.sim.v1.WriteH\x00R\x05write\x12)\n" +
 	"\x04read\x18\x02 \x01(\v2\x13.fathom.sim.v1.ReadH\x00R\x04read\x12?\n" +
@@ -1705,7 +1785,8 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\x04flow\x18\x05 \x01(\v2\x13.fathom.sim.v1.FlowH\x00R\x04flow\x12?\n" +
 	"\fport_removal\x18\b \x01(\v2\x1a.fathom.sim.v1.PortRemovalH\x00R\vportRemoval\x12H\n" +
 	"\x0fport_attachment\x18\n" +
-	" \x01(\v2\x1d.fathom.sim.v1.PortAttachmentH\x00R\x0eportAttachment\x12?\n" +
+	" \x01(\v2\x1d.fathom.sim.v1.PortAttachmentH\x00R\x0eportAttachment\x12E\n" +
+	"\x0eoutside_socket\x18\x10 \x01(\v2\x1c.fathom.sim.v1.OutsideSocketH\x00R\routsideSocket\x12?\n" +
 	"\fhost_servers\x18\x14 \x01(\v2\x1a.fathom.sim.v1.HostServersH\x00R\vhostServersB\a\n" +
 	"\x05event\"\x90\x01\n" +
 	"\vHostServers\x12\x12\n" +
@@ -1713,7 +1794,11 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1a\n" +
 	"\bfrontend\x18\x03 \x01(\tR\bfrontend\x12\x1a\n" +
 	"\bgateways\x18\x04 \x03(\tR\bgateways\x12!\n" +
-	"\fleave_reason\x18\x05 \x01(\tR\vleaveReason\"\x87\x01\n" +
+	"\fleave_reason\x18\x05 \x01(\tR\vleaveReason\"k\n" +
+	"\rOutsideSocket\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
+	"\rlocal_address\x18\x02 \x01(\tR\flocalAddress\x12%\n" +
+	"\x0eremote_address\x18\x03 \x01(\tR\rremoteAddress\"\x87\x01\n" +
 	"\aRestore\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12*\n" +
@@ -1861,7 +1946,7 @@ func file_fathom_sim_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_sim_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_fathom_sim_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_fathom_sim_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_fathom_sim_v1_history_proto_goTypes = []any{
 	(Outcome)(0),               // 0: fathom.sim.v1.Outcome
 	(Role)(0),                  // 1: fathom.sim.v1.Role
@@ -1871,54 +1956,56 @@ var file_fathom_sim_v1_history_proto_goTypes = []any{
 	(*EventBatch)(nil),         // 5: fathom.sim.v1.EventBatch
 	(*Event)(nil),              // 6: fathom.sim.v1.Event
 	(*HostServers)(nil),        // 7: fathom.sim.v1.HostServers
-	(*Restore)(nil),            // 8: fathom.sim.v1.Restore
-	(*PortRemoval)(nil),        // 9: fathom.sim.v1.PortRemoval
-	(*PortAttachment)(nil),     // 10: fathom.sim.v1.PortAttachment
-	(*FenceConfirmation)(nil),  // 11: fathom.sim.v1.FenceConfirmation
-	(*Write)(nil),              // 12: fathom.sim.v1.Write
-	(*Read)(nil),               // 13: fathom.sim.v1.Read
-	(*Wait)(nil),               // 14: fathom.sim.v1.Wait
-	(*ClockSample)(nil),        // 15: fathom.sim.v1.ClockSample
-	(*Topology)(nil),           // 16: fathom.sim.v1.Topology
-	(*Fault)(nil),              // 17: fathom.sim.v1.Fault
-	nil,                        // 18: fathom.sim.v1.Topology.ControllerZonesEntry
-	(*Flow)(nil),               // 19: fathom.sim.v1.Flow
-	(*v1.Operation)(nil),       // 20: fathom.v1.Operation
-	(*v1.OperationResult)(nil), // 21: fathom.v1.OperationResult
-	(*v1.Port)(nil),            // 22: fathom.v1.Port
-	(*v1.FirewallRule)(nil),    // 23: fathom.v1.FirewallRule
-	(*v1.Route)(nil),           // 24: fathom.v1.Route
+	(*OutsideSocket)(nil),      // 8: fathom.sim.v1.OutsideSocket
+	(*Restore)(nil),            // 9: fathom.sim.v1.Restore
+	(*PortRemoval)(nil),        // 10: fathom.sim.v1.PortRemoval
+	(*PortAttachment)(nil),     // 11: fathom.sim.v1.PortAttachment
+	(*FenceConfirmation)(nil),  // 12: fathom.sim.v1.FenceConfirmation
+	(*Write)(nil),              // 13: fathom.sim.v1.Write
+	(*Read)(nil),               // 14: fathom.sim.v1.Read
+	(*Wait)(nil),               // 15: fathom.sim.v1.Wait
+	(*ClockSample)(nil),        // 16: fathom.sim.v1.ClockSample
+	(*Topology)(nil),           // 17: fathom.sim.v1.Topology
+	(*Fault)(nil),              // 18: fathom.sim.v1.Fault
+	nil,                        // 19: fathom.sim.v1.Topology.ControllerZonesEntry
+	(*Flow)(nil),               // 20: fathom.sim.v1.Flow
+	(*v1.Operation)(nil),       // 21: fathom.v1.Operation
+	(*v1.OperationResult)(nil), // 22: fathom.v1.OperationResult
+	(*v1.Port)(nil),            // 23: fathom.v1.Port
+	(*v1.FirewallRule)(nil),    // 24: fathom.v1.FirewallRule
+	(*v1.Route)(nil),           // 25: fathom.v1.Route
 }
 var file_fathom_sim_v1_history_proto_depIdxs = []int32{
 	6,  // 0: fathom.sim.v1.EventBatch.events:type_name -> fathom.sim.v1.Event
-	12, // 1: fathom.sim.v1.Event.write:type_name -> fathom.sim.v1.Write
-	13, // 2: fathom.sim.v1.Event.read:type_name -> fathom.sim.v1.Read
-	15, // 3: fathom.sim.v1.Event.clock_sample:type_name -> fathom.sim.v1.ClockSample
-	14, // 4: fathom.sim.v1.Event.wait:type_name -> fathom.sim.v1.Wait
-	16, // 5: fathom.sim.v1.Event.topology:type_name -> fathom.sim.v1.Topology
-	8,  // 6: fathom.sim.v1.Event.restore:type_name -> fathom.sim.v1.Restore
-	11, // 7: fathom.sim.v1.Event.fence_confirmation:type_name -> fathom.sim.v1.FenceConfirmation
-	17, // 8: fathom.sim.v1.Event.fault:type_name -> fathom.sim.v1.Fault
-	19, // 9: fathom.sim.v1.Event.flow:type_name -> fathom.sim.v1.Flow
-	9,  // 10: fathom.sim.v1.Event.port_removal:type_name -> fathom.sim.v1.PortRemoval
-	10, // 11: fathom.sim.v1.Event.port_attachment:type_name -> fathom.sim.v1.PortAttachment
-	7,  // 12: fathom.sim.v1.Event.host_servers:type_name -> fathom.sim.v1.HostServers
-	0,  // 13: fathom.sim.v1.Write.outcome:type_name -> fathom.sim.v1.Outcome
-	20, // 14: fathom.sim.v1.Write.operations:type_name -> fathom.v1.Operation
-	21, // 15: fathom.sim.v1.Write.results:type_name -> fathom.v1.OperationResult
-	22, // 16: fathom.sim.v1.Read.ports:type_name -> fathom.v1.Port
-	23, // 17: fathom.sim.v1.Read.rules:type_name -> fathom.v1.FirewallRule
-	24, // 18: fathom.sim.v1.Read.routes:type_name -> fathom.v1.Route
-	18, // 19: fathom.sim.v1.Topology.controller_zones:type_name -> fathom.sim.v1.Topology.ControllerZonesEntry
-	2,  // 20: fathom.sim.v1.Fault.kind:type_name -> fathom.sim.v1.FaultKind
-	1,  // 21: fathom.sim.v1.Fault.role:type_name -> fathom.sim.v1.Role
-	3,  // 22: fathom.sim.v1.Fault.plane:type_name -> fathom.sim.v1.Plane
-	1,  // 23: fathom.sim.v1.Fault.peer_roles:type_name -> fathom.sim.v1.Role
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	13, // 1: fathom.sim.v1.Event.write:type_name -> fathom.sim.v1.Write
+	14, // 2: fathom.sim.v1.Event.read:type_name -> fathom.sim.v1.Read
+	16, // 3: fathom.sim.v1.Event.clock_sample:type_name -> fathom.sim.v1.ClockSample
+	15, // 4: fathom.sim.v1.Event.wait:type_name -> fathom.sim.v1.Wait
+	17, // 5: fathom.sim.v1.Event.topology:type_name -> fathom.sim.v1.Topology
+	9,  // 6: fathom.sim.v1.Event.restore:type_name -> fathom.sim.v1.Restore
+	12, // 7: fathom.sim.v1.Event.fence_confirmation:type_name -> fathom.sim.v1.FenceConfirmation
+	18, // 8: fathom.sim.v1.Event.fault:type_name -> fathom.sim.v1.Fault
+	20, // 9: fathom.sim.v1.Event.flow:type_name -> fathom.sim.v1.Flow
+	10, // 10: fathom.sim.v1.Event.port_removal:type_name -> fathom.sim.v1.PortRemoval
+	11, // 11: fathom.sim.v1.Event.port_attachment:type_name -> fathom.sim.v1.PortAttachment
+	8,  // 12: fathom.sim.v1.Event.outside_socket:type_name -> fathom.sim.v1.OutsideSocket
+	7,  // 13: fathom.sim.v1.Event.host_servers:type_name -> fathom.sim.v1.HostServers
+	0,  // 14: fathom.sim.v1.Write.outcome:type_name -> fathom.sim.v1.Outcome
+	21, // 15: fathom.sim.v1.Write.operations:type_name -> fathom.v1.Operation
+	22, // 16: fathom.sim.v1.Write.results:type_name -> fathom.v1.OperationResult
+	23, // 17: fathom.sim.v1.Read.ports:type_name -> fathom.v1.Port
+	24, // 18: fathom.sim.v1.Read.rules:type_name -> fathom.v1.FirewallRule
+	25, // 19: fathom.sim.v1.Read.routes:type_name -> fathom.v1.Route
+	19, // 20: fathom.sim.v1.Topology.controller_zones:type_name -> fathom.sim.v1.Topology.ControllerZonesEntry
+	2,  // 21: fathom.sim.v1.Fault.kind:type_name -> fathom.sim.v1.FaultKind
+	1,  // 22: fathom.sim.v1.Fault.role:type_name -> fathom.sim.v1.Role
+	3,  // 23: fathom.sim.v1.Fault.plane:type_name -> fathom.sim.v1.Plane
+	1,  // 24: fathom.sim.v1.Fault.peer_roles:type_name -> fathom.sim.v1.Role
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_fathom_sim_v1_history_proto_init() }
@@ -1939,6 +2026,7 @@ func file_fathom_sim_v1_history_proto_init() {
 		(*Event_Flow)(nil),
 		(*Event_PortRemoval)(nil),
 		(*Event_PortAttachment)(nil),
+		(*Event_OutsideSocket)(nil),
 		(*Event_HostServers)(nil),
 	}
 	type x struct{}
@@ -1947,7 +2035,7 @@ func file_fathom_sim_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_sim_v1_history_proto_rawDesc), len(file_fathom_sim_v1_history_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

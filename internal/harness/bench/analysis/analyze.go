@@ -211,6 +211,10 @@ func (c *collector) addProbeSamples() (infiniteCounts map[string]int, examples m
 			result.latency = stats.Infinite
 		}
 		sample := c.newSample(probe.TenantID, probe.DueTime, result.latency)
+		if probe.Kind == plan.ProbePublicAddress && c.exclusions.hasUplinkFault(sample) {
+			c.countExclusions(FigurePublicAddress, excludedUplinkFault, 1)
+			continue
+		}
 		if !c.addUnlessExcluded(probeFigures[probe.Kind], sample, probe.Hosts[:]...) {
 			continue
 		}

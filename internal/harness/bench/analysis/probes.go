@@ -17,7 +17,7 @@ import (
 const minimumDeniedPeriod = 100 * time.Millisecond
 
 var probeFigures = map[plan.ProbeKind]string{
-	plan.ProbeBoot: FigureBoot, plan.ProbeOffload: FigureOffload,
+	plan.ProbeBoot: FigureBoot, plan.ProbeOffload: FigureOffload, plan.ProbePublicAddress: FigurePublicAddress,
 	plan.ProbeRevocation: FigureRevocation, plan.ProbeOffloadedRevocation: FigureRevocation,
 }
 
@@ -29,7 +29,7 @@ type probeResult struct {
 
 func measureProbe(probe record.Probe, trace *checker.FlowTrace) probeResult {
 	switch probe.Kind {
-	case plan.ProbeBoot:
+	case plan.ProbeBoot, plan.ProbePublicAddress:
 		return probeResult{latency: measureBoot(probe, trace)}
 	case plan.ProbeOffload:
 		return probeResult{latency: measureOffload(trace)}

@@ -46,6 +46,9 @@ func measureRecoveries(run *record.Run, series figureSeries, versions, catchUps,
 		}
 		recoveries[index].WorstWindowP99 = map[string]stats.Milliseconds{}
 		for figure := range Promises {
+			if figure == FigurePublicAddress && run.UplinkCount == 0 {
+				continue
+			}
 			worst := series[figure].FindWorstWindow(start, min(end, run.Duration), 1)
 			recoveries[index].WorstWindowP99[figure] = worst.P99
 		}

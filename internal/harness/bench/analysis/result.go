@@ -10,6 +10,7 @@ import (
 // The names of the latency figures.
 const (
 	FigureBoot                = "boot_ms"
+	FigurePublicAddress       = "public_address_ms"
 	FigureRevocation          = "revocation_ms"
 	FigureOffloadedRevocation = "offloaded_revocation_ms"
 	FigureVersion             = "version_ms"
@@ -24,7 +25,7 @@ const (
 // FigureNames lists the members of Figures in the order of a report.
 var FigureNames = []string{
 	FigureBoot, FigureRevocation, FigureOffloadedRevocation, FigureVersion, FigureInForce, FigureOffload, FigureWrite,
-	FigureRoundTrip,
+	FigureRoundTrip, FigurePublicAddress,
 }
 
 // Figures holds the latency figures of one set of samples.
@@ -41,6 +42,8 @@ type Figures struct {
 	Write stats.Summary `json:"write_ms"`
 	// RoundTrip is the time from a request of a traffic class until its reply arrived.
 	RoundTrip stats.Summary `json:"round_trip_ms"`
+	// PublicAddress is the time from the due time until the outside had a reply from a new public address.
+	PublicAddress stats.Summary `json:"public_address_ms,omitzero"`
 }
 
 // Losses counts the packets that every applicable version permitted and that were not delivered.
@@ -63,7 +66,7 @@ func (f *Figures) Get(name string) *stats.Summary {
 	return map[string]*stats.Summary{
 		FigureBoot: &f.Boot, FigureRevocation: &f.Revocation, FigureOffloadedRevocation: &f.OffloadedRevocation,
 		FigureVersion: &f.Version, FigureOffload: &f.Offload, FigureWrite: &f.Write,
-		FigureInForce: &f.InForce, FigureRoundTrip: &f.RoundTrip,
+		FigureInForce: &f.InForce, FigureRoundTrip: &f.RoundTrip, FigurePublicAddress: &f.PublicAddress,
 	}[name]
 }
 

@@ -15,7 +15,7 @@ import (
 // Promises holds the promised p99 by figure name. A boot includes a write and a round trip, so those have the same limit.
 var Promises = map[string]stats.Milliseconds{
 	FigureBoot: 1000, FigureRevocation: 2000, FigureVersion: 2000, FigureRoundTrip: 1000, FigureWrite: 1000,
-	FigureInForce: stats.ToMilliseconds(checker.PromisedWaitLatency),
+	FigureInForce: stats.ToMilliseconds(checker.PromisedWaitLatency), FigurePublicAddress: 1000,
 }
 
 // A run is invalid beyond these limits.

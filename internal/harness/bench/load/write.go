@@ -63,15 +63,26 @@ func (d *Driver) write(ctx context.Context, call writeCall) (*fathomv1.WriteResp
 	if tenant.HasExtraChanges {
 		api = d.target.FloodClient
 	}
+	response, err := d.recordWrite(ctx, cmp.Or(call.api, api), tenant.Name, d.tenantIDs[call.tenant].Load(), call)
+	if err == nil {
+		d.lastChangedTenant.Store(call.tenant)
+	}
+	return response, err
+}
+
+// recordWrite is write for any tenant. tenantID is 0 for its creation.
+func (d *Driver) recordWrite(
+	ctx context.Context, api *client.Client, tenantName string, tenantID uint64, call writeCall,
+) (*fathomv1.WriteResponse, error) {
 	entry := &simv1.Write{
 		RequestId:  call.requestID,
 		DueTime:    call.dueTime,
 		InvokeTime: history.Now(),
-		TenantId:   d.tenantIDs[call.tenant].Load(),
+		TenantId:   tenantID,
 		Operations: call.operations[call.supersededCount:],
 	}
-	request := &fathomv1.WriteRequest{Tenant: tenant.Name, RequestId: call.requestID, Operations: call.operations}
-	response, err := d.resolveOutcome(ctx, cmp.Or(call.api, api), request)
+	request := &fathomv1.WriteRequest{Tenant: tenantName, RequestId: call.requestID, Operations: call.operations}
+	response, err := d.resolveOutcome(ctx, api, request)
 	entry.ReturnTime = history.Now()
 	switch {
 	case err == nil:
@@ -80,7 +91,6 @@ func (d *Driver) write(ctx context.Context, call writeCall) (*fathomv1.WriteResp
 		entry.Version = response.Version
 		entry.Results = reduceResults(entry.Operations, response.Results[call.supersededCount:])
 		d.lastSavedWrite.Store(entry)
-		d.lastChangedTenant.Store(call.tenant)
 		d.availability.noteSavedWrite(entry.ReturnTime)
 	case errors.Is(err, client.ErrNotSaved):
 		entry.Outcome = simv1.Outcome_OUTCOME_NOT_SAVED
@@ -124,9 +134,13 @@ func reduceResults(operations []*fathomv1.Operation, results []*fathomv1.Operati
 		switch operations[index].Kind.(type) {
 		case *fathomv1.Operation_CreatePort:
 			if port := result.GetPort(); port != nil {
-				*port = fathomv1.Port{Id: port.Id, Addresses: port.Addresses}
+				*port = fathomv1.Port{
+					Id: port.Id, Addresses: port.Addresses,
+					PublicAddresses: port.PublicAddresses, PublicIpAddresses: port.PublicIpAddresses, NatBlock: port.NatBlock,
+				}
 			}
-		case *fathomv1.Operation_UpdatePort, *fathomv1.Operation_UpdateRule, *fathomv1.Operation_CreateTenant:
+		case *fathomv1.Operation_UpdatePort, *fathomv1.Operation_UpdateRule, *fathomv1.Operation_CreateTenant,
+			*fathomv1.Operation_CreatePublicAddress:
 		default:
 			result.Resource = nil
 		}

@@ -67,6 +67,8 @@ type Run struct {
 	Outages   []Outage         `json:"outages"`
 	Fleet     []FleetSample    `json:"fleet"`
 	Resources []ResourceSample `json:"resources"`
+	// UplinkCount is the number of the first gateways that are uplinks.
+	UplinkCount int `json:"uplink_count,omitempty"`
 	// GeneratorCount is the number of processes that made the load. It is 0 in the records of earlier releases.
 	GeneratorCount int `json:"generator_count"`
 	// ReferenceClock holds the offsets of the first simulator's clock, which relate the generators' clocks.

@@ -81,6 +81,7 @@ func (w *Workload) Validate() error {
 	v.checkTraffic(w)
 	v.checkProbes(w.Probes)
 	v.checkFaults(w)
+	v.checkOutside(w)
 	v.checkTransientTenants(w.TransientTenants)
 	v.checkControllerChanges(w)
 	names := map[string]bool{}

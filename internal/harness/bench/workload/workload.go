@@ -50,6 +50,8 @@ type Workload struct {
 	Probes    Probes         `yaml:"probes"`
 	Faults    Faults         `yaml:"faults"`
 	Windows   []Window       `yaml:"windows"`
+	// Outside is nil for a workload without public addresses.
+	Outside *Outside `yaml:"outside,omitempty"`
 	// TransientTenants are created and deleted during the run.
 	TransientTenants []TransientTenants `yaml:"transient_tenants"`
 	// ControllerChanges add controllers to a local cluster, and remove them.
