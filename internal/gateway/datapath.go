@@ -12,6 +12,7 @@ import (
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/gateway/core"
 	"fathom.example/fathom/internal/gateway/xdp"
+	"fathom.example/fathom/internal/network/namequery"
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/network/underlay"
 )
@@ -126,6 +127,7 @@ func (d *Datapath) WaitForFlush(ctx context.Context) error {
 // Statistics are the sums over all workers. The packet counts are those of core.Counters.
 type Statistics struct {
 	Received, Forwarded, ForwardedBytes, Returned, Held, Passed, Answered, Inbound, Outbound uint64
+	NameAnswers                                                                              [namequery.StatusCount]uint64
 	// BusyTime is the time that workers did not spend waiting for packets.
 	BusyTime time.Duration
 	// OverloadedWorkerCount is the number of workers that have a backlog now.
@@ -145,6 +147,9 @@ func (d *Datapath) GetStatistics() (sum Statistics) {
 		sum.Answered += counters.Answered.Load()
 		sum.Inbound += counters.Inbound.Load()
 		sum.Outbound += counters.Outbound.Load()
+		for status := range sum.NameAnswers {
+			sum.NameAnswers[status] += counters.NameAnswers[status].Load()
+		}
 		sum.BusyTime += time.Duration(w.busyNanoseconds.Load())
 		if w.isOverloaded.Load() {
 			sum.OverloadedWorkerCount++

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/net/bpf"
 
 	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/namequery"
 	"fathom.example/fathom/internal/network/packet"
 )
 
@@ -15,11 +16,12 @@ type admission struct {
 	share    float64
 }
 
-// buildFloodFilter returns a socket filter that drops packets of the listed tenants at random. It passes
-// control messages, confirmation requests, and datagrams that receive offload has combined, which may
+// buildFloodFilter returns a socket filter that drops packets and name queries of the listed tenants at random. It passes
+// other control messages, confirmation requests, and datagrams that receive offload has combined, which may
 // be of several tenants.
 func buildFloodFilter(admissions []admission) []bpf.Instruction {
 	const header, payload = packet.UDPHeaderLength, packet.UDPHeaderLength + geneve.HeaderLength
+	const dataCheckLength = 11
 	pass := bpf.RetConstant{Val: math.MaxUint32}
 	drop := bpf.RetConstant{}
 	program := []bpf.Instruction{
@@ -29,6 +31,11 @@ func buildFloodFilter(admissions []admission) []bpf.Instruction {
 		pass,
 		bpf.ALUOpConstant{Op: bpf.ALUOpSub, Val: payload},
 		bpf.TAX{},
+
+		// A single name query skips the checks of a data packet.
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: namequery.QueryLength, SkipFalse: 2},
+		bpf.LoadAbsolute{Off: header + geneve.OffsetControl, Size: 1},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(geneve.ControlNameQuery), SkipTrue: dataCheckLength},
 
 		// The word holds the flags, the hop count and the control type.
 		bpf.LoadAbsolute{Off: header + geneve.OffsetFlags, Size: 4},

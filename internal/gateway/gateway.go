@@ -70,7 +70,7 @@ func Run(ctx context.Context, config Config) error {
 	s.follower = follower.NewFollower(follower.Config{
 		Credentials: config.Credentials, LocalAddress: config.UnderlayAddress.Addr(), Monitor: config.Monitor,
 		Controllers: config.Controllers, Peers: config.Peers, FeedListener: feedListener,
-		Observer: s, GetInfo: s.getInfo, HandleQuery: s.handleQuery,
+		IndexLabels: true, Observer: s, GetInfo: s.getInfo, HandleQuery: s.handleQuery,
 	})
 	s.datapath, err = NewDatapath(config.UnderlayAddress, config.WorkerCount, core.Config{
 		State: s.follower.State, StateReadLock: s.follower.RLocker(),
@@ -92,7 +92,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("uplink-netns: %w", err)
 	}
 	daemon.SetDefaultGCPercent(gcPercent)
-	metrics := &collector{s.datapath, &s.load, s.uplink}
+	metrics := &collector{s.datapath, &s.load, s.uplink, s.follower.CountShardsWithoutLabels}
 	config.Monitor.Registry.MustRegister(metrics)
 	defer config.Monitor.Registry.Unregister(metrics)
 	config.Monitor.SetReadinessCheck(s.checkReadiness)

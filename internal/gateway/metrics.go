@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"fathom.example/fathom/internal/network/namequery"
 	"fathom.example/fathom/internal/network/packet"
 )
 
@@ -21,15 +22,18 @@ var (
 	overloadedMetric = describeMetric(
 		"overloaded_workers", "Workers that queue packets by tenant because they cannot keep up.",
 	)
-	uplinkMetric = describeMetric("uplink_state", "1 while the uplink is open, and while its pools are announced.", "state")
-	loadMetric   = describeMetric("load_ratio", "Used share of the gateway's capacity, as reported to controllers.")
+	nameAnswersMetric   = describeMetric("name_answers_total", "Answers to the hosts' DNS queries by status.", "status")
+	unnamedShardsMetric = describeMetric("shards_without_names", "Tenant shards whose port names the gateway has not loaded.")
+	uplinkMetric        = describeMetric("uplink_state", "1 while the uplink is open, and while its pools are announced.", "state")
+	loadMetric          = describeMetric("load_ratio", "Used share of the gateway's capacity, as reported to controllers.")
 )
 
 // collector exports the datapath's counters. No label has a tenant, so the cardinality is fixed.
 type collector struct {
-	datapath *Datapath
-	load     *loadMeter
-	uplink   *uplinkManager
+	datapath                 *Datapath
+	load                     *loadMeter
+	uplink                   *uplinkManager
+	countShardsWithoutLabels func() int
 }
 
 // Describe implements prometheus.Collector.
@@ -47,6 +51,10 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	} {
 		metrics <- prometheus.MustNewConstMetric(packetsMetric, prometheus.CounterValue, float64(count), event)
 	}
+	for status, count := range statistics.NameAnswers {
+		metrics <- prometheus.MustNewConstMetric(nameAnswersMetric, prometheus.CounterValue, float64(count), namequery.Status(status).String())
+	}
+	metrics <- prometheus.MustNewConstMetric(unnamedShardsMetric, prometheus.GaugeValue, float64(c.countShardsWithoutLabels()))
 	metrics <- prometheus.MustNewConstMetric(bytesMetric, prometheus.CounterValue, float64(statistics.ForwardedBytes))
 	metrics <- prometheus.MustNewConstMetric(busyMetric, prometheus.CounterValue, statistics.BusyTime.Seconds())
 	metrics <- prometheus.MustNewConstMetric(heldMetric, prometheus.GaugeValue, float64(c.datapath.GetHeldCount()))

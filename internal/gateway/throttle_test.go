@@ -11,6 +11,7 @@ import (
 	"fathom.example/fathom/internal/gateway/core"
 	"fathom.example/fathom/internal/gateway/gatewaytest"
 	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/namequery"
 	"fathom.example/fathom/internal/network/packet"
 )
 
@@ -46,6 +47,20 @@ func TestFloodFilterDropsOnlySingleDataPacketsOfItsTenants(t *testing.T) {
 	f.writer.Write(f.socket, f.socket.Address(), gatewaytest.SealPacket(testRing, probe, nil))
 	f.writer.Flush()
 	require.Equal(t, probe, f.receive())
+}
+
+func TestFloodFilterDropsTheNameQueriesOfItsTenants(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.socket.AttachFilter(buildFloodFilter([]admission{{tenantID: tenantID}})))
+	for _, expected := range []geneve.Header{
+		{TenantID: otherTenantID, Control: geneve.ControlNameQuery}, {TenantID: tenantID, Control: geneve.ControlRelay},
+	} {
+		for _, header := range []geneve.Header{{TenantID: tenantID, Control: geneve.ControlNameQuery}, expected} {
+			f.writer.Write(f.socket, f.socket.Address(), gatewaytest.SealPacket(testRing, header, namequery.Question{Label: "db"}.AppendQuery(nil)))
+			f.writer.Flush()
+		}
+		require.Equal(t, expected, f.receive())
+	}
 }
 
 func TestAdmissionsFollowTheExcess(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"fathom.example/fathom/internal/network/namequery"
 	"fathom.example/fathom/internal/network/packet"
 )
 
@@ -28,6 +29,8 @@ type Counters struct {
 	Answered atomic.Uint64
 	// Inbound counts the packets that were read from the uplink, and Outbound those that were written to it.
 	Inbound, Outbound atomic.Uint64
+	// NameAnswers counts the answers to name queries by their status.
+	NameAnswers [namequery.StatusCount]atomic.Uint64
 }
 
 type dropCounters struct {

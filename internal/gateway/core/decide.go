@@ -74,7 +74,7 @@ func computeVerdict(state *model.State, r *request) verdict {
 	}
 	path := policy.Resolve(tenant, r.source.PortID, r.sourceAddress, r.destinationAddress)
 	switch {
-	case path.Outcome != policy.UnknownSource && (!isSourceBindingCurrent(&path, r) || state.Registry.IsFenced(path.Source.HostID())):
+	case path.Outcome != policy.UnknownSource && !isBindingCurrent(state, path.Source, r.source, r.version):
 		return verdict{dropReason: packet.DropSourceBinding}
 	case path.Outcome != policy.Resolved:
 		return verdict{dropReason: outcomeDropReasons[path.Outcome]}
@@ -104,12 +104,12 @@ func makeHostVerdict(state *model.State, tenant *model.Tenant, path *policy.Path
 	}
 }
 
-// isSourceBindingCurrent reports whether the sender is the VM that the source port is bound to.
+// isBindingCurrent reports whether the sender of binding and version is the VM that port is bound to, on an unfenced host.
 // After a restore from backup a generation can be issued again, but a version cannot, and a host
 // never sends with a version below the one that bound the port.
-func isSourceBindingCurrent(path *policy.Path, r *request) bool {
-	return uint64(path.Source.Generation()) == r.source.Generation && path.Source.HostID() != 0 &&
-		path.Source.BoundVersion() <= r.version
+func isBindingCurrent(state *model.State, port model.Port, binding geneve.Binding, version uint64) bool {
+	return uint64(port.Generation()) == binding.Generation && port.HostID() != 0 && port.BoundVersion() <= version &&
+		!state.Registry.IsFenced(port.HostID())
 }
 
 // apply rewrites the header and the TTL of a permitted packet.

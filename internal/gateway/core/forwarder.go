@@ -115,23 +115,18 @@ func (f *Forwarder) Receive(now time.Time, datagrams []packet.Datagram) {
 				continue
 			}
 			datagram.Source = header.GetReplyAddress(datagram.Source)
-			if header.Control != geneve.ControlNone {
+			if !isTenantWork(header.Control) {
 				f.handleControl(now, &header, datagram)
 				continue
 			}
-			receivedCount++
 			if index == sampleIndex {
 				sampledTenantID = header.TenantID
 			}
-			if header.Flags&geneve.FlagReturned != 0 {
-				f.Counters.Returned.Add(1)
-			}
-			if header.Flags&geneve.FlagConfirm != 0 {
-				f.sendAnswer(header, geneve.ControlGatewayReply, datagram.Source, nil)
-			}
-			if !packet.DecapsulateECN(datagram.Data[geneve.HeaderLength:], datagram.ECN) {
-				f.drops.add(header.TenantID, packet.DropCongestionMark)
-				continue
+			if header.Control == geneve.ControlNone {
+				receivedCount++
+				if !f.receiveDataPacket(&header, datagram) {
+					continue
+				}
 			}
 			isLight := !isCongested || f.quotas.take(header.TenantID) && !f.backlog.hasQueue(header.TenantID)
 			if isLight && admittedCount > 0 {
@@ -146,6 +141,26 @@ func (f *Forwarder) Receive(now time.Time, datagrams []packet.Datagram) {
 	f.flush(now)
 	byteCount := len(datagrams) * len(datagrams[sampleIndex].Data)
 	f.gateway.config.ChargeTenant(sampledTenantID, f.measureCost(now, len(datagrams)), byteCount)
+}
+
+// isTenantWork reports whether a guest causes messages of this type, which therefore take turns in its tenant's queue.
+func isTenantWork(control geneve.ControlType) bool {
+	return control == geneve.ControlNone || control == geneve.ControlNameQuery
+}
+
+// receiveDataPacket does what must not wait for the tenant's turn. It returns false if it has dropped the packet.
+func (f *Forwarder) receiveDataPacket(header *geneve.Header, datagram *packet.Datagram) bool {
+	if header.Flags&geneve.FlagReturned != 0 {
+		f.Counters.Returned.Add(1)
+	}
+	if header.Flags&geneve.FlagConfirm != 0 {
+		f.sendAnswer(*header, geneve.ControlGatewayReply, datagram.Source, nil)
+	}
+	if !packet.DecapsulateECN(datagram.Data[geneve.HeaderLength:], datagram.ECN) {
+		f.drops.add(header.TenantID, packet.DropCongestionMark)
+		return false
+	}
+	return true
 }
 
 // measureCost returns the CPU time of the packetCount packets that were handled since startedAt.
@@ -186,7 +201,7 @@ func (f *Forwarder) authenticate(header *geneve.Header, digest *geneve.TailDiges
 	case f.ring == nil:
 		reason = packet.DropNotReady
 	case header.Control == geneve.ControlFenceQuery && len(datagram) > geneve.HeaderLength: // A fenced host may have only retired keys.
-	case f.HasBacklog() && header.Control == geneve.ControlNone && header.Flags&geneve.FlagConfirm == 0 &&
+	case f.HasBacklog() && isTenantWork(header.Control) && header.Flags&geneve.FlagConfirm == 0 &&
 		f.backlog.refuseIfFull(header.TenantID):
 		// The packet is dropped whatever its tag is, so a flood costs no authentication.
 		tenantID = header.TenantID
@@ -220,8 +235,12 @@ func (f *Forwarder) updateKeys() {
 	}
 }
 
-// addJob adds an authenticated data packet to the batch.
+// addJob adds an authenticated data packet to the batch, or answers a name query.
 func (f *Forwarder) addJob(now time.Time, header *geneve.Header, digest *geneve.TailDigest, sender netip.AddrPort, datagram []byte) {
+	if header.Control == geneve.ControlNameQuery {
+		f.answerNameQuery(*header, sender, datagram[geneve.HeaderLength:])
+		return
+	}
 	var info packet.Info
 	if info.Parse(datagram[geneve.HeaderLength:]) != nil {
 		f.drops.add(header.TenantID, packet.DropMalformed)

@@ -23,7 +23,7 @@ type Network struct {
 
 // NewNetwork returns a network with packet key 1 and no host or tenant.
 func NewNetwork(tenantShardCount int) *Network {
-	network := &Network{State: model.NewState(tenantShardCount+1, model.Options{IndexRules: true})}
+	network := &Network{State: model.NewState(tenantShardCount+1, model.Options{IndexRules: true, IndexLabels: true})}
 	network.SetKeys(1)
 	return network
 }

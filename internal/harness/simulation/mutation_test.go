@@ -55,7 +55,10 @@ var mutations = []mutation{
 		makeTrue, "delivery",
 	},
 	{"gateway_does_not_pass_to_peer", "gateway/core/hold.go", "version >= tenant.getPeerVersion(now)", makeFalse, "delivery"},
-	{"gateway_ignores_source_binding", "gateway/core/decide.go", "isSourceBindingCurrent(&path, r)", makeTrue, "enforcement"},
+	{
+		"gateway_ignores_source_binding", "gateway/core/decide.go", "isBindingCurrent(state, path.Source, r.source, r.version)",
+		makeTrue, "enforcement",
+	},
 	{"gateway_ignores_firewall", "model/policy/connection.go", "decision.Allowed", makeTrue, "enforcement"},
 	{
 		"gateway_omits_version", "gateway/core/decide.go", "v.version",

@@ -50,9 +50,17 @@ const (
 	StatusRefused
 	// StatusBehind says that the gateway does not have the query's version.
 	StatusBehind
-	// StatusUnavailable says that the gateway does not have the names, as before feature version 5.
+	// StatusUnavailable says that the gateway does not have the names, as before feature version 5, or that its state is
+	// unverified.
 	StatusUnavailable
+	// StatusCount is the number of statuses.
+	StatusCount
 )
+
+// String returns the status as a metric's label.
+func (status Status) String() string {
+	return [StatusCount]string{"found", "not_found", "not_internal", "refused", "behind", "unavailable"}[status]
+}
 
 const (
 	// MaxLabelLength is the limit of RFC 1035.
@@ -106,7 +114,7 @@ func (question Question) AppendQuery(buffer []byte) []byte {
 
 // DecodeAnswer decodes the body of an answer whose header the caller has matched with the query's.
 func (question Question) DecodeAnswer(body []byte) (answer Answer, isWellFormed bool) {
-	if len(body) < answerHeaderLength || Status(body[0]) > StatusUnavailable {
+	if len(body) < answerHeaderLength || Status(body[0]) >= StatusCount {
 		return Answer{}, false
 	}
 	answer.Status = Status(body[0])

@@ -38,6 +38,8 @@ type SourceConfig struct {
 	ReadBarrier func(ctx context.Context, shard int) error
 	// IsMainLeader, if set, reports whether this process leads most shards. Subscribers then prefer it.
 	IsMainLeader func() bool
+	// HasPortLabels, if set, returns feedv1.Heartbeat.HasPortLabels.
+	HasPortLabels func() bool
 	// WaitForRound, if set, returns when the changes that are being published together are complete.
 	WaitForRound func()
 	// RetainedBytes bounds the logs of all shards together; 0 selects 128 MiB.
@@ -205,6 +207,7 @@ func (s *Source) updateHeartbeat() {
 	for _, offer := range heartbeat.Offers {
 		offer.StalenessMs = uint64(stalenessByShard[offer.Shard].Milliseconds())
 	}
+	heartbeat.HasPortLabels = s.config.HasPortLabels != nil && s.config.HasPortLabels()
 	isMainLeader := s.config.IsMainLeader != nil && s.config.IsMainLeader()
 	catchUpIndexes := s.findCatchUpIndexes()
 	s.mutex.Lock()

@@ -29,6 +29,7 @@ type Upstream struct {
 	offers                []*feedv1.ShardOffer
 	responsiveMemberCount uint32
 	isMainLeader          bool
+	hasPortLabels         bool
 	lastFrameAt           time.Duration
 	avoidedUntil          time.Duration
 }
@@ -49,6 +50,7 @@ func (u *Upstream) recordFrame(now time.Duration, frame *feedv1.Frame) {
 	}
 	u.epoch = heartbeat.Epoch
 	u.isMainLeader = heartbeat.IsMainLeader
+	u.hasPortLabels = heartbeat.HasPortLabels
 	u.responsiveMemberCount = frame.ResponsiveMemberCount
 	u.offers = nil
 	if len(heartbeat.Offers) > 0 {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,6 +44,8 @@ type Config struct {
 	Controllers, Peers []string
 	// IndexHosts enables model.Shard.PortsOnHost.
 	IndexHosts bool
+	// IndexLabels keeps the DNS labels of ports, and loads them when a shard lacks them.
+	IndexLabels bool
 	// Observer is called with the write lock held.
 	Observer model.Observer
 	// GetInfo and HandleQuery are those of link.ClientConfig.
@@ -72,6 +75,8 @@ type Follower struct {
 	// fatalErrors receives the first error that another feed source cannot cure.
 	fatalErrors  chan error
 	workDeferred notify.Signal
+	// hasAllLabels is for heartbeats, which must not wait for the lock. loadPortLabels maintains it.
+	hasAllLabels atomic.Bool
 	// size belongs to the goroutine that calls getInfo.
 	size sizeEstimator
 }
@@ -85,6 +90,7 @@ func NewFollower(config Config) *Follower {
 			CaptureShard:  f.captureShard,
 			RetainedBytes: relayRetainedBytes,
 			GetStaleness:  func(shard int) time.Duration { return f.GetShardStaleness(shard) },
+			HasPortLabels: f.hasAllLabels.Load,
 			CheckServing:  func(int) error { return f.Subscriber.CheckReadiness() },
 		})
 	}
@@ -177,6 +183,9 @@ func (f *Follower) Run(ctx context.Context) error {
 			return nil
 		}
 	})
+	if f.config.IndexLabels {
+		group.Go(func() error { return f.loadPortLabels(ctx) })
+	}
 	if f.relay != nil {
 		group.Go(func() error { return f.ServePeers(ctx, f.config.FeedListener, f.relay) })
 	}

@@ -38,6 +38,8 @@ type testController struct {
 	registry *catalog.Registry
 	shards   [shardCount]*catalog.Shard
 	indexes  [shardCount]uint64
+	// hasLabels puts the labels of ports into snapshots.
+	hasLabels bool
 }
 
 func startController(t testing.TB) *testController {
@@ -54,7 +56,9 @@ func (c *testController) captureShard(shard int) (feed.ShardSnapshot, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	chunks := c.registry.Replica().Capture().Chunks()
-	if shard != model.SystemShard {
+	if shard != model.SystemShard && c.hasLabels {
+		chunks = c.shards[shard].CaptureReplicaWithLabels().Chunks()
+	} else if shard != model.SystemShard {
 		chunks = c.shards[shard].Replica().Capture().Chunks()
 	}
 	return feed.ShardSnapshot{Index: c.indexes[shard], Encode: feed.NewChunkEncoder(chunks)}, nil

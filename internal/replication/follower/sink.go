@@ -30,7 +30,7 @@ func (s sink) stopIfUnknown(err error) error {
 }
 
 func (s sink) StartSnapshot(shard int) {
-	options := model.Options{IndexHosts: s.config.IndexHosts, IndexRules: true}
+	options := model.Options{IndexHosts: s.config.IndexHosts, IndexRules: true, IndexLabels: s.config.IndexLabels}
 	s.loaders[shard] = newShardLoader(shard, options, s.State.Failures)
 }
 

@@ -1,0 +1,103 @@
+package core
+
+import (
+	"net/netip"
+
+	"fathom.example/fathom/internal/base/containment"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/namequery"
+	"fathom.example/fathom/internal/network/packet"
+)
+
+// The addresses of a port fit in one answer.
+const _ = uint(namequery.MaxRecordDataLength - 16*model.MaxAddressesPerPort)
+
+// answerNameQuery answers an authenticated geneve.ControlNameQuery that has had its turn in the tenant's queue. Like a
+// verdict, the answer is safe whether or not the gateway is serving.
+func (f *Forwarder) answerNameQuery(header geneve.Header, sender netip.AddrPort, body []byte) {
+	var query namequery.Query
+	if header.Flags&geneve.FlagReply != 0 || !query.Decode(body) {
+		f.drops.add(header.TenantID, packet.DropMalformed)
+		return
+	}
+	var recordBuffer [namequery.MaxRecordDataLength]byte
+	var recordData []byte
+	var status namequery.Status
+	f.gateway.readState(func(state *model.State) {
+		if f.isInjecting {
+			containment.InjectPanic(containment.SiteVerdict, header.TenantID)
+		}
+		var tenant *model.Tenant
+		if tenant, status = findQueryingTenant(state, &header); tenant != nil {
+			header.Version = tenant.Version()
+			status, recordData = resolveName(state.GetShard(tenant.ID()), tenant, &query, recordBuffer[:0])
+		}
+	})
+	header.Flags = geneve.FlagReply
+	var answerBuffer [namequery.QueryLength]byte
+	f.sendControl(&header, sender, query.AppendAnswer(answerBuffer[:0], status, namequery.KindPort, recordData))
+	f.Counters.NameAnswers[status].Add(1)
+}
+
+// findQueryingTenant applies the checks of a data packet's source to a query. It returns a tenant, or else the answer's status.
+func findQueryingTenant(state *model.State, header *geneve.Header) (*model.Tenant, namequery.Status) {
+	tenant, version := state.GetTenant(header.TenantID), max(header.Version, 1)
+	switch {
+	case state.IsUnverified:
+		return nil, namequery.StatusUnavailable
+	case getTenantVersion(state, header.TenantID) < version:
+		return nil, namequery.StatusBehind
+	case tenant == nil:
+		return nil, namequery.StatusRefused
+	}
+	port, exists := tenant.Port(header.Source.PortID)
+	if !exists || !isBindingCurrent(state, port, header.Source, version) {
+		return nil, namequery.StatusRefused
+	}
+	return tenant, namequery.StatusFound
+}
+
+// resolveName appends the record data of the answer to buffer.
+func resolveName(shard *model.Shard, tenant *model.Tenant, query *namequery.Query, buffer []byte) (namequery.Status, []byte) {
+	switch {
+	case query.Type == namequery.TypeSubnetOverlap && tenant.RoutingTable().OverlapsSubnet(query.Prefix):
+		return namequery.StatusFound, nil
+	case query.Type == namequery.TypeSubnetOverlap:
+		return namequery.StatusNotInternal, nil
+	case query.Type == namequery.TypeReverse:
+		return resolveAddress(shard, tenant, query.Address, buffer)
+	case query.Kind == namequery.KindBalancer:
+		return namequery.StatusNotFound, nil
+	case query.Kind != namequery.KindPort || !shard.HasPortLabels():
+		return namequery.StatusUnavailable, nil
+	}
+	port, exists := tenant.PortByLabel(query.Label)
+	if !exists {
+		return namequery.StatusNotFound, nil
+	}
+	var addresses [model.MaxAddressesPerPort]netip.Addr
+	for _, address := range port.AppendAddresses(addresses[:0]) {
+		if query.Type == namequery.TypeIPv4 && address.Is4() || query.Type == namequery.TypeIPv6 && address.Is6() {
+			buffer, _ = address.AppendBinary(buffer) // It never returns an error.
+		}
+	}
+	return namequery.StatusFound, buffer
+}
+
+func resolveAddress(shard *model.Shard, tenant *model.Tenant, address netip.Addr, buffer []byte) (namequery.Status, []byte) {
+	if _, isInternal := tenant.SubnetOf(address); !isInternal {
+		return namequery.StatusNotInternal, nil
+	}
+	port, exists := tenant.PortByAddress(address)
+	if !exists {
+		return namequery.StatusNotFound, nil
+	}
+	if !shard.HasPortLabels() {
+		return namequery.StatusUnavailable, nil
+	}
+	if label := tenant.AppendPortLabel(buffer, port); len(label) > 0 {
+		return namequery.StatusFound, label
+	}
+	return namequery.StatusNotFound, nil
+}
