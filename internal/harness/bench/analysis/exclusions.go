@@ -88,6 +88,7 @@ func newExclusions(run *record.Run) *exclusions {
 			faults[number] = append(faults[number], affected)
 		}
 	}
+	e.addUplinkFaults()
 	e.addOutages(workload.RoleController, excludedNoQuorum, quorumRecoveryTime)
 	e.addOutages(workload.RoleFrontend, excludedNoFrontend, frontendRecoveryTime)
 	e.addOutages(workload.RoleGateway, excludedNoGateway, gatewayRecoveryTime)
