@@ -22,10 +22,9 @@ func extendResult(result *current.Result, port *agentv1.Port) error {
 		if err != nil {
 			return fmt.Errorf("address of port %d: %w", port.PortId, err)
 		}
-		result.DNS.Nameservers = append(result.DNS.Nameservers, configuration.DnsServers...)
-		if domain := configuration.SearchDomain; domain != "" && !slices.Contains(result.DNS.Search, domain) {
-			result.DNS.Search = append(result.DNS.Search, domain)
-		}
+		result.DNS.Nameservers = appendMissing(result.DNS.Nameservers, configuration.DnsServers...)
+		// An agent of release 563cfc69 sets only SearchDomain.
+		result.DNS.Search = appendMissing(appendMissing(result.DNS.Search, configuration.SearchDomain), configuration.SearchDomains...)
 		router := net.ParseIP(configuration.Router)
 		result.IPs = append(result.IPs, &current.IPConfig{
 			Interface: current.Int(containerInterfaceIndex),
@@ -40,4 +39,14 @@ func extendResult(result *current.Result, port *agentv1.Port) error {
 		}
 	}
 	return nil
+}
+
+// appendMissing appends those of values that are not empty and not in list.
+func appendMissing(list []string, values ...string) []string {
+	for _, value := range values {
+		if value != "" && !slices.Contains(list, value) {
+			list = append(list, value)
+		}
+	}
+	return list
 }

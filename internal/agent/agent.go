@@ -29,6 +29,8 @@ type Config struct {
 	DataDirectory string
 	// Rack is host.Config.Rack.
 	Rack string
+	// DNSUpstream resolves the outside names of guests with outside access. Without it, those queries are refused.
+	DNSUpstream netip.AddrPort
 	// SocketPath is the Unix socket of the local API.
 	SocketPath string
 	Monitor    *daemon.Monitor
@@ -43,6 +45,9 @@ type hostAgent struct {
 
 // Run forwards the packets of the host's guests until ctx ends, and then saves their connections.
 func Run(ctx context.Context, config Config) (err error) {
+	if err := validateDNSUpstream(config.DNSUpstream); err != nil {
+		return err
+	}
 	listener, err := listenOnUnixSocket(config.SocketPath)
 	if err != nil {
 		return err
@@ -78,6 +83,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			FitsPathMTU: func(destination netip.AddrPort, length int) bool {
 				return underlay.FitsPathMTU(config.UnderlayAddress.Addr(), destination, length)
 			},
+			ForwardDNSQuery: a.newDNSForwarder(ctx, config.DNSUpstream),
 			SendMTUProbe: func(destination netip.AddrPort, datagram []byte) {
 				// The check reports a probe that was not sent as lost.
 				_ = underlay.SendMTUProbe(config.UnderlayAddress.Addr(), destination, datagram)

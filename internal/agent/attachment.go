@@ -13,6 +13,7 @@ import (
 	"fathom.example/fathom/internal/agent/guest"
 	"fathom.example/fathom/internal/agent/guest/device"
 	"fathom.example/fathom/internal/agent/host"
+	"fathom.example/fathom/internal/agent/tcpstack"
 	"fathom.example/fathom/internal/agent/worker"
 	"fathom.example/fathom/internal/network/packet"
 )
@@ -37,6 +38,8 @@ type attachment struct {
 	// endpoint is nil until connect. It is not for Deliver, which can run before it is set.
 	endpoint   *host.Endpoint
 	configurer configurer
+	// tcpStack terminates the guest's connections to its router addresses.
+	tcpStack *tcpstack.Stack
 
 	// outbound serves the guest's frames.
 	outbound  *worker.Queue[frameBatch]
@@ -58,6 +61,7 @@ func openAttachment(host *host.Host, scheduler *worker.Scheduler, guestDevice *d
 	a.progress = readProgress{queue: socket, openedAt: time.Now()}
 	a.configurer = configurer{device: guestDevice, replaceMAC: a.writer.replaceMAC}
 	a.writer = guestWriter{neighbors: &a.link.Neighbors, socket: socket, countDrops: a.countDrops}
+	a.tcpStack = a.newTCPStack()
 	a.outbound, err = worker.NewQueue(scheduler, socket.Descriptor(), a, &frameBatchPool)
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
@@ -117,6 +121,9 @@ func (a *attachment) ProcessBatch(batch *frameBatch, turn worker.Turn) {
 		}
 	}
 	a.writeRouterFrames(decoded)
+	for _, segment := range decoded.RouterSegments {
+		a.tcpStack.ReceivePacket(segment)
+	}
 	if len(decoded.Packets) > 0 {
 		a.endpoint.SendBatch(host.Batch{Packets: decoded.Packets, HasValidChecksums: !decoded.HasUnverifiedChecksums, Turn: turn})
 	}
@@ -212,6 +219,7 @@ func (a *attachment) close() { a.closeOnce.Do(a.stopForwarding) }
 func (a *attachment) stopForwarding() {
 	a.configurer.setPort(nil)
 	a.outbound.Close()
+	a.tcpStack.Close()
 	a.dropQueuedFrames()
 	a.pollDevice()
 	a.socket.Close()

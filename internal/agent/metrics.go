@@ -21,7 +21,8 @@ var (
 	)
 	bytesMetric  = describeMetric("bytes_total", "Bytes of the guests' IP packets by event: sent, delivered.", "event")
 	eventsMetric = describeMetric("events_total",
-		"Other events: connection_evictions, direct_fallbacks, gateway_failures, hinted_ports.", "event")
+		"Other events: connection_evictions, direct_fallbacks, gateway_failures, hinted_ports, "+
+			"dns_queries, dns_retries, dns_forwarded, dns_refusals, dns_failures.", "event")
 	dropsMetric       = describeMetric("dropped_packets_total", "Dropped packets by reason.", "reason")
 	portsMetric       = describeMetric("ports", "Ports by state: attached, detached, inactive.", "state")
 	connectionsMetric = describeMetric("connections", "Tracked connections of all ports.")

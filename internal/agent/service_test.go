@@ -58,6 +58,7 @@ func TestPortDescriptionHasTheGuestConfiguration(t *testing.T) {
 	require.EqualValues(t, 8840, description.Mtu)
 	expected := &agentv1.AddressConfiguration{
 		Prefix: "10.0.0.10/24", Router: "10.0.0.1", DnsServers: []string{"10.0.0.53"}, SearchDomain: "corp.example",
+		SearchDomains: []string{"corp.example"},
 	}
 	require.True(t, proto.Equal(expected, description.AddressConfigurations[0]), description)
 }

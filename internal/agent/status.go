@@ -123,12 +123,15 @@ func describeBoundPort(port *core.Port) *agentv1.Port {
 	}
 	for index, address := range port.Addresses {
 		configuration := &agentv1.AddressConfiguration{
-			Prefix:       netip.PrefixFrom(address, port.Subnets[index].Bits()).String(),
-			Router:       guest.GetDefaultRouter(port, index).String(),
-			SearchDomain: port.Message.Addresses[index].SearchDomain,
+			Prefix: netip.PrefixFrom(address, port.Subnets[index].Bits()).String(),
+			Router: guest.GetDefaultRouter(port, index).String(),
 		}
-		for _, server := range port.Message.Addresses[index].DnsServers {
-			configuration.DnsServers = append(configuration.DnsServers, net.IP(server).String())
+		servers, searchDomains := port.GetDNSSettings(index)
+		for _, server := range servers {
+			configuration.DnsServers = append(configuration.DnsServers, server.String())
+		}
+		if len(searchDomains) > 0 {
+			configuration.SearchDomain, configuration.SearchDomains = searchDomains[0], searchDomains
 		}
 		description.Addresses = append(description.Addresses, address.String())
 		description.AddressConfigurations = append(description.AddressConfigurations, configuration)

@@ -23,6 +23,11 @@ const (
 	counterDirectFallbacks
 	counterGatewayFailures
 	counterHintedPorts
+	counterDNSQueries
+	counterDNSRetries
+	counterDNSForwarded
+	counterDNSRefusals
+	counterDNSFailures
 	counterCount
 )
 
@@ -52,6 +57,11 @@ var events = [counterCount]Event{
 	counterDirectFallbacks:     {Name: "direct_fallbacks"},
 	counterGatewayFailures:     {Name: "gateway_failures"},
 	counterHintedPorts:         {Name: "hinted_ports"},
+	counterDNSQueries:          {Name: "dns_queries"},
+	counterDNSRetries:          {Name: "dns_retries"},
+	counterDNSForwarded:        {Name: "dns_forwarded"},
+	counterDNSRefusals:         {Name: "dns_refusals"},
+	counterDNSFailures:         {Name: "dns_failures"},
 }
 
 // Counters belong to a port, or to the host for events without a port and for removed ports.

@@ -5,9 +5,11 @@
 //
 //   - Packets: call SendPackets for a VM's packets and ReceiveDatagram for the underlay's. Pass in the datagrams that
 //     are already queued before each ApplyUpdate, so that they are not returned to a gateway for their age alone.
+//   - DNS: a VM's UDP queries and their responses are packets like any other. Pass the messages of its TCP connections to
+//     ReceiveTCPQuery, and the result of each Config.ForwardDNSQuery to FinishUpstreamQuery.
 //   - Timers: call HandleTimers once NextDeadline has passed. Any other call can move the deadline.
 //   - Session: start each session with StartSession, pass every update to ApplyUpdate, and send TakeReport whenever
-//     HasReport returns true. An update that arrives as a datagram goes to ApplyDatagramUpdate instead.
+//     HasReport returns true.
 //   - Disk: whenever NeedsSave returns true, call BeginSave, make its records durable, then call FinishSave. Versions
 //     and acknowledgements are reported only after that. After a restart, pass the records to Restore.
 package core

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/agent/conntrack"
+	"fathom.example/fathom/internal/agent/dnscodec"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/session/sessioncodec"
 )
@@ -37,6 +38,9 @@ type Config struct {
 	ObserveGuest conntrack.Observer
 	// KeyRings, if not nil, lets the hosts of one process share their expanded packet keys.
 	KeyRings *geneve.KeyRingCache
+	// ForwardDNSQuery, if not nil, starts a query at the upstream, and must lead to one later call of FinishUpstreamQuery.
+	// It must not block, call the Machine or modify query.
+	ForwardDNSQuery func(token uint32, query *dnscodec.Query)
 }
 
 // Machine is the state of one host between a start and a stop. It is not safe for concurrent use. It connects parts
@@ -47,6 +51,7 @@ type Machine struct {
 	selector  pathSelector
 	offloader offloader
 	underlayChecker
+	dnsResolver
 	sender
 	receiver
 	synchronizer
@@ -68,8 +73,11 @@ func NewMachine(config Config) *Machine {
 	m.selector = pathSelector{hostTables: tables}
 	m.offloader = offloader{hostTables: tables, selector: &m.selector}
 	m.underlayChecker = underlayChecker{hostTables: tables, selector: &m.selector}
-	m.sender = sender{hostTables: tables, tracker: &m.tracker, selector: &m.selector, offloader: &m.offloader}
-	m.receiver = receiver{hostTables: tables, tracker: &m.tracker, selector: &m.selector, checker: &m.underlayChecker}
+	m.dnsResolver = dnsResolver{hostTables: tables, selector: &m.selector}
+	m.sender = sender{hostTables: tables, tracker: &m.tracker, selector: &m.selector, offloader: &m.offloader, resolver: &m.dnsResolver}
+	m.receiver = receiver{
+		hostTables: tables, tracker: &m.tracker, selector: &m.selector, checker: &m.underlayChecker, resolver: &m.dnsResolver,
+	}
 	m.synchronizer = synchronizer{
 		hostTables: tables, tracker: &m.tracker, selector: &m.selector, offloader: &m.offloader, receiver: &m.receiver,
 		checker: &m.underlayChecker,
@@ -83,7 +91,7 @@ func (m *Machine) NextDeadline() Time {
 	for _, deadline := range [...]Time{
 		m.sweepAt, m.offloader.ruleReportAt, m.holds.expiresAt, m.tracker.handoffs.dueAt, m.report.dropsDueAt,
 		m.selector.gateways.getDeadline(), m.selector.paths.deadline, m.nextAttemptAt, m.ticks.relay.flushAt,
-		m.unansweredProbes.faultAt, m.fenceQueries.repeatAt,
+		m.unansweredProbes.faultAt, m.fenceQueries.repeatAt, m.queriesDueAt,
 	} {
 		earliest = getEarlier(earliest, deadline)
 	}
@@ -133,6 +141,9 @@ func (m *Machine) HandleTimers(now Time, output Output) {
 	}
 	if takeIfDue(&m.fenceQueries.repeatAt, now) {
 		m.selector.queryFence(now, output)
+	}
+	if takeIfDue(&m.queriesDueAt, now) {
+		m.handleQueryDeadlines(now, output)
 	}
 	if takeIfDue(&m.report.dropsDueAt, now) {
 		m.report.areDropsDue = true

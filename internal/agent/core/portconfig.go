@@ -12,7 +12,7 @@ import (
 
 // Port is a port that is bound to the host. It is immutable.
 type Port struct {
-	// Message is the port as the frontend sent it. It alone is compared and saved; the other fields are derived from it.
+	// Message is the port as the frontend sent it. It alone is saved; the other fields but HasResolver are derived from it.
 	Message *sessionv1.Port
 
 	ID         uint64
@@ -28,12 +28,16 @@ type Port struct {
 	MAC     [6]byte
 	// MTU is the length of the longest IP packet that the port sends unfragmented.
 	MTU int
+	// HasResolver is true if the host answers DNS queries at Routers. The Machine sets it, from the gateway pool.
+	HasResolver bool
 
 	digest sessioncodec.PortDigest
 }
 
 // Equal returns true if p and other describe the same binding with the same settings.
-func (p *Port) Equal(other *Port) bool { return p.Message.EqualVT(other.Message) }
+func (p *Port) Equal(other *Port) bool {
+	return p.HasResolver == other.HasResolver && p.Message.EqualVT(other.Message)
+}
 
 func (p *Port) copyExportedFields() Port {
 	exported := *p

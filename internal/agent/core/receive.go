@@ -32,6 +32,7 @@ type receiver struct {
 	tracker  *connectionTracker
 	selector *pathSelector
 	checker  *underlayChecker
+	resolver *dnsResolver
 
 	codec         geneve.Codec
 	holds         holdQueue
@@ -140,6 +141,8 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 	case geneve.ControlPortAnswer:
 		r.tracker.sendRecoveredEntries(now, &header, payload, output)
 		r.tracker.handoffs.receivePortAnswer(now, &header, payload, controlLink{r.hostTables, output})
+	case geneve.ControlNameQuery:
+		r.resolver.receiveNameAnswer(now, source, &header, payload, output)
 	case controlConnectionsReceived:
 		r.tracker.handoffs.receiveAcknowledgement(now, &header, controlLink{r.hostTables, output})
 	default:

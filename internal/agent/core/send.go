@@ -18,6 +18,7 @@ type sender struct {
 	tracker   *connectionTracker
 	selector  *pathSelector
 	offloader *offloader
+	resolver  *dnsResolver
 }
 
 // SendPackets forwards IP packets from the VM of portID, and does not modify them. It discards them and returns false
@@ -63,6 +64,9 @@ func (s *sender) sendRun(now Time, p *port, run [][]byte, info *packet.Info, out
 		return packet.DropSpoofedSource
 	case s.keyRing == nil:
 		return packet.DropNotReady
+	case p.isDNSQuery(info):
+		s.resolver.receiveUDPQueries(now, p, run, info, output)
+		return packet.DropNone
 	case info.Length > p.MTU && info.DontFragment:
 		sendPacketTooBig(p, run[0], info, output)
 		return packet.DropTooBig

@@ -19,6 +19,8 @@ type hostTables struct {
 	tombstones densemap.Map[geneve.Binding, tombstone]
 	keyRing    *geneve.KeyRing
 	settings   *sessionv1.Settings
+	// hasResolver is the Port.HasResolver of all ports.
+	hasResolver bool
 	// epoch is that of the slice.
 	epoch uint64
 	// isReportedFenced is true from a gateway's ControlFenceAnswer until a current frontend is heard, or a gateway of a
@@ -61,6 +63,7 @@ type port struct {
 	limiter     rateLimiter
 	meters      meterTable
 	rules       ruleTable
+	dns         *dnsLimiter // nil until the first query
 	counters    Counters
 }
 

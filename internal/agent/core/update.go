@@ -96,15 +96,17 @@ func (s *synchronizer) ApplyDecodedUpdate(
 	if err != nil {
 		return false, fmt.Errorf("update %d: %w", update.Sequence, err)
 	}
+	hadResolver := s.hasResolver
 	s.applyHostSettings(now, update, &decoded)
+	havePortsChanged = s.hasResolver != hadResolver
 	if update.CheckUnderlay {
 		s.checker.startCheck(now, output)
 	}
 	s.recordStaleness(now, update.StalenessMs)
 	if update.Sequence == 0 {
-		return false, nil
+		return havePortsChanged, nil
 	}
-	havePortsChanged = update.Replace || len(update.Ports)+len(update.Departures)+len(update.RemovedTenantIds) > 0
+	havePortsChanged = havePortsChanged || update.Replace || len(update.Ports)+len(update.Departures)+len(update.RemovedTenantIds) > 0
 	previousEpoch := s.epoch
 	s.applySlice(now, update, &decoded, output)
 	havePortsChanged = s.reviewProvisionalPorts(now, update.Indexes, s.epoch != previousEpoch, output) || havePortsChanged
@@ -160,6 +162,7 @@ func (s *synchronizer) applyHostSettings(now Time, update *sessionv1.Update, dec
 		s.selector.gateways.replacePool(now, decoded.gateways, update.Gateways, s.selector.newLiveness())
 		update.Gateways.SuspectedIndexes = nil // A suspicion is not saved.
 		s.gatewayPool = update.Gateways
+		s.setResolverEnabled(update.Gateways.AnswersNames)
 		s.hasUnsavedSlice = true
 	}
 	if update.Frontends != nil {
@@ -296,6 +299,7 @@ func (s *synchronizer) removeObsoleteState(now Time, update *sessionv1.Update, d
 
 // applyPort adds a binding, or updates it and keeps its connections and rules.
 func (s *synchronizer) applyPort(now Time, description *Port, output Output) {
+	description.HasResolver = s.hasResolver
 	p := s.ports.Get(description.ID)
 	if p != nil && p.Generation == description.Generation && p.TenantID == description.TenantID {
 		if !p.Equal(description) {

@@ -25,19 +25,21 @@ type dnsSettings struct {
 
 // collectDNSSettings joins the settings of the subnets of the port's addresses that match isInFamily, in their order.
 func collectDNSSettings(port *core.Port, isInFamily func(netip.Addr) bool) (settings dnsSettings) {
-	for index, address := range port.Message.Addresses {
-		if !isInFamily(port.Addresses[index]) {
+	for index, address := range port.Addresses {
+		if !isInFamily(address) {
 			continue
 		}
-		for _, server := range address.DnsServers {
-			if len(settings.servers) < maxDNSServerCount && !slices.ContainsFunc(settings.servers, net.IP(server).Equal) {
-				settings.servers = append(settings.servers, server)
+		servers, searchDomains := port.GetDNSSettings(index)
+		for _, server := range servers {
+			if len(settings.servers) < maxDNSServerCount && !slices.ContainsFunc(settings.servers, net.IP(server.AsSlice()).Equal) {
+				settings.servers = append(settings.servers, server.AsSlice())
 			}
 		}
-		domain := address.SearchDomain
-		if domain != "" && !slices.Contains(settings.searchDomains, domain) &&
-			len(encodeDomains(settings.searchDomains...))+len(encodeDomains(domain)) <= maxSearchListLength {
-			settings.searchDomains = append(settings.searchDomains, domain)
+		for _, domain := range searchDomains {
+			if !slices.Contains(settings.searchDomains, domain) &&
+				len(encodeDomains(settings.searchDomains...))+len(encodeDomains(domain)) <= maxSearchListLength {
+				settings.searchDomains = append(settings.searchDomains, domain)
+			}
 		}
 	}
 	return settings

@@ -53,6 +53,8 @@ type Batch struct {
 	Replies []Frame
 	// Probes ask the guest who has one of its addresses. They are to be sent before Replies.
 	Probes []Frame
+	// RouterSegments are the guest's TCP packets for the virtual router. They refer to the frames.
+	RouterSegments [][]byte
 	// DeferredFrames are the decoded frames whose reply depends on the answer to a probe. The caller should decode a
 	// copy of each again after ProbeTimeout, which may defer it again.
 	DeferredFrames [][]byte
@@ -93,6 +95,9 @@ func (l *Link) Decode(frame []byte, batch *Batch) packet.DropReason {
 	switch {
 	case answer == nil && port == unboundPort:
 		return packet.DropPortInactive
+	case answer == nil && isRouterSegment(port, &info):
+		batch.RouterSegments = append(batch.RouterSegments, data)
+		return packet.DropNone
 	case answer == nil:
 		return batch.AddPacket(header.offload, ethernetHeaderLength, data, &info)
 	}

@@ -38,6 +38,8 @@ func NewAgentCommand() *cobra.Command {
 		&config.UnderlayAddress, "underlay-address", netip.AddrPort{},
 		"UDP `IP:PORT` of the Geneve socket"+enrolledDefault,
 	)
+	flags.TextVar(&config.DNSUpstream, "dns-upstream", netip.AddrPort{},
+		"`IP:PORT` of a recursive resolver for the guests with outside access; it must know no private names (default: none)")
 	flags.StringVar(&config.SocketPath, "socket", "", agentclient.SocketUsage)
 	cliflag.MarkRequired(command, "data-dir")
 	return command

@@ -1,0 +1,77 @@
+package dnsupstream_test
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+
+	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/agent/dnscodec"
+	"fathom.example/fathom/internal/agent/dnsupstream"
+)
+
+// startServer serves UDP on loopback.
+func startServer(t *testing.T, handler dns.HandlerFunc) netip.AddrPort {
+	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	go func() { _ = (&dns.Server{PacketConn: socket, Handler: handler}).ActivateAndServe() }() // It ends with the socket.
+	return netip.MustParseAddrPort(socket.LocalAddr().String())
+}
+
+func resolveName(ctx context.Context, t *testing.T, server netip.AddrPort) (*dns.Msg, error) {
+	packed, err := new(dns.Msg).SetQuestion("www.example.", dns.TypeA).Pack()
+	require.NoError(t, err)
+	var query dnscodec.Query
+	_, isValid := query.Parse(packed, dnscodec.TransportUDP)
+	require.True(t, isValid)
+	packed, err = dnsupstream.Resolve(ctx, server, &query)
+	response := new(dns.Msg)
+	require.NoError(t, response.Unpack(packed))
+	return response, err
+}
+
+func TestOnlyAResponseToTheQueryIsAccepted(t *testing.T) {
+	server := startServer(t, func(writer dns.ResponseWriter, request *dns.Msg) {
+		_, _ = writer.Write([]byte("short"))
+		for _, modify := range []func(*dns.Msg){
+			func(m *dns.Msg) { m.Id++ },
+			func(m *dns.Msg) { m.Response = false },
+			func(m *dns.Msg) { m.Question = nil },
+			func(m *dns.Msg) { m.Question[0].Name = "other.example." },
+			func(m *dns.Msg) { m.Question[0].Qtype = dns.TypeAAAA },
+			func(m *dns.Msg) { m.Rcode = dns.RcodeNameError },
+		} {
+			response := new(dns.Msg).SetReply(request)
+			modify(response)
+			_ = writer.WriteMsg(response)
+		}
+	})
+	response, err := resolveName(t.Context(), t, server)
+	require.NoError(t, err)
+	require.Equal(t, dns.RcodeNameError, response.Rcode)
+}
+
+func TestLostQueryIsSentAgain(t *testing.T) {
+	var queryCount atomic.Int32
+	server := startServer(t, func(writer dns.ResponseWriter, request *dns.Msg) {
+		if queryCount.Add(1) > 1 {
+			_ = writer.WriteMsg(new(dns.Msg).SetReply(request))
+		}
+	})
+	response, err := resolveName(t.Context(), t, server)
+	require.NoError(t, err)
+	require.Equal(t, dns.RcodeSuccess, response.Rcode)
+}
+
+func TestSilentServerCausesAServerFailure(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	response, err := resolveName(ctx, t, startServer(t, func(dns.ResponseWriter, *dns.Msg) { cancel() }))
+	require.Error(t, err)
+	require.Equal(t, dns.RcodeServerFailure, response.Rcode)
+}
