@@ -223,7 +223,7 @@ func (p *outsidePort) copyResult(result *fathomv1.Port) error {
 // Run makes the changes and flows of the warm-up and the measured period, which starts at origin.
 func (o *OutsideDriver) Run(ctx context.Context, origin int64) error {
 	o.origin = origin
-	for index, tenant := range o.tenants {
+	for index, tenant := range o.listActiveTenants() {
 		o.tasks.Go(func() error {
 			o.runChanges(ctx, tenant, o.newRandom(1, index))
 			return nil

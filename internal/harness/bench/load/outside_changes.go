@@ -38,7 +38,7 @@ func (o *OutsideDriver) runChanges(ctx context.Context, tenant *outsideTenant, r
 		{mix.Firewall, change.toggleDenyRules}, {mix.Move, change.movePort},
 	}
 	for {
-		change.dueTime += int64(random.ExpFloat64() * float64(len(o.tenants)) / o.settings.ChangeRate * float64(time.Second))
+		change.dueTime += int64(random.ExpFloat64() * float64(len(o.listActiveTenants())) / o.settings.ChangeRate * float64(time.Second))
 		if change.dueTime >= o.origin+int64(o.workload.Duration) || !sleepUntil(ctx, change.dueTime) {
 			return
 		}

@@ -73,27 +73,24 @@ func (o *OutsideDriver) runFlows(ctx context.Context, slot *flowSlot) error {
 	return nil
 }
 
-// drawTenant leaves out the target of a flood, except for the flood.
-func (o *OutsideDriver) drawTenant(slot *flowSlot) *outsideTenant {
+// listActiveTenants leaves out the target of a flood.
+func (o *OutsideDriver) listActiveTenants() []*outsideTenant {
 	isFlood := func(class workload.OutsideTrafficClass) bool { return class.Pattern == workload.PatternFlood }
-	switch {
-	case isFlood(*slot.class):
-		return o.tenants[0]
-	case slices.ContainsFunc(o.settings.Traffic, isFlood):
-		return drawElement(slot.random, o.tenants[1:])
+	if slices.ContainsFunc(o.settings.Traffic, isFlood) {
+		return o.tenants[1:]
 	}
-	return drawElement(slot.random, o.tenants)
+	return o.tenants
 }
 
 // runFlow completes flow for the pattern of slot, and returns at its end. It returns false if the drawn port lacks access.
 func (o *OutsideDriver) runFlow(ctx context.Context, slot *flowSlot, flow *simv1.Flow) (isStarted bool, err error) {
-	random, pattern, tenant := slot.random, slot.class.Pattern, o.drawTenant(slot)
+	random, pattern, tenant := slot.random, slot.class.Pattern, drawElement(slot.random, o.listActiveTenants())
 	port := drawElement(random, tenant.ports[:o.settings.PublicPorts])
 	switch pattern {
 	case workload.PatternNAT:
 		port = drawElement(random, tenant.ports[o.settings.PublicPorts:])
 	case workload.PatternFlood:
-		port = tenant.ports[0]
+		tenant, port = o.tenants[0], o.tenants[0].ports[0]
 	}
 	tenant.mutex.Lock()
 	publicAddresses, privateAddresses := port.publicAddresses, port.privateAddresses

@@ -51,7 +51,7 @@ const (
 	PatternUnsolicited Keyword = "unsolicited"
 	// PatternBetweenTenants is outbound to another tenant's public address.
 	PatternBetweenTenants Keyword = "between_tenants"
-	// PatternFlood is inbound to the first tenant, which then has no other traffic. Its losses are exempt.
+	// PatternFlood is inbound to the first tenant, which then has no other traffic and no changes. Its losses are exempt.
 	PatternFlood Keyword = "flood"
 )
 
