@@ -162,7 +162,9 @@ func TestRunOnExistingClusterAndCheckAgain(t *testing.T) {
 	decoded, output := runAndCheck(t, "run", workloadPath, "--scale", "0.0005", "--duration", "3s",
 		"--cluster", cluster, "--output-dir", directory)
 	for _, name := range analysis.FigureNames {
-		require.Greater(t, decoded.Get(name).Count, decoded.Get(name).InfiniteCount, name)
+		if name != analysis.FigurePublicAddress { // The workload has no outside.
+			require.Greater(t, decoded.Get(name).Count, decoded.Get(name).InfiniteCount, name)
+		}
 	}
 	require.Len(t, decoded.Underlay.Machines, 2)
 	require.Positive(t, decoded.Underlay.RoundTrip.Count)
