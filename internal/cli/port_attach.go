@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -9,6 +10,27 @@ import (
 	"fathom.example/fathom/api/fathom/agent/v1/agentv1connect"
 	"fathom.example/fathom/internal/cli/output"
 )
+
+// attachmentTable includes what the guest's resolv.conf needs, because the agent does not write that.
+var attachmentTable = output.Table{
+	Columns: attachmentColumns + " dns_servers search_domains",
+	Computed: map[string]func(output.Object) any{
+		"dns_servers":    func(port output.Object) any { return joinAddressSettings(port, "dns_servers") },
+		"search_domains": func(port output.Object) any { return joinAddressSettings(port, "search_domains") },
+	},
+}
+
+// joinAddressSettings returns the distinct elements of the list field in the port's address configurations.
+func joinAddressSettings(port output.Object, field string) (values []any) {
+	for _, configuration := range port["address_configurations"].([]any) {
+		for _, value := range configuration.(output.Object)[field].([]any) {
+			if !slices.Contains(values, value) {
+				values = append(values, value)
+			}
+		}
+	}
+	return values
+}
 
 func newPortAttachCommand() *cobra.Command {
 	s := &session{}
@@ -18,7 +40,7 @@ func newPortAttachCommand() *cobra.Command {
 		"Connect a TAP device or a network namespace to a port, through the local agent",
 		func(ctx context.Context, agent agentv1connect.AgentServiceClient, portID uint64) error {
 			request.PortId = portID
-			return s.printResponse(output.Table{Columns: attachmentColumns})(agent.AttachPort(ctx, request))
+			return s.printResponse(attachmentTable)(agent.AttachPort(ctx, request))
 		},
 	)
 	s.flags.StringVar(
