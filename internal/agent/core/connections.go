@@ -32,6 +32,7 @@ func (l controlLink) send(destination netip.AddrPort, header geneve.Header, body
 type connectionTracker struct {
 	*hostTables
 	handoffs         handoffs
+	arrivals         arrivalTable
 	recoveredEntries densemap.Map[geneve.Binding, recoveredEntries]
 	restoredAt       Time
 }
@@ -113,6 +114,7 @@ func (c *connectionTracker) receiveConnections(
 		c.dropOnPort(now, p, packet.DropMalformed)
 		return true
 	}
+	c.recordChunk(now, p, header.Version, records)
 	header.Control = controlConnectionsReceived
 	source.sendMessage(*header, nil, controlLink{c.hostTables, output})
 	return true

@@ -181,7 +181,7 @@ func (r *receiver) receiveFromGateway(now Time, header *geneve.Header, payload [
 		}
 		return hasDeparted
 	}
-	if p.isAboutToAttach(now) || header.NeedsTranslation && r.awaitsMapping(p, header, payload) {
+	if p.isAboutToAttach(now) || header.NeedsTranslation && (r.awaitsMapping(p, header, payload) || r.awaitsNATEntry(now, p, *header, payload)) {
 		return false
 	}
 	wasReturned := r.returns.consumeReturnToken(now, header)

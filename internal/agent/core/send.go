@@ -74,6 +74,9 @@ func (s *sender) sendRun(now Time, p *port, run [][]byte, info *packet.Info, out
 	if !info.HasTransportHeader() {
 		return s.sendLaterFragment(now, p, run, info, output)
 	}
+	if p.Message.ExternalAccess != nil && s.tracker.holdForHandoff(now, p, run, info) {
+		return packet.DropNone
+	}
 	last := run[len(run)-1]
 	lastInfo := describeLastPacket(info, last)
 	traffic := s.tracker.trackOutbound(now, p, last, &lastInfo)

@@ -48,11 +48,16 @@ func (p *Port) repliesThroughFormerAddress(info *packet.Info, marks *conntrack.M
 		usesNAT(p.Message.ExternalAccess)
 }
 
+// mayUseNAT reports whether a gateway may send an outbound packet of p through its NAT block.
+func (p *Port) mayUseNAT(info *packet.Info) bool {
+	return len(p.Message.GetExternalAccess().GetNatAddress()) > 0 && info.Source.Is4() && info.Source == p.findFirstAddress(info.Source) &&
+		!slices.ContainsFunc(p.Subnets, func(subnet netip.Prefix) bool { return subnet.Contains(info.Destination) })
+}
+
 // proposeNATPort returns the geneve.Header.NATPort for a tracked packet of p, which has an ExternalAccess.
 func (c *connectionTracker) proposeNATPort(now Time, p *port, data []byte, info *packet.Info) uint16 {
 	access := p.Message.ExternalAccess
-	isInSubnet := slices.ContainsFunc(p.Subnets, func(subnet netip.Prefix) bool { return subnet.Contains(info.Destination) })
-	if len(access.NatAddress) == 0 || !info.Source.Is4() || info.Source != p.findFirstAddress(info.Source) || isInSubnet {
+	if !p.mayUseNAT(info) {
 		return 0
 	}
 	block := conntrack.Block{FirstPort: uint16(access.NatFirstPort), PortCount: uint16(access.NatPortCount)}

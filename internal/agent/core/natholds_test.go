@@ -1,0 +1,67 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/agent/agenttest"
+	"fathom.example/fathom/internal/network/geneve"
+)
+
+// receiveMovedClient returns a host to which client has just moved, with blockAccess.
+func receiveMovedClient(t *testing.T) (_ *testHost, moved agenttest.Port) {
+	moved = client
+	moved.Generation++
+	host := newHost(t, serverHostAddress)
+	host.advance(time.Second)
+	port := moved.BuildMessage()
+	port.ExternalAccess = blockAccess
+	host.apply(&sessionv1.Update{Ports: []*sessionv1.Port{port}, Versions: []uint64{tenantID, 12, 0}})
+	host.SetAttached(host.now, moved.ID, true, host)
+	return host, moved
+}
+
+func TestNATPacketsOfAMovedPortWaitForItsHandoff(t *testing.T) {
+	oldHost := newHost(t, clientHostAddress, client)
+	oldHost.setExternalAccess(11, blockAccess)
+	query := client.BuildUDP(4000, outsidePeer, 53, 0)
+	oldHost.send(client, query)
+	natPort := oldHost.takeDatagram().header.NATPort
+
+	newHost, moved := receiveMovedClient(t)
+	newHost.send(moved, query, client.BuildUDP(4001, outsidePeer, 53, 0))
+	reply := buildInboundHeader(12, natPort)
+	reply.Destination.Generation = uint64(moved.Generation)
+	reply.Flags = reply.Flags&^geneve.FlagDecided | geneve.FlagIfDestinationOpened
+	newHost.receive(reply, outsidePeer.BuildUDP(53, publicClient, natPort, 0))
+	require.Empty(t, exchange(newHost))
+	newHost.send(moved, client.BuildUDP(4000, server, 53, 0))
+	require.Len(t, exchange(newHost), 1, "a packet within the subnet does not wait")
+
+	oldHost.startSession(agenttest.BuildSlice(12, gateways))
+	location := geneve.EncodeLocation(serverHostAddress)
+	oldHost.receive(geneve.Header{
+		Control: geneve.ControlPortAnswer, TenantID: tenantID, Version: 12, Source: geneve.Binding{PortID: client.ID}, Destination: reply.Destination,
+	}, location[:])
+	exchange(oldHost, newHost)
+	newHost.advance(0)
+	sent := exchange(newHost)
+	require.Len(t, sent, 2)
+	require.Equal(t, natPort, sent[0].header.NATPort)
+	require.NotContains(t, []uint16{0, natPort}, sent[1].header.NATPort)
+	require.Equal(t, [][]byte{outsidePeer.BuildUDP(53, client, 4000, 0)}, newHost.takeDeliveredPackets())
+}
+
+func TestNATPacketsLeaveWithoutAHandoffAfterATimeout(t *testing.T) {
+	host, moved := receiveMovedClient(t)
+	host.send(moved, client.BuildUDP(4000, outsidePeer, 53, 0))
+	host.advance(499 * time.Millisecond)
+	require.Empty(t, exchange(host))
+	host.advance(time.Millisecond)
+	sent := exchange(host)
+	require.Len(t, sent, 1)
+	require.NotZero(t, sent[0].header.NATPort)
+}
