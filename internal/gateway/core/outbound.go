@@ -78,6 +78,9 @@ func (f *Forwarder) sendOutbound(current *job) packet.DropReason {
 		f.uplink.Send(payload[:info.Length], header.Flags&geneve.FlagChecksummed != 0)
 		f.outboundCount++
 		return packet.DropNone
+	case header.HopCount == 0 && f.gateway.uplinks.arePeersSilent():
+		// This gateway may be cut from the others. The source host tries another one, which does not return the packet again.
+		nextHop = header.GetReplyAddress(current.sender)
 	default:
 		if nextHop = f.gateway.uplinks.selectPeer(header, current.sender, family); !nextHop.IsValid() {
 			return packet.DropNoUplink

@@ -60,6 +60,8 @@ type uplinkTable struct {
 	mutex  sync.Mutex
 	status UplinkStatus
 	peers  []uplinkPeer
+	// peersChangedAt is when peers was last replaced.
+	peersChangedAt time.Time
 
 	isolation isolationDetector
 }
@@ -70,6 +72,8 @@ type uplinkSelection struct {
 	// working has the peers that answer and serve. If there is none, fallback has those that are not known to be closed.
 	working, fallback []netip.AddrPort
 	hasCurrentPeer    bool
+	// arePeersSilent is true if there are peers, and none that is open has answered for uplinkSilence.
+	arePeersSilent bool
 	// routed has the working peers with a default route, for IPv4 and IPv6. lacksRoute is this gateway's.
 	routed     [2][]netip.AddrPort
 	lacksRoute [2]bool
@@ -89,7 +93,7 @@ func (g *Gateway) SetUplinkStatus(now time.Time, status UplinkStatus) (needsPoll
 				peers[index] = *known
 			}
 		}
-		t.peers, t.status = peers, status
+		t.peers, t.status, t.peersChangedAt = peers, status, now
 		t.updateSelection(now)
 	}
 	t.status = status
@@ -123,6 +127,7 @@ func (t *uplinkTable) updateSelection(now time.Time) {
 			lastAnswerAt = peer.answeredAt
 		}
 	}
+	selection.arePeersSilent = len(t.peers) > 0 && min(now.Sub(lastAnswerAt), now.Sub(t.peersChangedAt)) >= uplinkSilence
 	for _, peer := range t.peers {
 		switch {
 		case peer.statusBits&uplinkIsOpen == 0:
@@ -208,6 +213,11 @@ func getFamily(address netip.Addr) int {
 func (t *uplinkTable) canSend(family int) bool {
 	selection := t.selection.Load()
 	return t.isOpen.Load() && (selection == nil || !selection.lacksRoute[family] || len(selection.routed[family]) == 0)
+}
+
+func (t *uplinkTable) arePeersSilent() bool {
+	selection := t.selection.Load()
+	return selection != nil && selection.arePeersSilent
 }
 
 // selectPeer returns the uplink for a packet that this gateway cannot send out, or an invalid address. The subpath index

@@ -174,6 +174,13 @@ func (f *flowVerifier) findOutsideExemption(lost *lostPacket) string {
 
 // canUplinkHaveDropped reports whether the faults of uplinks explain the loss.
 func (f *flowVerifier) canUplinkHaveDropped(lost *lostPacket) bool {
+	// An outbound packet may pass between two gateways, so it also needs their traffic with each other.
+	if !lost.Sender.IsOutside() && hasFault(f.faults.gateways, func(candidate *fault) bool {
+		return candidate.kind == simv1.FaultKind_FAULT_KIND_PARTITION &&
+			period{candidate.startTime, candidate.startTime + gatewayFailoverTime}.overlaps(lost.sendTime, lost.arrivalTime+faultLeadTime)
+	}) {
+		return true
+	}
 	uplinkCount := f.sources.findSource(history.OutsideHost).hostCount - 1
 	var failedCount uint32
 	for number := uint32(1); number <= uplinkCount; number++ {
@@ -185,9 +192,7 @@ func (f *flowVerifier) canUplinkHaveDropped(lost *lostPacket) bool {
 				continue
 			}
 			isFailed = true
-			if lost.Sender.Host == history.OutsideHost+number && f.canEntryUplinkDrop(&candidate, lost) ||
-				!lost.Sender.IsOutside() && lost.sendTime <= candidate.startTime+gatewayFailoverTime &&
-					candidate.kind != simv1.FaultKind_FAULT_KIND_GRACEFUL_STOP {
+			if lost.Sender.Host == history.OutsideHost+number && f.canEntryUplinkDrop(&candidate, lost) {
 				return true
 			}
 		}
