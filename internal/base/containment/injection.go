@@ -24,6 +24,20 @@ const (
 	SiteRuleScan       Site = "rule_scan"
 )
 
+// The sites of controllers. Those of a whole shard take its index in place of a tenant ID.
+const (
+	SiteWrite         Site = "write"
+	SiteDryRun        Site = "dry_run"
+	SiteRead          Site = "read"
+	SiteRegistry      Site = "registry"
+	SiteSnapshotWrite Site = "snapshot_write"
+	SiteSnapshotLoad  Site = "snapshot_load"
+	SiteFeedSnapshot  Site = "feed_snapshot"
+)
+
+// AtVersion returns the site of one version, so that a replay of earlier ones does not panic.
+func (s Site) AtVersion(version uint64) Site { return Site(fmt.Sprint(s, "-", version)) }
+
 // Injector reports whether the work for a tenant is to panic at site.
 type Injector func(site Site, tenantID uint64) bool
 
@@ -46,6 +60,13 @@ func IsInjecting() bool { return injector.Load() != nil }
 func InjectPanic(site Site, tenantID uint64) {
 	if IsInjecting() {
 		callInjector(site, tenantID)
+	}
+}
+
+// InjectPanicAtVersion is InjectPanic for site.AtVersion(version).
+func InjectPanicAtVersion(site Site, tenantID, version uint64) {
+	if IsInjecting() {
+		callInjector(site.AtVersion(version), tenantID)
 	}
 }
 

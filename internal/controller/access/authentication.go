@@ -142,10 +142,11 @@ func (a *Authenticator) prepareTokens(ctx context.Context, procedure string, tok
 }
 
 // checkTokensLoaded returns an error until the local token table has every revocation that this controller has stored.
-// It also refuses a removed controller, whose view of the cluster no longer changes.
+// It also refuses a removed controller, whose view of the cluster no longer changes. A stopped replica is like one that was
+// cut off at that entry: no later revocation of the emergency token has succeeded without this controller's policy.
 func checkTokensLoaded(set *shards.Set) error {
 	status := set.Node.ShardStatus(model.SystemShard)
-	if set.Node.IsMember() && set.System.HasPacketKey() && status.Applied.Index >= status.CommitIndex {
+	if set.Node.IsMember() && set.System.HasPacketKey() && (status.Applied.Index >= status.CommitIndex || status.IsStopped) {
 		return nil
 	}
 	return set.CheckServing(model.SystemShard)

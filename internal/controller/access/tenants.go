@@ -5,6 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/controller/apicall"
 	"fathom.example/fathom/internal/controller/apierror"
 	"fathom.example/fathom/internal/controller/machine"
@@ -29,18 +30,18 @@ func ReadTenant(
 	if err := prepare(ctx, tenants.Index); err != nil {
 		return err
 	}
-	tenants.Read(func(state machine.TenantState) {
-		var tenant *model.Tenant
-		tenant, err = state.Catalog.FindTenant(name)
+	return set.ReadContained(tenants.Index, name, func(state machine.TenantState) error {
+		tenant, err := state.Catalog.FindTenant(name)
 		switch {
 		case !caller.IsOperator() && (err != nil || !caller.ReachesTenant(tenant.ID())):
 			err = apierror.New(connect.CodePermissionDenied, "tenant %q: the token belongs to another or a deleted tenant; %s",
 				name, input.DeletedTenantReason)
 		case err == nil:
+			containment.InjectPanic(containment.SiteRead, tenant.ID())
 			err = read(state, tenant)
 		}
+		return err
 	})
-	return err
 }
 
 // ReadTenantByID calls read with the current state of the tenant's shard, if the caller may see the tenant.
@@ -55,7 +56,7 @@ func ReadTenantByID(ctx context.Context, set *shards.Set, tenantID uint64, read 
 	}
 	err := set.WaitForShard(ctx, shardIndex)
 	if err == nil {
-		set.Tenants[shardIndex].Read(func(state machine.TenantState) { err = read(state) })
+		err = set.ReadContained(shardIndex, "", read)
 	}
 	return err
 }

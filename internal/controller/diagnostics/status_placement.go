@@ -44,11 +44,12 @@ func describeControllers(status raftnode.Status, addProblem func(string, ...any)
 			addProblem("the disk of controller %s has stalled", member.Name)
 		} else if member.HasUnwritableCredentials {
 			addProblem("controller %s cannot record acknowledged writes in its credentials directory", member.Name)
-		} else if member.IsLoading && status.WaitReason == "" {
+		} else if member.IsLoading && status.WaitReason == "" && len(member.Failures) == 0 {
 			addProblem("controller %s is copying data from the others", member.Name)
 		}
 		controllers = append(controllers, described)
 	}
+	addShardFailureProblems(status, addProblem)
 	return controllers
 }
 
@@ -81,7 +82,7 @@ func (s *Service) describeShards(
 			described.StalenessMs = uint64(s.shards.GetStaleness(shardIndex).Milliseconds())
 			described.Serving = s.shards.CheckQuorumContact(shardIndex) == nil
 		}
-		if !described.Serving {
+		if !described.Serving && !shard.IsStopped {
 			described.WaitReason = cmp.Or(described.WaitReason,
 				"no contact with a quorum; only diagnostics are answered")
 			staleShards = append(staleShards, shardIndex)

@@ -10,6 +10,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/requestlog"
@@ -30,6 +31,8 @@ type base struct {
 
 	shardIndex, shardCount int
 	publisher              Publisher
+	// supervisor is nil unless a node drives the state machine.
+	supervisor *raftnode.Supervisor
 	// featureVersion is the highest feature version of an applied entry.
 	featureVersion atomic.Uint32
 	// clockMs is a copy of the request log's clock.
@@ -41,6 +44,8 @@ type base struct {
 	requests *requestlog.Log
 	hash     stateHash
 	lineage  lineage
+	// applyingTenant is the tenant of the write that is being applied, or has panicked.
+	applyingTenant string
 }
 
 // GetFeatureVersion returns the highest feature version of an applied entry, or 0 before the first command.
@@ -161,7 +166,7 @@ func checkFeatureVersion(version uint32) error {
 // differ from the others.
 func (b *base) stopOnUnknownContent(entry *raftnode.Entry, err error) {
 	if err != nil {
-		panic(fmt.Errorf("shard %d, log entry %d: %w", b.shardIndex, entry.Index, newUnknownContentError(err)))
+		panic(containment.FatalError{Cause: fmt.Errorf("shard %d, log entry %d: %w", b.shardIndex, entry.Index, newUnknownContentError(err))})
 	}
 }
 

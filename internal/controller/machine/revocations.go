@@ -200,7 +200,7 @@ func (h *History) CountRevoked(revocations *commandv1.Revocations) (hostCount, t
 func (s *System) ApplyEpochPayload(payload []byte) {
 	revocations := decodeRevocations(payload)
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockOrRollBack()
 	s.featureVersion.Store(max(s.featureVersion.Load(), revocations.FeatureVersion))
 	s.captureStateBeforePayload(revocations)
 	s.importFences(revocations)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/requestlog"
 	"fathom.example/fathom/internal/model/feature"
@@ -30,6 +31,7 @@ func (b *base) newSnapshotFunc(
 	listChunks func() []*commandv1.SnapshotChunk,
 ) raftnode.SnapshotFunc {
 	clock, segments := b.requests.Capture()
+	containment.InjectPanic(containment.SiteSnapshotWrite, uint64(b.shardIndex))
 	header.FeatureVersion = uint32(max(b.GetFeatureVersion(), feature.Version1))
 	header.RequestClock = clock
 	header.StateHash = b.hash.value
@@ -84,6 +86,7 @@ func (b *base) readSnapshot(
 	if merged.GetHeader() == nil {
 		return nil, nil, errors.New("snapshot does not start with a header")
 	}
+	containment.InjectPanic(containment.SiteSnapshotLoad, uint64(b.shardIndex))
 	requests := requestlog.New(merged.GetHeader().GetRequestClock(), b.shardCount)
 	for {
 		chunk, err := readChunk(reader)

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/requestlog"
@@ -120,7 +122,7 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 		s.decodeCommand(entry, systemCommandSchema, &command)
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockOrRollBack()
 	if s.GetFeatureVersion() < feature.Version4 && feature.Version(command.GetFeatureVersion()) >= feature.Version4 {
 		// The value becomes part of the replicated state, and has so far differed between replicas.
 		s.isNewestKeyPrivate = false
@@ -166,6 +168,7 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 	}
 	var records []*feed.Record
 	if change != nil {
+		containment.InjectPanicAtVersion(containment.SiteRegistry, model.SystemShard, change.Version)
 		data, err := change.MarshalVT()
 		mustSucceed(err)
 		records = append(records, &feed.Record{Index: entry.Index, Data: data})
@@ -334,7 +337,7 @@ func (s *System) advancePacketKeys(command *commandv1.PacketKeyStep) (*statev1.R
 // StartEpoch implements raftnode.StateMachine.
 func (s *System) StartEpoch(position raftnode.Position) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockOrRollBack()
 	s.auditKeptRevocations(position)
 	s.registry.JumpEpoch(position.Epoch)
 	s.tokens.JumpEpoch(position.Epoch)
@@ -372,6 +375,11 @@ func (s *System) Snapshot() raftnode.SnapshotFunc {
 
 // Restore implements raftnode.StateMachine.
 func (s *System) Restore(position raftnode.Position, snapshot io.Reader) error {
+	return s.restore(position, snapshot, &s.mutex)
+}
+
+// restore holds lock while it replaces the state.
+func (s *System) restore(position raftnode.Position, snapshot io.Reader, lock sync.Locker) error {
 	loader := catalog.NewRegistryLoader()
 	requests, loaded, err := s.readSnapshot(snapshot, loader.Load)
 	if err != nil {
@@ -381,8 +389,9 @@ func (s *System) Restore(position raftnode.Position, snapshot io.Reader) error {
 	if err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	lock.Lock()
+	defer lock.Unlock()
+	defer stopOnPanic()
 	s.registry = registry
 	s.tokens = token.LoadTable(loaded.GetHeader().GetTokenVersion(), loaded.GetTokens())
 	s.ledger = decodeLedger(loaded)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/raftnode"
@@ -125,12 +127,11 @@ func (t *Tenants) FindSummary(name string) (summary TenantSummary, found bool) {
 	return t.unlockedCatalog.Load().FindSummary(name)
 }
 
-// DryRun returns what write would do to the current state. request is the decoded write.Request.
-func (t *Tenants) DryRun(
+func (t *Tenants) executeDryRun(
 	write *commandv1.Write, request *fathomv1.WriteRequest, version feature.Version,
 ) *commandv1.Result {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	defer t.unlockOrRollBack()
 	if failure := t.checkAttempt(write, request); failure != nil {
 		return &commandv1.Result{Error: failure}
 	}
@@ -138,6 +139,7 @@ func (t *Tenants) DryRun(
 		return &commandv1.Result{Error: refusal}
 	}
 	result, err := t.catalog.Write(t.newCatalogRequest(write, request, max(version, t.GetFeatureVersion())))
+	containment.InjectPanic(containment.SiteDryRun, result.TenantID)
 	if err != nil {
 		return redactResult(write, &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, err)})
 	}
@@ -164,7 +166,7 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 	t.Departures.RemoveSettled(t.position.Epoch, command.GetSettledDepartures())
 
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	defer t.unlockOrRollBack()
 	if entry.Command != nil {
 		t.beginCommand(entry, &command, t.catalog.AdvanceCounter)
 	}
@@ -209,6 +211,7 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 
 // reportWrites passes on the writes of one log entry together, because all shards contend for the locks of the recipients.
 func (t *Tenants) reportWrites() {
+	t.applyingTenant = ""
 	for index := range t.unreportedAuditEntries {
 		t.Audit.Append(&t.unreportedAuditEntries[index])
 	}
@@ -224,6 +227,7 @@ func (t *Tenants) reportWrites() {
 func (t *Tenants) applyWrite(
 	entry *raftnode.Entry, write *commandv1.Write, request *fathomv1.WriteRequest, tenantID uint64,
 ) (result *commandv1.Result, change []byte) {
+	t.applyingTenant = request.GetTenant()
 	if failure := t.checkAttempt(write, request); failure != nil {
 		return &commandv1.Result{Error: failure}, nil
 	}
@@ -271,6 +275,7 @@ func (t *Tenants) executeWrite(
 	if err != nil {
 		return result, err
 	}
+	containment.InjectPanicAtVersion(containment.SiteWrite, result.TenantID, result.Version)
 	t.requiredRegistryIndex = max(t.requiredRegistryIndex, write.GetRegistryIndex())
 	t.recentVersions.add(result.TenantID, result.Version, entry.Index)
 	t.Departures.add(result.TenantID, entry.Index, result.LeftHostIDs...)
@@ -297,12 +302,8 @@ func (t *Tenants) executeWrite(
 
 // freeDeletedTenants works in short steps, between which writes and reads proceed.
 func (t *Tenants) freeDeletedTenants() {
-	for hasWork := true; hasWork; time.Sleep(time.Millisecond) {
-		t.mutex.Lock()
-		t.catalog.RunDeferredWork()
-		hasWork = t.catalog.HasDeferredWork()
-		t.isFreeingMemory = hasWork
-		t.mutex.Unlock()
+	for t.runDeferredWork() {
+		time.Sleep(time.Millisecond)
 	}
 }
 
@@ -334,7 +335,7 @@ func convertResult(result catalog.Result) *commandv1.Result {
 // StartEpoch implements raftnode.StateMachine.
 func (t *Tenants) StartEpoch(position raftnode.Position) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	defer t.unlockOrRollBack()
 	t.catalog.JumpEpoch(position.Epoch)
 	if t.GetFeatureVersion() >= feature.Version4 {
 		t.catalog.AdvanceCounter(func(counter uint64) uint64 {
@@ -374,6 +375,11 @@ func (t *Tenants) Snapshot() raftnode.SnapshotFunc {
 
 // Restore implements raftnode.StateMachine.
 func (t *Tenants) Restore(position raftnode.Position, snapshot io.Reader) error {
+	return t.restore(position, snapshot, &t.mutex)
+}
+
+// restore holds lock while it replaces the state.
+func (t *Tenants) restore(position raftnode.Position, snapshot io.Reader, lock sync.Locker) error {
 	loader := catalog.NewLoader(t.shardIndex)
 	requests, loaded, err := t.readSnapshot(snapshot, loader.Load)
 	if err != nil {
@@ -388,8 +394,9 @@ func (t *Tenants) Restore(position raftnode.Position, snapshot io.Reader) error 
 	if err != nil {
 		return err
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	lock.Lock()
+	defer lock.Unlock()
+	defer stopOnPanic()
 	t.catalog = restored
 	t.deletedTenants = decodeDeletedTenants(loaded, restored)
 	t.recentVersions = RecentVersions{}

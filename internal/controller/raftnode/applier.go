@@ -2,8 +2,10 @@ package raftnode
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +34,8 @@ type replica struct {
 	pendingProposalBytes atomic.Int64
 
 	leadersChanged *notify.Signal
+	// supervisor is nil unless stateMachine is a SupervisedStateMachine.
+	supervisor *Supervisor
 
 	mutex  sync.Mutex
 	status ReplicaStatus
@@ -64,6 +68,8 @@ type applier struct {
 	group *group
 	tasks *queue[applyTask]
 	batch []Entry
+	// failure is set while the replica is stopped. The applier then abandons all entries.
+	failure *Failure
 }
 
 func (a *applier) enqueue(task applyTask) {
@@ -124,8 +130,9 @@ func (a *applier) applyEntries(entries []committedEntry) {
 		case entry.startedEpoch != 0:
 			a.applyBatch(entries[start:i])
 			start = i + 1
-			r.position = Position{Epoch: entry.startedEpoch, Index: entry.Index}
-			startEpoch(r.stateMachine, r.position, entry.epochPayloads)
+			if a.applyContained(func() { entry.applyTo(r.stateMachine) }) {
+				r.position = Position{Epoch: entry.startedEpoch, Index: entry.Index}
+			}
 		}
 	}
 	a.applyBatch(entries[start:])
@@ -139,7 +146,11 @@ func (a *applier) applyBatch(entries []committedEntry) {
 	for _, entry := range entries {
 		a.batch = append(a.batch, entry.Entry)
 	}
-	r.stateMachine.Apply(a.batch)
+	defer a.clearBatch()
+	if !a.applyContained(func() { r.stateMachine.Apply(a.batch) }) {
+		failProposals(entries, newUnavailableError("shard %d: %s", a.group.index, describeStop(a.failure)))
+		return
+	}
 	r.position.Index = entries[len(entries)-1].Index
 	for i, entry := range entries {
 		if entry.proposal != nil {
@@ -150,6 +161,9 @@ func (a *applier) applyBatch(entries []committedEntry) {
 			a.group.engine.node.acknowledger.acknowledge(acknowledgement{entry.proposal, a.group.index, result})
 		}
 	}
+}
+
+func (a *applier) clearBatch() {
 	clear(a.batch)
 	a.batch = a.batch[:0]
 }
@@ -161,16 +175,32 @@ func (a *applier) restoreSnapshot(snapshot *shardv1.Snapshot) (err error) {
 		return nil
 	}
 	position := Position{Epoch: snapshot.State.Epoch, Index: snapshot.Index}
-	restore := func(input io.Reader) error { return r.stateMachine.Restore(position, input) }
+	// An error of the content would repeat like a panic, whereas one of the file makes the node reopen its storage.
+	var contentErr error
+	restore := func(input io.Reader) error {
+		if cause := r.callContained(func() { contentErr = r.stateMachine.Restore(position, input) }); cause != nil {
+			contentErr = cause
+		}
+		return nil
+	}
 	if snapshot.File == nil {
 		err = restore(bytes.NewReader(r.emptySnapshot))
 	} else {
 		err = a.group.engine.store.ReadSnapshot(snapshot.File, restore)
 	}
+	if err == nil && contentErr != nil && r.supervisor != nil {
+		a.stopReplica(StageSnapshotLoad, snapshot.Index, contentErr)
+		return nil
+	}
+	err = errors.Join(contentErr, err)
 	r.position = position
 	r.needsRestore = err != nil
 	if err != nil {
 		return fmt.Errorf("restore the snapshot at index %d: %w", snapshot.Index, err)
+	}
+	if a.failure != nil {
+		a.failure = nil
+		a.announceRepair()
 	}
 	return nil
 }
@@ -195,9 +225,15 @@ func (a *applier) abandonTask(task applyTask) {
 
 // abandonEntries fails the proposals of entries that will not be applied.
 func (a *applier) abandonEntries(entries []committedEntry) {
+	if slices.ContainsFunc(entries, func(entry committedEntry) bool { return entry.proposal != nil }) {
+		failProposals(entries, a.group.replica.newUnavailableError())
+	}
+}
+
+func failProposals(entries []committedEntry, cause error) {
 	for _, entry := range entries {
 		if entry.proposal != nil {
-			entry.proposal.finish(Result{}, newOutcomeUnknownError(a.group.replica.newUnavailableError()))
+			entry.proposal.finish(Result{}, newOutcomeUnknownError(cause))
 		}
 	}
 }

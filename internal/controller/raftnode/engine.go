@@ -255,7 +255,7 @@ func (e *engine) tick() {
 		if isPollTick {
 			g.poll(now)
 		}
-		isReady = isReady && (g.isServing() || g.placementState != Placed && g.index != systemShard)
+		isReady = isReady && (g.isServing() || (g.placementState != Placed || g.isStopped()) && g.index != systemShard)
 	}
 	e.isReady.Store(isReady)
 	if isPollTick && e.selfID != 0 {

@@ -76,6 +76,7 @@ type group struct {
 	reads      readState
 	snapshots  snapshotState
 	leadership leadershipState
+	stop       stopState
 	// logRate counts the bytes of the entries that are committed while this replica serves.
 	logRate rateMeter
 }
@@ -99,6 +100,9 @@ func newGroup(e *engine, shardIndex int, log storage.Log) *group {
 	}
 	g.ctx, g.cancel = context.WithCancel(e.ctx)
 	g.applier = &applier{group: g, tasks: newQueue[applyTask]()}
+	if supervisor := g.replica.supervisor; supervisor != nil {
+		supervisor.group.Store(g)
+	}
 	g.resetToSnapshot(log.Snapshot)
 	g.log.base = g.lastEntry
 	g.durableConfiguration = g.state.Configuration
@@ -172,7 +176,7 @@ func (g *group) tick(now time.Time) {
 			g.raft.Tick()
 		}
 		g.campaignIfDue()
-		if g.isLeader() && g.mustYieldLeadership() {
+		if g.isLeader() && (g.mustYieldLeadership() || g.isStopped()) {
 			g.transferLeadership(g.chooseUrgentSuccessor(), now)
 		}
 		g.isDirty = g.isDirty || g.raft.HasReady()
@@ -186,6 +190,7 @@ func (g *group) poll(now time.Time) {
 	g.expireProposals(now)
 	g.pollReads(now)
 	g.pollRejoin()
+	g.retryIfDue(now)
 	g.startSnapshotIfDue()
 	if g.isLeader() {
 		g.reconcileConfiguration()
@@ -223,7 +228,7 @@ func (g *group) stepPeerMessage(message *raftpb.Message) {
 		return
 	}
 	switch {
-	case message.GetTo() != g.replicaID || !g.permitsMessage(message) || g.holdProbe(message):
+	case message.GetTo() != g.replicaID || !g.permitsMessage(message) || g.holdProbe(message) || g.refusesAppend(message):
 	case g.contradictsCommittedEntries(message):
 		g.handleDivergence()
 	default:

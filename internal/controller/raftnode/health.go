@@ -100,8 +100,11 @@ func (e *engine) handleReport(senderID uint64, report *shardv1.NodeReport) {
 func (e *engine) exchangeReports(now time.Time) {
 	e.measureLoss(now)
 	e.updateHealth(now)
+	// A controller saves no write without the system shard.
+	e.health.isImpaired = e.health.isImpaired || e.findGroup(systemShard).isStopped()
 	e.updateLoad(now)
 	ledShards, loadingShards := e.reportShards()
+	failures := e.listOwnFailures()
 	hasUnwritableCredentials := e.node.CheckCredentialsDirectory() != nil
 	newReport := func() *shardv1.NodeReport {
 		return &shardv1.NodeReport{
@@ -114,6 +117,7 @@ func (e *engine) exchangeReports(now time.Time) {
 			IsBusy:          e.load.isBusy(now),
 			LedShards:       ledShards,
 			LoadingShards:   loadingShards,
+			Failures:        failures,
 
 			HasUnwritableCredentials: hasUnwritableCredentials,
 		}

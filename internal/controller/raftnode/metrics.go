@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3"
@@ -14,6 +15,7 @@ type metrics struct {
 	snapshotDuration prometheus.Histogram
 	electionsWon     prometheus.Counter
 	storageFailures  prometheus.Counter
+	containedErrors  prometheus.Counter
 }
 
 func newMetrics(node *Node) (*metrics, error) {
@@ -34,11 +36,14 @@ func newMetrics(node *Node) (*metrics, error) {
 		storageFailures: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "fathom_raft_storage_failures_total", Help: "Failures after which this node reopened its storage.",
 		}),
+		containedErrors: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "fathom_contained_errors_total", Help: "Internal errors that were limited to one shard or one call.",
+		}),
 	}
 	if node.config.Registerer == nil {
 		return m, nil
 	}
-	collectors := []prometheus.Collector{m.syncDuration, m.snapshotDuration, m.electionsWon, m.storageFailures}
+	collectors := []prometheus.Collector{m.syncDuration, m.snapshotDuration, m.electionsWon, m.storageFailures, m.containedErrors, stopCollector{node}}
 	if meter := node.config.LoadMeter; meter != nil {
 		collectors = append(collectors, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "fathom_raft_stall_seconds", Help: "Recent mean time for which work waited until this process ran it.",
@@ -91,6 +96,28 @@ func (r *replica) newGauges(shardIndex int) []prometheus.Collector {
 			"Unfinished local proposals.",
 			func() uint64 { return uint64(r.pendingProposalCount.Load()) },
 		),
+	}
+}
+
+var stoppedIndexDescription = prometheus.NewDesc("fathom_raft_stopped_index",
+	"The log index at which an internal error has stopped the replica.", []string{"shard", "stage", "tenant"}, nil)
+
+// stopCollector has a series for each stopped replica of node.
+type stopCollector struct{ node *Node }
+
+// Describe implements prometheus.Collector.
+func (c stopCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- stoppedIndexDescription
+}
+
+// Collect implements prometheus.Collector.
+func (c stopCollector) Collect(series chan<- prometheus.Metric) {
+	selfID := findMemberByName(c.node.cluster.Load().Membership, c.node.name).GetId()
+	for _, failure := range c.node.view.Load().members[selfID].failures {
+		if failure.IsStopped {
+			series <- prometheus.MustNewConstMetric(stoppedIndexDescription, prometheus.GaugeValue, float64(failure.LogIndex),
+				strconv.Itoa(int(failure.ShardIndex)), failure.Stage, strings.ToValidUTF8(failure.Tenant, "?"))
+		}
 	}
 }
 

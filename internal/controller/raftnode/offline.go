@@ -112,23 +112,33 @@ func replayShard(directory *storage.Directory, shardIndex int, maxIndex uint64, 
 func replayEntries(stateMachine StateMachine, log storage.Log, afterIndex, maxIndex uint64) (epoch uint64) {
 	epoch = findLastEpoch(log, afterIndex)
 	for _, stored := range log.Entries {
-		entry := Entry{Index: stored.GetIndex(), Term: stored.GetTerm()}
-		data := entryData(stored.Data)
-		switch {
-		case entry.Index <= afterIndex || entry.Index > maxIndex:
-			continue
-		case stored.GetType() != raftpb.EntryNormal:
-		case data.getKind() == kindEpoch && data.getSequence() > epoch:
-			epoch = data.getSequence()
-			startEpoch(stateMachine, Position{Epoch: epoch, Index: entry.Index}, data.getPayload())
-			continue
-		case data.getKind() == kindCommand:
-			entry.Time = data.getTime()
-			entry.Command = data.getPayload()
+		if index := stored.GetIndex(); index > afterIndex && index <= maxIndex {
+			decodeStoredEntry(stored, &epoch).applyTo(stateMachine)
 		}
-		stateMachine.Apply([]Entry{entry})
 	}
 	return epoch
+}
+
+// decodeStoredEntry returns what a state machine needs of stored. It advances epoch, which is that of the previous entry.
+func decodeStoredEntry(stored *raftpb.Entry, epoch *uint64) committedEntry {
+	entry := committedEntry{Entry: Entry{Index: stored.GetIndex(), Term: stored.GetTerm()}}
+	switch data := entryData(stored.Data); {
+	case stored.GetType() != raftpb.EntryNormal:
+	case data.getKind() == kindEpoch && data.getSequence() > *epoch:
+		*epoch = data.getSequence()
+		entry.startedEpoch, entry.epochPayloads = *epoch, data.getPayload()
+	case data.getKind() == kindCommand:
+		entry.Time, entry.Command = data.getTime(), data.getPayload()
+	}
+	return entry
+}
+
+func (e committedEntry) applyTo(stateMachine StateMachine) {
+	if e.startedEpoch != 0 {
+		startEpoch(stateMachine, Position{Epoch: e.startedEpoch, Index: e.Index}, e.epochPayloads)
+	} else {
+		stateMachine.Apply([]Entry{e.Entry})
+	}
 }
 
 // startEpoch applies an entry of kindEpoch, whose payload is a shardv1.EpochPayloads.

@@ -235,7 +235,7 @@ func (g *group) takeProposal(data entryData) *proposal {
 
 func (g *group) expireProposals(now time.Time) {
 	g.proposals.queued = slices.DeleteFunc(g.proposals.queued, func(p *proposal) bool {
-		isExpired := now.Sub(p.startTime) > submitTimeout
+		isExpired := now.Sub(p.startTime) > submitTimeout || g.isStopped()
 		if isExpired {
 			p.finish(Result{}, newNotSavedError(g.replica.newUnavailableError()))
 		}

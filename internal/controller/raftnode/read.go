@@ -120,7 +120,7 @@ func (g *group) pollReads(now time.Time) {
 		g.takeWaitingReads()
 	}
 	g.reads.batches = slices.DeleteFunc(g.reads.batches, func(batch *readBatch) bool {
-		isExpired := now.Sub(batch.startTime) > readTimeout
+		isExpired := now.Sub(batch.startTime) > readTimeout || g.isStopped()
 		if isExpired {
 			batch.err = g.replica.newUnavailableError()
 			close(batch.done)
@@ -190,7 +190,7 @@ func (g *group) completeReads() {
 	s := &g.reads
 	count := 0
 	for _, batch := range s.batches {
-		if batch.index == 0 || batch.index > g.applied.Index || g.applied.Epoch != g.engine.epoch {
+		if batch.index == 0 || batch.index > g.applied.Index || g.applied.Epoch != g.engine.epoch || g.isStopped() {
 			break
 		}
 		s.lastQuorumContact = batch.startTime

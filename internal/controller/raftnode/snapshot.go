@@ -1,12 +1,14 @@
 package raftnode
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/controller/raftnode/storage"
 )
 
@@ -16,6 +18,8 @@ const (
 	// maxEarlySnapshotFactor limits how much more often that limit makes a shard write snapshots, which
 	// delay the log's fsyncs.
 	maxEarlySnapshotFactor = 3
+	// snapshotRetryDelay follows a snapshot that has panicked.
+	snapshotRetryDelay = 10 * time.Second
 )
 
 type snapshotState struct {
@@ -29,6 +33,8 @@ type snapshotState struct {
 	// isRequested is set if a follower needs a more recent snapshot.
 	isRequested bool
 	isSendingTo map[uint64]bool
+	// retryTime is the earliest time of the next snapshot after one has panicked.
+	retryTime time.Time
 }
 
 // newRaftSnapshot returns the library's form of snapshot, with the record as its data.
@@ -96,8 +102,8 @@ func (g *group) captureSnapshot(onCaptured func(capturedSnapshot)) {
 		snapshot: &shardv1.Snapshot{Index: g.dispatched.index, Term: g.dispatched.term, State: g.state},
 	}
 	g.applier.enqueue(applyTask{action: func() error {
-		if g.replica.position.Index == captured.snapshot.Index {
-			captured.encode = g.replica.stateMachine.Snapshot()
+		if g.applier.failure == nil && g.replica.position.Index == captured.snapshot.Index {
+			captured.encode = g.replica.captureContained()
 		}
 		onCaptured(captured)
 		return nil
@@ -118,7 +124,7 @@ func (g *group) startSnapshotIfDue() {
 	}
 	isDue := state.isRequested || state.logSize >= threshold || state.applyDuration >= maxReplayDuration
 	// A replica that is starting needs the processor for its log.
-	if !isDue || e.isWritingSnapshot() || !g.isServing() && !state.isRequested {
+	if !isDue || e.isWritingSnapshot() || !g.isServing() && !state.isRequested || time.Now().Before(state.retryTime) {
 		return
 	}
 	e.snapshotWriter = g
@@ -138,7 +144,10 @@ func (g *group) writeSnapshot(captured capturedSnapshot) {
 	startTime := time.Now()
 	if captured.encode != nil {
 		file, err := e.store.CreateSnapshot(captured.encode)
-		if err != nil {
+		if _, isPanic := errors.AsType[*containment.PanicError](err); isPanic {
+			// The log still has every entry.
+			e.post(func() { g.snapshots.isRequested, g.snapshots.retryTime = true, time.Now().Add(snapshotRetryDelay) })
+		} else if err != nil {
 			e.stop(fmt.Errorf("write a snapshot of shard %d: %w", g.index, err))
 			return
 		}

@@ -22,6 +22,8 @@ type ReplicaStatus struct {
 	IsServing bool
 	// WaitReason says why IsServing is false.
 	WaitReason string
+	// IsStopped is set while the replica cannot pass an internal error.
+	IsStopped bool
 	// LeaderName is empty if no leader is known.
 	LeaderName  string
 	IsLeader    bool
@@ -66,6 +68,8 @@ type MemberStatus struct {
 	IsLoading bool
 	// HasUnwritableCredentials is set if the member cannot record acknowledged writes in its credentials directory.
 	HasUnwritableCredentials bool
+	// Failures are those of the member's last report.
+	Failures []Failure
 }
 
 // Status is this node's view of the cluster.
@@ -104,7 +108,7 @@ func (n *Node) Status() Status {
 	for shardIndex, replica := range n.replicas {
 		shard := replica.getStatus()
 		status.Shards = append(status.Shards, shard)
-		if status.WaitReason == "" && !shard.IsServing && shard.Placement == Placed {
+		if status.WaitReason == "" && !shard.IsServing && shard.Placement == Placed && (!shard.IsStopped || shardIndex == systemShard) {
 			status.WaitReason = fmt.Sprintf("shard %d: %s", shardIndex, shard.WaitReason)
 		}
 		placement := describePlacement(cluster.Membership, shardIndex, view)
@@ -123,6 +127,7 @@ func (n *Node) Status() Status {
 			IsLeaving:     member.IsLeaving,
 		}
 		described.HasUnwritableCredentials = view.members[member.Id].hasUnwritableCredentials
+		described.Failures = decodeFailures(view.members[member.Id].failures)
 		described.IsLearner = !isVoter[member.Name] || isTarget[member.Name]
 		described.IsLoading = slices.ContainsFunc(view.members[member.Id].loadingShards, func(shardIndex uint32) bool {
 			return slices.Contains(status.Placements[shardIndex].Voters, member.Name)
@@ -217,6 +222,7 @@ func (r *replica) newUnavailableError() error {
 func (g *group) publishStatus() {
 	status := ReplicaStatus{
 		IsServing:         g.isServing(),
+		IsStopped:         g.isStopped(),
 		LeaderName:        findMemberByID(g.engine.getMembership(), getMemberID(g.leaderID)).GetName(),
 		IsLeader:          g.isLeader(),
 		Term:              g.hardState.GetTerm(),
@@ -237,12 +243,16 @@ func (g *group) publishStatus() {
 	}
 	if !status.IsServing {
 		status.WaitReason = g.describeWait()
+	} else if supervisor := g.replica.supervisor; supervisor != nil && !supervisor.hasServed.Load() {
+		supervisor.hasServed.Store(true)
 	}
 	g.replica.setStatus(status)
 }
 
 func (g *group) describeWait() string {
 	switch {
+	case g.isStopped():
+		return describeStop(g.stop.failure)
 	case g.replicaID == 0:
 		return "waiting for shard 0, which confirms the placement"
 	case !g.rejoin.isComplete:

@@ -45,6 +45,7 @@ type memberView struct {
 	ledCount int
 	// loadingShards is that of the last report.
 	loadingShards []uint32
+	failures      []*shardv1.ShardFailure
 	// hasUnwritableCredentials is set if Node.CheckCredentialsDirectory fails on the member.
 	hasUnwritableCredentials bool
 }
@@ -107,6 +108,7 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 		isDiskStalled: reportsStalledDisk(ownReport),
 		commitDelay:   e.health.commitDelay,
 		loadingShards: ownReport.LoadingShards,
+		failures:      ownReport.Failures,
 
 		hasUnwritableCredentials: ownReport.HasUnwritableCredentials,
 	}
@@ -129,6 +131,7 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 			isSlow:        p.health.report.GetIsSlow(),
 			isImpaired:    now.Sub(p.health.impairedTime) < impairmentHoldTime,
 			loadingShards: p.health.report.GetLoadingShards(),
+			failures:      p.health.report.GetFailures(),
 			isLost:        now.Sub(p.health.echoTime) > lossTimeout && now.Sub(e.startTime) > lossTimeout,
 
 			hasUnwritableCredentials: isResponsive && p.health.report.GetHasUnwritableCredentials(),

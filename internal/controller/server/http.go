@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 	"time"
@@ -10,7 +12,9 @@ import (
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
 
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/controller/apicall"
 	"fathom.example/fathom/internal/controller/apierror"
 	"fathom.example/fathom/internal/controller/machine"
@@ -66,7 +70,7 @@ func (s *Server) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		markDecoded(ctx)
 		_, err = apicall.EncodeRequest(request.Any().(apicall.GeneratedMessage))
 		if err == nil {
-			response, err = next(ctx, request)
+			response, err = callContained(ctx, next, request)
 		}
 		if err != nil {
 			coded := machine.ConvertError(err)
@@ -79,4 +83,19 @@ func (s *Server) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		s.metrics.observeCall(request.Spec().Procedure, err, time.Since(startTime))
 		return response, err
 	}
+}
+
+// callContained answers a call whose handler panics. net/http would only reset its stream, which clients take for a failure
+// of the connection.
+func callContained(ctx context.Context, next connect.UnaryFunc, request connect.AnyRequest) (response connect.AnyResponse, err error) {
+	cause := containment.Call(func() { response, err = next(ctx, request) })
+	if cause == nil {
+		return response, err
+	}
+	slog.Error("contained an internal error", "procedure", request.Spec().Procedure, "error", cause, "stack", string(cause.Stack))
+	err = connect.NewError(connect.CodeInternal, errors.New("the controller has an internal error for this request; see its log"))
+	if request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects {
+		err = apierror.ConvertWriteError(machine.NewWriteError(fathomv1.Outcome_OUTCOME_UNKNOWN, err))
+	}
+	return nil, err
 }

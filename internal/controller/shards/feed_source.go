@@ -18,7 +18,9 @@ type feedSource struct{ shards *Set }
 func NewSourceConfig(set *Set) feed.SourceConfig {
 	source := feedSource{set}
 	return feed.SourceConfig{
-		CaptureShard: source.captureShard,
+		CaptureShard: func(shardIndex int) (feed.ShardSnapshot, error) {
+			return set.captureContained(shardIndex, source.captureShard)
+		},
 		GetStaleness: set.GetStaleness,
 		CheckServing: source.checkServing,
 		ReadBarrier:  set.WaitForShard,

@@ -108,8 +108,10 @@ func (q Querier) answerQuery(
 		return nil, err
 	}
 	var answer *commandv1.ShardAnswer
-	var err error
-	q.shards.Tenants[shardIndex].Read(func(state machine.TenantState) { answer, err = readAnswer(state, query) })
+	err := q.shards.ReadContained(shardIndex, "", func(state machine.TenantState) (err error) {
+		answer, err = readAnswer(state, query)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

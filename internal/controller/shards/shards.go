@@ -78,11 +78,13 @@ func (s *Set) GetTenantShard(tenant string) *TenantShard {
 	return s.Tenants[input.ShardOfName(tenant, len(s.Tenants)-1)]
 }
 
-// listPlacedShards yields the shards of which this controller has a replica that is not moving.
+// listPlacedShards yields the shards of which this controller has a replica that is not moving. It omits a stopped
+// tenant shard, without which the controller still serves the others.
 func (s *Set) listPlacedShards() iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for shardIndex := range s.Tenants {
-			if s.Node.ShardStatus(shardIndex).Placement == raftnode.Placed && !yield(shardIndex) {
+			status := s.Node.ShardStatus(shardIndex)
+			if status.Placement == raftnode.Placed && (!status.IsStopped || shardIndex == model.SystemShard) && !yield(shardIndex) {
 				return
 			}
 		}

@@ -742,7 +742,7 @@ type ShardFailure struct {
 	ShardIndex    uint32                 `protobuf:"varint,1,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
 	Stage         string                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
 	LogIndex      uint64                 `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
-	TenantId      uint64                 `protobuf:"varint,4,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Tenant        string                 `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	IsStopped     bool                   `protobuf:"varint,5,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -799,11 +799,11 @@ func (x *ShardFailure) GetLogIndex() uint64 {
 	return 0
 }
 
-func (x *ShardFailure) GetTenantId() uint64 {
+func (x *ShardFailure) GetTenant() string {
 	if x != nil {
-		return x.TenantId
+		return x.Tenant
 	}
-	return 0
+	return ""
 }
 
 func (x *ShardFailure) GetIsStopped() bool {
@@ -1390,13 +1390,13 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	" \x01(\x03R\astallUs\x12\x17\n" +
 	"\ais_slow\x18\v \x01(\bR\x06isSlow\x12\x17\n" +
 	"\ais_busy\x18\f \x01(\bR\x06isBusy\x129\n" +
-	"\bfailures\x18\x14 \x03(\v2\x1d.fathom.shard.v1.ShardFailureR\bfailures\"\x9e\x01\n" +
+	"\bfailures\x18\x14 \x03(\v2\x1d.fathom.shard.v1.ShardFailureR\bfailures\"\x99\x01\n" +
 	"\fShardFailure\x12\x1f\n" +
 	"\vshard_index\x18\x01 \x01(\rR\n" +
 	"shardIndex\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x1b\n" +
-	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\x12\x1b\n" +
-	"\ttenant_id\x18\x04 \x01(\x04R\btenantId\x12\x1d\n" +
+	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\x12\x16\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
 	"is_stopped\x18\x05 \x01(\bR\tisStopped\"\xd7\x01\n" +
 	"\vShardReport\x12\x14\n" +

@@ -311,7 +311,7 @@ func (m *ShardFailure) CloneVT() *ShardFailure {
 	r.ShardIndex = m.ShardIndex
 	r.Stage = m.Stage
 	r.LogIndex = m.LogIndex
-	r.TenantId = m.TenantId
+	r.Tenant = m.Tenant
 	r.IsStopped = m.IsStopped
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1011,7 +1011,7 @@ func (this *ShardFailure) EqualVT(that *ShardFailure) bool {
 	if this.LogIndex != that.LogIndex {
 		return false
 	}
-	if this.TenantId != that.TenantId {
+	if this.Tenant != that.Tenant {
 		return false
 	}
 	if this.IsStopped != that.IsStopped {
@@ -1999,10 +1999,12 @@ func (m *ShardFailure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.TenantId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantId))
+	if len(m.Tenant) > 0 {
+		i -= len(m.Tenant)
+		copy(dAtA[i:], m.Tenant)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tenant)))
 		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x22
 	}
 	if m.LogIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogIndex))
@@ -2825,8 +2827,9 @@ func (m *ShardFailure) SizeVT() (n int) {
 	if m.LogIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogIndex))
 	}
-	if m.TenantId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantId))
+	l = len(m.Tenant)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsStopped {
 		n += 2
@@ -4762,10 +4765,10 @@ func (m *ShardFailure) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TenantId", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenant", wireType)
 			}
-			m.TenantId = 0
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4775,11 +4778,24 @@ func (m *ShardFailure) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TenantId |= uint64(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tenant = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsStopped", wireType)
