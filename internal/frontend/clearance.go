@@ -8,8 +8,12 @@ import (
 	"fathom.example/fathom/internal/replication/link"
 )
 
-// clearanceShareDivisor limits the clearances that waits ask for to this fraction of the time of the write lock.
-const clearanceShareDivisor = 10
+const (
+	// clearanceShareDivisor limits the clearances that waits ask for to this fraction of the time of the write lock.
+	clearanceShareDivisor = 10
+	// A pending writer blocks the feed and the loops too, so the next one follows after this multiple of its wait.
+	clearanceWaitFactor = 3
+)
 
 // publishClearance requires the write lock.
 func (s *server) publishClearance() {
@@ -25,6 +29,7 @@ func (s *server) publishAwaitedClearances(ctx context.Context) {
 			return
 		case <-due:
 		}
+		requestedAt := time.Now()
 		s.follower.Lock()
 		due = s.follower.ClearanceDue.Next()
 		startedAt := time.Now()
@@ -32,6 +37,7 @@ func (s *server) publishAwaitedClearances(ctx context.Context) {
 		duration := time.Since(startedAt)
 		s.follower.Unlock()
 		interval := link.ComputeClearanceInterval(len(s.follower.GetStatus().Membership.GetFrontends()))
-		_ = notify.Sleep(ctx, max(interval, duration*clearanceShareDivisor)) // The loop ends with ctx.
+		interval = max(interval, duration*clearanceShareDivisor, startedAt.Sub(requestedAt)*clearanceWaitFactor)
+		_ = notify.Sleep(ctx, interval) // The loop ends with ctx.
 	}
 }

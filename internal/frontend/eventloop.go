@@ -12,7 +12,9 @@ import (
 const (
 	// maxQueuedCallCount is the number of calls beyond which connections wait for the loop.
 	maxQueuedCallCount = 256
-	// An iteration runs at most maxCallCount calls. Each lets a connection read another frame, which costs ten times as
+	// maxPassCount bounds the passes of one iteration. See journal/decisions/change-rate.md.
+	maxPassCount = 8
+	// A pass runs at most maxCallCount calls. Each lets a connection read another frame, which costs ten times as
 	// much as the call, so more would leave no processor time for answers.
 	maxCallCount = 48
 	// For receiptPollDuration after a datagram, receipts are read at one of these intervals.
@@ -21,8 +23,8 @@ const (
 	awaitedReceiptPollInterval = 2 * time.Millisecond
 )
 
-// eventLoop drives one core.Loop. Each iteration computes for under a millisecond with the replica's read lock, and
-// then writes without it. Writes never block, so the core decides what goes first under overload.
+// eventLoop drives one core.Loop. Each iteration computes with the replica's read lock, in passes of under a millisecond,
+// and then writes without it. Writes never block, so the core decides what goes first under overload.
 type eventLoop struct {
 	server    *server
 	core      *core.Loop
@@ -113,12 +115,27 @@ func (l *eventLoop) run(ctx context.Context) error {
 	}
 }
 
-func (l *eventLoop) runIteration() error {
+// computePassCount returns the number of passes that an iteration may run after waiting for the read lock for lockWait.
+// A pending writer admits each loop only once, so a fixed amount of work would limit the loop's throughput to that
+// amount per turn of the lock, however idle its processor is.
+func computePassCount(lockWait time.Duration) int {
+	return min(1+int(lockWait/core.MaxStepDuration), maxPassCount)
+}
+
+func (l *eventLoop) runIteration() (err error) {
+	requestedAt := l.server.readClock()
 	l.server.follower.RLock()
 	defer l.server.follower.RUnlock()
 	startedAt := l.server.readClock()
-	isDrained, err := l.datagrams.receiveReceipts(startedAt, l.core)
-	now := l.runSteps(l.runCalls(startedAt))
+	now := startedAt
+	hasBacklog := true
+	for passCount := computePassCount(startedAt - requestedAt); passCount > 0 && hasBacklog && err == nil; passCount-- {
+		var isDrained bool
+		isDrained, err = l.datagrams.receiveReceipts(now, l.core)
+		l.output.addCapacity()
+		now = l.runSteps(l.runCalls(now))
+		hasBacklog = !isDrained || len(l.calls) > 0 || l.core.GetNextPollTime() <= now
+	}
 	l.server.metrics.iterationSeconds.Observe((now - startedAt).Seconds())
 	if l.core.TakeClearanceProgress() {
 		l.server.follower.RequestClearance()
@@ -130,7 +147,7 @@ func (l *eventLoop) runIteration() error {
 	} else if now-l.datagrams.lastSentAt < receiptPollDuration {
 		dueAt = min(dueAt, now+receiptPollInterval)
 	}
-	if dueAt <= now || !isDrained || len(l.calls) > 0 {
+	if hasBacklog {
 		l.wakeAt = 0
 		notify.Wake(l.wakeUps)
 	} else if dueAt != l.wakeAt {

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A batch is full at maxFrameCount frames or maxDatagramCount datagrams, which take about 0.5 ms to write.
+	// A pass of the loop adds at most maxFrameCount frames or maxDatagramCount datagrams, which take about 0.5 ms to write.
 	maxFrameCount    = 24
 	maxDatagramCount = 64
 	// maxRetainedFrameBytes is the largest buffer that a batch keeps.
@@ -22,6 +22,8 @@ type outputBatch struct {
 	datagrams     *underlay.Writer
 	datagramCount int
 	byteCount     int
+	// The batch is full at either limit.
+	frameLimit, datagramLimit int
 }
 
 type queuedFrame struct {
@@ -47,15 +49,23 @@ func (b *outputBatch) addDatagram(socket *underlay.Socket, datagram core.Datagra
 	b.byteCount += len(datagram.Data)
 }
 
+// addCapacity admits the messages of one more pass.
+func (b *outputBatch) addCapacity() {
+	b.frameLimit = len(b.frames) + maxFrameCount
+	b.datagramLimit = b.datagramCount + maxDatagramCount
+}
+
 func (b *outputBatch) isFull() bool {
-	return len(b.frames) >= maxFrameCount || b.datagramCount >= maxDatagramCount
+	return len(b.frames) >= b.frameLimit || b.datagramCount >= b.datagramLimit
 }
 
 // writeMessages empties the batch. Frames go first, because a tick may presuppose one.
 func (b *outputBatch) writeMessages() {
-	underlay.WaitForDevice(len(b.frames))
 	var start int
-	for _, frame := range b.frames {
+	for index, frame := range b.frames {
+		if index%maxFrameCount == 0 {
+			underlay.WaitForDevice(min(maxFrameCount, len(b.frames)-index))
+		}
 		if err := frame.conn.WriteFrames(b.encoded[start:frame.end]); err != nil || frame.isLast {
 			frame.conn.Close()
 		}
