@@ -139,20 +139,17 @@ func (u *uplink) sendUrgentAcknowledgement() {
 	}
 }
 
-// maxQueuedFrameCount bounds the frames that have been read and not applied.
-const maxQueuedFrameCount = 32
-
 // readFrames applies together the frames that arrived while the previous ones were applied. Each call of the
 // sink waits for the readers of its lock, so one call per frame would fall behind without a limit.
 func (u *uplink) readFrames(ctx context.Context) error {
 	subscriber := u.client.config.Subscriber
 	subscriber.AddUpstream(&u.Upstream)
 	defer subscriber.RemoveUpstream(&u.Upstream)
-	queue := make(chan *feedv1.Frame, maxQueuedFrameCount)
+	queue := newFrameQueue()
 	var handler sync.WaitGroup
 	handler.Go(func() { u.handleFrames(ctx, queue) })
 	defer handler.Wait()
-	defer close(queue)
+	defer close(queue.frames)
 	for {
 		frame := &feedv1.Frame{}
 		u.frameTimer.start(u.client.readClock())
@@ -160,28 +157,27 @@ func (u *uplink) readFrames(ctx context.Context) error {
 			return err
 		}
 		u.frameTimer.stop()
+		queued := weighFrame(frame)
 		switch {
-		case len(queue) == maxQueuedFrameCount:
+		case !queue.capacity.TryAcquire(queued.weight):
 			// The heartbeat that would stop the timer cannot be read until the sink has made progress.
 			u.requestTimer.stop()
+			_ = queue.capacity.Acquire(context.Background(), queued.weight) // The handler takes frames also after ctx has ended.
 		case frame.IsRequestOverdue:
 			u.requestTimer.start(u.client.readClock())
 		case frame.Heartbeat != nil:
 			u.requestTimer.stop()
 		}
-		queue <- frame
+		queue.frames <- queued
 	}
 }
 
-func (u *uplink) handleFrames(ctx context.Context, queue <-chan *feedv1.Frame) {
+func (u *uplink) handleFrames(ctx context.Context, queue frameQueue) {
 	queries := &queryReceiver{conn: u.conn, handle: u.client.config.HandleQuery}
-	for first := range queue {
+	for first := range queue.frames {
+		frames := queue.takeFrames(first)
 		if ctx.Err() != nil {
 			continue
-		}
-		frames := []*feedv1.Frame{first}
-		for range len(queue) {
-			frames = append(frames, <-queue)
 		}
 		u.client.config.Subscriber.HandleFrames(&u.Upstream, frames...)
 		if !u.IsController {
