@@ -127,6 +127,9 @@ func (h *testHost) save() {
 	if changed.Slice != nil {
 		h.disk.Slice = changed.Slice
 	}
+	if changed.Tombstones != nil {
+		h.disk.Tombstones = changed.Tombstones
+	}
 	h.FinishSave()
 }
 

@@ -14,14 +14,16 @@ import (
 // savedFormatVersion is the first byte of every saved record.
 const savedFormatVersion = 1
 
-// SavedState is a host's state on disk, as three records that change at different rates. The driver must write the
+// SavedState is a host's state on disk, as four records that change at different rates. The driver must write the
 // records of one save atomically. An empty record is absent.
 type SavedState struct {
 	// Versions holds a sessionv1.Update with the tenant versions and the feed positions.
 	Versions []byte `json:"versions"`
-	// Slice holds a sessionv1.Update with the ports, tombstones, gateways, frontends and packet keys. Direct rules are
-	// not saved, because a restarted host uses gateways only.
+	// Slice holds a sessionv1.Update with the ports, the latest tombstones, gateways, frontends and packet keys. Direct
+	// rules are not saved, because a restarted host uses gateways only.
 	Slice []byte `json:"slice"`
+	// Tombstones holds a sessionv1.Update with the earlier tombstones. Release 4 ignores it, which only lengthens holds.
+	Tombstones []byte `json:"tombstones"`
 	// Connections exists only in a store from before Config.ConnectionStorage, into which Restore migrates it. For each
 	// port it holds the port ID (8 bytes), the length of its conntrack records (4 bytes) and those records.
 	Connections []byte `json:"connections"`
@@ -31,7 +33,9 @@ type SavedState struct {
 type Saver struct {
 	update sessionv1.Update
 	// slice is nil unless the last CaptureState found it changed.
-	slice      *sessionv1.Update
+	slice *sessionv1.Update
+	// archive is nil unless the last CaptureState replaced the record of the earlier tombstones.
+	archive    *sessionv1.Update
 	state      SavedState
 	ports      []*sessionv1.Port
 	departures []*sessionv1.Departure
@@ -60,6 +64,10 @@ func (s *Saver) EncodeState() SavedState {
 		s.state.Slice = appendUpdate(append(s.state.Slice[:0], savedFormatVersion), s.slice)
 		changed.Slice = s.state.Slice
 	}
+	if s.archive != nil {
+		s.state.Tombstones = appendUpdate(append(s.state.Tombstones[:0], savedFormatVersion), s.archive)
+		changed.Tombstones = s.state.Tombstones
+	}
 	return changed
 }
 
@@ -80,7 +88,7 @@ func (s *synchronizer) CaptureState(saver *Saver) {
 	}
 	saver.update = sessionv1.Update{Versions: versions, Epoch: s.epoch, Indexes: s.indexes}
 	saver.state.Versions = appendUpdate(append(saver.state.Versions[:0], savedFormatVersion), &saver.update)
-	saver.slice = nil
+	saver.slice, saver.archive = nil, nil
 	if s.hasUnsavedSlice {
 		saver.slice = s.captureSlice(saver)
 	}
@@ -106,19 +114,53 @@ func (s *synchronizer) captureSlice(saver *Saver) *sessionv1.Update {
 			ports = append(ports, entry.Value.Message)
 		}
 	}
-	for len(saver.departures) < s.tombstones.Len() {
-		saver.departures = append(saver.departures, &sessionv1.Departure{})
-	}
-	departures := saver.departures[:s.tombstones.Len()]
-	for index, entry := range s.tombstones.Entries() {
-		*departures[index] = sessionv1.Departure{
-			PortId: entry.Key.PortID, Generation: uint32(entry.Key.Generation), Version: entry.Value.version,
-		}
-	}
 	saver.ports = ports
 	return &sessionv1.Update{
-		PacketKeys: s.packetKeys, Frontends: s.frontends, Gateways: s.gatewayPool, Ports: ports, Departures: departures,
+		PacketKeys: s.packetKeys, Frontends: s.frontends, Gateways: s.gatewayPool, Ports: ports, Departures: s.captureTombstones(saver),
 	}
+}
+
+// maxUnarchivedCount bounds the tombstones of the Slice record. A busy host has hundreds, and writes that record for each change.
+const maxUnarchivedCount = 16
+
+// captureTombstones returns the departures of the Slice record. It sets saver.archive if they would exceed
+// maxUnarchivedCount, or if most of the saved archive has expired.
+func (s *synchronizer) captureTombstones(saver *Saver) []*sessionv1.Departure {
+	recent := s.listUnarchivedDepartures(saver)
+	if len(recent) <= maxUnarchivedCount && 2*(s.tombstones.Len()-len(recent)) >= s.savedArchiveLength {
+		return recent
+	}
+	s.setTombstonesArchived(false)
+	all := s.listUnarchivedDepartures(saver)
+	if len(all) <= maxUnarchivedCount {
+		saver.archive, s.savedArchiveLength = &sessionv1.Update{}, 0
+		return all
+	}
+	s.setTombstonesArchived(true)
+	saver.archive, s.savedArchiveLength = &sessionv1.Update{Departures: all}, len(all)
+	return nil
+}
+
+func (s *synchronizer) setTombstonesArchived(isArchived bool) {
+	for _, record := range s.tombstones.All() {
+		record.isArchived = isArchived
+	}
+}
+
+// listUnarchivedDepartures overwrites the result of its last call with saver.
+func (s *synchronizer) listUnarchivedDepartures(saver *Saver) []*sessionv1.Departure {
+	count := 0
+	for binding, record := range s.tombstones.All() {
+		if record.isArchived {
+			continue
+		}
+		if count == len(saver.departures) {
+			saver.departures = append(saver.departures, &sessionv1.Departure{})
+		}
+		*saver.departures[count] = sessionv1.Departure{PortId: binding.PortID, Generation: uint32(binding.Generation), Version: record.version}
+		count++
+	}
+	return saver.departures[:count]
 }
 
 func appendUpdate(record []byte, update *sessionv1.Update) []byte {
@@ -133,10 +175,13 @@ func appendUpdate(record []byte, update *sessionv1.Update) []byte {
 // is synchronized. After an error the Machine must be discarded.
 func (s *synchronizer) Restore(now Time, state SavedState) error {
 	var update sessionv1.Update
-	for _, record := range [][]byte{state.Versions, state.Slice} {
+	for index, record := range [][]byte{state.Tombstones, state.Versions, state.Slice} {
 		content, err := getRecordContent(record)
 		if err = errors.Join(err, update.UnmarshalVT(content)); err != nil {
 			return fmt.Errorf("decode saved state: %w", err)
+		}
+		if index == 0 {
+			s.savedArchiveLength = len(update.Departures)
 		}
 	}
 	ports, portErr := DecodePorts(&update)

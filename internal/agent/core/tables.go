@@ -71,6 +71,8 @@ type port struct {
 type tombstone struct {
 	version   uint64
 	expiresAt Time
+	// isArchived is true if SavedState.Tombstones has the tombstone.
+	isArchived bool
 }
 
 // addressPair is the local and the remote address of a flow, in a form that is hashed as one block of memory.

@@ -51,6 +51,8 @@ type synchronizer struct {
 	hints   hintState
 	// hasUnsavedSlice is true if the next save writes the slice record too.
 	hasUnsavedSlice bool
+	// savedArchiveLength is the number of departures in SavedState.Tombstones.
+	savedArchiveLength int
 }
 
 // SetAttached records whether a VM is attached to portID, which need not be bound to the host.
@@ -251,7 +253,7 @@ func (s *synchronizer) applyDeparture(now Time, departure *sessionv1.Departure, 
 	if entries := s.tombstones.Entries(); len(entries) >= maxTombstoneCount {
 		s.tombstones.DeleteAt(int(binding.PortID >> 8 % maxTombstoneCount)) // Any entry will do: tombstones only shorten holds.
 	}
-	s.tombstones.Set(binding, tombstone{departure.GetVersion(), now + tombstoneLifetime})
+	s.tombstones.Set(binding, tombstone{version: departure.GetVersion(), expiresAt: now + tombstoneLifetime})
 	s.scheduleSweep(now)
 	if p := s.ports.Get(binding.PortID); p != nil && p.getBinding() == binding {
 		s.removePort(now, p, output)

@@ -2,7 +2,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -34,6 +33,7 @@ const (
 const (
 	recordVersions    = 'v'
 	recordSlice       = 's'
+	recordTombstones  = 't'
 	recordConnections = 'c'
 )
 
@@ -186,10 +186,11 @@ type record struct {
 	value *[]byte
 }
 
-func listRecords(hostID uint64, state *core.SavedState) [3]record {
+func listRecords(hostID uint64, state *core.SavedState) [4]record {
 	records := [...]record{
 		{[9]byte{8: recordVersions}, &state.Versions},
 		{[9]byte{8: recordSlice}, &state.Slice},
+		{[9]byte{8: recordTombstones}, &state.Tombstones},
 		{[9]byte{8: recordConnections}, &state.Connections},
 	}
 	for index := range records {
@@ -214,7 +215,7 @@ func (s *Store) Load(hostID uint64) (state core.SavedState, err error) {
 		if err != nil {
 			return core.SavedState{}, fmt.Errorf("read saved state of host %d: %w", hostID, err)
 		}
-		*record.value = bytes.Clone(value)
+		*record.value = append([]byte(nil), value...) // An empty record is nil, as an absent one is.
 		closer.Close()
 	}
 	return state, nil

@@ -267,6 +267,9 @@ func (h *host) beginSave() {
 	if h.pendingImage.Slice == nil {
 		h.pendingImage.Slice = h.getDisk().Slice
 	}
+	if h.pendingImage.Tombstones == nil {
+		h.pendingImage.Tombstones = h.getDisk().Tombstones
+	}
 }
 
 func (h *host) finishSave() {
