@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 )
@@ -29,7 +30,10 @@ const (
 	// eventBlockSize is the size at which a block of encoded events is closed.
 	eventBlockSize = 1 << 20
 	// maxBufferedRecords bounds memory: beyond it, the goroutine that adds a record flushes.
-	maxBufferedRecords = 1 << 20
+	maxBufferedRecords    = 1 << 20
+	maxBufferedEventBytes = 64 << 20
+	// eventsField is the number of EventBatch.events.
+	eventsField = 1
 )
 
 type blockKind byte
@@ -50,11 +54,11 @@ type recordBuffer[Record any] struct {
 	spare   []Record
 }
 
-// add appends records and reports whether the buffer is over its limit.
-func (b *recordBuffer[Record]) add(records ...Record) bool {
+// add appends records and reports whether the buffer then has more than maxCount.
+func (b *recordBuffer[Record]) add(maxCount int, records ...Record) bool {
 	b.mutex.Lock()
 	b.records = append(b.records, records...)
-	full := len(b.records) > maxBufferedRecords
+	full := len(b.records) > maxCount
 	b.mutex.Unlock()
 	return full
 }
@@ -70,7 +74,8 @@ func (b *recordBuffer[Record]) take() []Record {
 // Writer writes one history file. Its methods are safe for concurrent use. The
 // Add methods only append to a buffer; Flush and Close return the first write error.
 type Writer struct {
-	events     recordBuffer[*simv1.Event]
+	// events is an encoded EventBatch. An event is encoded while it is in the processor's cache.
+	events     recordBuffer[byte]
 	reports    recordBuffer[Report]
 	sends      recordBuffer[Send]
 	deliveries recordBuffer[Delivery]
@@ -122,42 +127,56 @@ func Create(directory string, header *simv1.Header) (*Writer, error) {
 	return w, nil
 }
 
-// AddEvent records event. The caller must not modify it afterwards.
-func (w *Writer) AddEvent(event *simv1.Event) { w.flushIfFull(w.events.add(event)) }
+var eventBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// AddWrite records an API write. The caller must not modify it afterwards.
+// AddEvent records event.
+func (w *Writer) AddEvent(event *simv1.Event) {
+	buffer := eventBuffers.Get().(*[]byte)
+	defer eventBuffers.Put(buffer)
+	size := event.SizeVT()
+	header := protowire.AppendVarint(protowire.AppendTag((*buffer)[:0], eventsField, protowire.BytesType), uint64(size))
+	*buffer = slices.Grow(header, size)[:len(header)+size]
+	_, _ = event.MarshalToSizedBufferVT(*buffer) // It fails only for a buffer of the wrong size.
+	w.flushIfFull(w.events.add(maxBufferedEventBytes, *buffer...))
+}
+
+// AddWrite records an API write.
 func (w *Writer) AddWrite(write *simv1.Write) {
 	w.AddEvent(&simv1.Event{Event: &simv1.Event_Write{Write: write}})
 }
 
-// AddRead records an API read. The caller must not modify it afterwards.
+// AddRead records an API read.
 func (w *Writer) AddRead(read *simv1.Read) {
 	w.AddEvent(&simv1.Event{Event: &simv1.Event_Read{Read: read}})
 }
 
-// AddFault records a copy of fault.
+// AddFault records fault.
 func (w *Writer) AddFault(fault *simv1.Fault) {
-	w.AddEvent(&simv1.Event{Event: &simv1.Event_Fault{Fault: fault.CloneVT()}})
+	w.AddEvent(&simv1.Event{Event: &simv1.Event_Fault{Fault: fault}})
 }
 
-// AddClockSample records a clock offset. The caller must not modify it afterwards.
+// AddClockSample records a clock offset.
 func (w *Writer) AddClockSample(sample *simv1.ClockSample) {
 	w.AddEvent(&simv1.Event{Event: &simv1.Event_ClockSample{ClockSample: sample}})
 }
 
-// AddFlow records the definition of a flow. The caller must not modify it afterwards.
+// AddFlow records the definition of a flow.
 func (w *Writer) AddFlow(flow *simv1.Flow) {
 	w.AddEvent(&simv1.Event{Event: &simv1.Event_Flow{Flow: flow}})
 }
 
 // AddReports records the entries of a version report.
-func (w *Writer) AddReports(reports ...Report) { w.flushIfFull(w.reports.add(reports...)) }
+func (w *Writer) AddReports(reports ...Report) {
+	w.flushIfFull(w.reports.add(maxBufferedRecords, reports...))
+}
 
 // AddSends records packet sends.
-func (w *Writer) AddSends(sends ...Send) { w.flushIfFull(w.sends.add(sends...)) }
+func (w *Writer) AddSends(sends ...Send) { w.flushIfFull(w.sends.add(maxBufferedRecords, sends...)) }
 
 // AddDelivery records a packet delivery.
-func (w *Writer) AddDelivery(delivery Delivery) { w.flushIfFull(w.deliveries.add(delivery)) }
+func (w *Writer) AddDelivery(delivery Delivery) {
+	w.flushIfFull(w.deliveries.add(maxBufferedRecords, delivery))
+}
 
 func (w *Writer) flushIfFull(full bool) {
 	if full {
@@ -190,7 +209,6 @@ func (w *Writer) Flush() error {
 	reports := w.reports.take()
 	events := w.events.take()
 	w.writeEvents(events)
-	clear(events)
 	writeTables(w, &reportCodec, reports)
 	writeTables(w, &deliveryCodec, deliveries)
 	writeTables(w, &sendCodec, sends)
@@ -209,16 +227,15 @@ func (w *Writer) Close() error {
 	return errors.Join(w.err, w.file.Close())
 }
 
-func (w *Writer) writeEvents(events []*simv1.Event) {
-	for len(events) > 0 && w.err == nil {
-		count := 0
-		for size := 0; count < len(events) && size < eventBlockSize; count++ {
-			size += events[count].SizeVT()
+func (w *Writer) writeEvents(events []byte) {
+	for len(events) > 0 {
+		size := 0
+		for size < len(events) && size < eventBlockSize {
+			_, _, eventSize := protowire.ConsumeField(events[size:])
+			size += eventSize
 		}
-		var payload []byte
-		payload, w.err = (&simv1.EventBatch{Events: events[:count]}).MarshalVT()
-		w.writeBlock(blockEvents, payload)
-		events = events[count:]
+		w.writeBlock(blockEvents, events[:size])
+		events = events[size:]
 	}
 }
 

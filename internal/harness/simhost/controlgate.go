@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/network/wire"
 )
 
 // maxHeldOutput stands for the socket buffer of a connection that is cut.
@@ -66,7 +67,7 @@ func (g *controlGate) dial(ctx context.Context, dialer *net.Dialer, address stri
 	if err != nil {
 		return nil, err
 	}
-	connection := &gatedConn{Conn: inner, gate: g, wakeReader: make(chan struct{}, 1)}
+	connection := &gatedConn{Conn: wire.NewSocket(inner.(*net.TCPConn)), gate: g, wakeReader: make(chan struct{}, 1)}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.connections = append(g.connections, connection)
