@@ -56,6 +56,25 @@ func (m *Meter) Charge(tenantID uint64, cpuTime time.Duration, byteCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.advanceWindow()
+	m.addCost(tenantID, cpuTime, byteCount)
+}
+
+// ChargeAll calls Charge with the results of getCharge for each index below count, but takes the lock only once.
+func (m *Meter) ChargeAll(count int, getCharge func(index int) (tenantID uint64, cpuTime time.Duration, byteCount int)) {
+	if m == nil {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.advanceWindow()
+	for index := range count {
+		if tenantID, cpuTime, byteCount := getCharge(index); tenantID != 0 {
+			m.addCost(tenantID, cpuTime, byteCount)
+		}
+	}
+}
+
+func (m *Meter) addCost(tenantID uint64, cpuTime time.Duration, byteCount int) {
 	sum := m.current[tenantID]
 	m.current[tenantID] = cost{sum.cpuTime + cpuTime, sum.byteCount + byteCount}
 	if len(m.current) > maxTenantCount {

@@ -217,14 +217,19 @@ func (t Ticket) release(cost time.Duration, now time.Time, hasResult bool) {
 	}
 }
 
-// Charge counts a write that another controller admitted, so that the limits hold across controllers.
+// Charge counts writes that another controller admitted, so that the limits hold across controllers.
 // To keep it cheap, a small write under a high quota counts only once the tenant has used this controller too.
-func (c *Controller) Charge(request Request, now time.Time) {
+func (c *Controller) Charge(requests []Request, now time.Time) {
+	if len(requests) == 0 {
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for priority := range request.Priority + 1 {
-		request.Priority = priority
-		c.chargeAccount(request, now)
+	for _, request := range requests {
+		for priority := range request.Priority + 1 {
+			request.Priority = priority
+			c.chargeAccount(request, now)
+		}
 	}
 }
 

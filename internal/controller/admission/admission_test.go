@@ -68,7 +68,7 @@ func TestQuotaIncludesTheWritesOfOtherControllers(t *testing.T) {
 	var controller Controller
 	request := Request{Tenant: "acme", Class: Write, Cost: bootCost, WritesPerSecond: 5}
 	for range 5 * burstSeconds {
-		controller.Charge(request, startTime)
+		controller.Charge([]Request{request}, startTime)
 	}
 	require.InDelta(t, 50, countAdmitted(&controller, request, time.Millisecond), 1)
 }

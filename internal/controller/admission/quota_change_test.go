@@ -32,7 +32,7 @@ func countAdmittedAtOnce(controller *Controller, request Request) (admittedCount
 func TestLowerQuotaKeepsTheUsedShareOfItsBurst(t *testing.T) {
 	var controller Controller
 	for range burstSeconds * 100 / 2 {
-		controller.Charge(Request{Tenant: "acme", Class: Write, WritesPerSecond: 100}, startTime)
+		controller.Charge([]Request{{Tenant: "acme", Class: Write, WritesPerSecond: 100}}, startTime)
 	}
 	require.Equal(t, burstSeconds*10/2, countAdmittedAtOnce(&controller, Request{Tenant: "acme", Class: Write, WritesPerSecond: 10}))
 }
@@ -40,7 +40,7 @@ func TestLowerQuotaKeepsTheUsedShareOfItsBurst(t *testing.T) {
 func TestWriteThroughAnotherControllerCountsAgainstItsOwnAndLowerPriorities(t *testing.T) {
 	var controller Controller
 	request := Request{Tenant: "acme", Class: Write, WritesPerSecond: 5, Priority: OperatorPriority}
-	controller.Charge(request, startTime)
+	controller.Charge([]Request{request}, startTime)
 	for priority, expected := range []int{burstSeconds*5 - 1, burstSeconds*5 - 1, burstSeconds * 5} {
 		request.Priority = Priority(priority)
 		require.Equal(t, expected, countAdmittedAtOnce(&controller, request), "priority %d", priority)

@@ -11,7 +11,7 @@ func TestWritesUnderAHigherQuotaDoNotLockOutTheTenant(t *testing.T) {
 	var controller Controller
 	request := Request{Tenant: "acme", Class: Write, Cost: bootCost, WritesPerSecond: 5}
 	for range 2000 {
-		controller.Charge(request, startTime)
+		controller.Charge([]Request{request}, startTime)
 	}
 	_, err := controller.Admit(request, startTime.Add(9*time.Second))
 	require.NoError(t, err)

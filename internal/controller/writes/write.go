@@ -107,15 +107,19 @@ func (p *Pipeline) chargeAppliedWrites(shardIndex int, writes []machine.AppliedW
 	if p.shards.GetStaleness(shardIndex) > shards.MaxStaleness {
 		return
 	}
-	now := time.Now()
+	p.usage.ChargeAll(len(writes), func(index int) (uint64, time.Duration, int) {
+		return writes[index].Summary.ID, writes[index].Work.ApplyDuration, writes[index].Work.ByteCount
+	})
+	const usualWriteCount = 64
+	requests := make([]admission.Request, 0, usualWriteCount)
 	for _, write := range writes {
-		p.usage.Charge(write.Summary.ID, write.Work.ApplyDuration, write.Work.ByteCount)
 		if write.Summary.ID != 0 && !write.IsLocal {
 			request := newAdmissionRequest(write.Tenant, write.Summary, write.Work)
 			request.Priority = getWritePriority(write.IsByOperator, nil)
-			p.Admission.Charge(request, now)
+			requests = append(requests, request)
 		}
 	}
+	p.Admission.Charge(requests, time.Now())
 }
 
 func getWritePriority(isByOperator bool, operations []*fathomv1.Operation) admission.Priority {
