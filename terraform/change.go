@@ -187,7 +187,7 @@ func (r *managedResource) Delete(
 	}
 	if err == nil {
 		err = r.provider.retryConflict(ctx, r.isInUse, func() (err error) {
-			write, err = retryThrottledWrite(ctx, r.provider.client, deletion)
+			write, err = r.sendDeletion(ctx, deletion, values, result)
 			return err
 		})
 	}

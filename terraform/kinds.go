@@ -51,6 +51,8 @@ type resourceKind struct {
 	// retried, and inUseAdvice follows its last error.
 	isInUse     func(err error) bool
 	inUseAdvice string
+	// referringAttribute is the attribute by which ports and NATs refer to a resource of the kind.
+	referringAttribute string
 }
 
 var tenantAttribute = newRequiredString("The id or name of the tenant. With the id, replacing the tenant replaces this too.")

@@ -49,4 +49,6 @@ var natKind = &resourceKind{
 	planRename:  planReplacement,
 	isInUse:     isReferenced,
 	inUseAdvice: referenceAdvice,
+
+	referringAttribute: natAttribute,
 }

@@ -41,10 +41,12 @@ var publicAddressKind = &resourceKind{
 	planRename:  planReplacement,
 	isInUse:     isReferenced,
 	inUseAdvice: referenceAdvice,
+
+	referringAttribute: publicAddressesAttribute,
 }
 
-const referenceAdvice = "Terraform deletes a resource before it updates those that refer to it, so first apply the removal of the " +
-	"references. To replace it in one apply, give it a new name, and set lifecycle { create_before_destroy = true } on it."
+const referenceAdvice = "A deletion removes only the references that its plan removes, so first apply the removal of the " +
+	"references. To replace the resource in one apply, give it a new name, and set lifecycle { create_before_destroy = true } on it."
 
 // planReplacement is the planRename of a kind that has no rename, and that other resources refer to by name.
 func planReplacement(context.Context, *fathomProvider, *resourcePlan) (isReplacement bool, _ error) {

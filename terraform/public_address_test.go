@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,10 +60,25 @@ func TestPublicAddressMovesBetweenPortsAndIsRemoved(t *testing.T) {
 	w.applyInPlace(editText(addressAndNAT, `name   = "web"`, `name = "next"`+createBeforeDestroy) + formatBlueAndGreenPorts(withNAT, withAddress))
 	require.Equal(t, []string{"next"}, w.getPort("green").PublicAddresses)
 
+	// The plan keeps a reference by a literal name, so the deletion must not remove it.
 	w.shortenWaitTimeout()
-	w.requireFailure(formatBlueAndGreenPorts("", ""), "first apply the removal of the references")
+	w.requireFailure(formatBlueAndGreenPorts("", `public_addresses = ["next"]`), "first apply the removal of the references")
 	w.restoreWaitTimeout()
-	w.runCommand("fathom port update blue --tenant acme --clear nat && fathom port update green --tenant acme --clear public-address")
+	require.Equal(t, []string{"next"}, w.getPort("green").PublicAddresses)
+	require.Empty(t, w.getPort("blue").Nat)
+	w.applyInPlace(formatBlueAndGreenPorts("", ""))
+
+	w.applyInPlace(addressAndNAT + formatBlueAndGreenPorts(withAddress+"\n"+withNAT, withNAT))
 	w.applyInPlace(formatBlueAndGreenPorts("", ""))
 	require.NotContains(t, w.runCommand("fathom public-address list --tenant acme"), "203.0.113")
+}
+
+func TestPortHasItsDNSName(t *testing.T) {
+	w := newExclusiveWorkspace(t).withDualStackTenant()
+	const output = `
+	output "name" { value = fathom_port.blue.dns_name }`
+	for _, test := range []struct{ name, expected string }{{"blue", "blue.internal"}, {"db", "db.internal"}, {"DB", ""}} {
+		w.applyConfiguration(editText(formatBlueAndGreenPorts("", ""), `name   = "blue"`, `name = "`+test.name+`"`) + output)
+		require.Equal(t, test.expected, strings.TrimSpace(w.runCommand("tofu output -raw name")))
+	}
 }
