@@ -80,13 +80,18 @@ func (t *Table) evictEntry(now time.Duration) {
 	index := len(entries) - 1
 	victimIndex := index
 	victimLoad := int32(0)
+	// A closed entry with a NAT port is the second choice, because it shows which SYN may reuse that port.
+	closedIndex := -1
 	for range evictionSampleSize {
 		connection := entries[index].Key
 		candidate := &entries[index].Value
 		class := candidate.getEvictionClass(connection)
-		if class == classClosed || candidate.hasExpired(now, connection) {
+		if class == classClosed && candidate.natPort == 0 || candidate.hasExpired(now, connection) {
 			t.removeAt(index)
 			return
+		}
+		if class == classClosed && (closedIndex < 0 || candidate.activeAt < entries[closedIndex].Value.activeAt) {
+			closedIndex = index
 		}
 		load := *t.evictor.getLoad(connection, candidate.state) * evictionWeights[class]
 		if load > victimLoad || load == victimLoad && candidate.activeAt < entries[victimIndex].Value.activeAt {
@@ -94,6 +99,10 @@ func (t *Table) evictEntry(now time.Duration) {
 			victimLoad = load
 		}
 		index = t.evictor.drawIndex(len(entries))
+	}
+	if closedIndex >= 0 {
+		t.removeAt(closedIndex)
+		return
 	}
 	t.unrecordedSendAt = max(t.unrecordedSendAt, entries[victimIndex].Value.localSentAt)
 	// The loss of the port's own unanswered attempt costs nothing, because the marks of the answer restore its entry.

@@ -18,7 +18,11 @@ const (
 	maxProbeCount = 1024
 	minProbeCount = 16
 	searchPause   = time.Millisecond
-	dnsPort       = 53
+	// A search ends after acceptedSampleSize ports if one has rankAccepted, and after closedSampleSize if one is closed. A
+	// client with many short connections to one server always has a full block.
+	acceptedSampleSize = 32
+	closedSampleSize   = 128
+	dnsPort            = 53
 )
 
 // Block is the range of a port's NAT port numbers. PortCount is a power of two.
@@ -41,9 +45,15 @@ func makeNATKey(connection key, natPort uint16) natKey {
 	return mapped
 }
 
+// natMapping is the connection that has a natKey. Its timestamp is not saved, and so unknown after a restart or a move.
+type natMapping struct {
+	connection key
+	timestamp  synTimestamp
+}
+
 // natIndex has each entry with a NAT port.
 type natIndex struct {
-	connections map[natKey]key
+	connections map[natKey]natMapping
 	randomState uint64
 	// pausedUntil ends the searchPause.
 	pausedUntil time.Duration
@@ -67,7 +77,11 @@ func (t *Table) GetNATPort(now time.Duration, info *packet.Info, data []byte, bl
 		return 0
 	case connection.isTCP() && (isInitialSYN(info) || now-t.ObservedSince >= handoffTime),
 		info.Protocol == packet.ProtocolUDP, connection.isEcho():
-		t.setNATPort(now, connection, tracked, t.findFreePort(now, connection, block))
+		first := readOpening(info, data)
+		t.setNATPort(now, connection, tracked, t.findFreePort(now, connection, block, first))
+		if tracked.natPort != 0 && first.timestamp.isKnown {
+			t.nat.connections[makeNATKey(connection, tracked.natPort)] = natMapping{connection, first.timestamp}
+		}
 		return tracked.natPort
 	}
 	return 0
@@ -84,9 +98,9 @@ func (t *Table) TakeOverOpening(now time.Duration, info *packet.Info) {
 	}
 }
 
-// findFreePort returns a random free port. Otherwise it takes the port of the connection that has been closed for the
-// longest time, or else of the one that has been idle for the longest beyond minReusableIdleTime. Otherwise it returns 0.
-func (t *Table) findFreePort(now time.Duration, connection key, block Block) uint16 {
+// findFreePort returns a random free port. Otherwise it takes the port of a closed connection, or else of one that has been
+// idle for minReusableIdleTime: the one of the highest reuseRank, and then the oldest, that it has examined. Otherwise it returns 0.
+func (t *Table) findFreePort(now time.Duration, connection key, block Block, first opening) uint16 {
 	index := t.getNATIndex()
 	index.randomState = (index.randomState+uint64(now))*6364136223846793005 + t.owner.PortID
 	// An odd stride visits each offset once.
@@ -97,19 +111,26 @@ func (t *Table) findFreePort(now time.Duration, connection key, block Block) uin
 	}
 	var victim *entry
 	var victimKey key
-	isVictimClosed := false
-	for range min(probeCount, int(block.PortCount)) {
+	victimRank := rankInUse
+	for probeIndex := range min(probeCount, int(block.PortCount)) {
+		if victimRank == rankAccepted && probeIndex >= acceptedSampleSize || victimRank >= rankClosed && probeIndex >= closedSampleSize {
+			break
+		}
 		offset += stride
 		port := block.FirstPort + offset%block.PortCount
-		userKey, isUsed := index.connections[makeNATKey(connection, port)]
-		user := t.entries.Find(userKey)
-		if !isUsed || user.hasExpired(now, userKey) {
+		mapping, isUsed := index.connections[makeNATKey(connection, port)]
+		user := t.entries.Find(mapping.connection)
+		if !isUsed || user.hasExpired(now, mapping.connection) {
 			return port
 		}
-		isClosed := user.isClosed() || user.isAnsweredQuery(userKey)
-		isBetter := victim == nil || isClosed && !isVictimClosed || isClosed == isVictimClosed && user.activeAt < victim.activeAt
-		if isBetter && (isClosed || now-user.activeAt >= minReusableIdleTime) {
-			victim, victimKey, isVictimClosed = user, userKey, isClosed
+		rank := rankInUse
+		if user.isClosed() || user.isAnsweredQuery(mapping.connection) {
+			rank = first.rankClosedConnection(user, mapping.timestamp)
+		} else if now-user.activeAt >= minReusableIdleTime {
+			rank = rankIdle
+		}
+		if rank > victimRank || rank == victimRank && victim != nil && user.activeAt < victim.activeAt {
+			victim, victimKey, victimRank = user, mapping.connection, rank
 		}
 	}
 	if victim == nil {
@@ -131,7 +152,7 @@ func (e *entry) isAnsweredQuery(connection key) bool {
 
 func (t *Table) getNATIndex() *natIndex {
 	if t.nat == nil {
-		t.nat = &natIndex{connections: map[natKey]key{}}
+		t.nat = &natIndex{connections: map[natKey]natMapping{}}
 	}
 	return t.nat
 }
@@ -155,9 +176,9 @@ func (t *Table) indexNATPort(now time.Duration, connection key, tracked *entry) 
 	}
 	connections, mapped := t.getNATIndex().connections, makeNATKey(connection, tracked.natPort)
 	if other, isUsed := connections[mapped]; isUsed {
-		t.setNATPort(now, other, t.entries.Find(other), 0)
+		t.setNATPort(now, other.connection, t.entries.Find(other.connection), 0)
 	}
-	connections[mapped] = connection
+	connections[mapped] = natMapping{connection: connection}
 }
 
 func (t *Table) unindexNATPort(connection key, tracked *entry) {
@@ -172,7 +193,8 @@ func (t *Table) FindPrivatePort(now time.Duration, protocol uint8, remote netip.
 	if t.nat == nil {
 		return 0, false
 	}
-	connection, found := t.nat.connections[natKey{remote.Addr().As4(), remote.Port(), natPort, uint16(protocol)}]
+	mapping, found := t.nat.connections[natKey{remote.Addr().As4(), remote.Port(), natPort, uint16(protocol)}]
+	connection := mapping.connection
 	if connection.isEcho() {
 		return connection.remotePort, t.findLive(now, connection) != nil
 	}

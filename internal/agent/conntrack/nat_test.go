@@ -1,6 +1,8 @@
 package conntrack_test
 
 import (
+	"encoding/binary"
+	"math/rand/v2"
 	"net/netip"
 	"testing"
 	"time"
@@ -91,6 +93,36 @@ func TestFullBlockReusesClosedAndThenIdleConnections(t *testing.T) {
 		delete(natPorts, formerPort)
 	}
 	table.requireMappings(webServer, natPorts)
+}
+
+func TestReusedPortsSuitAServerInTimeWait(t *testing.T) {
+	const connectionCount = 2000
+	table, random := newTable(t), rand.New(rand.NewPCG(1, 2))
+	// timeWait holds the last sequence number and timestamp of each NAT port.
+	timeWait := map[uint16][2]uint32{}
+	var refusedSequenceCount, refusedTimestampCount int
+	for localPort := range uint16(connectionCount) {
+		sequence, timestamp := random.Uint32(), random.Uint32()
+		buildSegment := func(flags uint8, sequence uint32) []byte {
+			options := binary.BigEndian.AppendUint64([]byte{1, 1, 8, 10}, uint64(timestamp)<<32)
+			data := packet.AppendTCP(nil, getLocal(1+localPort), webServer, flags, options)
+			binary.BigEndian.PutUint32(data[packet.IPv4HeaderLength+4:], sequence)
+			data[packet.IPv4HeaderLength+12] = 8 << 4 // The header has 8 words, with the options.
+			return data
+		}
+		natPort := table.sendThroughNAT(buildSegment(packet.TCPSyn, sequence))
+		require.NotZero(t, natPort)
+		if last, isUsed := timeWait[natPort]; isUsed {
+			refusedSequenceCount += int((sequence - last[0]) >> 31)
+			refusedTimestampCount += int((timestamp - last[1]) >> 31)
+		}
+		table.receiveReply(packet.AppendTCP(nil, webServer, getLocal(1+localPort), packet.TCPSyn|packet.TCPAck, nil))
+		table.receiveReply(packet.AppendTCP(nil, webServer, getLocal(1+localPort), packet.TCPFin|packet.TCPAck, nil))
+		table.sendThroughNAT(buildSegment(packet.TCPFin|packet.TCPAck, sequence+1))
+		timeWait[natPort] = [2]uint32{sequence + 2, timestamp}
+	}
+	require.Zero(t, refusedTimestampCount)
+	require.Zero(t, refusedSequenceCount)
 }
 
 func TestOnlyAnsweredDNSQueriesGiveUpTheirPorts(t *testing.T) {

@@ -87,14 +87,16 @@ func TestClosedConnectionsReturnTheirNATPorts(t *testing.T) {
 		}
 	}
 	openAndClose(worker, 3*blockSize)
+	// A server may answer a SYN for its socket in TIME_WAIT with an ACK, which costs a RST and a second SYN. Reusing the
+	// oldest port would cause 64 on average.
+	require.Less(t, worker.readKernelCounters()["TcpOutRsts"], 16)
 
 	c.runFathom("port delete %s --tenant acme", worker.name)
 	successor := c.hosts[1].startGuest(10)
 	c.runFathom("port update %s --tenant acme --nat egress --wait", successor.name)
 	openAndClose(successor, blockSize)
 	require.Zero(t, c.countDrops("nat_exhausted"))
-	// A server may answer a SYN for its socket in TIME_WAIT with an ACK, which costs a RST and a second SYN. The worker has
-	// outrun that timeout, but the successor has another block.
+	// The successor has another block.
 	require.Zero(t, successor.readKernelCounters()["TcpOutRsts"])
 }
 
