@@ -72,7 +72,7 @@ func (s *subscriber) applyPositions(state *model.State, positions model.Position
 
 // buildSnapshot returns a state that is up to maxLag records behind in each shard, and schedules those records.
 func (s *subscriber) buildSnapshot(maxLag int) *model.State {
-	state := model.NewState(shardCount, model.Options{IndexHosts: true, IndexRules: true})
+	state := model.NewState(shardCount, model.Options{IndexHosts: true, IndexRules: true, IndexLabels: true})
 	s.applyPositions(state, s.startPositions, model.NopObserver{})
 	for shard, log := range s.controller.logs {
 		if s.startPositions.Indexes == nil {

@@ -8,8 +8,8 @@ func (s *Subscriber) ReloadShards(shards []int) (hasStarted bool) {
 	return s.reloadShards(shards, func(shard int) []*Upstream { return s.selector.listFreshControllers(s.clock, shard) })
 }
 
-// ReloadShardsWithLabels is ReloadShards, except that without a current controller it uses a member that has the labels of
-// ports and is not behind this subscriber.
+// ReloadShardsWithLabels is ReloadShards, except that without a current controller it uses any upstream that has the labels
+// of ports and is not behind this subscriber.
 func (s *Subscriber) ReloadShardsWithLabels(shards []int) (hasStarted bool) {
 	return s.reloadShards(shards, func(shard int) []*Upstream {
 		if controllers := s.selector.listFreshControllers(s.clock, shard); len(controllers) > 0 {
@@ -17,7 +17,8 @@ func (s *Subscriber) ReloadShardsWithLabels(shards []int) (hasStarted bool) {
 		}
 		return slices.DeleteFunc(slices.Clone(s.selector.upstreams), func(upstream *Upstream) bool {
 			offer := upstream.getOffer(s.applier.epoch, shard)
-			return !upstream.hasPortLabels || upstream.isSilent(s.clock) || offer == nil || offer.Index < s.applier.shards[shard].receivedIndex
+			hasLabels := upstream.IsController || upstream.hasPortLabels
+			return !hasLabels || upstream.isSilent(s.clock) || offer == nil || offer.Index < s.applier.shards[shard].receivedIndex
 		})
 	})
 }

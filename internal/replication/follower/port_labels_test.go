@@ -39,13 +39,15 @@ func (c *testController) finalizeUpgrade() {
 }
 
 func hasLabel(label string) func(*model.State) bool {
-	return func(state *model.State) (found bool) {
+	return func(state *model.State) bool {
 		if len(state.Shards) > 0 && state.Shards[1].HasPortLabels() {
 			for tenant := range state.Shards[1].Tenants() {
-				_, found = tenant.PortByLabel([]byte(label))
+				if _, found := tenant.PortByLabel([]byte(label)); found {
+					return true
+				}
 			}
 		}
-		return found
+		return false
 	}
 }
 
@@ -55,6 +57,9 @@ func TestRunningGatewayLoadsLabelsAfterFinalization(t *testing.T) {
 	c.publishPort("old")
 	f := c.startFollower("gateway-1", Config{IndexLabels: true})
 	require.Equal(t, 1, f.CountShardsWithoutLabels())
+	// Without a later change, the source would repeat its first snapshot for 5 s.
+	c.publishRecord(1, c.commitTenant(1, "later"))
+	waitForState(t, f, hasTenantCounts(2, 0))
 	withoutPorts := f.State.Shards[2]
 
 	c.finalizeUpgrade()

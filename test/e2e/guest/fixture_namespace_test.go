@@ -3,6 +3,7 @@ package guest
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os/exec"
@@ -83,22 +84,34 @@ func (n namespace) readKernelCounters() map[string]int {
 	return counters.Kernel
 }
 
-// openIn calls open on a thread in n. The result is closed when the test ends.
-func openIn[T io.Closer](n namespace, open func() (T, error)) T {
-	n.t.Helper()
+// runOnThread calls run on a thread in n.
+func (n namespace) runOnThread(run func() error) error {
 	// The thread is restored instead of ended, because its end would kill the processes that it started.
 	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	original, err := netns.Get()
-	require.NoError(n.t, err)
+	if err != nil {
+		return err
+	}
 	defer original.Close()
 	target, err := netns.GetFromName(n.name)
-	require.NoError(n.t, err)
+	if err != nil {
+		return err
+	}
 	defer target.Close()
-	require.NoError(n.t, netns.Set(target))
-	opened, err := open()
-	require.NoError(n.t, netns.Set(original))
-	runtime.UnlockOSThread()
-	require.NoError(n.t, err)
+	if err := netns.Set(target); err != nil {
+		return err
+	}
+	return errors.Join(run(), netns.Set(original))
+}
+
+// openIn calls open on a thread in n. The result is closed when the test ends.
+func openIn[T io.Closer](n namespace, open func() (T, error)) (opened T) {
+	n.t.Helper()
+	require.NoError(n.t, n.runOnThread(func() (err error) {
+		opened, err = open()
+		return err
+	}))
 	n.t.Cleanup(func() { opened.Close() })
 	return opened
 }
