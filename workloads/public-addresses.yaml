@@ -1,4 +1,4 @@
-# Public addresses and NAT without a fault. The pools are small and have no quarantine, so released addresses soon go to
+# Public addresses, NAT and DNS without a fault. The pools are small and have no quarantine, so released addresses soon go to
 # other tenants while the outside still sends to them. It needs a local cluster, and runs unscaled on 3 cores.
 format_version: 1
 name: public-addresses
@@ -10,7 +10,8 @@ tenants: {sizes: 20}
 changes: {rate: 20, mix: {boot: 40, delete: 40, firewall: 20}}
 traffic:
   - {name: internal, pattern: random_pairs, flows: 40, packets_per_second: 5, packet_bytes: 200, replies: true}
-probes: {boots: 100}
+probes: {boots: 100, wait_share: 1}
+name_queries: {share: 1, queries_per_second: 30, duration: 2s}
 
 outside:
   uplinks: 2

@@ -218,6 +218,7 @@ func (r *runner) runLoad(ctx context.Context) []error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.driver.RunChanges(ctx, r.record.StartTime) })
 	tasks.Go(func() { outsideErr = r.runOutside(ctx) })
+	tasks.Go(func() { r.driver.RunNameQueries(ctx, r.record.StartTime, r.Workload) })
 	tasks.Go(func() { flowErr = r.driver.RunFlows(ctx, r.record.StartTime) })
 	tasks.Go(func() { callErr = r.driver.RunCalls(ctx, r.record.StartTime, r.Workload.Duration) })
 	_ = notify.Sleep(ctx, time.Until(r.getOrigin().Add(r.Workload.Duration+r.Workload.Probes.Timeout)))

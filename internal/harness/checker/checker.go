@@ -68,7 +68,7 @@ func Check(directory string, options Options) (*Result, error) {
 		return nil, err
 	}
 	partitionCount := countPartitions(files, options.MemoryBytes)
-	stages := []func() error{c.readTenantEvents, c.verifyAPIHistory, c.verifyReports, c.verifyPackets}
+	stages := []func() error{c.readTenantEvents, c.verifyAPIHistory, c.verifyReports, c.verifyNameQueries, c.verifyPackets}
 	if c.hasOutside() {
 		// A flow from the outside reaches each tenant that holds its address in turn.
 		partitionCount = 1

@@ -134,6 +134,9 @@ func (c *checker) addEvent(event *simv1.Event, origin *source) error {
 		c.topology = record.Topology
 	case *simv1.Event_Fault:
 		c.recordedFaults = append(c.recordedFaults, recordedFault{record.Fault, origin})
+	case *simv1.Event_NameQuery:
+		owner := c.getOrAddTenant(record.NameQuery.TenantId)
+		owner.nameQueries = append(owner.nameQueries, record.NameQuery)
 	case *simv1.Event_OutsideSocket:
 		return c.addSocket(record.OutsideSocket)
 	case *simv1.Event_Flow:

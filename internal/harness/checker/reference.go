@@ -83,6 +83,7 @@ type tenant struct {
 	waits              []*simv1.Wait
 	portRemovals       []*simv1.PortRemoval
 	attachments        []attachment
+	nameQueries        []*simv1.NameQuery
 	// faultedFlows holds the flows whose source host ever had a fault.
 	faultedFlows []*flowDefinition
 	// restores is ordered by epoch.

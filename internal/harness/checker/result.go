@@ -127,6 +127,8 @@ type Counts struct {
 	DuplicateCount int64 `json:"duplicate_count"`
 	// OutsideDeliveryCount is the part of DeliveryCount from or to the outside.
 	OutsideDeliveryCount int64 `json:"outside_delivery_count,omitempty"`
+	// NameQueryCount counts the DNS queries of VMs.
+	NameQueryCount int64 `json:"name_query_count,omitempty"`
 	// ReusedAddressCount counts the reservations of a public address that another tenant had held before.
 	ReusedAddressCount int64 `json:"reused_address_count,omitempty"`
 }

@@ -67,6 +67,7 @@ func (t *tally) merge(other *tally) {
 	t.SendCount += other.SendCount
 	t.DeliveryCount += other.DeliveryCount
 	t.OutsideDeliveryCount += other.OutsideDeliveryCount
+	t.NameQueryCount += other.NameQueryCount
 	t.DeniedCount += other.DeniedCount
 	t.PathChangeCount += other.PathChangeCount
 	t.ReorderedCount += other.ReorderedCount

@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"sync/atomic"
 
+	"github.com/miekg/dns"
+
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/internal/harness/history"
 	"fathom.example/fathom/internal/network/geneve"
@@ -34,6 +36,8 @@ type flow struct {
 	source      netip.Addr
 	destination netip.Addr
 	flags       markerFlags
+	// questions is empty unless the flow sends DNS queries.
+	questions []dns.Question
 	// payloadLength is at least markerLength.
 	payloadLength int
 	// observeReply, if set, is called for each reply, from any goroutine.
@@ -56,7 +60,9 @@ type flow struct {
 // newFlow validates definition, and fills in its defaults.
 func newFlow(definition *simv1.Flow, owner *simulatedHost, now int64) (*flow, error) {
 	f := &flow{definition: definition, host: owner}
-	if err := errors.Join(f.parseAddresses(), validateFlowNumbers(definition)); err != nil {
+	var questionErr error
+	f.questions, questionErr = parseQuestions(definition.NameQueries)
+	if err := errors.Join(questionErr, f.parseAddresses(), validateFlowNumbers(definition)); err != nil {
 		return nil, err
 	}
 	definition.Protocol = cmp.Or(definition.Protocol, simv1.Protocol_PROTOCOL_UDP)
@@ -151,6 +157,12 @@ func (f *flow) sendPackets(end uint32, batch *sendBatch, payload []byte) {
 	// The time precedes the search for the VM, so that a refusal cannot appear to follow the report of its binding.
 	now := history.Now()
 	if first == end || !f.resolveSender() {
+		return
+	}
+	if len(f.questions) > 0 {
+		for sequence := first; sequence < end; sequence++ {
+			f.sendQuery(sequence, now)
+		}
 		return
 	}
 	if writer := f.host.simulator.recorder.writer.Load(); writer != f.recordedIn && writer != nil {

@@ -89,6 +89,7 @@ type simulator struct {
 	firstHost         uint32
 	hosts             []*simulatedHost
 	flows             *flowTable
+	queries           pendingQueries
 	recorder          recorder
 	snapshotDirectory string
 	// lastConnectTime is when the hosts were started or, if later, when one opened a session.

@@ -77,6 +77,8 @@ func (v *vm) Deliver(deliveries []core.Delivery) {
 		data := delivery.Packet[:info.Length]
 		if received, isMarked := decodeMarker(data[info.PayloadOffset:]); isMarked {
 			v.receiveMarked(batch, data, &info, received, delivery.Path, now)
+		} else if delivery.Path == core.PathLocal && info.Protocol == packet.ProtocolUDP && info.SourcePort == core.DNSPort {
+			v.receiveAnswer(data[info.PayloadOffset:], info.DestinationPort, now)
 		} else if info.Protocol == packet.ProtocolUDP || info.IsEchoRequest() {
 			batch.addPacket(appendEcho(batch.buffer, data, &info))
 		}

@@ -421,6 +421,7 @@ type Event struct {
 	//	*Event_PortRemoval
 	//	*Event_PortAttachment
 	//	*Event_OutsideSocket
+	//	*Event_NameQuery
 	//	*Event_HostServers
 	Event         isEvent_Event `protobuf_oneof:"event"`
 	unknownFields protoimpl.UnknownFields
@@ -572,6 +573,15 @@ func (x *Event) GetOutsideSocket() *OutsideSocket {
 	return nil
 }
 
+func (x *Event) GetNameQuery() *NameQuery {
+	if x != nil {
+		if x, ok := x.Event.(*Event_NameQuery); ok {
+			return x.NameQuery
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetHostServers() *HostServers {
 	if x != nil {
 		if x, ok := x.Event.(*Event_HostServers); ok {
@@ -639,6 +649,11 @@ type Event_OutsideSocket struct {
 	OutsideSocket *OutsideSocket `protobuf:"bytes,16,opt,name=outside_socket,json=outsideSocket,proto3,oneof"`
 }
 
+type Event_NameQuery struct {
+	// Written by a simulator at the answer, or 2.5 s after the query.
+	NameQuery *NameQuery `protobuf:"bytes,17,opt,name=name_query,json=nameQuery,proto3,oneof"`
+}
+
 type Event_HostServers struct {
 	// Written by a simulator at the start of the recording, and when a host's frontend or gateways change.
 	HostServers *HostServers `protobuf:"bytes,20,opt,name=host_servers,json=hostServers,proto3,oneof"`
@@ -667,6 +682,8 @@ func (*Event_PortRemoval) isEvent_Event() {}
 func (*Event_PortAttachment) isEvent_Event() {}
 
 func (*Event_OutsideSocket) isEvent_Event() {}
+
+func (*Event_NameQuery) isEvent_Event() {}
 
 func (*Event_HostServers) isEvent_Event() {}
 
@@ -813,6 +830,111 @@ func (x *OutsideSocket) GetRemoteAddress() string {
 	return ""
 }
 
+// NameQuery is one DNS query of a VM.
+type NameQuery struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	PortId   uint64                 `protobuf:"varint,2,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
+	Host     uint32                 `protobuf:"varint,3,opt,name=host,proto3" json:"host,omitempty"`
+	// An element of Flow.name_queries.
+	Question string `protobuf:"bytes,4,opt,name=question,proto3" json:"question,omitempty"`
+	SendTime int64  `protobuf:"varint,5,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	// 0 without an answer.
+	AnswerTime int64 `protobuf:"varint,6,opt,name=answer_time,json=answerTime,proto3" json:"answer_time,omitempty"`
+	// Such as "NOERROR" or "NXDOMAIN".
+	ResponseCode string `protobuf:"bytes,7,opt,name=response_code,json=responseCode,proto3" json:"response_code,omitempty"`
+	// The address or the name of each record.
+	Records       []string `protobuf:"bytes,8,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameQuery) Reset() {
+	*x = NameQuery{}
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameQuery) ProtoMessage() {}
+
+func (x *NameQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameQuery.ProtoReflect.Descriptor instead.
+func (*NameQuery) Descriptor() ([]byte, []int) {
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *NameQuery) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *NameQuery) GetPortId() uint64 {
+	if x != nil {
+		return x.PortId
+	}
+	return 0
+}
+
+func (x *NameQuery) GetHost() uint32 {
+	if x != nil {
+		return x.Host
+	}
+	return 0
+}
+
+func (x *NameQuery) GetQuestion() string {
+	if x != nil {
+		return x.Question
+	}
+	return ""
+}
+
+func (x *NameQuery) GetSendTime() int64 {
+	if x != nil {
+		return x.SendTime
+	}
+	return 0
+}
+
+func (x *NameQuery) GetAnswerTime() int64 {
+	if x != nil {
+		return x.AnswerTime
+	}
+	return 0
+}
+
+func (x *NameQuery) GetResponseCode() string {
+	if x != nil {
+		return x.ResponseCode
+	}
+	return ""
+}
+
+func (x *NameQuery) GetRecords() []string {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 // Restore is a restore or a recovery. The outage of the controllers is a separate Fault.
 type Restore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -829,7 +951,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +963,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +976,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{5}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Restore) GetEpoch() uint64 {
@@ -904,7 +1026,7 @@ type PortRemoval struct {
 
 func (x *PortRemoval) Reset() {
 	*x = PortRemoval{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1038,7 @@ func (x *PortRemoval) String() string {
 func (*PortRemoval) ProtoMessage() {}
 
 func (x *PortRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1051,7 @@ func (x *PortRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortRemoval.ProtoReflect.Descriptor instead.
 func (*PortRemoval) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{6}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PortRemoval) GetTenantId() uint64 {
@@ -1001,7 +1123,7 @@ type PortAttachment struct {
 
 func (x *PortAttachment) Reset() {
 	*x = PortAttachment{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1135,7 @@ func (x *PortAttachment) String() string {
 func (*PortAttachment) ProtoMessage() {}
 
 func (x *PortAttachment) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1148,7 @@ func (x *PortAttachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortAttachment.ProtoReflect.Descriptor instead.
 func (*PortAttachment) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{7}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PortAttachment) GetTenantId() uint64 {
@@ -1069,7 +1191,7 @@ type FenceConfirmation struct {
 
 func (x *FenceConfirmation) Reset() {
 	*x = FenceConfirmation{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1203,7 @@ func (x *FenceConfirmation) String() string {
 func (*FenceConfirmation) ProtoMessage() {}
 
 func (x *FenceConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1216,7 @@ func (x *FenceConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceConfirmation.ProtoReflect.Descriptor instead.
 func (*FenceConfirmation) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{8}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FenceConfirmation) GetHost() uint32 {
@@ -1137,7 +1259,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1271,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[9]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1284,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{9}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Write) GetRequestId() string {
@@ -1249,7 +1371,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[10]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1383,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[10]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1396,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{10}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Read) GetInvokeTime() int64 {
@@ -1368,7 +1490,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[11]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1502,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[11]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1515,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{11}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Wait) GetInvokeTime() int64 {
@@ -1476,7 +1598,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[12]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1610,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[12]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1623,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{12}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClockSample) GetSource() string {
@@ -1549,7 +1671,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[13]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1683,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[13]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1696,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{13}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Topology) GetControllerCount() uint32 {
@@ -1644,7 +1766,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[14]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1778,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[14]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1791,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{14}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fault) GetKind() FaultKind {
@@ -1772,7 +1894,7 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\x0ffeature_version\x18\x05 \x01(\rR\x0efeatureVersion\":\n" +
 	"\n" +
 	"EventBatch\x12,\n" +
-	"\x06events\x18\x01 \x03(\v2\x14.fathom.sim.v1.EventR\x06events\"\xff\x05\n" +
+	"\x06events\x18\x01 \x03(\v2\x14.fathom.sim.v1.EventR\x06events\"\xba\x06\n" +
 	"\x05Event\x12,\n" +
 	"\x05write\x18\x01 \x01(\v2\x14.fathom.sim.v1.WriteH\x00R\x05write\x12)\n" +
 	"\x04read\x18\x02 \x01(\v2\x13.fathom.sim.v1.ReadH\x00R\x04read\x12?\n" +
@@ -1786,7 +1908,9 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\fport_removal\x18\b \x01(\v2\x1a.fathom.sim.v1.PortRemovalH\x00R\vportRemoval\x12H\n" +
 	"\x0fport_attachment\x18\n" +
 	" \x01(\v2\x1d.fathom.sim.v1.PortAttachmentH\x00R\x0eportAttachment\x12E\n" +
-	"\x0eoutside_socket\x18\x10 \x01(\v2\x1c.fathom.sim.v1.OutsideSocketH\x00R\routsideSocket\x12?\n" +
+	"\x0eoutside_socket\x18\x10 \x01(\v2\x1c.fathom.sim.v1.OutsideSocketH\x00R\routsideSocket\x129\n" +
+	"\n" +
+	"name_query\x18\x11 \x01(\v2\x18.fathom.sim.v1.NameQueryH\x00R\tnameQuery\x12?\n" +
 	"\fhost_servers\x18\x14 \x01(\v2\x1a.fathom.sim.v1.HostServersH\x00R\vhostServersB\a\n" +
 	"\x05event\"\x90\x01\n" +
 	"\vHostServers\x12\x12\n" +
@@ -1798,7 +1922,17 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\rOutsideSocket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rlocal_address\x18\x02 \x01(\tR\flocalAddress\x12%\n" +
-	"\x0eremote_address\x18\x03 \x01(\tR\rremoteAddress\"\x87\x01\n" +
+	"\x0eremote_address\x18\x03 \x01(\tR\rremoteAddress\"\xee\x01\n" +
+	"\tNameQuery\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
+	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x12\n" +
+	"\x04host\x18\x03 \x01(\rR\x04host\x12\x1a\n" +
+	"\bquestion\x18\x04 \x01(\tR\bquestion\x12\x1b\n" +
+	"\tsend_time\x18\x05 \x01(\x03R\bsendTime\x12\x1f\n" +
+	"\vanswer_time\x18\x06 \x01(\x03R\n" +
+	"answerTime\x12#\n" +
+	"\rresponse_code\x18\a \x01(\tR\fresponseCode\x12\x18\n" +
+	"\arecords\x18\b \x03(\tR\arecords\"\x87\x01\n" +
 	"\aRestore\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12*\n" +
@@ -1946,7 +2080,7 @@ func file_fathom_sim_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_sim_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_fathom_sim_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_fathom_sim_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_fathom_sim_v1_history_proto_goTypes = []any{
 	(Outcome)(0),               // 0: fathom.sim.v1.Outcome
 	(Role)(0),                  // 1: fathom.sim.v1.Role
@@ -1957,55 +2091,57 @@ var file_fathom_sim_v1_history_proto_goTypes = []any{
 	(*Event)(nil),              // 6: fathom.sim.v1.Event
 	(*HostServers)(nil),        // 7: fathom.sim.v1.HostServers
 	(*OutsideSocket)(nil),      // 8: fathom.sim.v1.OutsideSocket
-	(*Restore)(nil),            // 9: fathom.sim.v1.Restore
-	(*PortRemoval)(nil),        // 10: fathom.sim.v1.PortRemoval
-	(*PortAttachment)(nil),     // 11: fathom.sim.v1.PortAttachment
-	(*FenceConfirmation)(nil),  // 12: fathom.sim.v1.FenceConfirmation
-	(*Write)(nil),              // 13: fathom.sim.v1.Write
-	(*Read)(nil),               // 14: fathom.sim.v1.Read
-	(*Wait)(nil),               // 15: fathom.sim.v1.Wait
-	(*ClockSample)(nil),        // 16: fathom.sim.v1.ClockSample
-	(*Topology)(nil),           // 17: fathom.sim.v1.Topology
-	(*Fault)(nil),              // 18: fathom.sim.v1.Fault
-	nil,                        // 19: fathom.sim.v1.Topology.ControllerZonesEntry
-	(*Flow)(nil),               // 20: fathom.sim.v1.Flow
-	(*v1.Operation)(nil),       // 21: fathom.v1.Operation
-	(*v1.OperationResult)(nil), // 22: fathom.v1.OperationResult
-	(*v1.Port)(nil),            // 23: fathom.v1.Port
-	(*v1.FirewallRule)(nil),    // 24: fathom.v1.FirewallRule
-	(*v1.Route)(nil),           // 25: fathom.v1.Route
+	(*NameQuery)(nil),          // 9: fathom.sim.v1.NameQuery
+	(*Restore)(nil),            // 10: fathom.sim.v1.Restore
+	(*PortRemoval)(nil),        // 11: fathom.sim.v1.PortRemoval
+	(*PortAttachment)(nil),     // 12: fathom.sim.v1.PortAttachment
+	(*FenceConfirmation)(nil),  // 13: fathom.sim.v1.FenceConfirmation
+	(*Write)(nil),              // 14: fathom.sim.v1.Write
+	(*Read)(nil),               // 15: fathom.sim.v1.Read
+	(*Wait)(nil),               // 16: fathom.sim.v1.Wait
+	(*ClockSample)(nil),        // 17: fathom.sim.v1.ClockSample
+	(*Topology)(nil),           // 18: fathom.sim.v1.Topology
+	(*Fault)(nil),              // 19: fathom.sim.v1.Fault
+	nil,                        // 20: fathom.sim.v1.Topology.ControllerZonesEntry
+	(*Flow)(nil),               // 21: fathom.sim.v1.Flow
+	(*v1.Operation)(nil),       // 22: fathom.v1.Operation
+	(*v1.OperationResult)(nil), // 23: fathom.v1.OperationResult
+	(*v1.Port)(nil),            // 24: fathom.v1.Port
+	(*v1.FirewallRule)(nil),    // 25: fathom.v1.FirewallRule
+	(*v1.Route)(nil),           // 26: fathom.v1.Route
 }
 var file_fathom_sim_v1_history_proto_depIdxs = []int32{
 	6,  // 0: fathom.sim.v1.EventBatch.events:type_name -> fathom.sim.v1.Event
-	13, // 1: fathom.sim.v1.Event.write:type_name -> fathom.sim.v1.Write
-	14, // 2: fathom.sim.v1.Event.read:type_name -> fathom.sim.v1.Read
-	16, // 3: fathom.sim.v1.Event.clock_sample:type_name -> fathom.sim.v1.ClockSample
-	15, // 4: fathom.sim.v1.Event.wait:type_name -> fathom.sim.v1.Wait
-	17, // 5: fathom.sim.v1.Event.topology:type_name -> fathom.sim.v1.Topology
-	9,  // 6: fathom.sim.v1.Event.restore:type_name -> fathom.sim.v1.Restore
-	12, // 7: fathom.sim.v1.Event.fence_confirmation:type_name -> fathom.sim.v1.FenceConfirmation
-	18, // 8: fathom.sim.v1.Event.fault:type_name -> fathom.sim.v1.Fault
-	20, // 9: fathom.sim.v1.Event.flow:type_name -> fathom.sim.v1.Flow
-	10, // 10: fathom.sim.v1.Event.port_removal:type_name -> fathom.sim.v1.PortRemoval
-	11, // 11: fathom.sim.v1.Event.port_attachment:type_name -> fathom.sim.v1.PortAttachment
+	14, // 1: fathom.sim.v1.Event.write:type_name -> fathom.sim.v1.Write
+	15, // 2: fathom.sim.v1.Event.read:type_name -> fathom.sim.v1.Read
+	17, // 3: fathom.sim.v1.Event.clock_sample:type_name -> fathom.sim.v1.ClockSample
+	16, // 4: fathom.sim.v1.Event.wait:type_name -> fathom.sim.v1.Wait
+	18, // 5: fathom.sim.v1.Event.topology:type_name -> fathom.sim.v1.Topology
+	10, // 6: fathom.sim.v1.Event.restore:type_name -> fathom.sim.v1.Restore
+	13, // 7: fathom.sim.v1.Event.fence_confirmation:type_name -> fathom.sim.v1.FenceConfirmation
+	19, // 8: fathom.sim.v1.Event.fault:type_name -> fathom.sim.v1.Fault
+	21, // 9: fathom.sim.v1.Event.flow:type_name -> fathom.sim.v1.Flow
+	11, // 10: fathom.sim.v1.Event.port_removal:type_name -> fathom.sim.v1.PortRemoval
+	12, // 11: fathom.sim.v1.Event.port_attachment:type_name -> fathom.sim.v1.PortAttachment
 	8,  // 12: fathom.sim.v1.Event.outside_socket:type_name -> fathom.sim.v1.OutsideSocket
-	7,  // 13: fathom.sim.v1.Event.host_servers:type_name -> fathom.sim.v1.HostServers
-	0,  // 14: fathom.sim.v1.Write.outcome:type_name -> fathom.sim.v1.Outcome
-	21, // 15: fathom.sim.v1.Write.operations:type_name -> fathom.v1.Operation
-	22, // 16: fathom.sim.v1.Write.results:type_name -> fathom.v1.OperationResult
-	23, // 17: fathom.sim.v1.Read.ports:type_name -> fathom.v1.Port
-	24, // 18: fathom.sim.v1.Read.rules:type_name -> fathom.v1.FirewallRule
-	25, // 19: fathom.sim.v1.Read.routes:type_name -> fathom.v1.Route
-	19, // 20: fathom.sim.v1.Topology.controller_zones:type_name -> fathom.sim.v1.Topology.ControllerZonesEntry
-	2,  // 21: fathom.sim.v1.Fault.kind:type_name -> fathom.sim.v1.FaultKind
-	1,  // 22: fathom.sim.v1.Fault.role:type_name -> fathom.sim.v1.Role
-	3,  // 23: fathom.sim.v1.Fault.plane:type_name -> fathom.sim.v1.Plane
-	1,  // 24: fathom.sim.v1.Fault.peer_roles:type_name -> fathom.sim.v1.Role
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	9,  // 13: fathom.sim.v1.Event.name_query:type_name -> fathom.sim.v1.NameQuery
+	7,  // 14: fathom.sim.v1.Event.host_servers:type_name -> fathom.sim.v1.HostServers
+	0,  // 15: fathom.sim.v1.Write.outcome:type_name -> fathom.sim.v1.Outcome
+	22, // 16: fathom.sim.v1.Write.operations:type_name -> fathom.v1.Operation
+	23, // 17: fathom.sim.v1.Write.results:type_name -> fathom.v1.OperationResult
+	24, // 18: fathom.sim.v1.Read.ports:type_name -> fathom.v1.Port
+	25, // 19: fathom.sim.v1.Read.rules:type_name -> fathom.v1.FirewallRule
+	26, // 20: fathom.sim.v1.Read.routes:type_name -> fathom.v1.Route
+	20, // 21: fathom.sim.v1.Topology.controller_zones:type_name -> fathom.sim.v1.Topology.ControllerZonesEntry
+	2,  // 22: fathom.sim.v1.Fault.kind:type_name -> fathom.sim.v1.FaultKind
+	1,  // 23: fathom.sim.v1.Fault.role:type_name -> fathom.sim.v1.Role
+	3,  // 24: fathom.sim.v1.Fault.plane:type_name -> fathom.sim.v1.Plane
+	1,  // 25: fathom.sim.v1.Fault.peer_roles:type_name -> fathom.sim.v1.Role
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_fathom_sim_v1_history_proto_init() }
@@ -2027,6 +2163,7 @@ func file_fathom_sim_v1_history_proto_init() {
 		(*Event_PortRemoval)(nil),
 		(*Event_PortAttachment)(nil),
 		(*Event_OutsideSocket)(nil),
+		(*Event_NameQuery)(nil),
 		(*Event_HostServers)(nil),
 	}
 	type x struct{}
@@ -2035,7 +2172,7 @@ func file_fathom_sim_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_sim_v1_history_proto_rawDesc), len(file_fathom_sim_v1_history_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -173,7 +173,10 @@ type Flow struct {
 	// fills the connection table: the checker counts its losses as exemptions.
 	BestEffort bool `protobuf:"varint,20,opt,name=best_effort,json=bestEffort,proto3" json:"best_effort,omitempty"`
 	// Set by the simulator: the flow opens its connection with a SYN.
-	Handshake     bool `protobuf:"varint,21,opt,name=handshake,proto3" json:"handshake,omitempty"`
+	Handshake bool `protobuf:"varint,21,opt,name=handshake,proto3" json:"handshake,omitempty"`
+	// If set, each packet is instead the next of these DNS queries, such as "A db.internal", for port 53 of
+	// destination_address. The types are A, AAAA and PTR, and the names must be internal.
+	NameQueries   []string `protobuf:"bytes,22,rep,name=name_queries,json=nameQueries,proto3" json:"name_queries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +356,13 @@ func (x *Flow) GetHandshake() bool {
 		return x.Handshake
 	}
 	return false
+}
+
+func (x *Flow) GetNameQueries() []string {
+	if x != nil {
+		return x.NameQueries
+	}
+	return nil
 }
 
 type StartFlowsRequest struct {
@@ -1711,7 +1721,7 @@ var File_fathom_sim_v1_simulator_proto protoreflect.FileDescriptor
 
 const file_fathom_sim_v1_simulator_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfathom/sim/v1/simulator.proto\x12\rfathom.sim.v1\"\xf4\x05\n" +
+	"\x1dfathom/sim/v1/simulator.proto\x12\rfathom.sim.v1\"\x97\x06\n" +
 	"\x04Flow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\rR\x04host\x12\x17\n" +
@@ -1738,7 +1748,8 @@ const file_fathom_sim_v1_simulator_proto_rawDesc = "" +
 	"\aforward\x18\x13 \x01(\bR\aforward\x12\x1f\n" +
 	"\vbest_effort\x18\x14 \x01(\bR\n" +
 	"bestEffort\x12\x1c\n" +
-	"\thandshake\x18\x15 \x01(\bR\thandshakeB\x1e\n" +
+	"\thandshake\x18\x15 \x01(\bR\thandshake\x12!\n" +
+	"\fname_queries\x18\x16 \x03(\tR\vnameQueriesB\x1e\n" +
 	"\x1c_stop_on_reply_above_port_id\">\n" +
 	"\x11StartFlowsRequest\x12)\n" +
 	"\x05flows\x18\x01 \x03(\v2\x13.fathom.sim.v1.FlowR\x05flows\"3\n" +

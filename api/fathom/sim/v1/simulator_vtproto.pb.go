@@ -50,6 +50,11 @@ func (m *Flow) CloneVT() *Flow {
 		tmpVal := *rhs
 		r.StopOnReplyAbovePortId = &tmpVal
 	}
+	if rhs := m.NameQueries; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.NameQueries = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -619,6 +624,15 @@ func (this *Flow) EqualVT(that *Flow) bool {
 	}
 	if this.Handshake != that.Handshake {
 		return false
+	}
+	if len(this.NameQueries) != len(that.NameQueries) {
+		return false
+	}
+	for i, vx := range this.NameQueries {
+		vy := that.NameQueries[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1293,6 +1307,17 @@ func (m *Flow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.NameQueries) > 0 {
+		for iNdEx := len(m.NameQueries) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.NameQueries[iNdEx])
+			copy(dAtA[i:], m.NameQueries[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NameQueries[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.Handshake {
 		i--
@@ -2775,6 +2800,12 @@ func (m *Flow) SizeVT() (n int) {
 	if m.Handshake {
 		n += 3
 	}
+	if len(m.NameQueries) > 0 {
+		for _, s := range m.NameQueries {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3694,6 +3725,38 @@ func (m *Flow) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Handshake = bool(v != 0)
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameQueries", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NameQueries = append(m.NameQueries, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

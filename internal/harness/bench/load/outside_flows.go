@@ -142,7 +142,7 @@ func (o *OutsideDriver) runOutboundFlow(
 	flow.Host, flow.PortId = port.host, port.id
 	port.flows[slot] = flow
 	tenant.mutex.Unlock()
-	o.startFlow(ctx, flow)
+	o.driver.startFlow(ctx, flow)
 	sleepUntil(ctx, flow.StartTime+flow.Duration)
 	tenant.mutex.Lock()
 	defer tenant.mutex.Unlock()
@@ -161,31 +161,32 @@ func (o *OutsideDriver) moveFlows(ctx context.Context, tenant *outsideTenant, po
 		next.StartTime, next.Duration = now, max(1, previous.StartTime+previous.Duration-now)
 		next.Echo = next.Protocol != simv1.Protocol_PROTOCOL_TCP
 		port.flows[slot] = next
-		o.callSimulator(ctx, previous.Host, func(ctx context.Context, simulator *target.Simulator) error {
-			_, err := simulator.StopFlows(ctx, &simv1.StopFlowsRequest{FlowIds: []uint64{previous.Id}})
-			return err
+		o.tasks.Go(func() error {
+			o.driver.startFlow(ctx, next)
+			o.driver.callSimulator(ctx, previous.Host, func(ctx context.Context, simulator *target.Simulator) error {
+				_, err := simulator.StopFlows(ctx, &simv1.StopFlowsRequest{FlowIds: []uint64{previous.Id}})
+				return err
+			})
+			return nil
 		})
-		o.startFlow(ctx, next)
 	}
 }
 
-func (o *OutsideDriver) startFlow(ctx context.Context, flow *simv1.Flow) {
-	o.callSimulator(ctx, flow.Host, func(ctx context.Context, simulator *target.Simulator) error {
+// startFlow passes flow to its simulator.
+func (d *Driver) startFlow(ctx context.Context, flow *simv1.Flow) {
+	d.callSimulator(ctx, flow.Host, func(ctx context.Context, simulator *target.Simulator) error {
 		_, err := simulator.StartFlows(ctx, &simv1.StartFlowsRequest{Flows: []*simv1.Flow{flow}})
 		return err
 	})
 }
 
-// callSimulator starts a call to the simulator of host, which may have a fault.
-func (o *OutsideDriver) callSimulator(ctx context.Context, host uint32, call func(context.Context, *target.Simulator) error) {
-	simulators := o.driver.target.Simulators
-	simulator := simulators[slices.IndexFunc(simulators, func(s *target.Simulator) bool { return s.HasHost(host) })]
-	o.tasks.Go(func() error {
-		ctx, cancel := context.WithTimeout(ctx, inForceTimeout)
-		defer cancel()
-		if call(ctx, simulator) != nil {
-			o.driver.unansweredFlowCount.Add(1)
+// callSimulator counts a failed call to the simulator of host, which may have a fault.
+func (d *Driver) callSimulator(ctx context.Context, host uint32, call func(context.Context, *target.Simulator) error) {
+	ctx, cancel := context.WithTimeout(ctx, inForceTimeout)
+	defer cancel()
+	for _, simulator := range d.target.Simulators {
+		if simulator.HasHost(host) && call(ctx, simulator) != nil {
+			d.unansweredFlowCount.Add(1)
 		}
-		return nil
-	})
+	}
 }

@@ -152,8 +152,15 @@ func summarizeVerdict(passed bool, verdict *checker.Result) string {
 }
 
 func describeCounts(c checker.Counts) string {
-	return fmt.Sprintf("Checked: %d writes, %d reads, %d waits, %d reports, %d sends, %d deliveries",
+	description := fmt.Sprintf("Checked: %d writes, %d reads, %d waits, %d reports, %d sends, %d deliveries",
 		c.WriteCount, c.ReadCount, c.WaitCount, c.ReportCount, c.SendCount, c.DeliveryCount)
+	if c.OutsideDeliveryCount > 0 {
+		description += fmt.Sprintf(" (%d from or to the outside), %d reused public addresses", c.OutsideDeliveryCount, c.ReusedAddressCount)
+	}
+	if c.NameQueryCount > 0 {
+		description += fmt.Sprintf(", %d DNS queries", c.NameQueryCount)
+	}
+	return description
 }
 
 // WriteVerdict writes the verdict on a history that has no run record.

@@ -37,19 +37,20 @@ type Workload struct {
 	Seed     uint64        `yaml:"seed"`
 	Duration time.Duration `yaml:"duration"`
 	// Warmup precedes the measured period. Traffic and changes run in it, and nothing is sampled.
-	Warmup    time.Duration  `yaml:"warmup"`
-	Cluster   Cluster        `yaml:"cluster"`
-	Fleet     Fleet          `yaml:"fleet"`
-	Tenants   Tenants        `yaml:"tenants"`
-	Placement Placement      `yaml:"placement"`
-	Addresses Addresses      `yaml:"addresses"`
-	Policy    Policy         `yaml:"policy"`
-	Changes   Changes        `yaml:"changes"`
-	Bursts    []Burst        `yaml:"bursts"`
-	Traffic   []TrafficClass `yaml:"traffic"`
-	Probes    Probes         `yaml:"probes"`
-	Faults    Faults         `yaml:"faults"`
-	Windows   []Window       `yaml:"windows"`
+	Warmup      time.Duration  `yaml:"warmup"`
+	Cluster     Cluster        `yaml:"cluster"`
+	Fleet       Fleet          `yaml:"fleet"`
+	Tenants     Tenants        `yaml:"tenants"`
+	Placement   Placement      `yaml:"placement"`
+	Addresses   Addresses      `yaml:"addresses"`
+	Policy      Policy         `yaml:"policy"`
+	Changes     Changes        `yaml:"changes"`
+	Bursts      []Burst        `yaml:"bursts"`
+	Traffic     []TrafficClass `yaml:"traffic"`
+	Probes      Probes         `yaml:"probes"`
+	Faults      Faults         `yaml:"faults"`
+	Windows     []Window       `yaml:"windows"`
+	NameQueries NameQueries    `yaml:"name_queries,omitempty"`
 	// Outside is nil for a workload without public addresses.
 	Outside *Outside `yaml:"outside,omitempty"`
 	// TransientTenants are created and deleted during the run.
