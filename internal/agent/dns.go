@@ -1,17 +1,13 @@
 package agent
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
-	"sync"
 	"time"
 
 	"github.com/miekg/dns"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"fathom.example/fathom/internal/agent/core"
@@ -29,8 +25,6 @@ const (
 	maxPipelinedQueryCount = 16
 )
 
-var errQueryDropped = errors.New("the DNS query was dropped")
-
 // validateDNSUpstream accepts the zero value.
 func validateDNSUpstream(upstream netip.AddrPort) error {
 	address := upstream.Addr()
@@ -42,63 +36,68 @@ func validateDNSUpstream(upstream netip.AddrPort) error {
 }
 
 // newDNSForwarder returns the core.Config.ForwardDNSQuery for upstream, or nil if that is the zero value.
-func (a *hostAgent) newDNSForwarder(ctx context.Context, upstream netip.AddrPort) func(uint32, *dnscodec.Query) {
+func (a *hostAgent) newDNSForwarder(upstream netip.AddrPort) func(uint32, *dnscodec.Query) {
 	if !upstream.IsValid() {
 		return nil
 	}
 	failureLog := rate.Sometimes{Interval: time.Minute}
-	return func(token uint32, query *dnscodec.Query) {
-		go func() {
-			response, err := dnsupstream.Resolve(ctx, upstream, query)
-			if err != nil && ctx.Err() == nil {
-				failureLog.Do(func() { slog.Warn("the DNS upstream did not answer a query", "dns_upstream", upstream, "error", err) })
-			}
-			a.table.host.FinishUpstreamQuery(token, response, err != nil)
-		}()
-	}
+	forwarder := dnsupstream.NewForwarder(upstream, func(token uint32, response []byte, err error) {
+		if err != nil {
+			failureLog.Do(func() { slog.Warn("the DNS upstream did not answer a query", "dns_upstream", upstream, "error", err) })
+		}
+		a.table.host.FinishUpstreamQuery(token, response, err != nil)
+	})
+	return forwarder.StartQuery
 }
 
 func (a *attachment) newTCPStack() *tcpstack.Stack {
 	return tcpstack.New(tcpstack.Config{
 		WritePackets: func(packets [][]byte) { a.writer.writePackets(new(guest.Encoder), packets) },
 		Handlers: map[uint16]func(net.Conn){
-			core.DNSPort: func(connection net.Conn) { serveDNSConnection(connection, a.endpoint.ResolveTCPQuery) },
+			core.DNSPort: func(connection net.Conn) { serveDNSConnection(connection, a.endpoint.StartTCPQuery) },
 		},
 		CountRefusal: func() { a.countDrops(packet.DropDNSLimit, 1) },
 	})
 }
 
 // serveDNSConnection answers the queries of a connection in any order (RFC 7766), until it is idle or a query is dropped.
-func serveDNSConnection(connection net.Conn, resolveQuery func(ctx context.Context, message []byte) []byte) {
-	responders, ctx := errgroup.WithContext(context.Background())
-	responders.SetLimit(maxPipelinedQueryCount)
-	// A deadline is refused only by a connection whose reads and writes fail too.
-	defer context.AfterFunc(ctx, func() { _ = connection.SetReadDeadline(time.Now()) })()
+// startQuery is host.Endpoint.StartTCPQuery. The caller must close connection, which ends the last goroutine.
+func serveDNSConnection(connection net.Conn, startQuery func(message []byte, respond func(response []byte))) {
+	// pendingSlots has an element for each query until its response is written, so a send to responses never blocks.
+	pendingSlots, responses := make(chan struct{}, maxPipelinedQueryCount), make(chan []byte, maxPipelinedQueryCount)
+	readerEnd, writerEnd := make(chan struct{}), make(chan struct{})
+	defer close(writerEnd)
 	messages := dns.Conn{Conn: connection}
-	// writeMutex keeps the parts of a long response together.
-	var writeMutex sync.Mutex
-	for {
-		_ = connection.SetReadDeadline(time.Now().Add(dnsIdleTimeout))
-		if ctx.Err() != nil {
-			break
-		}
-		message, err := messages.ReadMsgHeader(nil)
-		if err != nil {
-			break
-		}
-		responders.Go(func() error {
-			queryContext, cancel := context.WithTimeout(ctx, dnsIdleTimeout)
-			defer cancel()
-			response := resolveQuery(queryContext, message)
-			writeMutex.Lock()
-			defer writeMutex.Unlock()
-			if response == nil || ctx.Err() != nil {
-				return errQueryDropped
+	go func() {
+		defer close(readerEnd)
+		for {
+			_ = connection.SetReadDeadline(time.Now().Add(dnsIdleTimeout)) // It fails only if the read does too.
+			message, err := messages.ReadMsgHeader(nil)
+			if err != nil {
+				return
 			}
-			_ = connection.SetWriteDeadline(time.Now().Add(dnsIdleTimeout))
-			_, err := messages.Write(response)
-			return err
-		})
+			select {
+			case pendingSlots <- struct{}{}:
+				startQuery(message, func(response []byte) { responses <- response })
+			case <-writerEnd:
+				return
+			}
+		}
+	}()
+	// A client may close its side before it has read the responses.
+	for whileReading := readerEnd; whileReading != nil || len(pendingSlots) > 0; {
+		select {
+		case <-whileReading:
+			whileReading = nil
+		case response := <-responses:
+			if response == nil {
+				return
+			}
+			_ = connection.SetWriteDeadline(time.Now().Add(dnsIdleTimeout)) // It fails only if the write does too.
+			if _, err := messages.Write(response); err != nil {
+				return
+			}
+			<-pendingSlots
+		}
 	}
-	_ = responders.Wait() // The client sees the end of the connection.
 }

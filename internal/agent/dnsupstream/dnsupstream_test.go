@@ -1,7 +1,6 @@
 package dnsupstream_test
 
 import (
-	"context"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -23,13 +22,18 @@ func startServer(t *testing.T, handler dns.HandlerFunc) netip.AddrPort {
 	return netip.MustParseAddrPort(socket.LocalAddr().String())
 }
 
-func resolveName(ctx context.Context, t *testing.T, server netip.AddrPort) (*dns.Msg, error) {
+func resolveName(t *testing.T, server netip.AddrPort) (*dns.Msg, error) {
 	packed, err := new(dns.Msg).SetQuestion("www.example.", dns.TypeA).Pack()
 	require.NoError(t, err)
 	var query dnscodec.Query
 	_, isValid := query.Parse(packed, dnscodec.TransportUDP)
 	require.True(t, isValid)
-	packed, err = dnsupstream.Resolve(ctx, server, &query)
+	results := make(chan error)
+	dnsupstream.NewForwarder(server, func(_ uint32, response []byte, err error) {
+		packed = response
+		results <- err
+	}).StartQuery(1, &query)
+	err = <-results
 	response := new(dns.Msg)
 	require.NoError(t, response.Unpack(packed))
 	return response, err
@@ -51,7 +55,7 @@ func TestOnlyAResponseToTheQueryIsAccepted(t *testing.T) {
 			_ = writer.WriteMsg(response)
 		}
 	})
-	response, err := resolveName(t.Context(), t, server)
+	response, err := resolveName(t, server)
 	require.NoError(t, err)
 	require.Equal(t, dns.RcodeNameError, response.Rcode)
 }
@@ -63,15 +67,14 @@ func TestLostQueryIsSentAgain(t *testing.T) {
 			_ = writer.WriteMsg(new(dns.Msg).SetReply(request))
 		}
 	})
-	response, err := resolveName(t.Context(), t, server)
+	response, err := resolveName(t, server)
 	require.NoError(t, err)
 	require.Equal(t, dns.RcodeSuccess, response.Rcode)
 }
 
 func TestSilentServerCausesAServerFailure(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	response, err := resolveName(ctx, t, startServer(t, func(dns.ResponseWriter, *dns.Msg) { cancel() }))
+	t.Parallel()
+	response, err := resolveName(t, startServer(t, func(dns.ResponseWriter, *dns.Msg) {}))
 	require.Error(t, err)
 	require.Equal(t, dns.RcodeServerFailure, response.Rcode)
 }

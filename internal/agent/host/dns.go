@@ -1,23 +1,15 @@
 package host
 
-import "context"
-
-// ResolveTCPQuery returns the response to a DNS message from a TCP connection of the VM. It returns nil if the query was
-// dropped, the host is stopped or ctx ends.
-func (e *Endpoint) ResolveTCPQuery(ctx context.Context, message []byte) []byte {
+// StartTCPQuery resolves a DNS message from a TCP connection of the VM. respond gets the response, or nil if the query was
+// dropped. It must not block or call the Host, and is never called if the host stops first.
+func (e *Endpoint) StartTCPQuery(message []byte, respond func(response []byte)) {
 	step := e.host.beginStep()
 	if step == nil {
-		return nil
+		respond(nil)
+		return
 	}
-	responses := make(chan []byte, 1)
-	step.machine.ReceiveTCPQuery(step.now, e.portID, message, func(response []byte) { responses <- response }, step)
-	step.end()
-	select {
-	case response := <-responses:
-		return response
-	case <-ctx.Done():
-		return nil
-	}
+	defer step.end()
+	step.machine.ReceiveTCPQuery(step.now, e.portID, message, respond, step)
 }
 
 // FinishUpstreamQuery takes the result of a call of the ForwardDNSQuery in Config.Limits.

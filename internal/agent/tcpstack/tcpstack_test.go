@@ -14,6 +14,7 @@ import (
 	"go.uber.org/goleak"
 
 	"fathom.example/fathom/internal/agent/tcpstack"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 const (
@@ -148,4 +149,25 @@ func BenchmarkFirstConnection(b *testing.B) {
 		pair.guest.Close()
 		pair.router.Close()
 	}
+}
+
+// FuzzReceivePacket passes two arbitrary TCP packets to a stack, which must then still accept a connection.
+func FuzzReceivePacket(f *testing.F) {
+	for _, addresses := range [][2]string{{"10.0.0.9:4000", "10.0.0.1:7"}, {"[fd00::9]:4000", "[fd00::1]:7"}, {"10.0.0.1:7", "10.0.0.1:7"}} {
+		source, destination := netip.MustParseAddrPort(addresses[0]), netip.MustParseAddrPort(addresses[1])
+		f.Add(packet.AppendTCP(nil, source, destination, packet.TCPSyn, make([]byte, 20)),
+			packet.AppendTCP(nil, source, destination, packet.TCPAck|packet.TCPFin, make([]byte, 20)))
+	}
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		pair := connectStacks(t, 0, serveEcho)
+		for _, data := range [][]byte{first, second} {
+			var info packet.Info
+			if info.Parse(data) == nil && info.Protocol == packet.ProtocolTCP && !info.IsFragment() {
+				pair.router.ReceivePacket(data)
+			}
+		}
+		connection, err := pair.guest.Dial(t.Context(), guestAddress, echoAddress)
+		require.NoError(t, err)
+		requireEcho(t, connection, 1)
+	})
 }
