@@ -1,0 +1,49 @@
+package guest
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/agent/store"
+)
+
+// ageConnections restarts the agent with saved connections that are older by age.
+func (h *host) ageConnections(age time.Duration) {
+	c := h.cluster
+	hostID, err := strconv.ParseUint(fmt.Sprint(c.runFathom("host get %s", h.Name)["id"]), 10, 64)
+	require.NoError(c.t, err)
+	require.NoError(c.t, c.Kill(h.Name))
+	file := store.OpenConnectionFile(h.DataDirectory, slog.Default())
+	connections := file.GetHost(hostID)
+	require.NotEmpty(c.t, connections.List())
+	for _, saved := range connections.List() {
+		saved.SavedAt -= age
+		connections.Write(saved)
+	}
+	require.NoError(c.t, file.Close())
+	c.startProcesses(h.Name)
+}
+
+// The idle timeout of TCP is 5 days.
+func TestIdleNATConnectionIsResetWhileABusyOneContinues(t *testing.T) {
+	const threeDays = 72 * time.Hour
+	o := startOutside(t, 1)
+	worker := o.cluster.hosts[0].startGuest(10)
+	o.cluster.createNAT(1024, worker)
+	o.startEchoServer()
+	busy, idle := worker.connect("tcp", outsideIPv4), worker.connect("tcp", outsideIPv4)
+	idle.requireEcho(100)
+	require.NoError(t, idle.Conn.(*net.TCPConn).SetKeepAlive(false))
+	for range 2 {
+		worker.host.ageConnections(threeDays)
+		busy.requireEcho(1 << 20)
+	}
+	require.ErrorContains(t, idle.tryEcho(100), "connection reset")
+	busy.requireEcho(100)
+}
