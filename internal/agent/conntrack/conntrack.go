@@ -58,6 +58,8 @@ func (m *Marks) MarkForwarded(info *packet.Info) {
 type Table struct {
 	// ObservedSince is the time from which the host has had the port.
 	ObservedSince time.Duration
+	// IsFirstBinding is true if no other host has had the port, so that no entry can be in transit.
+	IsFirstBinding bool
 	// Observer is nil if each packet of the port reaches the table at once.
 	Observer Observer
 

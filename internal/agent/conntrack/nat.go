@@ -10,7 +10,7 @@ import (
 const (
 	// minReusableIdleTime is the idle time after which a full block takes the port of an open connection.
 	minReusableIdleTime = 2 * time.Hour
-	// handoffTime is how long after the port's arrival only a SYN gets a NAT port. Any other segment may belong to a
+	// handoffTime is how long after a moved port's arrival only a SYN gets a NAT port. Any other segment may belong to a
 	// connection whose entry is in transit, and a new port would make the server reset it.
 	handoffTime = 10 * time.Second
 	// A search examines up to maxProbeCount ports. For searchPause after one has failed, it examines minProbeCount, so a
@@ -75,7 +75,7 @@ func (t *Table) GetNATPort(now time.Duration, info *packet.Info, data []byte, bl
 		return tracked.natPort
 	case !mayAllocate || tracked.getOpener() != sideLocal || !canOpenConnection(info):
 		return 0
-	case connection.isTCP() && (isInitialSYN(info) || now-t.ObservedSince >= handoffTime),
+	case connection.isTCP() && (isInitialSYN(info) || t.IsFirstBinding || now-t.ObservedSince >= handoffTime),
 		info.Protocol == packet.ProtocolUDP, connection.isEcho():
 		first := readOpening(info, data)
 		t.setNATPort(now, connection, tracked, t.findFreePort(now, connection, block, first))

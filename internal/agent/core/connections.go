@@ -47,7 +47,7 @@ func (c *connectionTracker) getConnections(now Time, p *port) *conntrack.Table {
 	if p.connections == nil {
 		p.connections = c.newConnectionTable(p.getOwner())
 	}
-	p.connections.ObservedSince = p.learnedAt
+	p.connections.ObservedSince, p.connections.IsFirstBinding = p.learnedAt, p.Generation == 1
 	c.scheduleSweep(now)
 	return p.connections
 }

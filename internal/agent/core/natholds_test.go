@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/agenttest"
 	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 // receiveMovedClient returns a host to which client has just moved, with blockAccess.
@@ -64,4 +66,17 @@ func TestNATPacketsLeaveWithoutAHandoffAfterATimeout(t *testing.T) {
 	sent := exchange(host)
 	require.Len(t, sent, 1)
 	require.NotZero(t, sent[0].header.NATPort)
+}
+
+func TestSegmentWithoutAnEntryGetsANATPortAtOnceUnlessThePortHasMoved(t *testing.T) {
+	segment := packet.AppendTCP(nil, netip.AddrPortFrom(client.Address, 4000), netip.AddrPortFrom(outsidePeer.Address, 80), packet.TCPAck, nil)
+	host := newHost(t, clientHostAddress, client)
+	host.setExternalAccess(11, blockAccess)
+	host.send(client, segment)
+	require.NotZero(t, host.takeDatagram().header.NATPort)
+
+	host, moved := receiveMovedClient(t)
+	host.advance(time.Second)
+	host.send(moved, segment)
+	require.Zero(t, exchange(host)[0].header.NATPort)
 }

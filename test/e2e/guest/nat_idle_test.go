@@ -40,10 +40,13 @@ func TestIdleNATConnectionIsResetWhileABusyOneContinues(t *testing.T) {
 	busy, idle := worker.connect("tcp", outsideIPv4), worker.connect("tcp", outsideIPv4)
 	idle.requireEcho(100)
 	require.NoError(t, idle.Conn.(*net.TCPConn).SetKeepAlive(false))
+	// A keepalive of the server would refresh the entry too.
+	o.run("nft 'add table ip t; add chain ip t c { type filter hook output priority 0; }; add rule ip t c tcp dport %d drop'", idle.seenAs.Port())
 	for range 2 {
 		worker.host.ageConnections(threeDays)
 		busy.requireEcho(1 << 20)
 	}
+	o.run("nft delete table ip t")
 	require.ErrorContains(t, idle.tryEcho(100), "connection reset")
 	busy.requireEcho(100)
 }
