@@ -16,12 +16,17 @@ const (
 	hourSize      = 4
 	versionOffset = hourSize + 8
 	keySize       = versionOffset + 8
+	maxKeySize    = keySize + 8
 )
 
 // encodeKey orders entries by hour, tenant and version. The hour comes first
 // so that compactions leave old entries alone, and one range deletion expires them.
 func encodeKey(hour uint32, tenantID, version uint64) []byte {
-	key := binary.BigEndian.AppendUint32(make([]byte, 0, keySize), hour)
+	return appendKey(make([]byte, 0, keySize), hour, tenantID, version)
+}
+
+func appendKey(buffer []byte, hour uint32, tenantID, version uint64) []byte {
+	key := binary.BigEndian.AppendUint32(buffer, hour)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, tenantID), version)
 }
 
@@ -45,11 +50,14 @@ func getKey(entry *commandv1.AuditEntry) []byte {
 }
 
 // getUniqueKey appends the time to the key of an entry of the system shard.
-func getUniqueKey(entry *commandv1.AuditEntry) []byte {
+func getUniqueKey(entry *commandv1.AuditEntry) []byte { return appendUniqueKey(nil, entry) }
+
+func appendUniqueKey(buffer []byte, entry *commandv1.AuditEntry) []byte {
+	key := appendKey(buffer, getHour(entry.GetUnixMs()), entry.GetTenantId(), entry.GetVersion())
 	if entry.GetTenantId() != 0 {
-		return getKey(entry)
+		return key
 	}
-	return binary.BigEndian.AppendUint64(getKey(entry), uint64(entry.GetUnixMs()))
+	return binary.BigEndian.AppendUint64(key, uint64(entry.GetUnixMs()))
 }
 
 // shortenKeys completes batch so that the newest entry with each getKey is stored under that, and the others under

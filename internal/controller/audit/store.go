@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
@@ -104,18 +105,39 @@ func (s *Store) Append(entry *commandv1.AuditEntry) {
 	if s == nil {
 		return
 	}
-	if !s.appendEntry(entry) {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.appendOrDrop(entry)
+}
+
+// AppendAll calls Append for each of entries, but takes the lock only once.
+func (s *Store) AppendAll(entries []commandv1.AuditEntry) {
+	if s == nil || len(entries) == 0 {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range entries {
+		s.appendOrDrop(&entries[index])
+	}
+}
+
+// appendOrDrop requires the mutex, as does addToPending.
+func (s *Store) appendOrDrop(entry *commandv1.AuditEntry) {
+	if !s.addToPending(entry) {
 		s.hasDroppedEntry[model.ShardOfID(entry.GetTenantId())] = true
 	}
 }
 
 // appendEntry returns false, and does nothing, while maxUnsyncedSize bytes wait for the disk.
 func (s *Store) appendEntry(entry *commandv1.AuditEntry) bool {
-	key := getUniqueKey(entry)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.addToPending(entry)
+}
+
+func (s *Store) addToPending(entry *commandv1.AuditEntry) bool {
+	key := appendUniqueKey(make([]byte, 0, maxKeySize), entry)
 	if s.pending.Len()+s.unsyncedSize >= maxUnsyncedSize {
 		return false
 	}
@@ -174,6 +196,8 @@ func (s *Store) takePending() (batch *pebble.Batch, coverage *commandv1.AuditCov
 	defer s.mutex.Unlock()
 	batch = s.pending
 	s.pending = &pebble.Batch{}
+	// A growing batch is copied while the appliers of all shards wait. An empty header is valid.
+	_ = s.pending.SetRepr(make([]byte, batchrepr.HeaderLen, min(batch.Len()*5/4, maxMemTableSize)))
 	s.unsyncedSize += batch.Len() - s.pending.Len()
 	if s.isCoverageEnabled && s.isCoverageChanged {
 		s.isCoverageChanged = false

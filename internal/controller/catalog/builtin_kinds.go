@@ -101,7 +101,13 @@ var portKind = kinds.Kind{
 }
 
 func makePortResult(port *fathomv1.Port, err error) (*fathomv1.OperationResult, error) {
-	return &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Port{Port: port}}, err
+	// One allocation holds both values.
+	values := &struct {
+		result   fathomv1.OperationResult
+		resource fathomv1.OperationResult_Port
+	}{resource: fathomv1.OperationResult_Port{Port: port}}
+	values.result.Resource = &values.resource
+	return &values.result, err
 }
 
 // omitsOperatorFields reports whether a port's creation or update neither binds it nor changes a rate limit.

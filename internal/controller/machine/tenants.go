@@ -154,21 +154,21 @@ func (t *Tenants) Apply(entries []raftnode.Entry) {
 }
 
 func (t *Tenants) applyEntry(entry *raftnode.Entry) {
-	var command commandv1.TenantCommand
+	command := decodedCommands.Get().(*decodedCommand)
+	defer command.release()
 	if entry.Command != nil {
-		t.decodeCommand(entry, tenantCommandSchema, &command)
+		t.decodeCommand(entry, tenantCommandSchema, command)
 	}
-	requests := make([]fathomv1.WriteRequest, len(command.GetWrites()))
-	for index, write := range command.GetWrites() {
+	requests := command.requests
+	for _, write := range command.GetWrites() {
 		t.stopOnUnknownContent(entry, writeRequestSchema.CheckFields(write.GetRequest(), feature.Latest))
-		t.stopOnUnknownContent(entry, requests[index].UnmarshalVT(write.GetRequest()))
 	}
 	t.Departures.RemoveSettled(t.position.Epoch, command.GetSettledDepartures())
 
 	t.mutex.Lock()
 	defer t.unlockOrRollBack()
 	if entry.Command != nil {
-		t.beginCommand(entry, &command, t.catalog.AdvanceCounter)
+		t.beginCommand(entry, command, t.catalog.AdvanceCounter)
 	}
 	result := &TenantCommandResult{
 		Writes: make([]*commandv1.Result, len(requests)),
@@ -177,7 +177,7 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 	records, recordValues := make([]*feed.Record, 0, len(requests)), make([]feed.Record, len(requests))
 	startTime := time.Now()
 	for index, write := range command.GetWrites() {
-		request := &requests[index]
+		request := requests[index]
 		summary, _ := t.FindSummary(request.GetTenant())
 		written, change := t.applyWrite(entry, write, request, summary.ID)
 		if change != nil {
@@ -212,9 +212,7 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 // reportWrites passes on the writes of one log entry together, because all shards contend for the locks of the recipients.
 func (t *Tenants) reportWrites() {
 	t.applyingTenant = ""
-	for index := range t.unreportedAuditEntries {
-		t.Audit.Append(&t.unreportedAuditEntries[index])
-	}
+	t.Audit.AppendAll(t.unreportedAuditEntries)
 	if t.OnWrite != nil && len(t.unreportedWrites) > 0 {
 		t.OnWrite(t.unreportedWrites)
 	}
@@ -327,9 +325,13 @@ func (t *Tenants) newCatalogRequest(
 }
 
 func convertResult(result catalog.Result) *commandv1.Result {
-	return &commandv1.Result{
-		Write: &fathomv1.WriteResponse{TenantId: result.TenantID, Version: result.Version, Results: result.Results},
-	}
+	// One allocation holds both messages.
+	messages := &struct {
+		result   commandv1.Result
+		response fathomv1.WriteResponse
+	}{response: fathomv1.WriteResponse{TenantId: result.TenantID, Version: result.Version, Results: result.Results}}
+	messages.result.Write = &messages.response
+	return &messages.result
 }
 
 // StartEpoch implements raftnode.StateMachine.

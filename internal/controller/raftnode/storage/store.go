@@ -72,7 +72,7 @@ func (d *Directory) OpenStore(logger *slog.Logger, onFailure func(error)) (*Stor
 		// The log is read only at start, so many overlapping tables cost little,
 		// and most are deleted before a compaction would rewrite them.
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       8,
+		L0CompactionThreshold:       32,
 		L0StopWritesThreshold:       1000,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
