@@ -122,6 +122,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Gateway {{ $labels.instance }} drops packets of its heaviest tenants. `fathom drop list` names them."
+      - alert: FathomGatewayLacksNames
+        expr: rate(fathom_gateway_name_answers_total{status="unavailable"}[5m]) > 0 and on (instance) fathom_gateway_shards_without_names > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} cannot resolve names. It loads them from a controller or another gateway."
       - alert: FathomGatewayLosesPackets
         expr: sum by (reason) (rate(fathom_gateway_dropped_packets_total{reason=~"hold_overflow|hold_timeout|hop_limit|socket_overflow|send_error|unknown_key"}[1m])) > 1
         for: 5m

@@ -52,6 +52,7 @@ type server struct {
 	// isReady is true while the replica is verified, however stale it becomes: a gateway serves without a controller.
 	isReady    atomic.Bool
 	isDraining atomic.Bool
+	startGate  startGate
 }
 
 // Run serves until ctx ends, then drains.
@@ -95,7 +96,7 @@ func Run(ctx context.Context, config Config) error {
 	metrics := &collector{s.datapath, &s.load, s.uplink, s.follower.CountShardsWithoutLabels}
 	config.Monitor.Registry.MustRegister(metrics)
 	defer config.Monitor.Registry.Unregister(metrics)
-	config.Monitor.SetReadinessCheck(s.checkReadiness)
+	config.Monitor.SetReadinessCheck(s.checkStart)
 
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	group, serveContext := errgroup.WithContext(serveContext)
@@ -129,6 +130,9 @@ func (s *server) reportStatus(ctx, serveContext context.Context) {
 		if isReady := s.follower.CheckReadiness() == nil; !s.isReady.Swap(isReady) && isReady {
 			slog.Info("ready", "underlay_address", s.datapath.Address(), "worker_count", s.config.WorkerCount)
 		}
+		if s.isReady.Load() && !s.startGate.isOpen.Load() {
+			s.startGate.update(now, s.follower.CountShardsAwaitingLabels())
+		}
 		if ctx.Err() != nil && !s.isDraining.Swap(true) {
 			slog.Info("draining", "timeout", s.config.DrainTimeout.String())
 			drain = startDrainTimer(now, s.config.DrainTimeout)
@@ -150,6 +154,15 @@ func (s *server) checkReadiness() error {
 		return errors.Join(errors.New("the replica has not caught up"), s.follower.CheckReadiness())
 	}
 	return nil
+}
+
+// checkStart is the readiness that operators see.
+func (s *server) checkStart() error {
+	err := s.checkReadiness()
+	if err == nil && !s.startGate.isOpen.Load() {
+		return errors.New("the names of ports are not loaded yet")
+	}
+	return err
 }
 
 func (s *server) getInfo() *feedv1.MemberInfo {

@@ -80,6 +80,7 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 	})
 
 	u.checkPortRename(func(err error) { require.ErrorContains(t, err, "new_name: requires feature version 5") })
+	require.Positive(t, u.getMetric(t, "gateway-1", shardsWithoutNamesMetric))
 	stopProbes := u.startProbes("finalize")
 	for range 2 {
 		require.EqualValues(t, float64(feature.Latest), u.runCommand(0, "cluster", "finalize")["feature_version"])
@@ -87,6 +88,7 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 	u.waitUntilHealthy()
 	u.requireNewVMsAnswer()
 	u.checkPortRename(func(err error) { require.NoError(t, err) })
+	u.waitForPortNames()
 	stopProbes()
 
 	// A host that was down during the upgrade returns with its old agent.

@@ -52,12 +52,8 @@ func (f *Follower) loadPortLabels(ctx context.Context) error {
 func (f *Follower) selectShardsWithoutLabels() []*model.Shard {
 	f.RLock()
 	defer f.RUnlock()
-	shards := listShardsWithoutLabels(f.State)
-	f.hasAllLabels.Store(len(shards) == 0 && len(f.State.Shards) > 0)
-	// The server list needs feature version 5, as the labels do.
-	if !f.State.Registry.Servers().IsActive() {
-		return nil
-	}
+	f.hasAllLabels.Store(len(f.State.Shards) > 0 && len(listShardsWithoutLabels(f.State)) == 0)
+	shards := listShardsAwaitingLabels(f.State)
 	rand.Shuffle(len(shards), func(i, j int) { shards[i], shards[j] = shards[j], shards[i] })
 	selectedCount := 0
 	for portCount := 0; selectedCount < len(shards) && portCount < maxReloadedPortCount; selectedCount++ {
@@ -88,4 +84,19 @@ func (f *Follower) CountShardsWithoutLabels() int {
 	f.RLock()
 	defer f.RUnlock()
 	return len(listShardsWithoutLabels(f.State))
+}
+
+// CountShardsAwaitingLabels is CountShardsWithoutLabels, but 0 before feature version 5.
+func (f *Follower) CountShardsAwaitingLabels() int {
+	f.RLock()
+	defer f.RUnlock()
+	return len(listShardsAwaitingLabels(f.State))
+}
+
+func listShardsAwaitingLabels(state *model.State) []*model.Shard {
+	// The server list needs feature version 5, as the labels do.
+	if !state.Registry.Servers().IsActive() {
+		return nil
+	}
+	return listShardsWithoutLabels(state)
 }
