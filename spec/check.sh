@@ -200,6 +200,36 @@ if [[ ${1:-} == --full ]]; then
   check_model safe MAX_MOVES=1 MAX_FAULTS=1 RESTARTING=15 REMOVABLE=15
 fi
 
+model=registrars.pml
+check_model safe MAX_MOVES=0
+check_model safe MAX_MOVES=0 SHARED_FRONTEND
+check_model safe MAX_MOVES=1 SAME_HOST CHANGED_PORT
+check_model safe MAX_MOVES=2 SAME_HOST
+check_model safe MAX_MOVES=0 SAME_HOST MAX_DROPS=1 RESTART
+check_model safe MAX_MOVES=0 SAME_HOST MAX_DROPS=1 REMOVAL
+check_model reachable MAX_MOVES=0 WITNESS_STALLED_FRONTEND
+check_model reachable MAX_MOVES=1 SAME_HOST CHANGED_PORT WITNESS_MOVED_HOST
+for mutation in INSTALL_UNREGISTERED NO_BARRIER ONE_REGISTRAR LAGGING_REGISTRAR IGNORE_SEQUENCE OMIT_UNSENT_RULE \
+  CLEARANCE_BEFORE_LIST UNVERIFIED_REGISTRAR; do
+  check_model violation MAX_MOVES=0 SAME_HOST RESTART "MUTATION_$mutation"
+done
+for mutation in DROP_WITHOUT_ANSWER DROP_WITHOUT_READ READ_WITHOUT_REMOVAL BARRIER_WITH_REGISTRARS; do
+  check_model violation MAX_MOVES=0 SAME_HOST MAX_DROPS=1 REMOVAL "MUTATION_$mutation"
+done
+for mutation in OMIT_HELD_RULE REGISTRATION_OF_ANY_SESSION; do
+  check_model violation MAX_MOVES=2 SAME_HOST "MUTATION_$mutation"
+done
+check_model violation MAX_MOVES=0 SAME_HOST CHANGED_PORT MUTATION_IGNORE_PORT_HISTORY
+if [[ ${1:-} == --full ]]; then
+  check_model safe MAX_MOVES=1
+  check_model safe MAX_MOVES=1 SHARED_FRONTEND
+  check_model safe MAX_MOVES=0 SHARED_FRONTEND MAX_DROPS=1
+  check_model safe MAX_MOVES=2 SAME_HOST CHANGED_PORT
+  check_model safe MAX_MOVES=2 SAME_HOST DELAYED_HELLO
+  check_model safe MAX_MOVES=0 SAME_HOST MAX_DROPS=2 RESTART
+  check_model safe MAX_MOVES=0 SAME_HOST MAX_DROPS=2 REMOVAL
+fi
+
 wait
 passed_count=$(find . -name '*.passed' | wc -l)
 echo "$passed_count of $search_count searches had the expected result"

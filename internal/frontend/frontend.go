@@ -89,7 +89,8 @@ type server struct {
 	// loopDelay is that of the last core.Progress.
 	loopDelay atomic.Int64
 	// barrierRequests holds a token while a session may await a linearizable read.
-	barrierRequests chan struct{}
+	barrierRequests   chan struct{}
+	registrationAdded notify.Signal
 }
 
 // Run serves until ctx ends, then redirects its hosts to other frontends and returns.
@@ -134,6 +135,9 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { s.runTimers(serveContext); return nil })
 	group.Go(func() error { s.publishAwaitedClearances(serveContext); return nil })
 	group.Go(func() error { s.runBarriers(serveContext); return nil })
+	for index := range core.RegistrarCount {
+		group.Go(func() error { s.runRegistrarLink(serveContext, index); return nil })
+	}
 	for _, loop := range s.loops {
 		group.Go(func() error { return loop.run(serveContext) })
 	}
@@ -174,10 +178,14 @@ func newServer(config Config, datagrams []*datagramPort, sessionListener, feedLi
 		Controllers: config.Controllers, Peers: config.Peers, IndexHosts: true,
 		Observer: observer{s}, GetInfo: s.getMemberInfo, HandleQuery: queryHandler{s}.handleQuery,
 		FeedListener: feedListener, Monitor: config.Monitor, PredecessorID: handover.GetProcessId(),
+		AnswerRegistration: s.answerRegistration, HandleAwaitedHosts: s.hintAwaitedHosts,
+		PreparePeerBarrier: func() error { return s.core.PreparePeerBarrier() },
 	})
 	config.Core.FirstTickNumber = rand.Uint64() >> 1
 	config.Core.ReadStopwatch = s.readClock
 	config.Core.ChargeTenant = config.Monitor.Usage.Charge
+	config.Core.HandleRegistration = s.handleRegistration
+	config.Core.RequestClearance = s.follower.RequestUrgentClearance
 	s.core = core.New(config.Core, s.follower.State)
 	s.core.InheritSessions(handover)
 	for index, loop := range s.core.ListLoops() {
@@ -241,6 +249,9 @@ func (s *server) runTimers(ctx context.Context) {
 			s.follower.PublishSettlement(s.core.PublishSettlement(), s.core.DescribeSettlement)
 			s.core.EvictSessions(s.follower.TakeSupersededSessions())
 			s.publishClearance()
+			if s.core.NeedsBarrierForRegistrars() {
+				notify.Wake(s.barrierRequests)
+			}
 			if s.core.IsSlow() != wasSlow {
 				wasSlow = !wasSlow
 				s.logSpeedChange(wasSlow)

@@ -109,6 +109,7 @@ func (sums metricSums) addServer(s *server) {
 		slowCount = 1
 	}
 	sums.addGauge("slow", "1 if the process stalls far more than other frontends, and so passes its hosts on.", slowCount)
+	sums.addGauge("registrars", "Frontends through which a wait can skip this one; 0 if every wait needs it.", s.core.CountRegistrars())
 	sums.addCounter("changes_total", "Tenant changes applied to the replica.", s.core.GetChangeCount())
 	sums.addGauge("offload_threshold_bytes_per_second", "Rate at which a flow is offloaded.", int(s.core.GetOffloadRate()))
 }
@@ -149,6 +150,7 @@ func (sums metricSums) addLoop(driver *eventLoop, loop core.Statistics) {
 	sums.addGauge("direct_rules", "Direct rules on connected hosts.", loop.RuleCount)
 	sums.addCounter("rules_over_budget_total", "Direct rules withdrawn for their tenant's time or memory budget.",
 		loop.OverBudgetRuleCount)
+	sums.addCounter("rules_unregistered_total", "Direct rules withdrawn because no registrar answered in time.", loop.UnregisteredRuleCount)
 	sums.addCounter("rules_narrowed_total", "Direct rules sent for only the services in use.", loop.NarrowedRuleCount)
 	sums.addGauge("throttled_tenants", "Tenants whose work waits for their budget.",
 		loop.ThrottledTenantCount)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/model/resource"
 )
 
 // Transaction builds a tenant's next change. Each mutation takes effect at once,
@@ -16,7 +17,8 @@ type Transaction struct {
 	undo           undoLog
 	initialCounter uint64
 	// decodedRules, if set, holds the rules of the remaining put_rule mutations.
-	decodedRules []Rule
+	decodedRules   []Rule
+	changesSubnets bool
 }
 
 // Begin starts the next version of tenant, or creates a tenant if it is nil.
@@ -82,6 +84,9 @@ func (t *Transaction) Commit() *statev1.Change {
 	return t.change
 }
 
+// ChangesSubnets returns resource.Effect.SubnetsChanged for the mutations so far.
+func (t *Transaction) ChangesSubnets() bool { return t.changesSubnets }
+
 // OnRollback adds step to the undo log, so that the caller's own state is restored together with the replica.
 func (t *Transaction) OnRollback(step func()) { t.undo.addStep(step) }
 
@@ -132,8 +137,13 @@ func (t *Transaction) apply(mutation *statev1.Mutation, delta *Delta) error {
 		return tenant.deleteRule(kind.DeleteRuleId, delta)
 	}
 	tenant.unshareTables()
-	id, undo, err := tenant.applyToTable(mutation, delta.getEffect())
+	effect := delta.getEffect()
+	if effect == nil {
+		effect = &resource.Effect{}
+	}
+	id, undo, err := tenant.applyToTable(mutation, effect)
 	if err == nil {
+		t.changesSubnets = t.changesSubnets || effect.SubnetsChanged
 		tenant.shard.recordID(id)
 		t.undo.addStep(undo)
 	}

@@ -39,6 +39,12 @@ func (s *session) receiveHint(step *step, datagram *packet.Datagram) {
 		s.probeOnEvidence(step.now, hint.IsOutage)
 		s.health.isOutage = hint.IsOutage
 	}
+	// A host that is slow itself would delay the wait further by a move.
+	if s.current != nil && hint.AwaitedAddress == s.current.address && s.standby.conn != nil && s.getProbeTimeout() == probeTimeout {
+		s.probeOnEvidence(step.now, true)
+		s.health.isAwaited = true
+		s.watchdog.Reset(0)
+	}
 }
 
 func (s *session) applyHintedPorts(hint *sessionv1.Hint) {

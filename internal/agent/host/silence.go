@@ -45,6 +45,8 @@ type connectionHealth struct {
 	toleratesStall bool
 	// isOutage is true if a hint has said, since that probe, that many frontends are unresponsive.
 	isOutage bool
+	// isAwaited is true if a hint has said, since that probe, that a wait needs the host. The probe then has no timeout.
+	isAwaited bool
 	// missedChange is the latest hint that the session was behind, or nil.
 	missedChange *sessionv1.Hint
 	// nextEvidenceProbeAt is nextEarlyProbeAt for probeOnEvidence.
@@ -105,6 +107,9 @@ func (s *session) getProbeTimeout() time.Duration {
 
 // getMoveTime returns the time from which the unanswered probe makes the frontend silent.
 func (s *session) getMoveTime() core.Time {
+	if s.health.isAwaited {
+		return s.health.probedAt
+	}
 	timeoutAt := s.health.probedAt + s.getProbeTimeout()
 	if !s.health.toleratesStall {
 		return timeoutAt
@@ -114,7 +119,7 @@ func (s *session) getMoveTime() core.Time {
 
 func (s *session) sendProbe(now core.Time) {
 	s.health.probedAt = now
-	s.health.isOutage = false
+	s.health.isOutage, s.health.isAwaited = false, false
 	s.health.toleratesStall = s.hasHints() && s.instance.machine.DirectRuleCount() == 0
 	if conn := s.current; s.reportable == conn {
 		// A write that fails leaves the probe unanswered.

@@ -47,6 +47,8 @@ type Result struct {
 	Results []*fathomv1.OperationResult
 	// LeftHostIDs lists the hosts that lost a port, possibly more than once.
 	LeftHostIDs []uint64
+	// ChangesSubnets is true if the write may alter the configuration of any of the tenant's ports.
+	ChangesSubnets bool
 }
 
 // write is a Request in progress.
@@ -116,6 +118,7 @@ func (s *Shard) Write(request Request) (Result, error) {
 			s.updateDirectory(w.tenantEntry.name, w.tenantEntry.id)
 		}
 	}
+	result.ChangesSubnets = w.transaction.ChangesSubnets()
 	result.Change = w.transaction.Commit()
 	return result, nil
 }

@@ -12,6 +12,8 @@ type Query struct {
 	// List is an active list that was read linearizably after Version was committed, or a later one.
 	List    *model.ServerList
 	Version *queryv1.AwaitedVersion
+	// History has the tenant's latest port changes up to Version. It should start at the result of CheckFrontends.
+	History model.PortHistory
 	// If IsSelective is true, the result has only those untracked hosts that are in HostIDs.
 	IsSelective bool
 	HostIDs     []uint64
@@ -19,53 +21,86 @@ type Query struct {
 	DepartedHostIDs []uint64
 }
 
-// Result describes one instant at which every listed frontend was clear. If the listed gateways have the version too, it
-// is in force once each of the tenant's hosts in UntrackedHostIDs, and one host of each stale pair, has reported it.
+// Result describes one instant at which every listed frontend was clear or could be skipped. If the listed gateways have the
+// version too, it is in force once each of the tenant's hosts in UntrackedHostIDs and UnobservedHostIDs, and one host of each
+// stale pair, has reported it.
 type Result struct {
 	UntrackedHostIDs []uint64
-	StalePairs       []HostPair
+	// UnobservedHostIDs has the hosts of the skipped frontends that are behind the start of Query.History.
+	UnobservedHostIDs []uint64
+	StalePairs        []HostPair
+	// SkippedFrontends has the frontend of each host that is in a stale pair because that frontend was skipped.
+	SkippedFrontends map[uint64]SkippedFrontend
 	// SettledHostIDs have saved every change of the tenant's ports up to the version.
 	SettledHostIDs []uint64
 }
 
-// HasStalePair reports whether there is a stale pair for neither host of which isConfirmed returns true.
-func (r *Result) HasStalePair(isConfirmed func(hostID uint64) bool) bool {
-	return slices.ContainsFunc(r.StalePairs, func(pair HostPair) bool { return !isConfirmed(pair[0]) && !isConfirmed(pair[1]) })
+// SkippedFrontend names a frontend that is not clear. Published is closed at its next publication.
+type SkippedFrontend struct {
+	Name      string
+	Published <-chan struct{}
 }
 
-// CheckFrontends reports whether the clearance of every frontend of list covers version. If not, published is closed at
-// the next publication of one that does not.
-func (t *Table) CheckFrontends(list *model.ServerList, version *queryv1.AwaitedVersion) (published <-chan struct{}, areClear bool) {
+// ListBlockingPairs returns the stale pairs for neither host of which isConfirmed returns true.
+func (r *Result) ListBlockingPairs(isConfirmed func(hostID uint64) bool) []HostPair {
+	return slices.DeleteFunc(slices.Clone(r.StalePairs), func(pair HostPair) bool { return isConfirmed(pair[0]) || isConfirmed(pair[1]) })
+}
+
+// CheckFrontends returns a nil channel if every frontend of list is clear for version or may be skipped. Those have finished
+// all changes up to start. Otherwise published is closed at the next publication that may make a difference.
+func (t *Table) CheckFrontends(list *model.ServerList, version *queryv1.AwaitedVersion) (start model.HistoryPoint, published <-chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if name, isFound := t.findPendingFrontend(list, version); isFound {
-		return t.getSignal(name).Next(), false
+	skipped, pendingName := t.classifyFrontends(list, version)
+	if pendingName != "" {
+		return model.HistoryPoint{}, t.getSignal(pendingName).Next()
 	}
-	return nil, true
+	start = model.HistoryPoint{Index: version.Index, Version: version.Version}
+	for _, source := range skipped {
+		finished := source.getFinishedPoint(version)
+		start = model.HistoryPoint{Index: min(start.Index, finished.Index), Version: min(start.Version, finished.Version)}
+	}
+	return start, nil
 }
 
-func (t *Table) findPendingFrontend(list *model.ServerList, version *queryv1.AwaitedVersion) (name string, isFound bool) {
+// classifyFrontends returns the listed frontends that the wait for version skips, or the name of one that it needs.
+func (t *Table) classifyFrontends(list *model.ServerList, version *queryv1.AwaitedVersion) (skipped []*frontend, pendingName string) {
 	for _, server := range list.Servers {
 		if server.Role != model.RoleFrontend {
 			continue
 		}
-		if source := t.frontends[server.Name]; source == nil || source.latest.ProcessId != server.ProcessId || !source.latest.Covers(version) {
-			return server.Name, true
+		switch source := t.frontends[server.Name]; {
+		case source == nil || source.latest.ProcessId != server.ProcessId:
+			return nil, server.Name
+		case source.latest.Covers(version):
+		case source.latest.GetExactVersion(version.TenantId) == 0:
+			return nil, server.Name // A withheld port need not have changed lately, nor be on a host that the frontend follows.
+		case source.latest.HasReached(version) || t.isRepresented(source, list, version):
+			skipped = append(skipped, source)
+		default:
+			return nil, server.Name
 		}
 	}
-	return "", false
+	return skipped, ""
 }
 
-// Evaluate returns nil unless every listed frontend is clear now, and the table has query.List. An earlier result of
-// CheckFrontends does not suffice: a frontend may since have superseded a listed session, and hold its rules as exceptions.
-func (t *Table) Evaluate(query Query) *Result {
+// Evaluate returns no result unless every listed frontend is clear or may be skipped now, and the table has query.List. published
+// is then nil, or closed at the next publication that may make a difference. An earlier result of CheckFrontends does not
+// suffice: a frontend may since have superseded a listed session, and hold its rules as exceptions.
+func (t *Table) Evaluate(query Query) (result *Result, published <-chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	_, isPending := t.findPendingFrontend(query.List, query.Version)
-	if isPending || t.list != query.List || t.isIndexStale {
-		return nil
+	if t.list != query.List || t.isIndexStale {
+		return nil, nil
 	}
-	result := &Result{StalePairs: t.rules.listStalePairs(query.Version.TenantId, query.Version.Version)}
+	skipped, pendingName := t.classifyFrontends(query.List, query.Version)
+	result = &Result{StalePairs: t.rules.listStalePairs(query.Version.TenantId, query.Version.Version)}
+	if pendingName == "" {
+		pendingName = t.addSkippedHosts(result, skipped, query)
+	}
+	if pendingName != "" {
+		return nil, t.getSignal(pendingName).Next()
+	}
 	if query.IsSelective {
 		result.UntrackedHostIDs = slices.DeleteFunc(slices.Clone(query.HostIDs), t.isTracked)
 	} else {
@@ -73,10 +108,11 @@ func (t *Table) Evaluate(query Query) *Result {
 			result.UntrackedHostIDs = append(result.UntrackedHostIDs, hostID)
 		}
 	}
+	mayLackChange := func(latest *session) bool { return latest.listing != nil || slices.Contains(skipped, latest.frontend) }
 	for _, hostID := range query.DepartedHostIDs {
-		if t.isTracked(hostID) && t.isResponsive(hostID) {
+		if t.isTracked(hostID) && !t.hasLatestSession(hostID, mayLackChange) {
 			result.SettledHostIDs = append(result.SettledHostIDs, hostID)
 		}
 	}
-	return result
+	return result, nil
 }

@@ -53,13 +53,48 @@ func (r *ruleIndex) setRules(hostID uint64, rules []*queryv1.ListedRule) {
 	}
 }
 
+// isStale reports whether the rule with key is listed below version.
+func (r *ruleIndex) isStale(key ruleKey, version uint64) bool {
+	exactVersion, isListed := r.exactVersions[key]
+	return isListed && exactVersion < version
+}
+
 // listStalePairs returns the pairs in which both hosts list a rule of the tenant below version, in no particular order.
 func (r *ruleIndex) listStalePairs(tenantID, version uint64) (pairs []HostPair) {
 	for pair := range r.pairsByTenant[tenantID] {
-		key := ruleKey{tenantID, pair[0], pair[1]}
-		if max(r.exactVersions[key], r.exactVersions[key.reverse()]) < version {
+		if key := (ruleKey{tenantID, pair[0], pair[1]}); r.isStale(key, version) && r.isStale(key.reverse(), version) {
 			pairs = append(pairs, pair)
 		}
 	}
 	return pairs
+}
+
+// registeredRules indexes the queryv1.SessionRecord.registered_rules of one frontend. The zero value is empty.
+type registeredRules struct {
+	byHost   map[uint64][]*queryv1.ListedRule
+	byTenant map[uint64]map[ruleKey]bool
+}
+
+// setRules replaces those of a host. It retains rules.
+func (r *registeredRules) setRules(hostID uint64, rules []*queryv1.ListedRule) {
+	for _, rule := range r.byHost[hostID] {
+		keys := r.byTenant[rule.TenantId]
+		if delete(keys, ruleKey{rule.TenantId, hostID, rule.PeerHostId}); len(keys) == 0 {
+			delete(r.byTenant, rule.TenantId)
+		}
+	}
+	if len(rules) == 0 {
+		delete(r.byHost, hostID)
+		return
+	}
+	if r.byHost == nil {
+		r.byHost, r.byTenant = map[uint64][]*queryv1.ListedRule{}, map[uint64]map[ruleKey]bool{}
+	}
+	r.byHost[hostID] = rules
+	for _, rule := range rules {
+		if r.byTenant[rule.TenantId] == nil {
+			r.byTenant[rule.TenantId] = map[ruleKey]bool{}
+		}
+		r.byTenant[rule.TenantId][ruleKey{rule.TenantId, hostID, rule.PeerHostId}] = true
+	}
 }

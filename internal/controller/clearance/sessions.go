@@ -62,14 +62,22 @@ func (t *Table) indexHost(hostID uint64) {
 	var hasBaseline, hasLostRules bool
 	var rules []*queryv1.ListedRule
 	for index := range sessions {
-		switch current := &sessions[index]; {
+		current := &sessions[index]
+		var isFollowed bool
+		switch {
 		case !current.frontend.isCounted:
 		case !t.isSuperseded(current, sessions):
-			hasBaseline = hasBaseline || t.hasBaseline(current)
+			isFollowed = t.hasBaseline(current)
 			hasLostRules = hasLostRules || current.listing.GetHasLostRules()
 			rules = append(rules, current.listing.GetListedRules()...)
 		case current.isEvictable():
 			t.supersededHostIDs[hostID] = true
+		}
+		if isFollowed {
+			hasBaseline = true
+			current.frontend.followedHostIDs.Set(hostID, struct{}{})
+		} else {
+			current.frontend.followedHostIDs.Delete(hostID)
 		}
 	}
 	if hasBaseline && !hasLostRules {
@@ -80,15 +88,15 @@ func (t *Table) indexHost(hostID uint64) {
 	t.rules.setRules(hostID, rules)
 }
 
-// isResponsive reports whether no session of the host that may be its latest is listed.
-func (t *Table) isResponsive(hostID uint64) bool {
+// hasLatestSession reports whether matches returns true for a session of the host that may be its latest.
+func (t *Table) hasLatestSession(hostID uint64, matches func(*session) bool) bool {
 	sessions := t.sessions[hostID]
 	for index := range sessions {
-		if current := &sessions[index]; current.frontend.isCounted && current.listing != nil && !t.isSuperseded(current, sessions) {
-			return false
+		if current := &sessions[index]; current.frontend.isCounted && matches(current) && !t.isSuperseded(current, sessions) {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 func (t *Table) isTracked(hostID uint64) bool {

@@ -2,7 +2,8 @@
 //
 // Only a gateway or a direct rule decides a packet. Once every listed server has a version, and the frontends have no
 // unfinished work for it, an earlier version can deliver a packet only through a host that is untracked, or between two
-// hosts that both keep a stale direct rule. journal/decisions/in-force-rule.md has the whole argument.
+// hosts that both keep a stale direct rule. journal/decisions/in-force-rule.md has the whole argument. skipping.go lets a
+// wait do without some frontends.
 //
 // The package has no goroutines or I/O, so a seeded simulation can drive it.
 package clearance
@@ -28,6 +29,9 @@ type frontend struct {
 	hostIDs []uint64
 	// isCounted is true if the server list names the publishing process.
 	isCounted bool
+	// followedHostIDs has the hosts whose ports a session here follows, unless that is superseded.
+	followedHostIDs densemap.Map[uint64, struct{}]
+	registered      registeredRules
 }
 
 // Table holds the latest clearance of each frontend. It is safe for concurrent use.
@@ -37,7 +41,8 @@ type Table struct {
 
 	mutex     sync.Mutex
 	frontends map[string]*frontend
-	// published has a signal for each frontend's name. It outlives the frontend's links.
+	// published has a signal for each frontend's name, which the publications of its registrars fire too. It outlives the
+	// frontend's links.
 	published map[string]*notify.Signal
 	// The index below describes list of epoch, unless isIndexStale is true.
 	list         *model.ServerList
@@ -75,10 +80,9 @@ func (t *Table) ApplyClearance(name string, clearance *queryv1.Clearance) {
 		source = &frontend{name: name, isCounted: t.isListed(name, clearance.ProcessId)}
 		t.frontends[name] = source
 	}
-	source.latest = &queryv1.Clearance{
-		ProcessId: clearance.ProcessId, Epoch: clearance.Epoch, Indexes: clearance.Indexes, Exceptions: clearance.Exceptions,
-	}
+	source.latest = clearance.CopyWithoutSessions()
 	for _, record := range clearance.Sessions {
+		source.registered.setRules(record.HostId, record.RegisteredRules)
 		t.setSession(source, record)
 		t.indexHost(record.HostId)
 	}
@@ -86,6 +90,9 @@ func (t *Table) ApplyClearance(name string, clearance *queryv1.Clearance) {
 		t.indexHost(hostID)
 	}
 	t.getSignal(name).Broadcast()
+	for _, registration := range clearance.Registrations {
+		t.getSignal(registration.Name).Broadcast()
+	}
 }
 
 func (t *Table) isListed(name string, processID uint64) bool {
@@ -184,6 +191,10 @@ func (t *Table) RemoveHosts(isDeleted func(hostID uint64) bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, hostID := range hostIDs {
+		for _, removed := range t.sessions[hostID] {
+			removed.frontend.followedHostIDs.Delete(hostID)
+			removed.frontend.registered.setRules(hostID, nil)
+		}
 		delete(t.sessions, hostID)
 		delete(t.supersededHostIDs, hostID)
 		t.untracked.Delete(hostID)

@@ -52,7 +52,14 @@ func (t *testTable) changeList(change *statev1.ServerListChange) {
 	t.SetServerList(testEpoch, t.list)
 }
 
-func (t *testTable) evaluate() *Result { return t.Evaluate(Query{List: t.list, Version: testAwaited}) }
+func (t *testTable) evaluate() *Result {
+	return t.evaluateQuery(Query{List: t.list, Version: testAwaited})
+}
+
+func (t *testTable) evaluateQuery(query Query) *Result {
+	result, _ := t.Evaluate(query)
+	return result
+}
 
 func newOpenRecord(hostID, number uint64) *queryv1.SessionRecord {
 	return &queryv1.SessionRecord{HostId: hostID, AgentProcessId: 1, Number: number, Epoch: testEpoch, Mark: 50, SynchronizedIndex: testBaseline}
@@ -71,15 +78,15 @@ func TestEveryListedFrontendMustCoverTheVersion(t *testing.T) {
 		"other epoch":   func(clearance *queryv1.Clearance) { clearance.Epoch-- },
 		"no positions":  func(clearance *queryv1.Clearance) { clearance.Indexes = nil },
 		"other process": func(clearance *queryv1.Clearance) { clearance.IsComplete, clearance.ProcessId = true, testProcessID+1 },
-		"exception": func(clearance *queryv1.Clearance) {
-			clearance.Exceptions = []*queryv1.TenantException{{TenantId: 1}, {TenantId: testTenantID, ExactVersion: testVersion - 1}}
+		"withheld port": func(clearance *queryv1.Clearance) {
+			clearance.Exceptions = []*queryv1.TenantException{{TenantId: 1}, {TenantId: testTenantID}}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			table := newTestTable(2)
 			table.publish(1, edit)
-			published, areClear := table.CheckFrontends(table.list, testAwaited)
-			require.False(t, areClear)
+			_, published := table.CheckFrontends(table.list, testAwaited)
+			require.NotNil(t, published)
 			require.Nil(t, table.evaluate())
 
 			table.publish(1, func(clearance *queryv1.Clearance) {
@@ -103,8 +110,8 @@ func TestOnlyHostsThatListEachOtherBelowTheVersionAreAStalePair(t *testing.T) {
 	table.publishSessions(1, newClosedRecord(2, 1, 1, 0), newClosedRecord(3, 1, 3, 0))
 	result := table.evaluate()
 	require.ElementsMatch(t, []HostPair{{1, 2}, {3, 3}}, result.StalePairs)
-	require.True(t, result.HasStalePair(func(hostID uint64) bool { return hostID == 3 }))
-	require.False(t, result.HasStalePair(func(hostID uint64) bool { return hostID != 1 }))
+	require.NotEmpty(t, result.ListBlockingPairs(func(hostID uint64) bool { return hostID == 3 }))
+	require.Empty(t, result.ListBlockingPairs(func(hostID uint64) bool { return hostID != 1 }))
 
 	table.publishSessions(0, newOpenRecord(2, 2), newOpenRecord(3, 2))
 	require.Equal(t, &Result{}, table.evaluate())
@@ -138,7 +145,7 @@ func TestHostIsTrackedOnlyByASessionAtTheBaseline(t *testing.T) {
 	table := newTestTable(2)
 	table.AddHosts([]uint64{1, 2})
 	listUntracked := func() []uint64 {
-		selected := table.Evaluate(Query{List: table.list, Version: testAwaited, IsSelective: true, HostIDs: []uint64{1, 2}})
+		selected := table.evaluateQuery(Query{List: table.list, Version: testAwaited, IsSelective: true, HostIDs: []uint64{1, 2}})
 		require.ElementsMatch(t, selected.UntrackedHostIDs, table.evaluate().UntrackedHostIDs)
 		return selected.UntrackedHostIDs
 	}
@@ -175,13 +182,13 @@ func TestSessionsOfARemovedFrontendDoNotCount(t *testing.T) {
 	table.changeList(&statev1.ServerListChange{Index: testBaseline + 1, Baseline: testBaseline, DeletedServers: previous.Servers[1:]})
 	require.Equal(t, []HostPair{{1, 1}}, table.evaluate().StalePairs)
 	table.SetServerList(testEpoch, previous)
-	require.Nil(t, table.Evaluate(Query{List: previous, Version: testAwaited}))
+	require.Nil(t, table.evaluateQuery(Query{List: previous, Version: testAwaited}))
 }
 
 func TestOnlyAResponsiveHostSettlesItsDepartures(t *testing.T) {
 	table := newTestTable(1)
 	table.publishSessions(0, newOpenRecord(1, 1), newClosedRecord(2, 1, 9, 0))
-	result := table.Evaluate(Query{List: table.list, Version: testAwaited, DepartedHostIDs: []uint64{1, 2, 3}})
+	result := table.evaluateQuery(Query{List: table.list, Version: testAwaited, DepartedHostIDs: []uint64{1, 2, 3}})
 	require.Equal(t, []uint64{1}, result.SettledHostIDs)
 }
 

@@ -275,7 +275,7 @@ func (t *Tenants) executeWrite(
 	}
 	containment.InjectPanicAtVersion(containment.SiteWrite, result.TenantID, result.Version)
 	t.requiredRegistryIndex = max(t.requiredRegistryIndex, write.GetRegistryIndex())
-	t.recentVersions.add(result.TenantID, result.Version, entry.Index)
+	t.recentVersions.AddWrite(&result, entry.Index)
 	t.Departures.add(result.TenantID, entry.Index, result.LeftHostIDs...)
 	t.catalog.GetAddressReleases().AssignIndex(entry.Index)
 	if result.Change.GetDeleteTenant() {

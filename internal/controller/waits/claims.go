@@ -91,6 +91,7 @@ type ClaimTable struct {
 	// linkStarted announces a change of linkCount.
 	linkStarted        notify.Signal
 	fenceConfirmations confirmationQueue
+	awaitedHosts       awaitedHostFilter
 
 	mutex      sync.Mutex
 	byFrontend map[auth.Identity]*frontendClaims

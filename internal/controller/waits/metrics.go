@@ -10,4 +10,7 @@ func (t *ClaimTable) RegisterMetrics(registerer prometheus.Registerer) {
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "fathom_controller_tracked_hosts", Help: "Hosts without whose report a version can be in force.",
 	}, func() float64 { return float64(t.Clearances.CountTrackedHosts()) })
+	promauto.With(registerer).NewCounterFunc(prometheus.CounterOpts{
+		Name: "fathom_controller_awaited_hosts_total", Help: "Requests that a host leave a silent frontend, because a wait needs it.",
+	}, func() float64 { return float64(t.awaitedHosts.requestCount.Load()) })
 }

@@ -14,7 +14,6 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
-	"fathom.example/fathom/internal/replication/link"
 )
 
 const (
@@ -113,8 +112,8 @@ func (v *Waiter) waitForRule(ctx context.Context, wait *versionWait) bool {
 		}
 		var changed <-chan struct{}
 		if readList != nil {
-			var view *link.ServerView
-			if view, changed = v.checkServers(readList, awaited); view != nil && v.evaluateRule(wait, view, awaited) {
+			var hasPassed bool
+			if hasPassed, changed = v.checkRule(wait, readList, awaited); hasPassed {
 				return true
 			}
 		}
@@ -132,57 +131,59 @@ func (v *Waiter) waitForRule(ctx context.Context, wait *versionWait) bool {
 	}
 }
 
-// checkServers returns the view if all its servers have awaited. Otherwise changed is closed when that may be different.
-func (v *Waiter) checkServers(readList *model.ServerList, awaited *queryv1.AwaitedVersion) (view *link.ServerView, changed <-chan struct{}) {
+// checkRule evaluates the rule once. Unless it has passed, changed is nil or closed when that may be different.
+func (v *Waiter) checkRule(wait *versionWait, readList *model.ServerList, awaited *queryv1.AwaitedVersion) (hasPassed bool, changed <-chan struct{}) {
 	hub := v.members.Hub
 	changed = hub.ServerViewChanged.Next()
-	view = hub.GetServerView()
+	view := hub.GetServerView()
 	if view == nil || view.List.Index < readList.Index || !view.CoversGateways(int(awaited.Shard), awaited.Epoch, awaited.Index) {
-		return nil, changed
+		return false, changed
 	}
 	if !hub.HasResponsiveMember(auth.RoleGateway) {
-		return nil, changed // A version that no gateway enforces would revoke, but permit nothing.
+		return false, changed // A version that no gateway enforces would revoke, but permit nothing.
 	}
-	if published, areClear := v.claims.Clearances.CheckFrontends(view.List, awaited); !areClear {
-		return nil, published
+	start, published := v.claims.Clearances.CheckFrontends(view.List, awaited)
+	if published != nil {
+		return false, published
 	}
-	return view, nil
+	v.refreshClearances(view.Epoch, view.List)
+	return v.checkHosts(wait, clearance.Query{List: view.List, Version: awaited, History: v.readPortHistory(wait, start)})
 }
 
-// evaluateRule reports whether every host of the tenant passes. The gateways of view must have the version.
-func (v *Waiter) evaluateRule(wait *versionWait, view *link.ServerView, awaited *queryv1.AwaitedVersion) bool {
-	v.refreshClearances(view.Epoch, view.List)
-	query := clearance.Query{List: view.List, Version: awaited}
+// checkHosts is the part of checkRule that follows once the gateways of query.List have the version.
+func (v *Waiter) checkHosts(wait *versionWait, query clearance.Query) (hasPassed bool, changed <-chan struct{}) {
+	shard := int(query.Version.Shard)
 	fencedIDs, isBounded := v.selectEvaluatedHosts(wait, &query)
 	if !isBounded {
-		return false
+		return false, nil
 	}
 	var departureIndexes map[uint64]uint64
 	if wait.isIndexExact {
-		departureIndexes = v.shards.Tenants[awaited.Shard].Departures.FindLastIndexes(wait.tenantID, wait.index)
+		departureIndexes = v.shards.Tenants[shard].Departures.FindLastIndexes(wait.tenantID, wait.index)
 		query.DepartedHostIDs = slices.Collect(maps.Keys(departureIndexes))
 	}
-	result := v.claims.Clearances.Evaluate(query)
+	result, published := v.claims.Clearances.Evaluate(query)
 	// A server that lets a peer start from its state withdraws its confirmation before its next publication.
-	if latest := v.members.Hub.GetServerView(); result == nil || latest == nil || latest.List != view.List {
-		return false
+	if latest := v.members.Hub.GetServerView(); result == nil || latest == nil || latest.List != query.List {
+		return false, published
 	}
 	isConfirmed := func(hostID uint64) bool {
 		return v.claims.hasClaim(hostID, func(claim hostClaim) bool { return claim.confirmsTarget(wait.versionTarget) }) || v.hasHostStopped(hostID)
 	}
+	if pairs := result.ListBlockingPairs(isConfirmed); len(pairs) > 0 {
+		return false, v.handleBlockingPairs(wait, result, pairs)
+	}
 	// A fence withdraws the trust in a host, so a fenced one counts as untracked.
 	untrackedIDs := append(result.UntrackedHostIDs, fencedIDs...)
-	if result.HasStalePair(isConfirmed) {
-		return false
-	}
 	if !query.IsSelective {
 		untrackedIDs = v.selectAwaitedHosts(wait.tenantID, untrackedIDs)
 	}
+	untrackedIDs = append(untrackedIDs, v.selectAwaitedHosts(wait.tenantID, result.UnobservedHostIDs)...)
 	if len(v.claims.trimConfirmed(untrackedIDs, wait.versionTarget)) > 0 {
-		return false
+		return false, nil
 	}
-	v.settledDepartures.addHosts(int(awaited.Shard), wait.epoch, result.SettledHostIDs, departureIndexes)
-	return true
+	v.settledDepartures.addHosts(shard, wait.epoch, result.SettledHostIDs, departureIndexes)
+	return true, nil
 }
 
 // selectEvaluatedHosts makes query look up either the tenant's hosts or the untracked ones, whichever are fewer. It returns

@@ -79,6 +79,8 @@ type versionWait struct {
 	// early is nil unless the rule's requests were sent before the target was confirmed.
 	early                    *rulePreparation
 	omitsRule, hasPassedRule bool
+	// blockedSince is the time at which the rule first found a blocking pair, or zero. It belongs to the rule's goroutine.
+	blockedSince time.Time
 }
 
 func (w *versionWait) isWholeTenant() bool { return w.portHostIDs == nil }

@@ -48,6 +48,8 @@ type sessionClearance struct {
 	unacknowledgedSince time.Duration
 	// isListed and hasLostRules are those of queryv1.SessionRecord. isBusy is true while the session is in busySessions.
 	isListed, hasLostRules, isBusy bool
+	// hasEndedRule is true if the published record may have a registered rule that only a pending change keeps there.
+	hasEndedRule bool
 }
 
 // clearanceTracker follows the work that keeps a tenant's version from being in force on the hosts of one loop. Its cost
@@ -72,6 +74,8 @@ type clearanceTracker struct {
 	isRequested       bool
 	// hasProgress is true if an exception may have ended since TakeClearanceProgress.
 	hasProgress bool
+	// A session that opens before awaitedUntil may be that of a host which blocks a wait.
+	awaitedUntil time.Duration
 }
 
 func newClearanceTracker(loop *Loop) *clearanceTracker {
@@ -196,6 +200,11 @@ func (t *clearanceTracker) handleAcknowledgement(session *Session) {
 	}
 	t.confirmOrder(session)
 	t.confirmBaseline(session)
+	t.publishIfAwaited(session)
+	if state.hasEndedRule {
+		state.hasEndedRule = len(state.changes) > 0
+		t.changedHostIDs[session.hostID] = true
+	}
 	if !state.isListed {
 		return
 	}
@@ -267,7 +276,10 @@ func (l *Loop) TakeClearanceProgress() bool {
 // previous call. The caller calls it at least after each RunTimers.
 func (f *Frontend) PublishClearance() *queryv1.Clearance {
 	positions := f.state.Positions.Clone()
-	clearance := &queryv1.Clearance{Epoch: positions.Epoch, Indexes: positions.Indexes}
+	clearance := &queryv1.Clearance{
+		Epoch: positions.Epoch, Indexes: positions.Indexes,
+		RegistrationSequence: f.registrars.sequence.Load(), Registrars: f.registrars.getPublishedNames(), Registrations: f.registrations,
+	}
 	exactVersions := map[uint64]uint64{}
 	for _, loop := range f.loops {
 		loop.clearance.collectExceptions(exactVersions)

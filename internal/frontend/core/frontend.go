@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
@@ -48,6 +49,9 @@ type Config struct {
 	ReadStopwatch func() time.Duration
 	// ChargeTenant receives the cost of each step that a tenant caused.
 	ChargeTenant func(tenantID uint64, cpuTime time.Duration, byteCount int)
+	// HandleRegistration is called when the result of GetRegistration or FindRegistrar has changed, and RequestClearance when a
+	// wait needs the next clearance. The loops call them concurrently. They must neither block nor call the frontend.
+	HandleRegistration, RequestClearance func()
 }
 
 // DefaultConfig returns the default parameters, without a name, for a loop whose steps take no time.
@@ -61,6 +65,9 @@ func DefaultConfig() Config {
 		RefreshBurst:    30 * time.Millisecond,
 		ReadStopwatch:   func() time.Duration { return 0 },
 		ChargeTenant:    func(uint64, time.Duration, int) {},
+
+		HandleRegistration: func() {},
+		RequestClearance:   func() {},
 	}
 }
 
@@ -105,6 +112,9 @@ type Frontend struct {
 	balancer   balancer
 	silences   peerSilences
 	stalls     stallMeter
+	registrars registrarSet
+	// registrations is queryv1.Clearance.registrations. It is immutable.
+	registrations []*queryv1.Registration
 
 	// standbyDelay is Settings.standby_delay_ms.
 	standbyDelay time.Duration
@@ -120,6 +130,7 @@ type Frontend struct {
 func New(config Config, state *model.State) *Frontend {
 	f := &Frontend{config: config, state: state, thresholds: offload.NewThresholds(config.Offload)}
 	f.balancer.frontend = f
+	f.registrars.frontend = f
 	f.membership.servers = state.Registry.Servers()
 	f.silences.hints = map[string]silenceHint{}
 	f.stable.reset(state.Positions)
@@ -173,6 +184,7 @@ func (f *Frontend) HandleSnapshot(shards []int) {
 	}
 	f.followServerList()
 	f.advanceStableVersions()
+	f.registrars.confirmReachedAnswers()
 }
 
 // HandleChange is called after the replica has applied the change at index of shard. It resolves and encodes nothing.
@@ -245,6 +257,7 @@ func (f *Frontend) followServerList() {
 func (f *Frontend) HandleBatchEnd(int) {
 	f.lastBatchAt = f.now
 	f.advanceStableVersions()
+	f.registrars.confirmReachedAnswers()
 	for _, loop := range f.loops {
 		if len(loop.sessions.waiting) <= maxWaitingSessionsPerBatch {
 			loop.sessions.activateWaiting()
@@ -312,16 +325,17 @@ func (f *Frontend) RunTimers(now, staleness time.Duration) {
 	}
 	f.retryWithheldPorts()
 	f.updateStandbyDelay()
+	f.registrars.update()
 	f.balancer.runTimers(f.now)
 	f.monitorGateways()
 	f.hintSilences()
 }
 
-// StartBarrier returns 0 unless a session awaits a linearizable read that has not started. The caller then starts
+// StartBarrier returns 0 unless the frontend awaits a linearizable read that has not started. The caller then starts
 // one, waits for the replica to reach its positions, and passes the result of this call to CompleteBarrier.
 func (f *Frontend) StartBarrier() (sequence uint64) {
 	isWaiting := func(loop *Loop) bool { return loop.sessions.requiredBarrier > f.startedBarrier }
-	if len(f.lastReadBarriers) == 0 && !slices.ContainsFunc(f.loops, isWaiting) {
+	if len(f.lastReadBarriers) == 0 && !slices.ContainsFunc(f.loops, isWaiting) && !f.NeedsBarrierForRegistrars() {
 		return 0
 	}
 	f.startedBarrier++

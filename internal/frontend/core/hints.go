@@ -53,6 +53,8 @@ type pendingHint struct {
 	portIDs      []uint64
 	changedShard uint32
 	changedIndex uint64
+	// isAwaited is true if a wait needs the host, and its frontend is silent.
+	isAwaited bool
 	// tokens has an element for each datagram since the content last grew.
 	tokens []sessiontick.Token
 }
@@ -215,6 +217,9 @@ func (h *hintSender) buildHint(standby *Standby) *sessionv1.Hint {
 	if _, isUnresponsive := slices.BinarySearch(f.silences.addresses, standby.primaryAddress); isUnresponsive {
 		hint.UnresponsiveAddress = standby.primaryAddress
 		hint.IsOutage = f.silences.isOutage
+	}
+	if standby.pending.isAwaited {
+		hint.AwaitedAddress = standby.primaryAddress
 	}
 	for _, portID := range standby.pending.portIDs {
 		port, exists := findPort(f.state, portID)

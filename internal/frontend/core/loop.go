@@ -135,6 +135,7 @@ func (l *Loop) runTimers(now time.Duration) {
 	l.sessions.activateWaiting()
 	l.sessions.forgetOldSessions()
 	l.clearance.followBaseline()
+	l.rules.reviewDeferredRules()
 	l.scheduler.deleteIdleQueues()
 	l.scheduler.overdueBefore = 0
 	l.scheduler.promotedBefore = 0

@@ -39,6 +39,7 @@ type directRule struct {
 	heldPeerHostID uint64
 	// reportedPath is unspecified until the host has reported one.
 	reportedPath sessionv1.RulePath
+	registration ruleRegistration
 
 	// A resolution before repeatedUntil counts as repeated.
 	repeatedUntil   time.Duration
@@ -107,8 +108,11 @@ type directRules struct {
 	thresholds  *offload.Thresholds
 	counters    *Counters
 	clearance   *clearanceTracker
+	registrars  *registrarSet
 	resolver    ruleResolver
 	invalidator ruleInvalidator
+	// deferred holds the stale rules that wait for their registration.
+	deferred []*directRule
 	// hops collects those of the current step.
 	hops              []Hop
 	maxTenantSetBytes int
@@ -122,6 +126,7 @@ func newDirectRules(f *Frontend, scheduler *scheduler, counters *Counters, clear
 		thresholds:        f.thresholds,
 		counters:          counters,
 		clearance:         clearance,
+		registrars:        &f.registrars,
 		resolver:          ruleResolver{state: f.state},
 		invalidator:       newRuleInvalidator(scheduler, clearance),
 		refreshBurst:      f.config.RefreshBurst * refreshShareDivisor,
@@ -265,6 +270,7 @@ func (d *directRules) withdrawRule(rule *directRule) {
 	d.clearance.addRuleChange(rule)
 	rules.table.Remove(rule.flow)
 	d.forgetRule(rule)
+	d.clearance.releaseRegistration(rule.entry.session)
 	if rule.isHeld {
 		rules.removedKeys = append(rules.removedKeys, rule.flow.Key)
 		d.scheduler.enqueueEntry(rule.entry, classRules)
@@ -354,6 +360,9 @@ func (d *directRules) refreshRules(entry *hostTenant, priority class, update *se
 	var isStepOver bool
 	previousCount := len(entry.rules.stale)
 	entry.rules.stale = slices.DeleteFunc(entry.rules.stale, func(rule *directRule) bool {
+		if rule.isRemoved || rule.class > priority {
+			return rule.isRemoved
+		}
 		waitingSince := max(rule.staleAt, entry.session.times.unblockedAt)
 		// Rules that hosts bring to a new session wait for the other sessions' starts, which is not their tenant's cost.
 		// A wait for its budget is.
@@ -362,13 +371,13 @@ func (d *directRules) refreshRules(entry *hostTenant, priority class, update *se
 		isDelayingChange := isTenantsDelay && rule.exactVersion != noVersionLimit
 		isOverdue := isDelayingChange && waitingSince < d.scheduler.overdueBefore
 		switch {
-		case rule.isRemoved:
-		case rule.class > priority:
-			return false
 		case isOverdue && !rule.isCoverageExact:
 			d.withdrawForBudget(rule)
 		case isStepOver:
 			d.scheduler.enqueueEntry(entry, rule.class)
+			return false
+		case !d.registerRule(rule):
+			d.deferRule(rule)
 			return false
 		case rule.isCoverageExact && (isOverdue || d.shouldNarrow(rule)):
 			rule.isStale = false
@@ -467,6 +476,9 @@ func (d *directRules) sendRule(rule *directRule, result ruleResult, update *sess
 	update.Rules = append(update.Rules, message)
 	if rule.isHeld {
 		d.counters.SliceChangeCount++
+		if rule.heldPeerHostID != result.peerHostID {
+			d.clearance.releaseRegistration(entry.session)
+		}
 	}
 	d.clearance.addRuleChange(rule)
 	rule.sent = result

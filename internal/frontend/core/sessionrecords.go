@@ -129,6 +129,7 @@ func (t *clearanceTracker) describeSession(session *Session) *queryv1.SessionRec
 		t.compactChanges(session)
 		record.ListedRules = t.listRules(session)
 	}
+	record.RegisteredRules = t.listRegisteredRules(session)
 	return record
 }
 

@@ -26,6 +26,8 @@ type Counters struct {
 	// OverBudgetRuleCount counts the rules that were withdrawn for their tenant's time or memory budget.
 	OverBudgetRuleCount uint64
 	NarrowedRuleCount   uint64
+	// UnregisteredRuleCount counts the rules that were withdrawn because no registrar answered in time.
+	UnregisteredRuleCount uint64
 }
 
 // Statistics describes the loop's present state.

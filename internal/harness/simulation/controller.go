@@ -9,6 +9,7 @@ import (
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/replication/feed"
@@ -27,8 +28,11 @@ type controller struct {
 	// isPoolMisjudged makes the stable position and the membership ignore the gateways' lag and
 	// crashes. They are optimizations, so every promise must hold without them.
 	isPoolMisjudged bool
-	status          model.FeedStatus
-	subscribers     []*subscriber
+	// announcesFrontends adds the frontends to the membership, so that they can choose registrars.
+	announcesFrontends bool
+	recentVersions     [shardCount]machine.RecentVersions
+	status             model.FeedStatus
+	subscribers        []*subscriber
 }
 
 func newController(s *simulation) *controller {
@@ -78,6 +82,7 @@ func (c *controller) writeWithAddresses(
 	c.statistics["writes"]++
 	c.oracle.recordWrite(result.TenantID, operations, result.Results)
 	c.commitChange(shard, result.Change)
+	c.recentVersions[shard].AddWrite(&result, uint64(len(c.logs[shard])))
 	c.publishStatus()
 	return result.Results
 }
@@ -111,9 +116,14 @@ func (c *controller) publishStatus() {
 			Name: g.name, State: state, Info: &feedv1.MemberInfo{Address: g.address.String()},
 		})
 	}
+	if c.announcesFrontends {
+		membership.Frontends = c.listFrontendMembers()
+	}
 	c.status = model.FeedStatus{Stable: c.status.Stable.Advance(acknowledged), Membership: membership}
 	for _, f := range c.frontends {
-		f.receiveStatus()
+		if !c.announcesFrontends || !f.isFeedCut {
+			f.receiveStatus()
+		}
 	}
 }
 

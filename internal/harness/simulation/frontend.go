@@ -24,8 +24,11 @@ type frontend struct {
 	// handleStep, if not nil, is called after each step of a loop.
 	handleStep func()
 	// The linearizable read for barrierSequence returned barrierPositions. The sequence is 0 if none is pending.
-	barrierSequence  uint64
-	barrierPositions model.Positions
+	barrierSequence      uint64
+	barrierPositions     model.Positions
+	maxRegistrationDelay time.Duration
+	// isHiddenFromPeers drops the registrations for this frontend. withholdsClearances stops those, but not its other reports.
+	isHiddenFromPeers, withholdsClearances bool
 }
 
 // drawFrontendConfig returns parameters with which a few packets get a direct rule, and rules are withdrawn and evicted.
@@ -54,6 +57,7 @@ func (s *simulation) drawFrontendConfig() core.Config {
 func newFrontend(s *simulation, index int, config core.Config) *frontend {
 	config.Name = fmt.Sprintf("frontend-%d", index)
 	f := &frontend{config: config, address: netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(1+index))}
+	f.config.HandleRegistration = func() { s.scheduleAfter(0, f.sendRegistration) }
 	f.subscriber = newSubscriber(s, config.Name, f.poll)
 	f.start()
 	f.runTimers()

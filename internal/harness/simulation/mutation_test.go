@@ -159,7 +159,7 @@ var churnMutations = []mutation{
 
 // waitMutations are caught by TestWaitHistories. Each removes one condition of the in-force rule.
 var waitMutations = []mutation{
-	{"wait_ignores_frontend_clearance", "controller/clearance/evaluate.go", "!source.latest.Covers(version)", makeFalse, waitPromises},
+	{"wait_ignores_frontend_clearance", "controller/clearance/evaluate.go", "source.latest.Covers(version)", makeTrue, waitPromises},
 	{
 		"wait_trusts_unlisted_process", "controller/clearance/evaluate.go", "source.latest.ProcessId != server.ProcessId", makeFalse,
 		waitPromises,
@@ -175,7 +175,7 @@ var waitMutations = []mutation{
 		"wait_orders_processes_by_number", "controller/clearance/sessions.go", "s.agentProcessID == other.agentProcessID", makeTrue,
 		waitPromises,
 	},
-	{"wait_settles_listed_host", "controller/clearance/evaluate.go", "t.isResponsive(hostID)", makeTrue, waitPromises},
+	{"wait_settles_listed_host", "controller/clearance/evaluate.go", "latest.listing != nil", makeFalse, waitPromises},
 
 	{"clearance_omits_pending_change", "frontend/core/clearance.go", "addException(change.tenantID, change.exactVersion)", skip, waitPromises},
 	{"clearance_omits_stale_rule", "frontend/core/clearance.go", "addException(entry.tenant.id, limit)", skip, waitPromises},
@@ -241,6 +241,27 @@ var serverMutations = []mutation{
 	{"handover_omits_later_port_change", "frontend/core/handover.go", "len(t.inherited.byID) == 0", makeTrue, waitPromises},
 }
 
+// registrarMutations are caught by TestRegistrarHistories. Each removes one condition under which a wait skips a frontend.
+var registrarMutations = []mutation{
+	{"skip_with_one_registrar", "controller/clearance/skipping.go", "latest.Registrars, isMissing", "latest.Registrars[:min(len(latest.Registrars), map[bool]int{false: 2, true: 1}[MUTATED])], isMissing", waitPromises},
+	{"skip_with_lagging_registrar", "controller/clearance/skipping.go", "!registrar.latest.HasReached(version)", makeFalse, waitPromises},
+	{"skip_ignores_later_registration", "controller/clearance/skipping.go", "registration.Sequence > latest.RegistrationSequence", makeFalse, waitPromises},
+	{"skip_ignores_registered_pair", "controller/clearance/skipping.go", "frontendsByRule[key.reverse()] != nil", makeFalse, waitPromises},
+	{"skip_ignores_listed_peer", "controller/clearance/skipping.go", "t.rules.isStale(key.reverse(), query.Version.Version)", makeFalse, waitPromises},
+	{"skip_ignores_port_change", "controller/clearance/skipping.go", "!finished.Covers(change.HistoryPoint)", makeFalse, waitPromises},
+	{"skip_ignores_short_history", "controller/clearance/skipping.go", "finished.Covers(query.History.Start)", makeTrue, waitPromises},
+	{"skip_ignores_exception", "controller/clearance/skipping.go", "f.latest.GetExactVersion(version.TenantId)", "max(ORIGINAL, map[bool]uint64{true: version.Version}[MUTATED])", waitPromises},
+	{"history_omits_subnet_change", "controller/machine/recent_versions.go", "result.ChangesSubnets", makeFalse, waitPromises},
+
+	{"rule_precedes_registration", "frontend/core/rules.go", "!d.registerRule(rule)", "(ORIGINAL && !MUTATED)", waitPromises},
+	{"rule_precedes_barrier", "frontend/core/registrars.go", "positions.Indexes[shard] >= answer.Indexes[shard]", makeTrue, waitPromises},
+	{"record_omits_unsent_rule", "frontend/core/registeredrules.go", "peerHostID != 0 {", "!MUTATED && ORIGINAL", waitPromises},
+	{"unverified_registrar_answers", "frontend/core/registrars.go", "f.state.IsUnverified", makeFalse, waitPromises},
+	{"drop_precedes_answer", "frontend/core/registrars.go", "slices.Min(r.confirmedSequences) >= r.dropSequence", makeTrue, waitPromises},
+	{"drop_precedes_read", "frontend/core/registrars.go", "f.hasReadAllShards(r.dropBarrier)", makeTrue, waitPromises},
+	{"skipped_frontend_answers_barrier", "frontend/core/registrars.go", "r.update(); len(r.names) > 0", "r.update(); !MUTATED && len(r.names) > 0", waitPromises},
+}
+
 // outsideMutations are caught by TestOutsideHistories.
 var outsideMutations = []mutation{
 	{"reuse_ignores_uplinks", "controller/catalog/reservations.go", "reservation.ReleaseVersion <= minVersion", makeTrue, "isolation"},
@@ -259,7 +280,7 @@ const mutationVariable = "SIMULATION_MUTATION"
 // switched by mutationVariable. The production files themselves have no such switches.
 func buildMutantBinary(t *testing.T) string {
 	sources := map[string]string{}
-	for _, current := range slices.Concat(mutations, waitMutations, serverMutations, outsideMutations, churnMutations) {
+	for _, current := range slices.Concat(mutations, waitMutations, serverMutations, registrarMutations, outsideMutations, churnMutations) {
 		path, err := filepath.Abs(filepath.Join("../..", current.file))
 		require.NoError(t, err)
 		if sources[path] == "" {
@@ -298,6 +319,7 @@ func TestRemovedCheckIsCaught(t *testing.T) {
 	runMutants(t, binaryPath, mutations, "TestRandomHistories", Run)
 	runMutants(t, binaryPath, churnMutations, "TestChurnHistories", RunChurn)
 	runMutants(t, binaryPath, serverMutations, "TestServerHistories", RunServers)
+	runMutants(t, binaryPath, registrarMutations, "TestRegistrarHistories", RunRegistrars)
 	runMutants(t, binaryPath, outsideMutations, "TestOutsideHistories", RunOutside)
 	runMutants(t, binaryPath, waitMutations, "TestWaitHistories", RunWaits)
 }

@@ -67,26 +67,32 @@ var serverScripts = [][]episodeStep{
 // are removed and start from stale sources. Losses are not judged.
 func RunServers(seed uint64, trace io.Writer) (statistics Statistics, violation error) {
 	return runHistory(seed, trace, func(s *simulation) {
-		set := s.startServerList()
-		s.scheduleAt(activeDuration+maxFaultDuration, func() {
-			for _, sent := range s.oracle.packets {
-				sent.isExempt = true
-			}
-		})
-		// Ports change only by script, because a changed port on a host that is cut off would block every wait.
-		s.workload = &workload{simulation: s, tenantIDs: map[string]uint64{}}
-		s.workload.changeTenant(tenantNames[0])
-		// Most histories have direct rules only by script too, because one between two such hosts would do the same.
-		if s.drawChance(0.2) {
-			s.scheduleRepeatedly(100*time.Millisecond, s.workload.startFlow)
-		}
-		s.scheduleRepeatedly(50*time.Millisecond, func() { set.drawSend()() })
+		set := s.startServerHistory()
 		// An old disk is safe unless a removed server answers a peer barrier.
 		hasRollbacks := s.drawChance(0.25)
 		for start := 600 * time.Millisecond; start+episodeDuration/2 < activeDuration; start += episodeDuration {
 			s.scheduleAt(start, func() { set.startEpisode(hasRollbacks) })
 		}
 	})
+}
+
+// startServerHistory starts the server list, and the workload on which episodes act.
+func (s *simulation) startServerHistory() *serverSet {
+	set := s.startServerList()
+	s.scheduleAt(activeDuration+maxFaultDuration, func() {
+		for _, sent := range s.oracle.packets {
+			sent.isExempt = true
+		}
+	})
+	// Ports change only by script, because a changed port on a host that is cut off would block every wait.
+	s.workload = &workload{simulation: s, tenantIDs: map[string]uint64{}}
+	s.workload.changeTenant(tenantNames[0])
+	// Most histories have direct rules only by script too, because one between two such hosts would do the same.
+	if s.drawChance(0.2) {
+		s.scheduleRepeatedly(100*time.Millisecond, s.workload.startFlow)
+	}
+	s.scheduleRepeatedly(50*time.Millisecond, func() { set.drawSend()() })
+	return set
 }
 
 // drawSend returns a function that sends a packet of one random connection.
@@ -109,10 +115,21 @@ func (set *serverSet) startEpisode(hasRollbacks bool) {
 	} else if set.drawChance(0.1) {
 		e.startPositions.Indexes[model.SystemShard] = uint64(1 + len(set.hosts)) // Before the list.
 	}
-	script := drawSubset(set.simulation, 0.95, drawElement(set.simulation, serverScripts...)...)
+	e.runScript(set.drawScript(serverScripts))
+}
+
+// drawScript returns one of scripts, with steps omitted and inserted at random.
+func (set *serverSet) drawScript(scripts [][]episodeStep) []episodeStep {
+	script := drawSubset(set.simulation, 0.95, drawElement(set.simulation, scripts...)...)
 	if set.drawChance(0.3) {
-		script = slices.Insert(script, set.random.IntN(len(script)+1), drawElement(set.simulation, drawElement(set.simulation, serverScripts...)...))
+		script = slices.Insert(script, set.random.IntN(len(script)+1), drawElement(set.simulation, drawElement(set.simulation, scripts...)...))
 	}
+	return script
+}
+
+// runScript schedules the steps, and the end of their faults.
+func (e *episode) runScript(script []episodeStep) {
+	set := e.serverSet
 	dueAt, maxInterval := set.now, (e.end-set.now)/time.Duration(len(script)+2)
 	for _, step := range script {
 		set.scheduleAt(dueAt, func() { step(e) })
@@ -204,10 +221,7 @@ func (e *episode) removeServer(server *listedServer) {
 func removePeerAndDeliver(e *episode) {
 	partitionPeer(e)
 	removePeer(e)
-	if peer := e.peer; peer.isRunning() {
-		peer.applyRecords(peer.state, model.SystemShard, uint64(len(e.controller.logs[model.SystemShard])), peer.observer)
-		peer.handleAdvance()
-	}
+	e.peer.deliverSystemShard()
 }
 
 func (e *episode) stallTenants(server *listedServer) {

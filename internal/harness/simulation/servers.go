@@ -124,9 +124,13 @@ func (l *listedServer) startMember() {
 		handover = l.handovers[count-1]
 		l.frontend.core.InheritSessions(handover)
 	}
+	var preparePeerBarrier func() error
+	if l.frontend != nil {
+		preparePeerBarrier = l.frontend.core.PreparePeerBarrier
+	}
 	l.member = listing.NewMember(listing.Config{
 		Role: l.role, Name: l.name, Address: l.address, ProcessID: l.processID, Saved: l.savedRemovals[len(l.savedRemovals)-1],
-		PredecessorID: handover.GetProcessId(),
+		PredecessorID: handover.GetProcessId(), PreparePeerBarrier: preparePeerBarrier,
 	}, l.state)
 	l.member.HandleListChange()
 	l.isReading, l.isPeerAsked, l.isSaving, l.unverifiedSince = false, false, false, l.now

@@ -40,6 +40,8 @@ func TestWaitHistories(t *testing.T) { runSeeds(t, RunWaits) }
 
 func TestServerHistories(t *testing.T) { runSeeds(t, RunServers) }
 
+func TestRegistrarHistories(t *testing.T) { runSeeds(t, RunRegistrars) }
+
 func TestOutsideHistories(t *testing.T) { runSeeds(t, RunOutside) }
 
 func runSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Statistics, error)) {

@@ -80,7 +80,7 @@ func (w *waiter) publishPeriodically(link *clearanceLink, interval time.Duration
 }
 
 func (w *waiter) publishClearance(link *clearanceLink) {
-	if !link.isRunning() || link.isFeedCut {
+	if !link.isRunning() || link.isFeedCut || link.withholdsClearances {
 		return
 	}
 	published := link.core.PublishClearance()
@@ -149,21 +149,27 @@ func (w *waiter) evaluateWait(list *model.ServerList, tenantID, version uint64) 
 	awaited := &queryv1.AwaitedVersion{
 		TenantId: tenantID, Version: version, Shard: uint32(model.ShardOfID(tenantID)), Index: w.oracle.tenants[tenantID][version].logIndex,
 	}
-	if !w.checkServers(list, awaited) {
+	start, published := w.table.CheckFrontends(list, awaited)
+	if published != nil || !w.checkServers(list, awaited) {
 		return false
 	}
 	query := clearance.Query{List: list, Version: awaited, IsSelective: version%2 == 0}
+	query.History = w.controller.recentVersions[awaited.Shard].ListPortChanges(tenantID, start, model.HistoryPoint{Index: awaited.Index, Version: version})
 	for _, h := range w.hosts {
 		query.HostIDs = append(query.HostIDs, h.id)
 	}
 	query.DepartedHostIDs = query.HostIDs
-	result := w.table.Evaluate(query)
+	result, _ := w.table.Evaluate(query)
 	hasReported := func(hostID uint64) bool {
 		return w.usesReports && w.oracle.getReportedVersion(hostID, tenantID, w.now) >= version
 	}
 	isPending := func(hostID uint64) bool { return !hasReported(hostID) && w.hasHeldTenant(hostID, tenantID, version) }
-	if result == nil || slices.ContainsFunc(result.UntrackedHostIDs, isPending) || result.HasStalePair(hasReported) {
+	if result == nil || slices.ContainsFunc(slices.Concat(result.UntrackedHostIDs, result.UnobservedHostIDs), isPending) ||
+		len(result.ListBlockingPairs(hasReported)) > 0 {
 		return false
+	}
+	if start.Index < awaited.Index {
+		w.statistics["waits_without_frontend"]++
 	}
 	for _, h := range w.hosts {
 		w.verifyHost(h, tenantID, version, slices.Contains(result.SettledHostIDs, h.id))

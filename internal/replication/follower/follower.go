@@ -18,6 +18,7 @@ import (
 	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/base/notify"
@@ -51,8 +52,12 @@ type Config struct {
 	// GetInfo and HandleQuery are those of link.ClientConfig.
 	GetInfo     func() *feedv1.MemberInfo
 	HandleQuery func(ctx context.Context, query []byte) ([]byte, error)
-	// PredecessorID is that of listing.Config.
-	PredecessorID uint64
+	// AnswerRegistration and HandleAwaitedHosts are those of link.ClientConfig.
+	AnswerRegistration func(*queryv1.Registration) (*queryv1.RegistrationAnswer, error)
+	HandleAwaitedHosts func(*queryv1.AwaitedHosts)
+	// PredecessorID and PreparePeerBarrier are those of listing.Config. The latter is called with the write lock held.
+	PredecessorID      uint64
+	PreparePeerBarrier func() error
 	// FeedListener, if set, serves the feed and tunnels to other members.
 	FeedListener net.Listener
 	// Monitor, if set, receives the replica's metrics.
@@ -109,7 +114,9 @@ func NewFollower(config Config) *Follower {
 		GetInfo:      f.getInfo,
 		HandleQuery:  f.handleQuery,
 
-		AnswerPeerBarrier: f.answerPeerBarrier,
+		AnswerPeerBarrier:  f.answerPeerBarrier,
+		AnswerRegistration: config.AnswerRegistration,
+		HandleAwaitedHosts: config.HandleAwaitedHosts,
 	})
 	f.lister = newLister(f)
 	if config.Monitor != nil {

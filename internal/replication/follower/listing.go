@@ -54,7 +54,7 @@ func newLister(f *Follower) *lister {
 	identity := f.config.Credentials.Identity()
 	return &lister{follower: f, store: store, member: listing.NewMember(listing.Config{
 		Role: string(identity.Role), Name: identity.Name, ProcessID: f.GetProcessID(), PredecessorID: f.config.PredecessorID,
-		Saved: listing.Removal{Epoch: saved.GetEpoch(), Index: saved.GetIndex()},
+		Saved: listing.Removal{Epoch: saved.GetEpoch(), Index: saved.GetIndex()}, PreparePeerBarrier: f.config.PreparePeerBarrier,
 	}, f.State)}
 }
 

@@ -8,12 +8,19 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/replication/feed"
 )
 
-// awaitedVersionLifetime is how long a frontend watches for an awaited version. The heartbeats carry a later clearance.
-const awaitedVersionLifetime = 2 * time.Second
+const (
+	// awaitedVersionLifetime is how long a frontend watches for an awaited version. The heartbeats carry a later clearance.
+	awaitedVersionLifetime = 2 * time.Second
+	// minFrontendSilence shows that a frontend has missed a heartbeat.
+	minFrontendSilence = feed.HeartbeatInterval * 3 / 2
+)
 
 // ComputeClearanceInterval returns the least time between two requests for clearances, and between two answers of one
 // frontend. It limits a controller to 20,000 such messages per second in each direction.
@@ -52,10 +59,8 @@ func (q *clearanceQueue) takeClearance() *queryv1.Clearance {
 	if latest == nil {
 		return nil
 	}
-	message := &queryv1.Clearance{
-		ProcessId: latest.ProcessId, Epoch: latest.Epoch, Indexes: latest.Indexes, Exceptions: latest.Exceptions,
-		IsComplete: !q.isCompleteSent, Sessions: slices.Collect(maps.Values(q.unsentSessions)),
-	}
+	message := latest.CopyWithoutSessions()
+	message.IsComplete, message.Sessions = !q.isCompleteSent, slices.Collect(maps.Values(q.unsentSessions))
 	q.unsent, q.unsentSessions, q.isCompleteSent = nil, nil, true
 	return message
 }
@@ -79,6 +84,7 @@ func (c *Client) PublishClearance(change *queryv1.Clearance, describeSessions fu
 	now := time.Now()
 	var allSessions []*queryv1.SessionRecord
 	var isAwaited bool
+	isUrgent := c.isClearanceUrgent.Swap(false)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, current := range c.uplinks {
@@ -97,7 +103,7 @@ func (c *Client) PublishClearance(change *queryv1.Clearance, describeSessions fu
 			queue.addSessions(allSessions)
 			queue.hasStarted = true
 		}
-		if queue.removeAwaited(change, now) {
+		if queue.removeAwaited(change, now) || isUrgent {
 			current.requests.wake()
 		}
 		isAwaited = isAwaited || len(queue.awaited) > 0
@@ -113,6 +119,12 @@ func (c *Client) RequestClearance() {
 	}
 }
 
+// RequestUrgentClearance fires ClearanceDue, and has the next clearance sent to every controller at once.
+func (c *Client) RequestUrgentClearance() {
+	c.isClearanceUrgent.Store(true)
+	c.ClearanceDue.Broadcast()
+}
+
 // TakeSupersededSessions returns the sessions that the controllers have found superseded since the previous call.
 func (c *Client) TakeSupersededSessions() []*queryv1.SessionRecord {
 	c.mutex.Lock()
@@ -122,8 +134,13 @@ func (c *Client) TakeSupersededSessions() []*queryv1.SessionRecord {
 	return records
 }
 
-// receiveClearanceRequests takes the awaited versions and the superseded sessions of frame.
+// receiveClearanceRequests takes the awaited versions and hosts, and the superseded sessions, of frame.
 func (u *uplink) receiveClearanceRequests(frame *feedv1.Frame) {
+	if handle := u.client.config.HandleAwaitedHosts; handle != nil {
+		for _, awaited := range frame.AwaitedHosts {
+			handle(awaited)
+		}
+	}
 	if len(frame.AwaitedVersions)+len(frame.SupersededSessions) == 0 {
 		return
 	}
@@ -173,6 +190,24 @@ func (h *Hub) sendAwaitedVersions(ctx context.Context) {
 		h.mutex.Unlock()
 		_ = notify.Sleep(ctx, ComputeClearanceInterval(frontendCount)) // The loop ends with ctx.
 	}
+}
+
+// SendAwaitedHosts asks the other frontends to take over hostIDs from the one with name, if that has been silent for
+// minFrontendSilence. It reports whether it has.
+func (h *Hub) SendAwaitedHosts(name string, hostIDs []uint64) (isSent bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	silent := h.findRecord(&statev1.ListedServer{Role: model.RoleFrontend, Name: name})
+	if silent == nil || time.Since(silent.LastContact) < minFrontendSilence {
+		return false
+	}
+	awaited := &queryv1.AwaitedHosts{FrontendAddress: silent.Info.GetAddress(), HostIds: hostIDs}
+	for identity, record := range h.members {
+		if identity.Role == auth.RoleFrontend && record != silent && record.link != nil && record.IsResponsive() {
+			record.link.frames.send(func(frame *feedv1.Frame) { frame.AwaitedHosts = append(frame.AwaitedHosts, awaited) })
+		}
+	}
+	return true
 }
 
 // SendSupersededSessions lets the frontend with name evict sessions. It drops them if that frontend is unresponsive.

@@ -40,6 +40,10 @@ type ClientConfig struct {
 	HandleQuery func(ctx context.Context, query []byte) ([]byte, error)
 	// AnswerPeerBarrier serves the RequestPeerBarrier of another member.
 	AnswerPeerBarrier func(peer auth.Identity, request *feedv1.PeerBarrierRequest) (model.Positions, error)
+	// AnswerRegistration serves the RegistrarLink of another frontend, and HandleAwaitedHosts takes what a controller has passed
+	// to SendAwaitedHosts. Both are nil for a gateway.
+	AnswerRegistration func(*queryv1.Registration) (*queryv1.RegistrationAnswer, error)
+	HandleAwaitedHosts func(*queryv1.AwaitedHosts)
 }
 
 // Client maintains the links of one member. Its methods are safe for concurrent use.
@@ -64,6 +68,8 @@ type Client struct {
 	// ClearanceDue fires when a frontend should call PublishClearance, which it need not unless isClearanceAwaited is true.
 	ClearanceDue       notify.Signal
 	isClearanceAwaited atomic.Bool
+	// isClearanceUrgent is true from RequestUrgentClearance to the next PublishClearance.
+	isClearanceUrgent atomic.Bool
 
 	mutex   sync.Mutex
 	uplinks []*uplink

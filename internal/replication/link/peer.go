@@ -81,6 +81,8 @@ func (c *Client) ServePeers(ctx context.Context, listener net.Listener, source *
 		case err != nil:
 		case hello.TunnelTarget != "":
 			err = c.serveTunnel(ctx, conn, &hello)
+		case hello.SendsRegistrations:
+			err = c.serveRegistrations(conn)
 		case hello.PeerBarrier != nil:
 			err = c.servePeerBarrier(conn, hello.PeerBarrier)
 		default:

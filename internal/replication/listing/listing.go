@@ -10,6 +10,8 @@
 //     withdraws its confirmation of the list until shard 0 has recorded the barrier, and the previous process cannot confirm
 //     that later list. So no wait combines an old publication of the previous process with a new one of the peer.
 //
+// A frontend that a wait may have skipped answers only after it has caught up with a server that the wait has counted.
+//
 // A peer that has been removed, and does not know it, is behind some waits. A server therefore saves each removal before it
 // confirms the list, and accepts no barrier from a peer that lacks the saved one.
 package listing
@@ -42,6 +44,9 @@ type Config struct {
 	PredecessorID uint64
 	// Saved is the removal on the server's disk, or the zero value.
 	Saved Removal
+	// PreparePeerBarrier returns an error while the replica may be behind a wait that has skipped this server. It is nil for a
+	// server that no wait skips.
+	PreparePeerBarrier func() error
 }
 
 // Member is the state of one process. Its methods need exclusive access to the replica.
@@ -201,6 +206,11 @@ func (m *Member) AnswerPeerBarrier(role, name string, request *feedv1.PeerBarrie
 		return model.Positions{}, fmt.Errorf("the server list has no %s %s at address %q", role, name, request.Address)
 	case !m.getAppliedRemoval().Covers(Removal{request.Epoch, request.RemovalIndex}):
 		return model.Positions{}, fmt.Errorf("the peer lacks the removal at index %d of epoch %d", request.RemovalIndex, request.Epoch)
+	}
+	if prepare := m.config.PreparePeerBarrier; prepare != nil {
+		if err := prepare(); err != nil {
+			return model.Positions{}, err
+		}
 	}
 	m.peerBarrierCount++
 	return m.state.Positions.Clone(), nil

@@ -91,9 +91,11 @@ type Hello struct {
 	// The number of members that the tunnel has passed already.
 	HopCount uint32 `protobuf:"varint,3,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
 	// If set, the receiving member answers with one PeerBarrier and closes the connection. Since feature version 5.
-	PeerBarrier   *PeerBarrierRequest `protobuf:"bytes,4,opt,name=peer_barrier,json=peerBarrier,proto3" json:"peer_barrier,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PeerBarrier *PeerBarrierRequest `protobuf:"bytes,4,opt,name=peer_barrier,json=peerBarrier,proto3" json:"peer_barrier,omitempty"`
+	// If true, a frontend sends query.Registration messages, and the receiving frontend answers each. Since feature version 5.
+	SendsRegistrations bool `protobuf:"varint,10,opt,name=sends_registrations,json=sendsRegistrations,proto3" json:"sends_registrations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -145,6 +147,13 @@ func (x *Hello) GetPeerBarrier() *PeerBarrierRequest {
 		return x.PeerBarrier
 	}
 	return nil
+}
+
+func (x *Hello) GetSendsRegistrations() bool {
+	if x != nil {
+		return x.SendsRegistrations
+	}
+	return false
 }
 
 // PeerBarrierRequest comes from a member that has started and reaches no quorum.
@@ -760,8 +769,10 @@ type Frame struct {
 	AwaitedVersions []*v11.AwaitedVersion `protobuf:"bytes,50,rep,name=awaited_versions,json=awaitedVersions,proto3" json:"awaited_versions,omitempty"`
 	// Closed sessions of this frontend that a session elsewhere supersedes, without their rules. It may evict them.
 	SupersededSessions []*v11.SessionRecord `protobuf:"bytes,51,rep,name=superseded_sessions,json=supersededSessions,proto3" json:"superseded_sessions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A frontend asks those of these hosts that have their standby connection with it to move their session there.
+	AwaitedHosts  []*v11.AwaitedHosts `protobuf:"bytes,52,rep,name=awaited_hosts,json=awaitedHosts,proto3" json:"awaited_hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
@@ -916,6 +927,13 @@ func (x *Frame) GetAwaitedVersions() []*v11.AwaitedVersion {
 func (x *Frame) GetSupersededSessions() []*v11.SessionRecord {
 	if x != nil {
 		return x.SupersededSessions
+	}
+	return nil
+}
+
+func (x *Frame) GetAwaitedHosts() []*v11.AwaitedHosts {
+	if x != nil {
+		return x.AwaitedHosts
 	}
 	return nil
 }
@@ -1405,11 +1423,13 @@ var File_fathom_feed_v1_feed_proto protoreflect.FileDescriptor
 
 const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19fathom/feed/v1/feed.proto\x12\x0efathom.feed.v1\x1a\x1dfathom/feed/v1/failures.proto\x1a\x1bfathom/feed/v1/member.proto\x1a\x1ffathom/query/v1/clearance.proto\x1a\x1bfathom/query/v1/query.proto\x1a\x1dfathom/state/v1/servers.proto\x1a\x1ffathom/witness/v1/witness.proto\"\x96\x01\n" +
+	"\x19fathom/feed/v1/feed.proto\x12\x0efathom.feed.v1\x1a\x1dfathom/feed/v1/failures.proto\x1a\x1bfathom/feed/v1/member.proto\x1a\x1ffathom/query/v1/clearance.proto\x1a\x1bfathom/query/v1/query.proto\x1a\x1dfathom/state/v1/servers.proto\x1a\x1ffathom/witness/v1/witness.proto\"\xc7\x01\n" +
 	"\x05Hello\x12#\n" +
 	"\rtunnel_target\x18\x02 \x01(\tR\ftunnelTarget\x12\x1b\n" +
 	"\thop_count\x18\x03 \x01(\rR\bhopCount\x12E\n" +
-	"\fpeer_barrier\x18\x04 \x01(\v2\".fathom.feed.v1.PeerBarrierRequestR\vpeerBarrierJ\x04\b\x01\x10\x02\"i\n" +
+	"\fpeer_barrier\x18\x04 \x01(\v2\".fathom.feed.v1.PeerBarrierRequestR\vpeerBarrier\x12/\n" +
+	"\x13sends_registrations\x18\n" +
+	" \x01(\bR\x12sendsRegistrationsJ\x04\b\x01\x10\x02\"i\n" +
 	"\x12PeerBarrierRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -1463,7 +1483,7 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\xbb\b\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\xff\b\n" +
 	"\x05Frame\x129\n" +
 	"\n" +
 	"rejections\x18\x01 \x03(\v2\x19.fathom.feed.v1.RejectionR\n" +
@@ -1487,7 +1507,8 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\bprogress\x18\x1f \x01(\v2\x1b.fathom.witness.v1.ProgressR\bprogress\x12,\n" +
 	"\x12is_request_overdue\x18\r \x01(\bR\x10isRequestOverdue\x12J\n" +
 	"\x10awaited_versions\x182 \x03(\v2\x1f.fathom.query.v1.AwaitedVersionR\x0fawaitedVersions\x12O\n" +
-	"\x13superseded_sessions\x183 \x03(\v2\x1e.fathom.query.v1.SessionRecordR\x12supersededSessionsB#\n" +
+	"\x13superseded_sessions\x183 \x03(\v2\x1e.fathom.query.v1.SessionRecordR\x12supersededSessions\x12B\n" +
+	"\rawaited_hosts\x184 \x03(\v2\x1d.fathom.query.v1.AwaitedHostsR\fawaitedHostsB#\n" +
 	"!_needs_immediate_acknowledgements\"b\n" +
 	"\tRejection\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12\x14\n" +
@@ -1573,6 +1594,7 @@ var file_fathom_feed_v1_feed_proto_goTypes = []any{
 	(*Query)(nil),              // 27: fathom.feed.v1.Query
 	(*v11.AwaitedVersion)(nil), // 28: fathom.query.v1.AwaitedVersion
 	(*v11.SessionRecord)(nil),  // 29: fathom.query.v1.SessionRecord
+	(*v11.AwaitedHosts)(nil),   // 30: fathom.query.v1.AwaitedHosts
 }
 var file_fathom_feed_v1_feed_proto_depIdxs = []int32{
 	2,  // 0: fathom.feed.v1.Hello.peer_barrier:type_name -> fathom.feed.v1.PeerBarrierRequest
@@ -1604,14 +1626,15 @@ var file_fathom_feed_v1_feed_proto_depIdxs = []int32{
 	21, // 26: fathom.feed.v1.Frame.progress:type_name -> fathom.witness.v1.Progress
 	28, // 27: fathom.feed.v1.Frame.awaited_versions:type_name -> fathom.query.v1.AwaitedVersion
 	29, // 28: fathom.feed.v1.Frame.superseded_sessions:type_name -> fathom.query.v1.SessionRecord
-	11, // 29: fathom.feed.v1.Batch.records:type_name -> fathom.feed.v1.Record
-	14, // 30: fathom.feed.v1.SnapshotChunk.start:type_name -> fathom.feed.v1.SnapshotStart
-	16, // 31: fathom.feed.v1.Heartbeat.offers:type_name -> fathom.feed.v1.ShardOffer
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	30, // 29: fathom.feed.v1.Frame.awaited_hosts:type_name -> fathom.query.v1.AwaitedHosts
+	11, // 30: fathom.feed.v1.Batch.records:type_name -> fathom.feed.v1.Record
+	14, // 31: fathom.feed.v1.SnapshotChunk.start:type_name -> fathom.feed.v1.SnapshotStart
+	16, // 32: fathom.feed.v1.Heartbeat.offers:type_name -> fathom.feed.v1.ShardOffer
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_fathom_feed_v1_feed_proto_init() }

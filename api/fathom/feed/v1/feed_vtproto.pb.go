@@ -31,6 +31,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.TunnelTarget = m.TunnelTarget
 	r.HopCount = m.HopCount
 	r.PeerBarrier = m.PeerBarrier.CloneVT()
+	r.SendsRegistrations = m.SendsRegistrations
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -329,6 +330,17 @@ func (m *Frame) CloneVT() *Frame {
 		}
 		r.SupersededSessions = tmpContainer
 	}
+	if rhs := m.AwaitedHosts; rhs != nil {
+		tmpContainer := make([]*v11.AwaitedHosts, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v11.AwaitedHosts }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v11.AwaitedHosts)
+			}
+		}
+		r.AwaitedHosts = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -512,6 +524,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if !this.PeerBarrier.EqualVT(that.PeerBarrier) {
+		return false
+	}
+	if this.SendsRegistrations != that.SendsRegistrations {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -990,6 +1005,27 @@ func (this *Frame) EqualVT(that *Frame) bool {
 			}
 		}
 	}
+	if len(this.AwaitedHosts) != len(that.AwaitedHosts) {
+		return false
+	}
+	for i, vx := range this.AwaitedHosts {
+		vy := that.AwaitedHosts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v11.AwaitedHosts{}
+			}
+			if q == nil {
+				q = &v11.AwaitedHosts{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*v11.AwaitedHosts) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1250,6 +1286,16 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SendsRegistrations {
+		i--
+		if m.SendsRegistrations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.PeerBarrier != nil {
 		size, err := m.PeerBarrier.MarshalToSizedBufferVT(dAtA[:i])
@@ -1900,6 +1946,32 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AwaitedHosts) > 0 {
+		for iNdEx := len(m.AwaitedHosts) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.AwaitedHosts[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.AwaitedHosts[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if len(m.SupersededSessions) > 0 {
 		for iNdEx := len(m.SupersededSessions) - 1; iNdEx >= 0; iNdEx-- {
@@ -2567,6 +2639,9 @@ func (m *Hello) SizeVT() (n int) {
 		l = m.PeerBarrier.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SendsRegistrations {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2918,6 +2993,18 @@ func (m *Frame) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.AwaitedHosts) > 0 {
+		for _, e := range m.AwaitedHosts {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3207,6 +3294,26 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendsRegistrations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SendsRegistrations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5266,6 +5373,48 @@ func (m *Frame) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.SupersededSessions[len(m.SupersededSessions)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedHosts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AwaitedHosts = append(m.AwaitedHosts, &v11.AwaitedHosts{})
+			if unmarshal, ok := interface{}(m.AwaitedHosts[len(m.AwaitedHosts)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AwaitedHosts[len(m.AwaitedHosts)-1]); err != nil {
 					return err
 				}
 			}

@@ -1,0 +1,234 @@
+package core
+
+// A wait skips a stalled frontend if its last clearance names every direct rule that it can still send below the wait's
+// version. Two other frontends, its registrars, attest to that. The frontend numbers the additions to its clearance, and uses
+// one only after a registrar has that number and the replica has reached the registrar's positions. So a registrar that has
+// published the wait's position either shows a number that the wait lacks, or raises the frontend to that position first.
+// spec/registrars.pml models this.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/session/sessionorder"
+)
+
+const (
+	// RegistrarCount registrars let offload continue after the failure of one. A wait that skips the frontend needs all.
+	RegistrarCount = 2
+	// maxStalenessWithRegistrars is the time without a quorum after which a frontend drops its registrars. No wait can end
+	// then, and the frontend needs no other one to offload flows or to answer a peer barrier.
+	maxStalenessWithRegistrars = time.Second
+	// peerBarrierRetention is the time without registrars after a peer's request for a barrier, which outlasts its retries.
+	peerBarrierRetention = 10 * time.Second
+	// maxUnreachedAnswerCount bounds the answers whose positions a lagging replica has yet to reach.
+	maxUnreachedAnswerCount = 16
+)
+
+// registrarSet is the frontend's part as a client of its registrars.
+type registrarSet struct {
+	frontend *Frontend
+	// sequence is queryv1.Clearance.registration_sequence. The loops raise it concurrently.
+	sequence atomic.Uint64
+	// names has the registrars whose answers count. It is immutable, and empty if registrations need no answer.
+	names []string
+	// confirmedSequences has, for each shard, the highest sequence of an answer whose index the replica has reached.
+	confirmedSequences []uint64
+	unreachedAnswers   []*queryv1.RegistrationAnswer
+	// dropSequence, unless it is 0, is that of the first clearance without names. An earlier clearance may still count at a
+	// controller, so names stays until that sequence is confirmed for every shard.
+	dropSequence uint64
+	// dropBarrier, unless it is 0, is a linearizable read that replaces that confirmation, because a registrar was removed.
+	dropBarrier uint64
+	// No registrars are chosen before suspendedUntil.
+	suspendedUntil time.Duration
+}
+
+// addRegistration returns the sequence of an addition to the next clearance.
+func (r *registrarSet) addRegistration() uint64 {
+	sequence := r.sequence.Add(1)
+	if len(r.names) > 0 {
+		r.frontend.config.HandleRegistration()
+	}
+	return sequence
+}
+
+func (r *registrarSet) isConfirmed(sequence uint64, shard int) bool {
+	return len(r.names) == 0 || r.confirmedSequences[shard] >= sequence
+}
+
+// getPublishedNames returns queryv1.Clearance.registrars.
+func (r *registrarSet) getPublishedNames() []string {
+	if r.dropSequence != 0 {
+		return nil
+	}
+	return r.names
+}
+
+// update drops registrars that are no longer suitable, and chooses new ones. It is called after each event that may allow that.
+func (r *registrarSet) update() {
+	f := r.frontend
+	servers := f.state.Registry.Servers()
+	isUseful := servers.IsActive() && f.staleness < maxStalenessWithRegistrars && f.now >= r.suspendedUntil
+	isUnsuitable := func(name string) bool { return !r.isSuitable(f.membership.findFrontend(name)) }
+	if len(r.names) > 0 && r.dropSequence == 0 && (!isUseful || slices.ContainsFunc(r.names, isUnsuitable)) {
+		r.dropSequence = r.addRegistration()
+	}
+	// Each wait that counts a removed registrar has a version from before the removal.
+	isRemoved := func(name string) bool { return servers.Find(model.RoleFrontend, name) == nil }
+	if r.dropSequence != 0 && r.dropBarrier == 0 && slices.ContainsFunc(r.names, isRemoved) {
+		r.dropBarrier = f.startedBarrier + 1
+	}
+	if r.dropSequence != 0 && (slices.Min(r.confirmedSequences) >= r.dropSequence || r.dropBarrier != 0 && f.hasReadAllShards(r.dropBarrier)) {
+		r.names, r.unreachedAnswers, r.dropSequence, r.dropBarrier = nil, nil, 0, 0
+		f.releaseRegisteredRules()
+	}
+	if len(r.names) > 0 || !isUseful {
+		return
+	}
+	if r.names = r.chooseRegistrars(); len(r.names) > 0 {
+		r.confirmedSequences = slices.Repeat([]uint64{r.sequence.Load()}, len(f.state.Positions.Indexes))
+		r.addRegistration()
+	}
+}
+
+// isSuitable is false if member is nil.
+func (r *registrarSet) isSuitable(member *feedv1.Member) bool {
+	f := r.frontend
+	return member.GetState() == feedv1.MemberState_MEMBER_STATE_SERVING && !member.Info.GetIsSlow() && member.Name != f.config.Name &&
+		f.state.Registry.Servers().Permits(model.RoleFrontend, member.Name, member.Info.GetAddress())
+}
+
+// chooseRegistrars returns nil if too few frontends are suitable. It prefers two zones, so that the loss of one stops no
+// offload, and then other zones than the frontend's, so that a wait can skip its whole zone.
+func (r *registrarSet) chooseRegistrars() []string {
+	f := r.frontend
+	candidates := slices.DeleteFunc(slices.Clone(f.membership.latest.GetFrontends()), func(member *feedv1.Member) bool { return !r.isSuitable(member) })
+	if len(candidates) < RegistrarCount {
+		return nil
+	}
+	ownHash := sessionorder.HashAddress(f.config.Name)
+	getRank := func(member *feedv1.Member) uint64 {
+		rank := mixHash(ownHash, sessionorder.HashAddress(member.Name)) >> 1
+		if member.Info.GetZone() == f.membership.ownZone {
+			rank |= 1 << 63
+		}
+		return rank
+	}
+	slices.SortFunc(candidates, func(a, b *feedv1.Member) int { return cmp.Compare(getRank(a), getRank(b)) })
+	secondIndex := slices.IndexFunc(candidates, func(member *feedv1.Member) bool { return member.Info.GetZone() != candidates[0].Info.GetZone() })
+	return []string{candidates[0].Name, candidates[max(1, secondIndex)].Name}
+}
+
+// findFrontend returns nil if the membership has no frontend with name.
+func (m *membership) findFrontend(name string) *feedv1.Member {
+	members := m.latest.GetFrontends()
+	if index := slices.IndexFunc(members, func(member *feedv1.Member) bool { return member.Name == name }); index >= 0 {
+		return members[index]
+	}
+	return nil
+}
+
+// hasReadAllShards reports whether each shard has had the linearizable read with sequence, or a later one.
+func (f *Frontend) hasReadAllShards(sequence uint64) bool {
+	for _, lastRead := range f.lastReadBarriers {
+		if lastRead < sequence {
+			return false
+		}
+	}
+	return f.completedBarrier >= sequence
+}
+
+// confirmReachedAnswers is called after an answer, and whenever the replica has advanced.
+func (r *registrarSet) confirmReachedAnswers() {
+	positions := r.frontend.state.Positions
+	var hasProgress bool
+	r.unreachedAnswers = slices.DeleteFunc(r.unreachedAnswers, func(answer *queryv1.RegistrationAnswer) bool {
+		for shard, confirmed := range r.confirmedSequences {
+			isReached := positions.Epoch > answer.Epoch ||
+				positions.Epoch == answer.Epoch && shard < len(answer.Indexes) && positions.Indexes[shard] >= answer.Indexes[shard]
+			if isReached && answer.Sequence > confirmed {
+				r.confirmedSequences[shard], hasProgress = answer.Sequence, true
+			}
+		}
+		return slices.Min(r.confirmedSequences) >= answer.Sequence
+	})
+	if hasProgress {
+		r.frontend.releaseRegisteredRules()
+		r.update()
+	}
+}
+
+// FindRegistrar returns the name and the feed address of the registrar at index, which is below RegistrarCount. Both are empty
+// if there is none. After each Config.HandleRegistration, the caller gives each registrar the result of GetRegistration.
+func (f *Frontend) FindRegistrar(index int) (name, feedAddress string) {
+	if index >= len(f.registrars.names) {
+		return "", ""
+	}
+	name = f.registrars.names[index]
+	return name, f.membership.findFrontend(name).GetInfo().GetFeedAddress()
+}
+
+// GetRegistration returns the latest registration. It needs no lock.
+func (f *Frontend) GetRegistration() *queryv1.Registration {
+	return &queryv1.Registration{Name: f.config.Name, Sequence: f.registrars.sequence.Load()}
+}
+
+// ConfirmRegistration takes the result of AnswerRegistration at the frontend with name, and retains it.
+func (f *Frontend) ConfirmRegistration(name string, answer *queryv1.RegistrationAnswer) {
+	r := &f.registrars
+	// A wait does not count a process at a former address, which may still run.
+	if !slices.Contains(r.names, name) || !f.state.Registry.Servers().Permits(model.RoleFrontend, name, answer.Address) {
+		return
+	}
+	if answer.Sequence > r.sequence.Load() {
+		r.sequence.Store(answer.Sequence) // That of an earlier process would keep every wait from skipping this one.
+	}
+	r.unreachedAnswers = append(r.unreachedAnswers[:min(len(r.unreachedAnswers), maxUnreachedAnswerCount-1)], answer)
+	r.confirmReachedAnswers()
+}
+
+// AnswerRegistration makes this frontend a registrar of the one that registration names. The caller sets the answer's address.
+func (f *Frontend) AnswerRegistration(registration *queryv1.Registration) (*queryv1.RegistrationAnswer, error) {
+	if f.state.IsUnverified {
+		return nil, errors.New("the replica is not verified, and may be behind the publications of an earlier process")
+	}
+	index, isFound := slices.BinarySearchFunc(f.registrations, registration.Name, func(known *queryv1.Registration, name string) int {
+		return cmp.Compare(known.Name, name)
+	})
+	// Clearances share the slice.
+	switch {
+	case !isFound:
+		f.registrations = slices.Insert(slices.Clone(f.registrations), index, registration)
+	case registration.Sequence > f.registrations[index].Sequence:
+		f.registrations = slices.Replace(slices.Clone(f.registrations), index, index+1, registration)
+	}
+	positions := f.state.Positions.Clone()
+	return &queryv1.RegistrationAnswer{Sequence: f.registrations[index].Sequence, Epoch: positions.Epoch, Indexes: positions.Indexes}, nil
+}
+
+// PreparePeerBarrier returns nil if the replica covers every wait that has skipped this frontend. Otherwise it drops the
+// registrars, so that a later call succeeds if one of them answers.
+func (f *Frontend) PreparePeerBarrier() error {
+	r := &f.registrars
+	r.suspendedUntil = f.now + peerBarrierRetention
+	if r.update(); len(r.names) > 0 {
+		return fmt.Errorf("a wait may have skipped the peer, so it first needs an answer from one of its registrars %q", r.names)
+	}
+	return nil
+}
+
+// NeedsBarrierForRegistrars reports whether the caller must call StartBarrier although no host has connected.
+func (f *Frontend) NeedsBarrierForRegistrars() bool {
+	return f.registrars.dropBarrier > f.startedBarrier
+}
+
+// CountRegistrars returns 0 if every wait needs this frontend.
+func (f *Frontend) CountRegistrars() int { return len(f.registrars.getPublishedNames()) }
