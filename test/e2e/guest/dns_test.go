@@ -20,17 +20,25 @@ import (
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 )
 
+// unboundConfig includes that of docs/dns.md.
 const unboundConfig = `server:
   interface: 127.0.0.1
   username: ""
   chroot: ""
   pidfile: ""
   use-syslog: no
-  module-config: "iterator"
+  domain-insecure: "internal."
+  domain-insecure: "10.in-addr.arpa."
   local-zone: "10.in-addr.arpa." nodefault
   use-caps-for-id: yes
 forward-zone:
   name: "."
+  forward-addr: 10.0.0.1
+forward-zone:
+  name: "internal."
+  forward-addr: 10.0.0.1
+forward-zone:
+  name: "10.in-addr.arpa."
   forward-addr: 10.0.0.1
 `
 
@@ -83,6 +91,7 @@ func TestClientsResolveInternalNames(t *testing.T) {
 	assert.Equal(t, "10.0.1.5 db.internal.", vm.runDig("@127.0.0.1 +short db.internal -x 10.0.1.5"))
 	assert.Regexp(t, `status: NOERROR.* ANSWER: 0,`, vm.runDig("@127.0.0.1 ipv4-only.internal AAAA"))
 	assert.Contains(t, vm.runDig("@127.0.0.1 missing.internal"), "status: NXDOMAIN")
+	assert.Regexp(t, `status: NXDOMAIN.* 0.0.10.in-addr.arpa. [01] IN SOA internal.`, vm.runDig("@127.0.0.1 -x 10.0.0.99"))
 }
 
 func TestDHCPClientsGetTheRouterAsTheirResolver(t *testing.T) {
