@@ -28,6 +28,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Terraform, `fathom apply` and CNI beside failures and other writers](decisions/declarative-tools.md)
 - [The default rule's remote addresses](decisions/default-rule.md)
 - [A resumed process overflowed its own device](decisions/device-backpressure.md)
+- [The resolver in the agent](decisions/dns-resolver.md)
 - [Time limits for the checker's exemptions](decisions/exemption-limits.md)
 - [Keeping replicas of different builds equal](decisions/feature-version.md)
 - [Where a frontend or gateway takes the feed from](decisions/feed-sources.md)
