@@ -28,8 +28,13 @@ func main() {
 	packetRate := flag.Int("rate", 30000, "packets per second")
 	source := flag.String("source", "", "loopback address that sends the probes")
 	destination := flag.String("destination", "", "loopback address that receives the probes")
+	isCounting := flag.Bool("count", false, "print the packets of each second by kind")
 	flag.Parse()
-	go forwardPackets(openDevice(*deviceName), time.Second/time.Duration(*packetRate))
+	visit := func([]byte) {}
+	if *isCounting {
+		visit = newPacketCounter()
+	}
+	go forwardPackets(openDevice(*deviceName), time.Second/time.Duration(*packetRate), visit)
 
 	sender, receiver := listenOnLoopback(*source), listenOnLoopback(*destination)
 	var receivedCount atomic.Int64
@@ -83,7 +88,7 @@ func openDevice(name string) (descriptor int) {
 	return descriptor
 }
 
-func forwardPackets(descriptor int, packetInterval time.Duration) {
+func forwardPackets(descriptor int, packetInterval time.Duration, visit func([]byte)) {
 	buffer := make([]byte, 1<<16)
 	for dueAt := time.Now(); ; dueAt = dueAt.Add(packetInterval) {
 		if delay := time.Until(dueAt); delay > 0 {
@@ -92,6 +97,7 @@ func forwardPackets(descriptor int, packetInterval time.Duration) {
 			dueAt = time.Now().Add(-maxBurstDuration)
 		}
 		if size, err := syscall.Read(descriptor, buffer); err == nil {
+			visit(buffer[:size])
 			_, _ = syscall.Write(descriptor, buffer[:size]) // A failed write is a loss that the checker finds.
 		} else if !errors.Is(err, syscall.EINTR) {
 			log.Fatalf("read from the device: %v", err)
