@@ -4,7 +4,7 @@
 # send buffer as those of a network card do. Needs root, and: go build -o BINARY_DIRECTORY/slow-device ./workloads/slow-device
 # ROLE=simhost puts simhost-1 behind the queue instead. With DEVICE_STALLS=1 the device's reader is paused for 43% of the time.
 # With INBOUND=1 the packets to that process share the queue, as they share the CPU time of a user-space tunnel.
-# With COUNT=1 the device prints its packets of each second by kind.
+# With COUNT=1 the device prints its packets of each second by kind. LIMIT_DELAY=8s leaves the rate unlimited for that long.
 # Usage: gateway-flush.sh BINARY_DIRECTORY QUEUE_KIND QUEUE_LENGTH WORKLOAD_FILE [arguments of fathom-bench run]
 set -euo pipefail
 if [[ -z ${GATEWAY_FLUSH_NAMESPACE:-} ]]; then
@@ -49,7 +49,7 @@ until address=$(find_process_address) && [[ $address ]]; do
   kill -0 $benchmark_pid
   sleep 0.1
 done
-"$binary_directory/slow-device" ${COUNT:+-count} -rate $reader_rate -source "$address" -destination "${address%.*}.254" &
+"$binary_directory/slow-device" ${COUNT:+-count} -limit-delay "${LIMIT_DELAY:-0s}" -rate $reader_rate -source "$address" -destination "${address%.*}.254" &
 device_pid=$!
 sleep 0.2
 ip rule add priority 10 iif lo from "$address" to "${address%.*}.0/24" table 100

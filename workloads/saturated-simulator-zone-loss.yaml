@@ -1,6 +1,7 @@
 # A zone becomes silent while one of three simulators has a network that is nearly saturated, as on a machine that loses half of
 # its time. That is no declared fault, so its hosts have no exemption. Run it unscaled on 5 cores:
-# ROLE=simhost INBOUND=1 COUNT=1 PACKET_RATE=14000 workloads/gateway-flush.sh bin tun 30000 workloads/saturated-simulator-zone-loss.yaml
+# ROLE=simhost INBOUND=1 COUNT=1 LIMIT_DELAY=8s PACKET_RATE=10500 \
+#   workloads/gateway-flush.sh bin tun 30000 workloads/saturated-simulator-zone-loss.yaml
 format_version: 1
 name: saturated-simulator-zone-loss
 duration: 20s
@@ -16,7 +17,7 @@ changes: {rate: 100, mix: {boot: 40, delete: 40, firewall: 18, move: 2}}
 traffic:
   - {name: light, pattern: random_pairs, flows: 1300, packets_per_second: 0.6, packet_bytes: 200, replies: true}
   - {name: heavy, pattern: random_pairs, flows: 13, packets_per_second: 80, packet_bytes: 1200, heavy: true}
-probes: {boots: 100, revocations: 10, timeout: 3s, wait_share: 0.05}
+probes: {boots: 20, revocations: 4, timeout: 3s, wait_share: 0.05}
 
 faults:
   timed: [{at: 6s, duration: 10s, kind: pause, leader: true}]

@@ -28,13 +28,14 @@ func main() {
 	packetRate := flag.Int("rate", 30000, "packets per second")
 	source := flag.String("source", "", "loopback address that sends the probes")
 	destination := flag.String("destination", "", "loopback address that receives the probes")
+	limitDelay := flag.Duration("limit-delay", 0, "time for which the rate is unlimited")
 	isCounting := flag.Bool("count", false, "print the packets of each second by kind")
 	flag.Parse()
 	visit := func([]byte) {}
 	if *isCounting {
 		visit = newPacketCounter()
 	}
-	go forwardPackets(openDevice(*deviceName), time.Second/time.Duration(*packetRate), visit)
+	go forwardPackets(openDevice(*deviceName), time.Second/time.Duration(*packetRate), time.Now().Add(*limitDelay), visit)
 
 	sender, receiver := listenOnLoopback(*source), listenOnLoopback(*destination)
 	var receivedCount atomic.Int64
@@ -88,10 +89,12 @@ func openDevice(name string) (descriptor int) {
 	return descriptor
 }
 
-func forwardPackets(descriptor int, packetInterval time.Duration, visit func([]byte)) {
+func forwardPackets(descriptor int, packetInterval time.Duration, limitTime time.Time, visit func([]byte)) {
 	buffer := make([]byte, 1<<16)
 	for dueAt := time.Now(); ; dueAt = dueAt.Add(packetInterval) {
-		if delay := time.Until(dueAt); delay > 0 {
+		if delay := time.Until(dueAt); dueAt.Before(limitTime) {
+			dueAt = time.Now()
+		} else if delay > 0 {
 			time.Sleep(delay)
 		} else if delay < -maxBurstDuration {
 			dueAt = time.Now().Add(-maxBurstDuration)

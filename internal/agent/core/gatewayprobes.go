@@ -162,8 +162,14 @@ func (ps *pathSelector) probeGateway(now Time, target *gateway, request probe, o
 func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, header *geneve.Header, output Output) {
 	s := &ps.gateways
 	replying := s.findGateway(source)
-	requestedAt, isRecent := findRequestTime(now, source, header.Token)
-	if replying == nil || !isRecent {
+	requestedAt, isFound := findRequestTimeWithin(now, source, header.Token, maxLateAnswerAge)
+	if replying == nil || !isFound {
+		return
+	}
+	if requestedAt > replying.liveness.confirmedAt {
+		s.delay.lastAnswerDelay = now - requestedAt
+	}
+	if now-requestedAt > maxAnswerAge {
 		return
 	}
 	if requestedAt > replying.liveness.confirmedAt {

@@ -54,6 +54,7 @@ type gatewaySelector struct {
 	// isDegraded is true while a gateway that the host would use first has failed.
 	isDegraded bool
 	budget     probeBudget
+	delay      ownDelay
 	// The active gateways are checked at checkAt, and then every checkInterval, also without traffic. 0 means never.
 	checkAt       Time
 	checkInterval time.Duration
@@ -71,6 +72,7 @@ type gatewaySelector struct {
 // a failed one stays unused. unused is the liveness of a new one.
 func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, message *sessionv1.GatewayPool, unused liveness) {
 	unused.comparesAllSubpaths = false
+	unused.roundTrip.floor = s.delay.reported
 	pool := make([]gateway, len(addresses))
 	for index, address := range addresses {
 		pool[index] = gateway{address: address, liveness: unused}

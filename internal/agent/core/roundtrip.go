@@ -15,6 +15,8 @@ type roundTripEstimate struct {
 	latest, previous time.Duration
 	// latestSince is the time at which previous was last set.
 	latestSince Time
+	// floor is a round trip that other evidence suggests.
+	floor time.Duration
 }
 
 func (e *roundTripEstimate) addSample(now, requestedAt Time) {
@@ -28,6 +30,6 @@ func (e *roundTripEstimate) addSample(now, requestedAt Time) {
 // getAnswerTimeout returns the time after a request at which its answer is overdue. The longer sample allows for
 // jitter, but counts only as far as the shorter one confirms it.
 func (e *roundTripEstimate) getAnswerTimeout() time.Duration {
-	roundTrip := min(max(e.latest, e.previous), 2*min(e.latest, e.previous))
+	roundTrip := max(e.floor, min(max(e.latest, e.previous), 2*min(e.latest, e.previous)))
 	return min(max(roundTrip+roundTrip/2, minAnswerTimeout), maxAnswerTimeout)
 }

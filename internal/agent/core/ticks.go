@@ -27,6 +27,8 @@ type PendingReceipt struct {
 	receipt sessiontick.Receipt
 	// changeCount is the value that synchronizer.changes must have durably before the receipt is sent.
 	changeCount uint64
+	// appliedAt is the time at which the tick was applied.
+	appliedAt Time
 }
 
 // tickState is the state of the current session's ticks.
@@ -88,11 +90,13 @@ func (s *synchronizer) ApplyEarlyTick(now Time, output Output) *sessiontick.Tick
 func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, route receiptRoute, output Output) (isNew bool) {
 	if tick.Number > s.ticks.lastNumber {
 		s.applySuspicions(now, tick.SuspectedGateways)
+		s.selector.gateways.recordReceiptDelay(tick.ReceiptDelay)
 	}
 	if tick.Sequence > s.sequence.applied || !s.isSynchronized {
 		s.ticks.early = &earlyTick{*tick, route}
 		s.ticks.early.Versions = slices.Clone(tick.Versions)
 		s.ticks.early.Indexes = slices.Clone(tick.Indexes)
+		s.ticks.early.SuspectedGateways = slices.Clone(tick.SuspectedGateways)
 		return false
 	}
 	isReportable := true
@@ -113,7 +117,7 @@ func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, route receipt
 		s.advanceIndexes(tick)
 	}
 	state := &s.ticks
-	pending := PendingReceipt{route, tick.Number, tick.Receipt, s.changes.applied}
+	pending := PendingReceipt{route, tick.Number, tick.Receipt, s.changes.applied, now}
 	switch {
 	case !isReportable:
 	case len(tick.Versions) == 0 && s.changes.reported == s.changes.applied:
@@ -178,6 +182,7 @@ func (s *synchronizer) takeDueReceipts(receipts []PendingReceipt) []PendingRecei
 // SendReceipts sends the receipts of an Outbox.
 func (s *synchronizer) SendReceipts(now Time, receipts []PendingReceipt, output Output) {
 	for _, pending := range receipts {
+		s.selector.gateways.delay.saveDelay = now - pending.appliedAt
 		if route := pending.route; route.destination.IsValid() {
 			datagram := sessiontick.AppendReceipts(nil, pending.number, pending.receipt)
 			if route.paddedLength != 0 {

@@ -26,11 +26,15 @@ func makeRequestToken(now Time, nextHop netip.AddrPort) uint32 {
 // findRequestTime returns the time of the request with token. isRecent is false if no request to nextHop within
 // maxAnswerAge can have had that token.
 func findRequestTime(now Time, nextHop netip.AddrPort, token uint32) (requestedAt Time, isRecent bool) {
+	return findRequestTimeWithin(now, nextHop, token, maxAnswerAge)
+}
+
+func findRequestTimeWithin(now Time, nextHop netip.AddrPort, token uint32, maxAge time.Duration) (requestedAt Time, isFound bool) {
 	// The second candidate is the last time with the previous high bits.
 	const tokenPeriod = (1 << 32) * time.Microsecond
 	for _, latest := range [...]Time{now.Truncate(time.Microsecond), now.Truncate(tokenPeriod) - time.Microsecond} {
 		requestedAt = latest - Time(makeRequestToken(latest, nextHop)-token)*time.Microsecond
-		if now-requestedAt <= maxAnswerAge {
+		if now-requestedAt <= maxAge {
 			return requestedAt, true
 		}
 	}

@@ -14,6 +14,11 @@ const maxUnconfirmedPacketCount = 256
 // maxUnconfirmedAge covers the timeout of a sparse packet's request and of its repetitions.
 const maxUnconfirmedAge = sparseAnswerTimeout + 3*minAnswerTimeout
 
+// hasExpired allows for the longer timeouts of a host that is slow itself.
+func (s *gatewaySelector) hasExpired(now Time, kept *unconfirmedPacket) bool {
+	return now-kept.sentAt >= maxUnconfirmedAge+timeoutStep*s.delay.reported
+}
+
 // unconfirmedPacket is a copy of a packet that was sent to a gateway which has not answered since.
 type unconfirmedPacket struct {
 	header   geneve.Header
@@ -32,7 +37,7 @@ func (s *gatewaySelector) keepUnconfirmed(now Time, g *gateway, header *geneve.H
 	if !s.mayHaveMissedFailure(g) && !isFallback || header.Control != geneve.ControlNone {
 		return false
 	}
-	if len(g.unconfirmed) > 0 && now-g.unconfirmed[0].sentAt >= maxUnconfirmedAge {
+	if len(g.unconfirmed) > 0 && s.hasExpired(now, &g.unconfirmed[0]) {
 		g.unconfirmed = nil
 	}
 	isFirst = len(g.unconfirmed) == 0
@@ -72,7 +77,7 @@ func (ps *pathSelector) resendPackets(now Time, failed *gateway, output Output) 
 		return
 	}
 	useful := slices.DeleteFunc(failed.unconfirmed, func(kept unconfirmedPacket) bool {
-		return now-kept.sentAt >= maxUnconfirmedAge || s.selectGateway(kept.flowHash).state == gatewayFailed
+		return s.hasExpired(now, &kept) || s.selectGateway(kept.flowHash).state == gatewayFailed
 	})
 	if len(useful) > 0 && s.budget.takeProbe() {
 		for _, kept := range useful {

@@ -18,6 +18,9 @@ import (
 // dialTimeout is below the kernel's first SYN retransmission, so a healed partition is noticed by a new attempt.
 const dialTimeout = 900 * time.Millisecond
 
+// handshakeRoundTripCount covers TLS and the Greeting.
+const handshakeRoundTripCount = 2
+
 var (
 	errUnreachable      = errors.New("unreachable")
 	errHandshakeTimeout = errors.New("no Greeting within the handshake timeout")
@@ -26,7 +29,11 @@ var (
 // connect opens a connection and reads its Greeting.
 func (s *session) connect(ctx context.Context, address string, handshakeTimeout time.Duration) (*connection, error) {
 	host := s.instance.host
-	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
+	var connectTimeout time.Duration
+	s.withLock(func() {
+		connectTimeout, handshakeTimeout = s.extendTimeout(dialTimeout, 1), s.extendTimeout(handshakeTimeout, handshakeRoundTripCount)
+	})
+	dialContext, cancelDial := context.WithTimeout(ctx, connectTimeout)
 	defer cancelDial()
 	socket, err := host.config.Dial(dialContext, address)
 	if err != nil {

@@ -46,7 +46,7 @@ func (s *session) reachFirstFrontend(ctx context.Context, plan *attempt) (first 
 	}
 	if plan.standby != nil {
 		go func() {
-			results <- result{plan.standby, addFrontendAddress(probeStandby(ctx, plan.standby, standbyTimeout), plan.address)}
+			results <- result{plan.standby, addFrontendAddress(probeStandby(ctx, plan.standby, plan.standbyTimeout), plan.address)}
 		}()
 	} else {
 		go dialFrontend(plan.address)

@@ -82,7 +82,8 @@ type attempt struct {
 	// isDialing is guarded by host.mutex.
 	isDialing bool
 	// standby, if set by beginDial, is used instead of a new connection.
-	standby *connection
+	standby        *connection
+	standbyTimeout time.Duration
 	// skipsStandby is true if address is dialed although the host has a standby connection.
 	skipsStandby bool
 	// If that or address has not answered after hedgeDelay, hedgeAddresses are dialed too. beginDial sets both.
@@ -224,7 +225,9 @@ func (s *session) orderFrontends() []string {
 
 // listDegradedFrontends returns the addresses that the host tries only after all others. host.mutex must be held.
 func (s *session) listDegradedFrontends() []string {
-	return s.instance.machine.GetFrontendList().GetSlowAddresses()
+	list := s.instance.machine.GetFrontendList()
+	failed := slices.DeleteFunc(slices.Clone(list.GetAddresses()), func(address string) bool { return !s.hasFailed(address) })
+	return append(failed, list.GetSlowAddresses()...)
 }
 
 // beginDial returns false if the reason for plan has ended during its delay.
@@ -246,7 +249,13 @@ func (s *session) planHedges(plan *attempt) {
 	plan.hedgeDelay = dialHedgeDelay
 	if plan.standby != nil {
 		plan.address = plan.standby.address
+		plan.standbyTimeout = s.extendTimeout(standbyTimeout, 2)
 		plan.hedgeDelay = probeTimeout/2 + s.drawEarlyDialDelay()
+	}
+	// The standby has just reported the outage, so it works, and a late answer means congestion.
+	if plan.standby != nil && s.health.isOutage {
+		plan.standbyTimeout = max(plan.standbyTimeout, outageStandbyTimeout)
+		plan.hedgeDelay += dialHedgeDelay
 	}
 	if s.mayDialEarly() && (plan.reason == reasonSilent || plan.reason == reasonStale || plan.standby != nil) {
 		candidates := s.orderFrontends()

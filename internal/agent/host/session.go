@@ -248,7 +248,7 @@ func (s *session) applyUpdate(update *sessionv1.Update) error {
 	havePortsChanged, err := step.machine.ApplyDecodedUpdate(step.now, update, decodedPorts, step)
 	s.recordFrame(step.now, update)
 	if tick := step.machine.ApplyEarlyTick(step.now, step); tick != nil {
-		s.recordTick(step.now, tick.Interval, tick.StalenessMs)
+		s.recordAppliedTick(step.now, tick)
 	}
 	var ports []*core.Port
 	if havePortsChanged {
@@ -286,6 +286,6 @@ func (s *session) receiveDatagram(step *step, datagram *packet.Datagram) {
 	if kind, _ := sessiontick.GetKind(datagram.Data); kind == sessiontick.KindHint {
 		s.receiveHint(step, datagram)
 	} else if s.current != nil && step.machine.ReceiveSessionDatagram(step.now, *datagram, &step.tick, step) {
-		s.recordTick(step.now, step.tick.Interval, step.tick.StalenessMs)
+		s.recordAppliedTick(step.now, &step.tick)
 	}
 }

@@ -11,13 +11,15 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/backoff"
 	"fathom.example/fathom/internal/session/sessionfailure"
+	"fathom.example/fathom/internal/session/sessionorder"
 )
 
 const (
 	// standbyCheckInterval is the longest time between two probes of an unused standby connection.
 	standbyCheckInterval = time.Minute
 	// standbyTimeout is how long a host that needs its standby connection waits for it, before it dials instead.
-	standbyTimeout = time.Second
+	standbyTimeout       = time.Second
+	outageStandbyTimeout = 4 * time.Second
 	// maxStandbyDelay follows a refusal, because a frontend that lacks files keeps lacking them.
 	maxStandbyDelay = 10 * time.Minute
 )
@@ -31,6 +33,29 @@ type standbyState struct {
 	timer         *time.Timer
 	isMaintaining bool
 	failureCount  int
+	// failedHashes is sessiontick.Header.SuspectedGateways of the last tick.
+	failedHashes []uint64
+	// wasDeferred is true if the host has postponed its next handshake because it was slow itself.
+	wasDeferred bool
+}
+
+// hasFailed reports whether the last tick named the frontend at address as failed. It requires host.mutex.
+func (s *session) hasFailed(address string) bool {
+	return len(s.standby.failedHashes) > 0 && slices.Contains(s.standby.failedHashes, sessionorder.HashAddress(address))
+}
+
+// recordFailedFrontends gives up a standby connection whose frontend has failed, unless no other could replace it. It
+// requires host.mutex.
+func (s *session) recordFailedFrontends(hashes []uint64) {
+	s.standby.failedHashes = append(s.standby.failedHashes[:0], hashes...)
+	if s.standby.conn == nil || !s.hasFailed(s.standby.conn.address) {
+		return
+	}
+	if preferred := s.orderFrontends()[0]; preferred != s.current.address && !s.hasFailed(preferred) {
+		conn := s.takeStandby()
+		s.goroutines.Go(func() { conn.Close() })
+		s.scheduleStandby()
+	}
 }
 
 func (s *session) getStandbyDelay() time.Duration {
@@ -60,6 +85,11 @@ func (s *session) startStandbyMaintenance() {
 		candidates := s.orderFrontends()
 		if len(candidates) < 2 {
 			s.standby.timer.Reset(standbyCheckInterval)
+			return
+		}
+		isSlow := s.standby.conn == nil && s.getProbeTimeout() >= maxProbeTimeout/2
+		if s.standby.wasDeferred = isSlow && !s.standby.wasDeferred; s.standby.wasDeferred {
+			s.standby.timer.Reset(rand.N(standbyCheckInterval))
 			return
 		}
 		s.standby.isMaintaining = true

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/session/sessionorder"
+	"fathom.example/fathom/internal/session/sessiontick"
 )
 
 // findThirdFrontend returns the frontend of a cluster of three that is neither first nor second.
@@ -25,4 +27,20 @@ func TestHostReplacesAStandbyThatHasBecomeSlow(t *testing.T) {
 		agent.CheckStandby()
 		return third.probeCount.Load() > 0
 	}, eventTimeout, time.Millisecond)
+}
+
+func TestHostReplacesAStandbyThatItsTicksNameAsFailed(t *testing.T) {
+	cluster := newCluster(t, 3)
+	agent, session := startHostWithStandbyDelay(cluster, 10*time.Millisecond)
+	standby := waitForStandby(cluster)
+	addresses := []string{cluster.frontends[0].address, cluster.frontends[1].address, cluster.frontends[2].address}
+	session.applyUpdate(&sessionv1.Update{Frontends: &sessionv1.FrontendList{Addresses: addresses}})
+	header := sessiontick.Header{Interval: time.Hour, SuspectedGateways: []uint64{sessionorder.HashAddress(standby.address)}}
+	third := findThirdFrontend(cluster, session.frontend, standby)
+	require.Eventually(t, func() bool {
+		header.Number++
+		cluster.sendTick(agent, header, 1, 10)
+		return third.probeCount.Load() > 0
+	}, eventTimeout, 10*time.Millisecond)
+	require.EqualValues(t, 1, standby.greetings.Load())
 }

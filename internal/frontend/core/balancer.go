@@ -28,6 +28,8 @@ const (
 	// evacuationRate is the number of hosts per second that a slow frontend redirects. Their new ports arrive as hints
 	// meanwhile, so a frontend that soon recovers keeps most of them.
 	evacuationRate = 100
+	// The rate grows with the square of the stall percent above severeStallPercent, up to rebalanceRate for each target.
+	severeStallPercent = 12
 	// A pool is sized to lose 1/spareDivisor of its frontends.
 	spareDivisor = 3
 )
@@ -44,30 +46,34 @@ func (b *balancer) runTimers(now time.Duration) {
 	if b.isDraining {
 		b.redirectSessions(now, drainBatchSize, b.frontend.membership.peers, isAnySession)
 	}
-	if now >= b.nextAt {
+	switch {
+	case now < b.nextAt:
+	case b.frontend.IsSlow():
+		b.nextAt = now + b.evacuateSessions(now)
+	default:
 		b.nextAt = now + balanceInterval
-		if b.frontend.IsSlow() {
-			b.evacuateSessions(now)
-		} else {
-			b.rebalanceSessions(now)
-		}
+		b.rebalanceSessions(now)
 	}
 }
 
 func isAnySession(*Session) bool { return true }
 
+func (s *Session) isPrompt() bool { return !s.member.lateness.isLate() }
+
 func (s *Session) hasDirectRules() bool { return len(s.listFlows()) > 0 }
 
 // evacuateSessions moves hosts to the peers that are not slow, unless too few remain. Hosts with direct rules go first,
-// because their revocations wait for this frontend.
-func (b *balancer) evacuateSessions(now time.Duration) {
+// because their revocations wait for this frontend. It returns the time until the next call.
+func (b *balancer) evacuateSessions(now time.Duration) time.Duration {
 	targets := b.listTargets(now, b.frontend.config.MaxSessionCount/2)
 	frontendCount := len(b.frontend.membership.frontendList.GetAddresses())
-	if frontendCount-len(targets) > max(1, frontendCount/spareDivisor) {
-		return
+	if frontendCount-len(targets) > max(1, frontendCount/spareDivisor) || len(targets) == 0 {
+		return balanceInterval
 	}
 	count := b.redirectSessions(now, evacuationRate, targets, (*Session).hasDirectRules)
 	b.redirectSessions(now, evacuationRate-count, targets, isAnySession)
+	severity := max(1, float64(b.frontend.stalls.slowPercent)/severeStallPercent)
+	return time.Duration(float64(balanceInterval) / min(severity*severity, float64(len(targets)*rebalanceRate/evacuationRate)))
 }
 
 // listTargets returns the peers that can take hosts and have fewer than maxSessionCount.
@@ -88,7 +94,7 @@ func (b *balancer) rebalanceSessions(now time.Duration) {
 	meanCount := totalCount / (len(peers) + 1)
 	excessCount := b.frontend.GetSessionCount() - meanCount
 	// Without a quorum the session counts in the membership may be old.
-	if excessCount <= 0 || b.frontend.staleness >= MaxStaleness {
+	if excessCount <= 0 || b.frontend.staleness >= MaxStaleness || b.frontend.membership.hasRecentFailure(now) {
 		return
 	}
 	tolerance := meanCount*imbalancePercent/100 + imbalanceSlack
@@ -105,7 +111,7 @@ func (b *balancer) rebalanceSessions(now time.Duration) {
 	for _, target := range targets {
 		capacity += min(rebalanceRate, (meanCount-int(target.GetSessionCount())+1)/2)
 	}
-	b.redirectSessions(now, max(1, capacity*excessCount/totalExcessCount), targets, isAnySession)
+	b.redirectSessions(now, max(1, capacity*excessCount/totalExcessCount), targets, (*Session).isPrompt)
 }
 
 // redirectSessions asks up to limit selected hosts to move to the one of targets that their rack prefers, and returns their

@@ -191,9 +191,11 @@ func (c *testCluster) measureCounters(action func()) Counters {
 
 // testHost follows the host's side of the protocol, and checks every update against the replica.
 type testHost struct {
-	cluster *testCluster
-	id      uint64
-	session *Session
+	// lateReceipts, unless it is nil, holds the receipts of ticks back.
+	lateReceipts *receiptQueue
+	cluster      *testCluster
+	id           uint64
+	session      *Session
 	// isSilent suppresses acknowledgements.
 	isSilent, isRestarted                                 bool
 	acceptsTicks, losesTicks, losesReceipts, failsAsRelay bool

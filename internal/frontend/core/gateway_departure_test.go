@@ -33,7 +33,7 @@ func TestTicksNameAGatewayThatLeavesWhileAnotherServes(t *testing.T) {
 
 		m.setGatewayStates(time.Hour, serving, state, serving)
 		require.Equal(t, []uint64{m.gateways[1].hash}, m.listTickSuspicions(), state)
-		m.setGatewayStates(time.Hour+sessioncodec.SuspicionLifetime, serving, state)
+		m.setGatewayStates(time.Hour+departureAnnouncementTime, serving, state)
 		require.Empty(t, m.listTickSuspicions(), "after the lifetime")
 		m.setGatewayStates(2*time.Hour, state, state)
 		require.Empty(t, m.listTickSuspicions(), "no gateway serves")

@@ -60,7 +60,7 @@ type groupMember struct {
 	index   int
 	rackKey uint64
 	// missedCount counts the consecutive intervals without a receipt, and relayFailureCount all those that the host
-	// missed as a relay.
+	// missed or delayed as a relay.
 	missedCount       uint32
 	relayFailureCount uint32
 	isAwaitingReceipt bool
@@ -68,6 +68,7 @@ type groupMember struct {
 	// areVersionsInTick is true if the group's last tick had room for all the host's versions, and is expected to arrive.
 	areVersionsInTick bool
 	underlay          memberUnderlay
+	lateness          memberLateness
 }
 
 // canTick reports whether a tick can follow the updates that the host has been sent.
@@ -78,9 +79,10 @@ func (s *Session) canTick() bool {
 // usesTicks reports whether ticks are the host's heartbeat.
 func (s *Session) usesTicks() bool { return s.canTick() && s.member.missedCount < maxMissedTickCount }
 
-// compareAsRelays prefers a host that answers, and then one that has never failed as a relay.
+// compareAsRelays prefers a host that answers, and does so promptly, and then one that has never failed as a relay.
 func compareAsRelays(a, b *groupMember) int {
-	return cmp.Or(cmp.Compare(a.missedCount, b.missedCount), cmp.Compare(a.relayFailureCount, b.relayFailureCount))
+	return cmp.Or(cmp.Compare(a.missedCount, b.missedCount), cmp.Compare(a.lateness.delay, b.lateness.delay),
+		cmp.Compare(a.relayFailureCount, b.relayFailureCount))
 }
 
 // groupTable puts every open session into a group, and spreads the groups' ticks over the interval.

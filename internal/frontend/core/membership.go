@@ -24,6 +24,9 @@ var gatewayRanks = map[feedv1.MemberState]int{
 	feedv1.MemberState_MEMBER_STATE_DRAINING:     3,
 }
 
+// departureAnnouncementTime is how long ticks name a gateway that has left. A late host gets few of them.
+const departureAnnouncementTime = 4 * time.Second
+
 type gateway struct {
 	address []byte
 	hash    uint64
@@ -54,7 +57,8 @@ type membership struct {
 	// frontendList is nil until a frontend is known.
 	frontendList *sessionv1.FrontendList
 	// peers holds the other serving frontends.
-	peers []peer
+	peers       []peer
+	failedPeers failedPeers
 }
 
 // update returns the parts that hosts must be sent again.
@@ -72,6 +76,7 @@ func (m *membership) update(now time.Duration, latest *feedv1.Membership, ownNam
 	if m.updateGateways(now, latest.Gateways) {
 		changed |= partGateways
 	}
+	m.failedPeers.update(now, latest.Frontends, ownName)
 	if m.updateFrontends(now, latest.Frontends, ownName) {
 		changed |= partFrontends
 	}
@@ -149,7 +154,7 @@ func (m *membership) listTickSuspicions() []uint64 {
 		return hashes
 	}
 	for _, candidate := range m.gateways {
-		if m.monitor.isAnnounced(candidate.leftAt) && !slices.Contains(hashes, candidate.hash) {
+		if candidate.leftAt != 0 && m.monitor.now-candidate.leftAt < departureAnnouncementTime && !slices.Contains(hashes, candidate.hash) {
 			hashes = append(hashes, candidate.hash)
 		}
 	}

@@ -57,7 +57,9 @@ func (l *Loop) HandleReport(now time.Duration, session *Session, report *session
 		session.recordDropCounter(counter)
 	}
 	for _, address := range report.FailedGateways[:min(len(report.FailedGateways), sessioncodec.LeadingGatewayCount)] {
-		l.gatewayReports = append(l.gatewayReports, gatewayReport{sessioncodec.HashGateway(address), session.hostID})
+		if session.isPrompt() { // The timeouts of a late host are its own, and a suspicion would make all hosts probe.
+			l.gatewayReports = append(l.gatewayReports, gatewayReport{sessioncodec.HashGateway(address), session.hostID})
+		}
 	}
 	for _, flow := range report.Flows {
 		l.rules.handleFlowReport(session, flow)

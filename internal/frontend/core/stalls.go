@@ -12,6 +12,9 @@ const (
 	// single pause does not make a frontend slow.
 	minStallDuration = 40 * time.Millisecond
 	maxCountedStall  = 500 * time.Millisecond
+	// The time for which the replica is staler than maxPromptStaleness counts as a stall too, but starves no frontend: a machine's
+	// network can stall for much longer than its processes. A silent feed counts as one stall.
+	maxPromptStaleness = 200 * time.Millisecond
 	// A frontend is starved while its stalls add up to starvedStallTime. Their weights decay over starvedTimeConstant.
 	starvedStallTime    = 250 * time.Millisecond
 	starvedTimeConstant = time.Second
@@ -32,12 +35,27 @@ type stallMeter struct {
 	// measuredAt is the time of the last measurement, or 0 if there is none. The sums are those at that time.
 	measuredAt        time.Duration
 	shortSum, longSum time.Duration
+	// feedDelay is set by MeasureFeedDelay for the next measurement. silentFeedTime has been counted since the feed was last heard.
+	feedDelay, silentFeedTime time.Duration
 	// suspectedAt is the time at which longSum reached slowStallTime, or 0 unless a comparison is pending.
 	suspectedAt time.Duration
 	// slowPercent is the stall percent at the last comparison that found the frontend slow.
 	slowPercent  uint32
 	slowDuration time.Duration
 	slowUntil    time.Duration
+}
+
+// MeasureFeedDelay precedes MeasureStalls. isReceiving is true if the controllers' messages arrive, however late.
+func (f *Frontend) MeasureFeedDelay(staleness time.Duration, isReceiving bool) {
+	m := &f.stalls
+	if isReceiving {
+		m.silentFeedTime = 0
+	}
+	m.feedDelay = 0
+	if staleness > maxPromptStaleness && m.silentFeedTime < maxCountedStall {
+		m.feedDelay = TimerInterval
+		m.silentFeedTime += TimerInterval
+	}
 }
 
 // MeasureStalls is called every TimerInterval. Unless isLoaded is true, the loading of the replica explains a stall.
@@ -49,7 +67,14 @@ func (f *Frontend) MeasureStalls(now time.Duration, isLoaded bool) {
 	}
 	m.shortSum = m.addStall(m.shortSum, now, starvedTimeConstant)
 	m.longSum = m.addStall(m.longSum, now, slowTimeConstant)
+	if now-m.measuredAt < TimerInterval+minStallDuration { // A stall of the process explains the staleness.
+		m.longSum += m.feedDelay
+	}
 	m.measuredAt = now
+	// The reports of peers that were just as slow can arrive late. The state does not return when their median falls again.
+	if now < m.slowUntil && m.slowPercent < slowFactor*f.membership.findMedianStallPercent() {
+		m.slowUntil = now
+	}
 	if m.suspectedAt == 0 && m.longSum >= slowStallTime {
 		m.suspectedAt = now
 	}
@@ -104,8 +129,5 @@ func (f *Frontend) IsStarved(now time.Duration) bool {
 	return f.stalls.addStall(f.stalls.shortSum, now, starvedTimeConstant) >= starvedStallTime
 }
 
-// IsSlow returns feedv1.MemberInfo.is_slow. It repeats the comparison, because the reports of peers that were just as slow
-// can arrive late.
-func (f *Frontend) IsSlow() bool {
-	return f.now < f.stalls.slowUntil && f.stalls.slowPercent >= slowFactor*f.membership.findMedianStallPercent()
-}
+// IsSlow returns feedv1.MemberInfo.is_slow.
+func (f *Frontend) IsSlow() bool { return max(f.now, f.stalls.measuredAt) < f.stalls.slowUntil }

@@ -84,7 +84,12 @@ func TestFrontendsThatAreAllSlowKeepTheirHosts(t *testing.T) {
 	c.runWithStalls(5*time.Second, 300*time.Millisecond)
 	require.True(t, c.frontend.IsSlow())
 	c.setPeerStalls(15, 20, 0)
+	c.frontend.MeasureStalls(c.now, true)
 	require.False(t, c.frontend.IsSlow(), "the peers' reports were late")
+	c.runWithStalls(45*time.Second, 0)
+	c.setPeerStalls(0, 0, 0)
+	c.runWithStalls(time.Second, 0)
+	require.False(t, c.frontend.IsSlow(), "all have recovered")
 }
 
 func TestFrontendStaysSlowLongerEachTime(t *testing.T) {
@@ -108,4 +113,40 @@ func TestSlowFrontendIsNotRefilled(t *testing.T) {
 		c.advanceTime(2 * minPeerServingTime)
 		require.Equal(t, isSlow, len(c.takeUpdates(hasRedirect)) == 0)
 	}
+}
+
+// runWithFeedDelay measures for duration, in which the process never stalls.
+func (c *testCluster) runWithFeedDelay(duration, staleness time.Duration, isReceiving bool) {
+	for range duration / TimerInterval {
+		c.advanceTime(TimerInterval)
+		c.frontend.MeasureFeedDelay(staleness, isReceiving)
+		c.frontend.MeasureStalls(c.now, true)
+	}
+}
+
+func TestFrontendWithASlowNetworkIsSlowButNotStarved(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.setPeerStalls(0, 0)
+	c.runWithFeedDelay(10*time.Second, maxPromptStaleness, true)
+	c.runWithFeedDelay(10*time.Second, time.Minute, false)
+	require.False(t, c.frontend.IsSlow(), "one partition")
+	c.runWithFeedDelay(3*time.Second, 2*maxPromptStaleness, true)
+	require.True(t, c.frontend.IsSlow())
+	require.False(t, c.frontend.IsStarved(c.now))
+}
+
+func TestVerySlowFrontendEmptiesAsFastAsItsTargetsAllow(t *testing.T) {
+	const targetCount = 3
+	c := newTestCluster(t, 20*evacuationRate)
+	c.setPeerStalls(30, 30, 30)
+	c.runWithFeedDelay(15*time.Second, time.Second, true)
+	c.setPeerStalls(make([]uint32, targetCount)...)
+	for !c.frontend.IsSlow() {
+		require.Less(t, c.now, 20*time.Second)
+		c.runWithFeedDelay(TimerInterval, time.Second, true)
+	}
+	c.runWithFeedDelay(balanceInterval, time.Second, true)
+	c.takeUpdates(hasRedirect)
+	c.runWithFeedDelay(balanceInterval, time.Second, true)
+	require.InDelta(t, targetCount*rebalanceRate, len(c.takeUpdates(hasRedirect)), evacuationRate)
 }

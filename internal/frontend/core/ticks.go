@@ -9,7 +9,7 @@ import (
 )
 
 // tickRetention is how long a late receipt still counts.
-const tickRetention = 1500 * time.Millisecond
+const tickRetention = 4 * time.Second
 
 // Datagram is a message for a host's underlay socket.
 type Datagram struct {
@@ -25,9 +25,11 @@ type versionTarget struct {
 
 // sentTick is a bundle whose receipts may still arrive.
 type sentTick struct {
-	sentAt   time.Duration
-	snapshot *positionSnapshot
-	members  []sentMember
+	sentAt time.Duration
+	// firstReceiptAt is 0 until a receipt has arrived.
+	firstReceiptAt time.Duration
+	snapshot       *positionSnapshot
+	members        []sentMember
 	// versions holds those of all members.
 	versions     []versionTarget
 	receiptCount int
@@ -86,7 +88,8 @@ func (t *tickSender) tickGroup(due *group) []Datagram {
 		t.countMissedTick(&session.member)
 		// An earlier retry would end the silence before the host has noticed it.
 		isRetried := due.tickCount%tickRetryPeriod == 0 && session.member.omittedCount >= minOmittedTickCount
-		lacksVersion := t.tickMember(session, session.usesTicks() || isRetried)
+		isOmitted := !t.isPadded && session.member.takeTickOmission()
+		lacksVersion := t.tickMember(session, session.usesTicks() && !isOmitted || isRetried)
 		if l.builder.needsMaintenance(session, lacksVersion) {
 			l.scheduler.enqueueMaintenance(session)
 		}
@@ -122,7 +125,10 @@ func (t *tickSender) tickMember(session *Session, isIncluded bool) (lacksVersion
 func (t *tickSender) countMissedTick(member *groupMember) {
 	if member.isAwaitingReceipt {
 		t.loop.counters.MissedTickCount++
-		member.missedCount = min(member.missedCount+1, maxMissedTickCount)
+		now := t.loop.scheduler.now
+		if !member.presumeLateReceipt(now, t.loop.frontend.membership.hasRecentFailure(now)) {
+			member.missedCount = min(member.missedCount+1, maxMissedTickCount)
+		}
 		if member.isRelay {
 			member.relayFailureCount++
 		}
@@ -197,7 +203,7 @@ func (t *tickSender) addMember(sent sentMember) {
 		entry.sentAppliedVersion = max(entry.sentAppliedVersion, target.version)
 	}
 	session := sent.session
-	part := sessiontick.Part{Sequence: session.sentSequence, Versions: t.pairs}
+	part := sessiontick.Part{Sequence: session.sentSequence, Versions: t.pairs, ReceiptDelay: session.member.announceDelay()}
 	if session.dirtyParts&partUnderlayCheck != 0 && session.usesTicks() && !t.isPadded {
 		session.dirtyParts &^= partUnderlayCheck
 		part.CheckUnderlay = true
@@ -233,7 +239,7 @@ func (t *tickSender) startBundle(interval time.Duration) {
 		StalenessMs: encodeStaleness(l.frontend.staleness),
 		Indexes:     l.frontend.state.Positions.Indexes,
 
-		SuspectedGateways: l.frontend.membership.listTickSuspicions(),
+		SuspectedGateways: l.frontend.membership.appendFailedPeers(l.scheduler.now, l.frontend.membership.listTickSuspicions()),
 	})
 }
 
@@ -297,6 +303,7 @@ func (t *tickSender) creditReceipt(tick *sentTick, index int) {
 	if session.phase == phaseClosed {
 		return
 	}
+	tick.recordReceiptTime(t.loop.scheduler.now, session)
 	var versionStart int32
 	if index > 0 {
 		versionStart = tick.members[index-1].versionEnd

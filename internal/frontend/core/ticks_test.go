@@ -74,8 +74,10 @@ func (h *testHost) receiveTick(datagram []byte) {
 		h.appliedVersions[pair[0]] = max(h.appliedVersions[pair[0]], pair[1])
 		h.highestVersions[pair[0]] = h.appliedVersions[pair[0]]
 	}
-	if !h.isSilent && !h.losesReceipts {
-		receipts := sessiontick.AppendReceipts(nil, tick.Number, tick.Receipt)
+	receipts := sessiontick.AppendReceipts(nil, tick.Number, tick.Receipt)
+	if h.lateReceipts != nil {
+		h.lateReceipts.add(h.cluster.now, receipts, tick.ReceiptDelay)
+	} else if !h.isSilent && !h.losesReceipts {
 		require.True(h.cluster.t, h.cluster.loop.HandleDatagram(h.cluster.now, receipts))
 	}
 }

@@ -22,6 +22,9 @@ const (
 	maxDetourProbes = 4096
 	// minHostSilence is the time after any answer of a host in which it gets no detour.
 	minHostSilence = 500 * time.Millisecond
+	// A packet that follows the last answer through the peer by over detourConfirmationLifetime takes both ways, because the
+	// peer may have failed unannounced, and the host's own path may have recovered.
+	detourConfirmationLifetime = 1500 * time.Millisecond
 	// maxDetourHopCount ends a loop with a peer that passes the packet back for lack of its version.
 	maxDetourHopCount = 4
 )
@@ -38,6 +41,7 @@ type detour struct {
 	// peer is the first through which the host answered. It is used, however rare packets are, until a probe through
 	// it stays unanswered or it leaves the pool.
 	peer            netip.AddrPort
+	confirmedAt     time.Time
 	probedAt        time.Time
 	isProbeAnswered bool
 	nextPeerIndex   int
@@ -68,21 +72,24 @@ func (t *hostTable) padCheck(now time.Time, host netip.AddrPort, token uint16) u
 }
 
 // selectPeer returns the peer that is to carry the packets for host, and those to probe now. Any may be invalid.
+// isExclusive is false if the packets must also go straight to host.
 // Probes start before a detour is needed, so that the next packet of a sparse flow can take it.
-func (g *Gateway) selectPeer(now time.Time, host netip.AddrPort) (confirmed netip.AddrPort, probed [searchProbeCount]netip.AddrPort) {
+func (g *Gateway) selectPeer(
+	now time.Time, host netip.AddrPort,
+) (confirmed netip.AddrPort, isExclusive bool, probed [searchProbeCount]netip.AddrPort) {
 	paths, mutex := g.hosts.lockPaths(now, host)
 	defer mutex.Unlock()
 	d := paths.detour
 	peers := g.peers.Load()
 	if d == nil || now.Sub(d.answeredAt) < minHostSilence || peers == nil {
-		return confirmed, probed
+		return confirmed, isExclusive, probed
 	}
 	isProbeDue := now.Sub(d.probedAt) >= detourProbeInterval
 	if isProbeDue && (!d.isProbeAnswered || !slices.Contains(*peers, d.peer)) {
 		d.peer = netip.AddrPort{}
 	}
 	if d.isNeeded {
-		confirmed = d.peer
+		confirmed, isExclusive = d.peer, now.Sub(d.confirmedAt) <= detourConfirmationLifetime
 	}
 	searchCount := min(searchProbeCount, len(*peers))
 	switch {
@@ -95,11 +102,11 @@ func (g *Gateway) selectPeer(now time.Time, host netip.AddrPort) (confirmed neti
 			d.nextPeerIndex++
 		}
 	default:
-		return confirmed, probed
+		return confirmed, isExclusive, probed
 	}
 	d.probedAt = now
 	d.isProbeAnswered = false
-	return confirmed, probed
+	return confirmed, isExclusive, probed
 }
 
 // recordProbeAnswer takes the answer through peer to the probe that was sent at probedAtMicroseconds, in Unix time.
@@ -108,7 +115,7 @@ func (t *hostTable) recordProbeAnswer(now time.Time, host, peer netip.AddrPort, 
 	defer mutex.Unlock()
 	if d := paths.detour; d != nil && !d.isProbeAnswered && d.probedAt.UnixMicro() == probedAtMicroseconds {
 		d.isProbeAnswered = true
-		d.peer = peer
+		d.peer, d.confirmedAt = peer, now
 	}
 }
 
@@ -123,7 +130,7 @@ func (f *Forwarder) selectLastHop(now time.Time, permitted *job) netip.AddrPort 
 	if !isSuspected || header.HopCount > maxDetourHopCount {
 		return host
 	}
-	confirmed, probed := f.gateway.selectPeer(now, host)
+	confirmed, isExclusive, probed := f.gateway.selectPeer(now, host)
 	for _, peer := range probed {
 		if peer.IsValid() {
 			probe := geneve.Header{Control: geneve.ControlDetour, Version: uint64(now.UnixMicro())}
@@ -137,6 +144,9 @@ func (f *Forwarder) selectLastHop(now time.Time, permitted *job) netip.AddrPort 
 	}
 	if header.Flags&geneve.FlagConfirm != 0 {
 		f.sendCheckSeparately(header, host, f.gateway.hosts.padCheck(now, host, header.GatewayToken))
+	}
+	if !isExclusive {
+		f.sendControl(new(*header), host, permitted.datagram[geneve.HeaderLength:])
 	}
 	f.Counters.Passed.Add(1)
 	header.Flags &^= geneve.VerdictFlags

@@ -127,7 +127,11 @@ func TestFlowOfAnyRateLeavesADeadLastHop(t *testing.T) {
 		p.omitsRequests = true
 		for phase := range 4 {
 			p.cutGateways = nil
-			require.Len(t, p.sendPackets(20+phase, interval), 20+phase, interval)
+			lastHops := p.sendPackets(20+phase, interval)
+			if phase > 0 && interval > detourConfirmationLifetime {
+				lastHops = lastHops[1:] // The first packet has taken both ways.
+			}
+			require.Len(t, lastHops, 20+phase, interval)
 			p.cutGateways = poolAddresses[:2]
 			p.sendPackets(max(2, int(1500/milliseconds)+1), interval)
 			require.Len(t, p.sendPackets(40, interval), 40, interval)
@@ -222,4 +226,15 @@ func TestDetourLeavesAPeerThatLags(t *testing.T) {
 		p.sendPackets(50, 10*time.Millisecond)
 		require.Equal(t, slices.Repeat([]netip.AddrPort{current}, 50), p.sendPackets(50, 10*time.Millisecond))
 	}
+}
+
+func TestSparseFlowSurvivesTheUnannouncedFailureOfItsDetour(t *testing.T) {
+	const interval = 2 * detourConfirmationLifetime
+	p := newGatewayPool(t)
+	p.cutGateways = poolAddresses[:2]
+	p.sendPackets(4, interval)
+	require.Equal(t, poolAddresses[2:], p.sendPackets(1, interval))
+	p.cutGateways = nil
+	delete(p.gateways, poolAddresses[2])
+	require.Equal(t, poolAddresses[:1], p.sendPackets(1, interval))
 }

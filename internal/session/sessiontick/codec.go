@@ -7,7 +7,7 @@
 //	tick, to a member:           0xf5, tag (12), member's index (1), header, part
 //	  header:                    number (8), is padded (1), interval in ms, staleness in ms, count, Raft indexes,
 //	                             count, hashes of suspected gateways
-//	  part:                      2 * sequence + check underlay, pairs of tenant ID and version
+//	  part:                      2 * sequence + check underlay, pairs of tenant ID and version, optional receipt delay in ms
 //	receipts, to the sender:     0xf6, number (8), pairs of a member's index (1) and its token (8)
 //	padded, relay and member:    0xf7, length (2), a tick or receipts of that length, zeros up to the underlay's MTU
 //	hint, standby to host:       0xf8, number (8), encrypted sessionv1.Hint, tag (12); answered by receipts
@@ -112,7 +112,8 @@ type Header struct {
 	StalenessMs uint32
 	Indexes     []uint64
 	// SuspectedGateways has the sessioncodec.HashGateway of each gateway that a pool would name as suspected, or has
-	// just ceased to prefer. The pool itself can be seconds late on a connection that loses packets.
+	// just ceased to prefer. The pool itself can be seconds late on a connection that loses packets. It also has the
+	// sessionorder.HashAddress of each frontend that has recently failed.
 	SuspectedGateways []uint64
 }
 
@@ -131,10 +132,17 @@ type Part struct {
 	Versions []uint64
 	// CheckUnderlay is that of a sessionv1.Update.
 	CheckUnderlay bool
+	// ReceiptDelay, unless it is 0, is how much later than its neighbors' the member's last receipt arrived. Its next tick may
+	// then be omitted. Only a member that accepts hints can decode it.
+	ReceiptDelay time.Duration
 }
 
 func (p Part) appendTo(buffer []byte) []byte {
-	return appendNumbers(binary.AppendUvarint(buffer, p.Sequence<<1|encodeFlag(p.CheckUnderlay)), p.Versions...)
+	buffer = appendNumbers(binary.AppendUvarint(buffer, p.Sequence<<1|encodeFlag(p.CheckUnderlay)), p.Versions...)
+	if p.ReceiptDelay != 0 {
+		buffer = appendNumbers(buffer, uint64(p.ReceiptDelay.Milliseconds()))
+	}
+	return buffer
 }
 
 func encodeFlag(isSet bool) uint64 {
@@ -181,8 +189,13 @@ func (k *Key) Open(datagram []byte, tick *Tick) bool {
 	tick.Sequence = sequenceAndFlag >> 1
 	tick.CheckUnderlay = sequenceAndFlag&1 != 0
 	tick.Versions = tick.Versions[:0]
+	tick.ReceiptDelay = 0
 	for len(input.rest) > 0 {
-		tick.Versions = append(tick.Versions, input.readNumber(), input.readNumber())
+		if first := input.readNumber(); len(input.rest) > 0 {
+			tick.Versions = append(tick.Versions, first, input.readNumber())
+		} else {
+			tick.ReceiptDelay = time.Duration(first) * time.Millisecond
+		}
 	}
 	return !input.hasFailed
 }

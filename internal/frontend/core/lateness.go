@@ -1,0 +1,88 @@
+package core
+
+// A host whose machine or network is nearly saturated answers late. More messages would make it later still, so it gets fewer:
+// it relays no ticks, gets only every second one, and is not moved for balance. See journal/decisions/saturated-hosts.md.
+
+import "time"
+
+const (
+	// A relay is late if the first receipts of its bundle take maxRelayDelay. That includes a save, the relay's wait for
+	// further receipts, and the frontend's polling.
+	maxRelayDelay = 100 * time.Millisecond
+	// A member is late if its receipt follows those by minMemberDelay.
+	minMemberDelay = 60 * time.Millisecond
+	// It gets every second tick after two receipts in a row with minThrottledDelay.
+	minThrottledDelay = 120 * time.Millisecond
+	// A missing receipt is presumed late, not lost, for latenessMemory after a late one, and during a failover. Up to
+	// maxOverdueCount in a row then cause no message on the connection, which TCP would repeat into the same queue.
+	latenessMemory  = 30 * time.Second
+	maxOverdueCount = 4
+)
+
+// memberLateness compares a host with the other members of its bundles, so a frontend that is slow itself finds none late.
+type memberLateness struct {
+	// delay and previousDelay are those of the last two receipts, or 0 if they were not late.
+	delay, previousDelay time.Duration
+	// skipsNextTick is true if the last tick has allowed that.
+	skipsNextTick bool
+	overdueCount  uint8
+	// rememberedUntil is latenessMemory after the last late receipt.
+	rememberedUntil time.Duration
+}
+
+func (l *memberLateness) isLate() bool { return l.delay != 0 }
+
+// presumeLateReceipt is called for a missing receipt. It returns false if that is to count as lost.
+func (m *groupMember) presumeLateReceipt(now time.Duration, isFailover bool) bool {
+	l := &m.lateness
+	if !m.group.acceptsHints || m.missedCount > 0 || l.overdueCount == maxOverdueCount || now >= l.rememberedUntil && !isFailover {
+		return false
+	}
+	l.overdueCount++
+	l.delay = max(l.delay, time.Duration(2*l.overdueCount-1)*m.group.interval)
+	l.previousDelay = l.delay
+	return true
+}
+
+// announceDelay returns sessiontick.Part.ReceiptDelay.
+func (m *groupMember) announceDelay() time.Duration {
+	if !m.group.acceptsHints {
+		return 0
+	}
+	return m.lateness.delay
+}
+
+// takeTickOmission is called once per interval with unpadded ticks, and returns true if the member gets no tick in it.
+func (m *groupMember) takeTickOmission() bool {
+	l := &m.lateness
+	isOmitted := l.skipsNextTick && l.isLate()
+	l.skipsNextTick = !isOmitted && min(m.announceDelay(), l.previousDelay) >= minThrottledDelay
+	return isOmitted
+}
+
+// recordReceiptTime is called for the receipt of session, which is open.
+func (tick *sentTick) recordReceiptTime(now time.Duration, session *Session) {
+	l := &session.member.lateness
+	l.overdueCount = 0
+	if len(tick.members) == 1 {
+		if now-tick.sentAt < minMemberDelay {
+			l.delay = 0
+		}
+		return
+	}
+	if tick.firstReceiptAt == 0 {
+		tick.firstReceiptAt = now
+		if now-tick.sentAt > maxRelayDelay {
+			tick.relay.member.relayFailureCount++
+		}
+	}
+	// The receipts that a late relay passes on say nothing about the members.
+	if tick.firstReceiptAt-tick.sentAt <= maxRelayDelay {
+		l.previousDelay, l.delay = l.delay, now-tick.firstReceiptAt
+		if l.delay < minMemberDelay {
+			l.delay = 0
+		} else {
+			l.rememberedUntil = now + latenessMemory
+		}
+	}
+}
