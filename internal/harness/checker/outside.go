@@ -166,10 +166,19 @@ func (f *flowVerifier) findOutsideExemption(lost *lostPacket) string {
 		return ""
 	case needsState && f.canHaveLostConnections(guest, f.getStatePeriod(lost)):
 		return exemptHostFault
+	case lost.Sender.IsOutside() && slices.ContainsFunc(lost.receivers, func(port *portState) bool { return f.canLackAccess(port, lost) }):
+		return exemptHostUnreachable
 	case f.canUplinkHaveDropped(lost):
 		return exemptUplinkFault
 	}
 	return ""
+}
+
+// canLackAccess reports whether a fault may have kept the public addresses or the block of receiver from its host.
+func (f *flowVerifier) canLackAccess(receiver *portState, lost *lostPacket) bool {
+	t, family := lost.tenant, lost.question.destination
+	known := findPort(t.ports[receiver.id], f.findOldestVersion(t, receiver.host, lost.sendTime), new(uint64))
+	return f.canBeBehind(receiver.host, lost) && (known == nil || known.access.selectFamily(family) != receiver.access.selectFamily(family))
 }
 
 // canUplinkHaveDropped reports whether the faults of uplinks explain the loss.

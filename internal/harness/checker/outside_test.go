@@ -185,6 +185,15 @@ func TestOutsidePackets(t *testing.T) {
 		"an outbound packet is lost": {expectedPromise: PromiseDelivery, build: func(b *outsideBuilder) {
 			b.addSend(history.Send{FlowID: outboundFlowID, Sender: web}, 1000)
 		}},
+		"a host without a session lacks an address that has moved to it": {expectedExemption: exemptHostUnreachable, build: func(b *outsideBuilder) {
+			b.addFault(newHostFault(1, simv1.FaultKind_FAULT_KIND_PARTITION, simv1.Plane_PLANE_CONTROL), 1000, 9000)
+			b.write(acme, 2000, setAccess("db", "10.0.0.11", "", ""), setAccess("web", "10.0.0.10", publicAddress, ""))
+			b.sendInbound(3000, client, public80)
+		}},
+		"a host without a session loses a packet for its address": {expectedPromise: PromiseAutonomy, build: func(b *outsideBuilder) {
+			b.addFault(newHostFault(2, simv1.FaultKind_FAULT_KIND_PARTITION, simv1.Plane_PLANE_CONTROL), 1000, 9000)
+			b.sendInbound(3000, client, public80)
+		}},
 		"an isolated uplink loses a packet before it withdraws": {expectedExemption: exemptUplinkFault, build: func(b *outsideBuilder) {
 			b.failUplink(simv1.FaultKind_FAULT_KIND_PARTITION)
 			b.sendInbound(8000, client, public80)

@@ -58,7 +58,7 @@ type outsideTenant struct {
 	hasDenyRules bool
 
 	mutex sync.Mutex
-	// ports holds the public ports, and then those of the NAT. No change affects the first.
+	// ports holds the public ports, and then those of the NAT. The first keeps its addresses and its host.
 	ports []*outsidePort
 }
 

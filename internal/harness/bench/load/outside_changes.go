@@ -34,7 +34,7 @@ func (o *OutsideDriver) runChanges(ctx context.Context, tenant *outsideTenant, r
 		weight float64
 		apply  func(context.Context)
 	}{
-		{mix.Address, change.toggleAddresses}, {mix.Swap, change.swapAddresses}, {mix.NAT, change.toggleNAT},
+		{mix.Address, change.toggleAddresses}, {mix.Swap, change.swapAddresses}, {mix.NAT, change.changeNAT},
 		{mix.Firewall, change.toggleDenyRules}, {mix.Move, change.movePort},
 	}
 	for {
@@ -142,20 +142,24 @@ func (c *outsideChange) swapAddresses(ctx context.Context) {
 	}
 }
 
-// toggleNAT may select a public port, which then has both kinds of access.
-func (c *outsideChange) toggleNAT(ctx context.Context) {
+// changeNAT takes the block of a port, or gives it another. It may select a public port, which then has both kinds of access.
+func (c *outsideChange) changeNAT(ctx context.Context) {
 	port := c.drawPort(len(c.tenant.ports))
 	if port == nil {
 		return
 	}
-	update := &fathomv1.UpdatePort{Name: port.name, UpdateFields: []string{"nat"}}
-	if !port.hasNAT {
-		update.Nat = natName
+	buildSetNAT := func(name string) *fathomv1.Operation {
+		update := &fathomv1.UpdatePort{Name: port.name, Nat: name, UpdateFields: []string{"nat"}}
+		return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: update}}
 	}
-	c.commit(ctx, &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: update}})
+	if port.hasNAT && c.random.IntN(2) == 0 {
+		c.commit(ctx, buildSetNAT(""))
+	} else {
+		c.commit(ctx, buildSetNAT(""), buildSetNAT(natName))
+	}
 }
 
-// toggleDenyRules deletes the tenant's deny rules, or denies one direction of one port if there are none.
+// toggleDenyRules deletes the tenant's deny rules, or denies one direction of a third of its ports if there are none.
 func (c *outsideChange) toggleDenyRules(ctx context.Context) {
 	const name = "deny"
 	var operations []*fathomv1.Operation
@@ -165,9 +169,13 @@ func (c *outsideChange) toggleDenyRules(ctx context.Context) {
 			operations = append(operations, &fathomv1.Operation{Kind: deletion})
 		}
 	} else {
+		var tags []string
+		for _, index := range c.random.Perm(len(c.tenant.ports))[:len(c.tenant.ports)/3] {
+			tags = append(tags, c.tenant.ports[index].name)
+		}
 		operations = buildExternalRules(&fathomv1.FirewallRule{
 			Name: name, Direction: drawElement(c.random, []string{"ingress", "egress"}), Action: "deny", Priority: new(uint32(100)),
-			TargetTags: []string{drawElement(c.random, c.tenant.ports[1:]).name},
+			TargetTags: tags,
 		}, trafficPort)
 	}
 	if c.commit(ctx, operations...) {

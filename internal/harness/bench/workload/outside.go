@@ -36,7 +36,7 @@ type OutsideMix struct {
 	Address float64 `yaml:"address"`
 	// Swap exchanges the public addresses of two ports.
 	Swap float64 `yaml:"swap"`
-	// NAT gives a port a block, or takes it.
+	// NAT gives a port a new block, or takes its block.
 	NAT      float64 `yaml:"nat"`
 	Firewall float64 `yaml:"firewall"`
 	Move     float64 `yaml:"move"`
