@@ -159,6 +159,7 @@ func TestHandoffKeepsNATPorts(t *testing.T) {
 func TestHandoffLeavesOneConnectionForEachNATPort(t *testing.T) {
 	former, successor := newTable(t), newTable(t)
 	natPorts := former.fillBlock(webServer)
+	successor.ObservedSince = successor.now // The handoff is timely.
 	require.NotZero(t, successor.connectThroughNAT(100, webServer))
 	require.NoError(t, successor.ImportRecords(successor.now, former.AppendRecords(nil, former.now, 0, former.Len())))
 	successor.requireMappings(webServer, natPorts)

@@ -6,6 +6,24 @@ import (
 	"fathom.example/fathom/internal/network/packet"
 )
 
+// lateHandoffTime after the port's arrival, the peers know its connections by the NAT ports that this host has selected.
+const lateHandoffTime = time.Second
+
+// selectLateNATPort returns the NAT port of a connection whose record has natPort and arrives after lateHandoffTime. It takes
+// none from an entry that has been active since recordActiveAt.
+func (t *Table) selectLateNATPort(now time.Duration, connection key, natPort uint16, recordActiveAt time.Duration) uint16 {
+	isInUse := func(tracked *entry) bool {
+		return tracked != nil && tracked.natPort != 0 && tracked.activeAt > recordActiveAt
+	}
+	if existing := t.findLive(now, connection); isInUse(existing) {
+		return existing.natPort
+	}
+	if other, isUsed := t.getNATIndex().connections[makeNATKey(connection, natPort)]; isUsed && isInUse(t.findLive(now, other.connection)) {
+		return 0
+	}
+	return natPort
+}
+
 // LacksEntry reports whether an outbound packet may continue a connection that the table does not have. A SYN continues none.
 func (t *Table) LacksEntry(now time.Duration, info *packet.Info) bool {
 	connection, isTracked := makeKey(info, sideLocal)

@@ -1,0 +1,25 @@
+package conntrack_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/network/packet"
+)
+
+func TestLateHandoffChangesNoNATPortThatIsInUse(t *testing.T) {
+	former, successor := newTable(t), newTable(t)
+	former.fillBlock(webServer)
+	datagram := packet.AppendUDP(nil, getLocal(200), webServer, nil)
+	formerPort := former.sendThroughNAT(datagram)
+	successor.now += 5 * time.Second
+	former.now += 5 * time.Second
+	connectionPort, flowPort := successor.connectThroughNAT(100, webServer), successor.sendThroughNAT(datagram)
+	require.NotEqual(t, formerPort, flowPort)
+
+	require.NoError(t, successor.ImportRecords(successor.now, former.AppendRecords(nil, former.now, 0, former.Len())))
+	successor.requireMappings(webServer, map[uint16]uint16{100: connectionPort})
+	require.Equal(t, flowPort, successor.sendThroughNAT(datagram))
+}
