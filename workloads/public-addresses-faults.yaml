@@ -2,7 +2,7 @@
 # are stale together, so only the wait for that uplink keeps their released addresses from other tenants.
 extends: public-addresses.yaml
 name: public-addresses-faults
-duration: 60s
+duration: 70s
 
 cluster: {controllers: 5}
 
@@ -18,5 +18,7 @@ faults:
     - {at: 46s, duration: 1s, kind: stop, role: gateway, index: 1}
     - {at: 50s, duration: 2s, kind: kill, role: gateway, index: 3}
     - {at: 54s, duration: 2s, kind: kill, role: frontend, index: 1}
+    - {at: 57s, duration: 10s, kind: cut_control, role: host, count: 20, cordon: true}
+    - {at: 58s, duration: 7s, kind: partition, role: gateway, index: 3, peers: [controller, frontend, gateway]}
   random:
     - {roles: [host], kinds: [kill], count: 1, gap_seconds: 1, duration_seconds: 0.1}
