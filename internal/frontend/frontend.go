@@ -243,6 +243,7 @@ func (s *server) runTimers(ctx context.Context) {
 	for notify.Sleep(ctx, core.TimerInterval) == nil {
 		isLoaded := s.follower.CheckReadiness() == nil
 		s.callExclusively(func() {
+			s.core.MeasureFeedDelay(s.follower.GetMinStaleness(), s.isReceivingFeed())
 			s.core.MeasureStalls(s.readClock(), isLoaded)
 			s.core.RunTimers(s.readClock(), s.getStalenessForHosts())
 			s.measureLoopDelay()

@@ -19,7 +19,7 @@ const (
 // in this file require host.mutex, except applyHintedPorts.
 func (s *session) hasHints() bool {
 	conn := s.standby.conn
-	return conn != nil && conn.sendsHints && conn.primaryAddress != ""
+	return conn != nil && conn.sendsHints && conn.primaryAddress != "" && !s.hasFailed(conn.address)
 }
 
 func (s *session) receiveHint(step *step, datagram *packet.Datagram) {
@@ -38,6 +38,9 @@ func (s *session) receiveHint(step *step, datagram *packet.Datagram) {
 		s.recordSilence(step.now)
 		s.probeOnEvidence(step.now, hint.IsOutage)
 		s.health.isOutage = hint.IsOutage
+		if s.health.probedAt != 0 {
+			s.watchdog.Reset(s.getMoveTime() - step.now)
+		}
 	}
 	// A host that is slow itself would delay the wait further by a move.
 	if s.current != nil && hint.AwaitedAddress == s.current.address && s.standby.conn != nil && s.getProbeTimeout() == probeTimeout {

@@ -15,7 +15,7 @@ const (
 	// answer still keeps it, if it arrives before the other frontend's.
 	probeTimeout = 150 * time.Millisecond
 	// A host that is slow itself would find every frontend silent, and add a resynchronization and handshakes to its own
-	// overload. It waits for ownRoundTripFactor of its round trips instead, up to maxProbeTimeout.
+	// overload. It waits for ownRoundTripFactor of its round trips instead, up to maxProbeTimeout or two of them.
 	ownRoundTripFactor = 4
 	maxProbeTimeout    = time.Second
 	// Only a fresh frontend is worth leaving for at once. One that lags, or a handshake unless mayDialEarly, would add to an
@@ -102,7 +102,7 @@ func (s *session) isSilent() bool {
 }
 
 func (s *session) getProbeTimeout() time.Duration {
-	return min(max(probeTimeout, ownRoundTripFactor*s.instance.machine.GetOwnRoundTrip()), maxProbeTimeout)
+	return s.extendTimeout(min(max(probeTimeout, ownRoundTripFactor*s.instance.machine.GetOwnRoundTrip()), maxProbeTimeout), 1)
 }
 
 // getMoveTime returns the time from which the unanswered probe makes the frontend silent.
@@ -111,6 +111,10 @@ func (s *session) getMoveTime() core.Time {
 		return s.health.probedAt
 	}
 	timeoutAt := s.health.probedAt + s.getProbeTimeout()
+	// The probe of the standby takes the same delay, so a frontend that works still answers first.
+	if s.health.isOutage {
+		timeoutAt = s.health.probedAt + probeTimeout
+	}
 	if !s.health.toleratesStall {
 		return timeoutAt
 	}

@@ -44,3 +44,14 @@ func TestHostReplacesAStandbyThatItsTicksNameAsFailed(t *testing.T) {
 	}, eventTimeout, 10*time.Millisecond)
 	require.EqualValues(t, 1, standby.greetings.Load())
 }
+
+func TestHostKeepsItsOnlyStandbyAndExpectsNoHintsWhileThatHasFailed(t *testing.T) {
+	cluster, agent, session, standby := startHostWithHints(t)
+	session.applyUpdate(&sessionv1.Update{Frontends: &sessionv1.FrontendList{Addresses: []string{session.frontend.address, standby.address}}})
+	failed := []uint64{sessionorder.HashAddress(standby.address)}
+	cluster.sendTick(agent, sessiontick.Header{Number: 2, Interval: time.Hour, SuspectedGateways: failed}, 1, 10)
+	require.Eventually(t, func() bool { return !agent.HasHints() }, eventTimeout, time.Millisecond)
+	cluster.sendTick(agent, sessiontick.Header{Number: 3, Interval: time.Hour}, 1, 10)
+	require.Eventually(t, agent.HasHints, eventTimeout, time.Millisecond)
+	require.EqualValues(t, 1, standby.greetings.Load())
+}
