@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"fathom.example/fathom/internal/base/notify"
@@ -13,14 +14,22 @@ import (
 const (
 	heapSampleInterval = 200 * time.Millisecond
 	// The heap grows by the allocations of minCollectionInterval between two collections, up to maxRateHeadroom bytes.
+	// Only maxBytesPerChange count for each change: a bulk load allocates more, but no latency depends on its collections.
 	minCollectionInterval = time.Second
 	maxRateHeadroom       = 512 << 20
+	maxBytesPerChange     = 8 << 10
 	// A large heap grows by baseHeadroom bytes, its scannable bytes, and one part in unscannedDivisor of its size.
 	baseHeadroom     = 128 << 20
 	unscannedDivisor = 16
 	// allocationRateDecay makes the peak allocation rate halve in about 3 s.
 	allocationRateDecay = 0.95
 )
+
+// changeCount is global like the garbage collector, whose headroom it selects.
+var changeCount atomic.Uint64
+
+// RecordChanges tells AdaptGCPercent that the process has applied count writes, of any size.
+func RecordChanges(count int) { changeCount.Add(uint64(count)) }
 
 // SetDefaultGCPercent sets the heap growth at which the garbage collector runs, unless GOGC is set.
 func SetDefaultGCPercent(percent int) {
@@ -31,6 +40,12 @@ func SetDefaultGCPercent(percent int) {
 
 // heapSample has sizes in bytes.
 type heapSample struct{ liveSize, scannableSize, allocationsPerSecond float64 }
+
+// recordAllocations takes the bytes that the process allocated, and the changes that it applied, in interval.
+func (s *heapSample) recordAllocations(byteCount, changeCount uint64, interval time.Duration) {
+	rate := float64(min(byteCount, changeCount*maxBytesPerChange)) / interval.Seconds()
+	s.allocationsPerSecond = max(rate, s.allocationsPerSecond*allocationRateDecay)
+}
 
 // chooseGCPercent departs from usualPercent in two cases. A collection costs time for pointers, not for bytes, so a large
 // heap of packed state needs less headroom. A small heap under a high change rate needs more.
@@ -57,9 +72,8 @@ func AdaptGCPercent(ctx context.Context, usualPercent int) {
 	allocatedSize, cycleCount := values[2].Value.Uint64(), values[3].Value.Uint64()
 	for lastTime := time.Now(); notify.Sleep(ctx, heapSampleInterval) == nil; lastTime = time.Now() {
 		metrics.Read(values)
-		rate := float64(values[2].Value.Uint64()-allocatedSize) / time.Since(lastTime).Seconds()
+		sample.recordAllocations(values[2].Value.Uint64()-allocatedSize, changeCount.Swap(0), time.Since(lastTime))
 		allocatedSize = values[2].Value.Uint64()
-		sample.allocationsPerSecond = max(rate, sample.allocationsPerSecond*allocationRateDecay)
 		// The scannable size includes the garbage since the last collection, so it is read only just after one.
 		if values[3].Value.Uint64() != cycleCount {
 			cycleCount = values[3].Value.Uint64()

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -20,5 +21,14 @@ func TestGCPercentFollowsPointersAndAllocations(t *testing.T) {
 		"large heap of pointers":    {heapSample{4096 * mebibyte, 4000 * mebibyte, 200 * mebibyte}, 50},
 	} {
 		assert.Equal(t, test.expectedPercent, test.sample.chooseGCPercent(50), name)
+	}
+}
+
+func TestBulkLoadGetsNoHeadroomForItsAllocations(t *testing.T) {
+	const mebibyte = 1 << 20
+	for changeCount, expectedPercent := range map[uint64]int{2000: 50, 60_000: 300} {
+		sample := heapSample{liveSize: 100 * mebibyte, scannableSize: 10 * mebibyte}
+		sample.recordAllocations(300*mebibyte, changeCount, time.Second)
+		assert.Equal(t, expectedPercent, sample.chooseGCPercent(50), "%d changes", changeCount)
 	}
 }
