@@ -127,24 +127,29 @@ func (f Format) checkVersion(root *yaml.Node) error {
 
 // likelyCauses are common in pasted text. The parser's messages do not name them, and two are invisible.
 var likelyCauses = []struct {
+	// Only a line that contains marker is matched with pattern, which takes 40 ms per megabyte.
+	marker      string
 	pattern     *regexp.Regexp
 	description string
 }{
-	{regexp.MustCompile("(?m)^```"), "a Markdown code fence; remove it"},
-	{regexp.MustCompile(`(?m)^ *\t+[-\w]`), "a tab in its indentation; use spaces"},
-	{regexp.MustCompile(`\x{a0}`), "a no-break space (U+00A0); use an ordinary space"},
+	{"```", regexp.MustCompile("^```"), "a Markdown code fence; remove it"},
+	{"\t", regexp.MustCompile(`^ *\t+[-\w]`), "a tab in its indentation; use spaces"},
+	{"\u00a0", regexp.MustCompile(`\x{a0}`), "a no-break space (U+00A0); use an ordinary space"},
 	// The comment follows white space or punctuation, outside double quotes and YAML's own comments.
 	{
-		regexp.MustCompile(`(?m)^(([^"#\n]|"[^"\n]*")*[ \t,{}\[\]])?/[/*]`),
+		"/", regexp.MustCompile(`^(([^"#\n]|"[^"\n]*")*[ \t,{}\[\]])?/[/*]`),
 		"a // or /* comment, which neither JSON nor YAML has; remove it, or start it with #",
 	},
 }
 
 func addLikelyCause(err error, content []byte) error {
 	for _, cause := range likelyCauses {
-		if location := cause.pattern.FindIndex(content); location != nil {
-			lineNumber := 1 + bytes.Count(content[:location[0]], []byte("\n"))
-			return fmt.Errorf("%w (line %d has %s)", err, lineNumber, cause.description)
+		lineNumber := 0
+		for line := range bytes.Lines(content) {
+			lineNumber++
+			if bytes.Contains(line, []byte(cause.marker)) && cause.pattern.Match(line) {
+				return fmt.Errorf("%w (line %d has %s)", err, lineNumber, cause.description)
+			}
 		}
 	}
 	return err

@@ -2,10 +2,12 @@ package feed
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
@@ -88,5 +90,32 @@ func TestSourceRetainsChangesWhileItsSubscriberInstallsASnapshot(t *testing.T) {
 		time.Sleep(catchUpTime)
 		publishBytes(backlogRecordSize)
 		require.LessOrEqual(t, log.byteCount, retainedBytesPerShard)
+	})
+}
+
+func TestSlowSnapshotsAreEncodedOnceAndOnFewCores(t *testing.T) {
+	const chunkCount = 3
+	shardCount := countEncoderSlots() + 3
+	synctest.Test(t, func(t *testing.T) {
+		var captureCount, encoderCount atomic.Int32
+		source := NewSource(SourceConfig{CaptureShard: func(int) (ShardSnapshot, error) {
+			captureCount.Add(1)
+			return ShardSnapshot{Encode: NewChunkEncoder(func(yield func([]byte, error) bool) {
+				for range chunkCount {
+					assert.LessOrEqual(t, int(encoderCount.Add(1)), countEncoderSlots())
+					time.Sleep(snapshotRetention)
+					encoderCount.Add(-1)
+					yield(nil, nil)
+				}
+			})}, nil
+		}})
+		for shard := range shardCount {
+			source.Reset(shard, shardCount, 0, 0)
+		}
+		receiveSnapshots(source, true)
+		time.Sleep(2 * snapshotRetention)
+		receiveSnapshots(source, true)
+		time.Sleep(time.Hour)
+		require.EqualValues(t, shardCount, captureCount.Load())
 	})
 }

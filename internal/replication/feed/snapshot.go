@@ -7,10 +7,15 @@ import (
 	"time"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/base/processors"
 )
 
-// snapshotRetention is the time for which an encoded snapshot serves further subscribers.
+// snapshotRetention is the time for which an encoded snapshot serves further subscribers, after its last chunk.
 const snapshotRetention = 5 * time.Second
+
+// countEncoderSlots leaves two cores for Raft and the links. With a runnable encoder per shard, the heartbeats would be so late
+// that subscribers replaced their links, and asked for all snapshots again.
+func countEncoderSlots() int { return max(1, processors.MaxCount-2) }
 
 // ShardSnapshot is the captured state of one shard.
 type ShardSnapshot struct {
@@ -79,14 +84,14 @@ func (s *Source) getSnapshot(subscription *feedv1.Subscription) *encodedSnapshot
 			snapshot.isFinished = true
 			snapshot.err = err
 		})
-	}()
-	time.AfterFunc(snapshotRetention, func() {
-		s.updateSnapshot(func() {
-			if log.snapshot == snapshot {
-				log.snapshot = nil
-			}
+		time.AfterFunc(snapshotRetention, func() {
+			s.updateSnapshot(func() {
+				if log.snapshot == snapshot {
+					log.snapshot = nil
+				}
+			})
 		})
-	})
+	}()
 	return snapshot
 }
 
@@ -113,6 +118,8 @@ func (s *Source) encodeSnapshot(shard int, epoch uint64, snapshot *encodedSnapsh
 		snapshot.start = &feedv1.SnapshotStart{Index: captured.Index, RegistryIndex: captured.RegistryIndex}
 	})
 	var compressor chunkCompressor
+	s.encoderSlots <- struct{}{}
+	defer func() { <-s.encoderSlots }()
 	return captured.Encode(func(data []byte) error {
 		var chunk storedChunk
 		if snapshot.acceptsCompression {
@@ -121,6 +128,9 @@ func (s *Source) encodeSnapshot(shard int, epoch uint64, snapshot *encodedSnapsh
 			chunk.data = bytes.Clone(data)
 		}
 		s.updateSnapshot(func() { snapshot.chunks = append(snapshot.chunks, chunk) })
+		// The shards take turns, because a subscriber leaves a source that sends no chunk of a shard.
+		<-s.encoderSlots
+		s.encoderSlots <- struct{}{}
 		return nil
 	})
 }

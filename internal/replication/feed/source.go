@@ -8,6 +8,7 @@ import (
 	"time"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
 )
@@ -53,6 +54,8 @@ type Source struct {
 	published notify.Signal
 	// flushedCount is publishedCount at the last flush. Only wakeSubscribedStreams uses it.
 	flushedCount uint64
+	// encoderSlots holds a token for each chunk of a snapshot that is being encoded.
+	encoderSlots chan struct{}
 
 	mutex sync.RWMutex
 	// logs is indexed by shard. An element is nil until that shard's first Reset.
@@ -74,7 +77,7 @@ func NewSource(config SourceConfig) *Source {
 	if config.CheckServing == nil {
 		config.CheckServing = func(int) error { return nil }
 	}
-	return &Source{config: config, streams: map[*Stream]struct{}{}}
+	return &Source{config: config, streams: map[*Stream]struct{}{}, encoderSlots: make(chan struct{}, countEncoderSlots())}
 }
 
 // Reset declares that shard, one of shardCount, is at index of epoch, and discards its log.
@@ -95,6 +98,7 @@ func (s *Source) Publish(shard int, index uint64, records []*Record) {
 	if index <= previousIndex {
 		return
 	}
+	daemon.RecordChanges(len(records))
 	entry := encodeEntry(&feedv1.Batch{Shard: uint32(shard), PreviousIndex: previousIndex, Index: index, Records: records})
 	s.mutex.Lock()
 	log := s.logs[shard]
