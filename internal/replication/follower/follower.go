@@ -101,7 +101,7 @@ func NewFollower(config Config) *Follower {
 	}
 	f.Subscriber = feed.NewSubscriber(feed.SubscriberConfig{
 		Name:  config.Credentials.Identity().Name,
-		Sink:  sink{Follower: f, loaders: map[int]*shardLoader{}},
+		Sink:  newSink(f),
 		Relay: f.relay,
 	})
 	f.Client = link.NewClient(link.ClientConfig{

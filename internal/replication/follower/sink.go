@@ -16,6 +16,14 @@ import (
 type sink struct {
 	*Follower
 	loaders map[int]*shardLoader
+	lock    *sinkLock
+	status  *statusWriter
+}
+
+func newSink(f *Follower) sink {
+	lock := &sinkLock{locker: &f.RWMutex}
+	handleStatus := func(status model.FeedStatus) { f.config.Observer.HandleStatus(status) }
+	return sink{Follower: f, loaders: map[int]*shardLoader{}, lock: lock, status: &statusWriter{lock: lock, handleStatus: handleStatus}}
 }
 
 // stopIfUnknown returns err, and makes Run return it too if it reports content from a newer release.
@@ -114,10 +122,9 @@ func (s sink) ApplyBatches(batches []*feedv1.Batch) (appliedCount int, err error
 	if err != nil {
 		return 0, s.stopIfUnknown(err)
 	}
-	lock := sinkLock{locker: &s.RWMutex}
-	defer lock.release()
+	defer s.lock.release()
 	for offset, batch := range batches {
-		lock.acquire()
+		s.lock.acquire()
 		err := s.State.ApplyDecoded(int(batch.Shard), batch.Index, decoded[offset], s.config.Observer)
 		if batch.Shard == model.SystemShard {
 			s.adoptPolicy()
@@ -127,14 +134,11 @@ func (s sink) ApplyBatches(batches []*feedv1.Batch) (appliedCount int, err error
 			return offset, s.stopIfUnknown(err)
 		}
 	}
+	s.status.applyPending()
 	if s.State.HasDeferredWork() {
 		s.workDeferred.Broadcast()
 	}
 	return len(batches), nil
 }
 
-func (s sink) ApplyStatus(status model.FeedStatus) {
-	s.Lock()
-	defer s.Unlock()
-	s.config.Observer.HandleStatus(status)
-}
+func (s sink) ApplyStatus(status model.FeedStatus) { s.status.submitStatus(status) }

@@ -18,6 +18,8 @@ type sinkLock struct {
 	locker sync.Locker
 	// releaseAt is zero while locker is not held.
 	releaseAt time.Time
+	// lastWait is the time that the last acquisition took.
+	lastWait time.Duration
 }
 
 // acquire returns with the lock held. If it has been held for long, waiting readers go first.
@@ -26,7 +28,8 @@ func (l *sinkLock) acquire() {
 	if requestedAt.After(l.releaseAt) {
 		l.release()
 		l.locker.Lock()
-		l.releaseAt = time.Now().Add(max(minSinkLockDuration, sinkWaitFactor*time.Since(requestedAt)))
+		l.lastWait = time.Since(requestedAt)
+		l.releaseAt = time.Now().Add(max(minSinkLockDuration, sinkWaitFactor*l.lastWait))
 	}
 }
 
