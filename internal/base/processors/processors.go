@@ -16,8 +16,10 @@ import (
 const (
 	// cpuSampleInterval bounds the time for which a sudden load has too few processors.
 	cpuSampleInterval = 25 * time.Millisecond
-	// All processors are enabled after a sample in which the enabled ones were used beyond saturatedUtilization.
+	// The count is doubled, to at least minRaisedCount, after a sample in which the processors were used beyond
+	// saturatedUtilization. A garbage collection uses every idle processor, so one such sample does not call for all.
 	saturatedUtilization = 0.75
+	minRaisedCount       = 8
 	// After reductionSampleCount samples, the count is reduced to the one that their mean load uses to targetUtilization.
 	reductionSampleCount = 20
 	targetUtilization    = 0.5
@@ -61,7 +63,7 @@ func (s *countScaler) addSample(cpuTime, elapsed time.Duration) {
 	s.usedCoresSum += usedCores
 	switch {
 	case usedCores > saturatedUtilization*float64(s.count):
-		s.count = s.maxCount
+		s.count = min(s.maxCount, max(2*s.count, minRaisedCount))
 	case elapsed > 2*cpuSampleInterval:
 		// The process was paused or was denied CPU time, so its usage understates its load. A new mean starts.
 	case s.sampleCount == reductionSampleCount:

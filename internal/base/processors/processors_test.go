@@ -18,10 +18,12 @@ func TestCountRisesAfterOneSampleAndFallsToTheMeanLoad(t *testing.T) {
 	require.Equal(t, 16, addSamples(reductionSampleCount-1, 0.1))
 	require.Equal(t, 2, addSamples(1, 0.1))
 	require.Equal(t, 2, addSamples(3*reductionSampleCount, 1.4), "below saturation")
-	require.Equal(t, 16, addSamples(1, 1.9))
+	require.Equal(t, 8, addSamples(1, 1.9))
+	require.Equal(t, 16, addSamples(1, 7))
 	require.Equal(t, 16, addSamples(reductionSampleCount-1, 2.9))
 	require.Equal(t, 6, addSamples(1, 2.9))
 	require.Equal(t, 6, addSamples(3*reductionSampleCount, 2.9), "a steady load changes nothing")
+	require.Equal(t, 12, addSamples(1, 6), "one saturated sample, as in a garbage collection")
 	require.Equal(t, 16, addSamples(3*reductionSampleCount, 10))
 }
 
