@@ -32,7 +32,13 @@ type Port struct {
 	HasResolver bool
 
 	digest sessioncodec.PortDigest
+	// encoded is an Update with only Message, or nil if that exceeds maxEncodedPortSize. Each change of a host's ports saves
+	// all of them, and encoding one from Message costs five cache misses.
+	encoded []byte
 }
+
+// maxEncodedPortSize is enough for a port with two addresses and without DNS settings.
+const maxEncodedPortSize = 128
 
 // Equal returns true if p and other describe the same binding with the same settings.
 func (p *Port) Equal(other *Port) bool {
@@ -41,7 +47,7 @@ func (p *Port) Equal(other *Port) bool {
 
 func (p *Port) copyExportedFields() Port {
 	exported := *p
-	exported.digest = sessioncodec.PortDigest{}
+	exported.digest, exported.encoded = sessioncodec.PortDigest{}, nil
 	return exported
 }
 
@@ -52,6 +58,7 @@ func DecodePort(message *sessionv1.Port) (*Port, error) {
 		port            Port
 		address, router [1]netip.Addr
 		subnet          [1]netip.Prefix
+		encoded         [maxEncodedPortSize]byte
 	})
 	decoded := &storage.port
 	if len(message.GetMac()) != len(decoded.MAC) {
@@ -88,5 +95,8 @@ func DecodePort(message *sessionv1.Port) (*Port, error) {
 		decoded.Routers = append(decoded.Routers, router)
 	}
 	decoded.digest = sessioncodec.HashPort(message)
+	if update := (&sessionv1.Update{Ports: []*sessionv1.Port{message}}); update.SizeVT() <= maxEncodedPortSize {
+		decoded.encoded = appendUpdate(storage.encoded[:0], update)
+	}
 	return decoded, nil
 }

@@ -35,10 +35,12 @@ type Saver struct {
 	// slice is nil unless the last CaptureState found it changed.
 	slice *sessionv1.Update
 	// archive is nil unless the last CaptureState replaced the record of the earlier tombstones.
-	archive    *sessionv1.Update
-	state      SavedState
-	ports      []*sessionv1.Port
-	departures []*sessionv1.Departure
+	archive *sessionv1.Update
+	state   SavedState
+	ports   []*sessionv1.Port
+	// encodedPorts has the first ports of the Slice record, which slice omits.
+	encodedPorts [][]byte
+	departures   []*sessionv1.Departure
 }
 
 // NeedsSave returns true if the state has changed since the last BeginSave.
@@ -57,11 +59,15 @@ func (s *synchronizer) BeginSave(saver *Saver) SavedState {
 func (s *Saver) EncodeState() SavedState {
 	changed := SavedState{Versions: s.state.Versions}
 	if s.slice != nil {
+		s.state.Slice = append(s.state.Slice[:0], savedFormatVersion)
+		for _, encoded := range s.encodedPorts {
+			s.state.Slice = append(s.state.Slice, encoded...)
+		}
 		if s.slice.SizeVT() > sessionv1.MaxFrameSize {
 			// Release a2b6ac0 ignores repeats_dns, but cannot serve such a slice either.
 			s.slice.Ports = sessioncodec.CompactPorts(s.slice.Ports)
 		}
-		s.state.Slice = appendUpdate(append(s.state.Slice[:0], savedFormatVersion), s.slice)
+		s.state.Slice = appendUpdate(s.state.Slice, s.slice)
 		changed.Slice = s.state.Slice
 	}
 	if s.archive != nil {
@@ -109,8 +115,13 @@ func (s *synchronizer) FinishSave() {
 // captureSlice returns the content of the Slice record. What it shares with the Machine is immutable.
 func (s *synchronizer) captureSlice(saver *Saver) *sessionv1.Update {
 	ports := saver.ports[:0]
+	saver.encodedPorts = saver.encodedPorts[:0]
 	for _, entry := range s.ports.Entries() {
-		if !entry.Value.isProvisional() {
+		switch {
+		case entry.Value.isProvisional():
+		case entry.Value.encoded != nil && len(ports) == 0:
+			saver.encodedPorts = append(saver.encodedPorts, entry.Value.encoded)
+		default:
 			ports = append(ports, entry.Value.Message)
 		}
 	}
