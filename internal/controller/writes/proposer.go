@@ -38,15 +38,8 @@ const (
 	maxQuantum   = 20 * time.Millisecond
 )
 
-const (
-	// maxBatchInterval bounds the time between two batches of proposals. See journal/decisions/shared-rounds.md.
-	maxBatchInterval = 5 * time.Millisecond
-	// commitSmoothing is the number of commits over which their duration is averaged.
-	commitSmoothing = 64
-
-	// MaxQueueDelay is the wait after which a write is refused instead of proposed. It outlasts an election.
-	MaxQueueDelay = shards.MaxStaleness + shards.QuorumCheckInterval
-)
+// MaxQueueDelay is the wait after which a write is refused instead of proposed. It outlasts an election.
+const MaxQueueDelay = shards.MaxStaleness + shards.QuorumCheckInterval
 
 var (
 	// ErrQueueFull refuses a write that has waited, or would wait, for longer than MaxQueueDelay.
@@ -102,6 +95,8 @@ type shardProposer struct {
 	checkQuorum func() error
 	// hasWork is shared by the proposers of all shards.
 	hasWork *notify.Signal
+	// preparedCount is the number of writes in the last prepareProposals, and belongs to its caller.
+	preparedCount int
 
 	mutex sync.Mutex
 	// sharedWrites share an entry, and each of separateWrites has its own. Neither keeps the other out of the log.
@@ -163,18 +158,16 @@ func (p *shardProposer) isIdle() bool {
 	return p.sharedWrites.Len()+p.separateWrites.Len()+len(p.proposals) == 0
 }
 
-// proposeCommand proposes command, and adds the time until its result to the average commitDuration.
+// proposeCommand proposes command, and tells the pacer the time until its result.
 func (p *Pipeline) proposeCommand(shardIndex int, command []byte, done func(raftnode.Result, error)) {
 	startTime := time.Now()
 	p.shards.Node.ProposeAsync(shardIndex, command, func(result raftnode.Result, err error) {
-		sample := int64(min(time.Since(startTime), maxBatchInterval))
-		p.commitDuration.Add((sample - p.commitDuration.Load()) / commitSmoothing)
+		p.pacer.recordCommit(time.Since(startTime))
 		done(result, err)
 	})
 }
 
-// runProposers proposes the queued writes of all shards together, so that they share packets and fsyncs, until ctx
-// ends. The interval between batches is as long as an average commit, so a client that sends one write at a time hardly waits.
+// runProposers proposes the queued writes of all shards together, so that they share packets and fsyncs, until ctx ends.
 func (p *Pipeline) runProposers(ctx context.Context) {
 	quorumChecks := time.NewTicker(shards.QuorumCheckInterval)
 	defer quorumChecks.Stop()
@@ -182,8 +175,10 @@ func (p *Pipeline) runProposers(ctx context.Context) {
 	for ctx.Err() == nil {
 		hasWork := p.hasQueuedWrites.Next()
 		batchTime := time.Now()
+		writeCount := 0
 		for _, proposer := range p.proposers[1:] {
 			sends = proposer.prepareProposals(sends)
+			writeCount += proposer.preparedCount
 		}
 		for _, send := range sends {
 			send()
@@ -194,7 +189,7 @@ func (p *Pipeline) runProposers(ctx context.Context) {
 		case <-quorumChecks.C:
 		case <-ctx.Done():
 		}
-		time.Sleep(time.Until(batchTime.Add(time.Duration(p.commitDuration.Load()))))
+		time.Sleep(time.Until(p.pacer.recordBatch(writeCount, batchTime)))
 	}
 	for _, proposer := range p.proposers[1:] {
 		proposer.failAll(errStopping)
@@ -204,6 +199,7 @@ func (p *Pipeline) runProposers(ctx context.Context) {
 // prepareProposals encodes the entries that may enter the log now, and appends
 // to sends a function that proposes each. Without a quorum it fails all writes.
 func (p *shardProposer) prepareProposals(sends []func()) []func() {
+	p.preparedCount = 0
 	if p.isIdle() {
 		return sends
 	}
@@ -213,6 +209,7 @@ func (p *shardProposer) prepareProposals(sends []func()) []func() {
 		return sends
 	}
 	for _, started := range p.startProposals(time.Now()) {
+		p.preparedCount += len(started.writes)
 		sends = append(sends, p.encodeProposal(started))
 	}
 	return sends

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -58,8 +57,7 @@ type Pipeline struct {
 	// proposers is indexed by shard index; element 0 is nil.
 	proposers       []*shardProposer
 	hasQueuedWrites notify.Signal
-	// commitDuration is the recent average time from a proposal to its result, in nanoseconds.
-	commitDuration atomic.Int64
+	pacer           batchPacer
 }
 
 // Config holds what a Pipeline depends on.
