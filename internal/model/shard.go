@@ -31,7 +31,9 @@ type Shard struct {
 	unindexedTenants []*Tenant
 	// undoBuffer is the memory of the last transaction's log, for the next one.
 	undoBuffer undoLog
-	quarantine quarantine
+	// transaction is the memory of each result of Begin in turn.
+	transaction Transaction
+	quarantine  quarantine
 }
 
 // NewShard returns the empty state of the tenant shard with this index.

@@ -21,16 +21,22 @@ type Transaction struct {
 	changesSubnets bool
 }
 
-// Begin starts the next version of tenant, or creates a tenant if it is nil.
+// Begin starts the next version of tenant, or creates a tenant if it is nil. The result is valid until the next call.
 func (s *Shard) Begin(tenant *Tenant) *Transaction {
-	change := &statev1.Change{TenantId: MakeID(s.nextCounter, s.index), Version: 1, CreateTenant: tenant == nil}
+	// A change with one mutation is one allocation.
+	storage := &struct {
+		change    statev1.Change
+		mutations [1]*statev1.Mutation
+	}{change: statev1.Change{TenantId: MakeID(s.nextCounter, s.index), Version: 1, CreateTenant: tenant == nil}}
+	change := &storage.change
+	change.Mutations = storage.mutations[:0]
 	if tenant != nil {
 		change.TenantId = tenant.id
 		change.Version = tenant.version + 1
 	}
-	transaction := &Transaction{change: change}
-	transaction.begin(s, tenant)
-	return transaction
+	s.transaction = Transaction{change: change}
+	s.transaction.begin(s, tenant)
+	return &s.transaction
 }
 
 func (t *Transaction) begin(shard *Shard, tenant *Tenant) {

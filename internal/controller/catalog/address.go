@@ -54,7 +54,7 @@ func (w *write) changeAddressUse(address netip.Addr, delta int32) {
 	subnet, _ := w.tenant.MatchRoute(address)
 	isReserved := isFormerBroadcast(w.settings[w.tenant.ID()], address)
 	w.usage.countAddressUse(subnet, address, isReserved, delta)
-	w.OnRollback(func() { w.usage.countAddressUse(subnet, address, isReserved, -delta) })
+	w.addUndoRecord(undoRecord{kind: undoAddressUse, subnet: subnet, address: address, isReserved: isReserved, delta: delta})
 }
 
 func (w *write) releaseAddresses(port model.Port) {

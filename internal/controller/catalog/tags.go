@@ -19,7 +19,7 @@ func (u *tenantUsage) countTagUse(tenantID, tagID uint64, delta int32) int32 {
 }
 
 func (w *write) changeTagUse(tagID uint64, delta int32) int32 {
-	w.OnRollback(func() { w.usage.countTagUse(w.tenant.ID(), tagID, -delta) })
+	w.addUndoRecord(undoRecord{kind: undoTagUse, entry: nameEntry{id: tagID}, delta: delta})
 	return w.usage.countTagUse(w.tenant.ID(), tagID, delta)
 }
 

@@ -72,12 +72,12 @@ func (w *write) OnRollback(step func()) { w.transaction.OnRollback(step) }
 
 func (w *write) addName(entry nameEntry) {
 	w.names.insert(entry)
-	w.OnRollback(func() { w.names.remove(entry) })
+	w.addUndoRecord(undoRecord{kind: undoAddedName, entry: entry})
 }
 
 func (w *write) removeName(entry nameEntry) {
 	w.names.remove(entry)
-	w.OnRollback(func() { w.names.insert(entry) })
+	w.addUndoRecord(undoRecord{kind: undoRemovedName, entry: entry})
 }
 
 // registerResource is Create for a built-in kind.

@@ -55,6 +55,7 @@ type Result struct {
 type write struct {
 	tenantView
 	transaction  *model.Transaction
+	undo         undoStack
 	tenantEntry  nameEntry
 	leftHostIDs  []uint64
 	releases     []AddressRelease
@@ -148,7 +149,7 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 		return nil, err
 	}
 	w := &s.currentWrite
-	*w = write{tenantView: tenantView{Shard: s}, hostIDs: request.HostIDs, releases: w.releases[:0]}
+	*w = write{tenantView: tenantView{Shard: s}, hostIDs: request.HostIDs, releases: w.releases[:0], undo: w.undo.reuse()}
 	w.tokenHostID, w.epochCounter = request.TokenHostID, request.EpochCounter
 	w.minGeneration = max(uint32(time.UnixMicro(int64(s.epoch)).Unix()), request.DiscardedGeneration+1)
 	w.reservedAddresses = request.ReservedAddresses
