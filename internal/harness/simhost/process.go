@@ -13,7 +13,7 @@ const (
 	// GOMAXPROCS is limited to defaultProcessorCount, or to 1/machineShareDivisor of a large machine. More threads only add
 	// wake-ups, and let each garbage collection take every core from the other simulators. See journal/decisions/agent-runtime.md.
 	defaultProcessorCount = 4
-	machineShareDivisor   = 5
+	machineShareDivisor   = 3
 	// minProcessorCount lets a simulator send packets while it saves or relays ticks.
 	minProcessorCount = 2
 	// heapBytesPerHost is the usual peak of the heap and the goroutine stacks.
@@ -39,4 +39,4 @@ func getProcessorLimit() int {
 }
 
 // getWorkerCount returns the number of goroutines that send packets, which is also the number that receive them.
-func getWorkerCount() int { return max(1, getProcessorLimit()/2) }
+func getWorkerCount() int { return max(1, min(2, getProcessorLimit()/2), getProcessorLimit()/3) }
