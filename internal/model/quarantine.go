@@ -88,7 +88,7 @@ func (s *Shard) rebuildPortTable() {
 	}
 }
 
-// decodeContained is decode, except that a panic for a change whose tenant can be read makes the record a failed one.
+// decodeContained is decode, except that a panic for the registry, or for a change whose tenant can be read, makes the record a failed one.
 func (r *DecodedRecord) decodeContained(shard int, record *feedv1.Record) (err error) {
 	defer func() {
 		value := recover()
@@ -96,13 +96,16 @@ func (r *DecodedRecord) decodeContained(shard int, record *feedv1.Record) (err e
 			return
 		}
 		*r = DecodedRecord{index: record.Index, change: &statev1.Change{}, failure: containment.NewPanicError(value)}
+		if shard == SystemShard {
+			return
+		}
 		_ = visitFields(record.Data, func(field protowire.Number, number uint64, _ []byte) error { // Any later damage does not matter.
 			if field == changeTenantIDField {
 				r.change.TenantId = number
 			}
 			return nil
 		})
-		if shard == SystemShard || ShardOfID(r.change.TenantId) != shard {
+		if ShardOfID(r.change.TenantId) != shard {
 			panic(value)
 		}
 	}()

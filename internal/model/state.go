@@ -28,6 +28,7 @@ type State struct {
 	delta             Delta
 	prefetcher        changePrefetcher
 	lastDeferredShard int
+	registryHistory   registryHistory
 }
 
 // Observer is told of each change right after State has applied it. Arguments
@@ -114,6 +115,7 @@ func DecodeBatch(shard int, records []*feedv1.Record) ([]DecodedRecord, error) {
 func (r *DecodedRecord) decode(shard int, record *feedv1.Record) error {
 	r.index = record.Index
 	if shard == SystemShard {
+		containment.InjectPanic(containment.SiteDecode, SystemShard)
 		r.registryChange = &statev1.RegistryChange{}
 		return cmp.Or(resource.CheckContent(registryChangeSchema, record.Data), r.registryChange.UnmarshalVT(record.Data))
 	}
@@ -153,7 +155,7 @@ func (s *State) ApplyDecoded(shard int, index uint64, records []DecodedRecord, o
 
 func (s *State) applyRecord(shard int, record DecodedRecord, observer Observer) error {
 	if shard == SystemShard {
-		if err := s.Registry.Apply(record.registryChange); err != nil {
+		if err := s.applyRegistryRecord(&record); err != nil {
 			return err
 		}
 		s.Positions.Indexes[shard] = record.index

@@ -11,7 +11,7 @@ import (
 	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/harness/history"
-	"fathom.example/fathom/test/knownissues"
+	"fathom.example/fathom/internal/model"
 )
 
 // waitForRepairs waits until no server lists a lasting failure.
@@ -118,7 +118,7 @@ func TestHintedPortIsNotInForceWhileItsFrontendHasQuarantinedTheTenant(t *testin
 	})
 }
 
-func TestKnownIssueRepairOfAQuarantineUntracksDeadHosts(t *testing.T) {
+func TestRepairOfAQuarantineKeepsDeadHostsTracked(t *testing.T) {
 	l, failing, connection := startClusterWithPanics(t, gatewayPath)
 	connection.stop()
 	other := l.createTenant("other", failing.placement, newPortCreation("idle", failing.spareHost))
@@ -130,10 +130,7 @@ func TestKnownIssueRepairOfAQuarantineUntracksDeadHosts(t *testing.T) {
 	failing.write(newTagChange("client", "changed"))
 	failing.waitForFailures(containment.StageReplica, len(frontends))
 	failing.waitForRepairs()
-	written := other.write(newRuleCreation("after", "allow", 50, "1001"))
-	response, err := l.api.WaitForVersion(t.Context(), &fathomv1.WaitForVersionRequest{Tenant: other.name, Version: written.Version, TimeoutMs: 5000})
-	require.NoError(t, err)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, response.InForce) })
+	other.enforce(newRuleCreation("after", "allow", 50, "1001"))
 }
 
 func TestHostDoesNotReportTheVersionOfAWithheldPort(t *testing.T) {
@@ -148,4 +145,30 @@ func TestHostDoesNotReportTheVersionOfAWithheldPort(t *testing.T) {
 	removePanics()
 	failing.waitUntilInForce(written, "new")
 	connection.requireNoLoss(0, failing.server)
+}
+
+func TestReplicasKeepTheirStateAfterAPanicInShardZero(t *testing.T) {
+	l, other, connection := startClusterWithPanics(t, gatewayPath)
+	l.waitUntilHostsAreTracked() // The server list then takes no further version.
+	servers := l.ListNames(inventory.Gateway, inventory.Frontend)
+	written, err := l.api.UpdateHost(t.Context(), &fathomv1.UpdateHostRequest{Name: formatHostName(other.spareHost), Cordoned: new(false)})
+	require.NoError(t, err)
+	l.injectShardPanics(model.SystemShard, servers, containment.SiteRegistry.AtVersion(written.Version+1))
+	removeLoadPanics := l.injectShardPanics(model.SystemShard, servers, containment.SiteSnapshotLoad)
+	_, err = l.api.UpdateHost(t.Context(), &fathomv1.UpdateHostRequest{Name: formatHostName(other.spareHost), Cordoned: new(true)})
+	require.NoError(t, err)
+	for _, name := range servers {
+		l.waitForMatchingProblem("%s has an internal error in stage registry for shard 0", name)
+		l.waitUntil(func(t *assert.CollectT) {
+			require.Greater(t, l.getMetric(t, name, "fathom_contained_errors_total"), 1.0)
+		})
+	}
+	created := other.write(newPortCreation("new", other.serverHost))
+	other.requireFailedWait(created, "new")
+	other.requireFailedWait(created)
+
+	removeLoadPanics()
+	other.waitUntilInForce(created, "new")
+	connection.requireNoLoss(0, other.server)
+	l.requireNoLoss(0)
 }

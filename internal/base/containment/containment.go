@@ -27,6 +27,8 @@ const (
 	StagePort Stage = "port"
 	// StageRule means that a flow has stayed on the gateways, because its direct rule could not be computed.
 	StageRule Stage = "direct_rule"
+	// StageRegistry means that the replica has stayed at an earlier position of the system shard. It has no tenant.
+	StageRegistry Stage = "registry"
 	// StagePacket means that a packet was dropped.
 	StagePacket Stage = "packet"
 )
@@ -57,7 +59,7 @@ type Report struct {
 }
 
 // Recorder contains panics and keeps the current failures. It is safe for concurrent use. A nil Recorder contains nothing,
-// so that simulations and controllers still stop at a panic.
+// so that simulations still stop at a panic, and controllers roll their shard back.
 type Recorder struct {
 	logLimiter *rate.Limiter
 

@@ -24,7 +24,7 @@ const (
 	SiteRuleScan       Site = "rule_scan"
 )
 
-// The sites of controllers. Those of a whole shard take its index in place of a tenant ID.
+// The sites of controllers; replicas have SiteRegistry and SiteSnapshotLoad for the system shard too. Those of a whole shard take its index in place of a tenant ID.
 const (
 	SiteWrite         Site = "write"
 	SiteDryRun        Site = "dry_run"

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -32,6 +33,8 @@ func (s *Service) addFailureProblems(ctx context.Context, addProblem func(string
 			tenant := "an unknown tenant"
 			if failure.TenantId != 0 {
 				tenant = "tenant " + names.getTenantName(failure.TenantId)
+			} else if failure.Stage == string(containment.StageRegistry) {
+				tenant = "shard 0"
 			}
 			if failure.IsLasting {
 				tenant += ", whose versions are not in force"

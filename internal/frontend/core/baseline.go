@@ -126,15 +126,29 @@ func (t *clearanceTracker) untrackIfBeforeBaseline(session *Session) {
 	}
 }
 
-// handleSnapshot untracks all hosts, because the snapshot has skipped changes of their ports.
+// handleSnapshot follows a snapshot, which has skipped changes of the hosts' ports. A connected host is untracked until it has
+// acknowledged them. A dead host never would, so its ports are compared with those that it was sent.
 func (t *clearanceTracker) handleSnapshot() {
 	for _, session := range t.loop.sessions.byHost {
-		if session.followsPorts() {
+		if session.isTrackedWhileClosed() && session.clearance.epoch == t.loop.frontend.state.Positions.Epoch {
+			t.addSkippedChanges(session)
+		} else if session.followsPorts() {
 			t.untrackSession(session)
 		}
 	}
 	t.isRequested = false
 	t.reviseInheritedHosts()
+}
+
+// addSkippedChanges adds a pending change for each port that differs from what the closed session has sent. What it has sent
+// without an acknowledgement is pending already.
+func (t *clearanceTracker) addSkippedChanges(session *Session) {
+	t.changedHostIDs[session.hostID] = true // A listed port may have left.
+	for port := range iteratePortsOnHost(t.loop.frontend.state, session.hostID) {
+		if held := session.ports.Get(port.ID()); !held.isHeld || !t.hasDigest(port, held.digest.Complete) {
+			t.addChange(session, changeKey{changeOfPort, port.TenantID(), port.ID()}, 0)
+		}
+	}
 }
 
 // followBaseline has every connected host acknowledge a new baseline.

@@ -8,6 +8,7 @@ import (
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	"fathom.example/fathom/internal/base/containment"
+	"fathom.example/fathom/internal/model"
 )
 
 // injectPanics makes the calls at site for which shouldPanic returns true panic.
@@ -64,4 +65,35 @@ func TestHostThatGetsOnlySomePortsOfANewTenantShowsNoVersion(t *testing.T) {
 	removePanics()
 	c.advanceTime(time.Second)
 	require.Equal(t, written.Version, getAppliedVersion())
+}
+
+func TestSnapshotListsOnlyTheChangedPortsOfADeadHost(t *testing.T) {
+	f := newTrackedFlow(t)
+	dead := f.hosts[2]
+	dead.disconnect()
+	loadSnapshot := func() {
+		f.frontend.HandleSnapshot([]int{model.ShardOfID(f.web.TenantId)})
+		require.True(t, dead.session.isTrackedWhileClosed())
+	}
+	loadSnapshot()
+	require.NotContains(t, f.listPeers(2), 2)
+
+	frontend := f.frontend
+	f.frontend = New(frontend.config, f.state)
+	f.createPort("skipped", 2, "10.0.0.99")
+	f.frontend = frontend
+	loadSnapshot()
+	require.Contains(t, f.listPeers(2), 2)
+}
+
+func TestUnacknowledgedPortOfADeadHostStaysListedThroughAQuarantine(t *testing.T) {
+	f := newTrackedFlow(t)
+	dead := f.hosts[2]
+	dead.isSilent = true
+	f.createPort("unacknowledged", 2, "10.0.0.99")
+	dead.disconnect()
+	f.injectPanics(t, containment.SiteChange, func() bool { return true })
+	f.hosts[0].session, f.hosts[1].session = nil, nil
+	f.writeUnrelatedChange()
+	require.Contains(t, f.listPeers(2), 2)
 }

@@ -15,13 +15,14 @@ type shardLoader struct {
 	// registry is set for the system shard, and tenants for any other.
 	registry *model.RegistryLoader
 	tenants  *model.Loader
+	failures *containment.Recorder
 	// lastResult yields the result of the latest chunk. Each chunk's goroutine waits
 	// for its predecessor, so an abandoned loader leaves no goroutine behind.
 	lastResult chan error
 }
 
 func newShardLoader(shard int, options model.Options, failures *containment.Recorder) *shardLoader {
-	l := &shardLoader{lastResult: make(chan error)}
+	l := &shardLoader{lastResult: make(chan error), failures: failures}
 	close(l.lastResult)
 	if shard == model.SystemShard {
 		l.registry = model.NewRegistryLoader()
@@ -44,7 +45,7 @@ func (l *shardLoader) addChunk(chunk []byte) {
 		case err != nil:
 			result <- err
 		case l.registry != nil:
-			result <- l.registry.Load(chunk)
+			result <- l.loadRegistryContained(func() error { return l.registry.Load(chunk) })
 		default:
 			result <- l.tenants.Load(chunk)
 		}
@@ -57,9 +58,23 @@ func (l *shardLoader) finish(state *model.State, shard int) error {
 	switch {
 	case err != nil:
 	case l.registry != nil:
-		state.Registry, err = l.registry.Finish()
+		err = l.loadRegistryContained(func() (err error) {
+			state.Registry, err = l.registry.Finish()
+			return err
+		})
 	default:
 		state.Shards[shard], err = l.tenants.Finish()
+	}
+	return err
+}
+
+// loadRegistryContained turns a panic of load into an error. The replica then keeps its state, and asks for another snapshot.
+func (l *shardLoader) loadRegistryContained(load func() error) (err error) {
+	if !l.failures.Run(containment.StageRegistry, 0, func() {
+		containment.InjectPanic(containment.SiteSnapshotLoad, model.SystemShard)
+		err = load()
+	}) {
+		return model.ErrRegistryFailure
 	}
 	return err
 }
