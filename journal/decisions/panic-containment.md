@@ -35,8 +35,10 @@ That is enough for a gateway, but a frontend's repair does not yet give the host
 | **Except the tenant in the claims, the clearance and the answers to queries** | Chosen. A closed session keeps its last claim, and lists its withheld ports as pending changes. |
 
 A quarantining frontend does not know the tenant's hosts, so all its claims have the exception, and none is shared until the repair. The cost of that is not measured.
-A host is told no further version of a tenant while one of its ports is withheld. A host on which the tenant is new still starts at the slice version, and reports it if another of its ports could be encoded. No wait uses that report.
-The repair's snapshot untracks the frontend's dead hosts, like any snapshot. Comparing their ports' digests, as after a handover, would avoid that.
+A host is told no further version of a tenant while one of its ports is withheld. A host on which the tenant is new still starts at the slice version, and reports it if another of its ports could be encoded. No wait uses that report, and `host get` omits it.
+A host could drop a withheld port and fail before its next claim, and its earlier claim then confirmed the port. So withholding revises the current claim, and the ports of a quarantined tenant count as withheld.
+The repair's snapshot untracked the frontend's dead hosts. Now any snapshot of the same epoch compares their ports with the digests that were sent, as after a handover. A digest says nothing about the acknowledgement,
+so a pending change must outlast the quarantine, in which its port does not exist.
 One affected gateway blocks the tenant's waits although its peers carry the packets.
 
 ## Packets, ports and rules
@@ -46,9 +48,14 @@ light flows 159 (157 to 168) before and 166 (156 to 170) after; runs of small pa
 
 Quarantining a tenant for a bad packet was rejected: one packet from the outside could then take a tenant down. Likewise a frontend withholds only the port or the direct rule that it cannot compute.
 
+## Shard 0
+
+The registry has no tenant to quarantine, and every packet needs it. After a panic the replica rebuilds it from a capture and the changes since, and reports an error of the feed. That path existed: the position stays, and a
+snapshot follows. A capture before every record would copy a pointer for each reservation, so 256 records share one. [Controllers](controller-panics.md) do the same with a whole shard.
+
 ## Not contained
 
-- Records of shard 0, which include the reservations of public addresses.
-- A frontend's bookkeeping of sessions, including the encoding of a computed rule. It changes state that tenants share, and nothing can rebuild that but a restart.
+- A frontend's bookkeeping of sessions, including the encoding of a computed rule, and its reaction to a record of shard 0. Ending only that session is not safe: a step also changes the tenant's list of hosts, the queues,
+  the tick groups, the index of direct rules and the clearance. A lost exception there is a false `in_force`, and closing the session runs over the same structures. Only a restart rebuilds them. It loses no packet, and its snapshot skips the record.
 - Endless loops, exhausted memory and fatal errors of the runtime.
 - A controller of the previous release ignores the list of failures.

@@ -94,6 +94,7 @@ func TestCurrentDisksNeedARecoveryAfterTheSystemShardServedFromOldOnes(t *testin
 	require.Eventually(t, func() bool { return n.getProcess().ShardStatus(systemShard).WaitReason == oldDisksReason },
 		testTimeout, testPollInterval)
 	c.requireNotServing(c.nodes...)
+	c.waitForReason(n, "If these are the current ones, and old disks have run meanwhile, run `fathom cluster recover` on these")
 
 	c.waitForEpoch(c.recover(n, c.nodes...), c.nodes...)
 	c.verify(c.nodes...)

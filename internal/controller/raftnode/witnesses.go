@@ -29,8 +29,11 @@ import (
 	"fathom.example/fathom/internal/replication/witness"
 )
 
-const oldDisksReason = "cannot prove safety: a witness knows a later state than the controllers that answer, so their disks " +
-	"are old; start the current controllers, or accept the loss with `fathom cluster restore` or `recover`"
+// oldDisksReason covers both orders, which no controller can tell apart: an idle shard lacks nothing on old disks, and so
+// starts a term there that the current disks then lack.
+const oldDisksReason = "cannot prove safety: a witness knows a later state than the controllers that answer, so other disks " +
+	"have served since these. If these are old, start the current controllers. If these are the current ones, and old disks have " +
+	"run meanwhile, run `fathom cluster recover` on these. If the current disks are lost, accept the loss with `fathom cluster restore` or `recover`"
 
 // errSuperseded stops an engine that serves although a later state exists.
 var errSuperseded = errors.New("a witness knows a later state")
