@@ -162,6 +162,9 @@ func (t *clearanceTracker) compactChanges(session *Session) {
 // isChangeRelevant is false for a change of ports that are no longer bound to the host. Gateways name the binding in each
 // packet, so a host that keeps such a port delivers to it only under a direct rule, and those are listed by themselves.
 func (t *clearanceTracker) isChangeRelevant(session *Session, change pendingChange) bool {
+	if t.loop.frontend.isQuarantined(change.tenantID) {
+		return true // Its ports may return.
+	}
 	state := t.loop.frontend.state
 	switch change.kind {
 	case changeOfPort:
