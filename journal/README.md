@@ -8,6 +8,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Which station of a guest has an address](decisions/address-ownership.md)
 - [Sharing a controller between tenants](decisions/admission-control.md)
 - [AF_XDP, and the comparison with Open vSwitch](decisions/af-xdp.md)
+- [Ports that their agent does not support](decisions/agent-abilities.md)
 - [The cost of a simulated host](decisions/agent-runtime.md)
 - [Saving a host's state](decisions/agent-store.md)
 - [Why this architecture](decisions/architecture.md)
@@ -24,6 +25,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Connection tracking](decisions/connection-tracking.md)
 - [Controllers did not level off in the soak](decisions/controller-growth.md)
 - [A controller's memory and the cost of applying a write](decisions/controller-memory.md)
+- [Containing a panic on a controller](decisions/controller-panics.md)
 - [The cost of a write](decisions/controller-write-path.md)
 - [Terraform, `fathom apply` and CNI beside failures and other writers](decisions/declarative-tools.md)
 - [The default rule's remote addresses](decisions/default-rule.md)

@@ -109,7 +109,12 @@ groups:
         expr: increase(fathom_contained_errors_total[10m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has limited an internal error to one tenant. `fathom status` names it."
+          summary: "{{ $labels.instance }} has limited an internal error to one tenant or shard. `fathom status` names it."
+      - alert: FathomReplicaStopped
+        expr: fathom_raft_stopped_index > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "An internal error has stopped shard {{ $labels.shard }} on {{ $labels.instance }}. `fathom status` names it."
       - alert: FathomGatewayBusy
         expr: fathom_gateway_load_ratio > 0.8
         for: 5m
