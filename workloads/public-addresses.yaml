@@ -7,9 +7,12 @@ duration: 20s
 cluster: {controllers: 3, frontends: 2, gateways: 3}
 fleet: {hosts: 60, ports: 400, tenants: 20}
 tenants: {sizes: 20}
+policy: {allow_list_share: 0.5}
 changes: {rate: 20, mix: {boot: 40, delete: 40, firewall: 20}}
 traffic:
   - {name: internal, pattern: random_pairs, flows: 40, packets_per_second: 5, packet_bytes: 200, replies: true}
+  - {name: connections, pattern: random_pairs, protocol: tcp, flows: 10, packets_per_second: 0.2, server_packets_per_second: 0.5,
+     packet_bytes: 200}
 probes: {boots: 100, wait_share: 1}
 name_queries: {share: 1, queries_per_second: 30, duration: 2s}
 

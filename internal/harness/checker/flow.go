@@ -258,6 +258,9 @@ func (f *flowVerifier) verifyDelivery(delivery *history.Delivery, index int) {
 		return
 	}
 	q := f.buildQuestion(send, index)
+	if send.Sender.IsOutside() && delivery.Time-send.Time > maxTransitTime/2 {
+		f.recordHoldingHost(t, &q, send)
+	}
 	if f.canBeTakenForReply(t, delivery) {
 		q.isReply = true
 		q.isGuess = f.flow.Handshake && !f.flow.hasOppositeHandshake

@@ -83,6 +83,16 @@ func (f *flowVerifier) isDeliveredOutside(v verdict, q *question, delivery *hist
 		v.access.canTranslate(privatePort, socket.remote)
 }
 
+// recordHoldingHost adds send, a packet from the outside with the question q, to FlowTrace.HoldingHosts.
+func (f *flowVerifier) recordHoldingHost(t *tenant, q *question, send *history.Send) {
+	if receiver := t.decide(q, t.getNewestVersion(send.Time)).receiver; receiver != nil {
+		if f.trace.HoldingHosts == nil {
+			f.trace.HoldingHosts = map[uint32]uint32{}
+		}
+		f.trace.HoldingHosts[send.Sequence] = receiver.host
+	}
+}
+
 // findOldestVersion returns the lowest version by which host may have handled a packet at the given time.
 func (c *checker) findOldestVersion(t *tenant, host uint32, at int64) uint64 {
 	reported, isCurrent := c.findBindingReport(host, c.sources.findSource(host).getReports(host, t.id), at, at)

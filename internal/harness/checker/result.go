@@ -40,6 +40,9 @@ type FlowTrace struct {
 	Deliveries []history.Delivery
 	// PathChangeCount counts the switches of requests between gateway and direct delivery.
 	PathChangeCount int
+	// HoldingHosts has, by sequence number, the host that had the public address when the outside sent a late packet. That
+	// host can have held the packet before another received it.
+	HoldingHosts map[uint32]uint32
 	// Losses holds the undelivered packets that every applicable version permits, in the order of Sends.
 	Losses []Loss
 }

@@ -205,7 +205,12 @@ func measureRoundTrips(trace *checker.FlowTrace, e *exclusions) (samples []stats
 			sends = sends[1:]
 		}
 		if len(sends) > 0 && sends[0].Sequence == delivery.Send.Sequence && !sends[0].Reply {
-			add(sends[0], time.Duration(delivery.Time-sends[0].Time), 0, delivery.Send.Sender.Host, delivery.Receiver.Host)
+			latency := time.Duration(delivery.Time - sends[0].Time)
+			if holdingHost, isHeld := trace.HoldingHosts[sends[0].Sequence]; isHeld {
+				add(sends[0], latency, 0, delivery.Send.Sender.Host, delivery.Receiver.Host, sends[0].Sender.Host, holdingHost)
+			} else {
+				add(sends[0], latency, 0, delivery.Send.Sender.Host, delivery.Receiver.Host)
+			}
 			sends = sends[1:]
 		}
 	}
