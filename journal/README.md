@@ -21,6 +21,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Generating 150,000 changes a second](decisions/change-generator.md)
 - [The history format and the checker](decisions/checker.md)
 - [Checking an `in_force` that needs no host's report](decisions/checking-in-force.md)
+- [Checking public addresses, NAT and DNS under faults](decisions/checking-the-outside.md)
 - [The start of all servers at once](decisions/cold-start.md)
 - [Connection tracking](decisions/connection-tracking.md)
 - [Controllers did not level off in the soak](decisions/controller-growth.md)
