@@ -111,3 +111,8 @@ The reference run against its limit, counted as above, with a loaded trip of 1.4
 
 **What stands in the way.** Machines are still half idle or more, and writes, boots and revocations are near twice their limit. Waits are not: they need the last frontend, which lost 47% of its time and had a change after
 1,457 at p99, where 90% had it after 21. That is a matter of coordination, and [a design](../decisions/waits-past-stalled-servers.md) removes it. That page also explains the other findings of both runs.
+
+## The same fleet with registrars and a cheaper failover
+
+The question: on one machine, waits pass a stalled frontend and a saturated simulator recovers from a zone's loss. Does that hold among 45 frontends and 14 gateways whose delays are irregular and
+independent, and which server do waits follow next? One machine has neither that many servers nor their network.
