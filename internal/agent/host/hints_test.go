@@ -53,6 +53,9 @@ func TestHostLeavesASilentFrontendOnEvidence(t *testing.T) {
 		"outage": func(cluster *testCluster, agent *host.Host, session *testSession) {
 			cluster.sendHint(agent, 1, &sessionv1.Hint{UnresponsiveAddress: session.frontend.address, IsOutage: true})
 		},
+		"blocked wait": func(cluster *testCluster, agent *host.Host, session *testSession) {
+			cluster.sendHint(agent, 1, &sessionv1.Hint{AwaitedAddress: session.frontend.address})
+		},
 		"packet for an unknown port": func(cluster *testCluster, agent *host.Host, _ *testSession) {
 			cluster.sendFromGateway(agent, client.BuildDecidedHeader(hintedPort, 11), client.BuildUDP(1000, hintedPort, 53, 10))
 		},

@@ -108,9 +108,10 @@ func (t *Table) Evaluate(query Query) (result *Result, published <-chan struct{}
 			result.UntrackedHostIDs = append(result.UntrackedHostIDs, hostID)
 		}
 	}
-	mayLackChange := func(latest *session) bool { return latest.listing != nil || slices.Contains(skipped, latest.frontend) }
+	// A host with a departure that a skipped frontend has not finished is in a stale pair with itself.
+	isListed := func(latest *session) bool { return latest.listing != nil }
 	for _, hostID := range query.DepartedHostIDs {
-		if t.isTracked(hostID) && !t.hasLatestSession(hostID, mayLackChange) {
+		if t.isTracked(hostID) && !t.hasLatestSession(hostID, isListed) {
 			result.SettledHostIDs = append(result.SettledHostIDs, hostID)
 		}
 	}

@@ -23,9 +23,11 @@ import (
 const (
 	// RegistrarCount registrars let offload continue after the failure of one. A wait that skips the frontend needs all.
 	RegistrarCount = 2
-	// maxStalenessWithRegistrars is the time without a quorum after which a frontend drops its registrars. No wait can end
-	// then, and the frontend needs no other one to offload flows or to answer a peer barrier.
-	maxStalenessWithRegistrars = time.Second
+	// A frontend drops its registrars once it and one of them have been without a quorum for outageStaleness. No wait can end
+	// then, and it needs no other frontend to offload flows or to answer a peer barrier. One that lags alone keeps them.
+	outageStaleness = time.Second
+	// maxUnsuitableDuration lets a registrar stall without being replaced. Every wait needs the frontend during a replacement.
+	maxUnsuitableDuration = time.Second
 	// peerBarrierRetention is the time without registrars after a peer's request for a barrier, which outlasts its retries.
 	peerBarrierRetention = 10 * time.Second
 	// maxUnreachedAnswerCount bounds the answers whose positions a lagging replica has yet to reach.
@@ -37,8 +39,10 @@ type registrarSet struct {
 	frontend *Frontend
 	// sequence is queryv1.Clearance.registration_sequence. The loops raise it concurrently.
 	sequence atomic.Uint64
-	// names has the registrars whose answers count. It is immutable, and empty if registrations need no answer.
-	names []string
+	// names has the registrars whose answers count. It is immutable. They are published, and registrations wait for them, only
+	// while isActive is true. That needs a first answer, so that frontends which cannot reach each other still offload flows.
+	names    []string
+	isActive bool
 	// confirmedSequences has, for each shard, the highest sequence of an answer whose index the replica has reached.
 	confirmedSequences []uint64
 	unreachedAnswers   []*queryv1.RegistrationAnswer
@@ -49,24 +53,28 @@ type registrarSet struct {
 	dropBarrier uint64
 	// No registrars are chosen before suspendedUntil.
 	suspendedUntil time.Duration
+	// suitableAt is the last time at which all registrars were suitable.
+	suitableAt time.Duration
+	// isOutage is true from a stale registrar's answer to a stale frontend, until the frontend is current again.
+	isOutage bool
 }
 
 // addRegistration returns the sequence of an addition to the next clearance.
 func (r *registrarSet) addRegistration() uint64 {
 	sequence := r.sequence.Add(1)
-	if len(r.names) > 0 {
+	if r.isActive {
 		r.frontend.config.HandleRegistration()
 	}
 	return sequence
 }
 
 func (r *registrarSet) isConfirmed(sequence uint64, shard int) bool {
-	return len(r.names) == 0 || r.confirmedSequences[shard] >= sequence
+	return !r.isActive || r.confirmedSequences[shard] >= sequence
 }
 
 // getPublishedNames returns queryv1.Clearance.registrars.
 func (r *registrarSet) getPublishedNames() []string {
-	if r.dropSequence != 0 {
+	if !r.isActive || r.dropSequence != 0 {
 		return nil
 	}
 	return r.names
@@ -76,10 +84,17 @@ func (r *registrarSet) getPublishedNames() []string {
 func (r *registrarSet) update() {
 	f := r.frontend
 	servers := f.state.Registry.Servers()
-	isUseful := servers.IsActive() && f.staleness < maxStalenessWithRegistrars && f.now >= r.suspendedUntil
-	isUnsuitable := func(name string) bool { return !r.isSuitable(f.membership.findFrontend(name)) }
-	if len(r.names) > 0 && r.dropSequence == 0 && (!isUseful || slices.ContainsFunc(r.names, isUnsuitable)) {
+	r.isOutage = r.isOutage && f.staleness >= outageStaleness
+	isUseful := servers.IsActive() && !r.isOutage && f.now >= r.suspendedUntil
+	if !slices.ContainsFunc(r.names, func(name string) bool { return !r.isSuitable(f.membership.findFrontend(name)) }) {
+		r.suitableAt = f.now
+	}
+	switch keepsRegistrars := isUseful && f.now-r.suitableAt < maxUnsuitableDuration; {
+	case keepsRegistrars || r.dropSequence != 0:
+	case r.isActive:
 		r.dropSequence = r.addRegistration()
+	default:
+		r.names = nil
 	}
 	// Each wait that counts a removed registrar has a version from before the removal.
 	isRemoved := func(name string) bool { return servers.Find(model.RoleFrontend, name) == nil }
@@ -87,15 +102,15 @@ func (r *registrarSet) update() {
 		r.dropBarrier = f.startedBarrier + 1
 	}
 	if r.dropSequence != 0 && (slices.Min(r.confirmedSequences) >= r.dropSequence || r.dropBarrier != 0 && f.hasReadAllShards(r.dropBarrier)) {
-		r.names, r.unreachedAnswers, r.dropSequence, r.dropBarrier = nil, nil, 0, 0
+		r.names, r.isActive, r.unreachedAnswers, r.dropSequence, r.dropBarrier = nil, false, nil, 0, 0
 		f.releaseRegisteredRules()
 	}
 	if len(r.names) > 0 || !isUseful {
 		return
 	}
 	if r.names = r.chooseRegistrars(); len(r.names) > 0 {
-		r.confirmedSequences = slices.Repeat([]uint64{r.sequence.Load()}, len(f.state.Positions.Indexes))
-		r.addRegistration()
+		r.suitableAt = f.now
+		f.config.HandleRegistration()
 	}
 }
 
@@ -191,6 +206,11 @@ func (f *Frontend) ConfirmRegistration(name string, answer *queryv1.Registration
 	if answer.Sequence > r.sequence.Load() {
 		r.sequence.Store(answer.Sequence) // That of an earlier process would keep every wait from skipping this one.
 	}
+	r.isOutage = answer.IsStale && f.staleness >= outageStaleness
+	if !r.isActive {
+		r.isActive, r.confirmedSequences = true, slices.Repeat([]uint64{r.sequence.Load()}, len(f.state.Positions.Indexes))
+		f.config.RequestClearance()
+	}
 	r.unreachedAnswers = append(r.unreachedAnswers[:min(len(r.unreachedAnswers), maxUnreachedAnswerCount-1)], answer)
 	r.confirmReachedAnswers()
 }
@@ -211,7 +231,9 @@ func (f *Frontend) AnswerRegistration(registration *queryv1.Registration) (*quer
 		f.registrations = slices.Replace(slices.Clone(f.registrations), index, index+1, registration)
 	}
 	positions := f.state.Positions.Clone()
-	return &queryv1.RegistrationAnswer{Sequence: f.registrations[index].Sequence, Epoch: positions.Epoch, Indexes: positions.Indexes}, nil
+	return &queryv1.RegistrationAnswer{
+		Sequence: f.registrations[index].Sequence, Epoch: positions.Epoch, Indexes: positions.Indexes, IsStale: f.staleness >= outageStaleness,
+	}, nil
 }
 
 // PreparePeerBarrier returns nil if the replica covers every wait that has skipped this frontend. Otherwise it drops the

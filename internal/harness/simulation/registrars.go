@@ -31,11 +31,11 @@ var registrarScripts = [][]episodeStep{
 	{partitionSubject, growSubnet},
 	// A registrar that lags, or that restarts.
 	{partitionSubject, stallPeerTenants, hideOtherFrontends, toggleFirewall, doNothing, startHeavyFlow},
-	{withholdClearances, stallSubjectTenants, hideOtherFrontends, startHeavyFlow, crashPeer, startPeer, toggleFirewall},
+	{withholdClearances, stallSubjectTenants, hideOtherFrontends, startHeavyFlow, hidePeer, restartPeerGracefully, doNothing, toggleFirewall},
 	{partitionSubject, hideOtherFrontends, toggleFirewall, crashPeer, partitionPeer, startPeer, startHeavyFlow},
 	// Registrars that are dropped, or removed.
 	{partitionSubject, dropRegistrars, toggleFirewall, doNothing, startHeavyFlow},
-	{partitionSubject, hideOtherFrontends, toggleFirewall, hidePeer, removePeerAndTellSubject, startHeavyFlow},
+	{partitionSubject, hideOtherFrontends, toggleFirewall, hidePeer, removePeerAndTellSubject, dropRegistrars, startHeavyFlow},
 	// A start from a frontend that a wait has skipped.
 	{partitionSubject, toggleFirewall, doNothing, restartGatewayInPartition},
 }
@@ -153,6 +153,12 @@ func dropRegistrars(e *episode) {
 	if e.subject.isRunning() {
 		_ = e.subject.frontend.core.PreparePeerBarrier() // The error says that the registrars have yet to answer.
 	}
+}
+
+func restartPeerGracefully(e *episode) {
+	swapped := *e
+	swapped.subject = e.peer
+	restartSubjectGracefully(&swapped)
 }
 
 func removePeerAndTellSubject(e *episode) {

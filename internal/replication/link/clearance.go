@@ -8,9 +8,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
-	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/base/notify"
-	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/feed"
 )
@@ -180,11 +178,9 @@ func (h *Hub) sendAwaitedVersions(ctx context.Context) {
 	for h.versionAwaited.WaitUntil(ctx, isAwaited) == nil {
 		var frontendCount int
 		h.mutex.Lock()
-		for identity, record := range h.members {
-			if identity.Role == auth.RoleFrontend && record.link != nil && record.IsResponsive() {
-				frontendCount++
-				record.link.frames.send(func(frame *feedv1.Frame) { frame.AwaitedVersions = append(frame.AwaitedVersions, h.awaitedVersions...) })
-			}
+		for record := range h.iterateResponsiveFrontends {
+			frontendCount++
+			record.link.frames.send(func(frame *feedv1.Frame) { frame.AwaitedVersions = append(frame.AwaitedVersions, h.awaitedVersions...) })
 		}
 		h.awaitedVersions = nil
 		h.mutex.Unlock()
@@ -197,13 +193,18 @@ func (h *Hub) sendAwaitedVersions(ctx context.Context) {
 func (h *Hub) SendAwaitedHosts(name string, hostIDs []uint64) (isSent bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	silent := h.findRecord(&statev1.ListedServer{Role: model.RoleFrontend, Name: name})
-	if silent == nil || time.Since(silent.LastContact) < minFrontendSilence {
+	var silent *memberRecord
+	for identity, record := range h.members {
+		if identity.Role == auth.RoleFrontend && identity.Name == name && time.Since(record.LastContact) >= minFrontendSilence {
+			silent = record
+		}
+	}
+	if silent == nil {
 		return false
 	}
 	awaited := &queryv1.AwaitedHosts{FrontendAddress: silent.Info.GetAddress(), HostIds: hostIDs}
-	for identity, record := range h.members {
-		if identity.Role == auth.RoleFrontend && record != silent && record.link != nil && record.IsResponsive() {
+	for record := range h.iterateResponsiveFrontends {
+		if record != silent {
 			record.link.frames.send(func(frame *feedv1.Frame) { frame.AwaitedHosts = append(frame.AwaitedHosts, awaited) })
 		}
 	}
@@ -214,9 +215,18 @@ func (h *Hub) SendAwaitedHosts(name string, hostIDs []uint64) (isSent bool) {
 func (h *Hub) SendSupersededSessions(name string, records []*queryv1.SessionRecord) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for identity, record := range h.members {
-		if identity.Role == auth.RoleFrontend && identity.Name == name && record.link != nil && record.IsResponsive() {
+	for record := range h.iterateResponsiveFrontends {
+		if record.Identity.Name == name {
 			record.link.frames.send(func(frame *feedv1.Frame) { frame.SupersededSessions = append(frame.SupersededSessions, records...) })
+		}
+	}
+}
+
+// iterateResponsiveFrontends requires h.mutex.
+func (h *Hub) iterateResponsiveFrontends(yield func(*memberRecord) bool) {
+	for identity, record := range h.members {
+		if identity.Role == auth.RoleFrontend && record.link != nil && record.IsResponsive() && !yield(record) {
+			return
 		}
 	}
 }

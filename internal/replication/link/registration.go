@@ -15,8 +15,9 @@ import (
 const (
 	// registrationTimeout closes the connection to a registrar that does not answer.
 	registrationTimeout = time.Second
-	// MaxRegistrationInterval is the longest time between two calls of RegistrarLink.Register that keeps the link open.
-	MaxRegistrationInterval = linkTimeout / 4
+	// MaxRegistrationInterval is the longest time between two calls of RegistrarLink.Register. They keep the link open, and
+	// tell the frontend whether the registrar is stale.
+	MaxRegistrationInterval = time.Second
 )
 
 // RegistrarLink is a frontend's connection to one of its registrars.

@@ -97,6 +97,7 @@ func (m *RegistrationAnswer) CloneVT() *RegistrationAnswer {
 	r.Sequence = m.Sequence
 	r.Epoch = m.Epoch
 	r.Address = m.Address
+	r.IsStale = m.IsStale
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -373,6 +374,9 @@ func (this *RegistrationAnswer) EqualVT(that *RegistrationAnswer) bool {
 		}
 	}
 	if this.Address != that.Address {
+		return false
+	}
+	if this.IsStale != that.IsStale {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -766,6 +770,16 @@ func (m *RegistrationAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStale {
+		i--
+		if m.IsStale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Address) > 0 {
 		i -= len(m.Address)
@@ -1226,6 +1240,9 @@ func (m *RegistrationAnswer) SizeVT() (n int) {
 	l = len(m.Address)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsStale {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1991,6 +2008,26 @@ func (m *RegistrationAnswer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Address = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,68 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/harness/history"
+)
+
+func (c *cluster) waitForRegistrars(expectedCount int, frontendNames ...string) {
+	c.t.Helper()
+	c.waitUntil(func(t *assert.CollectT) {
+		for _, name := range frontendNames {
+			require.EqualValues(t, expectedCount, c.getMetric(t, name, "fathom_frontend_registrars"), name)
+		}
+	})
+}
+
+func TestWaitSkipsAPausedFrontendUnlessItHidesAStaleRule(t *testing.T) {
+	c := startCluster(t, devcluster.Size{Frontends: 3})
+	hosts := c.newPlacement(0, directPath)
+	c.waitUntilHostsAreTracked()
+	n := c.createTenant("skipped", hosts, append(newHTTPOnlyPolicy(), newPortCreation("idle", hosts.spareHost))...)
+	connection := n.openConnection(80)
+
+	// No claim of the dead host can end a wait.
+	n.setHostFault(hostCrash, n.spareHost)
+	s := &serverListTest{n, connection}
+	// A frontend that is paused just as it replaces a registrar cannot be skipped.
+	for deadline := time.Now().Add(waitTimeout); ; {
+		n.waitUntilInForce(s.writeUnrelatedRule())
+		frontend := n.getHost(t, n.clientHost).Frontend
+		c.waitForRegistrars(2, frontend)
+		resume := n.pause(frontend)
+		if s.isInForce(s.writeUnrelatedRule()) {
+			break
+		}
+		require.True(t, time.Now().Before(deadline), "no wait has skipped a paused frontend")
+		resume()
+	}
+	n.bootVM(newPortCreation("late", n.clientHost))
+
+	n.setHostFault(controlPartition, n.clientHost, n.serverHost)
+	revocation := n.write(newRuleDeletion("http"))
+	n.requireNotInForce(revocation, n.clientHost, n.serverHost, n.spareHost)
+	n.setHostFault(nil, n.serverHost)
+	n.waitUntilInForce(revocation)
+	requireNoDelivery(history.Now(), connection)
+}
+
+func TestServersStartFromOneFrontendAfterAnOutageHasBegun(t *testing.T) {
+	s := newServerListTest(startCluster(t, devcluster.Size{Frontends: 3}))
+	frontends := s.ListNames(inventory.Frontend)
+	s.waitForRegistrars(2, frontends...)
+	restartControllers := s.kill(s.ListNames(inventory.Controller)...)
+	s.waitForRegistrars(0, frontends[0])
+	restartFrontends := s.kill(frontends[1:]...)
+	s.kill(s.ListNames(inventory.Gateway)...)()
+	restartFrontends()
+	s.startFlow(s.newServerFlow(443)).waitForPath(s.server, history.PathGateway)
+	restartControllers()
+	s.waitForRegistrars(2, frontends...)
+}
