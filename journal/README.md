@@ -65,6 +65,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [The second packet format](decisions/packet-format-2.md)
 - [Packet format and authentication](decisions/packet-format.md)
 - [Containing a bad record or packet in frontends and gateways](decisions/panic-containment.md)
+- [The names of ports in the gateways](decisions/port-names.md)
 - [A renamed port keeps its position in a list](decisions/port-rename-and-page-tokens.md)
 - [Public addresses and NAT](decisions/public-addresses.md)
 - [The election timeout](decisions/raft-elections.md)

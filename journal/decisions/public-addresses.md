@@ -64,10 +64,38 @@ and by −6% to +5% for the cases of the agent's `BenchmarkMachine`, which is th
 
 `BenchmarkNewPublicAddress`: 50 ms on average and 60 ms at most in 50 runs, from the start of `public-address create`, over `port update`, to a connection from the outside.
 
+[The manual](../../docs/performance.md#public-addresses-and-nat) has later figures beside nftables. A stream through a public address has 1.2 times the rate of one between guests,
+because it crosses one agent instead of two.
+
+### Reuse of a NAT port
+
+The worst gap was a client with short connections to one server: 2,873 per second through a NAT, and 9,006 through a public address. Its block is always full of closed connections,
+which the server has in `TIME_WAIT`. The guest offsets timestamps and sequence numbers at random for each private port, so 47% of the SYNs looked old, and needed a RST and a second SYN.
+
+| Option | Result |
+|---|---|
+| Wait for the server's 60 s | 17 connections/s per block and server. Rejected. |
+| Shift timestamps and sequence numbers in the host | Every segment, SACK block and quote would be rewritten, and the offsets saved and handed over. Rejected. |
+| **Among the closed connections, take one whose values precede the SYN's** | Chosen. A quarter qualify, so the search ends after 32 ports instead of 1,024. It stores 8 bytes per mapping, and changes no packet. |
+
+Together that gave 8,261 connections/s in the same session, and no second SYN; the two effects were not measured apart. The search now takes about 4% of the busy CPU time, and the rest of the profile is flat.
+The first version failed again once the connection table was full, because eviction began with the newest closed entry, which has a port. It now prefers one without.
+
+## Deleting with the references in Terraform
+
+Terraform deletes a resource before it updates those that referred to it, so the deletion waited for an update that waited for the deletion.
+
+| Option | Result |
+|---|---|
+| The deletion removes every reference | A new label, or a port outside the configuration, would silently lose an address that cannot be had again. Rejected. |
+| Report success, and delete after the update | A failure leaves an address that no state lists. Rejected. |
+| **The deletion's plan collects the plans of the referrers, and its write removes only the references that those remove** | Chosen. It waits up to 15 s for them, and otherwise fails as before. |
+
 ## What remains
 
 - After a restore or recovery, a pool carries no packets until it is confirmed, even if no release was lost.
 - An uplink whose outside path fails while its interface has a carrier still takes outbound packets.
-- When a block's ports return faster than a server's `TIME_WAIT`, some handshakes need a second SYN: 63 of 192 with a block of 64.
+- A reused port can still need a second SYN after an agent's restart or a move, which forget the timestamps, or if few connections are closed.
+- nftables is 5.5 times as fast for a stream, and 2.4 times for connections. Both gaps are those of the gateway path between guests.
 - The checker has no model of the outside. `TestOutsideHistories` has UDP only, and models the reconciler and the uplink's file instead of running them.
 - An uplink whose disk is rolled back, and which starts from a stale peer, is covered only by the quarantine.

@@ -263,6 +263,11 @@ var registrarMutations = []mutation{
 }
 
 // outsideMutations are caught by TestOutsideHistories.
+var nameMutations = []mutation{
+	{"name_query_omits_version", "agent/core/dns.go", "r.getSendVersion(p)", "max(1, " + makeZero + ", p.BoundVersion)", "names"},
+	{"name_query_ignores_binding", "gateway/core/names.go", "isBindingCurrent(state, port, header.Source, version)", makeTrue, "names"},
+}
+
 var outsideMutations = []mutation{
 	{"reuse_ignores_uplinks", "controller/catalog/reservations.go", "reservation.ReleaseVersion <= minVersion", makeTrue, "isolation"},
 	{"gateway_ignores_release", "model/policy/external.go", "reservation.IsReleased()", makeFalse, "isolation"},
@@ -280,7 +285,9 @@ const mutationVariable = "SIMULATION_MUTATION"
 // switched by mutationVariable. The production files themselves have no such switches.
 func buildMutantBinary(t *testing.T) string {
 	sources := map[string]string{}
-	for _, current := range slices.Concat(mutations, waitMutations, serverMutations, registrarMutations, outsideMutations, churnMutations) {
+	for _, current := range slices.Concat(
+		mutations, waitMutations, serverMutations, registrarMutations, outsideMutations, churnMutations, nameMutations,
+	) {
 		path, err := filepath.Abs(filepath.Join("../..", current.file))
 		require.NoError(t, err)
 		if sources[path] == "" {
@@ -321,6 +328,7 @@ func TestRemovedCheckIsCaught(t *testing.T) {
 	runMutants(t, binaryPath, serverMutations, "TestServerHistories", RunServers)
 	runMutants(t, binaryPath, registrarMutations, "TestRegistrarHistories", RunRegistrars)
 	runMutants(t, binaryPath, outsideMutations, "TestOutsideHistories", RunOutside)
+	runMutants(t, binaryPath, nameMutations, "TestNameHistories", RunNames)
 	runMutants(t, binaryPath, waitMutations, "TestWaitHistories", RunWaits)
 }
 

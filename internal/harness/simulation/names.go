@@ -28,10 +28,10 @@ type nameQuery struct {
 	minVersion uint64
 }
 
-// RunNames is Run for a history of RunWaits with name queries and renames.
+// RunNames is Run for a history of RunWaits or RunServers with name queries and renames.
 func RunNames(seed uint64, trace io.Writer) (statistics Statistics, violation error) {
 	return runHistory(seed, trace, func(s *simulation) {
-		startWaitHistory(s)
+		drawElement(s, startWaitHistory, scheduleServerEpisodes)(s)
 		s.scheduleRepeatedly(drawElement(s, 20*time.Millisecond, 200*time.Millisecond), s.renamePorts)
 		s.scheduleRepeatedly(20*time.Millisecond, func() { s.startNameQuery(s.workload.drawVM()) })
 		s.scheduleAt(activeDuration+recoveryDuration-time.Second, s.requireFinalAnswers)

@@ -66,14 +66,16 @@ var serverScripts = [][]episodeStep{
 // RunServers is Run for a history in which a controller waits for every version, while frontends and gateways crash, stop,
 // are removed and start from stale sources. Losses are not judged.
 func RunServers(seed uint64, trace io.Writer) (statistics Statistics, violation error) {
-	return runHistory(seed, trace, func(s *simulation) {
-		set := s.startServerHistory()
-		// An old disk is safe unless a removed server answers a peer barrier.
-		hasRollbacks := s.drawChance(0.25)
-		for start := 600 * time.Millisecond; start+episodeDuration/2 < activeDuration; start += episodeDuration {
-			s.scheduleAt(start, func() { set.startEpisode(hasRollbacks) })
-		}
-	})
+	return runHistory(seed, trace, scheduleServerEpisodes)
+}
+
+func scheduleServerEpisodes(s *simulation) {
+	set := s.startServerHistory()
+	// An old disk is safe unless a removed server answers a peer barrier.
+	hasRollbacks := s.drawChance(0.25)
+	for start := 600 * time.Millisecond; start+episodeDuration/2 < activeDuration; start += episodeDuration {
+		s.scheduleAt(start, func() { set.startEpisode(hasRollbacks) })
+	}
 }
 
 // startServerHistory starts the server list, and the workload on which episodes act.

@@ -45,6 +45,10 @@ func TestRegistrarHistories(t *testing.T) { runSeeds(t, RunRegistrars) }
 func TestOutsideHistories(t *testing.T) { runSeeds(t, RunOutside) }
 
 func runSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Statistics, error)) {
+	runSeedRange(t, *seedCount, runSeed)
+}
+
+func runSeedRange(t *testing.T, count uint64, runSeed func(uint64, io.Writer) (Statistics, error)) {
 	var trace io.Writer
 	if *isTraced {
 		trace = os.Stdout
@@ -55,7 +59,7 @@ func runSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Statistics, error))
 	failureCount := 0
 	group, ctx := errgroup.WithContext(t.Context())
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count && ctx.Err() == nil; seed++ {
 		group.Go(func() error {
 			statistics, violation := runSeed(seed, trace)
 			mutex.Lock()
