@@ -15,7 +15,7 @@ const (
 	heapSampleInterval = 200 * time.Millisecond
 	// The heap grows by the allocations of minCollectionInterval between two collections, up to maxRateHeadroom bytes.
 	// Only maxBytesPerChange count for each change: a bulk load allocates more, but no latency depends on its collections.
-	minCollectionInterval = time.Second
+	minCollectionInterval = 3 * time.Second
 	maxRateHeadroom       = 512 << 20
 	maxBytesPerChange     = 8 << 10
 	// A large heap grows by baseHeadroom bytes, its scannable bytes, and one part in unscannedDivisor of its size.

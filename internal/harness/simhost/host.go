@@ -10,6 +10,7 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/host"
+	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/base/densemap"
 	"fathom.example/fathom/internal/harness/history"
 	"fathom.example/fathom/internal/network/auth"
@@ -71,6 +72,7 @@ func (h *simulatedHost) findVM(portID uint64) *vm {
 
 // addPort starts the VM of a new port, or updates the addresses of a running one.
 func (h *simulatedHost) addPort(port core.Port) {
+	daemon.RecordChanges(1)
 	h.simulator.tenantMTU.Store(uint32(port.MTU))
 	h.simulator.recorder.recordEvent(&simv1.Event{Event: &simv1.Event_PortAttachment{PortAttachment: &simv1.PortAttachment{
 		TenantId: port.TenantID, Host: h.number, BoundVersion: port.BoundVersion, Time: history.Now(),
@@ -101,6 +103,7 @@ func (h *simulatedHost) addPort(port core.Port) {
 }
 
 func (h *simulatedHost) removePort(port core.Port) {
+	daemon.RecordChanges(1)
 	guest := h.findVM(port.ID)
 	if guest == nil {
 		return

@@ -16,6 +16,8 @@ const (
 	machineShareDivisor   = 3
 	// minProcessorCount lets a simulator send packets while it saves or relays ticks.
 	minProcessorCount = 2
+	// gcPercent is the runtime's default. Packets are late during a collection, so a high change rate gets more headroom.
+	gcPercent = 100
 	// heapBytesPerHost is the usual peak of the heap and the goroutine stacks.
 	heapBytesPerHost = 96 << 10
 )
@@ -28,6 +30,7 @@ func ConfigureProcess(ctx context.Context, hostCount uint32) {
 	if getProcessorLimit() > defaultProcessorCount {
 		go processors.AdaptCount(ctx, minProcessorCount)
 	}
+	go daemon.AdaptGCPercent(ctx, gcPercent)
 	daemon.RequestHugePages(int(min(hostCount, MaxHostCount)) * heapBytesPerHost)
 }
 
