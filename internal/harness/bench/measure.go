@@ -9,7 +9,6 @@ import (
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/internal/base/notify"
-	"fathom.example/fathom/internal/base/processors"
 	"fathom.example/fathom/internal/harness/bench/analysis"
 	"fathom.example/fathom/internal/harness/bench/faults"
 	"fathom.example/fathom/internal/harness/bench/load"
@@ -28,9 +27,6 @@ const (
 	recoveryTimeout = time.Minute
 	// callTimeout bounds a control call to all processes.
 	callTimeout = 15 * time.Second
-	// minProcessorCount keeps the generator punctual. More idle processors would let each of its garbage collections take the
-	// cores of a local cluster.
-	minProcessorCount = 8
 )
 
 // getMinimumSamples returns the required sample count of each figure that w enables.
@@ -71,7 +67,6 @@ func (r *runner) measure(ctx context.Context) error {
 		r.record.Resources, r.record.Drops, r.record.Failovers = monitor.SampleResources(monitorContext, r.target, origin)
 	})
 	monitors.Go(func() { r.driver.RunReads(monitorContext) })
-	monitors.Go(func() { processors.AdaptCount(monitorContext, minProcessorCount) })
 	if interval := r.Workload.Probes.WaitInterval; interval > 0 && (len(r.plan.Faults) > 0 || r.ExternalFaults) {
 		monitors.Go(func() { r.driver.RunEarlyWaits(monitorContext, interval) })
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,19 +35,40 @@ type changeState struct {
 // RunChanges makes each change of the plan at origin plus its due time, however many earlier
 // ones are in progress. It returns when all have returned, and may be called once.
 func (d *Driver) RunChanges(ctx context.Context, origin int64) {
-	measureLateness := func(index int32) {
-		d.changes[index].lateness = time.Duration(history.Now()-origin) - d.plan.Changes[index].Due
-	}
 	d.dispatcher = newDispatcher(ctx, d.plan, func(ctx context.Context, index int32) {
 		if !d.changes[index].wasBlocked {
-			measureLateness(index)
+			d.measureLateness(index, origin)
 		}
 		d.runChange(ctx, index, origin)
 	})
 	defer d.dispatcher.close()
+	var submitters sync.WaitGroup
+	defer submitters.Wait()
+	for submitterIndex := range int32(2 * submitterCount) {
+		submitters.Go(func() { d.submitChanges(ctx, submitterIndex, origin) })
+	}
+}
+
+// submitterCount goroutines divide the tenants with extra changes, and as many the others. One starts only about 150,000
+// changes per second on a busy machine.
+const submitterCount = 4
+
+func (d *Driver) getSubmitterIndex(tenant int32) int32 {
+	if d.plan.Tenants[tenant].HasExtraChanges {
+		return submitterCount + tenant%submitterCount
+	}
+	return tenant % submitterCount
+}
+
+func (d *Driver) measureLateness(index int32, origin int64) {
+	d.changes[index].lateness = time.Duration(history.Now()-origin) - d.plan.Changes[index].Due
+}
+
+// submitChanges passes each change of one submitter's tenants to the dispatcher when it is due.
+func (d *Driver) submitChanges(ctx context.Context, submitterIndex int32, origin int64) {
 	for index := range int32(len(d.plan.Changes)) {
 		change := &d.plan.Changes[index]
-		if d.plan.Tenants[change.Tenant].IsInOtherShare {
+		if d.getSubmitterIndex(change.Tenant) != submitterIndex || d.plan.Tenants[change.Tenant].IsInOtherShare {
 			continue
 		}
 		if !sleepUntil(ctx, origin+int64(change.Due)) {
@@ -54,7 +76,7 @@ func (d *Driver) RunChanges(ctx context.Context, origin int64) {
 		}
 		d.dispatcher.submit(index, func() {
 			d.changes[index].wasBlocked = true
-			measureLateness(index)
+			d.measureLateness(index, origin)
 		})
 	}
 }
