@@ -94,8 +94,7 @@ Terraform deletes a resource before it updates those that referred to it, so the
 ## What remains
 
 - After a restore or recovery, a pool carries no packets until it is confirmed, even if no release was lost.
-- An uplink whose outside path fails while its interface has a carrier still takes outbound packets.
 - A reused port can still need a second SYN after an agent's restart or a move, which forget the timestamps, or if few connections are closed.
 - nftables is 5.5 times as fast for a stream, and 2.4 times for connections. Both gaps are those of the gateway path between guests.
-- The checker has no model of the outside. `TestOutsideHistories` has UDP only, and models the reconciler and the uplink's file instead of running them.
+- [The benchmark's checker](checking-the-outside.md) lists its own gaps. `TestOutsideHistories` has UDP only, and models the reconciler and the uplink's file instead of running them.
 - An uplink whose disk is rolled back, and which starts from a stale peer, is covered only by the quarantine.
