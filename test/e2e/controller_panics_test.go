@@ -107,9 +107,7 @@ func TestWriteThatPanicsOnAllControllersStopsOnlyItsShard(t *testing.T) {
 		l.requireNewVMsAnswer()
 	}
 	requireStoppedShard()
-	for _, name := range controllers {
-		l.terminate(name)()
-	}
+	l.terminate(failing.findLeader())()
 	l.terminate("frontend-1", "gateway-1")()
 	stopWrites()
 	l.kill(controllers...)()
@@ -177,9 +175,17 @@ func TestPanicOutsideTheLogFailsOnlyItsCall(t *testing.T) {
 	removePanics()
 
 	removePanics = l.injectShardPanics(shardIndex, controllers, containment.SiteFeedSnapshot)
-	l.kill("gateway-1")
-	require.NoError(t, l.Start("gateway-1"))
-	l.waitForMatchingProblem("shard %d .* stage feed", shardIndex)
+	// A controller shares a recent snapshot, so a start need not cause another.
+	var startTime time.Time
+	l.waitUntil(func(t *assert.CollectT) {
+		if time.Since(startTime) > 2*time.Second {
+			l.recordFault(simv1.FaultKind_FAULT_KIND_KILL, "gateway-1")
+			require.NoError(t, l.Kill("gateway-1"))
+			require.NoError(t, l.Start("gateway-1"))
+			startTime = time.Now()
+		}
+		require.Regexp(t, fmt.Sprintf("shard %d .* stage feed", shardIndex), strings.Join(l.getStatus(t, l.api).Problems, "\n"))
+	})
 	removePanics()
 	l.waitForReadiness("gateway-1")
 	failing.requireVersionEverywhere(failing.enforce(newPortCreation("new", failing.spareHost)).Version, 3)
@@ -215,17 +221,24 @@ func TestControllersSurviveAPanicInShardZero(t *testing.T) {
 		return api.UpdateHost(t.Context(), &fathomv1.UpdateHostRequest{Name: formatHostName(other.spareHost), Cordoned: &isCordoned})
 	}
 	l.waitUntilHostsAreTracked() // The server list then takes no further version.
+	leader := l.getStatus(t, l.api).Shards[model.SystemShard].Leader
 	written, err := cordon(l.api, false)
 	require.NoError(t, err)
-	leader := l.getStatus(t, l.api).Shards[model.SystemShard].Leader
 	removePanics := l.injectShardPanics(model.SystemShard, []string{leader}, containment.SiteRegistry.AtVersion(written.Version+1))
-	written, err = cordon(l.api, true)
+	_, err = cordon(l.api, true)
 	require.NoError(t, err)
 	l.waitForMatchingProblem("shard 0 .* stage apply .* has stopped on %s;", leader)
 	other.enforce(newTagChange("client", "first"))
 	removePanics()
 	l.waitUntilHealthy()
 
+	written, err = cordon(l.api, true)
+	require.NoError(t, err)
+	l.waitUntil(func(t *assert.CollectT) {
+		for _, name := range controllers {
+			require.True(t, l.getStatus(t, l.newPinnedClient(name, time.Second)).Shards[model.SystemShard].Serving)
+		}
+	})
 	removePanics = l.injectShardPanics(model.SystemShard, controllers, containment.SiteRegistry.AtVersion(written.Version+1))
 	_, err = cordon(l.newPinnedClient(leader, 2*time.Second), false)
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
