@@ -25,7 +25,7 @@ type memberLateness struct {
 	delay, previousDelay time.Duration
 	// skipsNextTick is true if the last tick has allowed that.
 	skipsNextTick bool
-	overdueCount  uint8
+	overdueCount  uint32
 	// rememberedUntil is latenessMemory after the last late receipt.
 	rememberedUntil time.Duration
 }

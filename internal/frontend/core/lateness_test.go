@@ -174,3 +174,12 @@ func TestLateHostCausesNoSuspicionOfAGateway(t *testing.T) {
 	c.runWithLateReceipts(c.loop.groups.interval)
 	require.Zero(t, c.frontend.GetGatewaySuspicionCount())
 }
+
+func TestFailedRelayThatWasLateEarlierCostsOneInterval(t *testing.T) {
+	c := newTickedCluster(t, tickedHostCount)
+	relay := c.loop.groups.all[0].members[0]
+	relay.member.lateness.rememberedUntil = c.now + latenessMemory
+	relay.Transport.(*testHost).failsAsRelay = true
+	c.advanceTime(2 * c.loop.groups.interval)
+	require.False(t, relay.member.isRelay)
+}
