@@ -130,6 +130,9 @@ func (c *Client) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			requestID = message.GetRequestId()
 		}
 		target := c.router.findLeader(tenant)
+		if tenantID := wait.GetTenantId(); tenantID != 0 {
+			target = c.router.findLeaderByID(tenantID) // Slow and lossy controllers lead no shard.
+		}
 		failure := c.runAttempts(ctx, deadline, tenant, requestID, func() *WriteError {
 			if target == nil {
 				target = c.transport.selectEndpoint()

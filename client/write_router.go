@@ -13,6 +13,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/internal/model/identifier"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -124,6 +125,16 @@ func (r *writeRouter) findLeader(tenant string) *endpoint {
 	defer r.mutex.RUnlock()
 	if address := r.getLeaderAddress(tenant); tenant != "" && r.streams[address] != nil {
 		return r.endpointByAddress[address]
+	}
+	return nil
+}
+
+// findLeaderByID is findLeader for the tenant with an ID.
+func (r *writeRouter) findLeaderByID(tenantID uint64) *endpoint {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if shard := identifier.GetShardIndex(tenantID); shard < len(r.leaderAddresses) && r.streams[r.leaderAddresses[shard]] != nil {
+		return r.endpointByAddress[r.leaderAddresses[shard]]
 	}
 	return nil
 }
