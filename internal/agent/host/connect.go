@@ -11,6 +11,7 @@ import (
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/network/underlay"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/session/sessionfailure"
 )
@@ -18,8 +19,11 @@ import (
 // dialTimeout is below the kernel's first SYN retransmission, so a healed partition is noticed by a new attempt.
 const dialTimeout = 900 * time.Millisecond
 
-// handshakeRoundTripCount covers TLS and the Greeting.
-const handshakeRoundTripCount = 2
+// These cover a connection until its Greeting. The round trips exclude that of TCP.
+const (
+	handshakeRoundTripCount = 2
+	handshakePacketCount    = 6
+)
 
 var (
 	errUnreachable      = errors.New("unreachable")
@@ -33,6 +37,7 @@ func (s *session) connect(ctx context.Context, address string, handshakeTimeout 
 	s.withLock(func() {
 		connectTimeout, handshakeTimeout = s.extendTimeout(dialTimeout, 1), s.extendTimeout(handshakeTimeout, handshakeRoundTripCount)
 	})
+	underlay.WaitForDevice(handshakePacketCount)
 	dialContext, cancelDial := context.WithTimeout(ctx, connectTimeout)
 	defer cancelDial()
 	socket, err := host.config.Dial(dialContext, address)

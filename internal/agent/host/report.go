@@ -8,7 +8,6 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/core"
-	"fathom.example/fathom/internal/network/underlay"
 )
 
 // claimWriter returns true if the caller has become the session's only writer, and must call writeReports or
@@ -99,9 +98,6 @@ func (s *session) writeReport(buffer *reportBuffer) {
 		step.end()
 	}
 	buffer.message.Report = &outbox.Report
-	if outbox.NeedsConnection {
-		underlay.WaitForDevice(1)
-	}
 	if outbox.NeedsConnection && conn.WriteMessage(&buffer.message) != nil {
 		conn.Close() // The reader then ends the session.
 	}

@@ -10,6 +10,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/network/underlay"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/session/sessionfailure"
 	"fathom.example/fathom/internal/session/sessiontick"
@@ -40,6 +41,12 @@ type connection struct {
 	diskError string
 	// leaveReason is set if the host has closed the connection for a better one. host.mutex guards it.
 	leaveReason searchReason
+}
+
+// WriteMessage waits for capacity in the underlay's device, which the hosts of a simulator share.
+func (c *connection) WriteMessage(message *sessionv1.HostMessage) error {
+	underlay.WaitForDevice(1)
+	return c.Conn.WriteMessage(message)
 }
 
 // session keeps a host connected to one frontend. Its goroutine reads and applies updates; reports are written and

@@ -18,8 +18,11 @@ const (
 	// standbyCheckInterval is the longest time between two probes of an unused standby connection.
 	standbyCheckInterval = time.Minute
 	// standbyTimeout is how long a host that needs its standby connection waits for it, before it dials instead.
-	standbyTimeout       = time.Second
+	standbyTimeout = time.Second
+	// outageStandbyTimeout replaces it if that standby has just sent a hint.
 	outageStandbyTimeout = 4 * time.Second
+	// A host that is slow itself postpones the handshake once, by up to maxStandbyDeferral.
+	maxStandbyDeferral = 10 * time.Second
 	// maxStandbyDelay follows a refusal, because a frontend that lacks files keeps lacking them.
 	maxStandbyDelay = 10 * time.Minute
 )
@@ -89,7 +92,7 @@ func (s *session) startStandbyMaintenance() {
 		}
 		isSlow := s.standby.conn == nil && s.getProbeTimeout() >= maxProbeTimeout/2
 		if s.standby.wasDeferred = isSlow && !s.standby.wasDeferred; s.standby.wasDeferred {
-			s.standby.timer.Reset(rand.N(standbyCheckInterval))
+			s.standby.timer.Reset(rand.N(maxStandbyDeferral))
 			return
 		}
 		s.standby.isMaintaining = true
