@@ -20,6 +20,7 @@ func TestPortIsRenamedInPlace(t *testing.T) {
 				output := w.applyInPlace(editText(configuration, `= "db"`, fmt.Sprintf("= %q", name)))
 				require.Contains(t, output, "0 added, 2 changed, 0 destroyed")
 				expected.Name = strings.TrimSpace(name)
+				expected.DnsName = expected.Name + ".internal"
 				require.EqualExportedValues(t, expected, w.getPort(expected.Name))
 				require.Contains(t, w.runCommand("fathom route get egress -t acme -o json"), `"next_hop": "`+expected.Name+`"`)
 			}
