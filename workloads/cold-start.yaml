@@ -1,6 +1,6 @@
 # Every controller, frontend and gateway of a region is killed during the burst of boots, and all start together 10 s later.
 # The calls of that time are retried, and so form a backlog. Use --scale 0.04 on one 32-core machine.
-# The verdict allows 6 s for the recovery at any size. The promise at scale 1 is 60 s, which the window "recovered" shows.
+# The verdict allows 6 s for the recovery at any size. region-cold-start.yaml has the promise of scale 1.
 extends: region.yaml
 name: cold-start
 duration: 100s

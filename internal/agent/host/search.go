@@ -30,6 +30,22 @@ const (
 	fencedRetryDelay   = 10 * time.Second
 )
 
+// While all frontends start, the hosts' dials compete with their snapshots, and a larger fleet has larger ones. So after
+// outageFailureCount failures in succession, the delay is outageDelayPerFrontend for each frontend, up to maxOutageDelay.
+const (
+	outageFailureCount     = 12
+	outageDelayPerFrontend = 30 * time.Millisecond
+	maxOutageDelay         = 3 * time.Second
+)
+
+func getRetryDelay(failureCount, frontendCount int) time.Duration {
+	delay := retryDelays.GetDelay(failureCount)
+	if failureCount < outageFailureCount {
+		return delay
+	}
+	return max(delay, min(time.Duration(frontendCount)*outageDelayPerFrontend, maxOutageDelay))
+}
+
 // searchReason says why the host needs another connection.
 type searchReason uint8
 
@@ -130,7 +146,7 @@ func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Tim
 	plan.handshakeTimeout = handshakeTimeouts.GetDelay(state.timeoutCount)
 	candidates := s.orderFrontends()
 	plan.address = candidates[(state.failureCount+staleCount)%len(candidates)]
-	delay := max(retryDelays.GetDelay(state.failureCount), state.getOverloadDelay(s.getSessionAge()))
+	delay := max(getRetryDelay(state.failureCount, len(candidates)), state.getOverloadDelay(s.getSessionAge()))
 	switch {
 	case state.fence.GetAwaitsConfirmation():
 		delay = retryDelays.GetDelay(state.failureCount) // Such a refusal is no sign of overload, and waits need the answer.

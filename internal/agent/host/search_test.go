@@ -72,3 +72,9 @@ func TestLateOrStaleFrontendIsStillASession(t *testing.T) {
 	s.health.staleness = s.getMaxStaleness() + 1
 	require.Equal(t, SessionStatus{Frontend: "a", IsUnresponsive: true}, agent.GetSessionStatus())
 }
+
+func TestOnlyALargeFleetDialsLessOftenInALongOutage(t *testing.T) {
+	require.Equal(t, time.Second, getRetryDelay(100, 30))
+	require.Equal(t, time.Second, getRetryDelay(outageFailureCount-1, 110))
+	require.Equal(t, maxOutageDelay, getRetryDelay(outageFailureCount, 110))
+}
