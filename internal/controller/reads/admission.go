@@ -159,18 +159,30 @@ func (r *readAdmitter) findTenantID(request any) uint64 {
 	return summary.ID
 }
 
+// estimateWaitCost takes a namedPortCount of 0 for a wait for the whole tenant.
+func estimateWaitCost(namedPortCount, tenantPortCount, frontendCount int) time.Duration {
+	switch {
+	case namedPortCount > 0:
+		return time.Duration(namedPortCount)*awaitedPortCost + time.Duration(min(namedPortCount, frontendCount))*memberQueryCost
+	case tenantPortCount >= admission.MinSharedWaitPortCount:
+		return admission.MinSharedWaitPortCount * awaitedPortCost
+	default:
+		return time.Duration(tenantPortCount)*awaitedPortCost + time.Duration(frontendCount)*memberQueryCost
+	}
+}
+
 // estimateQueryCost returns the work that request causes by asking frontends and gateways.
 func (r *readAdmitter) estimateQueryCost(tenantID uint64, request any) time.Duration {
 	var scanCost time.Duration
 	switch request := request.(type) {
 	case *fathomv1.WaitForVersionRequest:
-		portCount := len(request.GetPorts())
+		var tenantPortCount int
 		r.shards.ReadShardOfID(tenantID, func(state machine.TenantState) {
-			if tenant := state.Catalog.Replica().Tenant(tenantID); tenant != nil && portCount == 0 {
-				portCount = tenant.PortCount()
+			if tenant := state.Catalog.Replica().Tenant(tenantID); tenant != nil {
+				tenantPortCount = tenant.PortCount()
 			}
 		})
-		scanCost = time.Duration(portCount) * awaitedPortCost
+		return estimateWaitCost(len(request.GetPorts()), tenantPortCount, len(r.hub.ListMembers(auth.RoleFrontend)))
 	case *fathomv1.ListFlowsRequest, *fathomv1.ListDropCountersRequest, *fathomv1.GetStatusRequest,
 		*fathomv1.GetPacketKeyStatusRequest, *fathomv1.GetCertificateStatusRequest:
 		scanCost = time.Duration(r.shards.System.CountHosts()) * hostVisitCost

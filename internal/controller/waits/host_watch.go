@@ -31,6 +31,8 @@ type hostWatch struct {
 	cancel    context.CancelFunc
 	// waitCount is guarded by Waiter.mutex.
 	waitCount int
+	// isBatch is set if the waits may have earlier versions than the watcher. It is set before a wait gets the watch.
+	isBatch bool
 	// loggingOnce logs the departures that the watch has settled.
 	loggingOnce sync.Once
 
@@ -48,11 +50,17 @@ func (v *Waiter) joinWatch(wait *versionWait) (watch *hostWatch, leave func()) {
 	key.index = 0
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if watch = v.tenantWatches[key]; watch == nil || !wait.isWholeTenant() {
-		watch = v.startWatch(wait)
-	}
-	if wait.isWholeTenant() {
+	tenant := wait.getTenantKey()
+	switch watch = v.tenantWatches[key]; {
+	case !wait.isWholeTenant():
+		watch = v.startWatch(wait, nil)
+	case watch != nil:
+	case wait.isOfLargeTenant() && v.exactWatchCounts[tenant] >= maxExactWatchCount:
+		watch = v.joinBatch(wait)
+	default:
+		watch = v.startWatch(wait, nil)
 		v.tenantWatches[key] = watch
+		v.exactWatchCounts[tenant]++
 	}
 	watch.waitCount++
 	return watch, func() {
@@ -62,12 +70,19 @@ func (v *Waiter) joinWatch(wait *versionWait) (watch *hostWatch, leave func()) {
 			watch.cancel()
 			if v.tenantWatches[key] == watch {
 				delete(v.tenantWatches, key)
+				if v.exactWatchCounts[tenant]--; v.exactWatchCounts[tenant] == 0 {
+					delete(v.exactWatchCounts, tenant)
+				}
+			}
+			if v.openBatches[tenant] == watch {
+				delete(v.openBatches, tenant)
 			}
 		}
 	}
 }
 
-func (v *Waiter) startWatch(wait *versionWait) *hostWatch {
+// startWatch lists the hosts once closeBatch, unless that is nil, has returned. The watcher's target may change until then.
+func (v *Waiter) startWatch(wait *versionWait, closeBatch func(*hostWatch)) *hostWatch {
 	ctx, cancel := context.WithCancel(context.Background())
 	w := &hostWatch{
 		waiter: v, confirmed: make(chan struct{}), cancel: cancel,
@@ -75,6 +90,9 @@ func (v *Waiter) startWatch(wait *versionWait) *hostWatch {
 	}
 	w.mutex.Lock() // No wait may read pendingIDs before it is set.
 	go func() {
+		if closeBatch != nil {
+			closeBatch(w)
+		}
 		w.pendingIDs = v.listAwaitedHosts(wait)
 		w.mutex.Unlock()
 		w.followClaims(ctx)
@@ -143,17 +161,21 @@ func (w *hostWatch) queryFrontends(ctx context.Context, frontends []link.Member,
 func (w *hostWatch) listPending() (hostIDs []uint64, unreachableTime time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if time.Since(w.listedAt) >= pendingListLifetime {
+	lifetime := pendingListLifetime
+	if w.isBatch {
+		lifetime = max(lifetime, time.Duration(len(w.pendingIDs))*batchLifetimePerHost)
+	}
+	if time.Since(w.listedAt) >= lifetime {
 		var isConnected bool
 		w.pendingIDs, _, isConnected = w.waiter.claims.listPending(w.pendingIDs, w.watcher.target)
 		w.pendingIDs = w.waiter.removeStoppedHosts(w.watcher.target.tenantID, w.pendingIDs)
 		w.listedAt = time.Now()
-		if isConnected || slices.ContainsFunc(w.pendingIDs, w.waiter.isFenceRecent) {
+		if isConnected || slices.ContainsFunc(w.waiter.selectRetiredHosts(w.pendingIDs), w.waiter.isFenceRecent) {
 			w.connectedAt = w.listedAt
 		}
 		notify.Wake(w.watcher.wakeUp)
 	}
-	return w.pendingIDs, time.Since(w.connectedAt)
+	return w.pendingIDs, max(0, w.listedAt.Sub(w.connectedAt))
 }
 
 // getUnreachableTime is that of listPending. While the watched host has a session, it looks up no other.
@@ -172,9 +194,10 @@ func (w *hostWatch) getUnreachableTime() time.Duration {
 }
 
 // listFinalPending is the answer of a wait that ends. A few hosts are named to all frontends first, because claims lag.
+// The many waits of a batch do without that.
 func (w *hostWatch) listFinalPending(ctx context.Context) []uint64 {
 	hostIDs, _ := w.listPending()
-	if len(hostIDs) > 0 && len(hostIDs) <= maxNamedHostCount {
+	if len(hostIDs) > 0 && len(hostIDs) <= maxNamedHostCount && !w.isBatch {
 		w.queryFrontends(ctx, w.waiter.members.Hub.ListMembers(auth.RoleFrontend), hostIDs, 0)
 	}
 	hostIDs, _ = w.listPending()

@@ -101,6 +101,8 @@ func (v *Waiter) waitForRule(ctx context.Context, wait *versionWait) bool {
 	defer timer.Stop()
 	// readList is nil until a read of shard 0 has succeeded. An earlier list may lack a server that joined before the version.
 	var readList *model.ServerList
+	var member *ruleMember
+	defer func() { member.leaveGroup() }()
 	for {
 		if readErr != nil {
 			readErr = v.shards.WaitForShard(ctx, model.SystemShard)
@@ -108,12 +110,13 @@ func (v *Waiter) waitForRule(ctx context.Context, wait *versionWait) bool {
 		if readErr == nil && readList == nil {
 			if epoch, list := v.readServerList(); epoch == wait.epoch {
 				readList = list
+				member = v.ruleGroups.joinGroup(wait)
 			}
 		}
 		var changed <-chan struct{}
 		if readList != nil {
 			var hasPassed bool
-			if hasPassed, changed = v.checkRule(wait, readList, awaited); hasPassed {
+			if hasPassed, changed = v.checkRule(wait, readList, awaited, member); hasPassed {
 				return true
 			}
 		}
@@ -125,6 +128,8 @@ func (v *Waiter) waitForRule(ctx context.Context, wait *versionWait) bool {
 		select {
 		case <-changed:
 		case <-timer.C:
+		case <-member.getPassed():
+			return true
 		case <-ctx.Done():
 			return false
 		}
@@ -132,7 +137,9 @@ func (v *Waiter) waitForRule(ctx context.Context, wait *versionWait) bool {
 }
 
 // checkRule evaluates the rule once. Unless it has passed, changed is nil or closed when that may be different.
-func (v *Waiter) checkRule(wait *versionWait, readList *model.ServerList, awaited *queryv1.AwaitedVersion) (hasPassed bool, changed <-chan struct{}) {
+func (v *Waiter) checkRule(
+	wait *versionWait, readList *model.ServerList, awaited *queryv1.AwaitedVersion, member *ruleMember,
+) (hasPassed bool, changed <-chan struct{}) {
 	hub := v.members.Hub
 	changed = hub.ServerViewChanged.Next()
 	view := hub.GetServerView()
@@ -146,8 +153,13 @@ func (v *Waiter) checkRule(wait *versionWait, readList *model.ServerList, awaite
 	if published != nil {
 		return false, published
 	}
-	v.refreshClearances(view.Epoch, view.List)
-	return v.checkHosts(wait, clearance.Query{List: view.List, Version: awaited, History: v.readPortHistory(wait, start)})
+	changed = nil
+	hasPassed = member.evaluateRule(func() bool {
+		v.refreshClearances(view.Epoch, view.List)
+		hasPassed, changed = v.checkHosts(wait, clearance.Query{List: view.List, Version: awaited, History: v.readPortHistory(wait, start)})
+		return hasPassed
+	})
+	return hasPassed, changed
 }
 
 // checkHosts is the part of checkRule that follows once the gateways of query.List have the version.

@@ -48,15 +48,22 @@ type Waiter struct {
 
 	enrollmentScan    enrollmentScan
 	settledDepartures settlementQueue
+	ruleGroups        ruleGroups
 
 	mutex sync.Mutex
 	// tenantWatches holds those of whole tenants, by their target without its index.
-	tenantWatches map[versionTarget]*hostWatch
+	tenantWatches    map[versionTarget]*hostWatch
+	exactWatchCounts map[tenantKey]int
+	// openBatches holds the watches of joinBatch that have not listed their hosts yet.
+	openBatches map[tenantKey]*hostWatch
 }
 
 // NewWaiter returns a waiter. claims must receive the settlements of the members' hub.
 func NewWaiter(set *shards.Set, members *fleet.Querier, claims *ClaimTable) *Waiter {
-	return &Waiter{shards: set, members: members, claims: claims, tenantWatches: map[versionTarget]*hostWatch{}}
+	return &Waiter{
+		shards: set, members: members, claims: claims, ruleGroups: ruleGroups{byTenant: map[tenantKey]*ruleGroup{}},
+		tenantWatches: map[versionTarget]*hostWatch{}, exactWatchCounts: map[tenantKey]int{}, openBatches: map[tenantKey]*hostWatch{},
+	}
 }
 
 // Run wakes the waits, and logs what the hosts have confirmed, until ctx ends.
@@ -79,6 +86,8 @@ type versionWait struct {
 	// early is nil unless the rule's requests were sent before the target was confirmed.
 	early                    *rulePreparation
 	omitsRule, hasPassedRule bool
+	// omittedHostCount counts the pending hosts that waitForHosts has not returned.
+	omittedHostCount int
 	// blockedSince is the time at which the rule first found a blocking pair, or zero. It belongs to the rule's goroutine.
 	blockedSince time.Time
 }
@@ -150,9 +159,9 @@ func (v *Waiter) WaitForVersion(
 
 	caller := access.GetCaller(ctx)
 	response := &fathomv1.WaitForVersionResponse{
-		InForce:             gatewayErr == nil && len(pending) == 0,
+		InForce:             gatewayErr == nil && len(pending)+wait.omittedHostCount == 0,
 		PendingHosts:        access.ListHostNames(v.shards, caller, pending),
-		PendingHostCount:    uint32(len(pending)),
+		PendingHostCount:    uint32(len(pending) + wait.omittedHostCount),
 		PendingGatewayCount: uint32(len(pendingGateways)),
 	}
 	if caller.IsOperator() {
@@ -249,9 +258,28 @@ func (v *Waiter) removeStoppedHosts(tenantID uint64, hostIDs []uint64) []uint64 
 		bound.Add(v.listTenantHosts(tenantID)...)
 		return bound
 	})
-	return slices.DeleteFunc(hostIDs, func(hostID uint64) bool {
-		return v.hasHostStopped(hostID) && !getBoundHosts().Contains(hostID)
-	})
+	stopped := fleet.HostSet{}
+	for _, hostID := range v.selectRetiredHosts(hostIDs) {
+		if v.hasHostStopped(hostID) && !getBoundHosts().Contains(hostID) {
+			stopped.Add(hostID)
+		}
+	}
+	return slices.DeleteFunc(hostIDs, stopped.Contains)
+}
+
+// selectRetiredHosts returns those of hostIDs that are fenced or deleted. It takes the lock of shard 0 once for each batch.
+func (v *Waiter) selectRetiredHosts(hostIDs []uint64) (retiredIDs []uint64) {
+	for batch := range slices.Chunk(hostIDs, claimBatchSize) {
+		v.shards.System.Read(func(state machine.SystemState) {
+			registry := state.Registry.Replica()
+			for _, hostID := range batch {
+				if registry.IsFenced(hostID) || registry.IsDeleted(hostID) {
+					retiredIDs = append(retiredIDs, hostID)
+				}
+			}
+		})
+	}
+	return retiredIDs
 }
 
 // waitForRuleOrHosts is waitForHosts, but a whole tenant has no pending host once the rule has passed.
@@ -291,7 +319,11 @@ func (v *Waiter) waitForHosts(
 	defer leave()
 	// Only claims settle all departures. A host that passes by the rule may keep a removed port.
 	logDepartures := func() {
-		if wait.isWholeTenant() && wait.isIndexExact {
+		switch {
+		case !wait.isWholeTenant() || !wait.isIndexExact:
+		case watch.isBatch:
+			v.logTenantDepartures(ctx, wait.versionTarget)
+		default:
 			watch.loggingOnce.Do(func() { v.logTenantDepartures(ctx, wait.versionTarget) })
 		}
 	}
@@ -325,7 +357,10 @@ func (v *Waiter) waitForHosts(
 		return nil, false, nil
 	default:
 	}
-	if len(pendingIDs) == 0 {
+	if watch.isBatch {
+		pendingIDs, wait.omittedHostCount = v.claims.selectOwnPending(pendingIDs, wait.versionTarget)
+	}
+	if len(pendingIDs)+wait.omittedHostCount == 0 {
 		logDepartures()
 	} else if !hasFrontend {
 		err = apierror.New(connect.CodeUnavailable, "no frontend answers this controller, so it knows no host's version")
