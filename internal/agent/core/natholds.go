@@ -43,10 +43,10 @@ func (t *arrivalTable) getArrival(p *port) *arrival {
 	return t.byBinding.Set(p.getBinding(), arrival{})
 }
 
-// awaitsHandoff reports whether p has a NAT block, and connections of it may be in transit.
+// awaitsHandoff reports whether p has a public address or a NAT block, and connections of it may be in transit.
 func (c *connectionTracker) awaitsHandoff(now Time, p *port) bool {
 	return now < p.learnedAt+handoffTimeout && p.Generation > 1 && p.learnedAt > c.restoredAt &&
-		len(p.Message.GetExternalAccess().GetNatAddress()) > 0 && !c.arrivals.byBinding.Get(p.getBinding()).isComplete
+		p.Message.ExternalAccess != nil && !c.arrivals.byBinding.Get(p.getBinding()).isComplete
 }
 
 // recordChunk is for an imported chunk of a handoff. Only the last chunk is short. If that is full, or the chunks are out of
@@ -103,13 +103,21 @@ func (s *sender) releaseOutboundPackets(now Time, output Output) {
 	}
 }
 
-// awaitsNATEntry reports whether the packet in payload is for a port number of the block of p whose entry may be in transit.
+// awaitsNATEntry reports whether the packet in payload is from the outside, and needs an entry of p that may be in transit.
 func (r *receiver) awaitsNATEntry(now Time, p *port, header geneve.Header, payload []byte) bool {
 	var info packet.Info
-	if !r.tracker.awaitsHandoff(now, p) || info.Parse(payload) != nil || p.findMapping(info.Destination) != blockMapping {
+	if !r.tracker.awaitsHandoff(now, p) || info.Parse(payload) != nil {
 		return false
 	}
-	_, found := r.findPrivatePort(now, p, &header, &info, payload)
+	found := true
+	switch mapping := p.findMapping(info.Destination); {
+	case mapping == blockMapping:
+		_, found = r.findPrivatePort(now, p, &header, &info, payload)
+	case mapping == addressMapping && header.Flags&geneve.ConditionalFlags != 0:
+		translated := bytes.Clone(payload)
+		packet.TranslateDestination(translated, &info, p.findFirstAddress(info.Destination), 0)
+		found = r.tracker.getConnections(now, p).MeetsConditions(now, &info, translated, &header)
+	}
 	if !found {
 		r.tracker.arrivals.getArrival(p) // Its timeout ends the hold.
 	}

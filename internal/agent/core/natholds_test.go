@@ -26,6 +26,16 @@ func receiveMovedClient(t *testing.T) (_ *testHost, moved agenttest.Port) {
 	return host, moved
 }
 
+func handOverClient(oldHost, newHost *testHost, target geneve.Binding) {
+	oldHost.startSession(agenttest.BuildSlice(12, gateways))
+	location := geneve.EncodeLocation(serverHostAddress)
+	oldHost.receive(geneve.Header{
+		Control: geneve.ControlPortAnswer, TenantID: tenantID, Version: 12, Source: geneve.Binding{PortID: client.ID}, Destination: target,
+	}, location[:])
+	exchange(oldHost, newHost)
+	newHost.advance(0)
+}
+
 func TestNATPacketsOfAMovedPortWaitForItsHandoff(t *testing.T) {
 	oldHost := newHost(t, clientHostAddress, client)
 	oldHost.setExternalAccess(11, blockAccess)
@@ -43,17 +53,29 @@ func TestNATPacketsOfAMovedPortWaitForItsHandoff(t *testing.T) {
 	newHost.send(moved, client.BuildUDP(4000, server, 53, 0))
 	require.Len(t, exchange(newHost), 1, "a packet within the subnet does not wait")
 
-	oldHost.startSession(agenttest.BuildSlice(12, gateways))
-	location := geneve.EncodeLocation(serverHostAddress)
-	oldHost.receive(geneve.Header{
-		Control: geneve.ControlPortAnswer, TenantID: tenantID, Version: 12, Source: geneve.Binding{PortID: client.ID}, Destination: reply.Destination,
-	}, location[:])
-	exchange(oldHost, newHost)
-	newHost.advance(0)
+	handOverClient(oldHost, newHost, reply.Destination)
 	sent := exchange(newHost)
 	require.Len(t, sent, 2)
 	require.Equal(t, natPort, sent[0].header.NATPort)
 	require.NotContains(t, []uint16{0, natPort}, sent[1].header.NATPort)
+	require.Equal(t, [][]byte{outsidePeer.BuildUDP(53, client, 4000, 0)}, newHost.takeDeliveredPackets())
+}
+
+func TestReplyToAMovedPortsPublicAddressWaitsForItsHandoff(t *testing.T) {
+	oldHost := newHost(t, clientHostAddress, client)
+	oldHost.setExternalAccess(11, addressAccess)
+	oldHost.send(client, client.BuildUDP(4000, outsidePeer, 53, 0))
+	newHost, moved := receiveMovedClient(t)
+	port := moved.BuildMessage()
+	port.ExternalAccess = addressAccess
+	newHost.apply(&sessionv1.Update{Ports: []*sessionv1.Port{port}, Versions: []uint64{tenantID, 13, 0}})
+	reply := buildInboundHeader(13, 4000)
+	reply.Destination.Generation = uint64(moved.Generation)
+	reply.Flags = reply.Flags&^geneve.FlagDecided | geneve.FlagIfDestinationOpened
+	newHost.receive(reply, outsidePeer.BuildUDP(53, publicClient, 4000, 0))
+	require.Empty(t, newHost.takeDeliveries())
+
+	handOverClient(oldHost, newHost, reply.Destination)
 	require.Equal(t, [][]byte{outsidePeer.BuildUDP(53, client, 4000, 0)}, newHost.takeDeliveredPackets())
 }
 
