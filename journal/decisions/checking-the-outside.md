@@ -24,6 +24,7 @@ A history with an outside is judged in one partition, because one flow reaches s
 | Finding | Seen as | Fix |
 |---|---|---|
 | A moved port sent before its handoff. A UDP flow left with another NAT port and then returned to the first, and segments and replies were dropped. | 35 violations in the first run, which had no fault | Such packets wait for the handoff, for up to 500 ms. |
+| A reply to a public address reached the new host before the handoff. | 1 violation in three runs of random faults | It waits too. |
 | A handoff that arrived seconds late replaced running mappings, and took ports from new connections. | 3 violations when cut-off hosts returned | After 1 s, a port in use stays. |
 | A gateway without an uplink, cut from the other gateways, lost every outbound packet of the hosts that kept it. | 466 violations in 9 s | It returns the packet to the host once. |
 | An uplink that was cut from the whole underlay announced the pools forever, because it withdrew only for a current peer. Reading found this. | 11,685 violations in 9 s | It probes up to 128 hosts, and withdraws if none answers. A last surviving server therefore stays. |
@@ -65,12 +66,14 @@ Three shared cores ran the cluster and the harness. Times are in ms.
 |---|---|---|---|
 | `public-addresses`, three seeds | 9.8, 17.9; 10.2, 15.6; 10.4, 39.3 | 17.4; 18.3; 18.4 | 0 |
 | `public-addresses-flood` | 10.9, 70.5 | 39.2 | 0 |
-| `public-addresses-faults`, three seeds | p99: 48.1 in the valid run; 448.6 in one of the two that were invalid for late packets | 513.7; 46.8 | 0 |
+| `public-addresses-faults`, four seeds | p99: 48.1 and 124.5; 448.6 and 433.4 in two runs that were invalid, because tests shared the cores | 513.7; 226.7; 46.8; 481.4 | 0 |
 
 The probe starts when the write returns, and repeats every 5 ms, so the figure is that of a boot plus the commit in shard 0.
 
 ## What remains
 
+- An inbound packet carries no version, so an uplink that resumes after a stall drops the queued ones that only a missed change permits: 136 in one of three runs of random faults, after a pause of 0.9 s. The checker
+  has no exemption for this. The uplink could hold such denied packets until its feed is current.
 - An uplink that reaches hosts but no server stays announced, and drops the packets for new addresses. Hosts could tell it that other uplinks are current.
 - The checker has no ICMP, fragments, packets between one tenant's public addresses, pool settings or upstream DNS. It does not see the private port to which a reply was translated.
 - The outside runs only in a local cluster, and the harness has no watchdog and no fault of the outside link.
