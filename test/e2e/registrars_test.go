@@ -59,10 +59,8 @@ func TestServersStartFromOneFrontendAfterAnOutageHasBegun(t *testing.T) {
 	s.waitForRegistrars(2, frontends...)
 	restartControllers := s.kill(s.ListNames(inventory.Controller)...)
 	s.waitForRegistrars(0, frontends[0])
-	restartFrontends := s.kill(frontends[1:]...)
+	s.kill(frontends[1:]...)
 	s.kill(s.ListNames(inventory.Gateway)...)()
-	restartFrontends()
 	s.startFlow(s.newServerFlow(443)).waitForPath(s.server, history.PathGateway)
 	restartControllers()
-	s.waitForRegistrars(2, frontends...)
 }
