@@ -68,13 +68,13 @@ func (r *runner) adoptEarlierRun(ctx context.Context) error {
 	}
 	r.logf("continuing the run in %s", r.EarlierDirectory)
 	err := r.driver.DeleteLeftoverPorts(ctx)
-	r.hasAdoptedEarlierRun = err == nil
+	r.hasUnchangedState = err == nil
 	return err
 }
 
-// saveUnchangedState keeps the tenants usable after a failed run. Unless ctx has ended, it failed before its first change.
-func (r *runner) saveUnchangedState(ctx context.Context) error {
-	if !r.hasAdoptedEarlierRun || !r.KeepState || ctx.Err() != nil {
+// saveUnchangedState keeps the tenants usable after a run that failed, or was interrupted, before its first change.
+func (r *runner) saveUnchangedState() error {
+	if !r.hasUnchangedState || !r.KeepState {
 		return nil
 	}
 	r.inputs[len(r.inputs)-1].IsLoadOnly = true

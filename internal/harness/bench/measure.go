@@ -211,6 +211,7 @@ const surgeBallastSize = 300 << 20
 
 // runLoad returns when all changes have returned and the last probe has ended.
 func (r *runner) runLoad(ctx context.Context) []error {
+	r.hasUnchangedState = false
 	if len(r.Workload.Changes.Surges) > 0 {
 		defer runtime.KeepAlive(make([]byte, surgeBallastSize))
 	}

@@ -41,8 +41,8 @@ type runner struct {
 	// inputs ends with that of this run. earlierState is nil unless the run continues another and has not yet written.
 	inputs       []plan.Input
 	earlierState *load.State
-	// hasAdoptedEarlierRun is set once the earlier run's leftover ports are deleted.
-	hasAdoptedEarlierRun bool
+	// hasUnchangedState is true from the deletion of the earlier run's leftover ports until the first change.
+	hasUnchangedState bool
 	// cluster, network and disks are set only for a local cluster.
 	cluster *devcluster.Cluster
 	network *faults.Network
@@ -100,7 +100,7 @@ func (r *runner) execute(ctx context.Context) (err error) {
 		return err
 	}
 	if err != nil {
-		return errors.Join(err, r.saveUnchangedState(ctx))
+		return errors.Join(err, r.saveUnchangedState())
 	}
 	if !r.LoadOnly {
 		err = r.record.SaveGenerator(r.OutputDirectory, r.Share.Index)
