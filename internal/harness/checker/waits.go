@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 )
@@ -13,6 +14,7 @@ import (
 func (c *checker) verifyWaits(t *tenant, residences []residence, findings *tally) {
 	slices.SortFunc(t.waits, func(a, b *simv1.Wait) int { return cmp.Compare(a.ReturnTime, b.ReturnTime) })
 	departures := c.listDepartures(t, residences)
+	var unsuccessfulWaits []*simv1.Wait
 	for _, wait := range t.waits {
 		if wait.Failed {
 			continue
@@ -32,28 +34,47 @@ func (c *checker) verifyWaits(t *tenant, residences []residence, findings *tally
 			findings.addExemptions(ExemptUnknownState, 1)
 			continue
 		}
-		var omitted []uint32
 		if wait.InForce {
-			omitted = c.listPreviousEpochHosts(t, residences, wait)
+			t.verifyOmittedHosts(wait, c.listPreviousEpochHosts(t, residences, wait), findings)
 		} else {
-			omitted = appendDepartingHosts(c.listOmittedHosts(t, residences, wait), departures, wait)
-		}
-		// An answer names at most 1,000 hosts, and counts the others.
-		if len(omitted) > int(wait.PendingHostCount)-len(wait.PendingHosts) {
-			findings.addViolation(PromiseReports, wait.ReturnTime, func() string {
-				return fmt.Sprintf("tenant %d: WaitForVersion(%d), invoked at %s, returned at %s with "+
-					"in_force %t and %d pending hosts, but omits %d hosts that had not reported the version, such as host-%d",
-					t.id, wait.Version, formatTime(wait.InvokeTime), formatTime(wait.ReturnTime), wait.InForce,
-					wait.PendingHostCount, len(omitted), omitted[0])
-			})
+			unsuccessfulWaits = append(unsuccessfulWaits, wait)
 		}
 	}
+	if len(unsuccessfulWaits) == 0 {
+		return
+	}
+	// Each visits every host, and one tenant can have thousands of both.
+	_ = runParallel(c, unsuccessfulWaits, func(wait *simv1.Wait, findings *tally) error {
+		t.verifyOmittedHosts(wait, appendDepartingHosts(c.listOmittedHosts(t, residences, wait), departures, wait), findings)
+		return nil
+	})
+}
+
+// verifyOmittedHosts allows for an answer that names at most 1,000 hosts, and counts the others.
+func (t *tenant) verifyOmittedHosts(wait *simv1.Wait, omitted []uint32, findings *tally) {
+	if len(omitted) <= int(wait.PendingHostCount)-len(wait.PendingHosts) {
+		return
+	}
+	findings.addViolation(PromiseReports, wait.ReturnTime, func() string {
+		return fmt.Sprintf("tenant %d: WaitForVersion(%d), invoked at %s, returned at %s with "+
+			"in_force %t and %d pending hosts, but omits %d hosts that had not reported the version, such as host-%d",
+			t.id, wait.Version, formatTime(wait.InvokeTime), formatTime(wait.ReturnTime), wait.InForce,
+			wait.PendingHostCount, len(omitted), omitted[0])
+	})
+}
+
+func indexHosts(hostLists ...[]uint32) map[uint32]bool {
+	isListed := map[uint32]bool{}
+	for _, host := range slices.Concat(hostLists...) {
+		isListed[host] = true
+	}
+	return isListed
 }
 
 // listOmittedHosts returns the hosts that wait does not name, although they had a port of the tenant
 // from its version until it returned, and had not reported that version.
 func (c *checker) listOmittedHosts(t *tenant, residences []residence, wait *simv1.Wait) (hosts []uint32) {
-	newestVersion := t.getNewestVersion(wait.ReturnTime)
+	newestVersion, isNamed := t.getNewestVersion(wait.ReturnTime), indexHosts(wait.PendingHosts)
 	for _, interval := range residences {
 		if !interval.contains(wait.Version) || !interval.contains(newestVersion) {
 			continue
@@ -61,8 +82,7 @@ func (c *checker) listOmittedHosts(t *tenant, residences []residence, wait *simv
 		origin := c.sources.findSource(interval.host)
 		returnTime := wait.ReturnTime + origin.getClockError(wait.ReturnTime)
 		if origin.getReports(interval.host, t.id).findLastBefore(returnTime).version < wait.Version &&
-			origin.hasAllRecords(t.commits[wait.Version-1].earliestTime, returnTime) &&
-			!slices.Contains(wait.PendingHosts, interval.host) {
+			origin.hasAllRecords(t.commits[wait.Version-1].earliestTime, returnTime) && !isNamed[interval.host] {
 			hosts = append(hosts, interval.host)
 		}
 	}
@@ -104,9 +124,10 @@ func (c *checker) listDepartures(t *tenant, residences []residence) (departures 
 
 // appendDepartingHosts adds the hosts that wait does not name, although they ran a port that its version had taken away.
 func appendDepartingHosts(hosts []uint32, departures []departure, wait *simv1.Wait) []uint32 {
+	getListed := sync.OnceValue(func() map[uint32]bool { return indexHosts(wait.PendingHosts, hosts) })
 	for _, left := range departures {
-		if left.version <= wait.Version && left.heldUntil > wait.ReturnTime &&
-			!slices.Contains(wait.PendingHosts, left.host) && !slices.Contains(hosts, left.host) {
+		if left.version <= wait.Version && left.heldUntil > wait.ReturnTime && !getListed()[left.host] {
+			getListed()[left.host] = true
 			hosts = append(hosts, left.host)
 		}
 	}
