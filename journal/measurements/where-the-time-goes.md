@@ -116,3 +116,29 @@ The reference run against its limit, counted as above, with a loaded trip of 1.4
 
 The question: on one machine, waits pass a stalled frontend and a saturated simulator recovers from a zone's loss. Does that hold among 45 frontends and 14 gateways whose delays are irregular and
 independent, and which server do waits follow next? One machine has neither that many servers nor their network.
+
+Commit f0a781bd, the same layout on the noisiest machines so far: the median frontend, gateway and simulator lost 13% of its time. One run of each workload (seed 503828975 for the reference), and both were **invalid and failed**:
+the generator was 63 late at p99 in the first, and just over 1% of the packets were late in both. They decide nothing about latency, but show what waits follow.
+
+| p50 / p99 | Write | Boot | Revocation | In force | Plain UDP | Lost without an exemption | Host moves |
+|---|---|---|---|---|---|---:|---:|
+| Limit, at a loaded trip of 2.45 | 11 | 21 | 15 | 21 | | | |
+| Reference | 19 / 299 | 44 / 441 | 21 / 181 | 87 / 4,556 | 4.9 / 100 | 5 | 40,319 |
+| The leader's zone silent for 30 s | 13 / 129 | 41 / 288 | 17 / 213 | 267 / infinite | 4.8 / 96 | 2 | 74,116 |
+
+| Fan-out, p50 / p99 of the changes | Changes | Half of the processes | 90% | The last | Which was last |
+|---|---|---|---|---|---|
+| feed_to_gateway | 22325 | 2.5 / 9.3 | 8.2 / 54.0 | 14.7 / 160.2 | gateway-12 21% (0.52 cores, 13% stolen), gateway-10 16% (0.21 cores, 34% stolen), gateway-4 12% (0.39 cores, 17% stolen) |
+| feed_to_frontend | 22598 | 2.3 / 9.5 | 9.1 / 32.1 | 41.0 / 362.0 | frontend-38 25% (0.55 cores, 56% stolen), frontend-15 16% (0.42 cores, 55% stolen), frontend-36 12% (0.43 cores, 40% stolen) |
+
+| Median / highest process | Own cores: computing | In the kernel | Waiting for a core | Machine, %: computing | Kernel and network | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|
+| controller | 0.82 / 1.42 | 0.25 / 0.39 | 0.14 / 0.55 | 10.16 / 18.50 | 13.00 / 20.29 | 1.95 / 2.92 | 4.19 / 15.84 | 60.43 / 78.35 |
+| frontend | 0.31 / 0.41 | 0.10 / 0.18 | 0.10 / 0.67 | 8.84 / 12.23 | 17.61 / 22.13 | 0.30 / 0.86 | 13.71 / 56.01 | 61.56 / 82.74 |
+| gateway | 0.19 / 0.29 | 0.18 / 0.23 | 0.21 / 0.55 | 8.18 / 11.32 | 29.94 / 33.94 | 0.32 / 0.51 | 12.58 / 33.98 | 50.76 / 70.05 |
+| simhost | 0.32 / 0.45 | 0.28 / 0.36 | 0.69 / 1.91 | 10.80 / 14.37 | 30.92 / 37.72 | 2.37 / 3.30 | 13.32 / 63.54 | 40.46 / 56.64 |
+
+- **The last ones are now simulators.** One had a plain UDP p99 of 1,787, fell 8.6 s behind, dropped 42,069 packets at its device, and held the hosts of the slowest boots and revocations.
+- The failover is no longer the problem: every host had a session after 1.7 s instead of 9.6, and the worst 10 s had boots of 452, revocations of 410 and versions of 917.
+- With gateways silent, a wait needs every host, and took 816 at the median. 96 and 106 waits did not succeed within 5 s.
+- Ten frontends were emptied as slow in the reference run, which made most of its moves.
