@@ -34,6 +34,7 @@ type portRecord struct {
 	ipForwarding         bool
 	ipv6                 [16]byte
 	mac                  [6]byte
+	isDraining           bool
 	boundVersion         uint64
 }
 
@@ -80,6 +81,9 @@ func (p Port) MAC() [6]byte { return p.record.mac }
 // IPForwarding reports whether the port may send from addresses that it does not own.
 func (p Port) IPForwarding() bool { return p.record.ipForwarding }
 
+// IsDraining reports whether load balancers send the port no new connections.
+func (p Port) IsDraining() bool { return p.record.isDraining }
+
 // RateLimits returns the limits that the port's host enforces.
 func (p Port) RateLimits() RateLimits {
 	if p.overflow == nil {
@@ -112,6 +116,14 @@ func (p Port) HasAddress(address netip.Addr) bool {
 		}
 	}
 	return false
+}
+
+// FindFirstAddress returns the port's first address of the family of peer.
+func (p Port) FindFirstAddress(peer netip.Addr) (netip.Addr, bool) {
+	if peer.Is4() {
+		return netip.AddrFrom4(p.record.ipv4), p.record.ipv4Count > 0
+	}
+	return netip.AddrFrom16(p.record.ipv6), p.record.ipv6Count > 0
 }
 
 func (p Port) addressCount() int { return int(p.record.ipv4Count + p.record.ipv6Count) }
@@ -154,6 +166,7 @@ func (p Port) encodeInto(message *statev1.Port) {
 	message.Generation = record.generation
 	message.BoundVersion = record.boundVersion
 	message.IpForwarding = record.ipForwarding
+	message.Draining = record.isDraining
 	message.MaxBitsPerSecond = p.RateLimits().BitsPerSecond
 	message.MaxPacketsPerSecond = p.RateLimits().PacketsPerSecond
 	message.Mac = append(message.Mac[:0], record.mac[:]...)
@@ -199,6 +212,7 @@ func decodePort(tenantID uint64, message *statev1.Port, record *portRecord, over
 		generation:   message.Generation,
 		boundVersion: message.BoundVersion,
 		ipForwarding: message.IpForwarding,
+		isDraining:   message.Draining,
 		ipv4Count:    uint8(ipv4Count),
 		ipv6Count:    uint8(ipv6Count),
 		tagCount:     uint8(len(message.TagIds)),

@@ -133,6 +133,7 @@ func TestKindIDsAreStable(t *testing.T) {
 	expected := map[string]int{
 		"tenant": 0, "subnet": 1, "port": 2, "rule": 3, "route": 4, "tag": 5, "host": 6, "widget": 255,
 		"address_pool": 16, "uplink": 17, "reservation": 18, "public_address": 19, "nat": 20, "port_access": 21,
+		"load_balancer": 22, "port_backend": 23,
 	}
 	require.Equal(t, expected, actual)
 }

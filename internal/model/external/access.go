@@ -89,10 +89,10 @@ func (a *Access) AddEffect(effect *resource.Effect) {
 	}
 }
 
-type accessTable = indexedTable[*Access, *mappingIndex]
+type accessTable = resource.IndexedTable[*Access, *mappingIndex]
 
 func newAccessTable() resource.Table {
-	return &accessTable{resource.NewRecords(decodeAccess), &mappingIndex{}}
+	return &accessTable{Records: resource.NewRecords(decodeAccess), Index: &mappingIndex{}}
 }
 
 type mappingEntry struct {
@@ -109,7 +109,7 @@ func (i *mappingIndex) search(public netip.Addr, port uint16) (position int, isE
 	})
 }
 
-func (i *mappingIndex) addRecord(portID uint64, record *Access) {
+func (i *mappingIndex) AddRecord(portID uint64, record *Access) {
 	for index := range record.Mappings {
 		mapping := &record.Mappings[index]
 		position, _ := i.search(mapping.Public, mapping.FirstPort)
@@ -117,14 +117,14 @@ func (i *mappingIndex) addRecord(portID uint64, record *Access) {
 	}
 }
 
-func (i *mappingIndex) removeRecord(_ uint64, record *Access) {
+func (i *mappingIndex) RemoveRecord(_ uint64, record *Access) {
 	for _, mapping := range record.Mappings {
 		position, _ := i.search(mapping.Public, mapping.FirstPort)
 		i.entries = slices.Delete(i.entries, position, position+1)
 	}
 }
 
-func (i *mappingIndex) clone() *mappingIndex { return &mappingIndex{slices.Clone(i.entries)} }
+func (i *mappingIndex) Clone() *mappingIndex { return &mappingIndex{slices.Clone(i.entries)} }
 
 // GetAccesses returns the records in the tables of a tenant, by port ID.
 func GetAccesses(tables *resource.Tables) *resource.Records[*Access] {
@@ -146,14 +146,14 @@ func FindMapping(tables *resource.Tables, public netip.Addr, port uint16) (portI
 	if table == nil {
 		return 0, nil
 	}
-	position, isExact := table.index.search(public, port)
+	position, isExact := table.Index.search(public, port)
 	if !isExact {
 		position--
 	}
 	if position < 0 {
 		return 0, nil
 	}
-	if entry := table.index.entries[position]; entry.Public == public && (!entry.IsBlock() || entry.ContainsPort(port)) {
+	if entry := table.Index.entries[position]; entry.Public == public && (!entry.IsBlock() || entry.ContainsPort(port)) {
 		return entry.portID, entry.Mapping
 	}
 	return 0, nil
@@ -165,7 +165,7 @@ func CountMappings(tables *resource.Tables, public netip.Addr) int {
 	if table == nil {
 		return 0
 	}
-	first, _ := table.index.search(public, 0)
-	end, _ := table.index.search(public, math.MaxUint16) // No block starts with that port.
+	first, _ := table.Index.search(public, 0)
+	end, _ := table.Index.search(public, math.MaxUint16) // No block starts with that port.
 	return end - first
 }

@@ -50,11 +50,11 @@ func (r *Reservation) EstimateBytes() int {
 	return int(unsafe.Sizeof(*r)) + len(r.TenantName) + indexBytes
 }
 
-type reservationTable = indexedTable[*Reservation, *reservationIndex]
+type reservationTable = resource.IndexedTable[*Reservation, *reservationIndex]
 
 func newReservationTable() resource.Table {
 	index := &reservationIndex{map[netip.Addr]uint64{}, map[uint64][]uint64{}, map[uint64]PoolUsage{}}
-	return &reservationTable{resource.NewRecords(decodeReservation), index}
+	return &reservationTable{Records: resource.NewRecords(decodeReservation), Index: index}
 }
 
 // PoolUsage counts the addresses of a pool that are not free.
@@ -67,7 +67,7 @@ type reservationIndex struct {
 	usageByPool map[uint64]PoolUsage
 }
 
-func (i *reservationIndex) addRecord(id uint64, record *Reservation) {
+func (i *reservationIndex) AddRecord(id uint64, record *Reservation) {
 	i.idsByAddress[record.Prefix.Addr()] = id
 	ids := i.idsByTenant[record.TenantID]
 	position, _ := slices.BinarySearch(ids, id)
@@ -75,7 +75,7 @@ func (i *reservationIndex) addRecord(id uint64, record *Reservation) {
 	i.countUsage(record, 1)
 }
 
-func (i *reservationIndex) removeRecord(id uint64, record *Reservation) {
+func (i *reservationIndex) RemoveRecord(id uint64, record *Reservation) {
 	delete(i.idsByAddress, record.Prefix.Addr())
 	ids := i.idsByTenant[record.TenantID]
 	position, _ := slices.BinarySearch(ids, id)
@@ -97,7 +97,7 @@ func (i *reservationIndex) countUsage(record *Reservation, delta int) {
 	}
 }
 
-func (i *reservationIndex) clone() *reservationIndex {
+func (i *reservationIndex) Clone() *reservationIndex {
 	return &reservationIndex{maps.Clone(i.idsByAddress), maps.Clone(i.idsByTenant), maps.Clone(i.usageByPool)}
 }
 
@@ -112,7 +112,7 @@ var emptyReservationIndex reservationIndex
 // GetReservations returns the reservations in the tables of a registry.
 func GetReservations(tables *resource.Tables) Reservations {
 	if table := resource.GetTable[*reservationTable](tables, ReservationKind); table != nil {
-		return Reservations{table.Records, table.index}
+		return Reservations{table.Records, table.Index}
 	}
 	return Reservations{nil, &emptyReservationIndex}
 }

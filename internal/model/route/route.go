@@ -30,7 +30,8 @@ const (
 type Route struct {
 	ID     uint64
 	Prefix netip.Prefix
-	// NextHopPortID is 0 for a subnet and for a route that drops. The port may have been deleted.
+	// NextHopPortID is 0 for a subnet and for a route that drops. The port may have been deleted. The ID may also be
+	// that of a load balancer, since no two resources share one.
 	NextHopPortID uint64
 	Subnet        bool
 	// DNS is immutable. It is nil for a route, and for a subnet without DNS settings.

@@ -365,7 +365,9 @@ type Port struct {
 	MaxPacketsPerSecond uint64 `protobuf:"varint,12,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
 	// The port's name if that is a DNS label, and otherwise empty. Since feature version 5, it is present in each change
 	// that creates or renames the port, and never in a snapshot.
-	DnsLabel      []byte `protobuf:"bytes,13,opt,name=dns_label,json=dnsLabel,proto3,oneof" json:"dns_label,omitempty"`
+	DnsLabel []byte `protobuf:"bytes,13,opt,name=dns_label,json=dnsLabel,proto3,oneof" json:"dns_label,omitempty"`
+	// Load balancers send the port no new connections. Since feature version 5.
+	Draining      bool `protobuf:"varint,14,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +491,13 @@ func (x *Port) GetDnsLabel() []byte {
 		return x.DnsLabel
 	}
 	return nil
+}
+
+func (x *Port) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
 }
 
 type Rule struct {
@@ -626,7 +635,7 @@ type Route struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// An address of 4 or 16 bytes followed by the prefix length.
 	Prefix []byte `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// 0 drops, unless subnet is set.
+	// 0 drops, unless subnet is set. Since feature version 5, it may be the ID of a load balancer.
 	NextHopPortId uint64 `protobuf:"varint,3,opt,name=next_hop_port_id,json=nextHopPortId,proto3" json:"next_hop_port_id,omitempty"`
 	Subnet        bool   `protobuf:"varint,4,opt,name=subnet,proto3" json:"subnet,omitempty"`
 	// Absent unless the entry is a subnet with a DNS server or a search domain.
@@ -1918,7 +1927,7 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x04 \x01(\bR\tisDeleted\"\xc3\x03\n" +
+	"is_deleted\x18\x04 \x01(\bR\tisDeleted\"\xdf\x03\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\x12\x1e\n" +
@@ -1935,7 +1944,8 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	" \x01(\x04R\btenantId\x12-\n" +
 	"\x13max_bits_per_second\x18\v \x01(\x04R\x10maxBitsPerSecond\x123\n" +
 	"\x16max_packets_per_second\x18\f \x01(\x04R\x13maxPacketsPerSecond\x12 \n" +
-	"\tdns_label\x18\r \x01(\fH\x00R\bdnsLabel\x88\x01\x01B\f\n" +
+	"\tdns_label\x18\r \x01(\fH\x00R\bdnsLabel\x88\x01\x01\x12\x1a\n" +
+	"\bdraining\x18\x0e \x01(\bR\bdrainingB\f\n" +
 	"\n" +
 	"_dns_label\"\xe2\x02\n" +
 	"\x04Rule\x12\x0e\n" +

@@ -171,6 +171,7 @@ func (m *Port) CloneVT() *Port {
 	r.TenantId = m.TenantId
 	r.MaxBitsPerSecond = m.MaxBitsPerSecond
 	r.MaxPacketsPerSecond = m.MaxPacketsPerSecond
+	r.Draining = m.Draining
 	if rhs := m.Ipv4Addresses; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1026,6 +1027,9 @@ func (this *Port) EqualVT(that *Port) bool {
 		return false
 	}
 	if p, q := this.DnsLabel, that.DnsLabel; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
+		return false
+	}
+	if this.Draining != that.Draining {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2178,6 +2182,16 @@ func (m *Port) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Draining {
+		i--
+		if m.Draining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.DnsLabel != nil {
 		i -= len(m.DnsLabel)
@@ -3788,6 +3802,9 @@ func (m *Port) SizeVT() (n int) {
 		l = len(m.DnsLabel)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Draining {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5344,6 +5361,26 @@ func (m *Port) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.DnsLabel = []byte{}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Draining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Draining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
