@@ -825,8 +825,13 @@ type ServerListCommand struct {
 	Activate      bool                `protobuf:"varint,4,opt,name=activate,proto3" json:"activate,omitempty"`
 	// The index of a list that every awaited server has confirmed.
 	ConfirmedIndex uint64 `protobuf:"varint,5,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The names of gateways to suspend, and of suspended ones that waits should need again.
+	SuspendedGateways []string `protobuf:"bytes,6,rep,name=suspended_gateways,json=suspendedGateways,proto3" json:"suspended_gateways,omitempty"`
+	ReturningGateways []string `protobuf:"bytes,7,rep,name=returning_gateways,json=returningGateways,proto3" json:"returning_gateways,omitempty"`
+	// The suspension of each ends if its entry still has this process_id and suspension.
+	ReturnedGateways []*v11.ListedServer `protobuf:"bytes,8,rep,name=returned_gateways,json=returnedGateways,proto3" json:"returned_gateways,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ServerListCommand) Reset() {
@@ -892,6 +897,27 @@ func (x *ServerListCommand) GetConfirmedIndex() uint64 {
 		return x.ConfirmedIndex
 	}
 	return 0
+}
+
+func (x *ServerListCommand) GetSuspendedGateways() []string {
+	if x != nil {
+		return x.SuspendedGateways
+	}
+	return nil
+}
+
+func (x *ServerListCommand) GetReturningGateways() []string {
+	if x != nil {
+		return x.ReturningGateways
+	}
+	return nil
+}
+
+func (x *ServerListCommand) GetReturnedGateways() []*v11.ListedServer {
+	if x != nil {
+		return x.ReturnedGateways
+	}
+	return nil
 }
 
 type EpochHosts struct {
@@ -1988,13 +2014,16 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x18delete_address_pool_name\x18R \x01(\tH\x00R\x15deleteAddressPoolName\x12.\n" +
 	"\x12create_uplink_name\x18S \x01(\tH\x00R\x10createUplinkName\x12.\n" +
 	"\x12delete_uplink_name\x18T \x01(\tH\x00R\x10deleteUplinkNameB\x06\n" +
-	"\x04kind\"\xf1\x01\n" +
+	"\x04kind\"\x9b\x03\n" +
 	"\x11ServerListCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12;\n" +
 	"\brequests\x18\x02 \x03(\v2\x1f.fathom.state.v1.ListingRequestR\brequests\x12D\n" +
 	"\x0esilent_servers\x18\x03 \x03(\v2\x1d.fathom.state.v1.ListedServerR\rsilentServers\x12\x1a\n" +
 	"\bactivate\x18\x04 \x01(\bR\bactivate\x12'\n" +
-	"\x0fconfirmed_index\x18\x05 \x01(\x04R\x0econfirmedIndex\"=\n" +
+	"\x0fconfirmed_index\x18\x05 \x01(\x04R\x0econfirmedIndex\x12-\n" +
+	"\x12suspended_gateways\x18\x06 \x03(\tR\x11suspendedGateways\x12-\n" +
+	"\x12returning_gateways\x18\a \x03(\tR\x11returningGateways\x12J\n" +
+	"\x11returned_gateways\x18\b \x03(\v2\x1d.fathom.state.v1.ListedServerR\x10returnedGateways\"=\n" +
 	"\n" +
 	"EpochHosts\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
@@ -2175,34 +2204,35 @@ var file_fathom_command_v1_command_proto_depIdxs = []int32{
 	29, // 22: fathom.command.v1.SystemCommand.update_address_pool:type_name -> fathom.v1.UpdateAddressPoolRequest
 	30, // 23: fathom.command.v1.ServerListCommand.requests:type_name -> fathom.state.v1.ListingRequest
 	31, // 24: fathom.command.v1.ServerListCommand.silent_servers:type_name -> fathom.state.v1.ListedServer
-	32, // 25: fathom.command.v1.SetCertificatePolicy.policy:type_name -> fathom.certificate.v1.Policy
-	33, // 26: fathom.command.v1.CreateToken.tenants:type_name -> fathom.v1.TokenTenant
-	21, // 27: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
-	34, // 28: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
-	35, // 29: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
-	36, // 30: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
-	37, // 31: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
-	38, // 32: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
-	39, // 33: fathom.command.v1.Result.certificate_policy:type_name -> fathom.v1.UpdateCertificatePolicyResponse
-	28, // 34: fathom.command.v1.Result.address_pool:type_name -> fathom.v1.AddressPool
-	40, // 35: fathom.command.v1.Result.uplink:type_name -> fathom.v1.Uplink
-	23, // 36: fathom.command.v1.Result.reserved_addresses:type_name -> fathom.command.v1.ReservedAddress
-	14, // 37: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
-	16, // 38: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
-	17, // 39: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
-	19, // 40: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
-	41, // 41: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
-	15, // 42: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
-	7,  // 43: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
-	4,  // 44: fathom.command.v1.SnapshotHeader.recent_barriers:type_name -> fathom.command.v1.HostBarrier
-	42, // 45: fathom.command.v1.AuditLog.revocation_ledger:type_name -> fathom.command.v1.RevocationLedger
-	18, // 46: fathom.command.v1.AuditLog.deleted_tenants:type_name -> fathom.command.v1.DeletedTenants
-	43, // 47: fathom.command.v1.AuditLog.lineage_ends:type_name -> fathom.command.v1.AuditPosition
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	31, // 25: fathom.command.v1.ServerListCommand.returned_gateways:type_name -> fathom.state.v1.ListedServer
+	32, // 26: fathom.command.v1.SetCertificatePolicy.policy:type_name -> fathom.certificate.v1.Policy
+	33, // 27: fathom.command.v1.CreateToken.tenants:type_name -> fathom.v1.TokenTenant
+	21, // 28: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
+	34, // 29: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
+	35, // 30: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
+	36, // 31: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
+	37, // 32: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
+	38, // 33: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
+	39, // 34: fathom.command.v1.Result.certificate_policy:type_name -> fathom.v1.UpdateCertificatePolicyResponse
+	28, // 35: fathom.command.v1.Result.address_pool:type_name -> fathom.v1.AddressPool
+	40, // 36: fathom.command.v1.Result.uplink:type_name -> fathom.v1.Uplink
+	23, // 37: fathom.command.v1.Result.reserved_addresses:type_name -> fathom.command.v1.ReservedAddress
+	14, // 38: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
+	16, // 39: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
+	17, // 40: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
+	19, // 41: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
+	41, // 42: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
+	15, // 43: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
+	7,  // 44: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
+	4,  // 45: fathom.command.v1.SnapshotHeader.recent_barriers:type_name -> fathom.command.v1.HostBarrier
+	42, // 46: fathom.command.v1.AuditLog.revocation_ledger:type_name -> fathom.command.v1.RevocationLedger
+	18, // 47: fathom.command.v1.AuditLog.deleted_tenants:type_name -> fathom.command.v1.DeletedTenants
+	43, // 48: fathom.command.v1.AuditLog.lineage_ends:type_name -> fathom.command.v1.AuditPosition
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_command_proto_init() }

@@ -407,6 +407,27 @@ func (m *ServerListCommand) CloneVT() *ServerListCommand {
 		}
 		r.SilentServers = tmpContainer
 	}
+	if rhs := m.SuspendedGateways; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SuspendedGateways = tmpContainer
+	}
+	if rhs := m.ReturningGateways; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReturningGateways = tmpContainer
+	}
+	if rhs := m.ReturnedGateways; rhs != nil {
+		tmpContainer := make([]*v11.ListedServer, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v11.ListedServer }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v11.ListedServer)
+			}
+		}
+		r.ReturnedGateways = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1513,6 +1534,45 @@ func (this *ServerListCommand) EqualVT(that *ServerListCommand) bool {
 	}
 	if this.ConfirmedIndex != that.ConfirmedIndex {
 		return false
+	}
+	if len(this.SuspendedGateways) != len(that.SuspendedGateways) {
+		return false
+	}
+	for i, vx := range this.SuspendedGateways {
+		vy := that.SuspendedGateways[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ReturningGateways) != len(that.ReturningGateways) {
+		return false
+	}
+	for i, vx := range this.ReturningGateways {
+		vy := that.ReturningGateways[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ReturnedGateways) != len(that.ReturnedGateways) {
+		return false
+	}
+	for i, vx := range this.ReturnedGateways {
+		vy := that.ReturnedGateways[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v11.ListedServer{}
+			}
+			if q == nil {
+				q = &v11.ListedServer{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*v11.ListedServer) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3010,6 +3070,48 @@ func (m *ServerListCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReturnedGateways) > 0 {
+		for iNdEx := len(m.ReturnedGateways) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.ReturnedGateways[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.ReturnedGateways[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x42
+		}
+	}
+	if len(m.ReturningGateways) > 0 {
+		for iNdEx := len(m.ReturningGateways) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ReturningGateways[iNdEx])
+			copy(dAtA[i:], m.ReturningGateways[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReturningGateways[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
+	if len(m.SuspendedGateways) > 0 {
+		for iNdEx := len(m.SuspendedGateways) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SuspendedGateways[iNdEx])
+			copy(dAtA[i:], m.SuspendedGateways[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SuspendedGateways[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.ConfirmedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedIndex))
@@ -4646,6 +4748,30 @@ func (m *ServerListCommand) SizeVT() (n int) {
 	}
 	if m.ConfirmedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedIndex))
+	}
+	if len(m.SuspendedGateways) > 0 {
+		for _, s := range m.SuspendedGateways {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ReturningGateways) > 0 {
+		for _, s := range m.ReturningGateways {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ReturnedGateways) > 0 {
+		for _, e := range m.ReturnedGateways {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7320,6 +7446,112 @@ func (m *ServerListCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendedGateways", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SuspendedGateways = append(m.SuspendedGateways, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturningGateways", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReturningGateways = append(m.ReturningGateways, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnedGateways", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReturnedGateways = append(m.ReturnedGateways, &v11.ListedServer{})
+			if unmarshal, ok := interface{}(m.ReturnedGateways[len(m.ReturnedGateways)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ReturnedGateways[len(m.ReturnedGateways)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

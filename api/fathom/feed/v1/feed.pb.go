@@ -441,8 +441,10 @@ type Listing struct {
 	Request *v12.ListingRequest `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
 	// The member has tried in vain to save a removal_index.
 	IsSaveFailing bool `protobuf:"varint,6,opt,name=is_save_failing,json=isSaveFailing,proto3" json:"is_save_failing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The latest Suspension.return_index of this member after which the process has read every shard linearizably, or 0.
+	ReadReturnIndex uint64 `protobuf:"varint,7,opt,name=read_return_index,json=readReturnIndex,proto3" json:"read_return_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Listing) Reset() {
@@ -515,6 +517,13 @@ func (x *Listing) GetIsSaveFailing() bool {
 		return x.IsSaveFailing
 	}
 	return false
+}
+
+func (x *Listing) GetReadReturnIndex() uint64 {
+	if x != nil {
+		return x.ReadReturnIndex
+	}
+	return 0
 }
 
 // Subscription replaces the link's previous subscription to a shard.
@@ -1453,7 +1462,7 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"sendTimeUs\x121\n" +
 	"\alisting\x18( \x01(\v2\x17.fathom.feed.v1.ListingR\alisting\x12G\n" +
 	"\x0ftenant_failures\x18< \x01(\v2\x1e.fathom.feed.v1.TenantFailuresR\x0etenantFailuresB\x13\n" +
-	"\x11_is_status_source\"\xee\x01\n" +
+	"\x11_is_status_source\"\x9a\x02\n" +
 	"\aListing\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12,\n" +
@@ -1462,7 +1471,8 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"list_index\x18\x04 \x01(\x04R\tlistIndex\x129\n" +
 	"\arequest\x18\x05 \x01(\v2\x1f.fathom.state.v1.ListingRequestR\arequest\x12&\n" +
-	"\x0fis_save_failing\x18\x06 \x01(\bR\risSaveFailing\"\xc9\x02\n" +
+	"\x0fis_save_failing\x18\x06 \x01(\bR\risSaveFailing\x12*\n" +
+	"\x11read_return_index\x18\a \x01(\x04R\x0freadReturnIndex\"\xc9\x02\n" +
 	"\fSubscription\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.fathom.feed.v1.Subscription.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +

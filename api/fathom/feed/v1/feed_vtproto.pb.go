@@ -163,6 +163,7 @@ func (m *Listing) CloneVT() *Listing {
 	r.Epoch = m.Epoch
 	r.ListIndex = m.ListIndex
 	r.IsSaveFailing = m.IsSaveFailing
+	r.ReadReturnIndex = m.ReadReturnIndex
 	if rhs := m.Request; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v12.ListingRequest }); ok {
 			r.Request = vtpb.CloneVT()
@@ -730,6 +731,9 @@ func (this *Listing) EqualVT(that *Listing) bool {
 		return false
 	}
 	if this.IsSaveFailing != that.IsSaveFailing {
+		return false
+	}
+	if this.ReadReturnIndex != that.ReadReturnIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1685,6 +1689,11 @@ func (m *Listing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadReturnIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadReturnIndex))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsSaveFailing {
 		i--
@@ -2807,6 +2816,9 @@ func (m *Listing) SizeVT() (n int) {
 	}
 	if m.IsSaveFailing {
 		n += 2
+	}
+	if m.ReadReturnIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadReturnIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4301,6 +4313,25 @@ func (m *Listing) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsSaveFailing = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadReturnIndex", wireType)
+			}
+			m.ReadReturnIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadReturnIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

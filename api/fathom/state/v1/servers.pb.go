@@ -32,8 +32,8 @@ type ServerListChange struct {
 	// The last entry that activated the list, removed a server, or replaced a frontend whose sessions were lost.
 	// It is 0 until the list is active.
 	Baseline uint64 `protobuf:"varint,2,opt,name=baseline,proto3" json:"baseline,omitempty"`
-	// The last entry that activated the list or removed a server that may be running. A server's change of address removes
-	// its former address.
+	// The last entry that activated the list, or removed or suspended a server that may be running. A server's change of address
+	// removes its former address.
 	RemovalIndex uint64 `protobuf:"varint,3,opt,name=removal_index,json=removalIndex,proto3" json:"removal_index,omitempty"`
 	// The last entry that showed that a stopped server may have started from a peer.
 	PeerStartIndex uint64          `protobuf:"varint,4,opt,name=peer_start_index,json=peerStartIndex,proto3" json:"peer_start_index,omitempty"`
@@ -42,8 +42,12 @@ type ServerListChange struct {
 	DeletedServers []*ListedServer `protobuf:"bytes,6,rep,name=deleted_servers,json=deletedServers,proto3" json:"deleted_servers,omitempty"`
 	// The last entry that relied on a stop_index to leave the baseline alone, or 0 once every awaited server has confirmed it.
 	UnconfirmedIndex uint64 `protobuf:"varint,7,opt,name=unconfirmed_index,json=unconfirmedIndex,proto3" json:"unconfirmed_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The last entry that suspended a gateway, or 0.
+	SuspensionIndex uint64 `protobuf:"varint,8,opt,name=suspension_index,json=suspensionIndex,proto3" json:"suspension_index,omitempty"`
+	// If the latest entries have only changed ListedServer.suspension, the last entry before those; otherwise 0.
+	ProcessIndex  uint64 `protobuf:"varint,9,opt,name=process_index,json=processIndex,proto3" json:"process_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerListChange) Reset() {
@@ -125,6 +129,20 @@ func (x *ServerListChange) GetUnconfirmedIndex() uint64 {
 	return 0
 }
 
+func (x *ServerListChange) GetSuspensionIndex() uint64 {
+	if x != nil {
+		return x.SuspensionIndex
+	}
+	return 0
+}
+
+func (x *ServerListChange) GetProcessIndex() uint64 {
+	if x != nil {
+		return x.ProcessIndex
+	}
+	return 0
+}
+
 type ListedServer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "frontend" or "gateway".
@@ -137,7 +155,9 @@ type ListedServer struct {
 	// The number of peer barriers that the process has answered. Its publications count only while it reports this number.
 	PeerBarrierCount uint64 `protobuf:"varint,5,opt,name=peer_barrier_count,json=peerBarrierCount,proto3" json:"peer_barrier_count,omitempty"`
 	// The entry that recorded the stop of the process, or 0. It holds only while it is above peer_start_index.
-	StopIndex     uint64 `protobuf:"varint,6,opt,name=stop_index,json=stopIndex,proto3" json:"stop_index,omitempty"`
+	StopIndex uint64 `protobuf:"varint,6,opt,name=stop_index,json=stopIndex,proto3" json:"stop_index,omitempty"`
+	// Present while hosts omit the gateway from their pools. It outlasts the process.
+	Suspension    *Suspension `protobuf:"bytes,7,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +234,59 @@ func (x *ListedServer) GetStopIndex() uint64 {
 	return 0
 }
 
+func (x *ListedServer) GetSuspension() *Suspension {
+	if x != nil {
+		return x.Suspension
+	}
+	return nil
+}
+
+// Suspension lets a wait skip a gateway for the hosts that have acknowledged ServerListChange.suspension_index.
+type Suspension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entry from which waits need the gateway again, or 0. The suspension ends once it has read every shard after that.
+	ReturnIndex   uint64 `protobuf:"varint,1,opt,name=return_index,json=returnIndex,proto3" json:"return_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspension) Reset() {
+	*x = Suspension{}
+	mi := &file_fathom_state_v1_servers_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspension) ProtoMessage() {}
+
+func (x *Suspension) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_state_v1_servers_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
+func (*Suspension) Descriptor() ([]byte, []int) {
+	return file_fathom_state_v1_servers_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Suspension) GetReturnIndex() uint64 {
+	if x != nil {
+		return x.ReturnIndex
+	}
+	return 0
+}
+
 // ListingRequest asks for the entry of the server that sends it.
 type ListingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -234,7 +307,7 @@ type ListingRequest struct {
 
 func (x *ListingRequest) Reset() {
 	*x = ListingRequest{}
-	mi := &file_fathom_state_v1_servers_proto_msgTypes[2]
+	mi := &file_fathom_state_v1_servers_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +319,7 @@ func (x *ListingRequest) String() string {
 func (*ListingRequest) ProtoMessage() {}
 
 func (x *ListingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_servers_proto_msgTypes[2]
+	mi := &file_fathom_state_v1_servers_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +332,7 @@ func (x *ListingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingRequest.ProtoReflect.Descriptor instead.
 func (*ListingRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_servers_proto_rawDescGZIP(), []int{2}
+	return file_fathom_state_v1_servers_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListingRequest) GetServer() *ListedServer {
@@ -308,7 +381,7 @@ var File_fathom_state_v1_servers_proto protoreflect.FileDescriptor
 
 const file_fathom_state_v1_servers_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfathom/state/v1/servers.proto\x12\x0ffathom.state.v1\"\xc8\x02\n" +
+	"\x1dfathom/state/v1/servers.proto\x12\x0ffathom.state.v1\"\x98\x03\n" +
 	"\x10ServerListChange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bbaseline\x18\x02 \x01(\x04R\bbaseline\x12#\n" +
@@ -317,7 +390,9 @@ const file_fathom_state_v1_servers_proto_rawDesc = "" +
 	"\vput_servers\x18\x05 \x03(\v2\x1d.fathom.state.v1.ListedServerR\n" +
 	"putServers\x12F\n" +
 	"\x0fdeleted_servers\x18\x06 \x03(\v2\x1d.fathom.state.v1.ListedServerR\x0edeletedServers\x12+\n" +
-	"\x11unconfirmed_index\x18\a \x01(\x04R\x10unconfirmedIndex\"\xbc\x01\n" +
+	"\x11unconfirmed_index\x18\a \x01(\x04R\x10unconfirmedIndex\x12)\n" +
+	"\x10suspension_index\x18\b \x01(\x04R\x0fsuspensionIndex\x12#\n" +
+	"\rprocess_index\x18\t \x01(\x04R\fprocessIndex\"\xf9\x01\n" +
 	"\fListedServer\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -326,7 +401,13 @@ const file_fathom_state_v1_servers_proto_rawDesc = "" +
 	"process_id\x18\x04 \x01(\x06R\tprocessId\x12,\n" +
 	"\x12peer_barrier_count\x18\x05 \x01(\x04R\x10peerBarrierCount\x12\x1d\n" +
 	"\n" +
-	"stop_index\x18\x06 \x01(\x04R\tstopIndex\"\xe8\x01\n" +
+	"stop_index\x18\x06 \x01(\x04R\tstopIndex\x12;\n" +
+	"\n" +
+	"suspension\x18\a \x01(\v2\x1b.fathom.state.v1.SuspensionR\n" +
+	"suspension\"/\n" +
+	"\n" +
+	"Suspension\x12!\n" +
+	"\freturn_index\x18\x01 \x01(\x04R\vreturnIndex\"\xe8\x01\n" +
 	"\x0eListingRequest\x125\n" +
 	"\x06server\x18\x01 \x01(\v2\x1d.fathom.state.v1.ListedServerR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -349,21 +430,23 @@ func file_fathom_state_v1_servers_proto_rawDescGZIP() []byte {
 	return file_fathom_state_v1_servers_proto_rawDescData
 }
 
-var file_fathom_state_v1_servers_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_fathom_state_v1_servers_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_fathom_state_v1_servers_proto_goTypes = []any{
 	(*ServerListChange)(nil), // 0: fathom.state.v1.ServerListChange
 	(*ListedServer)(nil),     // 1: fathom.state.v1.ListedServer
-	(*ListingRequest)(nil),   // 2: fathom.state.v1.ListingRequest
+	(*Suspension)(nil),       // 2: fathom.state.v1.Suspension
+	(*ListingRequest)(nil),   // 3: fathom.state.v1.ListingRequest
 }
 var file_fathom_state_v1_servers_proto_depIdxs = []int32{
 	1, // 0: fathom.state.v1.ServerListChange.put_servers:type_name -> fathom.state.v1.ListedServer
 	1, // 1: fathom.state.v1.ServerListChange.deleted_servers:type_name -> fathom.state.v1.ListedServer
-	1, // 2: fathom.state.v1.ListingRequest.server:type_name -> fathom.state.v1.ListedServer
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 2: fathom.state.v1.ListedServer.suspension:type_name -> fathom.state.v1.Suspension
+	1, // 3: fathom.state.v1.ListingRequest.server:type_name -> fathom.state.v1.ListedServer
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fathom_state_v1_servers_proto_init() }
@@ -377,7 +460,7 @@ func file_fathom_state_v1_servers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_state_v1_servers_proto_rawDesc), len(file_fathom_state_v1_servers_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,6 +30,8 @@ func (m *ServerListChange) CloneVT() *ServerListChange {
 	r.RemovalIndex = m.RemovalIndex
 	r.PeerStartIndex = m.PeerStartIndex
 	r.UnconfirmedIndex = m.UnconfirmedIndex
+	r.SuspensionIndex = m.SuspensionIndex
+	r.ProcessIndex = m.ProcessIndex
 	if rhs := m.PutServers; rhs != nil {
 		tmpContainer := make([]*ListedServer, len(rhs))
 		for k, v := range rhs {
@@ -66,6 +68,7 @@ func (m *ListedServer) CloneVT() *ListedServer {
 	r.ProcessId = m.ProcessId
 	r.PeerBarrierCount = m.PeerBarrierCount
 	r.StopIndex = m.StopIndex
+	r.Suspension = m.Suspension.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -74,6 +77,23 @@ func (m *ListedServer) CloneVT() *ListedServer {
 }
 
 func (m *ListedServer) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Suspension) CloneVT() *Suspension {
+	if m == nil {
+		return (*Suspension)(nil)
+	}
+	r := new(Suspension)
+	r.ReturnIndex = m.ReturnIndex
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Suspension) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -154,6 +174,12 @@ func (this *ServerListChange) EqualVT(that *ServerListChange) bool {
 	if this.UnconfirmedIndex != that.UnconfirmedIndex {
 		return false
 	}
+	if this.SuspensionIndex != that.SuspensionIndex {
+		return false
+	}
+	if this.ProcessIndex != that.ProcessIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -188,11 +214,33 @@ func (this *ListedServer) EqualVT(that *ListedServer) bool {
 	if this.StopIndex != that.StopIndex {
 		return false
 	}
+	if !this.Suspension.EqualVT(that.Suspension) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *ListedServer) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ListedServer)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Suspension) EqualVT(that *Suspension) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ReturnIndex != that.ReturnIndex {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Suspension) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Suspension)
 	if !ok {
 		return false
 	}
@@ -261,6 +309,16 @@ func (m *ServerListChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProcessIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProcessIndex))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.SuspensionIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspensionIndex))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.UnconfirmedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedIndex))
@@ -344,6 +402,16 @@ func (m *ListedServer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Suspension != nil {
+		size, err := m.Suspension.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.StopIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StopIndex))
 		i--
@@ -380,6 +448,44 @@ func (m *ListedServer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Role)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Suspension) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Suspension) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Suspension) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReturnIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReturnIndex))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -492,6 +598,12 @@ func (m *ServerListChange) SizeVT() (n int) {
 	if m.UnconfirmedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedIndex))
 	}
+	if m.SuspensionIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SuspensionIndex))
+	}
+	if m.ProcessIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProcessIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -522,6 +634,23 @@ func (m *ListedServer) SizeVT() (n int) {
 	}
 	if m.StopIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StopIndex))
+	}
+	if m.Suspension != nil {
+		l = m.Suspension.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Suspension) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ReturnIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReturnIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -756,6 +885,44 @@ func (m *ServerListChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspensionIndex", wireType)
+			}
+			m.SuspensionIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspensionIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessIndex", wireType)
+			}
+			m.ProcessIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProcessIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -955,6 +1122,120 @@ func (m *ListedServer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StopIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspension", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Suspension == nil {
+				m.Suspension = &Suspension{}
+			}
+			if err := m.Suspension.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Suspension) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *Suspension) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Suspension: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Suspension: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnIndex", wireType)
+			}
+			m.ReturnIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReturnIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
