@@ -91,6 +91,7 @@ func (v *Waiter) readServerList() (epoch uint64, list *model.ServerList) {
 // waitForRule returns false if ctx ends first.
 func (v *Waiter) waitForRule(ctx context.Context, wait *versionWait) bool {
 	startedAt := time.Now()
+	wait.lastSkipTime = startedAt
 	awaited := wait.encode()
 	preparation := wait.early
 	if preparation == nil || preparation.target != wait.versionTarget {
@@ -152,6 +153,13 @@ func (v *Waiter) checkRule(
 	start, published := v.claims.Clearances.CheckFrontends(view.List, awaited)
 	if published != nil {
 		return false, published
+	}
+	if !start.Covers(model.HistoryPoint{Index: wait.index, Version: wait.version}) {
+		if !v.skipBudget.allowsEvaluation(wait.lastSkipTime) {
+			return false, nil
+		}
+		wait.lastSkipTime = time.Now()
+		defer v.skipBudget.chargeEvaluation(wait.lastSkipTime)
 	}
 	changed = nil
 	hasPassed = member.evaluateRule(func() bool {

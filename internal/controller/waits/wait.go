@@ -48,6 +48,7 @@ type Waiter struct {
 
 	enrollmentScan    enrollmentScan
 	settledDepartures settlementQueue
+	skipBudget        skipBudget
 	ruleGroups        ruleGroups
 
 	mutex sync.Mutex
@@ -90,6 +91,8 @@ type versionWait struct {
 	omittedHostCount int
 	// blockedSince is the time at which the rule first found a blocking pair, or zero. It belongs to the rule's goroutine.
 	blockedSince time.Time
+	// lastSkipTime is that of the last evaluation that skipped a frontend, or else of the rule's start. It belongs to that goroutine too.
+	lastSkipTime time.Time
 }
 
 func (w *versionWait) isWholeTenant() bool { return w.portHostIDs == nil }
