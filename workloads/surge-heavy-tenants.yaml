@@ -4,7 +4,7 @@ extends: ordinary-tenants.yaml
 name: surge-heavy-tenants
 duration: 10s
 
-fleet: {hosts: 40000, ports: 640000, tenants: 2150}
+fleet: {hosts: 40000, ports: 642700, tenants: 2150}
 changes: {rate: 2000}
 tenants:
   named:

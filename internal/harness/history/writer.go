@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 )
@@ -30,10 +29,7 @@ const (
 	// eventBlockSize is the size at which a block of encoded events is closed.
 	eventBlockSize = 1 << 20
 	// maxBufferedRecords bounds memory: beyond it, the goroutine that adds a record flushes.
-	maxBufferedRecords    = 1 << 20
-	maxBufferedEventBytes = 64 << 20
-	// eventsField is the number of EventBatch.events.
-	eventsField = 1
+	maxBufferedRecords = 1 << 20
 )
 
 type blockKind byte
@@ -54,11 +50,11 @@ type recordBuffer[Record any] struct {
 	spare   []Record
 }
 
-// add appends records and reports whether the buffer then has more than maxCount.
-func (b *recordBuffer[Record]) add(maxCount int, records ...Record) bool {
+// add appends records and reports whether the buffer is over its limit.
+func (b *recordBuffer[Record]) add(records ...Record) bool {
 	b.mutex.Lock()
 	b.records = append(b.records, records...)
-	full := len(b.records) > maxCount
+	full := len(b.records) > maxBufferedRecords
 	b.mutex.Unlock()
 	return full
 }
@@ -74,8 +70,7 @@ func (b *recordBuffer[Record]) take() []Record {
 // Writer writes one history file. Its methods are safe for concurrent use. The
 // Add methods only append to a buffer; Flush and Close return the first write error.
 type Writer struct {
-	// events is an encoded EventBatch. An event is encoded while it is in the processor's cache.
-	events     recordBuffer[byte]
+	events     eventList
 	reports    recordBuffer[Report]
 	sends      recordBuffer[Send]
 	deliveries recordBuffer[Delivery]
@@ -83,12 +78,13 @@ type Writer struct {
 	stopped    chan struct{}
 
 	// fileMutex guards the fields below.
-	fileMutex sync.Mutex
-	file      *os.File
-	encoder   *zstd.Encoder
-	scratch   tableScratch
-	block     []byte
-	err       error
+	fileMutex  sync.Mutex
+	file       *os.File
+	encoder    *zstd.Encoder
+	scratch    tableScratch
+	block      []byte
+	eventBlock []byte
+	err        error
 }
 
 // Create starts a new file in directory, named after header.Source and
@@ -127,18 +123,8 @@ func Create(directory string, header *simv1.Header) (*Writer, error) {
 	return w, nil
 }
 
-var eventBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // AddEvent records event.
-func (w *Writer) AddEvent(event *simv1.Event) {
-	buffer := eventBuffers.Get().(*[]byte)
-	defer eventBuffers.Put(buffer)
-	size := event.SizeVT()
-	header := protowire.AppendVarint(protowire.AppendTag((*buffer)[:0], eventsField, protowire.BytesType), uint64(size))
-	*buffer = slices.Grow(header, size)[:len(header)+size]
-	_, _ = event.MarshalToSizedBufferVT(*buffer) // It fails only for a buffer of the wrong size.
-	w.flushIfFull(w.events.add(maxBufferedEventBytes, *buffer...))
-}
+func (w *Writer) AddEvent(event *simv1.Event) { w.flushIfFull(w.events.add(event)) }
 
 // AddWrite records an API write.
 func (w *Writer) AddWrite(write *simv1.Write) {
@@ -167,15 +153,15 @@ func (w *Writer) AddFlow(flow *simv1.Flow) {
 
 // AddReports records the entries of a version report.
 func (w *Writer) AddReports(reports ...Report) {
-	w.flushIfFull(w.reports.add(maxBufferedRecords, reports...))
+	w.flushIfFull(w.reports.add(reports...))
 }
 
 // AddSends records packet sends.
-func (w *Writer) AddSends(sends ...Send) { w.flushIfFull(w.sends.add(maxBufferedRecords, sends...)) }
+func (w *Writer) AddSends(sends ...Send) { w.flushIfFull(w.sends.add(sends...)) }
 
 // AddDelivery records a packet delivery.
 func (w *Writer) AddDelivery(delivery Delivery) {
-	w.flushIfFull(w.deliveries.add(maxBufferedRecords, delivery))
+	w.flushIfFull(w.deliveries.add(delivery))
 }
 
 func (w *Writer) flushIfFull(full bool) {
@@ -227,15 +213,12 @@ func (w *Writer) Close() error {
 	return errors.Join(w.err, w.file.Close())
 }
 
-func (w *Writer) writeEvents(events []byte) {
-	for len(events) > 0 {
-		size := 0
-		for size < len(events) && size < eventBlockSize {
-			_, _, eventSize := protowire.ConsumeField(events[size:])
-			size += eventSize
+func (w *Writer) writeEvents(events [][]byte) {
+	for index, event := range events {
+		if w.eventBlock = append(w.eventBlock, event...); len(w.eventBlock) >= eventBlockSize || index == len(events)-1 {
+			w.writeBlock(blockEvents, w.eventBlock)
+			w.eventBlock = w.eventBlock[:0]
 		}
-		w.writeBlock(blockEvents, events[:size])
-		events = events[size:]
 	}
 }
 

@@ -27,18 +27,24 @@ type dispatcher struct {
 	idleWorkers     chan int32
 	idleWorkerCount atomic.Int32
 
-	mutex  sync.Mutex
+	// states needs no mutex. In an overload, the submitters would wait for one behind thousands of workers.
 	states []dispatchState
 }
 
 // dispatchState links the changes that are blocked by the same prerequisite. Its indexes are plan.None at the end.
 type dispatchState struct {
-	firstBlocked, nextBlocked int32
-	hasReturned               bool
+	// firstBlocked is returnedMarker once the change has returned.
+	firstBlocked atomic.Int32
+	nextBlocked  int32
 }
 
+const returnedMarker = plan.None - 1
+
 func newDispatcher(ctx context.Context, p *plan.Plan, run func(ctx context.Context, index int32)) *dispatcher {
-	states := slices.Repeat([]dispatchState{{firstBlocked: plan.None}}, len(p.Changes))
+	states := make([]dispatchState, len(p.Changes))
+	for index := range states {
+		states[index].firstBlocked.Store(plan.None)
+	}
 	contexts, cancel := contextpool.New(ctx)
 	return &dispatcher{contexts: contexts, cancelContexts: cancel, plan: p, run: run, idleWorkers: make(chan int32), states: states}
 }
@@ -46,44 +52,33 @@ func newDispatcher(ctx context.Context, p *plan.Plan, run func(ctx context.Conte
 // submit takes a change whose prerequisites have been submitted. onBlocked is called, before run, if it has to wait.
 func (d *dispatcher) submit(index int32, onBlocked func()) {
 	d.unfinished.Add(1)
-	d.mutex.Lock()
-	isBlocked := d.blockOnPrerequisite(index)
-	if isBlocked {
+	isPending := func(prerequisite int32) bool { return d.states[prerequisite].firstBlocked.Load() != returnedMarker }
+	if slices.ContainsFunc(d.plan.GetPrerequisites(&d.plan.Changes[index]), isPending) {
 		onBlocked()
 	}
-	d.mutex.Unlock()
-	if !isBlocked {
-		d.start(index)
-	}
+	d.startOrBlock(index)
 }
 
-// blockOnPrerequisite returns false if all prerequisites have returned. The caller holds the mutex.
-func (d *dispatcher) blockOnPrerequisite(index int32) bool {
+// startOrBlock starts the change, or adds it to the list of a prerequisite that has not returned.
+func (d *dispatcher) startOrBlock(index int32) {
 	for _, prerequisite := range d.plan.GetPrerequisites(&d.plan.Changes[index]) {
-		if state := &d.states[prerequisite]; !state.hasReturned {
-			d.states[index].nextBlocked = state.firstBlocked
-			state.firstBlocked = index
-			return true
+		list := &d.states[prerequisite].firstBlocked
+		for first := list.Load(); first != returnedMarker; first = list.Load() {
+			d.states[index].nextBlocked = first
+			if list.CompareAndSwap(first, index) {
+				return
+			}
 		}
 	}
-	return false
+	d.start(index)
 }
 
 // markReturned starts the changes that waited only for the one at index.
 func (d *dispatcher) markReturned(index int32) {
-	var ready []int32
-	d.mutex.Lock()
-	d.states[index].hasReturned = true
-	for blocked := d.states[index].firstBlocked; blocked != plan.None; {
+	for blocked := d.states[index].firstBlocked.Swap(returnedMarker); blocked != plan.None; {
 		next := d.states[blocked].nextBlocked
-		if !d.blockOnPrerequisite(blocked) {
-			ready = append(ready, blocked)
-		}
+		d.startOrBlock(blocked)
 		blocked = next
-	}
-	d.mutex.Unlock()
-	for _, change := range ready {
-		d.start(change)
 	}
 }
 

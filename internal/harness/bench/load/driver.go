@@ -44,9 +44,11 @@ type Driver struct {
 
 	skippedChangeCount, skippedFlowCount, unansweredFlowCount, lateFlowCount atomic.Int64
 
+	// refusals has a *refusalCounter for each code. An overload counts one for most changes, so that takes no mutex.
+	refusals sync.Map
+
 	// mutex guards the fields below.
 	mutex    sync.Mutex
-	refusals map[string]*record.Refusal
 	waits    []record.Wait
 	calls    []record.CallCounts
 	failures []string
@@ -67,7 +69,6 @@ func NewDriver(p *plan.Plan, target *target.Target, writer *history.Writer, chan
 		routes:        newSlotTable(len(p.Routes), buildDeleteRoute),
 		changes:       make([]changeState, len(p.Changes)),
 		revokedFlows:  p.IndexRevokedFlows(),
-		refusals:      map[string]*record.Refusal{},
 	}
 	d.lastChangedTenant.Store(plan.None)
 	if p.RunIndex > 0 {
@@ -76,13 +77,26 @@ func NewDriver(p *plan.Plan, target *target.Target, writer *history.Writer, chan
 	return d
 }
 
+type refusalCounter struct {
+	example string
+	count   atomic.Int64
+}
+
 func (d *Driver) countRefusal(code string, err error) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.refusals[code] == nil {
-		d.refusals[code] = &record.Refusal{Example: err.Error()}
+	counter, found := d.refusals.Load(code)
+	if !found {
+		counter, _ = d.refusals.LoadOrStore(code, &refusalCounter{example: err.Error()})
 	}
-	d.refusals[code].Count++
+	counter.(*refusalCounter).count.Add(1)
+}
+
+func (d *Driver) listRefusals() map[string]*record.Refusal {
+	refusals := map[string]*record.Refusal{}
+	for code, value := range d.refusals.Range {
+		counter := value.(*refusalCounter)
+		refusals[code.(string)] = &record.Refusal{Example: counter.example, Count: counter.count.Load()}
+	}
+	return refusals
 }
 
 // FillRecord stores the tenants' groups, the samples and the generator's statistics in run, whose
@@ -119,7 +133,7 @@ func (d *Driver) FillRecord(run *record.Run) {
 		SkippedFlowCount:    d.skippedFlowCount.Load(),
 		UnansweredFlowCount: d.unansweredFlowCount.Load(),
 		LateFlowCount:       d.lateFlowCount.Load(),
-		Refusals:            d.refusals,
+		Refusals:            d.listRefusals(),
 	}
 	run.Generator.LatenessP99Milliseconds, run.Generator.LatenessMaxMilliseconds = d.summarizeLateness()
 }
