@@ -161,6 +161,8 @@ func encodePort(state *model.State, port model.Port) *sessionv1.Port {
 	}
 	tenant := state.GetTenant(port.TenantID())
 	message.ExternalAccess = encodeAccess(tenant.GetAccess(port.ID()))
+	message.Balancers = encodeBalancers(tenant, port)
+	message.Draining = port.IsDraining() && len(message.Balancers) > 0
 	for _, address := range port.AppendAddresses(make([]netip.Addr, 0, model.MaxAddressesPerPort)) {
 		subnet, _ := tenant.MatchRoute(address) // No route lies inside a subnet.
 		message.Addresses = append(message.Addresses, &sessionv1.PortAddress{

@@ -14,3 +14,6 @@ type Ability struct {
 
 // OutsideAccess is the translation of packets to and from the outside.
 var OutsideAccess = &Ability{"public addresses and NAT", Version5}
+
+// Balancing is the work of a backend's host: it admits connections, restores their addresses and checks health.
+var Balancing = &Ability{"load balancers", Version5}

@@ -12,6 +12,7 @@ var portAbilities = []struct {
 	isRequired func(*sessionv1.Port) bool
 }{
 	{feature.OutsideAccess, func(port *sessionv1.Port) bool { return port.ExternalAccess != nil }},
+	{feature.Balancing, func(port *sessionv1.Port) bool { return len(port.Balancers) > 0 }},
 }
 
 // FindMissingAbility returns an ability that port needs and an agent of agentVersion lacks, or nil.

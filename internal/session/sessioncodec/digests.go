@@ -46,6 +46,13 @@ func HashPort(port *sessionv1.Port) (digest PortDigest) {
 		encoded, _ := access.MarshalVT() // It has no field that can fail.
 		data = appendField(data, encoded)
 	}
+	for _, balancer := range port.Balancers {
+		encoded, _ := balancer.MarshalVT()
+		data = appendField(data, encoded)
+	}
+	if port.Draining {
+		data = append(data, 0)
+	}
 	digest.Own = xxhash.Sum64(data)
 	digest.Complete = digest.Own
 	for _, address := range port.Addresses {

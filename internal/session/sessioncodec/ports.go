@@ -50,6 +50,7 @@ func copyPort(port *sessionv1.Port) *sessionv1.Port {
 		TenantId: port.TenantId, PortId: port.PortId, Generation: port.Generation, BoundVersion: port.BoundVersion, Mac: port.Mac,
 		Addresses: slices.Clone(port.Addresses), IpForwarding: port.IpForwarding, UnderlayMtu: port.UnderlayMtu,
 		MaxBitsPerSecond: port.MaxBitsPerSecond, MaxPacketsPerSecond: port.MaxPacketsPerSecond, ExternalAccess: port.ExternalAccess,
+		Balancers: port.Balancers, Draining: port.Draining,
 	}
 }
 

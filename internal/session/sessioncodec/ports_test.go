@@ -12,6 +12,7 @@ func TestCopyPortKeepsEveryField(t *testing.T) {
 	port := &sessionv1.Port{
 		TenantId: 1, PortId: 2, Generation: 3, BoundVersion: 4, Mac: []byte{5}, Addresses: []*sessionv1.PortAddress{{}},
 		IpForwarding: true, MaxBitsPerSecond: 8, MaxPacketsPerSecond: 9, UnderlayMtu: 10, ExternalAccess: &sessionv1.ExternalAccess{NatFirstPort: 1},
+		Balancers: []*sessionv1.Balancer{{Id: 1}}, Draining: true,
 	}
 	fields := port.ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {

@@ -45,8 +45,12 @@ type Port struct {
 	UnderlayMtu uint32 `protobuf:"varint,10,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
 	// Absent unless the port has a public address or a NAT block.
 	ExternalAccess *ExternalAccess `protobuf:"bytes,11,opt,name=external_access,json=externalAccess,proto3" json:"external_access,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The load balancers that have the port as a backend.
+	Balancers []*Balancer `protobuf:"bytes,12,rep,name=balancers,proto3" json:"balancers,omitempty"`
+	// The port accepts no new connections through them. False if balancers is empty.
+	Draining      bool `protobuf:"varint,13,opt,name=draining,proto3" json:"draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Port) Reset() {
@@ -156,6 +160,128 @@ func (x *Port) GetExternalAccess() *ExternalAccess {
 	return nil
 }
 
+func (x *Port) GetBalancers() []*Balancer {
+	if x != nil {
+		return x.Balancers
+	}
+	return nil
+}
+
+func (x *Port) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+// Balancer is what the host of a backend needs to know about a load balancer. It does not depend on the other backends.
+type Balancer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Addr.
+	Address []byte `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// The clients are outside the tenant.
+	IsPublic bool `protobuf:"varint,3,opt,name=is_public,json=isPublic,proto3" json:"is_public,omitempty"`
+	// IP protocol number; 0 matches every protocol.
+	Protocol uint32 `protobuf:"varint,4,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// Inclusive ranges, each first<<16 | last, in ascending order. Empty matches all.
+	PortRanges []uint32 `protobuf:"fixed32,5,rep,packed,name=port_ranges,json=portRanges,proto3" json:"port_ranges,omitempty"`
+	// The host does not rewrite the destination address.
+	Passthrough bool `protobuf:"varint,6,opt,name=passthrough,proto3" json:"passthrough,omitempty"`
+	// 0 if there is no health check.
+	HealthCheckPort uint32 `protobuf:"varint,7,opt,name=health_check_port,json=healthCheckPort,proto3" json:"health_check_port,omitempty"`
+	// Empty unless the health check uses HTTP.
+	HealthCheckPath string `protobuf:"bytes,8,opt,name=health_check_path,json=healthCheckPath,proto3" json:"health_check_path,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Balancer) Reset() {
+	*x = Balancer{}
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Balancer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Balancer) ProtoMessage() {}
+
+func (x *Balancer) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Balancer.ProtoReflect.Descriptor instead.
+func (*Balancer) Descriptor() ([]byte, []int) {
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Balancer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Balancer) GetAddress() []byte {
+	if x != nil {
+		return x.Address
+	}
+	return nil
+}
+
+func (x *Balancer) GetIsPublic() bool {
+	if x != nil {
+		return x.IsPublic
+	}
+	return false
+}
+
+func (x *Balancer) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
+}
+
+func (x *Balancer) GetPortRanges() []uint32 {
+	if x != nil {
+		return x.PortRanges
+	}
+	return nil
+}
+
+func (x *Balancer) GetPassthrough() bool {
+	if x != nil {
+		return x.Passthrough
+	}
+	return false
+}
+
+func (x *Balancer) GetHealthCheckPort() uint32 {
+	if x != nil {
+		return x.HealthCheckPort
+	}
+	return 0
+}
+
+func (x *Balancer) GetHealthCheckPath() string {
+	if x != nil {
+		return x.HealthCheckPath
+	}
+	return ""
+}
+
 // ExternalAccess maps the port's first address of each family.
 type ExternalAccess struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -172,7 +298,7 @@ type ExternalAccess struct {
 
 func (x *ExternalAccess) Reset() {
 	*x = ExternalAccess{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[1]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -184,7 +310,7 @@ func (x *ExternalAccess) String() string {
 func (*ExternalAccess) ProtoMessage() {}
 
 func (x *ExternalAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[1]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -197,7 +323,7 @@ func (x *ExternalAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExternalAccess.ProtoReflect.Descriptor instead.
 func (*ExternalAccess) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{1}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ExternalAccess) GetPublicAddresses() [][]byte {
@@ -246,7 +372,7 @@ type PortAddress struct {
 
 func (x *PortAddress) Reset() {
 	*x = PortAddress{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[2]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +384,7 @@ func (x *PortAddress) String() string {
 func (*PortAddress) ProtoMessage() {}
 
 func (x *PortAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[2]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +397,7 @@ func (x *PortAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortAddress.ProtoReflect.Descriptor instead.
 func (*PortAddress) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{2}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PortAddress) GetPrefix() []byte {
@@ -334,7 +460,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[3]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +472,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[3]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +485,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{3}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Departure) GetTenantId() uint64 {
@@ -436,7 +562,7 @@ type FlowKey struct {
 
 func (x *FlowKey) Reset() {
 	*x = FlowKey{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[4]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +574,7 @@ func (x *FlowKey) String() string {
 func (*FlowKey) ProtoMessage() {}
 
 func (x *FlowKey) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[4]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +587,7 @@ func (x *FlowKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowKey.ProtoReflect.Descriptor instead.
 func (*FlowKey) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{4}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FlowKey) GetPortId() uint64 {
@@ -528,7 +654,7 @@ type DirectRule struct {
 
 func (x *DirectRule) Reset() {
 	*x = DirectRule{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[5]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +666,7 @@ func (x *DirectRule) String() string {
 func (*DirectRule) ProtoMessage() {}
 
 func (x *DirectRule) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[5]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +679,7 @@ func (x *DirectRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectRule.ProtoReflect.Descriptor instead.
 func (*DirectRule) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{5}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DirectRule) GetKey() *FlowKey {
@@ -655,7 +781,7 @@ type Permissions struct {
 
 func (x *Permissions) Reset() {
 	*x = Permissions{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[6]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +793,7 @@ func (x *Permissions) String() string {
 func (*Permissions) ProtoMessage() {}
 
 func (x *Permissions) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[6]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +806,7 @@ func (x *Permissions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permissions.ProtoReflect.Descriptor instead.
 func (*Permissions) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{6}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Permissions) GetId() uint64 {
@@ -736,7 +862,7 @@ type GatewayPool struct {
 
 func (x *GatewayPool) Reset() {
 	*x = GatewayPool{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[7]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +874,7 @@ func (x *GatewayPool) String() string {
 func (*GatewayPool) ProtoMessage() {}
 
 func (x *GatewayPool) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[7]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +887,7 @@ func (x *GatewayPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPool.ProtoReflect.Descriptor instead.
 func (*GatewayPool) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{7}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GatewayPool) GetAddresses() [][]byte {
@@ -821,7 +947,7 @@ type FrontendList struct {
 
 func (x *FrontendList) Reset() {
 	*x = FrontendList{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[8]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +959,7 @@ func (x *FrontendList) String() string {
 func (*FrontendList) ProtoMessage() {}
 
 func (x *FrontendList) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[8]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +972,7 @@ func (x *FrontendList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FrontendList.ProtoReflect.Descriptor instead.
 func (*FrontendList) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{8}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FrontendList) GetAddresses() []string {
@@ -885,7 +1011,7 @@ type PacketKeys struct {
 
 func (x *PacketKeys) Reset() {
 	*x = PacketKeys{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[9]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1023,7 @@ func (x *PacketKeys) String() string {
 func (*PacketKeys) ProtoMessage() {}
 
 func (x *PacketKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[9]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1036,7 @@ func (x *PacketKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeys.ProtoReflect.Descriptor instead.
 func (*PacketKeys) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{9}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PacketKeys) GetKeys() []*PacketKey {
@@ -945,7 +1071,7 @@ type PacketKey struct {
 
 func (x *PacketKey) Reset() {
 	*x = PacketKey{}
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[10]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1083,7 @@ func (x *PacketKey) String() string {
 func (*PacketKey) ProtoMessage() {}
 
 func (x *PacketKey) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_session_v1_slice_proto_msgTypes[10]
+	mi := &file_fathom_session_v1_slice_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1096,7 @@ func (x *PacketKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKey.ProtoReflect.Descriptor instead.
 func (*PacketKey) Descriptor() ([]byte, []int) {
-	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{10}
+	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PacketKey) GetId() uint32 {
@@ -991,7 +1117,7 @@ var File_fathom_session_v1_slice_proto protoreflect.FileDescriptor
 
 const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfathom/session/v1/slice.proto\x12\x11fathom.session.v1\x1a'fathom/certificate/v1/certificate.proto\"\xc9\x03\n" +
+	"\x1dfathom/session/v1/slice.proto\x12\x11fathom.session.v1\x1a'fathom/certificate/v1/certificate.proto\"\xa0\x04\n" +
 	"\x04Port\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +
@@ -1006,7 +1132,19 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\x16max_packets_per_second\x18\t \x01(\x04R\x13maxPacketsPerSecond\x12!\n" +
 	"\funderlay_mtu\x18\n" +
 	" \x01(\rR\vunderlayMtu\x12J\n" +
-	"\x0fexternal_access\x18\v \x01(\v2!.fathom.session.v1.ExternalAccessR\x0eexternalAccess\"\xa8\x01\n" +
+	"\x0fexternal_access\x18\v \x01(\v2!.fathom.session.v1.ExternalAccessR\x0eexternalAccess\x129\n" +
+	"\tbalancers\x18\f \x03(\v2\x1b.fathom.session.v1.BalancerR\tbalancers\x12\x1a\n" +
+	"\bdraining\x18\r \x01(\bR\bdraining\"\x88\x02\n" +
+	"\bBalancer\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x1b\n" +
+	"\tis_public\x18\x03 \x01(\bR\bisPublic\x12\x1a\n" +
+	"\bprotocol\x18\x04 \x01(\rR\bprotocol\x12\x1f\n" +
+	"\vport_ranges\x18\x05 \x03(\aR\n" +
+	"portRanges\x12 \n" +
+	"\vpassthrough\x18\x06 \x01(\bR\vpassthrough\x12*\n" +
+	"\x11health_check_port\x18\a \x01(\rR\x0fhealthCheckPort\x12*\n" +
+	"\x11health_check_path\x18\b \x01(\tR\x0fhealthCheckPath\"\xa8\x01\n" +
 	"\x0eExternalAccess\x12)\n" +
 	"\x10public_addresses\x18\x01 \x03(\fR\x0fpublicAddresses\x12\x1f\n" +
 	"\vnat_address\x18\x02 \x01(\fR\n" +
@@ -1096,32 +1234,34 @@ func file_fathom_session_v1_slice_proto_rawDescGZIP() []byte {
 	return file_fathom_session_v1_slice_proto_rawDescData
 }
 
-var file_fathom_session_v1_slice_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fathom_session_v1_slice_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fathom_session_v1_slice_proto_goTypes = []any{
 	(*Port)(nil),           // 0: fathom.session.v1.Port
-	(*ExternalAccess)(nil), // 1: fathom.session.v1.ExternalAccess
-	(*PortAddress)(nil),    // 2: fathom.session.v1.PortAddress
-	(*Departure)(nil),      // 3: fathom.session.v1.Departure
-	(*FlowKey)(nil),        // 4: fathom.session.v1.FlowKey
-	(*DirectRule)(nil),     // 5: fathom.session.v1.DirectRule
-	(*Permissions)(nil),    // 6: fathom.session.v1.Permissions
-	(*GatewayPool)(nil),    // 7: fathom.session.v1.GatewayPool
-	(*FrontendList)(nil),   // 8: fathom.session.v1.FrontendList
-	(*PacketKeys)(nil),     // 9: fathom.session.v1.PacketKeys
-	(*PacketKey)(nil),      // 10: fathom.session.v1.PacketKey
-	(*v1.Policy)(nil),      // 11: fathom.certificate.v1.Policy
+	(*Balancer)(nil),       // 1: fathom.session.v1.Balancer
+	(*ExternalAccess)(nil), // 2: fathom.session.v1.ExternalAccess
+	(*PortAddress)(nil),    // 3: fathom.session.v1.PortAddress
+	(*Departure)(nil),      // 4: fathom.session.v1.Departure
+	(*FlowKey)(nil),        // 5: fathom.session.v1.FlowKey
+	(*DirectRule)(nil),     // 6: fathom.session.v1.DirectRule
+	(*Permissions)(nil),    // 7: fathom.session.v1.Permissions
+	(*GatewayPool)(nil),    // 8: fathom.session.v1.GatewayPool
+	(*FrontendList)(nil),   // 9: fathom.session.v1.FrontendList
+	(*PacketKeys)(nil),     // 10: fathom.session.v1.PacketKeys
+	(*PacketKey)(nil),      // 11: fathom.session.v1.PacketKey
+	(*v1.Policy)(nil),      // 12: fathom.certificate.v1.Policy
 }
 var file_fathom_session_v1_slice_proto_depIdxs = []int32{
-	2,  // 0: fathom.session.v1.Port.addresses:type_name -> fathom.session.v1.PortAddress
-	1,  // 1: fathom.session.v1.Port.external_access:type_name -> fathom.session.v1.ExternalAccess
-	4,  // 2: fathom.session.v1.DirectRule.key:type_name -> fathom.session.v1.FlowKey
-	10, // 3: fathom.session.v1.PacketKeys.keys:type_name -> fathom.session.v1.PacketKey
-	11, // 4: fathom.session.v1.PacketKeys.certificate_policy:type_name -> fathom.certificate.v1.Policy
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	3,  // 0: fathom.session.v1.Port.addresses:type_name -> fathom.session.v1.PortAddress
+	2,  // 1: fathom.session.v1.Port.external_access:type_name -> fathom.session.v1.ExternalAccess
+	1,  // 2: fathom.session.v1.Port.balancers:type_name -> fathom.session.v1.Balancer
+	5,  // 3: fathom.session.v1.DirectRule.key:type_name -> fathom.session.v1.FlowKey
+	11, // 4: fathom.session.v1.PacketKeys.keys:type_name -> fathom.session.v1.PacketKey
+	12, // 5: fathom.session.v1.PacketKeys.certificate_policy:type_name -> fathom.certificate.v1.Policy
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fathom_session_v1_slice_proto_init() }
@@ -1135,7 +1275,7 @@ func file_fathom_session_v1_slice_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_session_v1_slice_proto_rawDesc), len(file_fathom_session_v1_slice_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
