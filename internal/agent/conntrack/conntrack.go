@@ -32,6 +32,8 @@ type Marks struct {
 	Flags         geneve.Flags
 	OpenerService geneve.Service
 	OpenerPortID  uint64
+	// PinnedPortID is the backend that has the connection, in case the peer is a load balancer, or 0.
+	PinnedPortID uint64
 	// QueryPriority is not a header field. See AdmitQueries.
 	QueryPriority QueryPriority
 	// answeredOpenerID is the local port if it has opened the flow, which is not TCP, and has had an answer.
@@ -142,12 +144,13 @@ func (t *Table) markError(now time.Duration, info *packet.Info, data []byte) Mar
 		return Marks{}
 	}
 	if quoted.Destination != info.Source || tracked.getOpener() != sidePeer {
-		return Marks{OpenerPortID: tracked.otherRouterID}
+		return Marks{OpenerPortID: tracked.otherRouterID, PinnedPortID: tracked.getPinnedPortID()}
 	}
 	return Marks{
 		Flags:         tracked.getMarks(&quoted).Flags,
 		OpenerService: geneve.Service{Protocol: quoted.Protocol, Port: quoted.DestinationPort},
 		OpenerPortID:  tracked.peerPortID,
+		PinnedPortID:  tracked.getPinnedPortID(),
 	}
 }
 
@@ -171,6 +174,9 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 		}
 		tracked = t.insert(now, connection, created)
 	}
+	if tracked.isRivalAnswer(info, header) {
+		return
+	}
 	previous := tracked.state
 	if !isInitialSYN(info) {
 		tracked.applyClaim(claim, func() bool { return t.hasObservedSilence(now, tracked) })
@@ -184,6 +190,7 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 		tracked.otherRouterID = header.OpenerPortID
 	}
 	tracked.recordPacket(now, info, sidePeer)
+	tracked.recordForwarding(header)
 	t.commitChange(now, connection, tracked, previous)
 }
 

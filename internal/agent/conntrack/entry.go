@@ -31,6 +31,8 @@ const (
 	// flagReset says that the last segment was a RST. flagValidReset adds that it had the expected sequence number.
 	flagReset
 	flagValidReset
+	// flagPeerForwards says that the peer's last packet was not from its own address, so it may be a load balancer's backend.
+	flagPeerForwards
 )
 
 // endFlags describe what one end has sent. The first four are part of the record format.

@@ -126,6 +126,7 @@ func (e *entry) getMarks(info *packet.Info) Marks {
 	if isInitialSYN(info) {
 		return marks
 	}
+	marks.PinnedPortID = e.getPinnedPortID()
 	if e.flags&flagGuess != 0 || e.isUnanswered() {
 		marks.Flags = getGuessMark(info)
 	}

@@ -28,6 +28,7 @@ const (
 	counterDNSForwarded
 	counterDNSRefusals
 	counterDNSFailures
+	counterBackendRefusals
 	counterCount
 )
 
@@ -62,6 +63,7 @@ var events = [counterCount]Event{
 	counterDNSForwarded:        {Name: "dns_forwarded"},
 	counterDNSRefusals:         {Name: "dns_refusals"},
 	counterDNSFailures:         {Name: "dns_failures"},
+	counterBackendRefusals:     {"backend_refused", UnitPackets},
 }
 
 // Counters belong to a port, or to the host for events without a port and for removed ports.

@@ -23,11 +23,18 @@ type datagramKey struct {
 	protocol uint32
 }
 
+// fragmentTreatment is what all fragments of a datagram take from the first.
+type fragmentTreatment struct {
+	classification
+	// replacement is nil unless the datagram is a reply through a load balancer.
+	replacement *translation
+}
+
 // fragmentedDatagram is a datagram of which the VM has sent some fragments.
 type fragmentedDatagram struct {
 	expiresAt Time
-	// traffic is the classification of the first fragment, valid if hasFirstFragment is true.
-	traffic          classification
+	// traffic is valid if hasFirstFragment is true.
+	traffic          fragmentTreatment
 	hasFirstFragment bool
 	// isRateLimited is set if the port's rate limit has dropped a fragment.
 	isRateLimited bool
@@ -87,7 +94,7 @@ func (t *fragmentTracker) forgetIfComplete(datagram *fragmentedDatagram, info *p
 }
 
 // recordFirstFragment stores the datagram's classification and transmits the fragments that waited for it.
-func (s *sender) recordFirstFragment(now Time, p *port, info *packet.Info, traffic classification, output Output) {
+func (s *sender) recordFirstFragment(now Time, p *port, info *packet.Info, traffic fragmentTreatment, output Output) {
 	datagram := s.trackFragment(now, p, info)
 	datagram.traffic = traffic
 	datagram.hasFirstFragment = true
@@ -95,7 +102,7 @@ func (s *sender) recordFirstFragment(now Time, p *port, info *packet.Info, traff
 		p.fragments.heldBytes -= len(data)
 		var heldInfo packet.Info
 		_ = heldInfo.Parse(data) // It was parsed before it was held.
-		if reason := s.fragmentAndTransmit(now, p, [][]byte{data}, &heldInfo, traffic, output); reason != packet.DropNone {
+		if reason := s.transmitLaterFragment(now, p, [][]byte{data}, heldInfo, traffic, output); reason != packet.DropNone {
 			s.dropOnPort(now, p, reason)
 		}
 	}
@@ -109,7 +116,7 @@ func (s *sender) sendLaterFragment(now Time, p *port, run [][]byte, info *packet
 	if datagram.hasFirstFragment {
 		traffic := datagram.traffic
 		p.fragments.forgetIfComplete(datagram, info)
-		return s.fragmentAndTransmit(now, p, run, info, traffic, output)
+		return s.transmitLaterFragment(now, p, run, *info, traffic, output)
 	}
 	data := run[0]
 	if p.fragments.heldBytes+len(data) > maxHeldFragmentBytes {
@@ -118,6 +125,15 @@ func (s *sender) sendLaterFragment(now Time, p *port, run [][]byte, info *packet
 	p.fragments.heldBytes += len(data)
 	datagram.heldFragments = append(datagram.heldFragments, bytes.Clone(data))
 	return packet.DropNone
+}
+
+func (s *sender) transmitLaterFragment(
+	now Time, p *port, run [][]byte, info packet.Info, traffic fragmentTreatment, output Output,
+) packet.DropReason {
+	if traffic.replacement != nil {
+		run = traffic.replacement.copyRun(run, &info)
+	}
+	return s.fragmentAndTransmit(now, p, run, &info, traffic.classification, output)
 }
 
 func (s *sender) expireFragments(now Time, p *port) {

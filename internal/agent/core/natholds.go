@@ -1,7 +1,8 @@
 package core
 
 // A moved port can send and receive before its former host has handed over its connections. Without its entry, a
-// connection through a NAT would get another port number or none, so its packets wait for the handoff.
+// connection through a NAT would get another port number or none, and a backend's reply the wrong source address, so their
+// packets wait for the handoff.
 
 import (
 	"bytes"
@@ -43,10 +44,10 @@ func (t *arrivalTable) getArrival(p *port) *arrival {
 	return t.byBinding.Set(p.getBinding(), arrival{})
 }
 
-// awaitsHandoff reports whether p has a public address or a NAT block, and connections of it may be in transit.
+// awaitsHandoff reports whether p has a public address, a NAT block or a load balancer, and connections of it may be in transit.
 func (c *connectionTracker) awaitsHandoff(now Time, p *port) bool {
 	return now < p.learnedAt+handoffTimeout && p.Generation > 1 && p.learnedAt > c.restoredAt &&
-		p.Message.ExternalAccess != nil && !c.arrivals.byBinding.Get(p.getBinding()).isComplete
+		(p.Message.ExternalAccess != nil || len(p.Balancers) > 0) && !c.arrivals.byBinding.Get(p.getBinding()).isComplete
 }
 
 // recordChunk is for an imported chunk of a handoff. Only the last chunk is short. If that is full, or the chunks are out of
@@ -64,7 +65,7 @@ func (c *connectionTracker) recordChunk(now Time, p *port, chunkIndex uint64, re
 
 // holdForHandoff returns true if it has kept a copy of run, whose first packet has the headers info.
 func (c *connectionTracker) holdForHandoff(now Time, p *port, run [][]byte, info *packet.Info) bool {
-	if !c.awaitsHandoff(now, p) || !p.mayUseNAT(info) || !c.getConnections(now, p).LacksEntry(now, info) {
+	if !c.awaitsHandoff(now, p) || !p.mayUseNAT(info) && !p.servesPacket(info) || !c.getConnections(now, p).LacksEntry(now, info) {
 		return false
 	}
 	pending := c.arrivals.getArrival(p)

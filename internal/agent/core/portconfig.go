@@ -5,6 +5,7 @@ import (
 	"net/netip"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/session/sessioncodec"
@@ -28,6 +29,8 @@ type Port struct {
 	MAC     [6]byte
 	// MTU is the length of the longest IP packet that the port sends unfragmented.
 	MTU int
+	// Balancers have the port as a backend. They lack the fields that only a replica needs.
+	Balancers []*model.Balancer
 	// HasResolver is true if the host answers DNS queries at Routers. The Machine sets it, from the gateway pool.
 	HasResolver bool
 
@@ -75,6 +78,9 @@ func DecodePort(message *sessionv1.Port) (*Port, error) {
 		Message: message, ID: message.PortId, TenantID: message.TenantId, Generation: message.Generation,
 		BoundVersion: message.BoundVersion, MAC: [6]byte(message.Mac), MTU: mtu,
 		Addresses: storage.address[:0], Subnets: storage.subnet[:0], Routers: storage.router[:0],
+	}
+	if decoded.Balancers, err = decodeAll("balancers", message.Balancers, decodeBalancer); err != nil {
+		return nil, err
 	}
 	for _, address := range message.Addresses {
 		prefix, err := netipcodec.DecodePrefix(address.GetPrefix())

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"net/netip"
 
 	"fathom.example/fathom/internal/model/policy"
@@ -24,6 +25,8 @@ type deliveredPacket struct {
 	path Path
 	// rule is the direct rule that metered the packet, or nil.
 	rule *directRule
+	// balancerAddress is valid if it was the packet's destination before a rewrite.
+	balancerAddress netip.Addr
 }
 
 // receiver is the path of a datagram from the underlay to a VM, or back to a gateway.
@@ -79,6 +82,7 @@ func (r *receiver) deliverRestOfRun(now Time, header *geneve.Header, datagrams [
 		return 1
 	}
 	delivery := Delivery{Path: r.lastDelivered.path, HasValidChecksum: header.Flags&geneve.FlagChecksummed != 0}
+	isTranslated := header.NeedsTranslation || r.lastDelivered.balancerAddress.IsValid()
 	count := 1
 	byteCount := 0
 	for ; count < len(datagrams); count++ {
@@ -88,8 +92,8 @@ func (r *receiver) deliverRestOfRun(now Time, header *geneve.Header, datagrams [
 		}
 		payload := next.Data[geneve.HeaderLength:]
 		if !packet.DecapsulateECN(payload, next.ECN) ||
-			header.NeedsTranslation && !r.continueTranslatedRun(&info, payload) ||
-			!header.NeedsTranslation && !info.ContinuesRun(first.Data[geneve.HeaderLength:], payload) {
+			isTranslated && !r.continueTranslatedRun(&info, payload) ||
+			!isTranslated && !info.ContinuesRun(first.Data[geneve.HeaderLength:], payload) {
 			break
 		}
 		delivery.Packet = payload
@@ -100,6 +104,7 @@ func (r *receiver) deliverRestOfRun(now Time, header *geneve.Header, datagrams [
 		return 1
 	}
 	lastInfo := describeLastPacket(&info, delivery.Packet)
+	lastInfo.Destination = cmp.Or(r.lastDelivered.balancerAddress, lastInfo.Destination)
 	r.tracker.trackInbound(now, p, delivery.Packet, &lastInfo, header)
 	p.counters.addDeliveries(delivery.Path, count-1, byteCount)
 	if rule := r.lastDelivered.rule; rule != nil {
@@ -159,7 +164,7 @@ func (r *receiver) dispatchPayload(now Time, source netip.AddrPort, header *gene
 	case header.Control == controlConnections:
 		return r.tracker.receiveConnections(now, handoffRoute{host: source}, header, payload, output)
 	case header.Control == geneve.ControlNone && header.Flags&(geneve.FlagDecided|geneve.ConditionalFlags) != 0:
-		return r.receiveFromGateway(now, header, payload, output)
+		return r.receiveFromGateway(now, source, header, payload, output)
 	case header.Control == geneve.ControlNone && header.Flags&geneve.FlagDirect != 0:
 		return r.receiveDirect(now, source, header, payload, output)
 	case header.Control == geneve.ControlNone && header.HopCount > 0 && r.selector.gateways.findGateway(source) != nil:
@@ -172,7 +177,7 @@ func (r *receiver) dispatchPayload(now Time, source netip.AddrPort, header *gene
 
 // receiveFromGateway delivers a packet that a gateway decided at or above the host's applied version, or after the
 // host returned it. It returns any other packet to a gateway, unless the binding may still arrive.
-func (r *receiver) receiveFromGateway(now Time, header *geneve.Header, payload []byte, output Output) bool {
+func (r *receiver) receiveFromGateway(now Time, gateway netip.AddrPort, header *geneve.Header, payload []byte, output Output) bool {
 	p := r.findDestination(header)
 	if p == nil {
 		departureVersion, hasDeparted := r.findDepartureVersion(header)
@@ -183,6 +188,11 @@ func (r *receiver) receiveFromGateway(now Time, header *geneve.Header, payload [
 	}
 	if p.isAboutToAttach(now) || header.NeedsTranslation && (r.awaitsMapping(p, header, payload) || r.awaitsNATEntry(now, p, *header, payload)) {
 		return false
+	}
+	if header.Balancing != 0 {
+		if isAccepted, isHandled := r.receiveBalanced(now, gateway, p, header, payload, output); !isAccepted {
+			return isHandled
+		}
 	}
 	wasReturned := r.returns.consumeReturnToken(now, header)
 	r.selector.queryFenceIfDue(now, output)
@@ -282,10 +292,16 @@ func (r *receiver) deliverPacket(now Time, p *port, header *geneve.Header, info 
 		r.dropOnPort(now, p, packet.DropPortInactive)
 		return
 	}
-	if !r.tracker.trackInbound(now, p, delivery.Packet, info, header) {
+	if len(p.Balancers) > 0 {
+		r.deliverToBackend(now, p, header, info, delivery, output)
+	} else if r.tracker.trackInbound(now, p, delivery.Packet, info, header) {
+		r.passToGuest(p, header, delivery, output)
+	} else {
 		r.dropOnPort(now, p, packet.DropFirewall)
-		return
 	}
+}
+
+func (r *receiver) passToGuest(p *port, header *geneve.Header, delivery Delivery, output Output) {
 	p.counters.addDeliveries(delivery.Path, 1, len(delivery.Packet))
 	r.lastDelivered.port = p
 	r.lastDelivered.path = delivery.Path
@@ -324,7 +340,10 @@ func (r *receiver) returnPacket(now Time, header *geneve.Header, payload []byte,
 	header.Flags = header.Flags&^(geneve.VerdictFlags|geneve.FlagDirect|geneve.FlagConfirm) | geneve.FlagReturned
 	if r.findDestination(header) == nil {
 		// The binding may be on another host, whose version check FlagReturned must not bypass.
-		header.Destination = geneve.Binding{}
+		header.Destination = geneve.Binding{PortID: header.Destination.PortID}
+		if header.Balancing&geneve.Pinned == 0 {
+			header.Destination.PortID = 0
+		}
 	}
 	var info packet.Info
 	switch {

@@ -34,17 +34,25 @@ type returnTracker struct {
 	firstToken uint32
 }
 
-// admit gives header a token, or returns false if its tenant has reached the limit.
-func (r *returnTracker) admit(now Time, header *geneve.Header) bool {
+// takeQuota counts one packet, or returns false if its tenant has reached the limit.
+func (r *returnTracker) takeQuota(now Time, tenantID uint64) bool {
 	if now >= r.windowEnd {
 		r.windowEnd = now + returnWindow
 		r.countsByTenant.DeleteFunc(func(uint64, *int) bool { return true })
 	}
-	count := r.countsByTenant.Get(header.TenantID) + 1
+	count := r.countsByTenant.Get(tenantID) + 1
 	if count > maxReturnsPerWindow {
 		return false
 	}
-	r.countsByTenant.Set(header.TenantID, count)
+	r.countsByTenant.Set(tenantID, count)
+	return true
+}
+
+// admit gives header a token, or returns false if its tenant has reached the limit.
+func (r *returnTracker) admit(now Time, header *geneve.Header) bool {
+	if !r.takeQuota(now, header.TenantID) {
+		return false
+	}
 	r.removeExpired(now)
 	if r.firstToken == 0 {
 		r.firstToken = uint32(now.Microseconds()) // A restarted host repeats no recent token.

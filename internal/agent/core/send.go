@@ -60,7 +60,7 @@ func (s *sender) sendRun(now Time, p *port, run [][]byte, info *packet.Info, out
 	switch {
 	case info.Destination.IsMulticast() || info.Destination == limitedBroadcast:
 		return packet.DropUnsupported
-	case !slices.Contains(p.Addresses, info.Source) && !p.Message.IpForwarding:
+	case !slices.Contains(p.Addresses, info.Source) && !p.Message.IpForwarding && !p.mayUseBalancerAddress(info, run[0]):
 		return packet.DropSpoofedSource
 	case s.keyRing == nil:
 		return packet.DropNotReady
@@ -74,17 +74,25 @@ func (s *sender) sendRun(now Time, p *port, run [][]byte, info *packet.Info, out
 	if !info.HasTransportHeader() {
 		return s.sendLaterFragment(now, p, run, info, output)
 	}
+	if len(p.Balancers) > 0 {
+		return s.sendBackendRun(now, p, run, info, output)
+	}
 	if p.Message.ExternalAccess != nil && s.tracker.holdForHandoff(now, p, run, info) {
 		return packet.DropNone
 	}
+	traffic, reason := s.trackAndTransmit(now, p, run, info, output)
+	if info.MoreFragments {
+		s.recordFirstFragment(now, p, info, fragmentTreatment{classification: traffic}, output)
+	}
+	return reason
+}
+
+// trackAndTransmit is for a run whose packets have their transport headers.
+func (s *sender) trackAndTransmit(now Time, p *port, run [][]byte, info *packet.Info, output Output) (classification, packet.DropReason) {
 	last := run[len(run)-1]
 	lastInfo := describeLastPacket(info, last)
 	traffic := s.tracker.trackOutbound(now, p, last, &lastInfo)
-	reason := s.fragmentAndTransmit(now, p, run, info, traffic, output)
-	if info.MoreFragments {
-		s.recordFirstFragment(now, p, info, traffic, output)
-	}
-	return reason
+	return traffic, s.fragmentAndTransmit(now, p, run, info, traffic, output)
 }
 
 func sendPacketTooBig(p *port, data []byte, info *packet.Info, output Output) {
@@ -150,7 +158,7 @@ func (s *sender) transmit(
 			return packet.DropNone
 		}
 	}
-	header.NATPort = traffic.natPort
+	header.NATPort, header.Destination.PortID = traffic.natPort, traffic.PinnedPortID
 	s.tracker.markUnknownOpener(now, p, traffic.Marks, len(run), &header)
 	if !s.selector.sendToGateway(now, &header, run, hashFlow(info), output) {
 		return packet.DropNoGateway

@@ -45,7 +45,7 @@ func usesNAT(access *sessionv1.ExternalAccess) bool {
 // through a public address that p has since lost, so that only the NAT can carry it.
 func (p *Port) repliesThroughFormerAddress(info *packet.Info, marks *conntrack.Marks) bool {
 	return marks.OpenerPortID == geneve.ExternalPortID && info.Protocol == packet.ProtocolUDP && info.Source.Is4() &&
-		usesNAT(p.Message.ExternalAccess)
+		usesNAT(p.Message.ExternalAccess) && p.findBalancer(info.Source, geneve.Service{Protocol: info.Protocol, Port: info.SourcePort}) == nil
 }
 
 // mayUseNAT reports whether a gateway may send an outbound packet of p through its NAT block.

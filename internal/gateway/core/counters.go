@@ -27,6 +27,9 @@ type Counters struct {
 	Passed atomic.Uint64
 	// Answered counts answers to probes, confirmation requests and version queries.
 	Answered atomic.Uint64
+	// Refused counts the packets that a load balancer's backend has sent back for the next one, and FinalAttempts those that
+	// no backend has accepted, and that one of them must take.
+	Refused, FinalAttempts atomic.Uint64
 	// Inbound counts the packets that were read from the uplink, and Outbound those that were written to it.
 	Inbound, Outbound atomic.Uint64
 	// NameAnswers counts the answers to name queries by their status.

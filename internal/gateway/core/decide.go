@@ -9,7 +9,7 @@ import (
 	"fathom.example/fathom/internal/network/packet"
 )
 
-// request is everything about a packet that its verdict depends on.
+// request is everything about a packet that its verdict depends on, unless that needs a policy.Selector.
 type request struct {
 	tenantID uint64
 	// version is at least 1, so that a tenant that is not yet known is always too old.
@@ -31,10 +31,13 @@ type verdict struct {
 	isRouted         bool
 	needsTranslation bool
 	outbound         outboundAction
-	flags            geneve.Flags
-	version          uint64
-	destination      geneve.Binding
-	nextHop          netip.AddrPort
+	// balancing is not 0, even in a drop, if the verdict depends on the packet's policy.Selector.
+	balancing   geneve.Balancing
+	flags       geneve.Flags
+	balancerID  uint64
+	version     uint64
+	destination geneve.Binding
+	nextHop     netip.AddrPort
 }
 
 var outcomeDropReasons = [...]packet.DropReason{
@@ -44,6 +47,7 @@ var outcomeDropReasons = [...]packet.DropReason{
 	policy.NoPort:             packet.DropNoDestination,
 	policy.RouteDrop:          packet.DropRoute,
 	policy.DestinationUnbound: packet.DropDestinationUnbound,
+	policy.NoBackend:          packet.DropNoBackend,
 }
 
 func (r *request) set(header *geneve.Header, info *packet.Info, payload []byte) {
@@ -61,7 +65,8 @@ func (r *request) set(header *geneve.Header, info *packet.Info, payload []byte) 
 }
 
 // computeVerdict returns the verdict of state, all at one tenant version.
-func computeVerdict(state *model.State, r *request) verdict {
+func (g *Gateway) computeVerdict(state *model.State, current *job) verdict {
+	r := &current.request
 	tenant := state.GetTenant(r.tenantID)
 	if tenant == nil && state.IsTenantDeleted(r.tenantID) && r.version <= getDeletedTenantVersion(state) {
 		return verdict{dropReason: packet.DropTenantDeleted}
@@ -70,12 +75,14 @@ func computeVerdict(state *model.State, r *request) verdict {
 		return verdict{isStateTooOld: true}
 	}
 	if r.source.PortID == geneve.ExternalPortID {
-		return computeInboundVerdict(state, tenant, r)
+		return g.computeInboundVerdict(state, tenant, current)
 	}
 	path := policy.Resolve(tenant, r.source.PortID, r.sourceAddress, r.destinationAddress)
 	switch {
 	case path.Outcome != policy.UnknownSource && !isBindingCurrent(state, path.Source, r.source, r.version):
 		return verdict{dropReason: packet.DropSourceBinding}
+	case path.Outcome == policy.NeedsBackend:
+		return g.computeBalancedVerdict(state, tenant, current, &path)
 	case path.Outcome != policy.Resolved:
 		return verdict{dropReason: outcomeDropReasons[path.Outcome]}
 	}
@@ -126,6 +133,6 @@ func (v *verdict) apply(header *geneve.Header, payload []byte) packet.DropReason
 	header.Flags = header.Flags&^geneve.VerdictFlags | v.flags
 	header.Version = v.version
 	header.Destination = v.destination
-	header.NeedsTranslation, header.NATPort = v.needsTranslation, 0
+	header.NeedsTranslation, header.Balancing, header.NATPort = v.needsTranslation, v.balancing, 0
 	return packet.DropNone
 }

@@ -288,10 +288,10 @@ func (f *Forwarder) decideBatch(now time.Time) {
 			if f.isInjecting {
 				containment.InjectPanic(containment.SiteVerdict, current.request.tenantID)
 			}
-			if current.isRepeat {
+			if current.isRepeat && (f.jobs[index-1].verdict.balancing == 0 || current.readSelector() == f.jobs[index-1].readSelector()) {
 				current.verdict = f.jobs[index-1].verdict
 			} else {
-				current.verdict = computeVerdict(config.State, &current.request)
+				current.verdict = f.gateway.computeVerdict(config.State, current)
 			}
 			if current.verdict.isStateTooOld {
 				current.verdict.nextHop, current.verdict.dropReason = f.gateway.hold.admit(
@@ -333,6 +333,9 @@ func (f *Forwarder) sendBatch(now time.Time) {
 				header.Flags &^= geneve.FlagConfirm
 				header.SubpathIndex = 0 // The peer has answered a version query on this subpath.
 			default:
+				if current.verdict.balancing != 0 {
+					f.recordAttempt(now, current)
+				}
 				reason = current.verdict.apply(header, payload)
 				if reason == packet.DropNone {
 					current.verdict.nextHop = f.selectLastHop(now, current)

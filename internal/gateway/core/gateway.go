@@ -57,6 +57,7 @@ type Gateway struct {
 	limiter      limiter
 	uplinks      uplinkTable
 	fragments    fragmentTable
+	backendMarks backendMarks
 }
 
 // NewGateway returns a gateway that is not serving and has no peers.

@@ -155,15 +155,13 @@ func readInboundNATPort(header *geneve.Header, info *packet.Info, payload []byte
 
 // computeInboundVerdict is computeVerdict for a packet from the outside. A returned packet still has its public address, so
 // any gateway can decide it again within its tenant.
-func computeInboundVerdict(state *model.State, tenant *model.Tenant, r *request) verdict {
+func (g *Gateway) computeInboundVerdict(state *model.State, tenant *model.Tenant, current *job) verdict {
+	r := &current.request
 	portID, mapping := external.FindMapping(tenant.GenericTables(), r.destinationAddress, r.natPort)
 	if mapping == nil {
-		return verdict{dropReason: packet.DropNoPublicAddress}
+		return g.computeInboundBalancedVerdict(state, tenant, current)
 	}
-	peer := r.sourceAddress
-	if r.quoted.RemoteAddress.IsValid() {
-		peer = r.quoted.RemoteAddress
-	}
+	peer := r.getOutsidePeer()
 	if reason := policy.CheckOutsidePeer(state.Registry, state.Positions.Epoch, r.tenantID, mapping, peer); reason != packet.DropNone {
 		return verdict{dropReason: reason}
 	}
@@ -178,6 +176,14 @@ func computeInboundVerdict(state *model.State, tenant *model.Tenant, r *request)
 	permitted := makeHostVerdict(state, tenant, &path, flags)
 	permitted.needsTranslation = mapping.Public != mapping.Private || mapping.IsBlock()
 	return permitted
+}
+
+// getOutsidePeer returns the remote address of the connection of a packet from the outside.
+func (r *request) getOutsidePeer() netip.Addr {
+	if r.quoted.RemoteAddress.IsValid() {
+		return r.quoted.RemoteAddress
+	}
+	return r.sourceAddress
 }
 
 // serveInboundBacklog is serveBacklog for a turn that may follow one of the hosts' packets, whose time it must not pay.

@@ -39,6 +39,9 @@ func computeOutboundVerdict(state *model.State, tenant *model.Tenant, r *request
 	}
 	// A proposal wins, so the NAT connections of a port continue when it gets a public address.
 	mapping, block := tenant.GetAccess(r.source.PortID).FindMappings(r.sourceAddress)
+	if path.SourceBalancer != nil {
+		mapping = new(policy.MakeBalancerMapping(path.SourceBalancer))
+	}
 	natPort := uint16(0)
 	if block != nil && (mapping == nil || r.natPort != 0) {
 		mapping, natPort = block, r.natPort
@@ -70,7 +73,7 @@ func (f *Forwarder) sendOutbound(current *job) packet.DropReason {
 		}
 		// An earlier decision has overwritten the proposal with a destination. The source host makes it again.
 		header.Flags &^= geneve.FlagReturned
-		header.Destination, header.Token = geneve.Binding{}, 0
+		header.Destination, header.Token, header.Balancing = geneve.Binding{}, 0, 0
 	case f.uplink != nil && f.gateway.uplinks.canSend(family):
 		if nextHop != netip.AddrPortFrom(info.Source, 0) {
 			packet.TranslateSource(payload, &info, nextHop.Addr(), nextHop.Port())

@@ -16,8 +16,11 @@ func TestGatewayOfThePreviousEpochHoldsPacketsOfARestoredTenant(t *testing.T) {
 		state.Positions.Epoch = epoch
 		state.Shards[1].AdvanceCounter(func(uint64) uint64 { return 10 })
 		tenantID := model.MakeID(5, 1)
-		require.Equal(t, packet.DropTenantDeleted, computeVerdict(state, &request{tenantID: tenantID, version: epoch + 1000}).dropReason)
-		require.True(t, computeVerdict(state, &request{tenantID: tenantID, version: laterEpoch}).isStateTooOld)
+		decide := func(version uint64) verdict {
+			return new(Gateway).computeVerdict(state, &job{request: request{tenantID: tenantID, version: version}})
+		}
+		require.Equal(t, packet.DropTenantDeleted, decide(epoch+1000).dropReason)
+		require.True(t, decide(laterEpoch).isStateTooOld)
 		require.Less(t, getTenantVersion(state, tenantID), laterEpoch, "a higher version would release the held packet")
 	}
 }

@@ -86,13 +86,19 @@ func (p *Path) JudgeConnection(traffic Traffic, quoted *Connection) (Decision, g
 	return decision, conditions
 }
 
+// resolveToSource returns the path of a packet that portID sends from the destination address to remote. If a load balancer
+// takes it, the source port is the backend.
+func (p *Path) resolveToSource(portID uint64, remote netip.Addr) Path {
+	return ResolvePinned(p.tenant, portID, p.destinationAddress, remote, p.Source.ID())
+}
+
 // decideOpeningByRoute judges a connection from the destination to the source address. A forwarded address may lead to
 // another port than the source port, for which the decision is toSourcePort.
 func (p *Path) decideOpeningByRoute(opening Service, toSourcePort Decision) Decision {
 	if !p.Source.IPForwarding() || p.Source.HasAddress(p.sourceAddress) {
 		return toSourcePort
 	}
-	outbound := Resolve(p.tenant, p.Destination.ID(), p.destinationAddress, p.sourceAddress)
+	outbound := p.resolveToSource(p.Destination.ID(), p.sourceAddress)
 	if !outbound.Destination.Exists() || outbound.Destination.ID() == p.Source.ID() {
 		return toSourcePort
 	}
@@ -112,7 +118,7 @@ func (p *Path) permitsReplyToNextHop(traffic Traffic) bool {
 // decidePeerOpening judges a connection from the destination address to the source port that came through openerPortID.
 // If that port is gone or no longer forwards, the next hop of an outside address has succeeded it.
 func (p *Path) decidePeerOpening(openerPortID uint64, service Service) Decision {
-	opening := Resolve(p.tenant, openerPortID, p.destinationAddress, p.sourceAddress)
+	opening := p.resolveToSource(openerPortID, p.sourceAddress)
 	if opening.Destination.Exists() && opening.Destination.ID() == p.Source.ID() {
 		return opening.decideDirection(ownDirection, service)
 	}
@@ -126,7 +132,7 @@ func (p *Path) decidePeerOpening(openerPortID uint64, service Service) Decision 
 
 // findErrorConditions judges an ICMP error as the connection that it quotes.
 func (p *Path) findErrorConditions(traffic Traffic, quoted *Connection) geneve.Flags {
-	outbound := Resolve(p.tenant, p.Destination.ID(), p.destinationAddress, quoted.RemoteAddress)
+	outbound := p.resolveToSource(p.Destination.ID(), quoted.RemoteAddress)
 	if traffic.Reply {
 		return p.findConditions(traffic, &outbound, quoted, 0)
 	}
@@ -139,7 +145,7 @@ func (p *Path) findForwardedReplyConditions(traffic Traffic) geneve.Flags {
 	if !p.Source.IPForwarding() || traffic.Opening.Protocol != traffic.Service.Protocol {
 		return 0
 	}
-	outbound := Resolve(p.tenant, p.Destination.ID(), p.destinationAddress, p.sourceAddress)
+	outbound := p.resolveToSource(p.Destination.ID(), p.sourceAddress)
 	if outbound.Route.ID == 0 {
 		return 0
 	}

@@ -17,7 +17,8 @@ func (p *Path) IsOutbound() bool { return p.isDestinationExternal }
 
 // selectOutside makes the outside the destination, if the source address has a mapping.
 func (p *Path) selectOutside() bool {
-	if public, block := p.tenant.GetAccess(p.Source.ID()).FindMappings(p.sourceAddress); public == nil && block == nil {
+	public, block := p.tenant.GetAccess(p.Source.ID()).FindMappings(p.sourceAddress)
+	if public == nil && block == nil && (p.SourceBalancer == nil || !p.SourceBalancer.IsPublic()) {
 		return false
 	}
 	p.isDestinationExternal = true

@@ -13,7 +13,7 @@ import (
 // Outcome is the result of the source check and of routing.
 type Outcome uint8
 
-// Outcomes of Resolve. Every outcome except Resolved drops the packet.
+// Outcomes of Resolve. Every outcome except Resolved and NeedsBackend drops the packet.
 const (
 	// UnknownSource means that the tenant has no port with the source port ID.
 	UnknownSource Outcome = iota
@@ -29,12 +29,17 @@ const (
 	DestinationUnbound
 	// Resolved means that the packet goes to Path.Destination if the firewall permits it.
 	Resolved
+	// NeedsBackend means that the packet goes to a load balancer. Path.SelectBackend or Path.UseBackend completes the path.
+	NeedsBackend
+	// NoBackend means that the load balancer has no backend that can receive the packet.
+	NoBackend
 )
 
 // String returns the outcome's name in snake_case.
 func (o Outcome) String() string {
 	return [...]string{
 		"unknown_source", "spoofed_source", "no_route", "no_port", "route_drop", "destination_unbound", "resolved",
+		"needs_backend", "no_backend",
 	}[o]
 }
 
@@ -48,6 +53,11 @@ type Path struct {
 	// Route is the matched route or subnet. Its ID is 0 if a port owns the
 	// destination address or nothing matched.
 	Route model.Route
+	// Balancer is the load balancer that selects Destination, or nil. Those with one address differ in their services, so
+	// Resolve sets it only for a next hop.
+	Balancer *model.Balancer
+	// SourceBalancer is a load balancer from whose address its backend Source sends, or nil.
+	SourceBalancer *model.Balancer
 
 	tenant                            *model.Tenant
 	sourceAddress, destinationAddress netip.Addr
@@ -69,13 +79,22 @@ func Resolve(tenant *model.Tenant, sourcePortID uint64, sourceAddress, destinati
 	case path.Source.HasAddress(sourceAddress):
 		path.isSourceInternal = true
 		path.Outcome = path.findDestination()
-	case path.Source.IPForwarding():
-		_, path.isSourceInternal = tenant.SubnetOf(sourceAddress)
-		path.Outcome = path.findDestination()
 	default:
-		path.Outcome = SpoofedSource
+		path.Outcome = path.resolveForeignSource()
 	}
 	return path
+}
+
+// resolveForeignSource is for a source address that is not one of the source port's own.
+func (p *Path) resolveForeignSource() Outcome {
+	if p.SourceBalancer = findServedBalancer(p.tenant, p.Source, p.sourceAddress); p.SourceBalancer != nil {
+		return p.findDestinationOfBackend()
+	}
+	if !p.Source.IPForwarding() {
+		return SpoofedSource
+	}
+	_, p.isSourceInternal = p.tenant.SubnetOf(p.sourceAddress)
+	return p.findDestination()
 }
 
 func (p *Path) findDestination() Outcome {
@@ -90,10 +109,17 @@ func (p *Path) findDestination() Outcome {
 			return NoRoute
 		}
 		if p.Route.Subnet {
-			return NoPort
+			if len(p.tenant.ListBalancersByAddress(p.destinationAddress)) == 0 {
+				return NoPort
+			}
+			p.Route = model.Route{}
+			return NeedsBackend
 		}
 		p.Destination, found = p.tenant.Port(p.Route.NextHopPortID)
 		if !found {
+			if p.Balancer = p.tenant.GetBalancer(p.Route.NextHopPortID); p.Balancer != nil {
+				return NeedsBackend
+			}
 			return RouteDrop
 		}
 	}

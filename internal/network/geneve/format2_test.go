@@ -16,7 +16,9 @@ func listFormat2Headers() []Header {
 	translated.NeedsTranslation = true
 	returned.NeedsTranslation, returned.Flags, returned.Destination = true, FlagReturned, Binding{}
 	proposed.NATPort, proposed.Destination, proposed.SubpathIndex = 2048, Binding{}, 3
-	return []Header{translated, returned, proposed}
+	balanced := sampleHeader
+	balanced.Balancing = Balanced | Final | Pinned | FinalAttempt
+	return []Header{translated, returned, proposed, balanced}
 }
 
 // isWellFormedInRelease4 is the check with which every receiver of the previous release starts.
@@ -39,7 +41,7 @@ func TestOnlyCurrentReceiversOpenFormat2(t *testing.T) {
 	for _, expected := range listFormat2Headers() {
 		datagram := sealPayload(ring, expected, ipv4Payload)
 		require.False(t, isWellFormedInRelease4(datagram))
-		header := Header{NeedsTranslation: true, NATPort: 9}
+		header := Header{NeedsTranslation: true, Balancing: Balanced, NATPort: 9}
 		require.Equal(t, packet.DropNone, new(Codec).Open(ring, &header, datagram))
 		require.Equal(t, expected, header)
 		require.Equal(t, expected.SubpathIndex, GetOuterFields(datagram).SourcePortIndex)
@@ -50,9 +52,16 @@ func TestOnlyCurrentReceiversOpenFormat2(t *testing.T) {
 
 func TestFormat2RefusesReservedBits(t *testing.T) {
 	ring := newTestRing(t, 1, firstKey)
-	reservedBits := map[int]byte{6: 0xf0, 7: 0x7f, 12: 0xff, 13: 0xff, 14: 0xff, 40: 0xff, 41: 0xff, 42: 0xff, 43: 0xff}
+	reservedBits := map[int]byte{6: 0xf0, 12: 0xff, 13: 0xff, 14: 0xff, 40: 0xff, 41: 0xff, 42: 0xff, 43: 0xff}
 	for _, header := range listFormat2Headers() {
 		datagram := sealPayload(ring, header, ipv4Payload)
+		// The bits of a Balancing need Balanced, and exclude translateBit.
+		reservedBits[offsetServiceFlags] = 0x3f
+		if header.NeedsTranslation {
+			reservedBits[offsetServiceFlags] = 0x7f
+		} else if header.Balancing != 0 {
+			reservedBits[offsetServiceFlags] = translateBit
+		}
 		for offset, mask := range reservedBits {
 			for bit := range 8 {
 				changed := slices.Clone(datagram)

@@ -63,7 +63,7 @@ const (
 	optionHeader2      = optionHeader + 1<<8
 	optionReservedBits = 0xe0
 
-	// translateBit is in the byte at offsetServiceFlags of format 2. The other bits are reserved.
+	// translateBit is in the byte at offsetServiceFlags of format 2. Without it, that byte is a Balancing.
 	translateBit = 0x80
 )
 
@@ -176,7 +176,7 @@ type Header struct {
 	// version at which it did.
 	Version uint64
 	Source  Binding
-	// Destination is zero from a source host to a gateway.
+	// Destination is zero from a source host to a gateway, unless the packet has a pin. See GetPinnedPortID.
 	Destination Binding
 	// OpenerPortID is the port that opened the connection. It is valid with FlagReply. Otherwise it is 0, UnknownOpener
 	// or, with FlagForwarded, the source port of a flow that it has opened and that was answered through it. An ICMP error
@@ -203,6 +203,8 @@ type Header struct {
 	// NeedsTranslation says that the inner destination is a public address, which the destination host rewrites. It
 	// selects format 2.
 	NeedsTranslation bool
+	// Balancing is 0 if NeedsTranslation is true.
+	Balancing Balancing
 	// ReplyPort is the UDP port on which the sender receives, or 0 if that is its only source port.
 	ReplyPort uint16
 	// NATPort is the source port that the source host proposes in case the packet goes to the outside, or 0. It selects
@@ -240,8 +242,8 @@ func hasValidFormat2Fields(datagram []byte) bool {
 		[3]byte(data[offsetKeyID:]) != [3]byte{} || binary.BigEndian.Uint32(data[offsetSourceGeneration:]) != 0 {
 		return false
 	}
-	if data[offsetServiceFlags] != 0 {
-		return data[offsetServiceFlags] == translateBit
+	if serviceFlags := data[offsetServiceFlags]; serviceFlags != 0 {
+		return serviceFlags == translateBit || Balancing(serviceFlags)&(translateBit|Balanced) == Balanced
 	}
 	// The packet has a proposal. That of a returned packet would be the rest of a generation.
 	return binary.BigEndian.Uint64(data[OffsetDestinationPortID:]) == 0 && Flags(data[OffsetFlags])&FlagReturned == 0 &&
@@ -275,10 +277,11 @@ func (header *Header) Decode(datagram []byte) error {
 	header.Service = decodeService(data[offsetService:])
 	header.OpenerService = decodeService(data[offsetOpenerService:])
 	header.GatewayToken = uint16(data[offsetService])<<8 | uint16(data[offsetOpenerService])
-	header.NeedsTranslation, header.NATPort = false, 0
+	header.NeedsTranslation, header.Balancing, header.NATPort = false, 0, 0
 	if data[offsetOptionType] == optionHeader2>>8&0xff {
 		header.NeedsTranslation = data[offsetServiceFlags] == translateBit
-		if !header.NeedsTranslation {
+		header.Balancing = Balancing(data[offsetServiceFlags] &^ translateBit)
+		if data[offsetServiceFlags] == 0 {
 			header.NATPort, header.Destination.Generation = binary.BigEndian.Uint16(data[offsetNATPort:]), 0
 		}
 	}
@@ -330,6 +333,9 @@ func (header *Header) encode(datagram []byte) {
 	case header.NeedsTranslation:
 		binary.BigEndian.PutUint32(data[offsetOption:], optionHeader2)
 		data[offsetServiceFlags] = translateBit
+	case header.Balancing != 0:
+		binary.BigEndian.PutUint32(data[offsetOption:], optionHeader2)
+		data[offsetServiceFlags] = byte(header.Balancing)
 	case header.NATPort != 0 && header.Destination == Binding{} && header.Flags&FlagReturned == 0:
 		binary.BigEndian.PutUint32(data[offsetOption:], optionHeader2)
 		binary.BigEndian.PutUint16(data[offsetNATPort:], header.NATPort)

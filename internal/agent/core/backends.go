@@ -1,0 +1,319 @@
+package core
+
+// The host of a load balancer's backend decides whether the port takes a packet, and rewrites the load balancer's address to
+// the port's and back. Both happen at the guest's edge, so connection entries, direct rules and returned packets all have the
+// addresses of the underlay. See journal/decisions/load-balancers.md.
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/agent/conntrack"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/balancer"
+	"fathom.example/fathom/internal/model/policy"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
+)
+
+// backendTransitTime is how long after a backend's move its host drops the TCP segments for which it has no entry. The entry
+// may be in transit, and any other treatment ends with a reset.
+const backendTransitTime = 5 * time.Second
+
+func decodeBalancer(message *sessionv1.Balancer) (*model.Balancer, error) {
+	address, isValid := netip.AddrFromSlice(message.GetAddress())
+	if !isValid || message.Protocol > math.MaxUint8 || message.HealthCheckPort > math.MaxUint16 {
+		return nil, fmt.Errorf("address %x, protocol %d or health_check_port %d is malformed",
+			message.GetAddress(), message.GetProtocol(), message.GetHealthCheckPort())
+	}
+	return &model.Balancer{
+		ID: message.Id, Address: address, Protocol: uint8(message.Protocol), PortRanges: message.PortRanges, IsPassthrough: message.Passthrough,
+		HealthCheck: balancer.HealthCheck{Port: uint16(message.HealthCheckPort), Path: message.HealthCheckPath},
+	}, nil
+}
+
+// findBalancer returns the port's load balancer with this address and service, or nil.
+func (p *Port) findBalancer(address netip.Addr, service geneve.Service) *model.Balancer {
+	for _, candidate := range p.Balancers {
+		if candidate.Address == address && candidate.MatchesService(service.Protocol, service.Port) {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// isNextHop reports whether a route can have candidate as its next hop.
+func isNextHop(candidate *model.Balancer) bool {
+	return candidate.IsPassthrough && candidate.Protocol == 0
+}
+
+// mayUseBalancerAddress reports whether the guest may send the packet in data, whose source is not an address of the port.
+// The first fragment decides for the later ones, which wait for it.
+func (p *Port) mayUseBalancerAddress(info *packet.Info, data []byte) bool {
+	connection, _ := conntrack.IdentifyOutbound(info, data)
+	service := connection.GetLocalService()
+	return slices.ContainsFunc(p.Balancers, func(candidate *model.Balancer) bool {
+		return candidate.IsPassthrough && candidate.Address == info.Source &&
+			(!info.HasTransportHeader() || candidate.MatchesService(service.Protocol, service.Port))
+	})
+}
+
+// mayBeInTransit reports whether p has recently come from another host, which may still have entries of it.
+func (c *connectionTracker) mayBeInTransit(now Time, p *port) bool {
+	return p.Generation > 1 && p.learnedAt > c.restoredAt && now < p.learnedAt+backendTransitTime
+}
+
+// admission is the decision of a backend's host on a balanced packet.
+type admission uint8
+
+const (
+	admissionAccept admission = iota
+	admissionRefuse
+	// admissionHold waits for the slice or for a handoff.
+	admissionHold
+	// admissionReturn is for a packet whose load balancer a later version has taken from the port.
+	admissionReturn
+	admissionDrop
+)
+
+// admitToBackend decides on a balanced packet for p, and changes nothing.
+func (r *receiver) admitToBackend(now Time, p *port, header *geneve.Header, info *packet.Info, payload []byte) admission {
+	connection, isTracked := conntrack.IdentifyInbound(info, payload, header)
+	isMember, isHealthy, hasFailed := p.judgeBalancers(header, info.Destination, selectLocalService(header, info, connection))
+	isPinned, isFinal := header.Balancing&geneve.Pinned != 0, header.Balancing&geneve.Final != 0
+	isTCP, isOpening := header.Service.Protocol == packet.ProtocolTCP, policy.IsOpening(header, info)
+	isOwned := isPinned || isTracked && r.tracker.getConnections(now, p).OwnsPacket(now, connection, info)
+	switch {
+	case !isMember && r.tenants.Find(p.TenantID).sliceVersion >= header.Version:
+		return admissionReturn
+	case !isMember && (isOwned || isFinal):
+		return admissionHold
+	case !isMember: // A stalled frontend must not delay the connections of the other backends.
+		return admissionRefuse
+	case isFinal:
+		return admissionAccept
+	case hasFailed && !isTCP && !info.IsICMPError():
+		return admissionRefuse
+	case isOwned && (!isTCP || !isOpening), isOpening && isHealthy && !p.Message.Draining:
+		return admissionAccept
+	case isTCP && isOpening:
+		return admissionRefuse
+	case r.tracker.awaitsHandoff(now, p):
+		return admissionHold
+	case isTCP && r.tracker.mayBeInTransit(now, p):
+		return admissionDrop
+	}
+	return admissionRefuse
+}
+
+// selectLocalService returns the service that selects the load balancer of an inbound packet of connection.
+func selectLocalService(header *geneve.Header, info *packet.Info, connection conntrack.Connection) geneve.Service {
+	if info.IsICMPError() {
+		return connection.GetLocalService()
+	}
+	return header.Service
+}
+
+// judgeBalancers returns the port's state in the load balancer of a packet. A routed packet does not name its load balancer,
+// so all that can be a next hop must agree.
+func (p *port) judgeBalancers(header *geneve.Header, destination netip.Addr, service geneve.Service) (isMember, isHealthy, hasFailed bool) {
+	isHealthy, hasFailed = p.isAttached, !p.isAttached
+	addressed := p.findBalancer(destination, service)
+	for _, candidate := range p.Balancers {
+		if candidate == addressed || addressed == nil && header.Flags&geneve.FlagRouted != 0 && isNextHop(candidate) {
+			isMember = true
+			isHealthy = isHealthy && p.isHealthy(candidate.ID)
+			hasFailed = hasFailed || p.hasFailed(candidate.ID)
+		}
+	}
+	return isMember, isHealthy, hasFailed
+}
+
+// receiveBalanced is the first step for a balanced packet from gateway. isAccepted means that it is to be delivered like any
+// other. Otherwise isHandled is the result of dispatchPayload.
+func (r *receiver) receiveBalanced(
+	now Time, gateway netip.AddrPort, p *port, header *geneve.Header, payload []byte, output Output,
+) (isAccepted, isHandled bool) {
+	var info packet.Info
+	if info.Parse(payload) != nil {
+		r.dropOnPort(now, p, packet.DropMalformed)
+		return false, true
+	}
+	switch r.admitToBackend(now, p, header, &info, payload) {
+	case admissionAccept:
+		header.Balancing |= geneve.Pinned // If the packet is returned for its version, it needs no attempts again.
+		return true, true
+	case admissionHold:
+		if r.tracker.awaitsHandoff(now, p) {
+			r.tracker.arrivals.getArrival(p) // Its timeout ends the hold.
+		}
+		return false, false
+	case admissionReturn:
+		header.Version = r.tenants.Find(p.TenantID).sliceVersion
+		r.returnPacket(now, header, payload, output)
+	case admissionDrop:
+		r.dropOnPort(now, p, packet.DropBackendMoved)
+	case admissionRefuse:
+		if !r.returns.takeQuota(now, header.TenantID) {
+			r.dropOnPort(now, p, packet.DropReturnLimit)
+			break
+		}
+		header.Refuse()
+		r.sendDatagram(gateway, header, payload, output)
+		p.counters.events[counterBackendRefusals]++
+	}
+	return false, true
+}
+
+// translation has the addresses that replace those of a packet. One that is invalid stays. The zero value changes nothing.
+type translation struct{ source, destination netip.Addr }
+
+func (t *translation) apply(data []byte, info *packet.Info) {
+	if t.destination.IsValid() {
+		packet.TranslateDestination(data, info, t.destination, 0)
+	}
+	if t.source.IsValid() {
+		packet.TranslateSource(data, info, t.source, 0)
+	}
+}
+
+// copyRun returns the translated copy of run, and replaces info, which describes its first packet, with that of the copy.
+func (t *translation) copyRun(run [][]byte, info *packet.Info) [][]byte {
+	original, copies := *info, make([][]byte, len(run))
+	buffer := bytes.Join(run, nil)
+	for index := len(run) - 1; index >= 0; index-- {
+		buffer, copies[index] = buffer[:len(buffer)-len(run[index])], buffer[len(buffer)-len(run[index]):len(buffer):len(buffer)]
+		*info = original
+		info.Length = len(run[index])
+		t.apply(copies[index], info)
+	}
+	return copies
+}
+
+// prepareBackendDelivery returns the translation of a packet for the backend p. It returns false if the guest could not tell
+// the packet's connection from another one.
+func (c *connectionTracker) prepareBackendDelivery(
+	now Time, p *port, header *geneve.Header, info *packet.Info, payload []byte,
+) (result translation, isDistinct bool) {
+	connection, isTracked := conntrack.IdentifyInbound(info, payload, header)
+	own := p.findFirstAddress(info.Destination)
+	if addressed := p.findBalancer(info.Destination, selectLocalService(header, info, connection)); addressed != nil && !addressed.IsPassthrough {
+		result.destination = own
+	} else if info.Destination != own {
+		return result, true
+	}
+	if result.destination.IsValid() && slices.Contains(p.Addresses, info.Source) {
+		result.source = info.Destination // The guest would drop a packet from its own address.
+		return result, true
+	}
+	return result, !isTracked || info.IsICMPError() || c.claimConnection(now, p, connection, info.Destination)
+}
+
+// deliverToBackend is the rest of deliverPacket for a port with a load balancer, through which the packet need not have come.
+func (r *receiver) deliverToBackend(now Time, p *port, header *geneve.Header, info *packet.Info, delivery Delivery, output Output) {
+	replacement, isDistinct := r.tracker.prepareBackendDelivery(now, p, header, info, delivery.Packet)
+	switch {
+	case !isDistinct:
+		r.dropOnPort(now, p, packet.DropConnectionCollision)
+		return
+	case !r.tracker.trackInbound(now, p, delivery.Packet, info, header):
+		r.dropOnPort(now, p, packet.DropFirewall)
+		return
+	case replacement.destination.IsValid():
+		r.untranslatedHeaders = append(r.untranslatedHeaders[:0], delivery.Packet[:info.PayloadOffset]...)
+		r.lastDelivered.balancerAddress = info.Destination
+		replacement.apply(delivery.Packet, info)
+	}
+	r.passToGuest(p, header, delivery, output)
+	if replacement.source.IsValid() {
+		r.lastDelivered = deliveredPacket{} // The rest of a run would get only its destination rewritten.
+	}
+}
+
+// claimConnection returns false if another connection with the same peer and ports as connection, whose local address is
+// local, has the port's first address in the guest.
+func (c *connectionTracker) claimConnection(now Time, p *port, connection conntrack.Connection, local netip.Addr) bool {
+	table, own := c.getConnections(now, p), p.findFirstAddress(local)
+	if table.Contains(now, connection) {
+		return true
+	}
+	if local != own && !table.Displace(now, connection.ReplaceLocalAddress(own)) {
+		return false
+	}
+	service := connection.GetLocalService()
+	return !slices.ContainsFunc(p.Balancers, func(other *model.Balancer) bool {
+		return other.Address != local && isTranslating(other, own, service) && !table.Displace(now, connection.ReplaceLocalAddress(other.Address))
+	})
+}
+
+// isTranslating reports whether the packets of candidate can reach the guest at service of its first address own.
+func isTranslating(candidate *model.Balancer, own netip.Addr, service geneve.Service) bool {
+	return !candidate.IsPassthrough && candidate.Address.Is4() == own.Is4() && candidate.MatchesService(service.Protocol, service.Port)
+}
+
+// findReplyTranslation returns the translation of a packet from the guest of the backend p, or nil. The packet has its
+// transport header.
+func (c *connectionTracker) findReplyTranslation(now Time, p *port, info *packet.Info, data []byte) (*translation, packet.DropReason) {
+	connection, isTracked := conntrack.IdentifyOutbound(info, data)
+	if !isTracked || info.Source != p.findFirstAddress(info.Source) {
+		return nil, packet.DropNone
+	}
+	if info.TCPFlags&(packet.TCPSyn|packet.TCPAck) == packet.TCPSyn {
+		if !c.claimConnection(now, p, connection, info.Source) {
+			return nil, packet.DropConnectionCollision
+		}
+		return nil, packet.DropNone
+	}
+	table, service := c.getConnections(now, p), connection.GetLocalService()
+	isServed := false
+	for _, candidate := range p.Balancers {
+		if !isTranslating(candidate, info.Source, service) {
+			continue
+		}
+		isServed = true
+		balanced := connection.ReplaceLocalAddress(candidate.Address)
+		if table.Contains(now, balanced) {
+			return &translation{source: candidate.Address}, packet.DropNone
+		}
+		for _, client := range p.Addresses {
+			if info.Destination == candidate.Address && table.Contains(now, balanced.ReplaceRemoteAddress(client)) {
+				return &translation{source: candidate.Address, destination: client}, packet.DropNone
+			}
+		}
+	}
+	// The client would answer a segment from the port's own address with a reset.
+	if isServed && info.Protocol == packet.ProtocolTCP && c.mayBeInTransit(now, p) && !table.Contains(now, connection) {
+		return nil, packet.DropBackendMoved
+	}
+	return nil, packet.DropNone
+}
+
+// servesPacket reports whether an outbound packet is from a service of one of the port's load balancers.
+func (p *Port) servesPacket(info *packet.Info) bool {
+	return slices.ContainsFunc(p.Balancers, func(candidate *model.Balancer) bool { return candidate.MatchesService(info.Protocol, info.SourcePort) })
+}
+
+// sendBackendRun is the rest of sendRun for a backend's packets that have their transport headers.
+func (s *sender) sendBackendRun(now Time, p *port, run [][]byte, info *packet.Info, output Output) packet.DropReason {
+	replacement, reason := s.tracker.findReplyTranslation(now, p, info, run[0])
+	switch {
+	case replacement == nil && s.tracker.holdForHandoff(now, p, run, info):
+		return packet.DropNone
+	case reason != packet.DropNone:
+		return reason
+	}
+	sentInfo := *info
+	if replacement != nil {
+		run = replacement.copyRun(run, &sentInfo)
+	}
+	traffic, reason := s.trackAndTransmit(now, p, run, &sentInfo, output)
+	if info.MoreFragments {
+		s.recordFirstFragment(now, p, info, fragmentTreatment{traffic, replacement}, output)
+	}
+	return reason
+}

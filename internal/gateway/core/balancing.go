@@ -1,0 +1,82 @@
+package core
+
+import (
+	"time"
+
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/policy"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
+)
+
+// readSelector parses the packet again, so that only the packets of load balancers pay for a selector.
+func (j *job) readSelector() policy.Selector {
+	payload := j.datagram[geneve.HeaderLength:]
+	var info packet.Info
+	_ = info.Parse(payload) // It succeeded in addJob.
+	return policy.ReadSelector(&j.header, &info, payload)
+}
+
+// computeBalancedVerdict completes computeVerdict for a path that needs a backend.
+func (g *Gateway) computeBalancedVerdict(state *model.State, tenant *model.Tenant, current *job, path *policy.Path) verdict {
+	selector := current.readSelector()
+	balancing := path.SelectBackend(&selector, state.Registry, &g.backendMarks)
+	decision, flags := path.JudgeConnection(current.request.traffic, &current.request.quoted)
+	return makeBackendVerdict(state, tenant, path, balancing, decision, flags)
+}
+
+// computeInboundBalancedVerdict completes computeInboundVerdict for an address that no port has.
+func (g *Gateway) computeInboundBalancedVerdict(state *model.State, tenant *model.Tenant, current *job) verdict {
+	r := &current.request
+	balancers := tenant.ListBalancersByAddress(r.destinationAddress)
+	if len(balancers) == 0 || !balancers[0].IsPublic() {
+		return verdict{dropReason: packet.DropNoPublicAddress}
+	}
+	mapping, peer := policy.MakeBalancerMapping(balancers[0]), r.getOutsidePeer()
+	if reason := policy.CheckOutsidePeer(state.Registry, state.Positions.Epoch, r.tenantID, &mapping, peer); reason != packet.DropNone {
+		return verdict{dropReason: reason}
+	}
+	selector := current.readSelector()
+	path, balancing := policy.ResolveInboundBalancer(tenant, r.destinationAddress, peer, &selector, state.Registry, &g.backendMarks)
+	decision, flags := path.JudgeInbound(&mapping, r.traffic, &r.quoted)
+	return makeBackendVerdict(state, tenant, &path, balancing, decision, flags)
+}
+
+func makeBackendVerdict(
+	state *model.State, tenant *model.Tenant, path *policy.Path, balancing geneve.Balancing, decision policy.Decision, flags geneve.Flags,
+) (result verdict) {
+	switch {
+	case path.Outcome != policy.Resolved:
+		result.dropReason = outcomeDropReasons[path.Outcome]
+	case flags == 0:
+		result.dropReason, result.ruleID = packet.DropFirewall, decision.RuleID
+	default:
+		result = makeHostVerdict(state, tenant, path, flags)
+		result.balancerID = path.Balancer.ID
+	}
+	result.balancing = geneve.Balanced | balancing
+	return result
+}
+
+// recordAttempt is for a permitted packet of a load balancer, before the verdict is applied.
+func (f *Forwarder) recordAttempt(now time.Time, current *job) {
+	header := &current.header
+	balancing := current.verdict.balancing
+	if balancing&geneve.Final != 0 {
+		f.Counters.FinalAttempts.Add(1)
+	}
+	refusingPortID := header.GetRefusingPortID()
+	if refusingPortID == 0 {
+		return
+	}
+	f.Counters.Refused.Add(1)
+	if current.readSelector().IsOpening {
+		f.gateway.backendMarks.recordRefusal(now, header.TenantID, current.verdict.balancerID, refusingPortID)
+	}
+	if balancing.GetAttempt() < header.Balancing.GetAttempt() {
+		// The attempts start again, so only the hops bound them. At the limit, this backend must take the packet.
+		if !header.AddHop() || header.HopCount == geneve.MaxHopCount {
+			current.verdict.balancing |= geneve.Final
+		}
+	}
+}

@@ -1,0 +1,273 @@
+package policy
+
+// A gateway keeps no state of a flow. It ranks the backends by a hash of the flow, and a backend's host that does not take the
+// packet sends it back for the next one. See journal/decisions/load-balancers.md.
+
+import (
+	"net/netip"
+	"slices"
+
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/external"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
+)
+
+// BackendHealth is what a gateway has learned about a backend. It is not part of a version.
+type BackendHealth uint8
+
+// Values of BackendHealth.
+const (
+	BackendAvailable BackendHealth = iota
+	// BackendUnhealthy gets no new connections, but may have earlier ones.
+	BackendUnhealthy
+	// BackendSilent is on a host that does not answer.
+	BackendSilent
+)
+
+// HealthView gives the health of backends.
+type HealthView interface {
+	GetBackendHealth(balancerID uint64, backend model.Port) BackendHealth
+}
+
+// SelectBackend completes a path whose Outcome is NeedsBackend, and returns the packet's Balancing. The Outcome becomes NoPort
+// if no load balancer has the service. registry and health may be nil. It does not allocate.
+func (p *Path) SelectBackend(selector *Selector, registry *model.Registry, health HealthView) geneve.Balancing {
+	if !p.SelectBalancer(selector.Service) {
+		return 0
+	}
+	ranking := backendRanking{tenant: p.tenant, balancer: p.Balancer, flowHash: selector.FlowHash, registry: registry, health: health}
+	if pinned, exists := p.tenant.Port(selector.PinnedPortID); exists && pinned.CanServe(p.Balancer) {
+		if balancing := ranking.judgePin(selector, pinned); balancing != 0 {
+			p.setBackend(pinned)
+			return balancing
+		}
+	}
+	backend, balancing := ranking.selectCandidate(selector)
+	p.setBackend(backend)
+	return balancing
+}
+
+// SelectBalancer is the first step of SelectBackend. It sets Balancer, or else the Outcome NoPort and returns false.
+func (p *Path) SelectBalancer(service Service) bool {
+	if p.Route.ID != 0 {
+		return true // A next hop takes every service.
+	}
+	for _, candidate := range p.tenant.ListBalancersByAddress(p.destinationAddress) {
+		if candidate.MatchesService(service.Protocol, service.Port) {
+			p.Balancer = candidate
+			return true
+		}
+	}
+	p.Outcome = NoPort
+	return false
+}
+
+// UseBackend completes a path whose Outcome is NeedsBackend with a given port, if that is a backend of Balancer. Without a
+// Balancer, any one with the destination address will do. Otherwise the Outcome becomes NoBackend.
+func (p *Path) UseBackend(portID uint64) {
+	backend, exists := p.tenant.Port(portID)
+	if exists && p.Balancer == nil {
+		p.Balancer = findServedBalancer(p.tenant, backend, p.destinationAddress)
+	}
+	if !exists || p.Balancer == nil || !backend.CanServe(p.Balancer) {
+		backend = model.Port{}
+	}
+	p.setBackend(backend)
+}
+
+func (p *Path) setBackend(backend model.Port) {
+	p.Destination = backend
+	switch {
+	case !backend.Exists():
+		p.Outcome = NoBackend
+	case backend.HostID() == 0:
+		p.Outcome = DestinationUnbound
+	default:
+		p.Outcome = Resolved
+	}
+}
+
+// ResolvePinned is Resolve for a packet that is pinned to backendPortID, in case it goes to a load balancer.
+func ResolvePinned(tenant *model.Tenant, sourcePortID uint64, sourceAddress, destinationAddress netip.Addr, backendPortID uint64) Path {
+	path := Resolve(tenant, sourcePortID, sourceAddress, destinationAddress)
+	if path.Outcome == NeedsBackend {
+		path.UseBackend(backendPortID)
+	}
+	return path
+}
+
+// findServedBalancer returns a load balancer with address of which port is a backend, or nil.
+func findServedBalancer(tenant *model.Tenant, port model.Port, address netip.Addr) *model.Balancer {
+	for _, candidate := range tenant.ListBalancersByAddress(address) {
+		if port.CanServe(candidate) {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// findDestinationOfBackend is findDestination for a backend that sends from its load balancer's address.
+func (p *Path) findDestinationOfBackend() Outcome {
+	_, p.isSourceInternal = p.tenant.SubnetOf(p.sourceAddress)
+	outcome := p.findDestination()
+	if !p.isSourceInternal && !p.IsOutbound() && !p.Source.IPForwarding() {
+		// A port would take the packet for one from the outside.
+		p.Destination = model.Port{}
+		return SpoofedSource
+	}
+	return outcome
+}
+
+// MakeBalancerMapping returns the mapping of a public load balancer's address, which a gateway does not rewrite.
+func MakeBalancerMapping(balancer *model.Balancer) external.Mapping {
+	return external.Mapping{
+		PublicAddressID: balancer.PublicAddressID, ReservationID: balancer.ReservationID, Public: balancer.Address, Private: balancer.Address,
+	}
+}
+
+// ResolveInboundBalancer is ResolveInbound for a public load balancer. It also returns the packet's Balancing.
+func ResolveInboundBalancer(
+	tenant *model.Tenant, address, peer netip.Addr, selector *Selector, registry *model.Registry, health HealthView,
+) (Path, geneve.Balancing) {
+	selection := Path{Outcome: NeedsBackend, tenant: tenant, destinationAddress: address}
+	balancing := selection.SelectBackend(selector, registry, health)
+	if selection.Outcome != Resolved {
+		return selection, 0
+	}
+	mapping := MakeBalancerMapping(selection.Balancer)
+	path := ResolveInbound(tenant, selection.Destination.ID(), &mapping, peer)
+	path.Balancer = selection.Balancer
+	return path, balancing
+}
+
+// backendClass orders the backends for a packet that must be delivered somewhere.
+type backendClass uint8
+
+const (
+	classAvailable backendClass = iota
+	classUnhealthy
+	classDraining
+	classSilent
+	// classAbsent cannot receive a packet.
+	classAbsent
+)
+
+type rankedBackend struct {
+	score uint64
+	port  model.Port
+}
+
+// rankedList has the backends of one class with the highest scores, in descending order.
+type rankedList struct {
+	backends [geneve.FinalAttempt]rankedBackend
+	length   int
+}
+
+func (l *rankedList) admits(score uint64, maxLength int) bool {
+	return l.length < maxLength || score > l.backends[l.length-1].score
+}
+
+func (l *rankedList) insert(added rankedBackend, maxLength int) {
+	if !l.admits(added.score, maxLength) {
+		return
+	}
+	l.length = min(l.length+1, maxLength)
+	index := l.length - 1
+	for ; index > 0 && l.backends[index-1].score < added.score; index-- {
+		l.backends[index] = l.backends[index-1]
+	}
+	l.backends[index] = added
+}
+
+// backendRanking is the rendezvous hashing of one flow.
+type backendRanking struct {
+	tenant   *model.Tenant
+	balancer *model.Balancer
+	flowHash uint64
+	registry *model.Registry
+	health   HealthView
+}
+
+func (r *backendRanking) classify(backend model.Port) backendClass {
+	if !backend.Exists() || backend.HostID() == 0 || !backend.CanServe(r.balancer) || r.registry != nil && r.registry.IsFenced(backend.HostID()) {
+		return classAbsent
+	}
+	health := BackendAvailable
+	if r.health != nil {
+		health = r.health.GetBackendHealth(r.balancer.ID, backend)
+	}
+	switch {
+	case health == BackendSilent:
+		return classSilent
+	case health == BackendUnhealthy:
+		return classUnhealthy
+	case backend.IsDraining():
+		return classDraining
+	}
+	return classAvailable
+}
+
+// rankBackends fills each list with up to maxLength backends. With onlyAvailable, only that list is complete, and a backend
+// that cannot enter it costs no lookup.
+func (r *backendRanking) rankBackends(lists *[classAbsent]rankedList, maxLength int, onlyAvailable bool) {
+	for _, portID := range r.tenant.ListBackendIDs(r.balancer) {
+		score := mixBits(r.flowHash ^ portID)
+		if onlyAvailable && !lists[classAvailable].admits(score, maxLength) {
+			continue
+		}
+		backend, _ := r.tenant.Port(portID)
+		if class := r.classify(backend); class != classAbsent {
+			lists[class].insert(rankedBackend{score, backend}, maxLength)
+		}
+	}
+}
+
+// judgePin returns the Balancing of a packet that follows its pin, or 0. Nothing but TCP's own timeouts ends a connection to a
+// failed backend, but a flow of another protocol would stay there for as long as its client sends.
+func (r *backendRanking) judgePin(selector *Selector, pinned model.Port) geneve.Balancing {
+	const honored = geneve.Balanced | geneve.Pinned
+	class := r.classify(pinned)
+	switch {
+	case selector.IsFinal && class != classAbsent:
+		return honored | geneve.Final
+	case selector.Service.Protocol == packet.ProtocolTCP && !selector.IsOpening, class == classAvailable, class == classDraining:
+		return honored
+	case class == classUnhealthy:
+		var lists [classAbsent]rankedList
+		if r.rankBackends(&lists, 1, true); lists[classAvailable].length == 0 {
+			return honored | geneve.Final
+		}
+	}
+	return 0
+}
+
+// selectCandidate returns the backend of the selector's attempt, which does not exist if there is none at all.
+//
+// An opening tries only the available backends. Any other packet may belong to a backend that has since become unhealthy or
+// draining, so it takes the three classes in turn: however large one of them is, it hides no other.
+func (r *backendRanking) selectCandidate(selector *Selector) (model.Port, geneve.Balancing) {
+	attempt := int(selector.Attempt)
+	var lists [classAbsent]rankedList
+	// Without an available backend, the other lists are complete in any case.
+	r.rankBackends(&lists, min(attempt+1, geneve.FinalAttempt), selector.IsOpening || attempt == 0)
+	candidates := make([]model.Port, 0, classSilent*geneve.FinalAttempt)
+	for index := range min(attempt+1, geneve.FinalAttempt) {
+		for class := range classSilent {
+			if index < lists[class].length && (class == classAvailable || !selector.IsOpening) {
+				candidates = append(candidates, lists[class].backends[index].port)
+			}
+		}
+	}
+	if attempt > 0 && (attempt > len(candidates) || candidates[attempt-1].ID() != selector.RefusingPortID) {
+		attempt = 0 // The order has changed since the previous attempt, so the packet could miss its backend.
+	}
+	if attempt < min(len(candidates), geneve.FinalAttempt) {
+		return candidates[attempt], geneve.Balanced | geneve.Balancing(attempt)
+	}
+	class := slices.IndexFunc(lists[:], func(list rankedList) bool { return list.length > 0 })
+	if class < 0 {
+		return model.Port{}, 0
+	}
+	return lists[class].backends[0].port, geneve.Balanced | geneve.Final | geneve.Balancing(attempt)
+}

@@ -1,0 +1,51 @@
+package geneve
+
+// Balancing is the state of a packet whose destination port is a backend of a load balancer. Any value but 0 has Balanced,
+// and selects format 2. The low four bits are the attempt.
+type Balancing uint8
+
+// Bits of Balancing.
+const (
+	// Balanced lets the destination host refuse the packet, which then goes to the next backend.
+	Balanced Balancing = 0x40
+	// Final forbids a refusal.
+	Final Balancing = 0x20
+	// Pinned says that the connection is known to belong to Destination.PortID.
+	Pinned Balancing = 0x10
+
+	// FinalAttempt is the highest attempt, which always has Final.
+	FinalAttempt = 15
+)
+
+// GetAttempt returns the number of backends that have refused the packet.
+func (b Balancing) GetAttempt() uint8 { return uint8(b & FinalAttempt) }
+
+// GetPinnedPortID returns the backend that the packet asks for, or 0. A source host names it without a generation and in
+// format 1, because it cannot tell a load balancer from a router. Other destinations ignore it.
+func (header *Header) GetPinnedPortID() uint64 {
+	switch {
+	case header.Balancing&Pinned != 0, header.Balancing == 0 && header.Destination.Generation == 0 && header.Destination.PortID != 0:
+		return header.Destination.PortID
+	case header.Balancing == 0 && header.Flags&FlagReply != 0: // An agent of feature version 4 sets no pin.
+		return header.OpenerPortID
+	}
+	return 0
+}
+
+// Refuse turns the header of a balanced packet from a gateway into that of the packet's refusal. It takes back the gateway's
+// hop, because the attempt bounds the refusals.
+func (header *Header) Refuse() {
+	header.Balancing = Balanced | Balancing(min(header.Balancing.GetAttempt()+1, FinalAttempt))
+	header.Destination.Generation = 0
+	header.Flags &^= VerdictFlags | FlagConfirm | FlagReturned
+	header.Token, header.GatewayToken = 0, 0
+	header.HopCount = max(header.HopCount, 1) - 1
+}
+
+// GetRefusingPortID returns the backend whose host has called Refuse, or 0.
+func (header *Header) GetRefusingPortID() uint64 {
+	if header.Balancing&(Balanced|Pinned) == Balanced && header.Destination.Generation == 0 {
+		return header.Destination.PortID
+	}
+	return 0
+}
