@@ -19,10 +19,18 @@ func estimateOverflowBytes(port Port) int {
 }
 
 // EstimateBytes returns about the memory of the shard's tenants. It visits each of them.
-func (s *Shard) EstimateBytes() int {
+func (s *Shard) EstimateBytes() int { return s.EstimateBytesInSteps(func() {}) }
+
+// EstimateBytesInSteps is EstimateBytes, and calls yield after each page of tenants. The shard may change during that call.
+func (s *Shard) EstimateBytesInSteps(yield func()) int {
 	byteCount := s.PortCount()*portBytes + s.ports.overflowByteCount + s.ports.labels.estimateBytes()
-	for tenant := range s.Tenants() {
-		byteCount += tenantBytes + tenant.estimateTableBytes() + tenant.rules.EstimateBytes()
+	for index := 0; index < len(s.tenants.records.pages); index++ {
+		for _, tenant := range s.tenants.records.pages[index] {
+			if tenant != nil {
+				byteCount += tenantBytes + tenant.estimateTableBytes() + tenant.rules.EstimateBytes()
+			}
+		}
+		yield()
 	}
 	return byteCount
 }

@@ -203,7 +203,10 @@ func (f *Follower) getInfo() *feedv1.MemberInfo {
 	info := f.config.GetInfo()
 	f.RLock()
 	defer f.RUnlock()
-	info.ReplicaMib = f.size.updateEstimate(f.State)
+	info.ReplicaMib = f.size.updateEstimate(f.State, func() {
+		f.RUnlock()
+		f.RLock()
+	})
 	return info
 }
 

@@ -14,7 +14,8 @@ type sizeEstimator struct {
 }
 
 // updateEstimate visits the next shards of state and those that a snapshot has loaded, and returns the size of all in MiB.
-func (e *sizeEstimator) updateEstimate(state *model.State) uint32 {
+// It calls yieldLock often, because a shard of a region has 33,000 tenants, and a waiting writer blocks the packets' readers.
+func (e *sizeEstimator) updateEstimate(state *model.State, yieldLock func()) uint32 {
 	if len(e.byteCounts) != len(state.Shards) {
 		e.byteCounts = make([]int, len(state.Shards))
 		e.measuredShards = make([]*model.Shard, len(state.Shards))
@@ -24,7 +25,7 @@ func (e *sizeEstimator) updateEstimate(state *model.State) uint32 {
 	for index, shard := range state.Shards {
 		if shard != nil && (index%sizeStepCount == e.stepIndex || shard != e.measuredShards[index]) {
 			e.measuredShards[index] = shard
-			e.byteCounts[index] = shard.EstimateBytes()
+			e.byteCounts[index] = shard.EstimateBytesInSteps(yieldLock)
 		}
 		totalByteCount += e.byteCounts[index]
 	}
