@@ -127,6 +127,7 @@ func (d *Datapath) WaitForFlush(ctx context.Context) error {
 // Statistics are the sums over all workers. The packet counts are those of core.Counters.
 type Statistics struct {
 	Received, Forwarded, ForwardedBytes, Returned, Held, Passed, Answered, Inbound, Outbound uint64
+	Refused, FinalAttempts                                                                   uint64
 	NameAnswers                                                                              [namequery.StatusCount]uint64
 	// BusyTime is the time that workers did not spend waiting for packets.
 	BusyTime time.Duration
@@ -145,6 +146,8 @@ func (d *Datapath) GetStatistics() (sum Statistics) {
 		sum.Held += counters.Held.Load()
 		sum.Passed += counters.Passed.Load()
 		sum.Answered += counters.Answered.Load()
+		sum.Refused += counters.Refused.Load()
+		sum.FinalAttempts += counters.FinalAttempts.Load()
 		sum.Inbound += counters.Inbound.Load()
 		sum.Outbound += counters.Outbound.Load()
 		for status := range sum.NameAnswers {

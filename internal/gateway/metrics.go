@@ -14,7 +14,7 @@ func describeMetric(name, help string, labels ...string) *prometheus.Desc {
 var (
 	packetsMetric = describeMetric("packets_total",
 		"Packets by event: received, forwarded, returned (by a host), held, passed (to a peer), answered (probes), "+
-			"inbound and outbound (through the uplink).", "event")
+			"inbound and outbound (through the uplink), refused (by a backend), final_attempt (accepted by no backend).", "event")
 	bytesMetric      = describeMetric("forwarded_bytes_total", "Bytes of tenant IP packets sent to hosts.")
 	dropsMetric      = describeMetric("dropped_packets_total", "Dropped packets by reason.", "reason")
 	busyMetric       = describeMetric("worker_busy_seconds_total", "Time that workers spent on packets.")
@@ -47,7 +47,7 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	for event, count := range map[string]uint64{
 		"received": statistics.Received, "forwarded": statistics.Forwarded, "returned": statistics.Returned,
 		"held": statistics.Held, "passed": statistics.Passed, "answered": statistics.Answered,
-		"inbound": statistics.Inbound, "outbound": statistics.Outbound,
+		"inbound": statistics.Inbound, "outbound": statistics.Outbound, "refused": statistics.Refused, "final_attempt": statistics.FinalAttempts,
 	} {
 		metrics <- prometheus.MustNewConstMetric(packetsMetric, prometheus.CounterValue, float64(count), event)
 	}

@@ -170,6 +170,15 @@ func (r *receiver) receiveBalanced(
 	return false, true
 }
 
+// admitsDirectPacket reports whether p takes a packet that its direct rule permits. The rule knows neither the services of a
+// load balancer nor the port's health.
+func (r *receiver) admitsDirectPacket(now Time, p *port, header *geneve.Header, info *packet.Info, payload []byte) bool {
+	if header.Balancing == 0 {
+		return !slices.ContainsFunc(p.Balancers, func(candidate *model.Balancer) bool { return candidate.Address == info.Destination })
+	}
+	return r.admitToBackend(now, p, header, info, payload) == admissionAccept
+}
+
 // translation has the addresses that replace those of a packet. One that is invalid stays. The zero value changes nothing.
 type translation struct{ source, destination netip.Addr }
 

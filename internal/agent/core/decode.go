@@ -149,7 +149,7 @@ func decodeRule(message *sessionv1.DirectRule, added, held permissionSets) (rule
 
 func decodeFlowKey(message *sessionv1.FlowKey) (portFlow, error) {
 	key, err := sessioncodec.DecodeFlowKey(message)
-	return portFlow{key.PortID, flowKey{key.Local, key.Remote}}, err
+	return portFlow{key.PortID, flowKey{key.Local, key.Remote, key.BackendPortID}}, err
 }
 
 func decodeKeyRing(message *sessionv1.PacketKeys, cache *geneve.KeyRingCache) (*geneve.KeyRing, error) {

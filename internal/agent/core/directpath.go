@@ -146,7 +146,7 @@ func (ps *pathSelector) receivePathMessage(now Time, header *geneve.Header, body
 	if p == nil {
 		return
 	}
-	rule := p.rules.findClosest(message.key)
+	rule := p.rules.findClosest(message.key, header.Source.PortID)
 	if rule == nil {
 		if message.flags&pathSolicit != 0 {
 			ps.report.addPeerRequest(now, portFlow{p.ID, message.key}, header.Source.PortID, message.bytesPerSecond)

@@ -105,23 +105,26 @@ func (t *meterTable) removeEmpty(now Time, settings *sessionv1.Settings) {
 
 func (t *meterTable) getReportedRate(key addressPair) uint64 { return t.buckets.Get(key).reportedRate }
 
-// meterPacket meters an outbound packet that matches no direct rule, and reports its flow if that is heavy.
-func (o *offloader) meterPacket(now Time, p *port, info *packet.Info, services servicePair, length int) {
+// meterPacket meters an outbound packet that matches no direct rule, and reports its flow if that is heavy. The backends
+// of a load balancer share one meter, so the reports name each in proportion to its traffic.
+func (o *offloader) meterPacket(now Time, p *port, info *packet.Info, pinnedPortID uint64, services servicePair, length int) {
 	if o.settings.GetReportBytesPerSecond() == 0 {
 		return
 	}
 	o.scheduleSweep(now)
 	key := makeAddressPair(info.Source, info.Destination)
+	reportFlow := func(kind sessionv1.FlowReport_Kind, rate uint64) {
+		flow := portFlow{p.ID, makeExactKey(info.Source, info.Destination)}
+		o.report.setFlow(pendingFlowKey{flow, kind, pinnedPortID}, flowMeasurement{rate, services})
+	}
 	if rate := p.meters.addPacket(now, key, length, o.settings); rate != 0 {
-		o.report.addFlow(sessionv1.FlowReport_KIND_UNSPECIFIED, p.ID, makeExactKey(info.Source, info.Destination),
-			flowMeasurement{rate, services})
+		reportFlow(sessionv1.FlowReport_KIND_UNSPECIFIED, rate)
 	}
 	if slices.ContainsFunc(p.Subnets, func(subnet netip.Prefix) bool { return subnet.Contains(info.Destination) }) {
 		return
 	}
 	if rate := p.meters.addPacket(now, addressPair{local: key.local}, length, o.settings); rate != 0 {
-		o.report.addFlow(sessionv1.FlowReport_KIND_ROUTED_TOTAL, p.ID, makeExactKey(info.Source, info.Destination),
-			flowMeasurement{rate, services})
+		reportFlow(sessionv1.FlowReport_KIND_ROUTED_TOTAL, rate)
 	}
 }
 

@@ -211,7 +211,7 @@ func (r *receiver) receiveFromGateway(now Time, gateway netip.AddrPort, header *
 	if hasUnknownOpener(header) && !r.judgeUnknownOpener(now, p, header, &info, payload, output) {
 		return true
 	}
-	if rule := p.rules.findByAddress(info.Destination, info.Source); rule != nil {
+	if rule := p.rules.findByAddress(info.Destination, info.Source, header.Source.PortID); rule != nil {
 		rule.receivedBytes += uint64(len(payload))
 		r.lastDelivered.rule = rule
 	}
@@ -248,7 +248,7 @@ func (r *receiver) receiveDirect(now Time, source netip.AddrPort, header *geneve
 	var rule *directRule
 	p := r.findDestination(header)
 	if p != nil {
-		rule = p.rules.findByAddress(info.Destination, info.Source)
+		rule = p.rules.findByAddress(info.Destination, info.Source, header.Source.PortID)
 	}
 	isConfirmRequested := header.Flags&geneve.FlagConfirm != 0
 	traffic := policy.ReadTraffic(header)
@@ -261,7 +261,8 @@ func (r *receiver) receiveDirect(now Time, source netip.AddrPort, header *geneve
 		header.Flags &^= geneve.FlagConfirm // The request has been answered.
 		return false
 	}
-	if isPathAccepted && r.checkCoverage(now, rule, traffic) && rule.inbound.Permits(traffic, p.ID) {
+	if isPathAccepted && r.checkCoverage(now, rule, traffic) && rule.inbound.Permits(traffic, p.ID) &&
+		(header.Balancing == 0 && len(p.Balancers) == 0 || r.admitsDirectPacket(now, p, header, &info, payload)) {
 		if rule.inbound.DeniesOpening(traffic) {
 			header.Flags |= geneve.FlagOpeningDenied
 		}

@@ -118,7 +118,7 @@ func (ps *pathSelector) receiveRelayedMessage(now Time, header *geneve.Header, b
 	if p == nil {
 		return
 	}
-	rule := p.rules.findByKey(message.key)
+	rule := p.rules.findByMessage(message.key, header.Source.PortID)
 	requestedAt, isRecent := findRequestTime(now, peerAddress, message.confirmedToken)
 	if rule == nil || !isRecent || requestedAt != rule.relay.probedAt {
 		return

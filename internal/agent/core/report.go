@@ -35,8 +35,7 @@ type portFlow struct {
 
 type pendingFlowKey struct {
 	portFlow
-	kind sessionv1.FlowReport_Kind
-	// peerPortID is set for KIND_PEER_REQUEST only.
+	kind       sessionv1.FlowReport_Kind
 	peerPortID uint64
 }
 
@@ -296,5 +295,5 @@ func (s *synchronizer) sumPortDigests() []uint64 {
 }
 
 func encodeFlowKey(portID uint64, key flowKey) *sessionv1.FlowKey {
-	return sessioncodec.FlowKey{PortID: portID, Local: key.local, Remote: key.remote}.Encode()
+	return sessioncodec.FlowKey{PortID: portID, Local: key.local, Remote: key.remote, BackendPortID: key.backendPortID}.Encode()
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"iter"
 	"net/netip"
 	"slices"
@@ -14,10 +15,12 @@ import (
 // flowKey names the traffic between a range of a port's addresses and a remote range.
 type flowKey struct {
 	local, remote netip.Prefix
+	// backendPortID is 0 unless the key matches only the connections that are pinned to that port.
+	backendPortID uint64
 }
 
 func makeExactKey(local, remote netip.Addr) flowKey {
-	return flowKey{netip.PrefixFrom(local, local.BitLen()), netip.PrefixFrom(remote, remote.BitLen())}
+	return flowKey{local: netip.PrefixFrom(local, local.BitLen()), remote: netip.PrefixFrom(remote, remote.BitLen())}
 }
 
 func (k flowKey) isExact() bool { return k.local.IsSingleIP() && k.remote.IsSingleIP() }
@@ -25,6 +28,14 @@ func (k flowKey) isExact() bool { return k.local.IsSingleIP() && k.remote.IsSing
 func (k flowKey) getAddressPair() addressPair {
 	return makeAddressPair(k.local.Addr(), k.remote.Addr())
 }
+
+// pinnedPair is an exact flowKey with a backend.
+type pinnedPair struct {
+	addressPair
+	backendPortID uint64
+}
+
+func (k flowKey) getPinnedPair() pinnedPair { return pinnedPair{k.getAddressPair(), k.backendPortID} }
 
 func (k flowKey) getSpecificity() int { return k.local.Bits() + k.remote.Bits() }
 
@@ -69,19 +80,27 @@ func (r *directRule) acceptsFrom(source geneve.Binding) bool {
 // ruleTable holds the direct rules of one port.
 type ruleTable struct {
 	exact densemap.Map[addressPair, *directRule]
+	// pinned is nil until the port has had an exact rule with a backend.
+	pinned *densemap.Map[pinnedPair, *directRule]
 	// ranged holds the rules for routes, with the longest prefixes first. A port has few, so they are searched linearly.
 	ranged []*directRule
 }
 
-// findByAddress returns the most specific rule that covers both addresses, or nil.
-func (t *ruleTable) findByAddress(local, remote netip.Addr) *directRule {
+// findByAddress returns the most specific rule that covers both addresses, or nil. peerPortID is the pin of a sent packet, or the
+// source of a received one.
+func (t *ruleTable) findByAddress(local, remote netip.Addr, peerPortID uint64) *directRule {
+	if t.pinned != nil {
+		if rule := t.pinned.Get(pinnedPair{makeAddressPair(local, remote), peerPortID}); rule != nil {
+			return rule
+		}
+	}
 	if t.exact.Len() > 0 {
 		if rule := t.exact.Get(makeAddressPair(local, remote)); rule != nil {
 			return rule
 		}
 	}
 	for _, rule := range t.ranged {
-		if rule.key.remote.Contains(remote) && rule.key.local.Contains(local) {
+		if rule.key.remote.Contains(remote) && rule.key.local.Contains(local) && (rule.key.backendPortID == 0 || rule.key.backendPortID == peerPortID) {
 			return rule
 		}
 	}
@@ -90,8 +109,11 @@ func (t *ruleTable) findByAddress(local, remote netip.Addr) *directRule {
 
 // findByKey returns the rule with exactly this key, or nil.
 func (t *ruleTable) findByKey(key flowKey) *directRule {
-	if key.isExact() {
+	switch {
+	case key.isExact() && key.backendPortID == 0:
 		return t.exact.Get(key.getAddressPair())
+	case key.isExact() && t.pinned != nil:
+		return t.pinned.Get(key.getPinnedPair())
 	}
 	if index := slices.IndexFunc(t.ranged, func(rule *directRule) bool { return rule.key == key }); index >= 0 {
 		return t.ranged[index]
@@ -99,16 +121,28 @@ func (t *ruleTable) findByKey(key flowKey) *directRule {
 	return nil
 }
 
+// findByMessage returns the rule with the key of a pathMessage from peerPortID, which omits the backend, or nil.
+func (t *ruleTable) findByMessage(key flowKey, peerPortID uint64) *directRule {
+	return cmp.Or(t.findByKey(flowKey{key.local, key.remote, peerPortID}), t.findByKey(key))
+}
+
 // findClosest returns the rule with this key, or else one that covers its first addresses, or nil. The two hosts of a
 // flow can hold different prefixes while one of them lags.
-func (t *ruleTable) findClosest(key flowKey) *directRule {
-	if rule := t.findByKey(key); rule != nil {
+func (t *ruleTable) findClosest(key flowKey, peerPortID uint64) *directRule {
+	if rule := t.findByMessage(key, peerPortID); rule != nil {
 		return rule
 	}
-	return t.findByAddress(key.local.Addr(), key.remote.Addr())
+	return t.findByAddress(key.local.Addr(), key.remote.Addr(), peerPortID)
 }
 
 func (t *ruleTable) insert(rule *directRule) {
+	if rule.key.isExact() && rule.key.backendPortID != 0 {
+		if t.pinned == nil {
+			t.pinned = new(densemap.Map[pinnedPair, *directRule])
+		}
+		t.pinned.Set(rule.key.getPinnedPair(), rule)
+		return
+	}
 	if rule.key.isExact() {
 		t.exact.Set(rule.key.getAddressPair(), rule)
 		return
@@ -118,6 +152,10 @@ func (t *ruleTable) insert(rule *directRule) {
 }
 
 func (t *ruleTable) remove(rule *directRule) {
+	if rule.key.isExact() && rule.key.backendPortID != 0 {
+		t.pinned.Delete(rule.key.getPinnedPair())
+		return
+	}
 	if rule.key.isExact() {
 		t.exact.Delete(rule.key.getAddressPair())
 		return
@@ -131,6 +169,13 @@ func (t *ruleTable) all() iter.Seq[*directRule] {
 		for _, entry := range t.exact.Entries() {
 			if !yield(entry.Value) {
 				return
+			}
+		}
+		if t.pinned != nil {
+			for _, entry := range t.pinned.Entries() {
+				if !yield(entry.Value) {
+					return
+				}
 			}
 		}
 		slices.Values(t.ranged)(yield)

@@ -146,8 +146,8 @@ func (s *sender) transmit(
 	}
 	p.counters.events[counterSentBytes] += uint64(byteCount)
 	judged := policy.ReadTraffic(&header)
-	if rule := p.rules.findByAddress(info.Source, info.Destination); rule == nil {
-		s.offloader.meterPacket(now, p, info, makeServicePair(judged), byteCount)
+	if rule := p.rules.findByAddress(info.Source, info.Destination, traffic.PinnedPortID); rule == nil {
+		s.offloader.meterPacket(now, p, info, traffic.PinnedPortID, makeServicePair(judged), byteCount)
 	} else {
 		rule.sentBytes += uint64(byteCount)
 		// A routed packet whose TTL runs out is left to a gateway, which counts it.
@@ -170,6 +170,9 @@ func (s *sender) transmit(
 func (s *sender) transmitDirect(p *port, rule *directRule, header *geneve.Header, run [][]byte, output Output) {
 	header.Destination = rule.peer
 	header.Flags |= geneve.FlagDirect
+	if rule.key.backendPortID != 0 {
+		header.Balancing = geneve.Balanced | geneve.Pinned
+	}
 	if rule.isRouted {
 		header.Flags |= geneve.FlagRouted
 	}

@@ -104,7 +104,7 @@ func (m *Machine) Status() Status {
 	slices.SortFunc(status.Tenants, func(a, b TenantStatus) int { return cmp.Compare(a.TenantID, b.TenantID) })
 	slices.SortFunc(status.Ports, func(a, b PortStatus) int { return cmp.Compare(a.ID, b.ID) })
 	slices.SortFunc(status.DirectRules, func(a, b DirectRuleStatus) int {
-		return cmp.Or(cmp.Compare(a.PortID, b.PortID), a.Local.Compare(b.Local), a.Remote.Compare(b.Remote))
+		return cmp.Or(cmp.Compare(a.PortID, b.PortID), a.Local.Compare(b.Local), a.Remote.Compare(b.Remote), cmp.Compare(a.PeerPortID, b.PeerPortID))
 	})
 	return status
 }

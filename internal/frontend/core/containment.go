@@ -4,8 +4,6 @@ package core
 // the least: a port is not bound, and a direct rule does not resolve.
 
 import (
-	"net/netip"
-
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/frontend/offload"
@@ -22,11 +20,11 @@ func (f *Frontend) encodePortContained(port model.Port) (message *sessionv1.Port
 	return message
 }
 
-// findPeer returns the port that receives a reported flow, and the widest remote prefix that one rule can cover.
-// The port's ID is 0 if the flow cannot be offloaded.
-func (r *ruleResolver) findPeer(tenantID uint64, key offload.Key, kind sessionv1.FlowReport_Kind) (scope netip.Prefix, portID uint64) {
-	r.state.Failures.Run(containment.StageRule, tenantID, func() { scope, portID = r.computePeer(tenantID, key, kind) })
-	return scope, portID
+// findPeer returns the port at the other end of a reported flow, and the key of the widest rule for it. The port's ID is 0 if
+// the flow cannot be offloaded.
+func (r *ruleResolver) findPeer(tenantID uint64, key offload.Key, report *sessionv1.FlowReport) (ruleKey offload.Key, portID uint64) {
+	r.state.Failures.Run(containment.StageRule, tenantID, func() { ruleKey, portID = r.computePeer(tenantID, key, report) })
+	return ruleKey, portID
 }
 
 // resolve returns the direct rule for key between a binding that the session's host holds and peerPortID. isResolved

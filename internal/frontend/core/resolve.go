@@ -6,6 +6,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/network/netipcodec"
 )
@@ -52,16 +53,29 @@ type ruleResolver struct {
 }
 
 // computePeer is findPeer without containment.
-func (r *ruleResolver) computePeer(tenantID uint64, key offload.Key, kind sessionv1.FlowReport_Kind) (netip.Prefix, uint64) {
+func (r *ruleResolver) computePeer(tenantID uint64, key offload.Key, report *sessionv1.FlowReport) (offload.Key, uint64) {
 	tenant := r.state.GetTenant(tenantID)
 	if tenant == nil {
-		return netip.Prefix{}, 0
+		return offload.Key{}, 0
 	}
-	path := policy.Resolve(tenant, key.PortID, key.Local.Addr(), key.Remote.Addr())
-	if path.Outcome != policy.Resolved || path.IsOutbound() || kind == sessionv1.FlowReport_KIND_ROUTED_TOTAL && path.Route.ID == 0 {
-		return netip.Prefix{}, 0
+	path := policy.ResolvePinned(tenant, key.PortID, key.Local.Addr(), key.Remote.Addr(), report.PeerPortId)
+	key.BackendPortID = getBackendPortID(&path)
+	if report.Kind == sessionv1.FlowReport_KIND_PEER_REQUEST {
+		return key, report.PeerPortId
 	}
-	return path.Scope(), path.Destination.ID()
+	if path.Outcome != policy.Resolved || path.IsOutbound() || report.Kind == sessionv1.FlowReport_KIND_ROUTED_TOTAL && path.Route.ID == 0 {
+		return offload.Key{}, 0
+	}
+	key.Remote = path.Scope()
+	return key, path.Destination.ID()
+}
+
+// getBackendPortID returns the offload.Key.BackendPortID of a path of policy.ResolvePinned.
+func getBackendPortID(path *policy.Path) uint64 {
+	if path.Balancer == nil || !path.Destination.Exists() {
+		return 0
+	}
+	return path.Destination.ID()
 }
 
 // computeRule is resolve without containment.
@@ -82,14 +96,18 @@ func (r *ruleResolver) computeRule(
 	if !hasPeerHost || peerHost.Fenced {
 		return result, dependency, false
 	}
-	outboundPath := policy.Resolve(tenant, key.PortID, key.Local.Addr(), key.Remote.Addr())
+	outboundPath := policy.ResolvePinned(tenant, key.PortID, key.Local.Addr(), key.Remote.Addr(), peerPortID)
+	// Without the backend in its key, or on an agent that ignores it, a rule would take the other backends' connections.
+	if key.BackendPortID != getBackendPortID(&outboundPath) || key.BackendPortID != 0 && session.getAgentVersion() < feature.Balancing.Version {
+		return result, dependency, false
+	}
 	// A key has one peer. A rule for inbound packets alone would keep the outbound flow from being offloaded to another
 	// port that receives it, or that may take the free address later.
 	hasOtherReceiver := outboundPath.Destination.Exists() && outboundPath.Destination.ID() != peerPortID
-	if hasOtherReceiver || outboundPath.Outcome == policy.NoPort {
+	if hasOtherReceiver || outboundPath.Outcome == policy.NoPort || outboundPath.Outcome == policy.NoBackend {
 		return result, dependency, false
 	}
-	inboundPath := policy.Resolve(tenant, peerPortID, key.Remote.Addr(), key.Local.Addr())
+	inboundPath := policy.ResolvePinned(tenant, peerPortID, key.Remote.Addr(), key.Local.Addr(), key.PortID)
 	result = ruleResult{
 		generation:     port.Generation(),
 		peerGeneration: peer.Generation(),

@@ -180,13 +180,12 @@ func (d *directRules) offloadFlow(
 	if session.phase == phaseClosed || !port.isHeld {
 		return
 	}
-	candidate := offload.Candidate{Key: key, Rate: report.BytesPerSecond}
-	peerPortID := report.PeerPortId
+	ruleKey, peerPortID := d.resolver.findPeer(port.tenantID, key, report)
+	candidate := offload.Candidate{Key: ruleKey, Rate: report.BytesPerSecond}
 	stage := queryv1.HopEvent_STAGE_PEER_REQUESTED
 	if report.Kind != sessionv1.FlowReport_KIND_PEER_REQUEST {
 		stage = queryv1.HopEvent_STAGE_FLOW_REPORTED
 		candidate.IsInitiator = true
-		candidate.Key.Remote, peerPortID = d.resolver.findPeer(port.tenantID, key, report.Kind)
 		d.observeFlow(session.findFlow(candidate.Key), report)
 	}
 	if peerPortID == 0 || session.findFlow(candidate.Key) != nil {

@@ -21,14 +21,17 @@ type FlowKey struct {
 	PortID uint64
 	Local  netip.Prefix
 	Remote netip.Prefix
+	// BackendPortID is 0 unless a load balancer takes the packets for Remote.
+	BackendPortID uint64
 }
 
 // Encode returns the message of k.
 func (k FlowKey) Encode() *sessionv1.FlowKey {
 	return &sessionv1.FlowKey{
-		PortId:       k.PortID,
-		LocalPrefix:  netipcodec.Encode(k.Local),
-		RemotePrefix: netipcodec.Encode(k.Remote),
+		PortId:        k.PortID,
+		LocalPrefix:   netipcodec.Encode(k.Local),
+		RemotePrefix:  netipcodec.Encode(k.Remote),
+		BackendPortId: k.BackendPortID,
 	}
 }
 
@@ -46,7 +49,7 @@ func DecodeFlowKey(message *sessionv1.FlowKey) (FlowKey, error) {
 			"expected masked prefixes of one family, one of them a single address",
 			message.GetPortId(), message.GetLocalPrefix(), message.GetRemotePrefix())
 	}
-	return FlowKey{PortID: message.GetPortId(), Local: local, Remote: remote}, nil
+	return FlowKey{PortID: message.GetPortId(), Local: local, Remote: remote, BackendPortID: message.GetBackendPortId()}, nil
 }
 
 // TenantVersions is one triple of Update.versions.

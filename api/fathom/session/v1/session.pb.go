@@ -1680,7 +1680,7 @@ type FlowReport struct {
 	// mean since the bucket was last empty, taken over at least 10 ms.
 	BytesPerSecond uint64 `protobuf:"varint,3,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	// For KIND_PEER_REQUEST, the probe's source port. A forwarding port sends from
-	// addresses that do not identify it.
+	// addresses that do not identify it. For KIND_UNSPECIFIED and KIND_ROUTED_TOTAL, the pin of a recent packet, or 0.
 	PeerPortId uint64 `protobuf:"varint,4,opt,name=peer_port_id,json=peerPortId,proto3" json:"peer_port_id,omitempty"`
 	// Protocol << 16 | server port of a recent packet, or 0. A rule change that
 	// names this service is applied to the flow's direct rule first.

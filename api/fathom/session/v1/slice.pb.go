@@ -555,7 +555,10 @@ type FlowKey struct {
 	// Prefix: the source of sent packets, and the destination of received ones.
 	LocalPrefix []byte `protobuf:"bytes,2,opt,name=local_prefix,json=localPrefix,proto3" json:"local_prefix,omitempty"`
 	// Prefix: the destination of sent packets, and the source of received ones.
-	RemotePrefix  []byte `protobuf:"bytes,3,opt,name=remote_prefix,json=remotePrefix,proto3" json:"remote_prefix,omitempty"`
+	RemotePrefix []byte `protobuf:"bytes,3,opt,name=remote_prefix,json=remotePrefix,proto3" json:"remote_prefix,omitempty"`
+	// 0 unless a load balancer takes the packets for remote_prefix. The key then matches only the connections that are pinned to
+	// this backend, which is the rule's peer. Only agents of feature version 5 get such a key.
+	BackendPortId uint64 `protobuf:"varint,4,opt,name=backend_port_id,json=backendPortId,proto3" json:"backend_port_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +612,13 @@ func (x *FlowKey) GetRemotePrefix() []byte {
 		return x.RemotePrefix
 	}
 	return nil
+}
+
+func (x *FlowKey) GetBackendPortId() uint64 {
+	if x != nil {
+		return x.BackendPortId
+	}
+	return 0
 }
 
 // DirectRule holds the stored results of policy.Resolve for both directions
@@ -1170,11 +1180,12 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\x10new_host_address\x18\x06 \x01(\fR\x0enewHostAddress\x12%\n" +
 	"\x0enew_generation\x18\a \x01(\rR\rnewGeneration\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\b \x01(\bR\tisDeleted\"j\n" +
+	"is_deleted\x18\b \x01(\bR\tisDeleted\"\x92\x01\n" +
 	"\aFlowKey\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\x12!\n" +
 	"\flocal_prefix\x18\x02 \x01(\fR\vlocalPrefix\x12#\n" +
-	"\rremote_prefix\x18\x03 \x01(\fR\fremotePrefix\"\xc4\x03\n" +
+	"\rremote_prefix\x18\x03 \x01(\fR\fremotePrefix\x12&\n" +
+	"\x0fbackend_port_id\x18\x04 \x01(\x04R\rbackendPortId\"\xc4\x03\n" +
 	"\n" +
 	"DirectRule\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12\x1b\n" +

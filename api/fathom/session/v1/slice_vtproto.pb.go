@@ -201,6 +201,7 @@ func (m *FlowKey) CloneVT() *FlowKey {
 	}
 	r := new(FlowKey)
 	r.PortId = m.PortId
+	r.BackendPortId = m.BackendPortId
 	if rhs := m.LocalPrefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -665,6 +666,9 @@ func (this *FlowKey) EqualVT(that *FlowKey) bool {
 		return false
 	}
 	if string(this.RemotePrefix) != string(that.RemotePrefix) {
+		return false
+	}
+	if this.BackendPortId != that.BackendPortId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1403,6 +1407,11 @@ func (m *FlowKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackendPortId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackendPortId))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.RemotePrefix) > 0 {
 		i -= len(m.RemotePrefix)
 		copy(dAtA[i:], m.RemotePrefix)
@@ -2128,6 +2137,9 @@ func (m *FlowKey) SizeVT() (n int) {
 	l = len(m.RemotePrefix)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BackendPortId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackendPortId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3701,6 +3713,25 @@ func (m *FlowKey) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.RemotePrefix = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackendPortId", wireType)
+			}
+			m.BackendPortId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackendPortId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
