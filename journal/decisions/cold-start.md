@@ -53,7 +53,21 @@ at 10 Gbit/s do at the target, and each link as little bandwidth as they would a
 
 Loading from peers that are ready was not built. All of them finish at about the same time, so it would need a tree that forwards chunks while it loads them.
 
+## Under a backlog of writes
+
+The whole target state, one server of each role on 5 shared cores, and 15,000 changes/s from the controller's readiness on, half of them in one tenant. One run: the controller was ready after 23 s, and the gateway and the frontend after 54 and 56.
+Each loaded its snapshots once. The cores were the limit: the three used 250 CPU seconds. That run had the first two changes below, which were not measured apart.
+
+1. **Changes during a snapshot.** A shard's queue held 32 MiB and its source 16 more, or about 20 s of one tenant's 15,000 boots a second, after which the snapshot started again. The queues may now hold 256 MiB and the size of the snapshots together: beyond that, a new snapshot is the
+   cheaper way. A subscriber also reads nothing while it installs them, so for 2 minutes its source retains what it lacks, up to 512 MiB. Applying changes to a shard that is not installed was rejected: they need the registry.
+2. **Encoders.** In a start without writes before that, the gateway replaced its link six times, and was ready after 60 s against the frontend's 48. The likely cause was 31 encoders on the controller's 5 cores, which delayed the heartbeats. They now leave two cores free,
+   and take turns by chunk. A snapshot is shared until 5 s after its last chunk instead of its first.
+3. **Hosts' dials.** 4,000 hosts dialed the starting frontend 6,700 times a second. For 500,000 that is 800,000 connections a second, on the network that carries the snapshots. After 12 failures a host now waits up to 30 ms per frontend, at most 3 s, which is a third of the dials
+   with 100 frontends and no change below 34. That is computed, not measured. A frontend that accepts nothing until it is ready would instead hold a rolling restart's hosts for a handshake timeout.
+
+With 15 controllers, 6 frontends, 6 gateways and a small state on those 5 cores, every host was connected 15 s after the start of all servers. That run was invalid, because the load was late.
+
 ## What remains
 
-- A shard's changes queue for up to 32 MiB while its snapshot loads, and its source retains 16 MiB more. At 15,000 changes/s in one tenant that is about 33 s, after which that shard's snapshot starts again.
-- `workloads/cold-start.yaml` is judged with the verdict's recovery times of 4 to 6 s at any size, so at scale 1 only its window `recovered` and its violations count.
+- No start of 150 real servers has run. The links of 150 stubs to 15 controllers were ready in 0.8 s ([the feed](feed.md#at-the-size-of-a-region)).
+- `cold-start.yaml` is judged with the verdict's recovery times of 4 to 6 s. `region-cold-start.yaml` has the promise of 60 s.

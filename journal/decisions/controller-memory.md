@@ -39,6 +39,19 @@ The rows with 28, 21.5 and 18.8 µs ran at the same time. The first two changes 
   The scannable size must be read just after a collection: later it includes the garbage, and the headroom would feed itself.
 - **Rules** grow by an eighth instead of doubling. By the profile that is 0.1 GB of the target in each role; it came after the run below.
 
+## The headroom under a bulk load
+
+The headroom for a second of allocations also followed the initial load, and doubled the controllers' peak in `reference.yaml --scale 0.1`. With `GOGC=50`, a load of 200,000 ports took what release 4 takes (275 and 270 MB per controller, against 391).
+
+A load and a high change rate allocate alike, and a similar share survives. A rule that waits for a lasting rate would miss a surge. What differs is the number of writes, so at most 8 KiB of allocations now count for each.
+Above about 40,000 changes/s that changes nothing. The gain in latency there has not been measured by itself.
+
+| Peak MB of all processes; 8 s, three alternating runs on 32 cores | Release 4 | Before (longer runs) | Now |
+|---|---:|---:|---:|
+| 3 controllers | 968 to 991 | 2,200 to 2,400 | 1,038 to 1,082 |
+| 4 frontends | 1,504 to 1,530 | 2,100 | 1,712 to 1,739 |
+| 2 gateways | 220 to 233 | | 257 to 265 |
+
 ## At the target
 
 `fathom-bench load --controllers 1 --hosts 500000 --ports 19000000 --tenants 1000000 --large-ports 1000000 --memory`, directly after the load:

@@ -41,3 +41,26 @@ the rate: p50 was 69 to 103 ms direct and 883 to 1,313 ms through relays. That c
 "A controller has about ten subscribers" was wrong at first. Each subscriber kept the first source that worked, so in one full-size run 51 of 52 followed
 three of the five controllers, and a restarted controller never got any. A subscriber's index in the membership now assigns it a controller, to which it
 returns once that has been fresh in two probes.
+
+## At the size of a region
+
+`go test -bench RegionFeed -benchtime 1x ./internal/replication/link` has 110 frontends and 40 gateways as stubs, and 30,000 changes/s of 60 bytes, half of them in one shard. Each shard is on 5 random controllers.
+Both ends share one process on 32 EPYC cores; three runs. Packets include acknowledgements and both directions, but no wait's messages.
+
+| Controllers | Cores, both ends | Packets/s per controller | MB/s per controller | p50 ms | p99 ms | All 150 ready, s |
+|---:|---:|---:|---:|---:|---:|---:|
+| 5 | 12.2 to 12.7 | 26,000 to 26,600 | 66 | 2.3 to 2.5 | 24 to 26 | 0.7 |
+| 15 | 25 to 27 | 27,900 to 29,900 | 23 | 2.7 to 2.9 | 54 to 61 | 0.8 |
+
+The last row nearly fills the machine, and all ends share one garbage collector, so the p99 figures are upper bounds. If the ends cost alike, a controller of 15 spends 0.9 cores.
+
+Packets are the cost, not changes: with 15 controllers a member takes its shards from about six, and has 15 heartbeats. That is 2,900 packets a second for each member. A controller then sends frames to about 60 members, as the
+leader of the fleet of 200,000 hosts does, whose machine stayed 64% idle or more.
+
+| Option | Why it was not built |
+|---|---|
+| Relays | They save under one core of each controller's eight, and add a hop to every change and wait. |
+| Compression of changes | 23 MB/s is not the limit, and the packets stay. |
+| A longer interval between frames | 5 ms would about halve the packets, for 1.5 ms more at the median. Try it first if a controller's network is the limit. |
+
+On 5 cores the same benchmark is overloaded. Members then find their sources late and change them, and checking the last record of each new subscription took 16% of the CPU time.

@@ -45,3 +45,30 @@ tenant on 100,000 hosts fail takes about 30 ms longer for each.
 
 At 8,000 changes/s the harness used 0.29 cores, so 100,000 take at most 3.6, or under 1 on each of four generators. [Its design](change-generator.md) is unchanged. Only the initial rules are now
 released after the load, because their lists were 94% of the objects that each garbage collection marked.
+
+## Several workloads on one load
+
+A cluster of 1,700 cores should neither wait for the load nor repeat it for each fault.
+
+| Option | Assessment |
+|---|---|
+| One long workload with all faults | One verdict and one check for everything, and a failure of the harness loses all. |
+| Load idle tenants once, and the active ones for each run | Changes and flows are drawn from all tenants. |
+| Save the plan's state | Gigabytes, and every field of the generator becomes a format. |
+| **Generate the earlier plans again** | Chosen. Only the IDs and the effects of refusals are saved: 326 MB. The checker reads the earlier runs' writes. |
+
+`--load-only` needs only the controllers, so the other machines can start later, and load compressed snapshots instead of 35,000,000 operations each. Hosts must exist before their ports, so `enroll` creates the simulators' credentials. Letting each
+simulator call `IssueCertificate` was rejected: every such call asks all servers for their policy.
+
+Measured at full size, with one controller and one generator on 5 shared cores, one run each:
+
+| Stage | Result |
+|---|---|
+| Enrollment of 500,000 hosts | 33 s; 550 MB of credentials |
+| Plan, also of a continued run | 14 s |
+| Load | 231 s. The controller used 995 CPU seconds, 11.4 GB at its peak and 5.1 GB of disk; the generator about 210 CPU seconds. History: 564 MB. |
+| `region-large-tenants.yaml`: load | 28 s, which is the tenant's share of the controller |
+| Its 65 s | Overloaded and invalid, without a violation: 11,000 of 16,700 changes/s were saved. It showed the cost of [many waits](waits-of-large-tenants.md). |
+| Its check | 19 s and 7.6 GB, for 1,000,000 writes and 20,000 waits |
+
+The last 10 s of `region.yaml` delete the burst in 90,000 single writes a second, which its tenant's quota of 40,000 refuses. At scale 1 it therefore runs with `--duration 65s`, and a continued run first deletes those ports in batches.

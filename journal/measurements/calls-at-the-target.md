@@ -31,6 +31,7 @@ a page of `audit list`, `flow list`, `drop list`, `usage list`, `latency list`, 
 
 ## What remains
 
-- The export of a tenant above about 200,000 ports exceeds the 32 MiB that `apply` reads, whose parser needs 200 bytes per node. A file without ports works.
+- `apply` of an export of 950,000 ports (134 MB) with one edit took 49 s and 4.9 GB on shared cores. The YAML library builds the whole tree, at 25 to 30 µs per port, and half as much again for JSON on one line. Parsing blocks of
+  ports in parallel would need a second parser to find their ends.
 - An export takes 2.2 GB in the command, and a list 1.3 GB, because both hold all pages.
 - Only 100 hosts had an agent, so `status`, `key status`, `flow list` and `drop list` got small answers from one frontend.
