@@ -1,4 +1,4 @@
-# All frontends have a fraction of the CPU time that they need. Read missed_promises and failovers.host_moves.
+# All frontends have a tenth of the CPU time that they need. Read missed_promises and failovers.host_moves.
 # Use --scale 0.001 --change-rate 200.
 extends: small-fleet.yaml
 name: small-fleet-starved-frontends

@@ -34,3 +34,8 @@ A healthy connection pays one `getsockopt` per poll, and keeps references to its
 - Copies have no congestion control. They stop 40 ms after the last answer, and are at most 8 MB/s to a peer. Loss from a saturated link was not tested.
 - A batch above 35 kB waits for TCP, and so do those behind it. That is about 25,000 changes/s.
 - Clients, frontends and gateways still reach a lossy controller by TCP. A wait that is sent to one is slow: `in_force_ms` had a p99 of 1.6 to 2.5 s.
+
+## Waits went to any controller
+
+The harness waits by tenant ID, and the client found a leader only by the tenant's name. It now takes the shard from the ID. The in-force p99 of two runs fell to 416 and 1,079 ms, from 1,574 and 2,364. The second had a lossy leader
+for a part of the time, and a write p99 of 624.

@@ -57,3 +57,35 @@ A host now waits for four times its round trip to the faster of its gateways, up
 Counting a host's recent moves instead would have delayed a real second failure beyond the promises.
 
 `starved-hosts.yaml --scale 0.015` on 4 shared cores, one run each: 414 moves before, and 38 after. The two rules were not measured apart.
+
+## Slow networks, and when to move hosts at all
+
+A frontend with 47% of its time stolen had the feed after 1,457 ms at p99. I suspected TCP, or a backlog behind its sessions. Its machine's plain UDP round trip had a p99 of 1,110 ms, so the network itself had stalled, for much longer than
+the process. Time with a feed over 200 ms late therefore counts as a stall now. A frontend whose path to the hosts alone is slow is still not marked: receipts would show that, but a few slow racks would look the same.
+
+The next run at 200,000 hosts emptied ten frontends without a fault, in 40,319 moves. Some had been marked during the initial load, and the others stalled for 4 to 9% of the time, after they had received the hosts of the first.
+The moves were under 1% of a simulator's packets. But a host that has just moved lacks a standby, and such hosts were the last to leave a silent zone and lost its two packets. Hints cover boots and
+[registrars](waits-past-stalled-servers.md) cover waits, so a slow frontend now passes on only its hosts with direct rules. It passes on all while it stalls for 15% of the time and six times the median, at a rate that grows with the square.
+
+The repeated comparison also had a bug. It compared an old figure with the present median, so a frontend that had long recovered became slow again whenever a peer paused and left the median. A failed comparison now ends the state.
+
+## Revocations behind a stalled frontend
+
+I expected them to make the fleet's p99 of 77 ms. They did not: offloaded revocations had the same p99 as all, and a lower one in the next run (126 against 181). Either end's update stops a direct flow, so only a flow with both ends
+on stalled frontends waits.
+
+| Option | Assessment |
+|---|---|
+| A host stops using its rules while its frontend is suspected | Safe, but a zone's failure would put over half of the heavy flows on the remaining gateways. |
+| The standby hints every change of a tenant that has a rule on the host | The host cannot tell whether it matters, so the largest tenant's flows would never be direct. |
+| The host registers its flow with the standby, which judges it at each change and hints a denial | No needless fallback. It adds a message per offload and a second copy of the invalidation. Not built. |
+| **A blocked wait moves the host to its standby** | Built for waits. With only the frontend's pauses, 299 offloaded revocations had a p99 of 20 ms and a maximum of 28. |
+
+Every sampled revocation waits. One that nobody waits for, with both ends stalled, still takes until a host moves, about 0.5 s.
+
+## Starved and lossy frontends
+
+The frontends of `small-fleet.yaml` use 10% of a core each. With 3% the boot p99 is 307 ms, with 2% it is 851, and with the known issue's 1% it is 2,054. Batching thus already saves four fifths of the work.
+
+With 30% loss, the slowest version took 2.0, 2.6 and 2.1 s. Repeating an unanswered bundle after 120 ms gave 3.4, 2.2 and 4.1, and dropping the linear TCP timeouts 1.9, 1.5 and 4.7. Neither was kept. The slowest hosts wait for an
+update or a `Hello` that TCP is repeating, and no tick can pass that. Updates would have to travel as datagrams.

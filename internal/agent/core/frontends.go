@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 )
 
@@ -23,6 +25,17 @@ func (s *gatewaySelector) endSilence(now Time) {
 }
 
 // mayHaveMissedFailure outlasts a silence until g has answered, because a frontend that resumes is heard before it has the news.
-func (s *gatewaySelector) mayHaveMissedFailure(g *gateway) bool {
-	return s.isFrontendSilent || g.liveness.confirmedAt < s.silenceEndedAt
+// It also precedes the silence timeout, which is longer than a flow may use a failed gateway if the host gets no ticks.
+func (s *gatewaySelector) mayHaveMissedFailure(now Time, g *gateway) bool {
+	isOverdue := s.messageDueAt != 0 && now >= s.messageDueAt
+	return s.isFrontendSilent || isOverdue || g.liveness.confirmedAt < s.silenceEndedAt
+}
+
+// recordCurrentFrontend is called for each message of a frontend that is not stale.
+func (s *gatewaySelector) recordCurrentFrontend(now Time, silenceTimeout time.Duration) {
+	s.currentUntil = now + silenceTimeout
+	if silenceTimeout != 0 {
+		s.messageDueAt = now + silenceTimeout*2/3
+	}
+	s.endSilence(now)
 }

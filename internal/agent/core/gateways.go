@@ -43,6 +43,8 @@ type gatewaySelector struct {
 	replacedAt     Time
 	// currentUntil is the time until which a frontend is expected to announce the loss of a gateway.
 	currentUntil Time
+	// messageDueAt is the time by which that frontend's next heartbeat should have arrived, or 0.
+	messageDueAt Time
 	// isFrontendSilent is true from a silence until a current frontend is heard again, at silenceEndedAt.
 	isFrontendSilent bool
 	silenceEndedAt   Time
@@ -243,7 +245,7 @@ func (s *gatewaySelector) getSparseInterval(now Time, g *gateway) time.Duration 
 	if now >= s.currentUntil {
 		return 0
 	}
-	if s.mayHaveMissedFailure(g) {
+	if s.mayHaveMissedFailure(now, g) {
 		return maxBusyPacketGap // Unlike 0, this keeps sparseAnswerTimeout, without which a queue would cause probes.
 	}
 	return 2 * s.checkInterval

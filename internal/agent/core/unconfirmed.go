@@ -34,7 +34,7 @@ func (s *gatewaySelector) keepUnconfirmed(now Time, g *gateway, header *geneve.H
 	// An answer from before the pool's last change says nothing about a gateway that the pool does not prefer.
 	isKnownToWork := g.state == gatewayUp && g.liveness.confirmedAt >= s.replacedAt
 	isFallback := !isKnownToWork && s.lacksPreferredGateway() && len(s.pool) > 1
-	if !s.mayHaveMissedFailure(g) && !isFallback || header.Control != geneve.ControlNone {
+	if !s.mayHaveMissedFailure(now, g) && !isFallback || header.Control != geneve.ControlNone {
 		return false
 	}
 	if len(g.unconfirmed) > 0 && s.hasExpired(now, &g.unconfirmed[0]) {

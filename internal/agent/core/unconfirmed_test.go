@@ -134,3 +134,29 @@ func TestKeptPacketIsResentAfterItsGatewayLeavesThePool(t *testing.T) {
 	u.runFlows(time.Second, 10*time.Millisecond, 0)
 	require.Equal(t, 1, u.countForwardedPackets())
 }
+
+// A host that has just moved has had no tick, and has no standby that would report its frontend's silence.
+func TestSparsePacketIsResentBeforeTheFrontendsSilenceTimeout(t *testing.T) {
+	host := newHost(t, clientHostAddress, client)
+	pool := agenttest.BuildGatewayPool(gateways...)
+	pool.CheckIntervalMs = uint32(time.Hour.Milliseconds()) * 24
+	host.apply(&sessionv1.Update{Gateways: pool, Settings: &sessionv1.Settings{SilenceTimeoutMs: 1750}})
+	host.advance(1300 * time.Millisecond)
+	host.takeDatagrams()
+	host.send(client, client.BuildUDP(1000, server, 53, 0))
+	failedGateway := host.takeDatagram().destination
+	forwardedCount := 0
+	for range 100 {
+		host.advance(10 * time.Millisecond)
+		for _, datagram := range host.takeDatagrams() {
+			if datagram.destination == failedGateway {
+				continue
+			}
+			host.receiveGatewayReply(datagram)
+			if datagram.header.Control == geneve.ControlNone {
+				forwardedCount++
+			}
+		}
+	}
+	require.Equal(t, 1, forwardedCount)
+}

@@ -131,8 +131,7 @@ func (s *synchronizer) recordChange() { s.changes.applied++ }
 
 func (s *synchronizer) recordStaleness(now Time, stalenessMs uint32) {
 	if stalenessMs <= s.settings.GetMaxStalenessMs() {
-		s.selector.gateways.currentUntil = now + time.Duration(s.settings.GetSilenceTimeoutMs())*time.Millisecond
-		s.selector.gateways.endSilence(now)
+		s.selector.gateways.recordCurrentFrontend(now, time.Duration(s.settings.GetSilenceTimeoutMs())*time.Millisecond)
 		s.isReportedFenced, s.fenceQueries.answerEpoch = false, 0
 	}
 }

@@ -25,3 +25,10 @@ func (h *Host) GetProbeTimeout() time.Duration {
 
 // CheckStandby starts the periodic check of the standby connection now.
 func (h *Host) CheckStandby() { h.running.Load().session.startStandbyMaintenance() }
+
+// HasStandby reports whether the host has an idle standby connection.
+func (h *Host) HasStandby() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.running.Load().session.standby.conn != nil
+}

@@ -306,6 +306,7 @@ func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted boo
 			if s.standby.conn != nil && s.standby.conn.address == conn.address {
 				s.takeStandby().Close()
 			}
+			s.standby.followsRedirect = reason == reasonRedirected
 			s.replacements <- conn
 		case err == nil && (plan.standby != nil || plan.reason == reasonSilent && s.mayDialEarly()) && s.standby.conn == nil:
 			s.standby.conn = conn

@@ -38,6 +38,8 @@ type standbyState struct {
 	failureCount  int
 	// failedHashes is sessiontick.Header.SuspectedGateways of the last tick.
 	failedHashes []uint64
+	// followsRedirect is true from a redirect until the next check has been scheduled.
+	followsRedirect bool
 	// wasDeferred is true if the host has postponed its next handshake because it was slow itself.
 	wasDeferred bool
 }
@@ -74,10 +76,27 @@ func (s *session) scheduleStandby() {
 	case s.ctx.Err() != nil || s.instance.host.config.SkipsStandby || delay == 0:
 	case s.standby.timer == nil:
 		s.standby.timer = time.AfterFunc(delay+rand.N(delay), s.startStandbyMaintenance)
+	case s.hasOutdatedSubscription():
+		s.standby.followsRedirect = false
+		s.standby.timer.Reset(0)
+	case s.standby.followsRedirect: // Frontends pace their redirects, and so these handshakes too.
+		s.standby.failureCount, s.standby.followsRedirect = 0, false
+		s.standby.timer.Reset(delay/4 + rand.N(delay/4+1))
 	default:
 		s.standby.failureCount = 0
 		s.standby.timer.Reset(2*delay + rand.N(2*delay))
 	}
+}
+
+// hasOutdatedSubscription reports whether the host has moved and keeps its standby, which would not report the failure of the
+// new frontend until it is probed. host.mutex must be held.
+func (s *session) hasOutdatedSubscription() bool {
+	conn := s.standby.conn
+	if conn == nil || s.current == nil || conn.primaryAddress == "" || conn.primaryAddress == s.current.address {
+		return false
+	}
+	preferredAddress := s.orderFrontends()[0]
+	return s.isIndependent(conn.address, preferredAddress) && !s.isMoreDegraded(conn.address, preferredAddress)
 }
 
 func (s *session) startStandbyMaintenance() {

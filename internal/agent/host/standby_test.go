@@ -55,3 +55,33 @@ func TestHostKeepsItsOnlyStandbyAndExpectsNoHintsWhileThatHasFailed(t *testing.T
 	require.Eventually(t, agent.HasHints, eventTimeout, time.Millisecond)
 	require.EqualValues(t, 1, standby.greetings.Load())
 }
+
+func TestRedirectedHostTellsItsStandbyAtOnce(t *testing.T) {
+	cluster := newCluster(t, 3)
+	agent, session := startHostWithStandbyDelay(cluster, 10*time.Millisecond)
+	standby := waitForStandby(cluster)
+	require.Eventually(t, agent.HasStandby, eventTimeout, time.Millisecond)
+	third := findThirdFrontend(cluster, session.frontend, standby)
+	session.sendUpdate(&sessionv1.Update{RedirectAddress: third.address})
+	slice := cluster.buildSlice(10)
+	slice.Settings.StandbyDelayMs = uint32(time.Hour.Milliseconds())
+	receiveEvent(t, cluster.sessions).applyUpdate(slice)
+	require.Eventually(t, func() bool { return *standby.primaryAddress.Load() == third.address }, eventTimeout/2, time.Millisecond)
+	require.EqualValues(t, 1, standby.greetings.Load())
+}
+
+func TestHostThatIsRedirectedToItsStandbyDialsAnotherSoon(t *testing.T) {
+	const standbyDelay = 4 * time.Second
+	cluster := newCluster(t, 2)
+	agent, session := startHostWithStandbyDelay(cluster, 10*time.Millisecond)
+	standby := waitForStandby(cluster)
+	require.Eventually(t, agent.HasStandby, eventTimeout, time.Millisecond)
+	session.sendUpdate(&sessionv1.Update{RedirectAddress: standby.address})
+	slice := cluster.buildSlice(10)
+	slice.Settings.StandbyDelayMs = uint32(standbyDelay.Milliseconds())
+	next := receiveEvent(t, cluster.sessions)
+	startedAt := time.Now()
+	next.applyUpdate(slice)
+	require.Eventually(t, func() bool { return session.frontend.probeCount.Load() > 0 }, eventTimeout, time.Millisecond)
+	require.Less(t, time.Since(startedAt), 2*standbyDelay, "this is the shortest delay after a failover")
+}

@@ -28,14 +28,16 @@ const (
 	// evacuationRate is the number of hosts per second that a slow frontend redirects. Their new ports arrive as hints
 	// meanwhile, so a frontend that soon recovers keeps most of them.
 	evacuationRate = 100
-	// The rate grows with the square of the stall percent above severeStallPercent, up to rebalanceRate for each target.
-	severeStallPercent = 12
+	// Hosts without a direct rule stay unless the stall percent is severeStallPercent and severeFactor times the median. The
+	// rate grows with the square of the excess, up to rebalanceRate for each target.
+	severeStallPercent = 15
+	severeFactor       = 6
 	// A pool is sized to lose 1/spareDivisor of its frontends.
 	spareDivisor = 3
 )
 
-// balancer moves hosts to other frontends: all of them for a drain, and slowly those of a slow frontend and the excess over
-// the mean.
+// balancer moves hosts to other frontends: all of them for a drain, and gradually those of a very slow frontend and the excess
+// over the mean.
 type balancer struct {
 	frontend   *Frontend
 	isDraining bool
@@ -71,8 +73,12 @@ func (b *balancer) evacuateSessions(now time.Duration) time.Duration {
 		return balanceInterval
 	}
 	count := b.redirectSessions(now, evacuationRate, targets, (*Session).hasDirectRules)
+	severePercent := max(severeStallPercent, severeFactor*b.frontend.membership.findMedianStallPercent())
+	severity := float64(b.frontend.GetStallPercent()) / float64(severePercent)
+	if severity < 1 {
+		return balanceInterval
+	}
 	b.redirectSessions(now, evacuationRate-count, targets, isAnySession)
-	severity := max(1, float64(b.frontend.stalls.slowPercent)/severeStallPercent)
 	return time.Duration(float64(balanceInterval) / min(severity*severity, float64(len(targets)*rebalanceRate/evacuationRate)))
 }
 

@@ -82,7 +82,7 @@ func (s *Session) usesTicks() bool { return s.canTick() && s.member.missedCount 
 // compareAsRelays prefers a host that answers, and does so promptly, and then one that has never failed as a relay.
 func compareAsRelays(a, b *groupMember) int {
 	return cmp.Or(cmp.Compare(a.missedCount+a.lateness.overdueCount, b.missedCount+b.lateness.overdueCount),
-		cmp.Compare(a.lateness.delay, b.lateness.delay),
+		cmp.Compare(a.lateness.getRelayRank(), b.lateness.getRelayRank()),
 		cmp.Compare(a.relayFailureCount, b.relayFailureCount))
 }
 

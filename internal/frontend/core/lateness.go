@@ -13,6 +13,9 @@ const (
 	minMemberDelay = 60 * time.Millisecond
 	// It gets every second tick after two receipts in a row with minThrottledDelay.
 	minThrottledDelay = 120 * time.Millisecond
+	// The same applies while its mean delay is minMeanDelay. Each receipt has a weight of 1/meanDelayDivisor in that.
+	minMeanDelay     = 40 * time.Millisecond
+	meanDelayDivisor = 8
 	// A missing receipt is presumed late, not lost, for latenessMemory after a late one, and during a failover. Up to
 	// maxOverdueCount in a row then cause no message on the connection, which TCP would repeat into the same queue.
 	latenessMemory  = 30 * time.Second
@@ -23,6 +26,8 @@ const (
 type memberLateness struct {
 	// delay and previousDelay are those of the last two receipts, or 0 if they were not late.
 	delay, previousDelay time.Duration
+	// meanDelay also covers the receipts that were not late.
+	meanDelay time.Duration
 	// skipsNextTick is true if the last tick has allowed that.
 	skipsNextTick bool
 	overdueCount  uint32
@@ -30,7 +35,29 @@ type memberLateness struct {
 	rememberedUntil time.Duration
 }
 
-func (l *memberLateness) isLate() bool { return l.delay != 0 }
+// getDelay returns 0 unless the member is late.
+func (l *memberLateness) getDelay() time.Duration {
+	if l.meanDelay < minMeanDelay {
+		return l.delay
+	}
+	return max(l.delay, l.meanDelay)
+}
+
+func (l *memberLateness) isLate() bool { return l.getDelay() != 0 }
+
+// getRelayRank ignores the differences that the frontend's polling causes.
+func (l *memberLateness) getRelayRank() time.Duration {
+	return max(l.delay, l.meanDelay).Truncate(tickSlot)
+}
+
+func (l *memberLateness) addDelay(now, delay time.Duration) {
+	// One stall must not count for as long as a lasting delay.
+	l.meanDelay += (min(delay, minThrottledDelay) - l.meanDelay) / meanDelayDivisor
+	l.previousDelay, l.delay = l.delay, 0
+	if delay >= minMemberDelay {
+		l.delay, l.rememberedUntil = delay, now+latenessMemory
+	}
+}
 
 // presumeLateReceipt is called for a missing receipt. It returns false if that is to count as lost.
 func (m *groupMember) presumeLateReceipt(now time.Duration, isFailover bool) bool {
@@ -49,14 +76,15 @@ func (m *groupMember) announceDelay() time.Duration {
 	if !m.group.acceptsHints {
 		return 0
 	}
-	return m.lateness.delay
+	return m.lateness.getDelay()
 }
 
 // takeTickOmission is called once per interval with unpadded ticks, and returns true if the member gets no tick in it.
 func (m *groupMember) takeTickOmission() bool {
 	l := &m.lateness
 	isOmitted := l.skipsNextTick && l.isLate()
-	l.skipsNextTick = !isOmitted && min(m.announceDelay(), l.previousDelay) >= minThrottledDelay
+	isThrottled := min(l.delay, l.previousDelay) >= minThrottledDelay || l.meanDelay >= minMeanDelay
+	l.skipsNextTick = !isOmitted && isThrottled && m.group.acceptsHints
 	return isOmitted
 }
 
@@ -68,6 +96,9 @@ func (tick *sentTick) recordReceiptTime(now time.Duration, session *Session) {
 		if now-tick.sentAt < minMemberDelay {
 			l.delay = 0
 		}
+		if len(session.member.group.members) == 1 {
+			l.meanDelay = 0
+		}
 		return
 	}
 	if tick.firstReceiptAt == 0 {
@@ -78,11 +109,6 @@ func (tick *sentTick) recordReceiptTime(now time.Duration, session *Session) {
 	}
 	// The receipts that a late relay passes on say nothing about the members.
 	if tick.firstReceiptAt-tick.sentAt <= maxRelayDelay {
-		l.previousDelay, l.delay = l.delay, now-tick.firstReceiptAt
-		if l.delay < minMemberDelay {
-			l.delay = 0
-		} else {
-			l.rememberedUntil = now + latenessMemory
-		}
+		l.addDelay(now, now-tick.firstReceiptAt)
 	}
 }

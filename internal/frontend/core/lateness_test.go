@@ -43,12 +43,12 @@ func (c *testCluster) runWithLateReceipts(duration time.Duration) {
 
 func TestLateHostGetsFewerMessages(t *testing.T) {
 	const intervalCount = 20
-	for _, delay := range []time.Duration{200 * time.Millisecond, 600 * time.Millisecond} {
+	for _, delay := range []time.Duration{80 * time.Millisecond, 200 * time.Millisecond, 600 * time.Millisecond} {
 		c := newTickedCluster(t, tickedHostCount)
 		interval := c.loop.groups.interval
 		late, prompt := c.hosts[5], c.hosts[6]
 		late.lateReceipts = &receiptQueue{delay: delay}
-		c.runWithLateReceipts(6 * interval)
+		c.runWithLateReceipts(20 * interval)
 		late.updates, late.tickCount, prompt.tickCount = nil, 0, 0
 		c.runWithLateReceipts(intervalCount * interval)
 		require.InDelta(t, intervalCount/2, late.tickCount, 2, "padded ticks are not omitted")
@@ -60,7 +60,7 @@ func TestLateHostGetsFewerMessages(t *testing.T) {
 		require.GreaterOrEqual(t, late.getReportedVersion(result.TenantID), result.Version)
 
 		late.lateReceipts.delay = 0
-		c.runWithLateReceipts(6 * interval)
+		c.runWithLateReceipts(20 * interval)
 		late.tickCount = 0
 		c.runWithLateReceipts(intervalCount * interval)
 		require.Equal(t, intervalCount, late.tickCount)

@@ -52,10 +52,17 @@ func TestSlowFrontendPassesItsHostsOnGradually(t *testing.T) {
 		require.Less(t, c.now, 10*time.Second)
 		c.runWithStalls(time.Second, 300*time.Millisecond)
 	}
+	c.runWithStalls(time.Minute, 100*time.Millisecond)
+	require.True(t, c.frontend.IsSlow())
+	require.Empty(t, c.takeUpdates(hasRedirect), "hints cover short stalls")
+	for c.frontend.GetStallPercent() <= severeStallPercent {
+		require.Less(t, c.now, 2*time.Minute)
+		c.runWithStalls(time.Second, 300*time.Millisecond)
+	}
 	c.takeUpdates(hasRedirect)
 	c.advanceTime(balanceInterval)
 	redirects := c.takeUpdates(hasRedirect)
-	require.Len(t, redirects, evacuationRate)
+	require.Contains(t, []int{evacuationRate, 2 * evacuationRate}, len(redirects), "one or two rounds")
 	for _, update := range redirects {
 		require.NotEqual(t, frontends[5].Info.Address, update.RedirectAddress)
 	}
