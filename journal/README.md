@@ -81,6 +81,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [An abandoned restore cannot start](decisions/restore-marker.md)
 - [Rolling upgrades and finalization](decisions/rolling-upgrade.md)
 - [Firewall rule lookup](decisions/rule-lookup.md)
+- [A saturated machine gets fewer messages](decisions/saturated-hosts.md)
 - [Scenario tests](decisions/scenario-tests.md)
 - [The cost of waking up](decisions/scheduler-wake-ups.md)
 - [The server list, and restarts that undo no wait](decisions/server-list.md)

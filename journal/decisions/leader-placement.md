@@ -43,3 +43,16 @@ A profile of 15 controllers shows no work per change on one that does not hold t
 
 - Replicas are placed by count. If one shard has half of the writes, its five holders apply that half in any cluster, so 15 controllers give at most 1.5 times the rate of 5, and twice if other shards moved away from them.
 - A streamed write that reaches a controller without its shard is forwarded as a unary call, at about ten times the cost.
+
+## A quicker handover, tried and reverted
+
+The 2 s before a handover make the whole p99 of `gray-machines.yaml`: each of its five slowest revocations was a write in that time. The commit "Hand a leader's shards over after four stalls in half a second" acted on
+four stalls of 20 ms, and peers reported theirs from two.
+
+| Design | `gray-machines.yaml --scale 0.02` on five shared cores |
+|---|---|
+| Before; one run | One handover after about 2.4 s. Write p99 46 ms. |
+| Four stalls suffice; four runs | One handed over after about 0.5 s, with a write p99 of 23. Three never did. In the one whose logs I read, the start of the cluster had put both followers into their hold of 30 s. |
+| A follower in its hold may succeed a lastingly slow leader; two runs | 31 elections with a write p99 of 18; and 310, probably because the balancer sent the shards back. |
+
+On noisy machines a quick verdict thus uses up the successors. It would need a hold that is as short as its evidence.

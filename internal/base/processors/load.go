@@ -26,18 +26,11 @@ type Load struct {
 	Stall time.Duration
 	// Utilization is the share of MaxCount cores that the process has used.
 	Utilization float64
-	// RecentStall is the Stall of the last loadInterval if that had several long stalls, and otherwise 0.
-	RecentStall time.Duration
-	// IsStallingNow is true if those were so many that they need no confirmation, and the process's own load explains none.
-	IsStallingNow bool
 }
 
 // LoadMeter measures the Load while Run is running. The zero value is ready, and GetLoad is safe for concurrent use.
 type LoadMeter struct {
 	load atomic.Pointer[Load]
-	// lasting is the Load without its recent stalls.
-	lasting Load
-	recent  recentStalls
 	// These have the latest interval first.
 	stalls       [stallIntervalCount]time.Duration
 	utilizations [utilizationIntervalCount]float64
@@ -61,11 +54,7 @@ func (m *LoadMeter) Run(ctx context.Context) {
 			if notify.Sleep(ctx, probeInterval) != nil {
 				return
 			}
-			lateness := min(time.Since(dueTime), maxProbeLateness)
-			latenessSum += lateness
-			if m.recent.addProbe(time.Now(), lateness, ReadCPUTime) {
-				m.publishLoad()
-			}
+			latenessSum += min(time.Since(dueTime), maxProbeLateness)
 		}
 		m.addInterval(Load{
 			Stall:       latenessSum / max(1, probeCount),
@@ -75,14 +64,7 @@ func (m *LoadMeter) Run(ctx context.Context) {
 }
 
 func (m *LoadMeter) addInterval(latest Load) {
-	m.lasting = Load{Stall: addToMedian(m.stalls[:], latest.Stall), Utilization: addToMedian(m.utilizations[:], latest.Utilization)}
-	m.publishLoad()
-}
-
-func (m *LoadMeter) publishLoad() {
-	load := m.lasting
-	load.RecentStall, load.IsStallingNow = m.recent.summarize()
-	m.load.Store(&load)
+	m.load.Store(&Load{Stall: addToMedian(m.stalls[:], latest.Stall), Utilization: addToMedian(m.utilizations[:], latest.Utilization)})
 }
 
 // addToMedian replaces the last of values with a new first one, and returns their median.

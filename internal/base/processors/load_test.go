@@ -10,11 +10,11 @@ import (
 func TestLoadFollowsOnlyALastingCondition(t *testing.T) {
 	var meter LoadMeter
 	require.Zero(t, meter.GetLoad())
-	usual, unusual := Load{Stall: time.Millisecond, Utilization: 0.1}, Load{Stall: 40 * time.Millisecond, Utilization: 0.9}
+	usual, unusual := Load{time.Millisecond, 0.1}, Load{40 * time.Millisecond, 0.9}
 	for range stallIntervalCount {
 		meter.addInterval(usual)
 	}
-	for _, expected := range []Load{usual, {Stall: usual.Stall, Utilization: unusual.Utilization}, {Stall: usual.Stall, Utilization: unusual.Utilization}, unusual} {
+	for _, expected := range []Load{usual, {usual.Stall, unusual.Utilization}, {usual.Stall, unusual.Utilization}, unusual} {
 		meter.addInterval(unusual)
 		require.Equal(t, expected, meter.GetLoad())
 	}

@@ -72,18 +72,14 @@ func (l *nodeLoad) isBusy(now time.Time) bool { return now.Sub(l.busyTime) < bus
 
 func (l *nodeLoad) getReportedStall(now time.Time) time.Duration {
 	if now.Sub(l.yieldTime) < yieldMemoryTime {
-		return max(l.Stall, l.RecentStall, l.yieldedStall)
+		return max(l.Stall, l.yieldedStall)
 	}
-	return max(l.Stall, l.RecentStall)
+	return l.Stall
 }
 
 // update judges this node. peerStall is the median of the peers.
 func (l *nodeLoad) update(measured processors.Load, peerStall time.Duration, rates logRates, isSpread bool, now time.Time) {
 	l.Load = measured
-	// A follower can wait for the median, and would be no successor for slowHoldTime after a short burst.
-	if l.IsStallingNow && rates.led > 0 {
-		l.Stall = max(l.Stall, l.RecentStall)
-	}
 	l.isStalling = l.Utilization < busyUtilization && isMuchLonger(l.Stall, peerStall)
 	if l.isStalling {
 		l.slowTime = now

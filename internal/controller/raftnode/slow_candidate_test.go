@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
-	"fathom.example/fathom/internal/base/processors"
 )
 
 func TestSlowMemberCampaignsAfterAllOthers(t *testing.T) {
@@ -25,22 +24,4 @@ func TestSlowMemberCampaignsAfterAllOthers(t *testing.T) {
 	lastTick := getCampaignTick(voterIDs[2], nodeLoad{})
 	require.Less(t, getCampaignTick(voterIDs[0], nodeLoad{}), lastTick)
 	require.Greater(t, getCampaignTick(voterIDs[0], nodeLoad{slowTime: time.Now()}), lastTick)
-}
-
-func TestRepeatedStallsAreReportedBeforeTheyMakeAMemberSlow(t *testing.T) {
-	t.Parallel()
-	const calmStall, recentStall = 500 * time.Microsecond, 10 * time.Millisecond
-	var load nodeLoad
-	now := time.Now()
-	measured := processors.Load{Stall: calmStall, RecentStall: recentStall}
-	load.update(measured, calmStall, logRates{led: 1}, false, now)
-	require.False(t, load.isStalling)
-	require.Equal(t, recentStall, load.getReportedStall(now))
-	measured.IsStallingNow = true
-	load.update(measured, recentStall/2, logRates{led: 1}, false, now)
-	require.False(t, load.isStalling, "the peers share the stalls")
-	load.update(measured, calmStall, logRates{}, false, now)
-	require.False(t, load.isStalling, "a follower")
-	load.update(measured, calmStall, logRates{led: 1}, false, now)
-	require.True(t, load.isStalling)
 }
