@@ -29,7 +29,9 @@ const unboundConfig = `server:
   use-syslog: no
   domain-insecure: "internal."
   domain-insecure: "10.in-addr.arpa."
+  domain-insecure: "d.f.ip6.arpa."
   local-zone: "10.in-addr.arpa." nodefault
+  local-zone: "d.f.ip6.arpa." nodefault
   use-caps-for-id: yes
 forward-zone:
   name: "."
@@ -40,11 +42,14 @@ forward-zone:
 forward-zone:
   name: "10.in-addr.arpa."
   forward-addr: 10.0.0.1
+forward-zone:
+  name: "d.f.ip6.arpa."
+  forward-addr: 10.0.0.1
 `
 
-func (n namespace) startUnbound() {
+func (n namespace) startUnbound(extraLines ...string) {
 	path := filepath.Join(n.t.TempDir(), "unbound.conf")
-	require.NoError(n.t, os.WriteFile(path, []byte(unboundConfig), 0o600))
+	require.NoError(n.t, os.WriteFile(path, []byte(unboundConfig+strings.Join(extraLines, "\n")), 0o600))
 	n.startDaemon("unbound -d -c %s", path)
 	n.waitForSuccess("dig @127.0.0.1 +time=1 +tries=1 localhost")
 }

@@ -55,7 +55,14 @@ type upstream struct {
 
 // startUpstream restarts the agent with a new upstream.
 func (h *host) startUpstream() *upstream {
-	c, server, address := h.cluster, new(upstream), netip.AddrPortFrom(h.IP, 53).String()
+	server := new(upstream)
+	h.serveUpstream(server)
+	return server
+}
+
+// serveUpstream restarts the agent with server as its upstream.
+func (h *host) serveUpstream(server dns.Handler) {
+	c, address := h.cluster, netip.AddrPortFrom(h.IP, 53).String()
 	socket, err := net.ListenPacket("udp", address)
 	require.NoError(c.t, err)
 	listener, err := net.Listen("tcp", address)
@@ -70,7 +77,6 @@ func (h *host) startUpstream() *upstream {
 	process := &c.Processes[slices.IndexFunc(c.Processes, func(process inventory.Process) bool { return process.Name == h.Name })]
 	process.Arguments = append(process.Arguments, "--dns-upstream", address)
 	h.restartGracefully()
-	return server
 }
 
 // ServeDNS implements dns.Handler.
