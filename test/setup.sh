@@ -6,7 +6,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 packages=(util-linux mount e2fsprogs iproute2 iputils-ping nftables ethtool curl iperf3 tshark busybox udhcpc isc-dhcp-client bird2 procps
-  bind9-dnsutils unbound dnsmasq-base "$@")
+  bind9-dnsutils unbound dnsmasq-base keepalived "$@")
 if ((EUID == 0)) && command -v apt-get >/dev/null; then
   installed_count=$(dpkg-query --show --showformat '${db:Status-Status}\n' "${packages[@]}" 2>/dev/null | grep -cx installed || true)
   if ((installed_count < ${#packages[@]})); then

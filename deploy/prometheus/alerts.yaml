@@ -133,6 +133,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Gateway {{ $labels.instance }} cannot resolve names. It loads them from a controller or another gateway."
+      # An unhealthy guest is its tenant's concern, and a silent host the operator's.
+      - alert: FathomBackendHostsSilent
+        expr: fathom_gateway_marked_backends{mark="silent"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} gets no answer from the hosts of {{ $value }} load balancer backends."
+      - alert: FathomGatewayWatchesManyBackends
+        expr: fathom_gateway_backend_watch_usage_ratio > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} is near the limit beyond which it does not avoid the backends of dead hosts."
       - alert: FathomGatewayLosesPackets
         expr: sum by (reason) (rate(fathom_gateway_dropped_packets_total{reason=~"hold_overflow|hold_timeout|hop_limit|socket_overflow|send_error|unknown_key"}[1m])) > 1
         for: 5m

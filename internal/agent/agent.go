@@ -83,7 +83,8 @@ func Run(ctx context.Context, config Config) (err error) {
 			FitsPathMTU: func(destination netip.AddrPort, length int) bool {
 				return underlay.FitsPathMTU(config.UnderlayAddress.Addr(), destination, length)
 			},
-			ForwardDNSQuery: a.newDNSForwarder(config.DNSUpstream),
+			StartHealthProbe: a.startHealthProbe,
+			ForwardDNSQuery:  a.newDNSForwarder(config.DNSUpstream),
 			SendMTUProbe: func(destination netip.AddrPort, datagram []byte) {
 				// The check reports a probe that was not sent as lost.
 				_ = underlay.SendMTUProbe(config.UnderlayAddress.Addr(), destination, datagram)

@@ -26,6 +26,7 @@ var (
 	dropsMetric       = describeMetric("dropped_packets_total", "Dropped packets by reason.", "reason")
 	portsMetric       = describeMetric("ports", "Ports by state: attached, detached, inactive.", "state")
 	connectionsMetric = describeMetric("connections", "Tracked connections of all ports.")
+	backendsMetric    = describeMetric("backends", "Pairs of a port and one of its load balancers by health: healthy, unhealthy, unknown.", "health")
 	rulesMetric       = describeMetric("direct_rules", "Installed direct rules.")
 	gatewaysMetric    = describeMetric("working_gateways", "Known gateways that have not failed.")
 	underlayMetric    = describeMetric("underlay_fault", "1 with the name of the underlay's fault, or 0 with none.", "fault")
@@ -73,6 +74,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		if !gateway.Failed {
 			gatewayCount++
 		}
+	}
+	for health, count := range c.agent.table.host.CountBackends() {
+		addGauge(backendsMetric, count, health)
 	}
 	addGauge(connectionsMetric, connectionCount)
 	addGauge(rulesMetric, len(status.DirectRules))

@@ -48,7 +48,7 @@ type portTable struct {
 	attachments map[uint64]*attachment
 	// lockedPorts has the ID of each port whose attachment is being changed.
 	lockedPorts sync.Map
-	// portChanges is broadcast after each change of ports or lockedPorts.
+	// portChanges is broadcast after each change of ports or lockedPorts, and each new attachment.
 	portChanges notify.Signal
 }
 
@@ -135,6 +135,7 @@ func (t *portTable) addAttachment(attached *attachment) error {
 		attached.setPort(t.ports[portID])
 	}
 	t.attachments[portID] = attached
+	t.portChanges.Broadcast()
 	t.orphans.ExcludePort(portID)
 	slog.Info("port attached", "port_id", portID, "device", attached.device.Name(), "netns", attached.device.Namespace)
 	return nil

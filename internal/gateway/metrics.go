@@ -22,10 +22,12 @@ var (
 	overloadedMetric = describeMetric(
 		"overloaded_workers", "Workers that queue packets by tenant because they cannot keep up.",
 	)
-	nameAnswersMetric   = describeMetric("name_answers_total", "Answers to the hosts' DNS queries by status.", "status")
-	unnamedShardsMetric = describeMetric("shards_without_names", "Tenant shards whose port names the gateway has not loaded.")
-	uplinkMetric        = describeMetric("uplink_state", "1 while the uplink is open, and while its pools are announced.", "state")
-	loadMetric          = describeMetric("load_ratio", "Used share of the gateway's capacity, as reported to controllers.")
+	nameAnswersMetric    = describeMetric("name_answers_total", "Answers to the hosts' DNS queries by status.", "status")
+	unnamedShardsMetric  = describeMetric("shards_without_names", "Tenant shards whose port names the gateway has not loaded.")
+	uplinkMetric         = describeMetric("uplink_state", "1 while the uplink is open, and while its pools are announced.", "state")
+	markedBackendsMetric = describeMetric("marked_backends", "Backends that load balancers avoid, by mark: unhealthy, silent.", "mark")
+	watchUsageMetric     = describeMetric("backend_watch_usage_ratio", "Used share of the limit of backends whose health the gateway queries.")
+	loadMetric           = describeMetric("load_ratio", "Used share of the gateway's capacity, as reported to controllers.")
 )
 
 // collector exports the datapath's counters. No label has a tenant, so the cardinality is fixed.
@@ -60,6 +62,10 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstMetric(heldMetric, prometheus.GaugeValue, float64(c.datapath.GetHeldCount()))
 	metrics <- prometheus.MustNewConstMetric(overloadedMetric, prometheus.GaugeValue, float64(statistics.OverloadedWorkerCount))
 	metrics <- prometheus.MustNewConstMetric(loadMetric, prometheus.GaugeValue, c.load.get())
+	backends := c.datapath.CountBackends()
+	metrics <- prometheus.MustNewConstMetric(markedBackendsMetric, prometheus.GaugeValue, float64(backends.Unhealthy), "unhealthy")
+	metrics <- prometheus.MustNewConstMetric(markedBackendsMetric, prometheus.GaugeValue, float64(backends.Silent), "silent")
+	metrics <- prometheus.MustNewConstMetric(watchUsageMetric, prometheus.GaugeValue, backends.UsageRatio)
 	if c.uplink.device != nil {
 		values := map[bool]float64{true: 1}
 		metrics <- prometheus.MustNewConstMetric(uplinkMetric, prometheus.GaugeValue, values[c.uplink.isOpen.Load()], "open")

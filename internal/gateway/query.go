@@ -27,6 +27,10 @@ func (s *server) handleQuery(ctx context.Context, query []byte) ([]byte, error) 
 		}
 		return (&queryv1.Response{Result: &queryv1.Response_Uplink{Uplink: answer}}).MarshalVT()
 	}
+	if request.GetBackendHealth() != nil {
+		answer := s.datapath.queryBackendHealth(ctx, request.GetBackendHealth())
+		return (&queryv1.Response{Result: &queryv1.Response_BackendHealth{BackendHealth: answer}}).MarshalVT()
+	}
 	if request.GetDropCounters() == nil {
 		return nil, fmt.Errorf("query is %T: a gateway answers only drop_counters", request.Query)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"fathom.example/fathom/internal/agent/conntrack"
 	"fathom.example/fathom/internal/agent/dnscodec"
+	"fathom.example/fathom/internal/network/backendhealth"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/session/sessioncodec"
 )
@@ -41,6 +42,9 @@ type Config struct {
 	// ForwardDNSQuery, if not nil, starts a query at the upstream, and must lead to one later call of FinishUpstreamQuery.
 	// It must not block, call the Machine or modify query.
 	ForwardDNSQuery func(token uint32, query *dnscodec.Query)
+	// StartHealthProbe returns the result of a probe, or else leads to a later call of FinishHealthProbe. It must neither block
+	// nor call the Machine. If it is nil, every probe passes.
+	StartHealthProbe func(probe HealthProbe) (result backendhealth.Status, isFinished bool)
 }
 
 // Machine is the state of one host between a start and a stop. It is not safe for concurrent use. It connects parts
@@ -91,7 +95,7 @@ func (m *Machine) NextDeadline() Time {
 	for _, deadline := range [...]Time{
 		m.sweepAt, m.offloader.ruleReportAt, m.holds.expiresAt, m.tracker.handoffs.dueAt, m.report.dropsDueAt,
 		m.selector.gateways.getDeadline(), m.selector.paths.deadline, m.nextAttemptAt, m.ticks.relay.flushAt,
-		m.unansweredProbes.faultAt, m.fenceQueries.repeatAt, m.tracker.arrivals.dueAt, m.queriesDueAt,
+		m.unansweredProbes.faultAt, m.fenceQueries.repeatAt, m.tracker.arrivals.dueAt, m.queriesDueAt, m.probesDueAt,
 	} {
 		earliest = getEarlier(earliest, deadline)
 	}
@@ -148,6 +152,9 @@ func (m *Machine) HandleTimers(now Time, output Output) {
 	}
 	if takeIfDue(&m.queriesDueAt, now) {
 		m.handleQueryDeadlines(now, output)
+	}
+	if takeIfDue(&m.probesDueAt, now) {
+		m.runHealthProbes(now)
 	}
 	if takeIfDue(&m.report.dropsDueAt, now) {
 		m.report.areDropsDue = true

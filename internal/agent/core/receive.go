@@ -148,6 +148,8 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 		r.tracker.handoffs.receivePortAnswer(now, &header, payload, controlLink{r.hostTables, output})
 	case geneve.ControlNameQuery:
 		r.resolver.receiveNameAnswer(now, source, &header, payload, output)
+	case geneve.ControlHealthQuery:
+		r.answerHealthQuery(now, source, header, payload, output)
 	case controlConnectionsReceived:
 		r.tracker.handoffs.receiveAcknowledgement(now, &header, controlLink{r.hostTables, output})
 	default:

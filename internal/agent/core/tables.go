@@ -33,6 +33,10 @@ type hostTables struct {
 	sweepAt  Time
 
 	unansweredProbes unansweredProbes
+
+	// probesDueAt is at or before the dueAt of every healthMonitor.
+	probesDueAt    Time
+	lastProbeToken uint64
 }
 
 // progress follows a number from memory to the disk and to the frontend: reported <= durable <= saving <= applied.
@@ -65,6 +69,8 @@ type port struct {
 	rules       ruleTable
 	dns         *dnsLimiter // nil until the first query
 	counters    Counters
+
+	healthMonitors []healthMonitor // empty unless the port is attached
 }
 
 // tombstone records the tenant version at which a binding no longer exists, or 0 if the tenant was deleted.

@@ -64,6 +64,7 @@ func (s *synchronizer) SetAttached(now Time, portID uint64, isAttached bool, out
 	}
 	if p := s.ports.Get(portID); p != nil {
 		p.isAttached = isAttached
+		s.updateHealthMonitors(now, p)
 		s.reportAttachment(p)
 		s.receiver.releaseHolds(now, p.TenantID, output)
 	}
@@ -305,6 +306,7 @@ func (s *synchronizer) applyPort(now Time, description *Port, output Output) {
 	if p != nil && p.Generation == description.Generation && p.TenantID == description.TenantID {
 		if !p.Equal(description) {
 			p.Port = description
+			s.updateHealthMonitors(now, p)
 		}
 		if p.isProvisional() && p.isAttached {
 			s.report.attachments.Set(p.ID, true)
@@ -321,6 +323,7 @@ func (s *synchronizer) applyPort(now Time, description *Port, output Output) {
 		s.scheduleSweep(now)
 	}
 	s.ports.Set(p.ID, p)
+	s.updateHealthMonitors(now, p)
 	s.tombstones.Delete(p.getBinding())
 	if p.isAttached {
 		s.report.attachments.Set(p.ID, true)

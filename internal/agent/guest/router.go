@@ -92,8 +92,11 @@ func findService(port *core.Port, sourceMAC MAC, info *packet.Info, body []byte)
 
 // isRouterSegment reports whether a packet is for the virtual router's TCP stack. One with a forged source is left to be dropped.
 func isRouterSegment(port *core.Port, info *packet.Info) bool {
-	return info.Protocol == packet.ProtocolTCP && port.HasResolver && slices.Contains(port.Routers, info.Destination) &&
-		!info.IsFragment() && (slices.Contains(port.Addresses, info.Source) || port.Message.IpForwarding)
+	if info.Protocol != packet.ProtocolTCP || !slices.Contains(port.Routers, info.Destination) || info.IsFragment() {
+		return false
+	}
+	return port.HasResolver && (slices.Contains(port.Addresses, info.Source) || port.Message.IpForwarding) ||
+		port.IsHealthCheckTarget(netip.AddrPortFrom(info.Source, info.SourcePort))
 }
 
 func isRouterAddress(port *core.Port, address netip.Addr) bool {

@@ -98,13 +98,57 @@ func (s *Stack) Dial(ctx context.Context, local netip.Addr, remote netip.AddrPor
 	if local.Is4() {
 		protocol = ipv4Protocol
 	}
-	connection, err := gonet.DialTCPWithBind(ctx, running.stack,
-		tcpip.FullAddress{NIC: interfaceID, Addr: tcpip.AddrFromSlice(local.AsSlice())},
-		tcpip.FullAddress{NIC: interfaceID, Addr: tcpip.AddrFromSlice(remote.Addr().AsSlice()), Port: remote.Port()}, protocol)
+	events := new(waiter.Queue)
+	endpoint, err := running.stack.NewEndpoint(tcp.ProtocolNumber, protocol, events)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("dial %s: %s", remote, err)
 	}
-	return connection, nil
+	writable, isWritable := waiter.NewChannelEntry(waiter.WritableEvents)
+	events.EventRegister(&writable)
+	defer events.EventUnregister(&writable)
+	if err = endpoint.Bind(tcpip.FullAddress{NIC: interfaceID, Addr: tcpip.AddrFromSlice(local.AsSlice())}); err == nil {
+		err = endpoint.Connect(tcpip.FullAddress{NIC: interfaceID, Addr: tcpip.AddrFromSlice(remote.Addr().AsSlice()), Port: remote.Port()})
+	}
+	if _, isStarted := err.(*tcpip.ErrConnectStarted); isStarted {
+		select {
+		case <-isWritable:
+			err = endpoint.LastError()
+		case <-ctx.Done():
+			err = &tcpip.ErrTimeout{}
+		}
+	}
+	if err != nil {
+		endpoint.Close()
+		return nil, fmt.Errorf("dial %s: %s", remote, err)
+	}
+	return dialedConnection{gonet.NewTCPConn(events, endpoint), sync.OnceFunc(func() { go closeEndpoint(endpoint, events) })}, nil
+}
+
+// dialedConnection is freed within closeTimeout of Close, whatever the guest does.
+type dialedConnection struct {
+	*gonet.TCPConn
+	startClose func()
+}
+
+// Close implements net.Conn.
+func (c dialedConnection) Close() error {
+	c.startClose()
+	return c.SetDeadline(time.Unix(0, 1)) // It ends blocked calls.
+}
+
+// closeEndpoint gives the guest closeTimeout to finish the connection. An endpoint that is only closed would live for as long
+// as the guest withholds acknowledgements.
+func closeEndpoint(endpoint tcpip.Endpoint, events *waiter.Queue) {
+	hangUp, hasHungUp := waiter.NewChannelEntry(waiter.EventHUp)
+	events.EventRegister(&hangUp)
+	if endpoint.Shutdown(tcpip.ShutdownWrite) == nil {
+		select {
+		case <-hasHungUp:
+		case <-time.After(closeTimeout):
+		}
+	}
+	endpoint.Abort()
+	endpoint.Close()
 }
 
 // Close aborts all connections, and makes the stack ignore later packets.
@@ -180,23 +224,13 @@ func (s *Stack) serveRequest(running *instance, request *tcp.ForwarderRequest) {
 	}
 	defer s.releaseConnection(running)
 	var events waiter.Queue
-	hangUp, hasHungUp := waiter.NewChannelEntry(waiter.EventHUp)
-	events.EventRegister(&hangUp)
 	endpoint, err := request.CreateEndpoint(&events)
 	request.Complete(false)
 	if err != nil {
 		return
 	}
 	handler(gonet.NewTCPConn(&events, endpoint))
-	// An endpoint that is only closed would outlive its reservation for as long as the guest withholds acknowledgements.
-	if endpoint.Shutdown(tcpip.ShutdownWrite) == nil {
-		select {
-		case <-hasHungUp:
-		case <-time.After(closeTimeout):
-		}
-	}
-	endpoint.Abort()
-	endpoint.Close()
+	closeEndpoint(endpoint, &events)
 }
 
 func (s *Stack) reserveConnection(running *instance) bool {

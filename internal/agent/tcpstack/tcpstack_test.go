@@ -171,3 +171,23 @@ func FuzzReceivePacket(f *testing.F) {
 		requireEcho(t, connection, 1)
 	})
 }
+
+func TestDialedConnectionIsFreedAlthoughTheGuestKeepsItOpen(t *testing.T) {
+	pair := new(stackPair)
+	pair.guest = tcpstack.New(tcpstack.Config{
+		WritePackets: func(packets [][]byte) { go pair.router.ReceivePacket(bytes.Clone(packets[0])) },
+		Handlers:     map[uint16]func(net.Conn){echoPort: func(net.Conn) { <-t.Context().Done() }},
+	})
+	pair.router = tcpstack.New(tcpstack.Config{
+		WritePackets: func(packets [][]byte) { go pair.guest.ReceivePacket(bytes.Clone(packets[0])) }, IdleTimeout: 20 * time.Millisecond,
+	})
+	t.Cleanup(pair.guest.Close)
+	t.Cleanup(pair.router.Close)
+	connection, err := pair.router.Dial(t.Context(), echoAddress.Addr(), netip.AddrPortFrom(guestAddress, echoPort))
+	require.NoError(t, err)
+	require.NoError(t, connection.Close())
+	_, err = connection.Read(make([]byte, 1))
+	require.Error(t, err)
+	// The stack's own timeout of a half-closed connection is a minute.
+	require.Eventually(t, func() bool { return !pair.router.IsRunning() }, waitTimeout/2, time.Millisecond)
+}

@@ -1,8 +1,6 @@
 package core
 
 import (
-	"time"
-
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/network/geneve"
@@ -59,7 +57,7 @@ func makeBackendVerdict(
 }
 
 // recordAttempt is for a permitted packet of a load balancer, before the verdict is applied.
-func (f *Forwarder) recordAttempt(now time.Time, current *job) {
+func (f *Forwarder) recordAttempt(current *job) {
 	header := &current.header
 	balancing := current.verdict.balancing
 	if balancing&geneve.Final != 0 {
@@ -71,7 +69,7 @@ func (f *Forwarder) recordAttempt(now time.Time, current *job) {
 	}
 	f.Counters.Refused.Add(1)
 	if current.readSelector().IsOpening {
-		f.gateway.backendMarks.recordRefusal(now, header.TenantID, current.verdict.balancerID, refusingPortID)
+		f.gateway.backendMarks.recordRefusal(current.verdict.balancerID, refusingPortID)
 	}
 	if balancing.GetAttempt() < header.Balancing.GetAttempt() {
 		// The attempts start again, so only the hops bound them. At the limit, this backend must take the packet.

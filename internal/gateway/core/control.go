@@ -37,6 +37,8 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 		f.handleUplinkProbe(now, header, datagram.Source)
 	case geneve.ControlOutsideFragment:
 		f.receivePassedFragment(now, datagram)
+	case geneve.ControlHealthQuery:
+		f.handleHealthQuery(now, header, datagram)
 	case geneve.ControlRelay:
 		f.relayMessage(now, header, datagram)
 	default:

@@ -188,6 +188,7 @@ func (f *Forwarder) Poll(now time.Time) time.Time {
 	if scanAt := f.gateway.hold.getNextScanTime(); !scanAt.IsZero() && !now.Before(scanAt) {
 		f.scanHold(now)
 	}
+	backlogDueAt = selectEarlier(backlogDueAt, f.pollBackends(now)) // The packets above may have started a watch.
 	return selectEarlier(backlogDueAt, f.gateway.hold.getNextScanTime())
 }
 
@@ -334,7 +335,7 @@ func (f *Forwarder) sendBatch(now time.Time) {
 				header.SubpathIndex = 0 // The peer has answered a version query on this subpath.
 			default:
 				if current.verdict.balancing != 0 {
-					f.recordAttempt(now, current)
+					f.recordAttempt(current)
 				}
 				reason = current.verdict.apply(header, payload)
 				if reason == packet.DropNone {

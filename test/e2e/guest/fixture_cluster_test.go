@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -63,14 +64,17 @@ func startCluster(t testing.TB, frontendFlags string) *cluster {
 }
 
 func startClusterWithMTU(t testing.TB, frontendFlags string, underlayMTU int) *cluster {
-	if skipReason != nil {
+	test, isTest := t.(*testing.T)
+	if skipReason != nil && isTest {
 		t.Skip(skipReason)
 	}
-	for _, tool := range requiredTools {
+	require.NoError(t, skipReason) // A skipped benchmark prints no reason.
+	missingTools := slices.DeleteFunc(slices.Clone(requiredTools), func(tool string) bool {
 		_, err := exec.LookPath(tool)
-		require.NoError(t, err, ".ci/run lists the packages that these tests need")
-	}
-	if test, isTest := t.(*testing.T); isTest {
+		return err == nil
+	})
+	require.Empty(t, missingTools, "test/setup.sh installs these programs")
+	if isTest {
 		test.Parallel()
 	}
 	created, err := devcluster.Create(filepath.Join(t.ArtifactDir(), "cluster"), devcluster.Size{

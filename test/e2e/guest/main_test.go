@@ -17,7 +17,7 @@ const isolatedVariable = "FATHOM_GUEST_TEST_ISOLATED"
 
 var requiredTools = []string{
 	"ip", "nstat", "ping", "curl", "iperf3", "busybox", "udhcpc", "dhclient", "tshark", "nft", "ethtool", "bird", "sysctl",
-	"dig", "unbound", "dnsmasq",
+	"dig", "unbound", "dnsmasq", "keepalived",
 }
 
 // skipReason says why the tests cannot run on this machine, or is nil.

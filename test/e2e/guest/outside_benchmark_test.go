@@ -72,34 +72,39 @@ func BenchmarkOutsideIperf(b *testing.B) {
 // BenchmarkOutsideConnections reports the rate at which 32 clients in one guest connect to one server, which sends a byte
 // and closes first. Each iteration takes 3 seconds.
 func BenchmarkOutsideConnections(b *testing.B) {
-	const clientCount, duration = 32, 3 * time.Second
 	for _, path := range outsidePaths {
 		b.Run(path, func(b *testing.B) {
 			client, server := startOutsidePath(b, path)
-			listener := openIn(server.namespace, func() (net.Listener, error) { return net.Listen("tcp4", ":7000") })
-			go func() {
-				for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-					_, _ = connection.Write([]byte{1}) // The client detects a failure.
-					connection.Close()
-				}
-			}()
-			var connectionCount atomic.Int64
-			for b.Loop() {
-				var group errgroup.Group
-				for range clientCount {
-					group.Go(func() error {
-						return client.runOnThread(func() error {
-							return repeatConnections(netip.AddrPortFrom(server.ipv4, 7000), duration, &connectionCount)
-						})
-					})
-				}
-				require.NoError(b, group.Wait())
-			}
-			counters := client.readKernelCounters()
-			b.ReportMetric(float64(connectionCount.Load())/(duration.Seconds()*float64(b.N)), "connections/s")
-			b.ReportMetric(100*float64(counters["TcpExtTCPSynRetrans"])/float64(connectionCount.Load()), "%-repeated-SYNs")
+			measureConnectionRate(b, client, server, server.ipv4)
 		})
 	}
+}
+
+// measureConnectionRate runs the iterations of b against server, which client reaches at address.
+func measureConnectionRate(b *testing.B, client, server *guest, address netip.Addr) {
+	const clientCount, duration = 32, 3 * time.Second
+	listener := openIn(server.namespace, func() (net.Listener, error) { return net.Listen("tcp4", ":7000") })
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			_, _ = connection.Write([]byte{1}) // The client detects a failure.
+			connection.Close()
+		}
+	}()
+	var connectionCount atomic.Int64
+	for b.Loop() {
+		var group errgroup.Group
+		for range clientCount {
+			group.Go(func() error {
+				return client.runOnThread(func() error {
+					return repeatConnections(netip.AddrPortFrom(address, 7000), duration, &connectionCount)
+				})
+			})
+		}
+		require.NoError(b, group.Wait())
+	}
+	counters := client.readKernelCounters()
+	b.ReportMetric(float64(connectionCount.Load())/(duration.Seconds()*float64(b.N)), "connections/s")
+	b.ReportMetric(100*float64(counters["TcpExtTCPSynRetrans"])/float64(connectionCount.Load()), "%-repeated-SYNs")
 }
 
 // repeatConnections reads from one connection after another for duration, and counts those that end within it.

@@ -110,7 +110,7 @@ func (HopEvent_Stage) EnumDescriptor() ([]byte, []int) {
 	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{31, 0}
 }
 
-// Request is one query. A gateway answers only drop_counters, tenant_usage, hop_events and uplink.
+// Request is one query. A gateway answers only drop_counters, tenant_usage, hop_events, uplink and backend_health.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Query:
@@ -125,6 +125,7 @@ type Request struct {
 	//	*Request_HopEvents
 	//	*Request_HostHealth
 	//	*Request_Uplink
+	//	*Request_BackendHealth
 	Query         isRequest_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -257,6 +258,15 @@ func (x *Request) GetUplink() *UplinkRequest {
 	return nil
 }
 
+func (x *Request) GetBackendHealth() *BackendHealthRequest {
+	if x != nil {
+		if x, ok := x.Query.(*Request_BackendHealth); ok {
+			return x.BackendHealth
+		}
+	}
+	return nil
+}
+
 type isRequest_Query interface {
 	isRequest_Query()
 }
@@ -301,6 +311,10 @@ type Request_Uplink struct {
 	Uplink *UplinkRequest `protobuf:"bytes,30,opt,name=uplink,proto3,oneof"`
 }
 
+type Request_BackendHealth struct {
+	BackendHealth *BackendHealthRequest `protobuf:"bytes,31,opt,name=backend_health,json=backendHealth,proto3,oneof"`
+}
+
 func (*Request_Wait) isRequest_Query() {}
 
 func (*Request_Host) isRequest_Query() {}
@@ -321,6 +335,8 @@ func (*Request_HostHealth) isRequest_Query() {}
 
 func (*Request_Uplink) isRequest_Query() {}
 
+func (*Request_BackendHealth) isRequest_Query() {}
+
 // Response has the result that corresponds to the query.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -336,6 +352,7 @@ type Response struct {
 	//	*Response_HopEvents
 	//	*Response_HostHealth
 	//	*Response_Uplink
+	//	*Response_BackendHealth
 	Result isResponse_Result `protobuf_oneof:"result"`
 	// The time since the responder last heard from a source in touch with a quorum.
 	StalenessMs   uint32 `protobuf:"varint,6,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
@@ -470,6 +487,15 @@ func (x *Response) GetUplink() *UplinkResponse {
 	return nil
 }
 
+func (x *Response) GetBackendHealth() *BackendHealthResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Response_BackendHealth); ok {
+			return x.BackendHealth
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetStalenessMs() uint32 {
 	if x != nil {
 		return x.StalenessMs
@@ -521,6 +547,10 @@ type Response_Uplink struct {
 	Uplink *UplinkResponse `protobuf:"bytes,30,opt,name=uplink,proto3,oneof"`
 }
 
+type Response_BackendHealth struct {
+	BackendHealth *BackendHealthResponse `protobuf:"bytes,31,opt,name=backend_health,json=backendHealth,proto3,oneof"`
+}
+
 func (*Response_Wait) isResponse_Result() {}
 
 func (*Response_Host) isResponse_Result() {}
@@ -540,6 +570,8 @@ func (*Response_HopEvents) isResponse_Result() {}
 func (*Response_HostHealth) isResponse_Result() {}
 
 func (*Response_Uplink) isResponse_Result() {}
+
+func (*Response_BackendHealth) isResponse_Result() {}
 
 // WaitRequest asks which hosts enforce a tenant version. The frontend responds
 // as soon as it has that version and none of its connected hosts is pending, or
@@ -2530,11 +2562,116 @@ func (x *UplinkResponse) GetSavedVersion() uint64 {
 	return 0
 }
 
+type BackendHealthRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	BalancerId    uint64                 `protobuf:"varint,2,opt,name=balancer_id,json=balancerId,proto3" json:"balancer_id,omitempty"`
+	PortIds       []uint64               `protobuf:"varint,3,rep,packed,name=port_ids,json=portIds,proto3" json:"port_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackendHealthRequest) Reset() {
+	*x = BackendHealthRequest{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackendHealthRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackendHealthRequest) ProtoMessage() {}
+
+func (x *BackendHealthRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackendHealthRequest.ProtoReflect.Descriptor instead.
+func (*BackendHealthRequest) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *BackendHealthRequest) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *BackendHealthRequest) GetBalancerId() uint64 {
+	if x != nil {
+		return x.BalancerId
+	}
+	return 0
+}
+
+func (x *BackendHealthRequest) GetPortIds() []uint64 {
+	if x != nil {
+		return x.PortIds
+	}
+	return nil
+}
+
+type BackendHealthResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded backendhealth.Status for each element of port_ids.
+	Statuses      [][]byte `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackendHealthResponse) Reset() {
+	*x = BackendHealthResponse{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackendHealthResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackendHealthResponse) ProtoMessage() {}
+
+func (x *BackendHealthResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackendHealthResponse.ProtoReflect.Descriptor instead.
+func (*BackendHealthResponse) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *BackendHealthResponse) GetStatuses() [][]byte {
+	if x != nil {
+		return x.Statuses
+	}
+	return nil
+}
+
 var File_fathom_query_v1_query_proto protoreflect.FileDescriptor
 
 const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfathom/query/v1/query.proto\x12\x0ffathom.query.v1\x1a\x1ffathom/session/v1/session.proto\"\x9e\x05\n" +
+	"\x1bfathom/query/v1/query.proto\x12\x0ffathom.query.v1\x1a\x1ffathom/session/v1/session.proto\"\xee\x05\n" +
 	"\aRequest\x122\n" +
 	"\x04wait\x18\x01 \x01(\v2\x1c.fathom.query.v1.WaitRequestH\x00R\x04wait\x122\n" +
 	"\x04host\x18\x02 \x01(\v2\x1c.fathom.query.v1.HostRequestH\x00R\x04host\x125\n" +
@@ -2548,8 +2685,9 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"hop_events\x18\x10 \x01(\v2!.fathom.query.v1.HopEventsRequestH\x00R\thopEvents\x12E\n" +
 	"\vhost_health\x18\x14 \x01(\v2\".fathom.query.v1.HostHealthRequestH\x00R\n" +
 	"hostHealth\x128\n" +
-	"\x06uplink\x18\x1e \x01(\v2\x1e.fathom.query.v1.UplinkRequestH\x00R\x06uplinkB\a\n" +
-	"\x05query\"\xcd\x05\n" +
+	"\x06uplink\x18\x1e \x01(\v2\x1e.fathom.query.v1.UplinkRequestH\x00R\x06uplink\x12N\n" +
+	"\x0ebackend_health\x18\x1f \x01(\v2%.fathom.query.v1.BackendHealthRequestH\x00R\rbackendHealthB\a\n" +
+	"\x05query\"\x9e\x06\n" +
 	"\bResponse\x123\n" +
 	"\x04wait\x18\x01 \x01(\v2\x1d.fathom.query.v1.WaitResponseH\x00R\x04wait\x123\n" +
 	"\x04host\x18\x02 \x01(\v2\x1d.fathom.query.v1.HostResponseH\x00R\x04host\x126\n" +
@@ -2563,7 +2701,8 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"hop_events\x18\x10 \x01(\v2\".fathom.query.v1.HopEventsResponseH\x00R\thopEvents\x12F\n" +
 	"\vhost_health\x18\x14 \x01(\v2#.fathom.query.v1.HostHealthResponseH\x00R\n" +
 	"hostHealth\x129\n" +
-	"\x06uplink\x18\x1e \x01(\v2\x1f.fathom.query.v1.UplinkResponseH\x00R\x06uplink\x12!\n" +
+	"\x06uplink\x18\x1e \x01(\v2\x1f.fathom.query.v1.UplinkResponseH\x00R\x06uplink\x12O\n" +
+	"\x0ebackend_health\x18\x1f \x01(\v2&.fathom.query.v1.BackendHealthResponseH\x00R\rbackendHealth\x12!\n" +
 	"\fstaleness_ms\x18\x06 \x01(\rR\vstalenessMsB\b\n" +
 	"\x06result\"~\n" +
 	"\vWaitRequest\x12\x1b\n" +
@@ -2729,7 +2868,14 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\x10required_version\x18\x01 \x01(\x04R\x0frequiredVersion\"N\n" +
 	"\x0eUplinkResponse\x12\x17\n" +
 	"\ais_open\x18\x01 \x01(\bR\x06isOpen\x12#\n" +
-	"\rsaved_version\x18\x02 \x01(\x04R\fsavedVersionB\xb2\x01\n" +
+	"\rsaved_version\x18\x02 \x01(\x04R\fsavedVersion\"o\n" +
+	"\x14BackendHealthRequest\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1f\n" +
+	"\vbalancer_id\x18\x02 \x01(\x04R\n" +
+	"balancerId\x12\x19\n" +
+	"\bport_ids\x18\x03 \x03(\x04R\aportIds\"3\n" +
+	"\x15BackendHealthResponse\x12\x1a\n" +
+	"\bstatuses\x18\x01 \x03(\fR\bstatusesB\xb2\x01\n" +
 	"\x13com.fathom.query.v1B\n" +
 	"QueryProtoP\x01Z1fathom.example/fathom/api/fathom/query/v1;queryv1\xa2\x02\x03FQX\xaa\x02\x0fFathom.Query.V1\xca\x02\x0fFathom\\Query\\V1\xe2\x02\x1bFathom\\Query\\V1\\GPBMetadata\xea\x02\x11Fathom::Query::V1b\x06proto3"
 
@@ -2746,46 +2892,48 @@ func file_fathom_query_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_query_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_fathom_query_v1_query_proto_goTypes = []any{
-	(HopEvent_Stage)(0),          // 0: fathom.query.v1.HopEvent.Stage
-	(*Request)(nil),              // 1: fathom.query.v1.Request
-	(*Response)(nil),             // 2: fathom.query.v1.Response
-	(*WaitRequest)(nil),          // 3: fathom.query.v1.WaitRequest
-	(*WaitResponse)(nil),         // 4: fathom.query.v1.WaitResponse
-	(*Settlement)(nil),           // 5: fathom.query.v1.Settlement
-	(*FenceConfirmation)(nil),    // 6: fathom.query.v1.FenceConfirmation
-	(*Claim)(nil),                // 7: fathom.query.v1.Claim
-	(*HostClaims)(nil),           // 8: fathom.query.v1.HostClaims
-	(*HostClaim)(nil),            // 9: fathom.query.v1.HostClaim
-	(*UnsupportedPort)(nil),      // 10: fathom.query.v1.UnsupportedPort
-	(*SettledHostsRequest)(nil),  // 11: fathom.query.v1.SettledHostsRequest
-	(*SettledHostsResponse)(nil), // 12: fathom.query.v1.SettledHostsResponse
-	(*HostRequest)(nil),          // 13: fathom.query.v1.HostRequest
-	(*HostResponse)(nil),         // 14: fathom.query.v1.HostResponse
-	(*TenantVersions)(nil),       // 15: fathom.query.v1.TenantVersions
-	(*Flow)(nil),                 // 16: fathom.query.v1.Flow
-	(*FlowsRequest)(nil),         // 17: fathom.query.v1.FlowsRequest
-	(*FlowsResponse)(nil),        // 18: fathom.query.v1.FlowsResponse
-	(*PacketKeyRequest)(nil),     // 19: fathom.query.v1.PacketKeyRequest
-	(*PacketKeyResponse)(nil),    // 20: fathom.query.v1.PacketKeyResponse
-	(*DropCountersRequest)(nil),  // 21: fathom.query.v1.DropCountersRequest
-	(*DropCountersResponse)(nil), // 22: fathom.query.v1.DropCountersResponse
-	(*DropCounter)(nil),          // 23: fathom.query.v1.DropCounter
-	(*TenantUsageRequest)(nil),   // 24: fathom.query.v1.TenantUsageRequest
-	(*TenantUsageResponse)(nil),  // 25: fathom.query.v1.TenantUsageResponse
-	(*TenantUsage)(nil),          // 26: fathom.query.v1.TenantUsage
-	(*HostHealthRequest)(nil),    // 27: fathom.query.v1.HostHealthRequest
-	(*HostHealthResponse)(nil),   // 28: fathom.query.v1.HostHealthResponse
-	(*HostBuild)(nil),            // 29: fathom.query.v1.HostBuild
-	(*HopEventsRequest)(nil),     // 30: fathom.query.v1.HopEventsRequest
-	(*HopEventsResponse)(nil),    // 31: fathom.query.v1.HopEventsResponse
-	(*HopEvent)(nil),             // 32: fathom.query.v1.HopEvent
-	(*UplinkRequest)(nil),        // 33: fathom.query.v1.UplinkRequest
-	(*UplinkResponse)(nil),       // 34: fathom.query.v1.UplinkResponse
-	nil,                          // 35: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
-	nil,                          // 36: fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
-	(v1.RulePath)(0),             // 37: fathom.session.v1.RulePath
+	(HopEvent_Stage)(0),           // 0: fathom.query.v1.HopEvent.Stage
+	(*Request)(nil),               // 1: fathom.query.v1.Request
+	(*Response)(nil),              // 2: fathom.query.v1.Response
+	(*WaitRequest)(nil),           // 3: fathom.query.v1.WaitRequest
+	(*WaitResponse)(nil),          // 4: fathom.query.v1.WaitResponse
+	(*Settlement)(nil),            // 5: fathom.query.v1.Settlement
+	(*FenceConfirmation)(nil),     // 6: fathom.query.v1.FenceConfirmation
+	(*Claim)(nil),                 // 7: fathom.query.v1.Claim
+	(*HostClaims)(nil),            // 8: fathom.query.v1.HostClaims
+	(*HostClaim)(nil),             // 9: fathom.query.v1.HostClaim
+	(*UnsupportedPort)(nil),       // 10: fathom.query.v1.UnsupportedPort
+	(*SettledHostsRequest)(nil),   // 11: fathom.query.v1.SettledHostsRequest
+	(*SettledHostsResponse)(nil),  // 12: fathom.query.v1.SettledHostsResponse
+	(*HostRequest)(nil),           // 13: fathom.query.v1.HostRequest
+	(*HostResponse)(nil),          // 14: fathom.query.v1.HostResponse
+	(*TenantVersions)(nil),        // 15: fathom.query.v1.TenantVersions
+	(*Flow)(nil),                  // 16: fathom.query.v1.Flow
+	(*FlowsRequest)(nil),          // 17: fathom.query.v1.FlowsRequest
+	(*FlowsResponse)(nil),         // 18: fathom.query.v1.FlowsResponse
+	(*PacketKeyRequest)(nil),      // 19: fathom.query.v1.PacketKeyRequest
+	(*PacketKeyResponse)(nil),     // 20: fathom.query.v1.PacketKeyResponse
+	(*DropCountersRequest)(nil),   // 21: fathom.query.v1.DropCountersRequest
+	(*DropCountersResponse)(nil),  // 22: fathom.query.v1.DropCountersResponse
+	(*DropCounter)(nil),           // 23: fathom.query.v1.DropCounter
+	(*TenantUsageRequest)(nil),    // 24: fathom.query.v1.TenantUsageRequest
+	(*TenantUsageResponse)(nil),   // 25: fathom.query.v1.TenantUsageResponse
+	(*TenantUsage)(nil),           // 26: fathom.query.v1.TenantUsage
+	(*HostHealthRequest)(nil),     // 27: fathom.query.v1.HostHealthRequest
+	(*HostHealthResponse)(nil),    // 28: fathom.query.v1.HostHealthResponse
+	(*HostBuild)(nil),             // 29: fathom.query.v1.HostBuild
+	(*HopEventsRequest)(nil),      // 30: fathom.query.v1.HopEventsRequest
+	(*HopEventsResponse)(nil),     // 31: fathom.query.v1.HopEventsResponse
+	(*HopEvent)(nil),              // 32: fathom.query.v1.HopEvent
+	(*UplinkRequest)(nil),         // 33: fathom.query.v1.UplinkRequest
+	(*UplinkResponse)(nil),        // 34: fathom.query.v1.UplinkResponse
+	(*BackendHealthRequest)(nil),  // 35: fathom.query.v1.BackendHealthRequest
+	(*BackendHealthResponse)(nil), // 36: fathom.query.v1.BackendHealthResponse
+	nil,                           // 37: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	nil,                           // 38: fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
+	(v1.RulePath)(0),              // 39: fathom.session.v1.RulePath
 }
 var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	3,  // 0: fathom.query.v1.Request.wait:type_name -> fathom.query.v1.WaitRequest
@@ -2798,39 +2946,41 @@ var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	30, // 7: fathom.query.v1.Request.hop_events:type_name -> fathom.query.v1.HopEventsRequest
 	27, // 8: fathom.query.v1.Request.host_health:type_name -> fathom.query.v1.HostHealthRequest
 	33, // 9: fathom.query.v1.Request.uplink:type_name -> fathom.query.v1.UplinkRequest
-	4,  // 10: fathom.query.v1.Response.wait:type_name -> fathom.query.v1.WaitResponse
-	14, // 11: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
-	18, // 12: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
-	20, // 13: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
-	22, // 14: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
-	12, // 15: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
-	25, // 16: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
-	31, // 17: fathom.query.v1.Response.hop_events:type_name -> fathom.query.v1.HopEventsResponse
-	28, // 18: fathom.query.v1.Response.host_health:type_name -> fathom.query.v1.HostHealthResponse
-	34, // 19: fathom.query.v1.Response.uplink:type_name -> fathom.query.v1.UplinkResponse
-	7,  // 20: fathom.query.v1.Settlement.shared:type_name -> fathom.query.v1.Claim
-	8,  // 21: fathom.query.v1.Settlement.others:type_name -> fathom.query.v1.HostClaims
-	6,  // 22: fathom.query.v1.Settlement.fence_confirmations:type_name -> fathom.query.v1.FenceConfirmation
-	7,  // 23: fathom.query.v1.HostClaims.claim:type_name -> fathom.query.v1.Claim
-	9,  // 24: fathom.query.v1.HostClaims.hosts:type_name -> fathom.query.v1.HostClaim
-	10, // 25: fathom.query.v1.HostClaim.unsupported_ports:type_name -> fathom.query.v1.UnsupportedPort
-	15, // 26: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
-	16, // 27: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
-	23, // 28: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
-	37, // 29: fathom.query.v1.Flow.path:type_name -> fathom.session.v1.RulePath
-	16, // 30: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
-	23, // 31: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
-	26, // 32: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
-	35, // 33: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
-	29, // 34: fathom.query.v1.HostHealthResponse.builds:type_name -> fathom.query.v1.HostBuild
-	36, // 35: fathom.query.v1.HostHealthResponse.underlay_faults:type_name -> fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
-	32, // 36: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
-	0,  // 37: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	35, // 10: fathom.query.v1.Request.backend_health:type_name -> fathom.query.v1.BackendHealthRequest
+	4,  // 11: fathom.query.v1.Response.wait:type_name -> fathom.query.v1.WaitResponse
+	14, // 12: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
+	18, // 13: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
+	20, // 14: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
+	22, // 15: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
+	12, // 16: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
+	25, // 17: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
+	31, // 18: fathom.query.v1.Response.hop_events:type_name -> fathom.query.v1.HopEventsResponse
+	28, // 19: fathom.query.v1.Response.host_health:type_name -> fathom.query.v1.HostHealthResponse
+	34, // 20: fathom.query.v1.Response.uplink:type_name -> fathom.query.v1.UplinkResponse
+	36, // 21: fathom.query.v1.Response.backend_health:type_name -> fathom.query.v1.BackendHealthResponse
+	7,  // 22: fathom.query.v1.Settlement.shared:type_name -> fathom.query.v1.Claim
+	8,  // 23: fathom.query.v1.Settlement.others:type_name -> fathom.query.v1.HostClaims
+	6,  // 24: fathom.query.v1.Settlement.fence_confirmations:type_name -> fathom.query.v1.FenceConfirmation
+	7,  // 25: fathom.query.v1.HostClaims.claim:type_name -> fathom.query.v1.Claim
+	9,  // 26: fathom.query.v1.HostClaims.hosts:type_name -> fathom.query.v1.HostClaim
+	10, // 27: fathom.query.v1.HostClaim.unsupported_ports:type_name -> fathom.query.v1.UnsupportedPort
+	15, // 28: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
+	16, // 29: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
+	23, // 30: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
+	39, // 31: fathom.query.v1.Flow.path:type_name -> fathom.session.v1.RulePath
+	16, // 32: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
+	23, // 33: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
+	26, // 34: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
+	37, // 35: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	29, // 36: fathom.query.v1.HostHealthResponse.builds:type_name -> fathom.query.v1.HostBuild
+	38, // 37: fathom.query.v1.HostHealthResponse.underlay_faults:type_name -> fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
+	32, // 38: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
+	0,  // 39: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_fathom_query_v1_query_proto_init() }
@@ -2849,6 +2999,7 @@ func file_fathom_query_v1_query_proto_init() {
 		(*Request_HopEvents)(nil),
 		(*Request_HostHealth)(nil),
 		(*Request_Uplink)(nil),
+		(*Request_BackendHealth)(nil),
 	}
 	file_fathom_query_v1_query_proto_msgTypes[1].OneofWrappers = []any{
 		(*Response_Wait)(nil),
@@ -2861,6 +3012,7 @@ func file_fathom_query_v1_query_proto_init() {
 		(*Response_HopEvents)(nil),
 		(*Response_HostHealth)(nil),
 		(*Response_Uplink)(nil),
+		(*Response_BackendHealth)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2868,7 +3020,7 @@ func file_fathom_query_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_query_v1_query_proto_rawDesc), len(file_fathom_query_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

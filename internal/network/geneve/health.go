@@ -1,0 +1,6 @@
+package geneve
+
+// ControlHealthQuery asks a host for the health of the binding Destination as a backend of the load balancer whose ID is in
+// OpenerPortID. The answer has FlagReply, and repeats those fields and the token in Version. Both bodies are a relay address
+// and a backendhealth.Status. A gateway passes the message on like a ControlRelay if that address is valid and HopCount is 0.
+const ControlHealthQuery ControlType = 19
