@@ -8,6 +8,8 @@ cluster: {frontends: 6}
 traffic:
   - {name: heavy, pattern: random_pairs, flows: 100, packets_per_second: 45, packet_bytes: 1300, heavy: true,
      duration_seconds: {kind: uniform, min: 1, max: 6}}
+  - {name: connections, pattern: random_pairs, protocol: tcp, flows: 10, packets_per_second: 0.2, server_packets_per_second: 0.5,
+     packet_bytes: 200}
 probes: {revocations: 600}
 faults:
   random:

@@ -17,6 +17,7 @@ const (
 // It is immutable. statev1.ServerListChange describes the indexes, and spec/servers.pml models their use.
 type ServerList struct {
 	Index, Baseline, RemovalIndex, PeerStartIndex, UnconfirmedIndex uint64
+	SuspensionIndex, ProcessIndex                                   uint64
 	// Servers is sorted by role and name.
 	Servers []*statev1.ListedServer
 }
@@ -50,6 +51,19 @@ func (l *ServerList) IsStopped(server *statev1.ListedServer) bool {
 	return server.GetStopIndex() > l.PeerStartIndex
 }
 
+// GetProcessIndex returns the last entry that has done more than to suspend gateways or to return them.
+func (l *ServerList) GetProcessIndex() uint64 { return cmp.Or(l.ProcessIndex, l.Index) }
+
+// IsSuspended reports whether hosts must omit the gateway with name from their pools.
+func (l *ServerList) IsSuspended(name string) bool {
+	return l.Find(RoleGateway, name).GetSuspension() != nil
+}
+
+// IsSkipped reports whether server is a suspended gateway that has not begun to return.
+func IsSkipped(server *statev1.ListedServer) bool {
+	return server.Suspension != nil && server.Suspension.ReturnIndex == 0
+}
+
 // Apply returns the list after change, or l if change is nil. It retains the servers of change.
 func (l *ServerList) Apply(change *statev1.ServerListChange) *ServerList {
 	if change == nil {
@@ -57,7 +71,8 @@ func (l *ServerList) Apply(change *statev1.ServerListChange) *ServerList {
 	}
 	next := &ServerList{
 		Index: change.Index, Baseline: change.Baseline, RemovalIndex: change.RemovalIndex, PeerStartIndex: change.PeerStartIndex,
-		UnconfirmedIndex: change.UnconfirmedIndex, Servers: slices.Clone(l.Servers),
+		UnconfirmedIndex: change.UnconfirmedIndex, SuspensionIndex: change.SuspensionIndex, ProcessIndex: change.ProcessIndex,
+		Servers: slices.Clone(l.Servers),
 	}
 	for _, server := range change.PutServers {
 		if index, found := next.search(server.Role, server.Name); found {
@@ -82,6 +97,6 @@ func (l *ServerList) Encode() *statev1.ServerListChange {
 	}
 	return &statev1.ServerListChange{
 		Index: l.Index, Baseline: l.Baseline, RemovalIndex: l.RemovalIndex, PeerStartIndex: l.PeerStartIndex,
-		UnconfirmedIndex: l.UnconfirmedIndex, PutServers: l.Servers,
+		UnconfirmedIndex: l.UnconfirmedIndex, SuspensionIndex: l.SuspensionIndex, ProcessIndex: l.ProcessIndex, PutServers: l.Servers,
 	}
 }

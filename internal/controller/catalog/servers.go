@@ -4,7 +4,7 @@ package catalog
 //
 // A server that starts without a quorum takes its positions from a running peer, and cannot tell shard 0. The peer does so
 // when it can, by raising its count of peer barriers. If the peer crashes or is removed first, that knowledge is lost. Each
-// of the three events is therefore a possible peer start, after which no earlier stop can be relied on.
+// of the three events, and a suspension, is therefore a possible peer start, after which no earlier stop can be relied on.
 
 import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
@@ -24,12 +24,13 @@ type serverListEdit struct {
 	edited map[[2]string]bool
 
 	hasPeerStart, hasRemoval, hasLostSessions, reliesOnStop bool
+	hasSuspension, hasProcessChange                         bool
 }
 
 func newServerListEdit(list *model.ServerList, index uint64) *serverListEdit {
 	return &serverListEdit{list: list, edited: map[[2]string]bool{}, change: statev1.ServerListChange{
 		Index: index, Baseline: list.Baseline, RemovalIndex: list.RemovalIndex, PeerStartIndex: list.PeerStartIndex,
-		UnconfirmedIndex: list.UnconfirmedIndex,
+		UnconfirmedIndex: list.UnconfirmedIndex, SuspensionIndex: list.SuspensionIndex,
 	}}
 }
 
@@ -49,6 +50,7 @@ func PlanServerListChange(list *model.ServerList, index uint64, command *command
 			edit.removeServer(listed)
 		}
 	}
+	edit.applySuspensions(command)
 	activates := command.GetActivate() && !list.IsActive()
 	if len(edit.edited) == 0 && !activates && edit.change.UnconfirmedIndex == list.UnconfirmedIndex {
 		return nil
@@ -87,8 +89,8 @@ func (e *serverListEdit) isAcceptable(request *statev1.ListingRequest) bool {
 
 func (e *serverListEdit) applyRequest(request *statev1.ListingRequest) {
 	server := request.Server.CloneVT()
-	server.StopIndex = 0
 	listed := e.list.Find(server.Role, server.Name)
+	server.StopIndex, server.Suspension = 0, listed.GetSuspension()
 	switch {
 	case listed.GetProcessId() == server.ProcessId && listed.PeerBarrierCount == server.PeerBarrierCount:
 		server.StopIndex = e.change.Index
@@ -124,7 +126,10 @@ func (e *serverListEdit) finish(activates bool) *statev1.ServerListChange {
 	if e.reliesOnStop && e.list.IsActive() {
 		change.UnconfirmedIndex = change.Index
 	}
-	if e.hasPeerStart || e.hasRemoval || activates {
+	if e.hasSuspension {
+		change.SuspensionIndex, change.RemovalIndex = change.Index, change.Index
+	}
+	if e.hasPeerStart || e.hasRemoval || e.hasSuspension || activates {
 		change.PeerStartIndex = change.Index
 		// The peer start may have preceded the entry that relied on a stop.
 		e.hasRemoval = e.hasRemoval || change.UnconfirmedIndex != 0
@@ -136,6 +141,9 @@ func (e *serverListEdit) finish(activates bool) *statev1.ServerListChange {
 	}
 	if e.hasLostSessions && e.list.IsActive() {
 		change.Baseline = change.Index
+	}
+	if !e.hasProcessChange && len(e.edited) > 0 && change.Baseline != change.Index {
+		change.ProcessIndex = e.list.GetProcessIndex()
 	}
 	return change
 }

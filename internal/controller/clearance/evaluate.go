@@ -12,6 +12,10 @@ type Query struct {
 	// List is an active list that was read linearizably after Version was committed, or a later one.
 	List    *model.ServerList
 	Version *queryv1.AwaitedVersion
+	// UnconfirmedFrontends have not confirmed the latest suspensions of List.
+	UnconfirmedFrontends []string
+	// SkipsGateways is true unless the suspended gateways have Version. A host that may still use one then counts as untracked.
+	SkipsGateways bool
 	// History has the tenant's latest port changes up to Version. It should start at the result of CheckFrontends.
 	History model.PortHistory
 	// If IsSelective is true, the result has only those untracked hosts that are in HostIDs.
@@ -46,12 +50,13 @@ func (r *Result) ListBlockingPairs(isConfirmed func(hostID uint64) bool) []HostP
 	return slices.DeleteFunc(slices.Clone(r.StalePairs), func(pair HostPair) bool { return isConfirmed(pair[0]) || isConfirmed(pair[1]) })
 }
 
-// CheckFrontends returns a nil channel if every frontend of list is clear for version or may be skipped. Those have finished
+// CheckFrontends returns a nil channel if every listed frontend is clear for query.Version or may be skipped. Those have finished
 // all changes up to start. Otherwise published is closed at the next publication that may make a difference.
-func (t *Table) CheckFrontends(list *model.ServerList, version *queryv1.AwaitedVersion) (start model.HistoryPoint, published <-chan struct{}) {
+func (t *Table) CheckFrontends(query Query) (start model.HistoryPoint, published <-chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	skipped, pendingName := t.classifyFrontends(list, version)
+	version := query.Version
+	skipped, pendingName := t.classifyFrontends(query)
 	if pendingName != "" {
 		return model.HistoryPoint{}, t.getSignal(pendingName).Next()
 	}
@@ -63,9 +68,10 @@ func (t *Table) CheckFrontends(list *model.ServerList, version *queryv1.AwaitedV
 	return start, nil
 }
 
-// classifyFrontends returns the listed frontends that the wait for version skips, or the name of one that it needs.
-func (t *Table) classifyFrontends(list *model.ServerList, version *queryv1.AwaitedVersion) (skipped []*frontend, pendingName string) {
-	for _, server := range list.Servers {
+// classifyFrontends returns the listed frontends that the wait skips, or the name of one that it needs.
+func (t *Table) classifyFrontends(query Query) (skipped []*frontend, pendingName string) {
+	version := query.Version
+	for _, server := range query.List.Servers {
 		if server.Role != model.RoleFrontend {
 			continue
 		}
@@ -75,7 +81,7 @@ func (t *Table) classifyFrontends(list *model.ServerList, version *queryv1.Await
 		case source.latest.Covers(version):
 		case source.latest.GetExactVersion(version.TenantId) == 0:
 			return nil, server.Name // A withheld port need not have changed lately, nor be on a host that the frontend follows.
-		case source.latest.HasReached(version) || t.isRepresented(source, list, version):
+		case source.latest.HasReached(version) || t.isRepresented(source, query):
 			skipped = append(skipped, source)
 		default:
 			return nil, server.Name
@@ -93,7 +99,7 @@ func (t *Table) Evaluate(query Query) (result *Result, published <-chan struct{}
 	if t.list != query.List || t.isIndexStale {
 		return nil, nil
 	}
-	skipped, pendingName := t.classifyFrontends(query.List, query.Version)
+	skipped, pendingName := t.classifyFrontends(query)
 	result = &Result{StalePairs: t.rules.listStalePairs(query.Version.TenantId, query.Version.Version)}
 	if pendingName == "" {
 		pendingName = t.addSkippedHosts(result, skipped, query)
@@ -101,10 +107,12 @@ func (t *Table) Evaluate(query Query) (result *Result, published <-chan struct{}
 	if pendingName != "" {
 		return nil, t.getSignal(pendingName).Next()
 	}
-	if query.IsSelective {
-		result.UntrackedHostIDs = slices.DeleteFunc(slices.Clone(query.HostIDs), t.isTracked)
+	if untracked := t.getUntrackedHosts(query.SkipsGateways); query.IsSelective {
+		result.UntrackedHostIDs = slices.DeleteFunc(slices.Clone(query.HostIDs), func(hostID uint64) bool {
+			return len(t.sessions[hostID]) > 0 && untracked.Find(hostID) == nil
+		})
 	} else {
-		for hostID := range t.untracked.All() {
+		for hostID := range untracked.All() {
 			result.UntrackedHostIDs = append(result.UntrackedHostIDs, hostID)
 		}
 	}

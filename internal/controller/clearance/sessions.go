@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	"fathom.example/fathom/internal/base/densemap"
 )
 
 // session is a queryv1.SessionRecord in less memory.
@@ -59,7 +60,7 @@ func (s *session) isEvictable() bool {
 // hold the rules of each.
 func (t *Table) indexHost(hostID uint64) {
 	sessions := t.sessions[hostID]
-	var hasBaseline, hasLostRules bool
+	var hasBaseline, hasSuspension, hasLostRules bool
 	var rules []*queryv1.ListedRule
 	for index := range sessions {
 		current := &sessions[index]
@@ -73,19 +74,21 @@ func (t *Table) indexHost(hostID uint64) {
 		case current.isEvictable():
 			t.supersededHostIDs[hostID] = true
 		}
-		if isFollowed {
-			hasBaseline = true
-			current.frontend.followedHostIDs.Set(hostID, struct{}{})
-		} else {
-			current.frontend.followedHostIDs.Delete(hostID)
-		}
+		hasBaseline = hasBaseline || isFollowed
+		hasSuspension = hasSuspension || isFollowed && current.synchronizedIndex >= t.list.SuspensionIndex
+		setMember(&current.frontend.followedHostIDs, hostID, isFollowed)
 	}
-	if hasBaseline && !hasLostRules {
-		t.untracked.Delete(hostID)
-	} else {
-		t.untracked.Set(hostID, struct{}{})
-	}
+	setMember(&t.untracked, hostID, !hasBaseline || hasLostRules)
+	setMember(&t.stalePools, hostID, !hasSuspension || hasLostRules)
 	t.rules.setRules(hostID, rules)
+}
+
+func setMember(hostIDs *densemap.Map[uint64, struct{}], hostID uint64, isMember bool) {
+	if isMember {
+		hostIDs.Set(hostID, struct{}{})
+	} else {
+		hostIDs.Delete(hostID)
+	}
 }
 
 // hasLatestSession reports whether matches returns true for a session of the host that may be its latest.

@@ -16,16 +16,18 @@ const maxUnobservedHostCount = 256
 
 // isRepresented reports whether source must reach version before it sends a rule that its last clearance does not name. A
 // registration that a registrar has not published here was answered after that registrar's clearance, and so at or above version.
-func (t *Table) isRepresented(source *frontend, list *model.ServerList, version *queryv1.AwaitedVersion) bool {
-	latest := source.latest
+func (t *Table) isRepresented(source *frontend, query Query) bool {
+	latest, list, version := source.latest, query.List, query.Version
 	// A registrar's new process knows no earlier registration. It changes the list, so a clearance from after that has them all.
-	hasList := latest.Epoch == version.Epoch && len(latest.Indexes) > int(version.Shard) && latest.Indexes[model.SystemShard] >= list.Index
+	hasList := latest.Epoch == version.Epoch && len(latest.Indexes) > int(version.Shard) && latest.Indexes[model.SystemShard] >= list.GetProcessIndex()
 	isLater := func(registration *queryv1.Registration) bool {
 		return registration.Name == source.name && registration.Sequence > latest.RegistrationSequence
 	}
 	isMissing := func(name string) bool {
 		registrar := t.frontends[name]
-		return registrar == nil || registrar.latest.ProcessId != list.Find(model.RoleFrontend, name).GetProcessId() ||
+		// The successor of a registrar that has not saved a suspension may have started from that gateway, unnoticed.
+		return slices.Contains(query.UnconfirmedFrontends, name) || registrar == nil ||
+			registrar.latest.ProcessId != list.Find(model.RoleFrontend, name).GetProcessId() ||
 			!registrar.latest.HasReached(version) || slices.ContainsFunc(registrar.latest.Registrations, isLater)
 	}
 	return hasList && len(latest.Registrars) > 0 && !slices.ContainsFunc(latest.Registrars, isMissing)

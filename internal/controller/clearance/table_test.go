@@ -85,7 +85,7 @@ func TestEveryListedFrontendMustCoverTheVersion(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			table := newTestTable(2)
 			table.publish(1, edit)
-			_, published := table.CheckFrontends(table.list, testAwaited)
+			_, published := table.CheckFrontends(Query{List: table.list, Version: testAwaited})
 			require.NotNil(t, published)
 			require.Nil(t, table.evaluate())
 
@@ -169,7 +169,7 @@ func TestHostIsTrackedOnlyByASessionAtTheBaseline(t *testing.T) {
 	table.changeList(&statev1.ServerListChange{Index: testBaseline + 1, Baseline: testBaseline + 1})
 	require.Equal(t, []uint64{1, 2}, listUntracked())
 	table.RemoveHosts(func(hostID uint64) bool { return hostID == 1 })
-	require.Equal(t, 1, table.CountUntrackedHosts())
+	require.Equal(t, 1, table.CountUntrackedHosts(false))
 }
 
 func TestSessionsOfARemovedFrontendDoNotCount(t *testing.T) {

@@ -20,6 +20,8 @@ func (s *Service) describeServerList(addProblem func(string, ...any)) (described
 		switch {
 		case list.IsStopped(server):
 			state = "stopped"
+		case server.Suspension != nil:
+			state = "suspended"
 		case report.IsRunning && link.IsConfirmed(report.Listing, epoch, list, server):
 			state = "confirmed"
 		case report.IsRunning:
@@ -28,7 +30,7 @@ func (s *Service) describeServerList(addProblem func(string, ...any)) (described
 		described = append(described, &fathomv1.ListedServer{Role: server.Role, Name: server.Name, Address: server.Address, State: state})
 		if !report.IsRunning && !list.IsStopped(server) && link.IsAwaited(list, server) &&
 			!s.shards.HasRevocation(auth.Identity{Role: auth.Role(server.Role), Name: server.Name}) {
-			addProblem("listed %[1]s %[2]s is absent, so waits need every host: start it, or run 'fathom server remove %[1]s %[2]s'",
+			addProblem("listed %[1]s %[2]s is absent, so waits can need every host: start it, or run 'fathom server remove %[1]s %[2]s'",
 				server.Role, server.Name)
 		} else if report.IsRunning && report.Listing.GetEpoch() == epoch && report.Listing.GetIsSaveFailing() {
 			addProblem("%s %s cannot write to its credentials directory, so waits need every host", server.Role, server.Name)

@@ -150,7 +150,11 @@ func (v *Waiter) checkRule(
 	if !hub.HasResponsiveMember(auth.RoleGateway) {
 		return false, changed // A version that no gateway enforces would revoke, but permit nothing.
 	}
-	start, published := v.claims.Clearances.CheckFrontends(view.List, awaited)
+	query := clearance.Query{
+		List: view.List, Version: awaited, UnconfirmedFrontends: view.UnconfirmedFrontends,
+		SkipsGateways: !view.CoversSkippedGateways(int(awaited.Shard), awaited.Epoch, awaited.Index),
+	}
+	start, published := v.claims.Clearances.CheckFrontends(query)
 	if published != nil {
 		return false, published
 	}
@@ -164,7 +168,8 @@ func (v *Waiter) checkRule(
 	changed = nil
 	hasPassed = member.evaluateRule(func() bool {
 		v.refreshClearances(view.Epoch, view.List)
-		hasPassed, changed = v.checkHosts(wait, clearance.Query{List: view.List, Version: awaited, History: v.readPortHistory(wait, start)})
+		query.History = v.readPortHistory(wait, start)
+		hasPassed, changed = v.checkHosts(wait, query)
 		return hasPassed
 	})
 	return hasPassed, changed
@@ -209,7 +214,7 @@ func (v *Waiter) checkHosts(wait *versionWait, query clearance.Query) (hasPassed
 // selectEvaluatedHosts makes query look up either the tenant's hosts or the untracked ones, whichever are fewer. It returns
 // at least the tenant's fenced hosts.
 func (v *Waiter) selectEvaluatedHosts(wait *versionWait, query *clearance.Query) (fencedIDs []uint64, isBounded bool) {
-	suspectCount := v.claims.Clearances.CountUntrackedHosts()
+	suspectCount := v.claims.Clearances.CountUntrackedHosts(query.SkipsGateways)
 	v.shards.System.Read(func(state machine.SystemState) { suspectCount += state.Registry.Replica().CountFencedHosts() })
 	if min(wait.portCount, suspectCount) > maxEvaluatedHostCount {
 		return nil, false

@@ -30,7 +30,7 @@ func (s *Session) isTrackedWhileClosed() bool {
 	return s.phase == phaseClosed && s.clearance.synchronizedIndex != 0
 }
 
-// getBaseline returns the index of shard 0 that the session's host must acknowledge, or 0 if it cannot be tracked.
+// getBaseline returns the index of shard 0 that tracks the session's host, or 0 if it cannot be tracked.
 func (t *clearanceTracker) getBaseline(session *Session) uint64 {
 	if session.clearance.agentProcessID == 0 {
 		return 0
@@ -38,11 +38,17 @@ func (t *clearanceTracker) getBaseline(session *Session) uint64 {
 	return t.loop.frontend.state.Registry.Servers().Baseline
 }
 
+// getRequiredIndex returns the index of shard 0 that connected hosts acknowledge together with a pool.
+func (t *clearanceTracker) getRequiredIndex() uint64 {
+	servers := t.loop.frontend.state.Registry.Servers()
+	return max(servers.Baseline, servers.SuspensionIndex)
+}
+
 // needsBaseline reports whether the session's next sequenced update must propose its synchronization.
 func (t *clearanceTracker) needsBaseline(session *Session) bool {
 	state := &session.clearance
 	isProposed := state.isSynchronized || state.baselineSequence != 0
-	return session.phase == phaseActive && (!isProposed || state.proposedIndex < t.getBaseline(session))
+	return session.phase == phaseActive && (!isProposed || t.getBaseline(session) != 0 && state.proposedIndex < t.getRequiredIndex())
 }
 
 // prepareUpdate is called before the marked parts are added to a sequenced update.
@@ -151,10 +157,10 @@ func (t *clearanceTracker) addSkippedChanges(session *Session) {
 	}
 }
 
-// followBaseline has every connected host acknowledge a new baseline.
+// followBaseline has every connected host acknowledge a new baseline or suspension.
 func (t *clearanceTracker) followBaseline() {
 	f := t.loop.frontend
-	baseline := f.state.Registry.Servers().Baseline
+	baseline := t.getRequiredIndex()
 	if t.isRequested && t.requestedBaseline == baseline || baseline != 0 && !f.HasGateways() {
 		return
 	}

@@ -103,7 +103,8 @@ func (m *membership) selectPoolMembers(members []*feedv1.Member) []*feedv1.Membe
 	return slices.DeleteFunc(slices.Clone(members), func(member *feedv1.Member) bool {
 		_, isUsable := gatewayRanks[member.State]
 		_, err := netip.ParseAddrPort(member.Info.GetAddress())
-		return !isUsable || err != nil || m.servers != nil && !m.servers.Permits(model.RoleGateway, member.Name, member.Info.GetAddress())
+		return !isUsable || err != nil || m.servers != nil &&
+			(!m.servers.Permits(model.RoleGateway, member.Name, member.Info.GetAddress()) || m.servers.IsSuspended(member.Name))
 	})
 }
 

@@ -212,13 +212,13 @@ var serverMutations = []mutation{
 	{"unverified_gateway_decides", "gateway/core/forwarder.go", "config.State.IsUnverified", makeFalse, waitPromises},
 	{"pool_keeps_removed_gateway", "frontend/core/membership.go", "m.servers != nil", makeFalse, waitPromises},
 
-	{"barrier_ends_early", "replication/listing/listing.go", "m.state.Positions.Covers(positions)", makeTrue, waitPromises},
+	{"barrier_ends_early", "replication/listing/listing.go", "!m.state.Positions.Covers(positions)", makeFalse, waitPromises},
 	{"start_ignores_saved_activation", "replication/listing/listing.go", "m.getAppliedRemoval().Covers(m.config.Saved)", makeTrue, waitPromises},
 	{"removed_server_rejoins_serving", "replication/listing/listing.go", "m.state.IsUnverified = true\n\t\tm.suspensionCount++", skip, waitPromises},
 	{"removed_peer_answers", "replication/listing/listing.go", "|| !m.IsPermitted():", "|| !MUTATED && !m.IsPermitted():", waitPromises},
 	{"peer_lacks_removal", "replication/listing/listing.go", "!m.getAppliedRemoval().Covers(Removal{request.Epoch, request.RemovalIndex})", makeFalse, waitPromises},
 
-	{"confirmation_of_any_list", "replication/link/server_view.go", "listing.GetListIndex() >= list.Index", makeTrue, waitPromises},
+	{"confirmation_of_any_list", "replication/link/server_view.go", "listing.GetListIndex() >= index", makeTrue, waitPromises},
 
 	{"removal_without_baseline", "controller/catalog/servers.go", "change.RemovalIndex = change.Index\n\t\tchange.Baseline = change.Index",
 		"change.RemovalIndex = change.Index; if activates || !MUTATED { change.Baseline = change.Index }", waitPromises},
@@ -247,7 +247,7 @@ var registrarMutations = []mutation{
 	{"skip_with_one_registrar", "controller/clearance/skipping.go", "latest.Registrars, isMissing", "latest.Registrars[:min(len(latest.Registrars), map[bool]int{false: 2, true: 1}[MUTATED])], isMissing", waitPromises},
 	{"skip_with_lagging_registrar", "controller/clearance/skipping.go", "!registrar.latest.HasReached(version)", makeFalse, waitPromises},
 	{"skip_ignores_later_registration", "controller/clearance/skipping.go", "registration.Sequence > latest.RegistrationSequence", makeFalse, waitPromises},
-	{"skip_with_clearance_before_list", "controller/clearance/skipping.go", "latest.Indexes[model.SystemShard] >= list.Index", makeTrue, waitPromises},
+	{"skip_with_clearance_before_list", "controller/clearance/skipping.go", "latest.Indexes[model.SystemShard] >= list.GetProcessIndex()", makeTrue, waitPromises},
 	{"skip_ignores_registered_pair", "controller/clearance/skipping.go", "frontendsByRule[key.reverse()] != nil", makeFalse, waitPromises},
 	{"skip_ignores_listed_peer", "controller/clearance/skipping.go", "t.rules.isStale(key.reverse(), query.Version.Version)", makeFalse, waitPromises},
 	{"skip_ignores_port_change", "controller/clearance/skipping.go", "!finished.Covers(change.HistoryPoint)", makeFalse, waitPromises},
@@ -262,6 +262,18 @@ var registrarMutations = []mutation{
 	{"drop_precedes_answer", "frontend/core/registrars.go", "slices.Min(r.confirmedSequences) >= r.dropSequence", makeTrue, waitPromises},
 	{"drop_precedes_read", "frontend/core/registrars.go", "f.hasReadAllShards(r.dropBarrier)", makeTrue, waitPromises},
 	{"skipped_frontend_answers_barrier", "frontend/core/registrars.go", "r.update(); len(r.names) > 0", "r.update(); !MUTATED && len(r.names) > 0", waitPromises},
+}
+
+// suspensionMutations are caught by TestSuspensionHistories. Each removes one condition under which a wait skips a gateway.
+var suspensionMutations = []mutation{
+	{"suspension_needs_no_host", "controller/clearance/sessions.go", "current.synchronizedIndex >= t.list.SuspensionIndex", makeTrue, waitPromises},
+	{"suspension_keeps_pool", "frontend/core/membership.go", "m.servers.IsSuspended(member.Name)", makeFalse, waitPromises},
+	{"suspension_is_no_removal", "controller/catalog/servers.go", "change.SuspensionIndex, change.RemovalIndex = change.Index, change.Index", "change.SuspensionIndex = change.Index; if !MUTATED { change.RemovalIndex = change.Index }", waitPromises},
+	{"suspension_keeps_stops", "controller/catalog/servers.go", "|| e.hasSuspension", "ORIGINAL && !MUTATED", waitPromises},
+	{"suspension_ends_with_process", "controller/catalog/servers.go", "= 0, listed.GetSuspension()", "ORIGINAL; if MUTATED { server.Suspension = nil }", waitPromises},
+	{"suspension_ends_without_read", "replication/link/server_view.go", "listing.ReadReturnIndex == returnIndex", makeTrue, waitPromises},
+	{"suspended_gateway_answers", "replication/listing/listing.go", "m.findEntry().GetSuspension() != nil", makeFalse, waitPromises},
+	{"suspension_spares_peer_start", "replication/listing/listing.go", "index != 0 && !position", "!MUTATED && ORIGINAL", waitPromises},
 }
 
 // outsideMutations are caught by TestOutsideHistories.
@@ -288,7 +300,7 @@ const mutationVariable = "SIMULATION_MUTATION"
 func buildMutantBinary(t *testing.T) string {
 	sources := map[string]string{}
 	for _, current := range slices.Concat(
-		mutations, waitMutations, serverMutations, registrarMutations, outsideMutations, churnMutations, nameMutations,
+		mutations, waitMutations, serverMutations, registrarMutations, suspensionMutations, outsideMutations, churnMutations, nameMutations,
 	) {
 		path, err := filepath.Abs(filepath.Join("../..", current.file))
 		require.NoError(t, err)
@@ -329,6 +341,7 @@ func TestRemovedCheckIsCaught(t *testing.T) {
 	runMutants(t, binaryPath, churnMutations, "TestChurnHistories", RunChurn)
 	runMutants(t, binaryPath, serverMutations, "TestServerHistories", RunServers)
 	runMutants(t, binaryPath, registrarMutations, "TestRegistrarHistories", RunRegistrars)
+	runMutants(t, binaryPath, suspensionMutations, "TestSuspensionHistories", RunSuspensions)
 	runMutants(t, binaryPath, outsideMutations, "TestOutsideHistories", RunOutside)
 	runMutants(t, binaryPath, nameMutations, "TestNameHistories", RunNames)
 	runMutants(t, binaryPath, waitMutations, "TestWaitHistories", RunWaits)

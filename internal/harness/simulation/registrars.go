@@ -15,8 +15,7 @@ import (
 // registrationRetryInterval separates the repetitions of a frontend's latest registration.
 const registrationRetryInterval = 100 * time.Millisecond
 
-// registrarScripts are the orders of faults that need each condition under which a wait skips a frontend. The subject is a
-// frontend with all hosts, and the peer is one of its registrars.
+// registrarScripts are the orders of faults that need each condition under which a wait skips a frontend.
 var registrarScripts = [][]episodeStep{
 	// A rule from before the last clearance, one from after it, and one from after the version.
 	{startHeavyFlow, doNothing, partitionSubject, toggleFirewall},
@@ -43,26 +42,32 @@ var registrarScripts = [][]episodeStep{
 // RunRegistrars is RunWaits, or RunServers with faults that make waits skip a frontend, with enough frontends for registrars.
 func RunRegistrars(seed uint64, trace io.Writer) (statistics Statistics, violation error) {
 	return runHistory(seed, trace, func(s *simulation) {
-		for range drawElement(s, 1, 2) {
-			s.frontends = append(s.frontends, newFrontend(s, len(s.frontends), s.frontends[0].config))
-		}
-		s.controller.announcesFrontends = true
-		for _, f := range s.frontends {
-			f.maxRegistrationDelay = drawElement(s, time.Millisecond, 30*time.Millisecond)
-			f.repeatRegistration()
-		}
+		s.addRegistrars()
 		if s.drawChance(0.3) {
 			startWaitHistory(s)
 			return
 		}
 		set := s.startServerHistory()
 		for start := 600 * time.Millisecond; start+episodeDuration/2 < activeDuration; start += episodeDuration {
-			s.scheduleAt(start, set.startRegistrarEpisode)
+			s.scheduleAt(start, func() { set.startRegistrarEpisode(registrarScripts) })
 		}
 	})
 }
 
-func (set *serverSet) startRegistrarEpisode() {
+// addRegistrars starts enough further frontends for each to have registrars.
+func (s *simulation) addRegistrars() {
+	for range drawElement(s, 1, 2) {
+		s.frontends = append(s.frontends, newFrontend(s, len(s.frontends), s.frontends[0].config))
+	}
+	s.controller.announcesFrontends = true
+	for _, f := range s.frontends {
+		f.maxRegistrationDelay = drawElement(s, time.Millisecond, 30*time.Millisecond)
+		f.repeatRegistration()
+	}
+}
+
+// startRegistrarEpisode runs one of scripts, whose subject is a frontend with all hosts, and whose peer is one of its registrars.
+func (set *serverSet) startRegistrarEpisode(scripts [][]episodeStep) {
 	frontends := set.all[len(set.gateways):]
 	indexes := set.random.Perm(len(frontends))
 	e := &episode{
@@ -74,7 +79,7 @@ func (set *serverSet) startRegistrarEpisode() {
 		e.peer = frontends[index]
 	}
 	set.allowsRemovals = true
-	e.runScript(slices.Concat([]episodeStep{moveHostsToSubject}, set.drawScript(registrarScripts)))
+	e.runScript(slices.Concat([]episodeStep{moveHostsToSubject}, set.drawScript(scripts)))
 	set.scheduleAt(e.end, func() {
 		for _, server := range frontends {
 			server.frontend.isHiddenFromPeers, server.frontend.withholdsClearances = false, false

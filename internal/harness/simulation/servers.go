@@ -8,6 +8,7 @@ import (
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/controller/clearance"
 	"fathom.example/fathom/internal/model"
 	replicationlink "fathom.example/fathom/internal/replication/link"
 	"fathom.example/fathom/internal/replication/listing"
@@ -102,19 +103,29 @@ func (set *serverSet) updateList(command *commandv1.ServerListCommand) {
 	}
 }
 
-// isListConfirmed is link.Hub.GetServerView.
-func (set *serverSet) isListConfirmed(list *model.ServerList) bool {
-	return !slices.ContainsFunc(set.all, func(server *listedServer) bool {
-		entry := list.Find(server.role, server.name)
-		return entry != nil && replicationlink.IsAwaited(list, entry) && !replicationlink.IsConfirmed(server.reported, 0, list, entry)
-	})
+func (set *serverSet) findServer(entry *statev1.ListedServer) *listedServer {
+	return set.all[slices.IndexFunc(set.all, func(server *listedServer) bool { return server.name == entry.Name })]
 }
 
-func (set *serverSet) checkServers(list *model.ServerList, version *queryv1.AwaitedVersion) bool {
-	return set.isListConfirmed(list) && !slices.ContainsFunc(set.all, func(server *listedServer) bool {
-		entry := list.Find(model.RoleGateway, server.name)
-		return entry != nil && replicationlink.IsAwaited(list, entry) && server.reportedPositions.Indexes[version.Shard] < version.Index
-	})
+func (set *serverSet) checkConfirmations(list *model.ServerList) (confirmation replicationlink.Confirmation, isUsable bool) {
+	return replicationlink.CheckConfirmations(0, list, func(entry *statev1.ListedServer) *feedv1.Listing { return set.findServer(entry).reported })
+}
+
+// checkServers is link.ServerView.
+func (set *serverSet) checkServers(query *clearance.Query) bool {
+	confirmation, isUsable := set.checkConfirmations(query.List)
+	query.UnconfirmedFrontends, query.SkipsGateways = confirmation.UnconfirmedFrontends, confirmation.HasUnconfirmedGateway
+	for _, entry := range query.List.Servers {
+		switch indexes := set.findServer(entry).reportedPositions.Indexes; {
+		case entry.Role != model.RoleGateway || !replicationlink.IsAwaited(query.List, entry):
+		case len(indexes) > 0 && indexes[query.Version.Shard] >= query.Version.Index:
+		case model.IsSkipped(entry):
+			query.SkipsGateways = true
+		default:
+			return false
+		}
+	}
+	return isUsable
 }
 
 func (l *listedServer) startMember() {
@@ -161,7 +172,8 @@ func (l *listedServer) runSteps() {
 	}
 	if !l.state.IsUnverified {
 		l.unverifiedSince = l.now
-	} else if !l.isFeedCut {
+	}
+	if !l.isFeedCut {
 		l.startRead()
 	} else if l.now-l.unverifiedSince >= peerBarrierDelay {
 		l.askPeer(drawElement(l.simulation, l.servers.all...))
@@ -187,8 +199,13 @@ func (l *listedServer) sendReport() {
 			set.delayedRequests = append(set.delayedRequests, request)
 			l.scheduleAt(max(l.now+l.drawDuration(l.maxFeedDelay), set.requestsHeldUntil), func() { set.applyRequest(request) })
 		}
-		if list := set.getList(); list.UnconfirmedIndex != 0 && set.isListConfirmed(list) {
+		list := set.getList()
+		if _, isUsable := set.checkConfirmations(list); isUsable && list.UnconfirmedIndex != 0 {
 			set.updateList(&commandv1.ServerListCommand{ConfirmedIndex: list.Index})
+		}
+		if entry := list.Find(l.role, l.name); entry != nil && replicationlink.HasReturned(reported, 0, list, entry) {
+			set.statistics["returned_gateways"]++
+			set.updateList(&commandv1.ServerListCommand{ReturnedGateways: []*statev1.ListedServer{entry}})
 		}
 	})
 }
@@ -252,7 +269,7 @@ func (l *listedServer) completeBarrier(barrier listing.Barrier, positions model.
 // verifyVersions requires that a gateway which hosts may be given decides at no version before one that is in force. The
 // oracle finds the same in packets, but only if a host lacks the version too.
 func (l *listedServer) verifyVersions() {
-	if l.frontend != nil || l.state.IsUnverified || l.servers.getList().Find(l.role, l.name) == nil {
+	if l.frontend != nil || l.state.IsUnverified || l.servers.getList().Find(l.role, l.name) == nil || l.servers.getList().IsSuspended(l.name) {
 		return
 	}
 	for _, name := range tenantNames {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
-	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/controller/clearance"
 	"fathom.example/fathom/internal/model"
 )
 
@@ -78,7 +78,8 @@ func (w *waitHistory) updateServers(command *commandv1.ServerListCommand) {
 	}
 }
 
-func (w *waitHistory) checkGateways(_ *model.ServerList, version *queryv1.AwaitedVersion) bool {
+func (w *waitHistory) checkGateways(query *clearance.Query) bool {
+	version := query.Version
 	return !slices.ContainsFunc(w.gateways, func(g *gateway) bool { return g.state.Positions.Indexes[version.Shard] < version.Index })
 }
 

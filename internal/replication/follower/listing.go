@@ -44,9 +44,9 @@ type lister struct {
 	list *model.ServerList
 	// listChanged fires after each change of list, and updated after each call of member.Update.
 	listChanged, updated notify.Signal
-	// isVerified and isUnpermitted copy the replica's state for readers without the lock.
-	isVerified, isUnpermitted atomic.Bool
-	peerError                 atomic.Pointer[error]
+	// These copy the state of the replica and of member for readers without the lock.
+	isVerified, isUnpermitted, needsRead atomic.Bool
+	peerError                            atomic.Pointer[error]
 }
 
 func newLister(f *Follower) *lister {
@@ -95,6 +95,7 @@ func (l *lister) update(call func()) {
 	}
 	f.SetListing(l.member.Update(l.isSystemShardCurrent()))
 	l.isUnpermitted.Store(!l.member.IsPermitted())
+	l.needsRead.Store(l.member.NeedsRead())
 	if isVerified := !f.State.IsUnverified; l.isVerified.Swap(isVerified) != isVerified {
 		slog.Info("the verification of the replica changed", "is_verified", isVerified, "is_listed", l.member.IsListed())
 	}
@@ -141,7 +142,7 @@ func (l *lister) waitUntilUnverified(ctx context.Context) bool {
 }
 
 func (l *lister) runReads(ctx context.Context) {
-	for l.waitUntilUnverified(ctx) {
+	for l.updated.WaitUntil(ctx, l.needsRead.Load) == nil && ctx.Err() == nil {
 		updated := l.updated.Next()
 		l.follower.RLock()
 		barrier, isUseful := l.member.StartRead()
@@ -158,10 +159,9 @@ func (l *lister) runReads(ctx context.Context) {
 }
 
 // readAllShards reports whether each shard has been read since the call. Under load, few single reads find all of them current.
-// It gives up if a peer barrier verifies the replica first.
 func (l *lister) readAllShards(ctx context.Context) bool {
 	pendingShards, err := l.follower.ReadBarrier(ctx)
-	for err == nil && len(pendingShards) > 0 && !l.isVerified.Load() && notify.Sleep(ctx, feed.HeartbeatInterval) == nil {
+	for err == nil && len(pendingShards) > 0 && l.needsRead.Load() && notify.Sleep(ctx, feed.HeartbeatInterval) == nil {
 		var unreadShards []int
 		unreadShards, err = l.follower.ReadBarrier(ctx)
 		pendingShards = slices.DeleteFunc(pendingShards, func(shard int) bool { return !slices.Contains(unreadShards, shard) })

@@ -10,6 +10,9 @@
 //     withdraws its confirmation of the list until shard 0 has recorded the barrier, and the previous process cannot confirm
 //     that later list. So no wait combines an old publication of the previous process with a new one of the peer.
 //
+// A suspension counts as a removal. A wait can do without a frontend's confirmation of it, so that frontend's next process may
+// start from the suspended gateway. It then serves only hosts that lack the suspension, and is unverified again once it has it.
+//
 // A frontend that a wait may have skipped answers only after it has caught up with a server that the wait has counted.
 //
 // A peer that has been removed, and does not know it, is behind some waits. A server therefore saves each removal before it
@@ -56,6 +59,10 @@ type Member struct {
 	peerBarrierCount uint64
 	// suspensionCount rises whenever the process finds itself removed. That voids the barriers in progress.
 	suspensionCount uint64
+	// peerPosition is the position in shard 0 of the peer barrier that has verified the process. It is nil after a read.
+	peerPosition *Removal
+	// readReturn is feedv1.Listing.ReadReturnIndex with its epoch.
+	readReturn Removal
 	// hasHistory is true if an earlier process has saved a removal.
 	hasHistory, isSaveFailing, isStopped bool
 }
@@ -102,7 +109,29 @@ func (m *Member) RecordSave(removal Removal, isSaved bool) {
 
 // HandleListChange is called whenever shard 0 has advanced, before anything else reads the replica. A removed frontend that
 // knows of its removal can serve a tracked host, and must resolve no rule for it.
-func (m *Member) HandleListChange() { m.state.IsUnlisted = !m.IsPermitted() }
+func (m *Member) HandleListChange() {
+	m.state.IsUnlisted = !m.IsPermitted()
+	if m.peerPosition != nil && m.precedesSuspension(*m.peerPosition) {
+		m.state.IsUnverified, m.peerPosition = true, nil
+	}
+}
+
+// precedesSuspension reports whether a peer at position may have been a gateway that did not know of its suspension.
+func (m *Member) precedesSuspension(position Removal) bool {
+	index := m.getList().SuspensionIndex
+	return index != 0 && !position.Covers(Removal{m.state.Positions.Epoch, index})
+}
+
+// getReturn returns the entry from which this suspended gateway returns. Its index is 0 if there is none.
+func (m *Member) getReturn() Removal {
+	return Removal{m.state.Positions.Epoch, m.findEntry().GetSuspension().GetReturnIndex()}
+}
+
+// NeedsRead reports whether the process needs a linearizable read: to be verified, to stay so, or to end its suspension.
+func (m *Member) NeedsRead() bool {
+	returning := m.getReturn()
+	return m.state.IsUnverified || m.peerPosition != nil || returning.Index != 0 && returning != m.readReturn
+}
 
 // Update returns what the process now reports to the controllers. It is called once the replica has caught up with a
 // source, and then after each change of the list and each call of another method. isCurrent tells whether shard 0 has a
@@ -117,6 +146,9 @@ func (m *Member) Update(isCurrent bool) *feedv1.Listing {
 	}
 	if _, isUnsaved := m.GetUnsavedRemoval(); !isUnsaved {
 		listing.ListIndex = list.Index
+	}
+	if m.readReturn.Epoch == listing.Epoch {
+		listing.ReadReturnIndex = m.readReturn.Index
 	}
 	if !m.IsPermitted() {
 		if !isCurrent && !m.state.IsUnverified {
@@ -157,6 +189,9 @@ type Barrier struct {
 	epoch, suspensionCount uint64
 	// precedesListing is true for a read by a process that was not listed. It counts only if it finds the list inactive.
 	precedesListing bool
+	// isRead is false for a peer barrier. returning is the result of getReturn at the start of a read.
+	isRead    bool
+	returning Removal
 }
 
 func (m *Member) newBarrier() Barrier {
@@ -168,11 +203,12 @@ func (m *Member) isVoid(barrier Barrier) bool {
 		barrier.precedesListing && m.getList().IsActive()
 }
 
-// StartRead reports whether a linearizable read of all shards that starts now would verify the replica.
+// StartRead reports whether a linearizable read of all shards that starts now is of use.
 func (m *Member) StartRead() (barrier Barrier, isUseful bool) {
 	barrier = m.newBarrier()
 	barrier.precedesListing = !m.IsListed()
-	return barrier, m.state.IsUnverified && !m.isStopped && !m.isVoid(barrier)
+	barrier.isRead, barrier.returning = true, m.getReturn()
+	return barrier, m.NeedsRead() && !m.isStopped && !m.isVoid(barrier)
 }
 
 // StartPeerBarrier returns nil unless a peer barrier may verify the replica. A server that started without a saved removal is
@@ -191,8 +227,13 @@ func (m *Member) StartPeerBarrier() (Barrier, *feedv1.PeerBarrierRequest) {
 
 // CompleteBarrier verifies the replica, if it has reached the positions that barrier has returned.
 func (m *Member) CompleteBarrier(barrier Barrier, positions model.Positions) {
-	if !m.isVoid(barrier) && !m.isStopped && m.IsPermitted() && m.state.Positions.Covers(positions) {
-		m.state.IsUnverified = false
+	if m.isVoid(barrier) || m.isStopped || !m.IsPermitted() || !m.state.Positions.Covers(positions) {
+		return
+	}
+	if barrier.isRead {
+		m.state.IsUnverified, m.peerPosition, m.readReturn = false, nil, barrier.returning
+	} else if position := (Removal{positions.Epoch, positions.Indexes[model.SystemShard]}); m.state.IsUnverified && !m.precedesSuspension(position) {
+		m.state.IsUnverified, m.peerPosition = false, &position
 	}
 }
 
@@ -202,6 +243,8 @@ func (m *Member) AnswerPeerBarrier(role, name string, request *feedv1.PeerBarrie
 	switch list := m.getList(); {
 	case m.state.IsUnverified || !list.IsActive() || !m.IsPermitted():
 		return model.Positions{}, errors.New("the peer is not serving as a listed server")
+	case m.findEntry().GetSuspension() != nil:
+		return model.Positions{}, errors.New("the peer is suspended, and may be behind a wait")
 	case role == m.config.Role && name == m.config.Name || !list.Permits(role, name, request.Address):
 		return model.Positions{}, fmt.Errorf("the server list has no %s %s at address %q", role, name, request.Address)
 	case !m.getAppliedRemoval().Covers(Removal{request.Epoch, request.RemovalIndex}):
