@@ -57,6 +57,12 @@ At 200,000 hosts, on noisier machines than before, all hosts were then connected
 For the second, a host now keeps a copy of sparse packets from 1.17 s after its frontend's last message, whatever its other timeouts are. After a redirect it tells its standby at once, or dials one within half the standby delay instead of
 two to four times that.
 
+## The last hosts to leave a silent zone
+
+In that run the median host moved after 0.6 s, but the last ones of five frontends after 4.2 to 6.1 s, and each blocked the waits of large tenants. The one that I could trace had been redirected 2 s before the fault. Their times
+fit the last resort at 2.25 s, or a dead standby's timeout, followed by the handshake timeout of 3 s. A paused frontend accepts connections, and a host that is slow or whose frontend has reported lag dialed no second one beside it.
+That is inferred: the hosts' attempts were not logged. Such a dial now has its hedges too, a second apart, and the first two avoid the silent frontend's zone.
+
 ## Dead standbys
 
 Nobody reads a standby connection between its probes, a minute apart. A new list of frontends would cost every host a message, in the middle of a failover. Ticks instead name a frontend that has been unresponsive for 1.5 s, in the

@@ -32,3 +32,18 @@ func (h *Host) HasStandby() bool {
 	defer h.mutex.Unlock()
 	return h.running.Load().session.standby.conn != nil
 }
+
+// PlanDialAfterSilence returns the addresses that the host would dial together if its frontend were silent, after it has used its
+// standby connection in vain standbyCount times and has failed with failureCount dials.
+func (h *Host) PlanDialAfterSilence(standbyCount, failureCount int) []string {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	s := h.running.Load().session
+	health, search := s.health, s.search
+	defer func() { s.health, s.search = health, search }()
+	s.health.probedAt, s.search.failureCount = 1, failureCount
+	var plan attempt
+	s.planAttempt(&plan, standbyCount, time.Time{})
+	s.planHedges(&plan)
+	return append([]string{plan.address}, plan.hedgeAddresses...)
+}

@@ -22,8 +22,11 @@ const (
 // neither the host is slow nor has the current frontend last reported lag from load, which it does as exactly the limit. It
 // requires host.mutex, as does drawEarlyDialDelay.
 func (s *session) mayDialEarly() bool {
-	return s.getStandbyDelay() != 0 && !s.instance.host.config.SkipsStandby && s.health.staleness != s.getMaxStaleness() &&
-		s.getProbeTimeout() < 2*probeTimeout
+	return s.isStandbyOffered() && s.health.staleness != s.getMaxStaleness() && s.getProbeTimeout() < 2*probeTimeout
+}
+
+func (s *session) isStandbyOffered() bool {
+	return s.getStandbyDelay() != 0 && !s.instance.host.config.SkipsStandby
 }
 
 func (s *session) drawEarlyDialDelay() time.Duration {
@@ -64,7 +67,7 @@ func (s *session) reachFirstFrontend(ctx context.Context, plan *attempt) (first 
 				go dialFrontend(addresses[0])
 				addresses = addresses[1:]
 				runningCount++
-				timer.Reset(dialHedgeDelay)
+				timer.Reset(max(dialHedgeDelay, plan.hedgeDelay))
 			}
 		case finished := <-results:
 			runningCount--

@@ -25,6 +25,8 @@ var (
 const (
 	// maxStalenessReportDelay exceeds the interval of heartbeats.
 	maxStalenessReportDelay = 1200 * time.Millisecond
+	// A host avoids the zone of its silent frontend until maxZoneAvoidanceCount dials have failed.
+	maxZoneAvoidanceCount = 2
 	// maxSlowAnswerDelay bounds the extra time that a silent frontend gets because the standby was slow too.
 	maxSlowAnswerDelay = 500 * time.Millisecond
 	fencedRetryDelay   = 10 * time.Second
@@ -243,7 +245,17 @@ func (s *session) orderFrontends() []string {
 func (s *session) listDegradedFrontends() []string {
 	list := s.instance.machine.GetFrontendList()
 	failed := slices.DeleteFunc(slices.Clone(list.GetAddresses()), func(address string) bool { return !s.hasFailed(address) })
-	return append(failed, list.GetSlowAddresses()...)
+	degraded := append(failed, list.GetSlowAddresses()...)
+	// A paused frontend accepts connections, so a dial into a silent zone costs the whole handshake timeout.
+	if s.current != nil && s.isSilent() && s.search.failureCount < maxZoneAvoidanceCount {
+		zoneByAddress := s.listFrontendZones()
+		for address, zone := range zoneByAddress {
+			if zone != "" && zone == zoneByAddress[s.current.address] {
+				degraded = append(degraded, address)
+			}
+		}
+	}
+	return degraded
 }
 
 // beginDial returns false if the reason for plan has ended during its delay.
@@ -273,7 +285,12 @@ func (s *session) planHedges(plan *attempt) {
 		plan.standbyTimeout = max(plan.standbyTimeout, outageStandbyTimeout)
 		plan.hedgeDelay += dialHedgeDelay
 	}
-	if s.mayDialEarly() && (plan.reason == reasonSilent || plan.reason == reasonStale || plan.standby != nil) {
+	// A host that has waited until its last resort dials anyway, and must not lose as much time again to one frontend.
+	isLastResort := plan.reason == reasonSilent && plan.standby == nil && s.isStandbyOffered() && !s.mayDialEarly()
+	if isLastResort {
+		plan.hedgeDelay = s.extendTimeout(2*dialHedgeDelay, handshakeRoundTripCount)
+	}
+	if isLastResort || s.mayDialEarly() && (plan.reason == reasonSilent || plan.reason == reasonStale || plan.standby != nil) {
 		candidates := s.orderFrontends()
 		others := slices.DeleteFunc(candidates[:len(candidates)-1], func(address string) bool { return address == plan.address })
 		plan.hedgeAddresses = others[:min(len(others), maxHedgeCount)]
