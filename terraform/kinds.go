@@ -11,7 +11,7 @@ import (
 )
 
 // resourceKinds has the descriptor of each resource type. A descriptor is in the file that is named after its kind.
-var resourceKinds = []*resourceKind{tenantKind, subnetKind, portKind, ruleKind, routeKind, publicAddressKind, natKind}
+var resourceKinds = []*resourceKind{tenantKind, subnetKind, portKind, ruleKind, routeKind, publicAddressKind, natKind, loadBalancerKind}
 
 // resourceKind is what differs between the types of resources.
 type resourceKind struct {

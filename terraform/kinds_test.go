@@ -29,7 +29,7 @@ func TestEveryKindHasADescriptor(t *testing.T) {
 
 		unknown := attributes{"name": types.StringUnknown()}
 		for attribute, definition := range kind.definitions {
-			if _, isString := definition.(schema.StringAttribute); isString && definition.IsRequired() {
+			if _, isString := definition.(schema.StringAttribute); isString && (definition.IsRequired() || attribute == "next_hop") {
 				unknown[attribute] = types.StringUnknown()
 			}
 		}

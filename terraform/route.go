@@ -3,7 +3,10 @@ package main
 import (
 	"context"
 
+	"github.com/hashicorp/terraform-plugin-framework-validators/stringvalidator"
+	"github.com/hashicorp/terraform-plugin-framework/path"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
+	"github.com/hashicorp/terraform-plugin-framework/schema/validator"
 	"github.com/hashicorp/terraform-plugin-framework/types"
 	"google.golang.org/protobuf/proto"
 
@@ -15,11 +18,18 @@ import (
 var routeKind = &resourceKind{
 	name: "route",
 	definitions: map[string]schema.Attribute{
-		"tenant":   tenantAttribute,
-		"prefix":   newRequiredString("The destination prefix."),
-		"next_hop": newRequiredString(`The id or name of a port, or "drop". With the id, the route follows a replacement of the port.`),
+		"tenant": tenantAttribute,
+		"prefix": newRequiredString("The destination prefix."),
+		"next_hop": schema.StringAttribute{
+			Optional: true, Description: `The id or name of a port, or "drop". With the id, the route follows a replacement of the port.`,
+			Validators: []validator.String{stringvalidator.ExactlyOneOf(path.MatchRoot("next_hop_load_balancer"))},
+		},
+		"next_hop_load_balancer": refuseEmptyString(schema.StringAttribute{Optional: true, Description: "The name of a load balancer with passthrough."}),
 	},
-	placeholders: attributes{"prefix": types.StringValue("192.0.2.0/24"), "next_hop": types.StringValue(input.DropNextHop)},
+	placeholders: attributes{
+		"prefix": types.StringValue("192.0.2.0/24"), "next_hop": types.StringValue(input.DropNextHop),
+		"next_hop_load_balancer": types.StringValue("unknown"),
+	},
 	get: func(ctx context.Context, fathom *client.Client, request *fathomv1.GetRequest) (proto.Message, error) {
 		return fathom.GetRoute(ctx, request)
 	},

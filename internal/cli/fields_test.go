@@ -32,6 +32,7 @@ func TestEveryFieldPassesThroughCommandsAndManifests(t *testing.T) {
 				"mac":                    {"mac", "02:00:00:00:01:01", "02:00:00:00:01:02"},
 				"tags":                   {"tag", "web", "db"},
 				"ip_forwarding":          {"ip-forwarding", "true", "false"},
+				"draining":               {"draining", "true", "false"},
 				"max_bits_per_second":    {"max-bits-per-second", "100000", "0"},
 				"max_packets_per_second": {"max-packets-per-second", "1000", "2000"},
 			},

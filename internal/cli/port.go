@@ -53,6 +53,8 @@ func (s *session) addAccessFlags(command *cobra.Command, publicAddresses *[]stri
 	s.completeFlag(command, "nat", kinds.NAT.Plural, s.makeResourceFetcher(kinds.NAT))
 }
 
+const drainingUsage = "keep the port's connections through load balancers, but give it no new ones"
+
 func newPortCreateCommand() *cobra.Command {
 	w := &writer{waitsForPort: true}
 	create := &fathomv1.CreatePort{}
@@ -66,6 +68,7 @@ func newPortCreateCommand() *cobra.Command {
 	w.addHostFlag(command, &create.Host, "`name` of the host to bind the port to (not with a tenant token)")
 	w.addPortFlags(&create.Addresses, &create.Tags, &create.Mac, &create.IpForwarding)
 	w.addAccessFlags(command, &create.PublicAddresses, &create.Nat)
+	w.flags.BoolVar(&create.Draining, "draining", false, drainingUsage)
 	w.addRateLimitFlags(&create.MaxBitsPerSecond, &create.MaxPacketsPerSecond)
 	w.flags.StringSliceVar(&create.Subnets, "subnet", nil, "`names` of subnets to allocate one address from each")
 	w.completeFlag(command, "subnet", "subnets", w.makeResourceFetcher(kinds.Subnet))
@@ -81,6 +84,7 @@ func newPortUpdateCommand() *cobra.Command {
 		{Flag: "ip-forwarding", Field: "ip_forwarding", IsClearable: true},
 		{Flag: "public-address", Field: "public_addresses", IsClearable: true},
 		{Flag: "nat", Field: "nat", IsClearable: true},
+		{Flag: "draining", Field: "draining", IsClearable: true},
 		{Flag: "max-bits-per-second", Field: "max_bits_per_second", IsClearable: true},
 		{Flag: "max-packets-per-second", Field: "max_packets_per_second", IsClearable: true},
 	}
@@ -99,6 +103,7 @@ func newPortUpdateCommand() *cobra.Command {
 	w.addPortFlags(&update.Addresses, &update.Tags, &update.Mac, &update.IpForwarding)
 	w.flags.StringVar(&update.NewName, "new-name", "", "new `name` of the port, which keeps its ID and attachment")
 	w.addAccessFlags(command, &update.PublicAddresses, &update.Nat)
+	w.flags.BoolVar(&update.Draining, "draining", false, drainingUsage)
 	w.addRateLimitFlags(&update.MaxBitsPerSecond, &update.MaxPacketsPerSecond)
 	w.addClearFlag(command, fields)
 	return command

@@ -52,7 +52,11 @@ func newResourceGetCommand(kind *kinds.Kind) *cobra.Command {
 	}
 	command := s.newCommand("get NAME", summary, func(ctx context.Context, arguments []string) error {
 		request := &fathomv1.GetRequest{Tenant: s.tenant, Name: arguments[0]}
-		return s.printResponse(output.Table{Columns: kind.Columns})(kind.Get(s.client, ctx, request))
+		tables := []output.Table{{Columns: kind.Columns}}
+		if kind.DetailList != "" {
+			tables = append(tables, output.Table{List: kind.DetailList, Columns: kind.DetailColumns})
+		}
+		return s.printResponse(tables...)(kind.Get(s.client, ctx, request))
 	})
 	s.addRequiredTenantFlag(command)
 	command.ValidArgsFunction = s.completeNames(kind.Plural, s.makeResourceFetcher(kind))

@@ -1330,6 +1330,66 @@ func (x *ListNatsResponse) GetVersion() uint64 {
 	return 0
 }
 
+type ListLoadBalancersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LoadBalancers []*LoadBalancer        `protobuf:"bytes,1,rep,name=load_balancers,json=loadBalancers,proto3" json:"load_balancers,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLoadBalancersResponse) Reset() {
+	*x = ListLoadBalancersResponse{}
+	mi := &file_fathom_v1_network_service_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLoadBalancersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLoadBalancersResponse) ProtoMessage() {}
+
+func (x *ListLoadBalancersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_network_service_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLoadBalancersResponse.ProtoReflect.Descriptor instead.
+func (*ListLoadBalancersResponse) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_network_service_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListLoadBalancersResponse) GetLoadBalancers() []*LoadBalancer {
+	if x != nil {
+		return x.LoadBalancers
+	}
+	return nil
+}
+
+func (x *ListLoadBalancersResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ListLoadBalancersResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // AuditRecord describes the write that made one version.
 type AuditRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1360,7 +1420,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_fathom_v1_network_service_proto_msgTypes[20]
+	mi := &file_fathom_v1_network_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1432,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_network_service_proto_msgTypes[20]
+	mi := &file_fathom_v1_network_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1445,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_network_service_proto_rawDescGZIP(), []int{20}
+	return file_fathom_v1_network_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AuditRecord) GetVersion() uint64 {
@@ -1493,7 +1553,7 @@ type ListAuditRecordsResponse struct {
 
 func (x *ListAuditRecordsResponse) Reset() {
 	*x = ListAuditRecordsResponse{}
-	mi := &file_fathom_v1_network_service_proto_msgTypes[21]
+	mi := &file_fathom_v1_network_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1565,7 @@ func (x *ListAuditRecordsResponse) String() string {
 func (*ListAuditRecordsResponse) ProtoMessage() {}
 
 func (x *ListAuditRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_network_service_proto_msgTypes[21]
+	mi := &file_fathom_v1_network_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1578,7 @@ func (x *ListAuditRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_network_service_proto_rawDescGZIP(), []int{21}
+	return file_fathom_v1_network_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListAuditRecordsResponse) GetRecords() []*AuditRecord {
@@ -1644,6 +1704,10 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"\x10ListNatsResponse\x12\"\n" +
 	"\x04nats\x18\x01 \x03(\v2\x0e.fathom.v1.NatR\x04nats\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x9d\x01\n" +
+	"\x19ListLoadBalancersResponse\x12>\n" +
+	"\x0eload_balancers\x18\x01 \x03(\v2\x17.fathom.v1.LoadBalancerR\rloadBalancers\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\"\x84\x03\n" +
 	"\vAuditRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
@@ -1673,8 +1737,7 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_SAVED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_REFUSED\x10\x032\xa3\n" +
-	"\n" +
+	"\x0fOUTCOME_REFUSED\x10\x032\xc3\v\n" +
 	"\x0eNetworkService\x12?\n" +
 	"\x05Write\x12\x17.fathom.v1.WriteRequest\x1a\x18.fathom.v1.WriteResponse\"\x03\x90\x02\x02\x12S\n" +
 	"\fStreamWrites\x12\x1e.fathom.v1.StreamWritesRequest\x1a\x1f.fathom.v1.StreamWritesResponse(\x010\x01\x12Z\n" +
@@ -1693,7 +1756,9 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"\x10GetPublicAddress\x12\x15.fathom.v1.GetRequest\x1a\x18.fathom.v1.PublicAddress\"\x03\x90\x02\x01\x12Z\n" +
 	"\x13ListPublicAddresses\x12\x16.fathom.v1.ListRequest\x1a&.fathom.v1.ListPublicAddressesResponse\"\x03\x90\x02\x01\x124\n" +
 	"\x06GetNat\x12\x15.fathom.v1.GetRequest\x1a\x0e.fathom.v1.Nat\"\x03\x90\x02\x01\x12D\n" +
-	"\bListNats\x12\x16.fathom.v1.ListRequest\x1a\x1b.fathom.v1.ListNatsResponse\"\x03\x90\x02\x01\x12T\n" +
+	"\bListNats\x12\x16.fathom.v1.ListRequest\x1a\x1b.fathom.v1.ListNatsResponse\"\x03\x90\x02\x01\x12F\n" +
+	"\x0fGetLoadBalancer\x12\x15.fathom.v1.GetRequest\x1a\x17.fathom.v1.LoadBalancer\"\x03\x90\x02\x01\x12V\n" +
+	"\x11ListLoadBalancers\x12\x16.fathom.v1.ListRequest\x1a$.fathom.v1.ListLoadBalancersResponse\"\x03\x90\x02\x01\x12T\n" +
 	"\x10ListAuditRecords\x12\x16.fathom.v1.ListRequest\x1a#.fathom.v1.ListAuditRecordsResponse\"\x03\x90\x02\x01B\x97\x01\n" +
 	"\rcom.fathom.v1B\x13NetworkServiceProtoP\x01Z,fathom.example/fathom/api/fathom/v1;fathomv1\xa2\x02\x03FXX\xaa\x02\tFathom.V1\xca\x02\tFathom\\V1\xe2\x02\x15Fathom\\V1\\GPBMetadata\xea\x02\n" +
 	"Fathom::V1b\x06proto3"
@@ -1711,7 +1776,7 @@ func file_fathom_v1_network_service_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_v1_network_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fathom_v1_network_service_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_fathom_v1_network_service_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_fathom_v1_network_service_proto_goTypes = []any{
 	(Outcome)(0),                        // 0: fathom.v1.Outcome
 	(*WriteRequest)(nil),                // 1: fathom.v1.WriteRequest
@@ -1734,76 +1799,83 @@ var file_fathom_v1_network_service_proto_goTypes = []any{
 	(*ListRoutesResponse)(nil),          // 18: fathom.v1.ListRoutesResponse
 	(*ListPublicAddressesResponse)(nil), // 19: fathom.v1.ListPublicAddressesResponse
 	(*ListNatsResponse)(nil),            // 20: fathom.v1.ListNatsResponse
-	(*AuditRecord)(nil),                 // 21: fathom.v1.AuditRecord
-	(*ListAuditRecordsResponse)(nil),    // 22: fathom.v1.ListAuditRecordsResponse
-	(*Operation)(nil),                   // 23: fathom.v1.Operation
-	(*OperationResult)(nil),             // 24: fathom.v1.OperationResult
-	(*Tenant)(nil),                      // 25: fathom.v1.Tenant
-	(*Subnet)(nil),                      // 26: fathom.v1.Subnet
-	(*Port)(nil),                        // 27: fathom.v1.Port
-	(*FirewallRule)(nil),                // 28: fathom.v1.FirewallRule
-	(*Route)(nil),                       // 29: fathom.v1.Route
-	(*PublicAddress)(nil),               // 30: fathom.v1.PublicAddress
-	(*Nat)(nil),                         // 31: fathom.v1.Nat
+	(*ListLoadBalancersResponse)(nil),   // 21: fathom.v1.ListLoadBalancersResponse
+	(*AuditRecord)(nil),                 // 22: fathom.v1.AuditRecord
+	(*ListAuditRecordsResponse)(nil),    // 23: fathom.v1.ListAuditRecordsResponse
+	(*Operation)(nil),                   // 24: fathom.v1.Operation
+	(*OperationResult)(nil),             // 25: fathom.v1.OperationResult
+	(*Tenant)(nil),                      // 26: fathom.v1.Tenant
+	(*Subnet)(nil),                      // 27: fathom.v1.Subnet
+	(*Port)(nil),                        // 28: fathom.v1.Port
+	(*FirewallRule)(nil),                // 29: fathom.v1.FirewallRule
+	(*Route)(nil),                       // 30: fathom.v1.Route
+	(*PublicAddress)(nil),               // 31: fathom.v1.PublicAddress
+	(*Nat)(nil),                         // 32: fathom.v1.Nat
+	(*LoadBalancer)(nil),                // 33: fathom.v1.LoadBalancer
 }
 var file_fathom_v1_network_service_proto_depIdxs = []int32{
-	23, // 0: fathom.v1.WriteRequest.operations:type_name -> fathom.v1.Operation
-	24, // 1: fathom.v1.WriteResponse.results:type_name -> fathom.v1.OperationResult
+	24, // 0: fathom.v1.WriteRequest.operations:type_name -> fathom.v1.Operation
+	25, // 1: fathom.v1.WriteResponse.results:type_name -> fathom.v1.OperationResult
 	0,  // 2: fathom.v1.WriteError.outcome:type_name -> fathom.v1.Outcome
 	5,  // 3: fathom.v1.StreamWritesRequest.writes:type_name -> fathom.v1.StreamedWrite
 	1,  // 4: fathom.v1.StreamedWrite.request:type_name -> fathom.v1.WriteRequest
 	7,  // 5: fathom.v1.StreamWritesResponse.results:type_name -> fathom.v1.StreamedResult
 	2,  // 6: fathom.v1.StreamedResult.response:type_name -> fathom.v1.WriteResponse
 	3,  // 7: fathom.v1.StreamedResult.error:type_name -> fathom.v1.WriteError
-	25, // 8: fathom.v1.ListTenantsResponse.tenants:type_name -> fathom.v1.Tenant
-	26, // 9: fathom.v1.ListSubnetsResponse.subnets:type_name -> fathom.v1.Subnet
-	27, // 10: fathom.v1.ListPortsResponse.ports:type_name -> fathom.v1.Port
-	28, // 11: fathom.v1.ListRulesResponse.rules:type_name -> fathom.v1.FirewallRule
-	29, // 12: fathom.v1.ListRoutesResponse.routes:type_name -> fathom.v1.Route
-	30, // 13: fathom.v1.ListPublicAddressesResponse.public_addresses:type_name -> fathom.v1.PublicAddress
-	31, // 14: fathom.v1.ListNatsResponse.nats:type_name -> fathom.v1.Nat
-	21, // 15: fathom.v1.ListAuditRecordsResponse.records:type_name -> fathom.v1.AuditRecord
-	1,  // 16: fathom.v1.NetworkService.Write:input_type -> fathom.v1.WriteRequest
-	4,  // 17: fathom.v1.NetworkService.StreamWrites:input_type -> fathom.v1.StreamWritesRequest
-	8,  // 18: fathom.v1.NetworkService.WaitForVersion:input_type -> fathom.v1.WaitForVersionRequest
-	10, // 19: fathom.v1.NetworkService.GetTenant:input_type -> fathom.v1.GetTenantRequest
-	11, // 20: fathom.v1.NetworkService.ListTenants:input_type -> fathom.v1.ListTenantsRequest
-	13, // 21: fathom.v1.NetworkService.GetSubnet:input_type -> fathom.v1.GetRequest
-	14, // 22: fathom.v1.NetworkService.ListSubnets:input_type -> fathom.v1.ListRequest
-	13, // 23: fathom.v1.NetworkService.GetPort:input_type -> fathom.v1.GetRequest
-	14, // 24: fathom.v1.NetworkService.ListPorts:input_type -> fathom.v1.ListRequest
-	13, // 25: fathom.v1.NetworkService.GetRule:input_type -> fathom.v1.GetRequest
-	14, // 26: fathom.v1.NetworkService.ListRules:input_type -> fathom.v1.ListRequest
-	13, // 27: fathom.v1.NetworkService.GetRoute:input_type -> fathom.v1.GetRequest
-	14, // 28: fathom.v1.NetworkService.ListRoutes:input_type -> fathom.v1.ListRequest
-	13, // 29: fathom.v1.NetworkService.GetPublicAddress:input_type -> fathom.v1.GetRequest
-	14, // 30: fathom.v1.NetworkService.ListPublicAddresses:input_type -> fathom.v1.ListRequest
-	13, // 31: fathom.v1.NetworkService.GetNat:input_type -> fathom.v1.GetRequest
-	14, // 32: fathom.v1.NetworkService.ListNats:input_type -> fathom.v1.ListRequest
-	14, // 33: fathom.v1.NetworkService.ListAuditRecords:input_type -> fathom.v1.ListRequest
-	2,  // 34: fathom.v1.NetworkService.Write:output_type -> fathom.v1.WriteResponse
-	6,  // 35: fathom.v1.NetworkService.StreamWrites:output_type -> fathom.v1.StreamWritesResponse
-	9,  // 36: fathom.v1.NetworkService.WaitForVersion:output_type -> fathom.v1.WaitForVersionResponse
-	25, // 37: fathom.v1.NetworkService.GetTenant:output_type -> fathom.v1.Tenant
-	12, // 38: fathom.v1.NetworkService.ListTenants:output_type -> fathom.v1.ListTenantsResponse
-	26, // 39: fathom.v1.NetworkService.GetSubnet:output_type -> fathom.v1.Subnet
-	15, // 40: fathom.v1.NetworkService.ListSubnets:output_type -> fathom.v1.ListSubnetsResponse
-	27, // 41: fathom.v1.NetworkService.GetPort:output_type -> fathom.v1.Port
-	16, // 42: fathom.v1.NetworkService.ListPorts:output_type -> fathom.v1.ListPortsResponse
-	28, // 43: fathom.v1.NetworkService.GetRule:output_type -> fathom.v1.FirewallRule
-	17, // 44: fathom.v1.NetworkService.ListRules:output_type -> fathom.v1.ListRulesResponse
-	29, // 45: fathom.v1.NetworkService.GetRoute:output_type -> fathom.v1.Route
-	18, // 46: fathom.v1.NetworkService.ListRoutes:output_type -> fathom.v1.ListRoutesResponse
-	30, // 47: fathom.v1.NetworkService.GetPublicAddress:output_type -> fathom.v1.PublicAddress
-	19, // 48: fathom.v1.NetworkService.ListPublicAddresses:output_type -> fathom.v1.ListPublicAddressesResponse
-	31, // 49: fathom.v1.NetworkService.GetNat:output_type -> fathom.v1.Nat
-	20, // 50: fathom.v1.NetworkService.ListNats:output_type -> fathom.v1.ListNatsResponse
-	22, // 51: fathom.v1.NetworkService.ListAuditRecords:output_type -> fathom.v1.ListAuditRecordsResponse
-	34, // [34:52] is the sub-list for method output_type
-	16, // [16:34] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	26, // 8: fathom.v1.ListTenantsResponse.tenants:type_name -> fathom.v1.Tenant
+	27, // 9: fathom.v1.ListSubnetsResponse.subnets:type_name -> fathom.v1.Subnet
+	28, // 10: fathom.v1.ListPortsResponse.ports:type_name -> fathom.v1.Port
+	29, // 11: fathom.v1.ListRulesResponse.rules:type_name -> fathom.v1.FirewallRule
+	30, // 12: fathom.v1.ListRoutesResponse.routes:type_name -> fathom.v1.Route
+	31, // 13: fathom.v1.ListPublicAddressesResponse.public_addresses:type_name -> fathom.v1.PublicAddress
+	32, // 14: fathom.v1.ListNatsResponse.nats:type_name -> fathom.v1.Nat
+	33, // 15: fathom.v1.ListLoadBalancersResponse.load_balancers:type_name -> fathom.v1.LoadBalancer
+	22, // 16: fathom.v1.ListAuditRecordsResponse.records:type_name -> fathom.v1.AuditRecord
+	1,  // 17: fathom.v1.NetworkService.Write:input_type -> fathom.v1.WriteRequest
+	4,  // 18: fathom.v1.NetworkService.StreamWrites:input_type -> fathom.v1.StreamWritesRequest
+	8,  // 19: fathom.v1.NetworkService.WaitForVersion:input_type -> fathom.v1.WaitForVersionRequest
+	10, // 20: fathom.v1.NetworkService.GetTenant:input_type -> fathom.v1.GetTenantRequest
+	11, // 21: fathom.v1.NetworkService.ListTenants:input_type -> fathom.v1.ListTenantsRequest
+	13, // 22: fathom.v1.NetworkService.GetSubnet:input_type -> fathom.v1.GetRequest
+	14, // 23: fathom.v1.NetworkService.ListSubnets:input_type -> fathom.v1.ListRequest
+	13, // 24: fathom.v1.NetworkService.GetPort:input_type -> fathom.v1.GetRequest
+	14, // 25: fathom.v1.NetworkService.ListPorts:input_type -> fathom.v1.ListRequest
+	13, // 26: fathom.v1.NetworkService.GetRule:input_type -> fathom.v1.GetRequest
+	14, // 27: fathom.v1.NetworkService.ListRules:input_type -> fathom.v1.ListRequest
+	13, // 28: fathom.v1.NetworkService.GetRoute:input_type -> fathom.v1.GetRequest
+	14, // 29: fathom.v1.NetworkService.ListRoutes:input_type -> fathom.v1.ListRequest
+	13, // 30: fathom.v1.NetworkService.GetPublicAddress:input_type -> fathom.v1.GetRequest
+	14, // 31: fathom.v1.NetworkService.ListPublicAddresses:input_type -> fathom.v1.ListRequest
+	13, // 32: fathom.v1.NetworkService.GetNat:input_type -> fathom.v1.GetRequest
+	14, // 33: fathom.v1.NetworkService.ListNats:input_type -> fathom.v1.ListRequest
+	13, // 34: fathom.v1.NetworkService.GetLoadBalancer:input_type -> fathom.v1.GetRequest
+	14, // 35: fathom.v1.NetworkService.ListLoadBalancers:input_type -> fathom.v1.ListRequest
+	14, // 36: fathom.v1.NetworkService.ListAuditRecords:input_type -> fathom.v1.ListRequest
+	2,  // 37: fathom.v1.NetworkService.Write:output_type -> fathom.v1.WriteResponse
+	6,  // 38: fathom.v1.NetworkService.StreamWrites:output_type -> fathom.v1.StreamWritesResponse
+	9,  // 39: fathom.v1.NetworkService.WaitForVersion:output_type -> fathom.v1.WaitForVersionResponse
+	26, // 40: fathom.v1.NetworkService.GetTenant:output_type -> fathom.v1.Tenant
+	12, // 41: fathom.v1.NetworkService.ListTenants:output_type -> fathom.v1.ListTenantsResponse
+	27, // 42: fathom.v1.NetworkService.GetSubnet:output_type -> fathom.v1.Subnet
+	15, // 43: fathom.v1.NetworkService.ListSubnets:output_type -> fathom.v1.ListSubnetsResponse
+	28, // 44: fathom.v1.NetworkService.GetPort:output_type -> fathom.v1.Port
+	16, // 45: fathom.v1.NetworkService.ListPorts:output_type -> fathom.v1.ListPortsResponse
+	29, // 46: fathom.v1.NetworkService.GetRule:output_type -> fathom.v1.FirewallRule
+	17, // 47: fathom.v1.NetworkService.ListRules:output_type -> fathom.v1.ListRulesResponse
+	30, // 48: fathom.v1.NetworkService.GetRoute:output_type -> fathom.v1.Route
+	18, // 49: fathom.v1.NetworkService.ListRoutes:output_type -> fathom.v1.ListRoutesResponse
+	31, // 50: fathom.v1.NetworkService.GetPublicAddress:output_type -> fathom.v1.PublicAddress
+	19, // 51: fathom.v1.NetworkService.ListPublicAddresses:output_type -> fathom.v1.ListPublicAddressesResponse
+	32, // 52: fathom.v1.NetworkService.GetNat:output_type -> fathom.v1.Nat
+	20, // 53: fathom.v1.NetworkService.ListNats:output_type -> fathom.v1.ListNatsResponse
+	33, // 54: fathom.v1.NetworkService.GetLoadBalancer:output_type -> fathom.v1.LoadBalancer
+	21, // 55: fathom.v1.NetworkService.ListLoadBalancers:output_type -> fathom.v1.ListLoadBalancersResponse
+	23, // 56: fathom.v1.NetworkService.ListAuditRecords:output_type -> fathom.v1.ListAuditRecordsResponse
+	37, // [37:57] is the sub-list for method output_type
+	17, // [17:37] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_fathom_v1_network_service_proto_init() }
@@ -1819,7 +1891,7 @@ func file_fathom_v1_network_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_v1_network_service_proto_rawDesc), len(file_fathom_v1_network_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,7 @@ type Tenant struct {
 	RouteCount         uint32 `protobuf:"varint,8,opt,name=route_count,json=routeCount,proto3" json:"route_count,omitempty"`
 	PublicAddressCount uint32 `protobuf:"varint,9,opt,name=public_address_count,json=publicAddressCount,proto3" json:"public_address_count,omitempty"`
 	NatCount           uint32 `protobuf:"varint,10,opt,name=nat_count,json=natCount,proto3" json:"nat_count,omitempty"`
+	LoadBalancerCount  uint32 `protobuf:"varint,11,opt,name=load_balancer_count,json=loadBalancerCount,proto3" json:"load_balancer_count,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -145,6 +146,13 @@ func (x *Tenant) GetNatCount() uint32 {
 	return 0
 }
 
+func (x *Tenant) GetLoadBalancerCount() uint32 {
+	if x != nil {
+		return x.LoadBalancerCount
+	}
+	return 0
+}
+
 // Quota limits one tenant. In a request, 0 keeps the current or default value.
 type Quota struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -155,6 +163,7 @@ type Quota struct {
 	MaxWritesPerSecond uint32                 `protobuf:"varint,5,opt,name=max_writes_per_second,json=maxWritesPerSecond,proto3" json:"max_writes_per_second,omitempty"`
 	MaxPublicAddresses uint32                 `protobuf:"varint,6,opt,name=max_public_addresses,json=maxPublicAddresses,proto3" json:"max_public_addresses,omitempty"`
 	MaxNats            uint32                 `protobuf:"varint,7,opt,name=max_nats,json=maxNats,proto3" json:"max_nats,omitempty"`
+	MaxLoadBalancers   uint32                 `protobuf:"varint,8,opt,name=max_load_balancers,json=maxLoadBalancers,proto3" json:"max_load_balancers,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -238,6 +247,13 @@ func (x *Quota) GetMaxNats() uint32 {
 	return 0
 }
 
+func (x *Quota) GetMaxLoadBalancers() uint32 {
+	if x != nil {
+		return x.MaxLoadBalancers
+	}
+	return 0
+}
+
 // A subnet is an IPv4 or IPv6 prefix from which ports get addresses.
 type Subnet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -247,7 +263,7 @@ type Subnet struct {
 	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Output only. The virtual router: the address after the network address.
 	RouterAddress string `protobuf:"bytes,4,opt,name=router_address,json=routerAddress,proto3" json:"router_address,omitempty"`
-	// Output only. The number of addresses assigned to ports.
+	// Output only. The number of addresses assigned to ports and load balancers.
 	UsedAddressCount uint32 `protobuf:"varint,5,opt,name=used_address_count,json=usedAddressCount,proto3" json:"used_address_count,omitempty"`
 	// The DNS servers that guests are told to use, in order of preference. They have the subnet's address family.
 	DnsServers []string `protobuf:"bytes,6,rep,name=dns_servers,json=dnsServers,proto3" json:"dns_servers,omitempty"`
@@ -367,7 +383,9 @@ type Port struct {
 	NatBlock string `protobuf:"bytes,18,opt,name=nat_block,json=natBlock,proto3" json:"nat_block,omitempty"`
 	// The name under which the tenant's guests resolve the port, such as "db.internal". Empty unless name is a DNS label
 	// in lower case.
-	DnsName       string `protobuf:"bytes,19,opt,name=dns_name,json=dnsName,proto3" json:"dns_name,omitempty"`
+	DnsName string `protobuf:"bytes,19,opt,name=dns_name,json=dnsName,proto3" json:"dns_name,omitempty"`
+	// Load balancers send the port no new connections.
+	Draining      bool `protobuf:"varint,20,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +553,13 @@ func (x *Port) GetDnsName() string {
 	return ""
 }
 
+func (x *Port) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
 // A firewall rule. Among matching rules the lowest priority number wins, and
 // deny wins a tie. With no match, ingress is denied and egress is allowed.
 // In JSON an explicitly empty list is refused; omit a list to match everything.
@@ -665,7 +690,7 @@ func (x *FirewallRule) GetTargetTags() []string {
 	return nil
 }
 
-// A route sends a prefix to a port, or drops it. The longest prefix wins. A
+// A route sends a prefix to a port or a load balancer, or drops it. The longest prefix wins. A
 // route may contain subnets, which take precedence, but may not lie inside one.
 type Route struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -673,12 +698,14 @@ type Route struct {
 	Id     uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name   string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// A port name, or "drop".
+	// A port name, or "drop". Empty if next_hop_load_balancer is set.
 	NextHop string `protobuf:"bytes,4,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
 	// Output only. The next-hop port was deleted, so next_hop is "drop".
 	NextHopDeleted bool `protobuf:"varint,5,opt,name=next_hop_deleted,json=nextHopDeleted,proto3" json:"next_hop_deleted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The name of an internal load balancer with passthrough and the protocol "any".
+	NextHopLoadBalancer string `protobuf:"bytes,6,opt,name=next_hop_load_balancer,json=nextHopLoadBalancer,proto3" json:"next_hop_load_balancer,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -746,8 +773,15 @@ func (x *Route) GetNextHopDeleted() bool {
 	return false
 }
 
-// A public address is an IPv4 address or an IPv6 /64 that is reserved for the tenant. One port or one NAT can have an
-// IPv4 address. Many ports can have a /64, each with the interface identifier of its first IPv6 address.
+func (x *Route) GetNextHopLoadBalancer() string {
+	if x != nil {
+		return x.NextHopLoadBalancer
+	}
+	return ""
+}
+
+// A public address is an IPv4 address or an IPv6 /64 that is reserved for the tenant. One port, one NAT or load balancers
+// can have an IPv4 address. Many ports can have a /64, each with the interface identifier of its first IPv6 address.
 type PublicAddress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Output only.
@@ -979,6 +1013,358 @@ func (x *UpdateNat) GetBlockSize() uint32 {
 	return 0
 }
 
+// A load balancer spreads the connections to an address over the ports that have a tag. Load balancers can share an
+// address if their protocols or ports differ.
+type LoadBalancer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Output only.
+	Id   uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// An address in a subnet of the tenant. Default: allocated from subnet, or else from the lowest subnet that has a free
+	// address. With public_address it is that address, and in IPv6 the /64 with the interface identifier ::1.
+	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// The name of the subnet of address.
+	Subnet string `protobuf:"bytes,4,opt,name=subnet,proto3" json:"subnet,omitempty"`
+	// The name of a public address. The clients are then outside the tenant.
+	PublicAddress string `protobuf:"bytes,5,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
+	// "tcp", "udp", or with passthrough "any". Default: "any" with passthrough and no ports, and otherwise "tcp".
+	Protocol string `protobuf:"bytes,6,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// Destination ports such as "80" or "8000-8999"; TCP and UDP only. Empty matches all.
+	Ports []string `protobuf:"bytes,7,rep,name=ports,proto3" json:"ports,omitempty"`
+	// The ports with this tag are the backends. At most 256 may have it.
+	BackendTag string `protobuf:"bytes,8,opt,name=backend_tag,json=backendTag,proto3" json:"backend_tag,omitempty"`
+	// "tcp:PORT" or "http:PORT/PATH". Without one, every attached backend is healthy.
+	HealthCheck string `protobuf:"bytes,9,opt,name=health_check,json=healthCheck,proto3" json:"health_check,omitempty"`
+	// Backends receive packets with the destination address unchanged.
+	Passthrough bool `protobuf:"varint,10,opt,name=passthrough,proto3" json:"passthrough,omitempty"`
+	// Output only, such as "front.balancer.internal". Empty unless name is a DNS label in lower case.
+	DnsName string `protobuf:"bytes,11,opt,name=dns_name,json=dnsName,proto3" json:"dns_name,omitempty"`
+	// Output only. The number of ports with backend_tag. A write reports it as of its last operation.
+	BackendCount uint32 `protobuf:"varint,12,opt,name=backend_count,json=backendCount,proto3" json:"backend_count,omitempty"`
+	// Output only, and set only by GetLoadBalancer.
+	Backends      []*Backend `protobuf:"bytes,13,rep,name=backends,proto3" json:"backends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadBalancer) Reset() {
+	*x = LoadBalancer{}
+	mi := &file_fathom_v1_resources_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadBalancer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadBalancer) ProtoMessage() {}
+
+func (x *LoadBalancer) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_resources_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadBalancer.ProtoReflect.Descriptor instead.
+func (*LoadBalancer) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LoadBalancer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LoadBalancer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LoadBalancer) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *LoadBalancer) GetSubnet() string {
+	if x != nil {
+		return x.Subnet
+	}
+	return ""
+}
+
+func (x *LoadBalancer) GetPublicAddress() string {
+	if x != nil {
+		return x.PublicAddress
+	}
+	return ""
+}
+
+func (x *LoadBalancer) GetProtocol() string {
+	if x != nil {
+		return x.Protocol
+	}
+	return ""
+}
+
+func (x *LoadBalancer) GetPorts() []string {
+	if x != nil {
+		return x.Ports
+	}
+	return nil
+}
+
+func (x *LoadBalancer) GetBackendTag() string {
+	if x != nil {
+		return x.BackendTag
+	}
+	return ""
+}
+
+func (x *LoadBalancer) GetHealthCheck() string {
+	if x != nil {
+		return x.HealthCheck
+	}
+	return ""
+}
+
+func (x *LoadBalancer) GetPassthrough() bool {
+	if x != nil {
+		return x.Passthrough
+	}
+	return false
+}
+
+func (x *LoadBalancer) GetDnsName() string {
+	if x != nil {
+		return x.DnsName
+	}
+	return ""
+}
+
+func (x *LoadBalancer) GetBackendCount() uint32 {
+	if x != nil {
+		return x.BackendCount
+	}
+	return 0
+}
+
+func (x *LoadBalancer) GetBackends() []*Backend {
+	if x != nil {
+		return x.Backends
+	}
+	return nil
+}
+
+// Backend is a port that has the backend tag of a load balancer.
+type Backend struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Port     string                 `protobuf:"bytes,1,opt,name=port,proto3" json:"port,omitempty"`
+	PortId   uint64                 `protobuf:"varint,2,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
+	Draining bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	// "healthy", "unhealthy" or "unknown". It is not part of a version.
+	Health string `protobuf:"bytes,4,opt,name=health,proto3" json:"health,omitempty"`
+	// Why the backend is not healthy.
+	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backend) Reset() {
+	*x = Backend{}
+	mi := &file_fathom_v1_resources_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backend) ProtoMessage() {}
+
+func (x *Backend) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_resources_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backend.ProtoReflect.Descriptor instead.
+func (*Backend) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Backend) GetPort() string {
+	if x != nil {
+		return x.Port
+	}
+	return ""
+}
+
+func (x *Backend) GetPortId() uint64 {
+	if x != nil {
+		return x.PortId
+	}
+	return 0
+}
+
+func (x *Backend) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *Backend) GetHealth() string {
+	if x != nil {
+		return x.Health
+	}
+	return ""
+}
+
+func (x *Backend) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// If address, subnet or public_address is replaced, the three select the new address as in a creation.
+type UpdateLoadBalancer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Subnet        string                 `protobuf:"bytes,3,opt,name=subnet,proto3" json:"subnet,omitempty"`
+	PublicAddress string                 `protobuf:"bytes,4,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
+	Protocol      string                 `protobuf:"bytes,5,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	Ports         []string               `protobuf:"bytes,6,rep,name=ports,proto3" json:"ports,omitempty"`
+	BackendTag    string                 `protobuf:"bytes,7,opt,name=backend_tag,json=backendTag,proto3" json:"backend_tag,omitempty"`
+	HealthCheck   string                 `protobuf:"bytes,8,opt,name=health_check,json=healthCheck,proto3" json:"health_check,omitempty"`
+	Passthrough   bool                   `protobuf:"varint,9,opt,name=passthrough,proto3" json:"passthrough,omitempty"`
+	// The fields to replace, such as "health_check". Default: those with a non-empty value.
+	UpdateFields  []string `protobuf:"bytes,10,rep,name=update_fields,json=updateFields,proto3" json:"update_fields,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateLoadBalancer) Reset() {
+	*x = UpdateLoadBalancer{}
+	mi := &file_fathom_v1_resources_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateLoadBalancer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateLoadBalancer) ProtoMessage() {}
+
+func (x *UpdateLoadBalancer) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_resources_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateLoadBalancer.ProtoReflect.Descriptor instead.
+func (*UpdateLoadBalancer) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *UpdateLoadBalancer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UpdateLoadBalancer) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *UpdateLoadBalancer) GetSubnet() string {
+	if x != nil {
+		return x.Subnet
+	}
+	return ""
+}
+
+func (x *UpdateLoadBalancer) GetPublicAddress() string {
+	if x != nil {
+		return x.PublicAddress
+	}
+	return ""
+}
+
+func (x *UpdateLoadBalancer) GetProtocol() string {
+	if x != nil {
+		return x.Protocol
+	}
+	return ""
+}
+
+func (x *UpdateLoadBalancer) GetPorts() []string {
+	if x != nil {
+		return x.Ports
+	}
+	return nil
+}
+
+func (x *UpdateLoadBalancer) GetBackendTag() string {
+	if x != nil {
+		return x.BackendTag
+	}
+	return ""
+}
+
+func (x *UpdateLoadBalancer) GetHealthCheck() string {
+	if x != nil {
+		return x.HealthCheck
+	}
+	return ""
+}
+
+func (x *UpdateLoadBalancer) GetPassthrough() bool {
+	if x != nil {
+		return x.Passthrough
+	}
+	return false
+}
+
+func (x *UpdateLoadBalancer) GetUpdateFields() []string {
+	if x != nil {
+		return x.UpdateFields
+	}
+	return nil
+}
+
 // A host runs an agent and its VMs.
 type Host struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1006,7 +1392,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[9]
+	mi := &file_fathom_v1_resources_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1404,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[9]
+	mi := &file_fathom_v1_resources_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1417,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{9}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Host) GetId() uint64 {
@@ -1124,6 +1510,9 @@ type Operation struct {
 	//	*Operation_CreateNat
 	//	*Operation_UpdateNat
 	//	*Operation_DeleteNat
+	//	*Operation_CreateLoadBalancer
+	//	*Operation_UpdateLoadBalancer
+	//	*Operation_DeleteLoadBalancer
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// If set, the write fails with NOT_FOUND unless the resource to change has this ID.
 	ExpectedId uint64 `protobuf:"varint,17,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
@@ -1135,7 +1524,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[10]
+	mi := &file_fathom_v1_resources_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1536,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[10]
+	mi := &file_fathom_v1_resources_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1549,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{10}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -1359,6 +1748,33 @@ func (x *Operation) GetDeleteNat() *DeleteResource {
 	return nil
 }
 
+func (x *Operation) GetCreateLoadBalancer() *LoadBalancer {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_CreateLoadBalancer); ok {
+			return x.CreateLoadBalancer
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetUpdateLoadBalancer() *UpdateLoadBalancer {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_UpdateLoadBalancer); ok {
+			return x.UpdateLoadBalancer
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetDeleteLoadBalancer() *DeleteResource {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_DeleteLoadBalancer); ok {
+			return x.DeleteLoadBalancer
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetExpectedId() uint64 {
 	if x != nil {
 		return x.ExpectedId
@@ -1396,7 +1812,7 @@ type Operation_CreateSubnet struct {
 }
 
 type Operation_DeleteSubnet struct {
-	// Refused while a port has an address in the subnet.
+	// Refused while a port or a load balancer has an address in the subnet.
 	DeleteSubnet *DeleteResource `protobuf:"bytes,5,opt,name=delete_subnet,json=deleteSubnet,proto3,oneof"`
 }
 
@@ -1449,7 +1865,7 @@ type Operation_CreatePublicAddress struct {
 }
 
 type Operation_DeletePublicAddress struct {
-	// Refused while a port or a NAT has the address.
+	// Refused while a port, a NAT or a load balancer has the address.
 	DeletePublicAddress *DeleteResource `protobuf:"bytes,20,opt,name=delete_public_address,json=deletePublicAddress,proto3,oneof"`
 }
 
@@ -1464,6 +1880,19 @@ type Operation_UpdateNat struct {
 type Operation_DeleteNat struct {
 	// Refused while a port has the NAT.
 	DeleteNat *DeleteResource `protobuf:"bytes,23,opt,name=delete_nat,json=deleteNat,proto3,oneof"`
+}
+
+type Operation_CreateLoadBalancer struct {
+	CreateLoadBalancer *LoadBalancer `protobuf:"bytes,24,opt,name=create_load_balancer,json=createLoadBalancer,proto3,oneof"`
+}
+
+type Operation_UpdateLoadBalancer struct {
+	UpdateLoadBalancer *UpdateLoadBalancer `protobuf:"bytes,25,opt,name=update_load_balancer,json=updateLoadBalancer,proto3,oneof"`
+}
+
+type Operation_DeleteLoadBalancer struct {
+	// Refused while a route has the load balancer as its next hop.
+	DeleteLoadBalancer *DeleteResource `protobuf:"bytes,26,opt,name=delete_load_balancer,json=deleteLoadBalancer,proto3,oneof"`
 }
 
 func (*Operation_CreateTenant) isOperation_Kind() {}
@@ -1508,6 +1937,12 @@ func (*Operation_UpdateNat) isOperation_Kind() {}
 
 func (*Operation_DeleteNat) isOperation_Kind() {}
 
+func (*Operation_CreateLoadBalancer) isOperation_Kind() {}
+
+func (*Operation_UpdateLoadBalancer) isOperation_Kind() {}
+
+func (*Operation_DeleteLoadBalancer) isOperation_Kind() {}
+
 // Creates the tenant that the write names, with the rule "allow-internal".
 type CreateTenant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1520,7 +1955,7 @@ type CreateTenant struct {
 
 func (x *CreateTenant) Reset() {
 	*x = CreateTenant{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[11]
+	mi := &file_fathom_v1_resources_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1967,7 @@ func (x *CreateTenant) String() string {
 func (*CreateTenant) ProtoMessage() {}
 
 func (x *CreateTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[11]
+	mi := &file_fathom_v1_resources_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1980,7 @@ func (x *CreateTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenant.ProtoReflect.Descriptor instead.
 func (*CreateTenant) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{11}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreateTenant) GetSubnets() []string {
@@ -1571,7 +2006,7 @@ type UpdateTenant struct {
 
 func (x *UpdateTenant) Reset() {
 	*x = UpdateTenant{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[12]
+	mi := &file_fathom_v1_resources_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +2018,7 @@ func (x *UpdateTenant) String() string {
 func (*UpdateTenant) ProtoMessage() {}
 
 func (x *UpdateTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[12]
+	mi := &file_fathom_v1_resources_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +2031,7 @@ func (x *UpdateTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTenant.ProtoReflect.Descriptor instead.
 func (*UpdateTenant) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{12}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UpdateTenant) GetQuota() *Quota {
@@ -1616,7 +2051,7 @@ type DeleteTenant struct {
 
 func (x *DeleteTenant) Reset() {
 	*x = DeleteTenant{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[13]
+	mi := &file_fathom_v1_resources_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +2063,7 @@ func (x *DeleteTenant) String() string {
 func (*DeleteTenant) ProtoMessage() {}
 
 func (x *DeleteTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[13]
+	mi := &file_fathom_v1_resources_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +2076,7 @@ func (x *DeleteTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenant.ProtoReflect.Descriptor instead.
 func (*DeleteTenant) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{13}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteTenant) GetForce() bool {
@@ -1660,7 +2095,7 @@ type DeleteResource struct {
 
 func (x *DeleteResource) Reset() {
 	*x = DeleteResource{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[14]
+	mi := &file_fathom_v1_resources_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +2107,7 @@ func (x *DeleteResource) String() string {
 func (*DeleteResource) ProtoMessage() {}
 
 func (x *DeleteResource) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[14]
+	mi := &file_fathom_v1_resources_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +2120,7 @@ func (x *DeleteResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResource.ProtoReflect.Descriptor instead.
 func (*DeleteResource) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{14}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeleteResource) GetName() string {
@@ -1711,7 +2146,7 @@ type UpdateSubnet struct {
 
 func (x *UpdateSubnet) Reset() {
 	*x = UpdateSubnet{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[15]
+	mi := &file_fathom_v1_resources_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +2158,7 @@ func (x *UpdateSubnet) String() string {
 func (*UpdateSubnet) ProtoMessage() {}
 
 func (x *UpdateSubnet) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[15]
+	mi := &file_fathom_v1_resources_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +2171,7 @@ func (x *UpdateSubnet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSubnet.ProtoReflect.Descriptor instead.
 func (*UpdateSubnet) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{15}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdateSubnet) GetName() string {
@@ -1801,13 +2236,14 @@ type CreatePort struct {
 	// The names of public addresses, at most one of each family, and of a NAT. A host token cannot set them.
 	PublicAddresses []string `protobuf:"bytes,10,rep,name=public_addresses,json=publicAddresses,proto3" json:"public_addresses,omitempty"`
 	Nat             string   `protobuf:"bytes,11,opt,name=nat,proto3" json:"nat,omitempty"`
+	Draining        bool     `protobuf:"varint,12,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CreatePort) Reset() {
 	*x = CreatePort{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[16]
+	mi := &file_fathom_v1_resources_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +2255,7 @@ func (x *CreatePort) String() string {
 func (*CreatePort) ProtoMessage() {}
 
 func (x *CreatePort) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[16]
+	mi := &file_fathom_v1_resources_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +2268,7 @@ func (x *CreatePort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePort.ProtoReflect.Descriptor instead.
 func (*CreatePort) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{16}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreatePort) GetName() string {
@@ -1912,6 +2348,13 @@ func (x *CreatePort) GetNat() string {
 	return ""
 }
 
+func (x *CreatePort) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
 type UpdatePort struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1929,13 +2372,14 @@ type UpdatePort struct {
 	NewName         string   `protobuf:"bytes,9,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
 	PublicAddresses []string `protobuf:"bytes,10,rep,name=public_addresses,json=publicAddresses,proto3" json:"public_addresses,omitempty"`
 	Nat             string   `protobuf:"bytes,11,opt,name=nat,proto3" json:"nat,omitempty"`
+	Draining        bool     `protobuf:"varint,12,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UpdatePort) Reset() {
 	*x = UpdatePort{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[17]
+	mi := &file_fathom_v1_resources_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2391,7 @@ func (x *UpdatePort) String() string {
 func (*UpdatePort) ProtoMessage() {}
 
 func (x *UpdatePort) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[17]
+	mi := &file_fathom_v1_resources_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2404,7 @@ func (x *UpdatePort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePort.ProtoReflect.Descriptor instead.
 func (*UpdatePort) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{17}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UpdatePort) GetName() string {
@@ -2040,6 +2484,13 @@ func (x *UpdatePort) GetNat() string {
 	return ""
 }
 
+func (x *UpdatePort) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
 // Binds a port to another host and increments its generation. Naming the
 // current host changes nothing. It needs an operator or scheduler token.
 type MovePort struct {
@@ -2058,7 +2509,7 @@ type MovePort struct {
 
 func (x *MovePort) Reset() {
 	*x = MovePort{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[18]
+	mi := &file_fathom_v1_resources_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2521,7 @@ func (x *MovePort) String() string {
 func (*MovePort) ProtoMessage() {}
 
 func (x *MovePort) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[18]
+	mi := &file_fathom_v1_resources_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2534,7 @@ func (x *MovePort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePort.ProtoReflect.Descriptor instead.
 func (*MovePort) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{18}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MovePort) GetName() string {
@@ -2133,7 +2584,7 @@ type DeletePort struct {
 
 func (x *DeletePort) Reset() {
 	*x = DeletePort{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[19]
+	mi := &file_fathom_v1_resources_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2596,7 @@ func (x *DeletePort) String() string {
 func (*DeletePort) ProtoMessage() {}
 
 func (x *DeletePort) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[19]
+	mi := &file_fathom_v1_resources_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2609,7 @@ func (x *DeletePort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePort.ProtoReflect.Descriptor instead.
 func (*DeletePort) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{19}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeletePort) GetName() string {
@@ -2197,7 +2648,7 @@ type UpdateRule struct {
 
 func (x *UpdateRule) Reset() {
 	*x = UpdateRule{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[20]
+	mi := &file_fathom_v1_resources_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2660,7 @@ func (x *UpdateRule) String() string {
 func (*UpdateRule) ProtoMessage() {}
 
 func (x *UpdateRule) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[20]
+	mi := &file_fathom_v1_resources_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2673,7 @@ func (x *UpdateRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRule.ProtoReflect.Descriptor instead.
 func (*UpdateRule) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{20}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UpdateRule) GetRule() *FirewallRule {
@@ -2246,19 +2697,20 @@ func (x *UpdateRule) GetAllowMatchAll() bool {
 	return false
 }
 
-// Replaces the non-empty fields among prefix and next_hop.
+// Replaces the non-empty fields among prefix and the next hop.
 type UpdateRoute struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Prefix        string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	NextHop       string                 `protobuf:"bytes,3,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Prefix              string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	NextHop             string                 `protobuf:"bytes,3,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
+	NextHopLoadBalancer string                 `protobuf:"bytes,4,opt,name=next_hop_load_balancer,json=nextHopLoadBalancer,proto3" json:"next_hop_load_balancer,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *UpdateRoute) Reset() {
 	*x = UpdateRoute{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[21]
+	mi := &file_fathom_v1_resources_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2722,7 @@ func (x *UpdateRoute) String() string {
 func (*UpdateRoute) ProtoMessage() {}
 
 func (x *UpdateRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[21]
+	mi := &file_fathom_v1_resources_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2735,7 @@ func (x *UpdateRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRoute.ProtoReflect.Descriptor instead.
 func (*UpdateRoute) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{21}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UpdateRoute) GetName() string {
@@ -2307,6 +2759,13 @@ func (x *UpdateRoute) GetNextHop() string {
 	return ""
 }
 
+func (x *UpdateRoute) GetNextHopLoadBalancer() string {
+	if x != nil {
+		return x.NextHopLoadBalancer
+	}
+	return ""
+}
+
 // The resource after an operation, or before it for a deletion.
 type OperationResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2319,6 +2778,7 @@ type OperationResult struct {
 	//	*OperationResult_Route
 	//	*OperationResult_PublicAddress
 	//	*OperationResult_Nat
+	//	*OperationResult_LoadBalancer
 	Resource      isOperationResult_Resource `protobuf_oneof:"resource"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2326,7 +2786,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_fathom_v1_resources_proto_msgTypes[22]
+	mi := &file_fathom_v1_resources_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2798,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_resources_proto_msgTypes[22]
+	mi := &file_fathom_v1_resources_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2811,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{22}
+	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OperationResult) GetResource() isOperationResult_Resource {
@@ -2424,6 +2884,15 @@ func (x *OperationResult) GetNat() *Nat {
 	return nil
 }
 
+func (x *OperationResult) GetLoadBalancer() *LoadBalancer {
+	if x != nil {
+		if x, ok := x.Resource.(*OperationResult_LoadBalancer); ok {
+			return x.LoadBalancer
+		}
+	}
+	return nil
+}
+
 type isOperationResult_Resource interface {
 	isOperationResult_Resource()
 }
@@ -2456,6 +2925,10 @@ type OperationResult_Nat struct {
 	Nat *Nat `protobuf:"bytes,7,opt,name=nat,proto3,oneof"`
 }
 
+type OperationResult_LoadBalancer struct {
+	LoadBalancer *LoadBalancer `protobuf:"bytes,8,opt,name=load_balancer,json=loadBalancer,proto3,oneof"`
+}
+
 func (*OperationResult_Tenant) isOperationResult_Resource() {}
 
 func (*OperationResult_Subnet) isOperationResult_Resource() {}
@@ -2470,11 +2943,13 @@ func (*OperationResult_PublicAddress) isOperationResult_Resource() {}
 
 func (*OperationResult_Nat) isOperationResult_Resource() {}
 
+func (*OperationResult_LoadBalancer) isOperationResult_Resource() {}
+
 var File_fathom_v1_resources_proto protoreflect.FileDescriptor
 
 const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\n" +
-	"\x19fathom/v1/resources.proto\x12\tfathom.v1\"\xbf\x02\n" +
+	"\x19fathom/v1/resources.proto\x12\tfathom.v1\"\xef\x02\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2489,7 +2964,8 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"routeCount\x120\n" +
 	"\x14public_address_count\x18\t \x01(\rR\x12publicAddressCount\x12\x1b\n" +
 	"\tnat_count\x18\n" +
-	" \x01(\rR\bnatCount\"\x81\x02\n" +
+	" \x01(\rR\bnatCount\x12.\n" +
+	"\x13load_balancer_count\x18\v \x01(\rR\x11loadBalancerCount\"\xaf\x02\n" +
 	"\x05Quota\x12\x1f\n" +
 	"\vmax_subnets\x18\x01 \x01(\rR\n" +
 	"maxSubnets\x12\x1b\n" +
@@ -2499,7 +2975,8 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"max_routes\x18\x04 \x01(\rR\tmaxRoutes\x121\n" +
 	"\x15max_writes_per_second\x18\x05 \x01(\rR\x12maxWritesPerSecond\x120\n" +
 	"\x14max_public_addresses\x18\x06 \x01(\rR\x12maxPublicAddresses\x12\x19\n" +
-	"\bmax_nats\x18\a \x01(\rR\amaxNats\"\xdf\x01\n" +
+	"\bmax_nats\x18\a \x01(\rR\amaxNats\x12,\n" +
+	"\x12max_load_balancers\x18\b \x01(\rR\x10maxLoadBalancers\"\xdf\x01\n" +
 	"\x06Subnet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2508,7 +2985,7 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x12used_address_count\x18\x05 \x01(\rR\x10usedAddressCount\x12\x1f\n" +
 	"\vdns_servers\x18\x06 \x03(\tR\n" +
 	"dnsServers\x12#\n" +
-	"\rsearch_domain\x18\a \x01(\tR\fsearchDomain\"\xc3\x04\n" +
+	"\rsearch_domain\x18\a \x01(\tR\fsearchDomain\"\xdf\x04\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -2531,7 +3008,8 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x13public_ip_addresses\x18\x10 \x03(\tR\x11publicIpAddresses\x12\x10\n" +
 	"\x03nat\x18\x11 \x01(\tR\x03nat\x12\x1b\n" +
 	"\tnat_block\x18\x12 \x01(\tR\bnatBlock\x12\x19\n" +
-	"\bdns_name\x18\x13 \x01(\tR\adnsName\"\xb3\x02\n" +
+	"\bdns_name\x18\x13 \x01(\tR\adnsName\x12\x1a\n" +
+	"\bdraining\x18\x14 \x01(\bR\bdraining\"\xb3\x02\n" +
 	"\fFirewallRule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -2546,13 +3024,14 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\vtarget_tags\x18\n" +
 	" \x03(\tR\n" +
 	"targetTagsB\v\n" +
-	"\t_priority\"\x88\x01\n" +
+	"\t_priority\"\xbd\x01\n" +
 	"\x05Route\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x19\n" +
 	"\bnext_hop\x18\x04 \x01(\tR\anextHop\x12(\n" +
-	"\x10next_hop_deleted\x18\x05 \x01(\bR\x0enextHopDeleted\"u\n" +
+	"\x10next_hop_deleted\x18\x05 \x01(\bR\x0enextHopDeleted\x123\n" +
+	"\x16next_hop_load_balancer\x18\x06 \x01(\tR\x13nextHopLoadBalancer\"u\n" +
 	"\rPublicAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2572,7 +3051,42 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10public_addresses\x18\x02 \x03(\tR\x0fpublicAddresses\x12\x1d\n" +
 	"\n" +
-	"block_size\x18\x03 \x01(\rR\tblockSize\"\x85\x02\n" +
+	"block_size\x18\x03 \x01(\rR\tblockSize\"\x93\x03\n" +
+	"\fLoadBalancer\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06subnet\x18\x04 \x01(\tR\x06subnet\x12%\n" +
+	"\x0epublic_address\x18\x05 \x01(\tR\rpublicAddress\x12\x1a\n" +
+	"\bprotocol\x18\x06 \x01(\tR\bprotocol\x12\x14\n" +
+	"\x05ports\x18\a \x03(\tR\x05ports\x12\x1f\n" +
+	"\vbackend_tag\x18\b \x01(\tR\n" +
+	"backendTag\x12!\n" +
+	"\fhealth_check\x18\t \x01(\tR\vhealthCheck\x12 \n" +
+	"\vpassthrough\x18\n" +
+	" \x01(\bR\vpassthrough\x12\x19\n" +
+	"\bdns_name\x18\v \x01(\tR\adnsName\x12#\n" +
+	"\rbackend_count\x18\f \x01(\rR\fbackendCount\x12.\n" +
+	"\bbackends\x18\r \x03(\v2\x12.fathom.v1.BackendR\bbackends\"\x82\x01\n" +
+	"\aBackend\x12\x12\n" +
+	"\x04port\x18\x01 \x01(\tR\x04port\x12\x17\n" +
+	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1a\n" +
+	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x16\n" +
+	"\x06health\x18\x04 \x01(\tR\x06health\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"\xbe\x02\n" +
+	"\x12UpdateLoadBalancer\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06subnet\x18\x03 \x01(\tR\x06subnet\x12%\n" +
+	"\x0epublic_address\x18\x04 \x01(\tR\rpublicAddress\x12\x1a\n" +
+	"\bprotocol\x18\x05 \x01(\tR\bprotocol\x12\x14\n" +
+	"\x05ports\x18\x06 \x03(\tR\x05ports\x12\x1f\n" +
+	"\vbackend_tag\x18\a \x01(\tR\n" +
+	"backendTag\x12!\n" +
+	"\fhealth_check\x18\b \x01(\tR\vhealthCheck\x12 \n" +
+	"\vpassthrough\x18\t \x01(\bR\vpassthrough\x12#\n" +
+	"\rupdate_fields\x18\n" +
+	" \x03(\tR\fupdateFields\"\x85\x02\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -2583,8 +3097,7 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\n" +
 	"disk_error\x18\a \x01(\tR\tdiskError\x12\x18\n" +
 	"\arelease\x18\b \x01(\tR\arelease\x12+\n" +
-	"\x11fence_unconfirmed\x18\t \x01(\bR\x10fenceUnconfirmed\"\xf0\n" +
-	"\n" +
+	"\x11fence_unconfirmed\x18\t \x01(\bR\x10fenceUnconfirmed\"\xdf\f\n" +
 	"\tOperation\x12>\n" +
 	"\rcreate_tenant\x18\x01 \x01(\v2\x17.fathom.v1.CreateTenantH\x00R\fcreateTenant\x12>\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x17.fathom.v1.UpdateTenantH\x00R\fupdateTenant\x12>\n" +
@@ -2616,7 +3129,10 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\n" +
 	"update_nat\x18\x16 \x01(\v2\x14.fathom.v1.UpdateNatH\x00R\tupdateNat\x12:\n" +
 	"\n" +
-	"delete_nat\x18\x17 \x01(\v2\x19.fathom.v1.DeleteResourceH\x00R\tdeleteNat\x12\x1f\n" +
+	"delete_nat\x18\x17 \x01(\v2\x19.fathom.v1.DeleteResourceH\x00R\tdeleteNat\x12K\n" +
+	"\x14create_load_balancer\x18\x18 \x01(\v2\x17.fathom.v1.LoadBalancerH\x00R\x12createLoadBalancer\x12Q\n" +
+	"\x14update_load_balancer\x18\x19 \x01(\v2\x1d.fathom.v1.UpdateLoadBalancerH\x00R\x12updateLoadBalancer\x12M\n" +
+	"\x14delete_load_balancer\x18\x1a \x01(\v2\x19.fathom.v1.DeleteResourceH\x00R\x12deleteLoadBalancer\x12\x1f\n" +
 	"\vexpected_id\x18\x11 \x01(\x04R\n" +
 	"expectedId\x12/\n" +
 	"\x14expected_next_hop_id\x18\x12 \x01(\x04R\x11expectedNextHopIdB\x06\n" +
@@ -2637,7 +3153,7 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\vdns_servers\x18\x04 \x03(\tR\n" +
 	"dnsServers\x12#\n" +
 	"\rsearch_domain\x18\x05 \x01(\tR\fsearchDomain\x12#\n" +
-	"\rupdate_fields\x18\x06 \x03(\tR\fupdateFields\"\xd8\x02\n" +
+	"\rupdate_fields\x18\x06 \x03(\tR\fupdateFields\"\xf4\x02\n" +
 	"\n" +
 	"CreatePort\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2651,7 +3167,8 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x16max_packets_per_second\x18\t \x01(\x04R\x13maxPacketsPerSecond\x12)\n" +
 	"\x10public_addresses\x18\n" +
 	" \x03(\tR\x0fpublicAddresses\x12\x10\n" +
-	"\x03nat\x18\v \x01(\tR\x03nat\"\xea\x02\n" +
+	"\x03nat\x18\v \x01(\tR\x03nat\x12\x1a\n" +
+	"\bdraining\x18\f \x01(\bR\bdraining\"\x86\x03\n" +
 	"\n" +
 	"UpdatePort\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -2665,7 +3182,8 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\bnew_name\x18\t \x01(\tR\anewName\x12)\n" +
 	"\x10public_addresses\x18\n" +
 	" \x03(\tR\x0fpublicAddresses\x12\x10\n" +
-	"\x03nat\x18\v \x01(\tR\x03nat\"\xee\x01\n" +
+	"\x03nat\x18\v \x01(\tR\x03nat\x12\x1a\n" +
+	"\bdraining\x18\f \x01(\bR\bdraining\"\xee\x01\n" +
 	"\bMovePort\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x124\n" +
@@ -2685,11 +3203,12 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"UpdateRule\x12+\n" +
 	"\x04rule\x18\x01 \x01(\v2\x17.fathom.v1.FirewallRuleR\x04rule\x12#\n" +
 	"\rupdate_fields\x18\x02 \x03(\tR\fupdateFields\x12&\n" +
-	"\x0fallow_match_all\x18\x03 \x01(\bR\rallowMatchAll\"T\n" +
+	"\x0fallow_match_all\x18\x03 \x01(\bR\rallowMatchAll\"\x89\x01\n" +
 	"\vUpdateRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x19\n" +
-	"\bnext_hop\x18\x03 \x01(\tR\anextHop\"\xde\x02\n" +
+	"\bnext_hop\x18\x03 \x01(\tR\anextHop\x123\n" +
+	"\x16next_hop_load_balancer\x18\x04 \x01(\tR\x13nextHopLoadBalancer\"\x9e\x03\n" +
 	"\x0fOperationResult\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x11.fathom.v1.TenantH\x00R\x06tenant\x12+\n" +
 	"\x06subnet\x18\x02 \x01(\v2\x11.fathom.v1.SubnetH\x00R\x06subnet\x12%\n" +
@@ -2697,7 +3216,8 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x04rule\x18\x04 \x01(\v2\x17.fathom.v1.FirewallRuleH\x00R\x04rule\x12(\n" +
 	"\x05route\x18\x05 \x01(\v2\x10.fathom.v1.RouteH\x00R\x05route\x12A\n" +
 	"\x0epublic_address\x18\x06 \x01(\v2\x18.fathom.v1.PublicAddressH\x00R\rpublicAddress\x12\"\n" +
-	"\x03nat\x18\a \x01(\v2\x0e.fathom.v1.NatH\x00R\x03natB\n" +
+	"\x03nat\x18\a \x01(\v2\x0e.fathom.v1.NatH\x00R\x03nat\x12>\n" +
+	"\rload_balancer\x18\b \x01(\v2\x17.fathom.v1.LoadBalancerH\x00R\floadBalancerB\n" +
 	"\n" +
 	"\bresourceB\x92\x01\n" +
 	"\rcom.fathom.v1B\x0eResourcesProtoP\x01Z,fathom.example/fathom/api/fathom/v1;fathomv1\xa2\x02\x03FXX\xaa\x02\tFathom.V1\xca\x02\tFathom\\V1\xe2\x02\x15Fathom\\V1\\GPBMetadata\xea\x02\n" +
@@ -2715,70 +3235,78 @@ func file_fathom_v1_resources_proto_rawDescGZIP() []byte {
 	return file_fathom_v1_resources_proto_rawDescData
 }
 
-var file_fathom_v1_resources_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_fathom_v1_resources_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_fathom_v1_resources_proto_goTypes = []any{
-	(*Tenant)(nil),          // 0: fathom.v1.Tenant
-	(*Quota)(nil),           // 1: fathom.v1.Quota
-	(*Subnet)(nil),          // 2: fathom.v1.Subnet
-	(*Port)(nil),            // 3: fathom.v1.Port
-	(*FirewallRule)(nil),    // 4: fathom.v1.FirewallRule
-	(*Route)(nil),           // 5: fathom.v1.Route
-	(*PublicAddress)(nil),   // 6: fathom.v1.PublicAddress
-	(*Nat)(nil),             // 7: fathom.v1.Nat
-	(*UpdateNat)(nil),       // 8: fathom.v1.UpdateNat
-	(*Host)(nil),            // 9: fathom.v1.Host
-	(*Operation)(nil),       // 10: fathom.v1.Operation
-	(*CreateTenant)(nil),    // 11: fathom.v1.CreateTenant
-	(*UpdateTenant)(nil),    // 12: fathom.v1.UpdateTenant
-	(*DeleteTenant)(nil),    // 13: fathom.v1.DeleteTenant
-	(*DeleteResource)(nil),  // 14: fathom.v1.DeleteResource
-	(*UpdateSubnet)(nil),    // 15: fathom.v1.UpdateSubnet
-	(*CreatePort)(nil),      // 16: fathom.v1.CreatePort
-	(*UpdatePort)(nil),      // 17: fathom.v1.UpdatePort
-	(*MovePort)(nil),        // 18: fathom.v1.MovePort
-	(*DeletePort)(nil),      // 19: fathom.v1.DeletePort
-	(*UpdateRule)(nil),      // 20: fathom.v1.UpdateRule
-	(*UpdateRoute)(nil),     // 21: fathom.v1.UpdateRoute
-	(*OperationResult)(nil), // 22: fathom.v1.OperationResult
+	(*Tenant)(nil),             // 0: fathom.v1.Tenant
+	(*Quota)(nil),              // 1: fathom.v1.Quota
+	(*Subnet)(nil),             // 2: fathom.v1.Subnet
+	(*Port)(nil),               // 3: fathom.v1.Port
+	(*FirewallRule)(nil),       // 4: fathom.v1.FirewallRule
+	(*Route)(nil),              // 5: fathom.v1.Route
+	(*PublicAddress)(nil),      // 6: fathom.v1.PublicAddress
+	(*Nat)(nil),                // 7: fathom.v1.Nat
+	(*UpdateNat)(nil),          // 8: fathom.v1.UpdateNat
+	(*LoadBalancer)(nil),       // 9: fathom.v1.LoadBalancer
+	(*Backend)(nil),            // 10: fathom.v1.Backend
+	(*UpdateLoadBalancer)(nil), // 11: fathom.v1.UpdateLoadBalancer
+	(*Host)(nil),               // 12: fathom.v1.Host
+	(*Operation)(nil),          // 13: fathom.v1.Operation
+	(*CreateTenant)(nil),       // 14: fathom.v1.CreateTenant
+	(*UpdateTenant)(nil),       // 15: fathom.v1.UpdateTenant
+	(*DeleteTenant)(nil),       // 16: fathom.v1.DeleteTenant
+	(*DeleteResource)(nil),     // 17: fathom.v1.DeleteResource
+	(*UpdateSubnet)(nil),       // 18: fathom.v1.UpdateSubnet
+	(*CreatePort)(nil),         // 19: fathom.v1.CreatePort
+	(*UpdatePort)(nil),         // 20: fathom.v1.UpdatePort
+	(*MovePort)(nil),           // 21: fathom.v1.MovePort
+	(*DeletePort)(nil),         // 22: fathom.v1.DeletePort
+	(*UpdateRule)(nil),         // 23: fathom.v1.UpdateRule
+	(*UpdateRoute)(nil),        // 24: fathom.v1.UpdateRoute
+	(*OperationResult)(nil),    // 25: fathom.v1.OperationResult
 }
 var file_fathom_v1_resources_proto_depIdxs = []int32{
 	1,  // 0: fathom.v1.Tenant.quota:type_name -> fathom.v1.Quota
-	11, // 1: fathom.v1.Operation.create_tenant:type_name -> fathom.v1.CreateTenant
-	12, // 2: fathom.v1.Operation.update_tenant:type_name -> fathom.v1.UpdateTenant
-	13, // 3: fathom.v1.Operation.delete_tenant:type_name -> fathom.v1.DeleteTenant
-	2,  // 4: fathom.v1.Operation.create_subnet:type_name -> fathom.v1.Subnet
-	14, // 5: fathom.v1.Operation.delete_subnet:type_name -> fathom.v1.DeleteResource
-	16, // 6: fathom.v1.Operation.create_port:type_name -> fathom.v1.CreatePort
-	17, // 7: fathom.v1.Operation.update_port:type_name -> fathom.v1.UpdatePort
-	18, // 8: fathom.v1.Operation.move_port:type_name -> fathom.v1.MovePort
-	19, // 9: fathom.v1.Operation.delete_port:type_name -> fathom.v1.DeletePort
-	4,  // 10: fathom.v1.Operation.create_rule:type_name -> fathom.v1.FirewallRule
-	20, // 11: fathom.v1.Operation.update_rule:type_name -> fathom.v1.UpdateRule
-	14, // 12: fathom.v1.Operation.delete_rule:type_name -> fathom.v1.DeleteResource
-	5,  // 13: fathom.v1.Operation.create_route:type_name -> fathom.v1.Route
-	21, // 14: fathom.v1.Operation.update_route:type_name -> fathom.v1.UpdateRoute
-	14, // 15: fathom.v1.Operation.delete_route:type_name -> fathom.v1.DeleteResource
-	15, // 16: fathom.v1.Operation.update_subnet:type_name -> fathom.v1.UpdateSubnet
-	6,  // 17: fathom.v1.Operation.create_public_address:type_name -> fathom.v1.PublicAddress
-	14, // 18: fathom.v1.Operation.delete_public_address:type_name -> fathom.v1.DeleteResource
-	7,  // 19: fathom.v1.Operation.create_nat:type_name -> fathom.v1.Nat
-	8,  // 20: fathom.v1.Operation.update_nat:type_name -> fathom.v1.UpdateNat
-	14, // 21: fathom.v1.Operation.delete_nat:type_name -> fathom.v1.DeleteResource
-	1,  // 22: fathom.v1.CreateTenant.quota:type_name -> fathom.v1.Quota
-	1,  // 23: fathom.v1.UpdateTenant.quota:type_name -> fathom.v1.Quota
-	4,  // 24: fathom.v1.UpdateRule.rule:type_name -> fathom.v1.FirewallRule
-	0,  // 25: fathom.v1.OperationResult.tenant:type_name -> fathom.v1.Tenant
-	2,  // 26: fathom.v1.OperationResult.subnet:type_name -> fathom.v1.Subnet
-	3,  // 27: fathom.v1.OperationResult.port:type_name -> fathom.v1.Port
-	4,  // 28: fathom.v1.OperationResult.rule:type_name -> fathom.v1.FirewallRule
-	5,  // 29: fathom.v1.OperationResult.route:type_name -> fathom.v1.Route
-	6,  // 30: fathom.v1.OperationResult.public_address:type_name -> fathom.v1.PublicAddress
-	7,  // 31: fathom.v1.OperationResult.nat:type_name -> fathom.v1.Nat
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	10, // 1: fathom.v1.LoadBalancer.backends:type_name -> fathom.v1.Backend
+	14, // 2: fathom.v1.Operation.create_tenant:type_name -> fathom.v1.CreateTenant
+	15, // 3: fathom.v1.Operation.update_tenant:type_name -> fathom.v1.UpdateTenant
+	16, // 4: fathom.v1.Operation.delete_tenant:type_name -> fathom.v1.DeleteTenant
+	2,  // 5: fathom.v1.Operation.create_subnet:type_name -> fathom.v1.Subnet
+	17, // 6: fathom.v1.Operation.delete_subnet:type_name -> fathom.v1.DeleteResource
+	19, // 7: fathom.v1.Operation.create_port:type_name -> fathom.v1.CreatePort
+	20, // 8: fathom.v1.Operation.update_port:type_name -> fathom.v1.UpdatePort
+	21, // 9: fathom.v1.Operation.move_port:type_name -> fathom.v1.MovePort
+	22, // 10: fathom.v1.Operation.delete_port:type_name -> fathom.v1.DeletePort
+	4,  // 11: fathom.v1.Operation.create_rule:type_name -> fathom.v1.FirewallRule
+	23, // 12: fathom.v1.Operation.update_rule:type_name -> fathom.v1.UpdateRule
+	17, // 13: fathom.v1.Operation.delete_rule:type_name -> fathom.v1.DeleteResource
+	5,  // 14: fathom.v1.Operation.create_route:type_name -> fathom.v1.Route
+	24, // 15: fathom.v1.Operation.update_route:type_name -> fathom.v1.UpdateRoute
+	17, // 16: fathom.v1.Operation.delete_route:type_name -> fathom.v1.DeleteResource
+	18, // 17: fathom.v1.Operation.update_subnet:type_name -> fathom.v1.UpdateSubnet
+	6,  // 18: fathom.v1.Operation.create_public_address:type_name -> fathom.v1.PublicAddress
+	17, // 19: fathom.v1.Operation.delete_public_address:type_name -> fathom.v1.DeleteResource
+	7,  // 20: fathom.v1.Operation.create_nat:type_name -> fathom.v1.Nat
+	8,  // 21: fathom.v1.Operation.update_nat:type_name -> fathom.v1.UpdateNat
+	17, // 22: fathom.v1.Operation.delete_nat:type_name -> fathom.v1.DeleteResource
+	9,  // 23: fathom.v1.Operation.create_load_balancer:type_name -> fathom.v1.LoadBalancer
+	11, // 24: fathom.v1.Operation.update_load_balancer:type_name -> fathom.v1.UpdateLoadBalancer
+	17, // 25: fathom.v1.Operation.delete_load_balancer:type_name -> fathom.v1.DeleteResource
+	1,  // 26: fathom.v1.CreateTenant.quota:type_name -> fathom.v1.Quota
+	1,  // 27: fathom.v1.UpdateTenant.quota:type_name -> fathom.v1.Quota
+	4,  // 28: fathom.v1.UpdateRule.rule:type_name -> fathom.v1.FirewallRule
+	0,  // 29: fathom.v1.OperationResult.tenant:type_name -> fathom.v1.Tenant
+	2,  // 30: fathom.v1.OperationResult.subnet:type_name -> fathom.v1.Subnet
+	3,  // 31: fathom.v1.OperationResult.port:type_name -> fathom.v1.Port
+	4,  // 32: fathom.v1.OperationResult.rule:type_name -> fathom.v1.FirewallRule
+	5,  // 33: fathom.v1.OperationResult.route:type_name -> fathom.v1.Route
+	6,  // 34: fathom.v1.OperationResult.public_address:type_name -> fathom.v1.PublicAddress
+	7,  // 35: fathom.v1.OperationResult.nat:type_name -> fathom.v1.Nat
+	9,  // 36: fathom.v1.OperationResult.load_balancer:type_name -> fathom.v1.LoadBalancer
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_fathom_v1_resources_proto_init() }
@@ -2787,7 +3315,7 @@ func file_fathom_v1_resources_proto_init() {
 		return
 	}
 	file_fathom_v1_resources_proto_msgTypes[4].OneofWrappers = []any{}
-	file_fathom_v1_resources_proto_msgTypes[10].OneofWrappers = []any{
+	file_fathom_v1_resources_proto_msgTypes[13].OneofWrappers = []any{
 		(*Operation_CreateTenant)(nil),
 		(*Operation_UpdateTenant)(nil),
 		(*Operation_DeleteTenant)(nil),
@@ -2809,10 +3337,13 @@ func file_fathom_v1_resources_proto_init() {
 		(*Operation_CreateNat)(nil),
 		(*Operation_UpdateNat)(nil),
 		(*Operation_DeleteNat)(nil),
+		(*Operation_CreateLoadBalancer)(nil),
+		(*Operation_UpdateLoadBalancer)(nil),
+		(*Operation_DeleteLoadBalancer)(nil),
 	}
-	file_fathom_v1_resources_proto_msgTypes[18].OneofWrappers = []any{}
-	file_fathom_v1_resources_proto_msgTypes[19].OneofWrappers = []any{}
-	file_fathom_v1_resources_proto_msgTypes[22].OneofWrappers = []any{
+	file_fathom_v1_resources_proto_msgTypes[21].OneofWrappers = []any{}
+	file_fathom_v1_resources_proto_msgTypes[22].OneofWrappers = []any{}
+	file_fathom_v1_resources_proto_msgTypes[25].OneofWrappers = []any{
 		(*OperationResult_Tenant)(nil),
 		(*OperationResult_Subnet)(nil),
 		(*OperationResult_Port)(nil),
@@ -2820,6 +3351,7 @@ func file_fathom_v1_resources_proto_init() {
 		(*OperationResult_Route)(nil),
 		(*OperationResult_PublicAddress)(nil),
 		(*OperationResult_Nat)(nil),
+		(*OperationResult_LoadBalancer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2827,7 +3359,7 @@ func file_fathom_v1_resources_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_v1_resources_proto_rawDesc), len(file_fathom_v1_resources_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,7 +14,7 @@ import (
 )
 
 // All has every kind. One that has a Section follows the others with a Section that it refers to.
-var All = []*Kind{Subnet, Port, Rule, Route, PublicAddress, NAT}
+var All = []*Kind{Subnet, Port, Rule, PublicAddress, NAT, LoadBalancer, Route}
 
 // Kind is a kind of named resource that belongs to a tenant.
 type Kind struct {
@@ -24,8 +24,10 @@ type Kind struct {
 	Description string
 	// Columns lists the fields that a table shows, separated by spaces.
 	Columns string
-	Get     GetFunc
-	List    ListFunc
+	// DetailList names a list field that get shows as a second table, with DetailColumns. It may be empty.
+	DetailList, DetailColumns string
+	Get                       GetFunc
+	List                      ListFunc
 	// SelectQuotaField returns the field that the flag --max-PLURAL sets.
 	SelectQuotaField func(*fathomv1.Quota) *uint32
 	// Writes has the commands other than get and list. It is empty for ports, whose commands package cli defines.

@@ -26,6 +26,7 @@ type Port struct {
 
 	PublicAddresses kinds.StringList     `yaml:"public_addresses,flow,omitempty" json:",omitempty"`
 	NAT             kinds.NonEmptyString `yaml:"nat,omitempty" json:",omitempty"`
+	Draining        bool                 `yaml:"draining,omitempty" json:",omitempty"`
 }
 
 // rateLimit is 0 for no limit.
@@ -55,6 +56,7 @@ func convertPort(p *fathomv1.Port) Port {
 		MaxPacketsPerSecond: convertRateLimit(p.MaxPacketsPerSecond),
 		PublicAddresses:     p.PublicAddresses,
 		NAT:                 kinds.NonEmptyString(p.Nat),
+		Draining:            p.Draining,
 	}
 }
 
@@ -142,6 +144,7 @@ func (p Port) buildCreation() *fathomv1.Operation {
 		MaxPacketsPerSecond: p.MaxPacketsPerSecond.getValue(),
 		PublicAddresses:     p.PublicAddresses,
 		Nat:                 string(p.NAT),
+		Draining:            p.Draining,
 	}}}
 }
 
@@ -169,6 +172,9 @@ func (p Port) buildUpdate(current Port) *fathomv1.Operation {
 	}
 	if update.Nat = string(p.NAT); p.NAT != "" {
 		update.UpdateFields = append(update.UpdateFields, "nat")
+	}
+	if update.Draining = p.Draining; p.Draining || current.Draining {
+		update.UpdateFields = append(update.UpdateFields, "draining")
 	}
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: update}}
 }

@@ -64,14 +64,20 @@ func (w *write) releaseAddresses(port model.Port) {
 	}
 }
 
-// ownerPrefix precedes the name of an address's port at the end of a refusal.
-const ownerPrefix = " by port "
+// These precede the name of an address's owner at the end of a refusal.
+const (
+	ownerPrefix         = " by port "
+	balancerOwnerPrefix = " by load balancer "
+)
 
 // RedactRefusal returns the message of a refusal for a host token, which may not learn the names of other ports. The
 // request log retains the whole message, as in every feature version.
 func RedactRefusal(message string) string {
 	if redacted, _, found := strings.Cut(message, ownerPrefix); found {
 		return redacted + " by another port"
+	}
+	if redacted, _, found := strings.Cut(message, balancerOwnerPrefix); found {
+		return redacted + " by a load balancer"
 	}
 	return message
 }
@@ -84,24 +90,32 @@ func (w *write) claimAddresses(portID uint64, values []string) ([]netip.Addr, er
 		return nil, err
 	}
 	for i, address := range addresses {
-		subnet, isInSubnet := w.tenant.SubnetOf(address)
-		switch owner, isOwned := w.tenant.PortByAddress(address); {
-		case slices.Contains(addresses[:i], address):
+		if slices.Contains(addresses[:i], address) {
 			return nil, input.NewInvalidError(field, address, "is listed twice")
-		case !isInSubnet:
-			return nil, input.NewError(input.FailedPrecondition, field, address, "is not in any subnet of the tenant")
-		case !IsAssignable(subnet, address):
-			return nil, input.NewError(
-				input.FailedPrecondition, field, address,
-				"is reserved as the network, router or broadcast address of %s", subnet,
-			)
-		case isOwned && owner.ID() != portID:
-			return nil, input.NewError(input.AlreadyExists, field, address,
-				"is in use"+ownerPrefix+"%s", w.PortName(owner.ID()))
+		}
+		if err := w.checkRequestedAddress(field, address, portID); err != nil {
+			return nil, err
+		}
+		if owner := findInternalBalancer(w.tenant, address); owner != nil {
+			return nil, input.NewError(input.AlreadyExists, field, address, "is in use"+balancerOwnerPrefix+"%s", w.getBalancerName(owner))
 		}
 		w.changeAddressUse(address, 1)
 	}
 	return addresses, nil
+}
+
+// checkRequestedAddress refuses an address that no subnet can assign, or that a port other than portID has.
+func (w *write) checkRequestedAddress(field string, address netip.Addr, portID uint64) error {
+	subnet, isInSubnet := w.tenant.SubnetOf(address)
+	switch owner, isOwned := w.tenant.PortByAddress(address); {
+	case !isInSubnet:
+		return input.NewError(input.FailedPrecondition, field, address, "is not in any subnet of the tenant")
+	case !IsAssignable(subnet, address):
+		return input.NewError(input.FailedPrecondition, field, address, "is reserved as the network, router or broadcast address of %s", subnet)
+	case isOwned && owner.ID() != portID:
+		return input.NewError(input.AlreadyExists, field, address, "is in use"+ownerPrefix+"%s", w.PortName(owner.ID()))
+	}
+	return nil
 }
 
 // allocateAddress marks the subnet's lowest free address as used, unless the subnet is full.

@@ -152,11 +152,22 @@ func decodeReleases(messages []*statev1.AddressRelease) (releases []AddressRelea
 
 // recordReleases notes that port leaves its host, or else that its addresses are replaced.
 func (w *write) recordReleases(port model.Port, isDeparture bool) {
-	if port.HostID() == 0 {
-		return
-	}
 	var addresses [model.MaxAddressesPerPort]netip.Addr
 	for _, address := range port.AppendAddresses(addresses[:0]) {
+		w.recordRelease(port, address, isDeparture)
+	}
+	w.recordBalancerReleases(port, isDeparture)
+}
+
+// recordBalancerReleases notes that port may cease to be a backend. Its load balancers' addresses can later go to a port.
+func (w *write) recordBalancerReleases(port model.Port, isDeparture bool) {
+	for selector := range w.tenant.BalancersOfPort(port) {
+		w.recordRelease(port, selector.Address, isDeparture)
+	}
+}
+
+func (w *write) recordRelease(port model.Port, address netip.Addr, isDeparture bool) {
+	if port.HostID() != 0 {
 		w.releases = append(w.releases, AddressRelease{
 			TenantID: w.tenant.ID(), Version: w.tenant.Version(), PortID: port.ID(), HostID: port.HostID(),
 			Address: address, IsDeparture: isDeparture,

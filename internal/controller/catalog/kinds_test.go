@@ -114,7 +114,7 @@ func TestEveryOperationIsRegisteredAndHasASample(t *testing.T) {
 func requireInputFieldsAreSet(t *testing.T, message protoreflect.Message) {
 	// These are output only, or select how the other fields apply.
 	otherFields := strings.Fields("id router_address used_address_count next_hop_deleted update_fields allow_match_all " +
-		"address lost block_count used_block_count")
+		"address lost block_count used_block_count dns_name backend_count backends")
 	fields := message.Descriptor().Fields()
 	for index := range fields.Len() {
 		if field := fields.Get(index); !slices.Contains(otherFields, string(field.Name())) {

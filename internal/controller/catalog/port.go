@@ -71,7 +71,7 @@ func (w *write) createPort(operation *fathomv1.CreatePort) (*fathomv1.Port, erro
 	if err := checkPortName("name", entry.name); err != nil {
 		return nil, err
 	}
-	port := &statev1.Port{Id: entry.id, IpForwarding: operation.IpForwarding}
+	port := &statev1.Port{Id: entry.id, IpForwarding: operation.IpForwarding, Draining: operation.Draining}
 	w.setLabel(port, entry.name)
 	if err := setMAC(port, operation.Mac); err != nil {
 		return nil, err
@@ -141,6 +141,7 @@ func (w *write) replacePortTags(port *statev1.Port, values []string) error {
 		return err
 	}
 	w.releaseTags(previousIDs)
+	w.markBackendCandidate(port.Id)
 	port.TagIds = ids
 	return nil
 }
@@ -230,7 +231,10 @@ func (w *write) updatePort(operation *fathomv1.UpdatePort) (*fathomv1.Port, erro
 			return w.replaceAddresses(previous, port, operation.Addresses)
 		}),
 		kinds.NewField("mac", operation.Mac != "", func() error { return setMAC(port, operation.Mac) }),
-		kinds.NewField("tags", len(operation.Tags) > 0, func() error { return w.replacePortTags(port, operation.Tags) }),
+		kinds.NewField("tags", len(operation.Tags) > 0, func() error {
+			w.recordBalancerReleases(previous, false)
+			return w.replacePortTags(port, operation.Tags)
+		}),
 		kinds.NewField("ip_forwarding", operation.IpForwarding, kinds.AssignValue(&port.IpForwarding, operation.IpForwarding)),
 		kinds.NewField("max_bits_per_second", operation.MaxBitsPerSecond != 0, func() error {
 			return setBitRateLimit(port, operation.MaxBitsPerSecond)
@@ -241,6 +245,7 @@ func (w *write) updatePort(operation *fathomv1.UpdatePort) (*fathomv1.Port, erro
 		kinds.NewField("new_name", operation.NewName != "", func() error { return w.renamePort(&entry, port, operation.NewName) }),
 		kinds.NewField("public_addresses", len(operation.PublicAddresses) > 0, kinds.AssignValue(&access.ReplacesAddresses, true)),
 		kinds.NewField("nat", operation.Nat != "", kinds.AssignValue(&access.ReplacesNAT, true)),
+		kinds.NewField("draining", operation.Draining, kinds.AssignValue(&port.Draining, operation.Draining)),
 	}
 	if w.featureVersion < feature.Version5 {
 		// A refusal lists the fields and is stored as the request's result, so it must equal that of the previous release.
@@ -319,6 +324,7 @@ func (w *write) deletePort(operation *fathomv1.DeletePort) (*fathomv1.Port, erro
 	w.leaveHost(port.HostID())
 	w.releaseAddresses(port)
 	w.releaseTags(listPortTags(port))
+	w.markBackendCandidate(entry.id)
 	public.RemovePort(w, entry.id)
 	w.transaction.DeletePort(entry.id)
 	return description, w.unregisterResource(entry)
@@ -337,6 +343,7 @@ func (s *Shard) describePort(tenantName string, entry nameEntry) *fathomv1.Port 
 		Mac:                 net.HardwareAddr(mac[:]).String(),
 		Tags:                s.formatTags(port.TenantID(), listPortTags(port)),
 		IpForwarding:        port.IPForwarding(),
+		Draining:            port.IsDraining(),
 		HostId:              port.HostID(),
 		Generation:          port.Generation(),
 		BoundVersion:        port.BoundVersion(),

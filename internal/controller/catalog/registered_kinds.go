@@ -17,7 +17,7 @@ import (
 // The order of the kinds decides which of two invalid quotas a stored refusal names, so a new kind comes last.
 func init() {
 	registerOperations(resource.Tenant, tenantOperations)
-	for _, kind := range []kinds.Kind{subnetKind, portKind, ruleKind, route.Kind, public.AddressKind, public.NATKind} {
+	for _, kind := range []kinds.Kind{subnetKind, portKind, ruleKind, route.Kind, public.AddressKind, public.NATKind, balancerKind} {
 		registerKind(kind)
 	}
 }

@@ -136,8 +136,8 @@ func (w *write) replaceSubnetPrefix(entry nameEntry, value string) error {
 	// Guests keep their router address, and allocated offsets keep their meaning.
 	if counts.usedCount > 0 && !isGrowth {
 		return input.NewError(input.FailedPrecondition, "prefix", prefix,
-			"subnet %s (%s) has ports, so it can only grow and must keep its network address", entry.name,
-			previous.Prefix)
+			"subnet %s (%s) has %s, so it can only grow and must keep its network address", entry.name,
+			previous.Prefix, w.describeAddressUsers())
 	}
 	w.insertSubnet(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: previous.DNS}, counts)
 	if keepsGuests && prefix != previous.Prefix {
@@ -153,7 +153,7 @@ func (w *write) deleteSubnet(name string) (*fathomv1.Subnet, error) {
 	}
 	if count := w.usage.findSubnetByID(entry.id).usedCount; count > 0 {
 		return nil, input.NewError(
-			input.FailedPrecondition, "name", entry.name, "ports still use %d of the subnet's addresses", count,
+			input.FailedPrecondition, "name", entry.name, "%s still use %d of the subnet's addresses", w.describeAddressUsers(), count,
 		)
 	}
 	description := w.describeSubnet(entry.export())

@@ -76,6 +76,7 @@ func computeUsage(tenant *model.Tenant, settings *statev1.TenantSettings) *tenan
 			usage.countAddressUse(subnet, address, isFormerBroadcast(settings, address), 1)
 		}
 	}
+	usage.countBalancerUse(tenant, settings)
 	usage.indexHostsIfLarge(tenant)
 	return usage
 }

@@ -78,6 +78,7 @@ type write struct {
 	reservedAddresses []*commandv1.ReservedAddress
 	// clearedPortIDs lists ports whose addresses an operation removed.
 	clearedPortIDs []uint64
+	backendChanges backendChanges
 }
 
 // Write applies all operations as the tenant's next version, or returns an
@@ -100,7 +101,7 @@ func (s *Shard) Write(request Request) (Result, error) {
 		}
 		result.Results = append(result.Results, resource)
 	}
-	if err := w.checkClearedPorts(); err != nil {
+	if err := w.finishOperations(result.Results); err != nil {
 		w.transaction.Rollback()
 		return Result{}, err
 	}
@@ -122,6 +123,14 @@ func (s *Shard) Write(request Request) (Result, error) {
 	result.ChangesSubnets = w.transaction.ChangesSubnets()
 	result.Change = w.transaction.Commit()
 	return result, nil
+}
+
+// finishOperations does what depends on the state after the last operation. It completes results.
+func (w *write) finishOperations(results []*fathomv1.OperationResult) error {
+	if err := w.checkClearedPorts(); err != nil {
+		return err
+	}
+	return w.updateBackends(results)
 }
 
 // CheckOperationList refuses a list with the wrong length or order of operations.

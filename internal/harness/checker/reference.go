@@ -46,6 +46,7 @@ type portState struct {
 	host         uint32
 	moved        bool
 	forwarding   bool
+	isDraining   bool
 	// access is nil for a port without a public address or a NAT block.
 	access *outsideAccess
 }
@@ -60,8 +61,9 @@ type routeState struct {
 	lifetime
 	name   string
 	prefix netip.Prefix
-	// nextHopPortID is 0 for a route that drops.
-	nextHopPortID uint64
+	// nextHopPortID is 0 for a route that drops, or that leads to a load balancer.
+	nextHopPortID     uint64
+	nextHopBalancerID uint64
 }
 
 // commit holds the times of the write that made one version.
@@ -105,6 +107,7 @@ type tenant struct {
 	// accessPorts holds the states of ports by their public addresses and the address of their block.
 	accessPorts     map[netip.Addr][]*portState
 	publicAddresses []*publicAddressState
+	balancers       []*balancerState
 }
 
 // getNewestVersion returns the highest known version that can exist at the given time.

@@ -28,6 +28,7 @@ type replayer struct {
 	routes  map[string]*routeState
 
 	publicAddresses map[string]*publicAddressState
+	balancers       map[string]*balancerState
 }
 
 func newReplayer(t *tenant, featureVersion uint32) *replayer {
@@ -42,6 +43,7 @@ func newReplayer(t *tenant, featureVersion uint32) *replayer {
 		routes:         map[string]*routeState{},
 
 		publicAddresses: map[string]*publicAddressState{},
+		balancers:       map[string]*balancerState{},
 	}
 }
 
@@ -96,13 +98,13 @@ func (r *replayer) applyOperation(operation *fathomv1.Operation, result *fathomv
 		return err
 	case *fathomv1.Operation_CreateRoute:
 		return r.addRoute(routeState{name: strings.TrimSpace(kind.CreateRoute.Name)}, kind.CreateRoute.Prefix,
-			kind.CreateRoute.NextHop)
+			kind.CreateRoute.NextHop, kind.CreateRoute.NextHopLoadBalancer)
 	case *fathomv1.Operation_UpdateRoute:
 		previous, err := removeResource(r.routes, kind.UpdateRoute.Name, r.version)
 		if err != nil {
 			return err
 		}
-		return r.addRoute(*previous, kind.UpdateRoute.Prefix, kind.UpdateRoute.NextHop)
+		return r.addRoute(*previous, kind.UpdateRoute.Prefix, kind.UpdateRoute.NextHop, kind.UpdateRoute.NextHopLoadBalancer)
 	case *fathomv1.Operation_DeleteRoute:
 		_, err := removeResource(r.routes, kind.DeleteRoute.Name, r.version)
 		return err
@@ -112,6 +114,14 @@ func (r *replayer) applyOperation(operation *fathomv1.Operation, result *fathomv
 		return r.deletePublicAddress(kind.DeletePublicAddress.Name)
 	case *fathomv1.Operation_CreateNat, *fathomv1.Operation_UpdateNat, *fathomv1.Operation_DeleteNat:
 		return nil // These change no port's block.
+	case *fathomv1.Operation_CreateLoadBalancer:
+		return r.createBalancer(kind.CreateLoadBalancer, result.GetLoadBalancer())
+	case *fathomv1.Operation_UpdateLoadBalancer:
+		_, err := removeResource(r.balancers, kind.UpdateLoadBalancer.Name, r.version)
+		return errors.Join(err, r.addBalancer(kind.UpdateLoadBalancer.Name, result.GetLoadBalancer()))
+	case *fathomv1.Operation_DeleteLoadBalancer:
+		_, err := removeResource(r.balancers, kind.DeleteLoadBalancer.Name, r.version)
+		return err
 	default:
 		return errors.New("the reference model does not know this operation")
 	}
@@ -191,18 +201,23 @@ func (r *replayer) addRule(definition *fathomv1.FirewallRule) error {
 	return addResource(r.rules, rule.name, rule, r.version)
 }
 
-// addRoute adds route with those of prefix and nextHop that are not empty.
-func (r *replayer) addRoute(route routeState, prefix, nextHop string) (err error) {
+// addRoute adds route with those of prefix, nextHop and balancerName that are not empty.
+func (r *replayer) addRoute(route routeState, prefix, nextHop, balancerName string) (err error) {
 	if prefix != "" {
 		route.prefix, err = parsePrefix(prefix)
 		if err != nil {
 			return err
 		}
 	}
-	switch nextHop = strings.TrimSpace(nextHop); {
-	case nextHop == "":
-	case strings.EqualFold(nextHop, "drop"):
-		route.nextHopPortID = 0
+	if nextHop+balancerName != "" {
+		route.nextHopPortID, route.nextHopBalancerID = 0, 0
+	}
+	switch nextHop, balancerName = strings.TrimSpace(nextHop), strings.TrimSpace(balancerName); {
+	case r.balancers[balancerName] != nil:
+		route.nextHopBalancerID = r.balancers[balancerName].id
+	case balancerName != "":
+		return fmt.Errorf("next_hop_load_balancer %q does not exist", balancerName)
+	case nextHop == "", strings.EqualFold(nextHop, "drop"):
 	case r.ports[nextHop] == nil:
 		return fmt.Errorf("next_hop %q does not exist", nextHop)
 	default:
@@ -233,6 +248,7 @@ func (r *replayer) createPort(request *fathomv1.CreatePort, result *fathomv1.Por
 		addresses:    addresses,
 		tags:         normalizeTags(request.Tags),
 		forwarding:   request.IpForwarding,
+		isDraining:   request.Draining,
 		host:         parseHostName(request.Host),
 		boundVersion: r.version,
 		access:       access,
@@ -248,6 +264,7 @@ func (r *replayer) updatePort(request *fathomv1.UpdatePort, result *fathomv1.Por
 	port.name = cmp.Or(strings.TrimSpace(request.NewName), port.name)
 	port.tags = normalizeTags(result.GetTags())
 	port.forwarding = result.GetIpForwarding()
+	port.isDraining = result.GetDraining()
 	if port.access, err = parseAccess(result); err != nil {
 		return err
 	}
@@ -277,6 +294,9 @@ func (r *replayer) addPort(port portState) error {
 	for _, address := range port.addresses {
 		if owners := t.owners[address]; len(owners) > 0 && owners[len(owners)-1].to == noEnd {
 			return fmt.Errorf("address %s belongs to port %q", address, owners[len(owners)-1].name)
+		}
+		if owner := r.findBalancer(address); owner != nil && !owner.isPublic {
+			return fmt.Errorf("address %s belongs to load balancer %q", address, owner.name)
 		}
 		t.owners[address] = append(t.owners[address], &port)
 	}

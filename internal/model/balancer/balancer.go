@@ -53,6 +53,9 @@ type Balancer struct {
 // IsPublic reports whether the load balancer's clients are outside the tenant.
 func (b *Balancer) IsPublic() bool { return b.PublicAddressID != 0 }
 
+// CanBeNextHop reports whether a route may lead to the load balancer, which then gets packets of any protocol and address.
+func (b *Balancer) CanBeNextHop() bool { return b.IsPassthrough && b.Protocol == 0 && !b.IsPublic() }
+
 // MatchesService reports whether the load balancer takes packets with this protocol and destination port.
 func (b *Balancer) MatchesService(protocol uint8, port uint16) bool {
 	return (b.Protocol == 0 || b.Protocol == protocol) && b.OverlapsPorts(port, port)

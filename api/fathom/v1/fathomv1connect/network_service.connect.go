@@ -81,6 +81,12 @@ const (
 	NetworkServiceGetNatProcedure = "/fathom.v1.NetworkService/GetNat"
 	// NetworkServiceListNatsProcedure is the fully-qualified name of the NetworkService's ListNats RPC.
 	NetworkServiceListNatsProcedure = "/fathom.v1.NetworkService/ListNats"
+	// NetworkServiceGetLoadBalancerProcedure is the fully-qualified name of the NetworkService's
+	// GetLoadBalancer RPC.
+	NetworkServiceGetLoadBalancerProcedure = "/fathom.v1.NetworkService/GetLoadBalancer"
+	// NetworkServiceListLoadBalancersProcedure is the fully-qualified name of the NetworkService's
+	// ListLoadBalancers RPC.
+	NetworkServiceListLoadBalancersProcedure = "/fathom.v1.NetworkService/ListLoadBalancers"
 	// NetworkServiceListAuditRecordsProcedure is the fully-qualified name of the NetworkService's
 	// ListAuditRecords RPC.
 	NetworkServiceListAuditRecordsProcedure = "/fathom.v1.NetworkService/ListAuditRecords"
@@ -113,6 +119,9 @@ type NetworkServiceClient interface {
 	ListPublicAddresses(context.Context, *v1.ListRequest) (*v1.ListPublicAddressesResponse, error)
 	GetNat(context.Context, *v1.GetRequest) (*v1.Nat, error)
 	ListNats(context.Context, *v1.ListRequest) (*v1.ListNatsResponse, error)
+	// Also reports the health of each backend.
+	GetLoadBalancer(context.Context, *v1.GetRequest) (*v1.LoadBalancer, error)
+	ListLoadBalancers(context.Context, *v1.ListRequest) (*v1.ListLoadBalancersResponse, error)
 	// Lists who made each version of the tenant, and what it changed, newest first.
 	ListAuditRecords(context.Context, *v1.ListRequest) (*v1.ListAuditRecordsResponse, error)
 }
@@ -246,6 +255,20 @@ func NewNetworkServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getLoadBalancer: connect.NewClient[v1.GetRequest, v1.LoadBalancer](
+			httpClient,
+			baseURL+NetworkServiceGetLoadBalancerProcedure,
+			connect.WithSchema(networkServiceMethods.ByName("GetLoadBalancer")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listLoadBalancers: connect.NewClient[v1.ListRequest, v1.ListLoadBalancersResponse](
+			httpClient,
+			baseURL+NetworkServiceListLoadBalancersProcedure,
+			connect.WithSchema(networkServiceMethods.ByName("ListLoadBalancers")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		listAuditRecords: connect.NewClient[v1.ListRequest, v1.ListAuditRecordsResponse](
 			httpClient,
 			baseURL+NetworkServiceListAuditRecordsProcedure,
@@ -275,6 +298,8 @@ type networkServiceClient struct {
 	listPublicAddresses *connect.Client[v1.ListRequest, v1.ListPublicAddressesResponse]
 	getNat              *connect.Client[v1.GetRequest, v1.Nat]
 	listNats            *connect.Client[v1.ListRequest, v1.ListNatsResponse]
+	getLoadBalancer     *connect.Client[v1.GetRequest, v1.LoadBalancer]
+	listLoadBalancers   *connect.Client[v1.ListRequest, v1.ListLoadBalancersResponse]
 	listAuditRecords    *connect.Client[v1.ListRequest, v1.ListAuditRecordsResponse]
 }
 
@@ -427,6 +452,24 @@ func (c *networkServiceClient) ListNats(ctx context.Context, req *v1.ListRequest
 	return nil, err
 }
 
+// GetLoadBalancer calls fathom.v1.NetworkService.GetLoadBalancer.
+func (c *networkServiceClient) GetLoadBalancer(ctx context.Context, req *v1.GetRequest) (*v1.LoadBalancer, error) {
+	response, err := c.getLoadBalancer.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListLoadBalancers calls fathom.v1.NetworkService.ListLoadBalancers.
+func (c *networkServiceClient) ListLoadBalancers(ctx context.Context, req *v1.ListRequest) (*v1.ListLoadBalancersResponse, error) {
+	response, err := c.listLoadBalancers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListAuditRecords calls fathom.v1.NetworkService.ListAuditRecords.
 func (c *networkServiceClient) ListAuditRecords(ctx context.Context, req *v1.ListRequest) (*v1.ListAuditRecordsResponse, error) {
 	response, err := c.listAuditRecords.CallUnary(ctx, connect.NewRequest(req))
@@ -463,6 +506,9 @@ type NetworkServiceHandler interface {
 	ListPublicAddresses(context.Context, *v1.ListRequest) (*v1.ListPublicAddressesResponse, error)
 	GetNat(context.Context, *v1.GetRequest) (*v1.Nat, error)
 	ListNats(context.Context, *v1.ListRequest) (*v1.ListNatsResponse, error)
+	// Also reports the health of each backend.
+	GetLoadBalancer(context.Context, *v1.GetRequest) (*v1.LoadBalancer, error)
+	ListLoadBalancers(context.Context, *v1.ListRequest) (*v1.ListLoadBalancersResponse, error)
 	// Lists who made each version of the tenant, and what it changed, newest first.
 	ListAuditRecords(context.Context, *v1.ListRequest) (*v1.ListAuditRecordsResponse, error)
 }
@@ -592,6 +638,20 @@ func NewNetworkServiceHandler(svc NetworkServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	networkServiceGetLoadBalancerHandler := connect.NewUnaryHandlerSimple(
+		NetworkServiceGetLoadBalancerProcedure,
+		svc.GetLoadBalancer,
+		connect.WithSchema(networkServiceMethods.ByName("GetLoadBalancer")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	networkServiceListLoadBalancersHandler := connect.NewUnaryHandlerSimple(
+		NetworkServiceListLoadBalancersProcedure,
+		svc.ListLoadBalancers,
+		connect.WithSchema(networkServiceMethods.ByName("ListLoadBalancers")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	networkServiceListAuditRecordsHandler := connect.NewUnaryHandlerSimple(
 		NetworkServiceListAuditRecordsProcedure,
 		svc.ListAuditRecords,
@@ -635,6 +695,10 @@ func NewNetworkServiceHandler(svc NetworkServiceHandler, opts ...connect.Handler
 			networkServiceGetNatHandler.ServeHTTP(w, r)
 		case NetworkServiceListNatsProcedure:
 			networkServiceListNatsHandler.ServeHTTP(w, r)
+		case NetworkServiceGetLoadBalancerProcedure:
+			networkServiceGetLoadBalancerHandler.ServeHTTP(w, r)
+		case NetworkServiceListLoadBalancersProcedure:
+			networkServiceListLoadBalancersHandler.ServeHTTP(w, r)
 		case NetworkServiceListAuditRecordsProcedure:
 			networkServiceListAuditRecordsHandler.ServeHTTP(w, r)
 		default:
@@ -712,6 +776,14 @@ func (UnimplementedNetworkServiceHandler) GetNat(context.Context, *v1.GetRequest
 
 func (UnimplementedNetworkServiceHandler) ListNats(context.Context, *v1.ListRequest) (*v1.ListNatsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.NetworkService.ListNats is not implemented"))
+}
+
+func (UnimplementedNetworkServiceHandler) GetLoadBalancer(context.Context, *v1.GetRequest) (*v1.LoadBalancer, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.NetworkService.GetLoadBalancer is not implemented"))
+}
+
+func (UnimplementedNetworkServiceHandler) ListLoadBalancers(context.Context, *v1.ListRequest) (*v1.ListLoadBalancersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.NetworkService.ListLoadBalancers is not implemented"))
 }
 
 func (UnimplementedNetworkServiceHandler) ListAuditRecords(context.Context, *v1.ListRequest) (*v1.ListAuditRecordsResponse, error) {

@@ -45,6 +45,8 @@ func ListSetupOperations() []*fathomv1.Operation {
 		parseOperation(`create_public_address {name: "spare"}`),
 		parseOperation(`create_public_address {name: "shared"}`),
 		parseOperation(`create_nat {name: "old" public_addresses: "shared"}`),
+		parseOperation(`create_load_balancer {name: "old" address: "10.0.0.100" ports: "80" backend_tag: "web"}`),
+		parseOperation(`create_load_balancer {name: "hop" address: "10.0.0.101" backend_tag: "routers" passthrough: true}`),
 	}
 }
 
@@ -101,6 +103,18 @@ func ListSamples() []Sample {
 		newSample(TenantNoGrowth, `delete_nat {name: "old"}`),
 		newSample(TenantGrowth, `create_port {name: "new" public_addresses: "old" nat: "old"}`),
 		newSample(TenantGrowth, `update_port {name: "old" public_addresses: "old" nat: "old"}`),
+
+		newSample(TenantGrowth, `create_load_balancer {name: "new" address: "10.1.0.9" subnet: "old" protocol: "udp" ports: "53"
+			backend_tag: "web" health_check: "http:8080/ready" passthrough: true}`),
+		newSample(TenantGrowth, `create_load_balancer {name: "new" public_address: "old" backend_tag: "db"}`),
+		newSample(TenantGrowth, `update_load_balancer {name: "old" address: "10.1.0.9" subnet: "old" protocol: "udp" ports: "53"
+			backend_tag: "db" health_check: "tcp:53" passthrough: true}`),
+		newSample(TenantGrowth, `update_load_balancer {name: "old" public_address: "old"}`),
+		newSample(TenantNoGrowth, `delete_load_balancer {name: "old"}`),
+		newSample(TenantGrowth, `create_port {name: "new" tags: "web" draining: true}`),
+		newSample(TenantNoGrowth, `update_port {name: "old" draining: true}`),
+		newSample(TenantGrowth, `create_route {name: "new" prefix: "0.0.0.0/0" next_hop_load_balancer: "hop"}`),
+		newSample(TenantNoGrowth, `update_route {name: "old" next_hop_load_balancer: "hop"}`),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"math/bits"
+	"net/netip"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -12,6 +13,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/kinds"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/balancer"
 	"fathom.example/fathom/internal/model/external"
 	"fathom.example/fathom/internal/model/input"
 )
@@ -64,9 +66,20 @@ func countBlocksPerAddress(nat *external.NAT) int {
 	return (math.MaxUint16 + 1 - minNATPort) / nat.BlockSize
 }
 
-// findUser describes the port or the NAT that has an IPv4 public address, or returns "".
-func findUser(view kinds.View, addressID uint64) string {
-	if portID, mapping := external.FindMapping(getTables(view), getAddress(view, addressID).Prefix.Addr(), 0); mapping != nil {
+// findUser describes a port, NAT or load balancer that has the public IP address, which is that of addressID or in its /64.
+// It returns "" if there is none.
+func findUser(view kinds.View, addressID uint64, address netip.Addr) string {
+	for _, candidate := range view.GetReplica().ListBalancersByAddress(address) {
+		if candidate.IsPublic() {
+			return "load balancer " + view.GetName(balancer.Kind, candidate.ID)
+		}
+	}
+	return FindTranslationUser(view, addressID, address)
+}
+
+// FindTranslationUser is findUser without the load balancers.
+func FindTranslationUser(view kinds.View, addressID uint64, address netip.Addr) string {
+	if portID, mapping := external.FindMapping(getTables(view), address, 0); mapping != nil {
 		return "port " + view.GetName(portKind, portID)
 	}
 	for id, nat := range external.GetNATs(getTables(view)).All() {
@@ -92,7 +105,7 @@ func replaceNATAddresses(w kinds.Write, nat *external.NAT, names []string) error
 		if !getAddress(w, id).Prefix.Addr().Is4() {
 			return input.NewInvalidError(field, name, "is IPv6, but NAT covers only IPv4")
 		}
-		if user := findUser(w, id); user != "" && !slices.Contains(nat.PublicAddressIDs, id) {
+		if user := findUser(w, id, getAddress(w, id).Prefix.Addr()); user != "" && !slices.Contains(nat.PublicAddressIDs, id) {
 			return input.NewError(input.AlreadyExists, field, name, "is in use by %s", user)
 		}
 		w.CountReference(id, 1)

@@ -126,20 +126,15 @@ func mapAddress(view kinds.View, portID uint64, addresses []netip.Addr, mapping 
 	if mapping.IsBlock() {
 		return nil
 	}
-	var user string
 	if mapping.Public.Is6() {
 		public, private := mapping.Public.As16(), mapping.Private.As16()
 		copy(public[8:], private[8:])
 		mapping.Public = netip.AddrFrom16(public)
-	} else {
-		user = findUser(view, mapping.PublicAddressID)
 	}
-	if otherID, other := external.FindMapping(getTables(view), mapping.Public, 0); otherID == portID {
+	if otherID, _ := external.FindMapping(getTables(view), mapping.Public, 0); otherID == portID {
 		return nil
-	} else if other != nil {
-		user = "port " + view.GetName(portKind, otherID)
 	}
-	if user != "" {
+	if user := findUser(view, mapping.PublicAddressID, mapping.Public); user != "" {
 		return input.NewError(input.AlreadyExists, field, name, "%s is in use by %s", mapping.Public, user)
 	}
 	return nil

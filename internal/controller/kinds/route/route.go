@@ -2,6 +2,7 @@
 package route
 
 import (
+	"iter"
 	"net/netip"
 
 	"google.golang.org/protobuf/proto"
@@ -11,6 +12,7 @@ import (
 	"fathom.example/fathom/internal/base/densemap"
 	"fathom.example/fathom/internal/controller/kinds"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/balancer"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/model/resource"
 	replica "fathom.example/fathom/internal/model/route"
@@ -43,7 +45,8 @@ var Kind = kinds.Kind{
 		kinds.NewOperation(kinds.NoGrowthPolicy, updateRoute),
 		kinds.NewOperation(kinds.NoGrowthPolicy, deleteRoute),
 	},
-	BuildIndex: buildIndex,
+	BuildIndex:     buildIndex,
+	ListReferences: listBalancerReferences,
 }
 
 // prefixIndex has the prefix of each route by its ID. The replica's table is ordered by prefix, so without the index
@@ -118,6 +121,44 @@ func findNextHopID(w kinds.Write, value string) (uint64, error) {
 	return id, w.CheckNextHopID(id)
 }
 
+// listBalancerReferences yields the next hop of each route that has a load balancer.
+func listBalancerReferences(tenant *model.Tenant) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for route := range tenant.RoutingTable().All() {
+			if tenant.GetBalancer(route.NextHopPortID) != nil && !yield(route.NextHopPortID) {
+				return
+			}
+		}
+	}
+}
+
+func countBalancerReference(w kinds.Write, route replica.Route, delta int32) {
+	if w.GetReplica().GetBalancer(route.NextHopPortID) != nil {
+		w.CountReference(route.NextHopPortID, delta)
+	}
+}
+
+// replaceNextHop applies the fields next_hop and next_hop_load_balancer.
+func replaceNextHop(w kinds.Write, route *replica.Route, portName, balancerName string) (err error) {
+	const field = "next_hop_load_balancer"
+	countBalancerReference(w, *route, -1)
+	if balancerName == "" {
+		route.NextHopPortID, err = findNextHopID(w, portName)
+		return err
+	}
+	if portName != "" {
+		return input.NewInvalidError(field, balancerName, "must be empty if next_hop is set")
+	}
+	if route.NextHopPortID, err = w.FindReference(balancer.Kind, field, balancerName); err != nil {
+		return err
+	}
+	if !w.GetReplica().GetBalancer(route.NextHopPortID).CanBeNextHop() {
+		return input.NewError(input.FailedPrecondition, field, balancerName, "must have passthrough, the protocol any and no public address")
+	}
+	countBalancerReference(w, *route, 1)
+	return nil
+}
+
 func createRoute(w kinds.Write, operation *fathomv1.Operation_CreateRoute) (*fathomv1.OperationResult, error) {
 	creation := operation.CreateRoute
 	entry, err := w.Create(replica.Kind, creation.GetName())
@@ -128,7 +169,7 @@ func createRoute(w kinds.Write, operation *fathomv1.Operation_CreateRoute) (*fat
 	if route.Prefix, err = parsePrefix(w, creation.Prefix); err != nil {
 		return nil, err
 	}
-	if route.NextHopPortID, err = findNextHopID(w, creation.NextHop); err != nil {
+	if err := replaceNextHop(w, &route, creation.NextHop, creation.NextHopLoadBalancer); err != nil {
 		return nil, err
 	}
 	putRoute(w, route)
@@ -148,9 +189,8 @@ func updateRoute(w kinds.Write, operation *fathomv1.Operation_UpdateRoute) (*fat
 			route.Prefix, err = parsePrefix(w, update.Prefix)
 			return err
 		}),
-		kinds.NewField("next_hop", update.NextHop != "", func() (err error) {
-			route.NextHopPortID, err = findNextHopID(w, update.NextHop)
-			return err
+		kinds.NewField("next_hop", update.NextHop != "" || update.NextHopLoadBalancer != "", func() error {
+			return replaceNextHop(w, &route, update.NextHop, update.NextHopLoadBalancer)
 		}),
 	})
 	if err != nil {
@@ -169,6 +209,7 @@ func deleteRoute(w kinds.Write, operation *fathomv1.Operation_DeleteRoute) (*fat
 		return nil, err
 	}
 	route := getRoute(w, entry.ID)
+	countBalancerReference(w, route, -1)
 	removeRoute(w, route)
 	return makeResult(w, entry.Name, route), nil
 }
@@ -184,7 +225,9 @@ func formatRoute(view kinds.View, name string, route replica.Route) *fathomv1.Ro
 		Prefix:  route.Prefix.String(),
 		NextHop: view.GetName(resource.Port, route.NextHopPortID),
 	}
-	if description.NextHop == "" {
+	if view.GetReplica().GetBalancer(route.NextHopPortID) != nil {
+		description.NextHopLoadBalancer = view.GetName(balancer.Kind, route.NextHopPortID)
+	} else if description.NextHop == "" {
 		description.NextHop = input.DropNextHop
 		description.NextHopDeleted = route.NextHopPortID != 0
 	}
