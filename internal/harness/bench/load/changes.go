@@ -44,34 +44,48 @@ func (d *Driver) RunChanges(ctx context.Context, origin int64) {
 	defer d.dispatcher.close()
 	var submitters sync.WaitGroup
 	defer submitters.Wait()
-	for submitterIndex := range int32(2 * submitterCount) {
-		submitters.Go(func() { d.submitChanges(ctx, submitterIndex, origin) })
+	for _, indexes := range divideChanges(d.plan) {
+		submitters.Go(func() { d.submitChanges(ctx, indexes, origin) })
 	}
 }
 
-// submitterCount goroutines divide the tenants with extra changes, and as many the others. One starts only about 150,000
-// changes per second on a busy machine.
-const submitterCount = 4
+// changesPerSubmitter is a peak rate per second. A submitter wakes a thread for most changes, and on a busy machine
+// managed only twice as many.
+const changesPerSubmitter = 20_000
 
-func (d *Driver) getSubmitterIndex(tenant int32) int32 {
-	if d.plan.Tenants[tenant].HasExtraChanges {
-		return submitterCount + tenant%submitterCount
+// divideChanges returns the indexes of this generator's changes for each submitter. A tenant has one submitter, which
+// tenants with extra changes share only with each other.
+func divideChanges(p *plan.Plan) map[int32][]int32 {
+	peakRate, firstIndex := 0, 0
+	for index := range p.Changes {
+		for p.Changes[index].Due-p.Changes[firstIndex].Due >= time.Second {
+			firstIndex++
+		}
+		peakRate = max(peakRate, index-firstIndex)
 	}
-	return tenant % submitterCount
+	submitterCount := int32(1 + peakRate/changesPerSubmitter)
+	indexesBySubmitter := map[int32][]int32{}
+	for index := range int32(len(p.Changes)) {
+		tenant := p.Changes[index].Tenant
+		submitter := tenant % submitterCount
+		if p.Tenants[tenant].HasExtraChanges {
+			submitter += submitterCount
+		}
+		if !p.Tenants[tenant].IsInOtherShare {
+			indexesBySubmitter[submitter] = append(indexesBySubmitter[submitter], index)
+		}
+	}
+	return indexesBySubmitter
 }
 
 func (d *Driver) measureLateness(index int32, origin int64) {
 	d.changes[index].lateness = time.Duration(history.Now()-origin) - d.plan.Changes[index].Due
 }
 
-// submitChanges passes each change of one submitter's tenants to the dispatcher when it is due.
-func (d *Driver) submitChanges(ctx context.Context, submitterIndex int32, origin int64) {
-	for index := range int32(len(d.plan.Changes)) {
-		change := &d.plan.Changes[index]
-		if d.getSubmitterIndex(change.Tenant) != submitterIndex || d.plan.Tenants[change.Tenant].IsInOtherShare {
-			continue
-		}
-		if !sleepUntil(ctx, origin+int64(change.Due)) {
+// submitChanges passes each change of indexes to the dispatcher when it is due.
+func (d *Driver) submitChanges(ctx context.Context, indexes []int32, origin int64) {
+	for _, index := range indexes {
+		if !sleepUntil(ctx, origin+int64(d.plan.Changes[index].Due)) {
 			return
 		}
 		d.dispatcher.submit(index, func() {
