@@ -15,6 +15,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [The audit log after a restore or recovery](decisions/audit-after-restore.md)
 - [The audit line precedes the action](decisions/audit-line-before-action.md)
 - [Where audit records are kept](decisions/audit-store.md)
+- [The health of backends](decisions/backend-health.md)
 - [A backup checks its references instead of avoiding deletions](decisions/backup-reference-check.md)
 - [Which samples a run is judged by](decisions/benchmark-verdict.md)
 - [Renewal, revocation and replacing the CA](decisions/certificates.md)

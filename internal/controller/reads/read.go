@@ -11,16 +11,20 @@ import (
 	"fathom.example/fathom/internal/controller/access"
 	"fathom.example/fathom/internal/controller/apicall"
 	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/controller/fleet"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/model"
 )
 
 // Reader answers the Get and List methods of NetworkService.
-type Reader struct{ shards *shards.Set }
+type Reader struct {
+	shards  *shards.Set
+	members *fleet.Querier
+}
 
 // NewReader returns a reader of the tenants in set.
-func NewReader(set *shards.Set) *Reader { return &Reader{set} }
+func NewReader(set *shards.Set, members *fleet.Querier) *Reader { return &Reader{set, members} }
 
 // getResource reads one named resource linearizably.
 func getResource[T any](

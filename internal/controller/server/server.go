@@ -94,7 +94,7 @@ func New(config Config) *Server {
 	registerer := prometheus.WrapRegistererWithPrefix(metricPrefix, config.Registerer)
 	members := fleet.NewQuerier(config.Hub, set.Node)
 	authenticator := access.NewAuthenticator(set, config.TokenKey, config.Issuer.Authority.Trust, config.Credentials.GetMinPolicyVersion())
-	reader := reads.NewReader(set)
+	reader := reads.NewReader(set, members)
 	forwarder := newCallForwarder(config, reader)
 	pipeline := writes.NewPipeline(writes.Config{
 		Shards: set, Hub: config.Hub, Usage: set.Usage, Hops: config.Hops, Registerer: registerer,
