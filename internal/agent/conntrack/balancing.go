@@ -90,12 +90,22 @@ func (t *Table) Displace(now time.Duration, connection Connection) bool {
 	return true
 }
 
-// getPinnedPortID returns the port that has answered from an address that is not its own, or 0.
-func (e *entry) getPinnedPortID() uint64 {
-	if e.flags&flagPeerForwards == 0 {
-		return 0
+// Pin keeps a connection on its backend, in case it goes through a load balancer.
+type Pin struct {
+	// PinnedPortID is the peer if that sends from an address that is not its own, and otherwise 0.
+	PinnedPortID uint64
+	// PeerVersion is a version at which the backend of the connection was one, or 0.
+	PeerVersion uint64
+}
+
+func (e *entry) getPin() (pin Pin) {
+	if e.flags&flagPeerForwards != 0 {
+		pin.PinnedPortID = e.peerPortID
 	}
-	return e.peerPortID
+	if e.peerPortID != 0 {
+		pin.PeerVersion = e.version
+	}
+	return pin
 }
 
 // isRivalAnswer reports whether an inbound packet is from a second backend that has accepted the connection's SYN, which

@@ -32,8 +32,7 @@ type Marks struct {
 	Flags         geneve.Flags
 	OpenerService geneve.Service
 	OpenerPortID  uint64
-	// PinnedPortID is the backend that has the connection, in case the peer is a load balancer, or 0.
-	PinnedPortID uint64
+	Pin
 	// QueryPriority is not a header field. See AdmitQueries.
 	QueryPriority QueryPriority
 	// answeredOpenerID is the local port if it has opened the flow, which is not TCP, and has had an answer.
@@ -121,7 +120,9 @@ func (t *Table) TrackOutbound(now time.Duration, version uint64, info *packet.In
 	}
 	previous, previouslySentAt := tracked.state, tracked.localSentAt
 	tracked.recordPacket(now, info, sideLocal)
-	tracked.sentVersion = version
+	if tracked.peerPortID == 0 {
+		tracked.version = version
+	}
 	t.commitChange(now, connection, tracked, previous)
 	marks := tracked.getMarks(info)
 	marks.QueryPriority = tracked.getQueryPriority(now, previouslySentAt, info)
@@ -144,13 +145,13 @@ func (t *Table) markError(now time.Duration, info *packet.Info, data []byte) Mar
 		return Marks{}
 	}
 	if quoted.Destination != info.Source || tracked.getOpener() != sidePeer {
-		return Marks{OpenerPortID: tracked.otherRouterID, PinnedPortID: tracked.getPinnedPortID()}
+		return Marks{OpenerPortID: tracked.otherRouterID, Pin: tracked.getPin()}
 	}
 	return Marks{
 		Flags:         tracked.getMarks(&quoted).Flags,
 		OpenerService: geneve.Service{Protocol: quoted.Protocol, Port: quoted.DestinationPort},
 		OpenerPortID:  tracked.peerPortID,
-		PinnedPortID:  tracked.getPinnedPortID(),
+		Pin:           tracked.getPin(),
 	}
 }
 
@@ -184,6 +185,9 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 	// An opener's port changes only with a packet that the rules permitted as that port's own.
 	if tracked.getOpener() == sideLocal || !claim.isReply || claim.isOpeningDenied {
 		tracked.peerPortID = header.Source.PortID
+	}
+	if tracked.peerPortID != previous.peerPortID || info.TCPFlags&packet.TCPSyn != 0 {
+		tracked.version = header.Version
 	}
 	tracked.otherRouterID = 0
 	if claim.isReply && header.Flags&geneve.FlagReply != 0 && header.OpenerPortID != t.owner.PortID {

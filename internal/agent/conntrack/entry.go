@@ -68,8 +68,9 @@ type entry struct {
 	localSentAt time.Duration
 	// peerSentAt is when the peer's last packet was delivered.
 	peerSentAt time.Duration
-	// sentVersion is the tenant version of the local port's last packet, or 0 if that is unknown.
-	sentVersion uint64
+	// version is the tenant version of the local port's last packet while peerPortID is 0. Afterwards it is that of the packet
+	// with which that peer joined the connection. It is 0 if that is unknown.
+	version uint64
 	// otherRouterID is the opener that the peer's last reply named, if that is another forwarding port than the local one.
 	otherRouterID uint64
 	// savedAt and slot are 0 until the entry is in the storage.

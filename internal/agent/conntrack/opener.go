@@ -73,7 +73,7 @@ func (e *entry) hasNewPeer(header *geneve.Header) bool {
 // isPeer reports whether the source port of header, which owns the remote address at header.Version, is the one that
 // the local port has sent to. Before an answer only an equal version shows that, since any change may move the address.
 func (e *entry) isPeer(header *geneve.Header) bool {
-	return e.peerPortID == header.Source.PortID || e.peerPortID == 0 && e.sentVersion == header.Version
+	return e.peerPortID == header.Source.PortID || e.peerPortID == 0 && e.version == header.Version
 }
 
 // isUnanswered reports whether the local port has only tried to open the connection. The rules may have denied that.
@@ -126,7 +126,7 @@ func (e *entry) getMarks(info *packet.Info) Marks {
 	if isInitialSYN(info) {
 		return marks
 	}
-	marks.PinnedPortID = e.getPinnedPortID()
+	marks.Pin = e.getPin()
 	if e.flags&flagGuess != 0 || e.isUnanswered() {
 		marks.Flags = getGuessMark(info)
 	}

@@ -6,6 +6,7 @@ package core
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"net/netip"
@@ -191,17 +192,45 @@ func (t *translation) apply(data []byte, info *packet.Info) {
 	}
 }
 
-// copyRun returns the translated copy of run, and replaces info, which describes its first packet, with that of the copy.
-func (t *translation) copyRun(run [][]byte, info *packet.Info) [][]byte {
-	original, copies := *info, make([][]byte, len(run))
-	buffer := bytes.Join(run, nil)
-	for index := len(run) - 1; index >= 0; index-- {
-		buffer, copies[index] = buffer[:len(buffer)-len(run[index])], buffer[len(buffer)-len(run[index]):len(buffer):len(buffer)]
-		*info = original
-		info.Length = len(run[index])
-		t.apply(copies[index], info)
+// rewritePacket is apply for a packet that has been parsed before.
+func (t *translation) rewritePacket(data []byte) {
+	if info := (packet.Info{}); info.Parse(data) == nil {
+		t.apply(data, &info)
 	}
-	return copies
+}
+
+// translatingOutput makes a Transmission rewrite its copies of a guest's packets, which saves a second copy.
+type translatingOutput struct {
+	Output
+	replacement *translation
+}
+
+// Transmit implements Output.
+func (o *translatingOutput) Transmit(transmission Transmission) {
+	if transmission.header.Control == geneve.ControlNone {
+		transmission.replacement = o.replacement
+	}
+	o.Output.Transmit(transmission)
+}
+
+// cloneSentPacket returns a copy of data as output would send it.
+func cloneSentPacket(data []byte, output Output) []byte {
+	data = bytes.Clone(data)
+	if translating, isTranslating := output.(*translatingOutput); isTranslating {
+		translating.replacement.rewritePacket(data)
+	}
+	return data
+}
+
+// translateOutput replaces the addresses in info, and returns the output that does so in the packets, valid until the next call.
+// replacement may be nil.
+func (s *sender) translateOutput(replacement *translation, info *packet.Info, output Output) Output {
+	if replacement == nil {
+		return output
+	}
+	info.Source, info.Destination = replacement.source, cmp.Or(replacement.destination, info.Destination)
+	s.translator = translatingOutput{output, replacement}
+	return &s.translator
 }
 
 // prepareBackendDelivery returns the translation of a packet for the backend p. It returns false if the guest could not tell
@@ -317,10 +346,11 @@ func (s *sender) sendBackendRun(now Time, p *port, run [][]byte, info *packet.In
 		return reason
 	}
 	sentInfo := *info
-	if replacement != nil {
-		run = replacement.copyRun(run, &sentInfo)
+	sentOutput := s.translateOutput(replacement, &sentInfo, output)
+	if replacement != nil && info.IsICMPError() { // Connection tracking reads its quote.
+		run, sentOutput = [][]byte{cloneSentPacket(run[0], sentOutput)}, output
 	}
-	traffic, reason := s.trackAndTransmit(now, p, run, &sentInfo, output)
+	traffic, reason := s.trackAndTransmit(now, p, run, &sentInfo, sentOutput)
 	if info.MoreFragments {
 		s.recordFirstFragment(now, p, info, fragmentTreatment{traffic, replacement}, output)
 	}

@@ -130,9 +130,7 @@ func (s *sender) sendLaterFragment(now Time, p *port, run [][]byte, info *packet
 func (s *sender) transmitLaterFragment(
 	now Time, p *port, run [][]byte, info packet.Info, traffic fragmentTreatment, output Output,
 ) packet.DropReason {
-	if traffic.replacement != nil {
-		run = traffic.replacement.copyRun(run, &info)
-	}
+	output = s.translateOutput(traffic.replacement, &info, output)
 	return s.fragmentAndTransmit(now, p, run, &info, traffic.classification, output)
 }
 

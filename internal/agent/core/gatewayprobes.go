@@ -22,7 +22,7 @@ func (ps *pathSelector) sendToGateway(now Time, header *geneve.Header, run [][]b
 		return false
 	}
 	selected := ps.selectDecidingGateway(flowHash)
-	isFirstKept := s.keepUnconfirmed(now, selected, header, run, flowHash)
+	isFirstKept := s.keepUnconfirmed(now, selected, header, run, flowHash, output)
 	l := &selected.liveness
 	// A relayed message means that a direct path is silent, which is evidence of failed subpaths.
 	l.comparesAllSubpaths = header.Control == geneve.ControlRelay

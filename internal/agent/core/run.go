@@ -15,6 +15,8 @@ type Transmission struct {
 	header      geneve.Header
 	payloads    [][]byte
 	keyRing     *geneve.KeyRing
+	// replacement is nil unless the payloads are replies through a load balancer.
+	replacement *translation
 }
 
 // DatagramAllocator provides the buffers of a Transmission.
@@ -37,6 +39,9 @@ func (t *Transmission) Seal(codec *geneve.Codec, allocator DatagramAllocator) {
 	for _, payload := range t.payloads {
 		datagram := allocator.AllocateDatagram(t.destination, geneve.HeaderLength+len(payload))
 		copy(datagram[geneve.HeaderLength:], payload)
+		if t.replacement != nil {
+			t.replacement.rewritePacket(datagram[geneve.HeaderLength:])
+		}
 		if header.Control == geneve.ControlNone && header.Flags&routedDirectly == routedDirectly {
 			packet.DecrementTTL(datagram[geneve.HeaderLength:])
 		}

@@ -19,6 +19,8 @@ type sender struct {
 	selector  *pathSelector
 	offloader *offloader
 	resolver  *dnsResolver
+	// translator is the result of translateOutput.
+	translator translatingOutput
 }
 
 // SendPackets forwards IP packets from the VM of portID, and does not modify them. It discards them and returns false
@@ -144,6 +146,10 @@ func (s *sender) transmit(
 		OpenerService: traffic.OpenerService,
 		Flags:         traffic.Flags,
 	}
+	if len(p.Balancers) > 0 && traffic.Flags&geneve.FlagForwarded != 0 {
+		// A gateway that does not know the port as a backend yet would drop its reply as spoofed.
+		header.Version = max(header.Version, traffic.PeerVersion)
+	}
 	p.counters.events[counterSentBytes] += uint64(byteCount)
 	judged := policy.ReadTraffic(&header)
 	if rule := p.rules.findByAddress(info.Source, info.Destination, traffic.PinnedPortID); rule == nil {
@@ -154,11 +160,17 @@ func (s *sender) transmit(
 		if s.checkCoverage(now, rule, judged) &&
 			rule.outbound != nil && rule.outbound.Permits(judged, rule.peer.PortID) && (!rule.isRouted || info.TTL > 1) &&
 			s.selector.checkDirectPath(now, p, rule, &header, run, hashFlow(info), output) {
+			if rule.key.backendPortID != 0 {
+				header.Balancing, header.Version = geneve.Balanced|geneve.Pinned, max(header.Version, traffic.PeerVersion)
+			}
 			s.transmitDirect(p, rule, &header, run, output)
 			return packet.DropNone
 		}
 	}
-	header.NATPort, header.Destination.PortID = traffic.natPort, traffic.PinnedPortID
+	header.NATPort = traffic.natPort
+	if traffic.PinnedPortID != 0 {
+		header.SetPin(traffic.PinnedPortID, traffic.PeerVersion)
+	}
 	s.tracker.markUnknownOpener(now, p, traffic.Marks, len(run), &header)
 	if !s.selector.sendToGateway(now, &header, run, hashFlow(info), output) {
 		return packet.DropNoGateway
@@ -170,9 +182,6 @@ func (s *sender) transmit(
 func (s *sender) transmitDirect(p *port, rule *directRule, header *geneve.Header, run [][]byte, output Output) {
 	header.Destination = rule.peer
 	header.Flags |= geneve.FlagDirect
-	if rule.key.backendPortID != 0 {
-		header.Balancing = geneve.Balanced | geneve.Pinned
-	}
 	if rule.isRouted {
 		header.Flags |= geneve.FlagRouted
 	}

@@ -120,7 +120,7 @@ func (h *hostTables) GetKeyRing() *geneve.KeyRing { return h.keyRing }
 func (h *hostTables) sendDatagrams(destination netip.AddrPort, header *geneve.Header, payloads [][]byte, output Output) {
 	if h.keyRing != nil {
 		header.ReplyPort = h.config.ReplyPort
-		output.Transmit(Transmission{destination, *header, payloads, h.keyRing})
+		output.Transmit(Transmission{destination: destination, header: *header, payloads: payloads, keyRing: h.keyRing})
 	}
 }
 

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"bytes"
 	"net/netip"
 	"slices"
 
@@ -30,7 +29,9 @@ type unconfirmedPacket struct {
 // keepUnconfirmed copies the first packets after a pause in the traffic, while a silent frontend cannot announce that g has
 // failed, or g is only a fallback. The host then finds a working gateway by these packets, and need not lose them for it.
 // It returns true if run is the first that is kept.
-func (s *gatewaySelector) keepUnconfirmed(now Time, g *gateway, header *geneve.Header, run [][]byte, flowHash uint32) (isFirst bool) {
+func (s *gatewaySelector) keepUnconfirmed(
+	now Time, g *gateway, header *geneve.Header, run [][]byte, flowHash uint32, output Output,
+) (isFirst bool) {
 	// An answer from before the pool's last change says nothing about a gateway that the pool does not prefer.
 	isKnownToWork := g.state == gatewayUp && g.liveness.confirmedAt >= s.replacedAt
 	isFallback := !isKnownToWork && s.lacksPreferredGateway() && len(s.pool) > 1
@@ -45,7 +46,7 @@ func (s *gatewaySelector) keepUnconfirmed(now Time, g *gateway, header *geneve.H
 		return false
 	}
 	for _, payload := range run[:min(len(run), maxUnconfirmedPacketCount-len(g.unconfirmed))] {
-		g.unconfirmed = append(g.unconfirmed, unconfirmedPacket{*header, bytes.Clone(payload), flowHash, now})
+		g.unconfirmed = append(g.unconfirmed, unconfirmedPacket{*header, cloneSentPacket(payload, output), flowHash, now})
 	}
 	return isFirst
 }

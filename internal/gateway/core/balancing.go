@@ -15,10 +15,21 @@ func (j *job) readSelector() policy.Selector {
 	return policy.ReadSelector(&j.header, &info, payload)
 }
 
+// sharesBalancedVerdict reports whether the job has the verdict of previous, which has the same request and a Balancing.
+func (j *job) sharesBalancedVerdict(previous *job) bool {
+	return !previous.verdict.isStateTooOld && j.header.GetPinVersion() == previous.header.GetPinVersion() &&
+		j.readSelector() == previous.readSelector()
+}
+
 // computeBalancedVerdict completes computeVerdict for a path that needs a backend.
 func (g *Gateway) computeBalancedVerdict(state *model.State, tenant *model.Tenant, current *job, path *policy.Path) verdict {
 	selector := current.readSelector()
 	balancing := path.SelectBackend(&selector, state.Registry, &g.backendMarks)
+	if pinVersion := current.header.GetPinVersion(); balancing&geneve.Pinned == 0 && tenant.Version() < pinVersion {
+		// Another gateway may have opened the connection on a new backend. Any other backend would reset it.
+		current.request.version = pinVersion
+		return verdict{isStateTooOld: true, balancing: geneve.Balanced}
+	}
 	decision, flags := path.JudgeConnection(current.request.traffic, &current.request.quoted)
 	return makeBackendVerdict(state, tenant, path, balancing, decision, flags)
 }

@@ -150,7 +150,9 @@ func (f *Forwarder) selectLastHop(now time.Time, permitted *job) netip.AddrPort 
 	}
 	f.Counters.Passed.Add(1)
 	header.Flags &^= geneve.VerdictFlags
-	header.Version = permitted.request.version
+	if header.Balancing == 0 { // At an earlier version, the peer might not know the backend.
+		header.Version = permitted.request.version
+	}
 	header.SubpathIndex = 0 // The probe has taken this subpath.
 	return confirmed
 }

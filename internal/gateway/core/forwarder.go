@@ -289,7 +289,7 @@ func (f *Forwarder) decideBatch(now time.Time) {
 			if f.isInjecting {
 				containment.InjectPanic(containment.SiteVerdict, current.request.tenantID)
 			}
-			if current.isRepeat && (f.jobs[index-1].verdict.balancing == 0 || current.readSelector() == f.jobs[index-1].readSelector()) {
+			if current.isRepeat && (f.jobs[index-1].verdict.balancing == 0 || current.sharesBalancedVerdict(&f.jobs[index-1])) {
 				current.verdict = f.jobs[index-1].verdict
 			} else {
 				current.verdict = f.gateway.computeVerdict(config.State, current)

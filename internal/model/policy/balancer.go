@@ -269,5 +269,10 @@ func (r *backendRanking) selectCandidate(selector *Selector) (model.Port, geneve
 	if class < 0 {
 		return model.Port{}, 0
 	}
+	// The connection is probably on the first choice. If that only has an agent that restarts, another would reset it.
+	if silent := &lists[classSilent]; !selector.IsOpening && selector.Service.Protocol == packet.ProtocolTCP &&
+		silent.length > 0 && silent.backends[0].score > lists[class].backends[0].score {
+		class = int(classSilent)
+	}
 	return lists[class].backends[0].port, geneve.Balanced | geneve.Final | geneve.Balancing(attempt)
 }

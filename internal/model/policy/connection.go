@@ -56,7 +56,7 @@ func ReadQuotedConnection(info *packet.Info, data []byte) Connection {
 // JudgeConnection is Judge for a gateway, which also handles the packets that involve a third port. It returns the
 // verdict flags of the header, which are 0 if the packet is dropped. quoted is the result of ReadQuotedConnection.
 func (p *Path) JudgeConnection(traffic Traffic, quoted *Connection) (Decision, geneve.Flags) {
-	if p.Outcome != Resolved {
+	if p.Outcome != Resolved || p.isSourceRestricted() && !p.servesSource(traffic, quoted) {
 		return Decision{}, 0
 	}
 	flags := geneve.FlagDecided

@@ -15,7 +15,11 @@ const (
 
 // Contains reports whether service is in the set.
 func (s ServiceSet) Contains(service Service) bool {
-	count, _ := slices.BinarySearch(s, uint32(service.Protocol)*portCount+uint32(service.Port)+1)
+	return s.containsNumber(uint32(service.Protocol)*portCount + uint32(service.Port))
+}
+
+func (s ServiceSet) containsNumber(number uint32) bool {
+	count, _ := slices.BinarySearch(s, number+1)
 	return count%2 == 1
 }
 

@@ -20,11 +20,29 @@ const (
 // GetAttempt returns the number of backends that have refused the packet.
 func (b Balancing) GetAttempt() uint8 { return uint8(b & FinalAttempt) }
 
-// GetPinnedPortID returns the backend that the packet asks for, or 0. A source host names it without a generation and in
-// format 1, because it cannot tell a load balancer from a router. Other destinations ignore it.
+// pinMarker is in the Destination.Generation of a source host's pin. No port has that many bindings.
+const pinMarker = 1 << 31
+
+// SetPin asks for the backend portID, which has answered at version. It keeps format 1 and the packet's Version, because a host
+// cannot tell a load balancer from a router. Other destinations ignore it.
+func (header *Header) SetPin(portID, version uint64) {
+	header.Destination = Binding{portID, pinMarker | min(max(version, header.Version)-header.Version, pinMarker-1)}
+}
+
+func (header *Header) hasSourcePin() bool { return header.Destination.Generation&pinMarker != 0 }
+
+// GetPinVersion returns the version of SetPin, or 0. A gateway below it cannot tell a new backend from a removed one.
+func (header *Header) GetPinVersion() uint64 {
+	if !header.hasSourcePin() {
+		return 0
+	}
+	return header.Version + header.Destination.Generation - pinMarker
+}
+
+// GetPinnedPortID returns the backend that the packet asks for, or 0.
 func (header *Header) GetPinnedPortID() uint64 {
 	switch {
-	case header.Balancing&Pinned != 0, header.Balancing == 0 && header.Destination.Generation == 0 && header.Destination.PortID != 0:
+	case header.Balancing&Pinned != 0, header.hasSourcePin():
 		return header.Destination.PortID
 	case header.Balancing == 0 && header.Flags&FlagReply != 0: // An agent of feature version 4 sets no pin.
 		return header.OpenerPortID

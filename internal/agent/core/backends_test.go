@@ -1,0 +1,230 @@
+package core_test
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/agent/agenttest"
+	"fathom.example/fathom/internal/network/backendhealth"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
+)
+
+var (
+	clientSocket   = netip.AddrPortFrom(client.Address, 40000)
+	serverSocket   = netip.AddrPortFrom(server.Address, 80)
+	balancerSocket = netip.MustParseAddrPort("10.0.0.100:80")
+)
+
+// setBackend makes port a backend of a load balancer at balancerSocket, at version 11.
+func (h *testHost) setBackend(port agenttest.Port, isPassthrough bool) {
+	message := port.BuildMessage()
+	message.Balancers = []*sessionv1.Balancer{{
+		Id: 9, Address: balancerSocket.Addr().AsSlice(), Protocol: uint32(packet.ProtocolTCP), PortRanges: []uint32{80<<16 | 80}, Passthrough: isPassthrough,
+	}}
+	h.apply(&sessionv1.Update{Ports: []*sessionv1.Port{message}, Versions: []uint64{tenantID, 11, 0}})
+}
+
+func newBackendHost(t testing.TB) *testHost {
+	h := newHost(t, serverHostAddress, server)
+	h.setBackend(server, false)
+	return h
+}
+
+func buildSegment(source, destination netip.AddrPort, flags uint8) []byte {
+	return packet.AppendTCP(nil, source, destination, flags, make([]byte, 100))
+}
+
+func buildBalancedHeader(backend agenttest.Port, version uint64, balancing geneve.Balancing) geneve.Header {
+	header := client.BuildDecidedHeader(backend, version)
+	header.Service, header.Balancing, header.HopCount = geneve.Service{Protocol: packet.ProtocolTCP, Port: 80}, geneve.Balanced|balancing, 1
+	return header
+}
+
+func (h *testHost) requireRefusal(expectedAttempt uint8) {
+	h.t.Helper()
+	refusal := h.takeDatagram()
+	require.Equal(h.t, gateways[0], refusal.destination)
+	require.Equal(h.t, server.ID, refusal.header.GetRefusingPortID())
+	require.Equal(h.t, expectedAttempt, refusal.header.Balancing.GetAttempt())
+	require.Zero(h.t, refusal.header.HopCount)
+	require.Empty(h.t, h.takeDeliveries())
+}
+
+func TestBackendRewritesEachPacketOfARunAndKeepsItsConnectionsThroughACrash(t *testing.T) {
+	h := newBackendHost(t)
+	h.receive(buildBalancedHeader(server, 11, 0), buildSegment(clientSocket, balancerSocket, packet.TCPSyn))
+	require.Equal(t, [][]byte{buildSegment(clientSocket, serverSocket, packet.TCPSyn)}, h.takeDeliveredPackets())
+	h.save()
+	h.restart()
+	h.SetAttached(h.now, server.ID, true, h)
+
+	var datagrams []packet.Datagram
+	for range 3 {
+		data := agenttest.Seal(1, buildBalancedHeader(server, 11, 0), buildSegment(clientSocket, balancerSocket, packet.TCPAck))
+		datagrams = append(datagrams, packet.Datagram{Data: data, Source: gateways[0]})
+	}
+	h.ReceiveAuthenticated(h.now, datagrams, h)
+	require.Equal(t, slices.Repeat([][]byte{buildSegment(clientSocket, serverSocket, packet.TCPAck)}, 3), h.takeDeliveredPackets())
+	require.Equal(t, 1, h.Status().Ports[0].ConnectionCount)
+
+	reply, shorter := buildSegment(serverSocket, clientSocket, packet.TCPAck), packet.AppendTCP(nil, serverSocket, clientSocket, packet.TCPAck, nil)
+	h.send(server, reply, reply, shorter)
+	sent := exchange(h)
+	require.Len(t, sent, 3)
+	require.Equal(t, buildSegment(balancerSocket, clientSocket, packet.TCPAck), sent[1].getPayload())
+	require.Equal(t, packet.AppendTCP(nil, balancerSocket, clientSocket, packet.TCPAck, nil), sent[2].getPayload())
+	require.Equal(t, byte(0x81), sent[0].data[10], "a client of the previous release reads only format 1")
+	require.Equal(t, buildSegment(serverSocket, clientSocket, packet.TCPAck), reply, "the guest's buffer is not modified")
+}
+
+func TestBackendRefusesAnUnknownSegmentUnlessItIsPinnedOrFinal(t *testing.T) {
+	segment := buildSegment(clientSocket, balancerSocket, packet.TCPAck)
+	for _, balancing := range []geneve.Balancing{geneve.Pinned, geneve.Final} {
+		h := newBackendHost(t)
+		h.receive(buildBalancedHeader(server, 11, 3), segment)
+		h.requireRefusal(4)
+		h.receive(buildBalancedHeader(server, 11, balancing), segment)
+		require.Len(t, h.takeDeliveries(), 1)
+	}
+}
+
+func TestClosedConnectionDoesNotTakeTheSegmentsOfItsSuccessor(t *testing.T) {
+	h := newBackendHost(t)
+	for _, flags := range []uint8{packet.TCPSyn, packet.TCPAck | packet.TCPFin, packet.TCPAck} {
+		h.receive(buildBalancedHeader(server, 11, 0), buildSegment(clientSocket, balancerSocket, flags))
+		require.Len(t, h.takeDeliveries(), 1)
+		h.send(server, buildSegment(serverSocket, clientSocket, flags|packet.TCPAck))
+	}
+	h.takeDatagrams()
+	successor := buildSegment(clientSocket, balancerSocket, packet.TCPAck)
+	successor[packet.IPv4HeaderLength+4] = 0x40 // The high byte of the sequence number.
+	h.receive(buildBalancedHeader(server, 11, 0), successor)
+	h.requireRefusal(1)
+}
+
+func TestHostWithoutTheLoadBalancerHoldsOnlyWhatNoOtherBackendCanTake(t *testing.T) {
+	h := newHost(t, serverHostAddress, server)
+	syn := buildSegment(clientSocket, balancerSocket, packet.TCPSyn)
+	h.receive(buildBalancedHeader(server, 11, 0), syn)
+	h.requireRefusal(1)
+	h.receive(buildBalancedHeader(server, 11, geneve.Final), syn)
+	require.Empty(t, h.takeDeliveries())
+	h.setBackend(server, false)
+	require.Len(t, h.takeDeliveries(), 1)
+}
+
+func TestUnhealthyBackendGivesUpItsFlowsButNotItsTCPConnections(t *testing.T) {
+	h := newProbedHost(t, backendhealth.Passed)
+	h.advance(0)
+	version := startVersion + h.sequence
+	udpHeader := buildBalancedHeader(server, version, geneve.Pinned)
+	udpHeader.Service.Protocol = packet.ProtocolUDP
+	datagram := packet.AppendUDP(nil, clientSocket, balancerSocket, nil)
+	h.receive(udpHeader, datagram)
+	h.receive(buildBalancedHeader(server, version, 0), buildSegment(clientSocket, balancerSocket, packet.TCPSyn))
+	require.Len(t, h.takeDeliveries(), 2)
+
+	h.result = backendhealth.ConnectionRefused
+	h.requireHealthAfter(3*time.Second, backendhealth.ConnectionRefused)
+	h.receive(udpHeader, datagram)
+	h.requireRefusal(1)
+	h.receive(buildBalancedHeader(server, version, 0), buildSegment(netip.AddrPortFrom(client.Address, 1), balancerSocket, packet.TCPSyn))
+	h.requireRefusal(1)
+	h.receive(buildBalancedHeader(server, version, 0), buildSegment(clientSocket, balancerSocket, packet.TCPAck))
+	require.Len(t, h.takeDeliveries(), 1)
+}
+
+func TestMovedBackendDropsSegmentsWhileTheirEntriesMayBeInTransit(t *testing.T) {
+	moved := server
+	moved.Generation++
+	h := newHost(t, serverHostAddress)
+	h.advance(time.Second)
+	h.setBackend(moved, false)
+	h.SetAttached(h.now, moved.ID, true, h)
+	exchangeSegments := func() {
+		h.receive(buildBalancedHeader(moved, 11, 0), buildSegment(clientSocket, balancerSocket, packet.TCPAck))
+		h.send(moved, buildSegment(serverSocket, clientSocket, packet.TCPAck))
+	}
+	exchangeSegments()
+	require.Zero(t, h.getCounter("dropped_backend_moved"), "both wait for the handoff")
+	h.advance(4 * time.Second)
+	require.Equal(t, uint64(2), h.getCounter("dropped_backend_moved"))
+	require.Empty(t, exchange(h))
+	h.advance(time.Second)
+	exchangeSegments()
+	require.Len(t, exchange(h), 2)
+}
+
+func TestPassthroughBackendSendsOnlyFromItsServices(t *testing.T) {
+	h := newHost(t, serverHostAddress, server)
+	h.setBackend(server, true)
+	h.send(server, buildSegment(balancerSocket, clientSocket, packet.TCPAck))
+	h.send(server, buildSegment(netip.AddrPortFrom(balancerSocket.Addr(), 81), clientSocket, packet.TCPAck))
+	require.Len(t, exchange(h), 1)
+	require.Equal(t, uint64(1), h.getCounter("dropped_spoofed_source"))
+}
+
+func (h *testHost) receiveAnswerOfBackend(backendID, version uint64) {
+	header := server.BuildDecidedHeader(client, version)
+	header.Source.PortID, header.OpenerPortID = backendID, client.ID
+	header.Flags |= geneve.FlagReply | geneve.FlagForwarded
+	h.receive(header, buildSegment(balancerSocket, clientSocket, packet.TCPSyn|packet.TCPAck))
+}
+
+func TestClientPinsAConnectionToItsFirstAnswer(t *testing.T) {
+	h := newHost(t, clientHostAddress, client)
+	for _, backendID := range []uint64{7, 8} {
+		h.send(client, buildSegment(clientSocket, balancerSocket, packet.TCPSyn))
+		syn := h.takeDatagram().header
+		require.Zero(t, syn.GetPinnedPortID())
+		h.receiveAnswerOfBackend(backendID, startVersion+backendID)
+		h.receiveAnswerOfBackend(99, startVersion+99)
+		h.send(client, buildSegment(clientSocket, balancerSocket, packet.TCPAck))
+		header := h.takeDatagram().header
+		require.Equal(t, backendID, header.GetPinnedPortID())
+		require.Equal(t, startVersion+backendID, header.GetPinVersion())
+		require.EqualValues(t, startVersion, header.Version, "a router's flow must not wait for a later version")
+	}
+}
+
+func TestOnlyConnectionsThatArePinnedToItsBackendUseADirectRule(t *testing.T) {
+	clientHost, backendHost := newHost(t, clientHostAddress, client), newBackendHost(t)
+	front := server
+	front.Address = balancerSocket.Addr()
+	rule := client.BuildRule(front, serverHostAddress, true)
+	rule.Key.BackendPortId = server.ID
+	clientHost.applyRules(rule)
+	backendHost.applyRules(front.BuildRule(client, clientHostAddress, false))
+	exchange(clientHost, backendHost)
+	for backendID, expectedCount := range map[uint64]int{server.ID: 1, 8: 0} {
+		clientHost.send(client, buildSegment(clientSocket, balancerSocket, packet.TCPSyn))
+		require.Len(t, exchange(clientHost, backendHost), 1)
+		clientHost.receiveAnswerOfBackend(backendID, 11)
+		clientHost.send(client, buildSegment(clientSocket, balancerSocket, packet.TCPAck))
+		require.Len(t, exchange(clientHost, backendHost), 1-expectedCount)
+		require.Len(t, backendHost.takeDeliveries(), expectedCount)
+	}
+}
+
+// BenchmarkBackend has runs of 32 full segments.
+func BenchmarkBackend(b *testing.B) {
+	h := newBackendHost(b)
+	h.receive(buildBalancedHeader(server, 11, 0), buildSegment(clientSocket, balancerSocket, packet.TCPSyn))
+	for name, sourcePort := range map[string]uint16{"plain": 81, "rewritten": 80} {
+		source := netip.AddrPortFrom(server.Address, sourcePort)
+		run := slices.Repeat([][]byte{packet.AppendTCP(nil, source, clientSocket, packet.TCPAck, make([]byte, 1300))}, 32)
+		output := &discardingOutput{}
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				h.SendPackets(h.now, server.ID, run, output)
+			}
+		})
+	}
+}
