@@ -52,6 +52,8 @@ Above about 40,000 changes/s that changes nothing. The gain in latency there has
 | 4 frontends | 1,504 to 1,530 | 2,100 | 1,712 to 1,739 |
 | 2 gateways | 220 to 233 | | 257 to 265 |
 
+About 16 MB of each process's remaining increase are pages of the binary, which processes share. The other 35 MB of a frontend are unexplained; at a smaller size its live heap was the same in both releases.
+
 ## At the target
 
 `fathom-bench load --controllers 1 --hosts 500000 --ports 19000000 --tenants 1000000 --large-ports 1000000 --memory`, directly after the load:

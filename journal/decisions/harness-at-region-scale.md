@@ -67,6 +67,7 @@ Measured at full size, with one controller and one generator on 5 shared cores, 
 | Enrollment of 500,000 hosts | 33 s; 550 MB of credentials |
 | Plan, also of a continued run | 14 s |
 | Load | 231 s. The controller used 995 CPU seconds, 11.4 GB at its peak and 5.1 GB of disk; the generator about 210 CPU seconds. History: 564 MB. |
+| Check of that history alone, with `GOMEMLIMIT=24GiB` | 55 s, 206 CPU seconds and 25 GiB resident |
 | `region-large-tenants.yaml`: load | 28 s, which is the tenant's share of the controller |
 | Its 65 s | Overloaded and invalid, without a violation: 11,000 of 16,700 changes/s were saved. It showed the cost of [many waits](waits-of-large-tenants.md). |
 | Its check | 19 s and 7.6 GB, for 1,000,000 writes and 20,000 waits |

@@ -33,6 +33,15 @@ One controller, 500,000 hosts without agents, and a tenant of 950,000 ports: 3,0
 
 I expected the shared watches to suffice. The few that remained took that lock for each pending host, 20 times a second. The last row's three changes were not measured apart, nor was the sharing of evaluations.
 
+Without a fault, on 32 EPYC cores: 15,000 boots a second for 10 s in a tenant of 200,000 ports, on 20,000 hosts with agents. Three alternating runs of 0606672f and 50de757b, which has other changes too.
+
+| | Waits that failed, of 4,740 | In force p99 | Boot p99 | Controllers' cores | Verdict |
+|---|---|---|---|---|---|
+| Before | 256, 178, 211 | Infinite | 42, 51, 25 | 3.8 to 4.1 | Failed |
+| After | 0 | 86, 89, 73 | 31, 29, 24 | 3.3 to 3.6 | Passed |
+
+`large-tenant-waits.yaml` runs the shared paths under faults and the checker; one run passed.
+
 ## What remains
 
 Listing 430,000 hosts holds the shard's read lock, up to 2.5 times a second while waits are late. That is probably the 112 ms above.
