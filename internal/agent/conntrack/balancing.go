@@ -8,12 +8,19 @@ import (
 	"net/netip"
 	"time"
 
+	tcpipheader "gvisor.dev/gvisor/pkg/tcpip/header"
+
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 )
 
-// maxClosingDistance is how far the sequence number of a closed connection's late segment may be from the peer's last one.
-const maxClosingDistance = 1 << 20
+const (
+	// maxSequenceDistance is how far a segment may be from the expected number at the start and the end of a connection.
+	maxSequenceDistance = 1 << 20
+	// minPinSilence is how long the backend of a flow must have sent nothing before another one's answer moves the pin. Until
+	// then, that answer may be to a packet from before the pin. If the backend has failed, the gateways ignore the pin anyway.
+	minPinSilence = time.Second
+)
 
 // Connection identifies a connection from the local port's side.
 type Connection struct{ key key }
@@ -64,15 +71,27 @@ func (t *Table) Contains(now time.Duration, connection Connection) bool {
 	return t.findLive(now, connection.key) != nil
 }
 
-// OwnsPacket reports whether an inbound packet of connection belongs to its entry. A closed entry may be that of an earlier
-// connection with the same ports, whose successor is on another backend.
-func (t *Table) OwnsPacket(now time.Duration, connection Connection, info *packet.Info) bool {
+// OwnsPacket reports whether the inbound packet in data belongs to the entry of connection. Another backend may have a
+// connection with the same ports: the successor of a closed one, or the one whose answer to a retransmitted SYN came first.
+func (t *Table) OwnsPacket(now time.Duration, connection Connection, info *packet.Info, data []byte) bool {
 	tracked := t.findLive(now, connection.key)
-	if tracked == nil || !tracked.isClosed() || info.Protocol != packet.ProtocolTCP || !info.HasTransportHeader() {
+	if tracked == nil || info.Protocol != packet.ProtocolTCP || !info.HasTransportHeader() {
 		return tracked != nil
 	}
-	distance := info.TCPSequence - tracked.nextSequences[sidePeer] + maxClosingDistance
-	return tracked.ends[sidePeer]&endHasSequence != 0 && distance <= 2*maxClosingDistance
+	local, peer := tracked.ends[sideLocal], tracked.ends[sidePeer]
+	switch {
+	case tracked.isClosed():
+		return peer&endHasSequence != 0 && areSequencesClose(info.TCPSequence, tracked.nextSequences[sidePeer])
+	case peer&endAcknowledged != 0 || info.TCPFlags&packet.TCPAck == 0:
+		return true
+	case local&endHasSequence == 0: // A record has no sequence numbers.
+		return local&endAcknowledged != 0
+	}
+	return areSequencesClose(tcpipheader.TCP(data[info.TransportOffset:]).AckNumber(), tracked.nextSequences[sideLocal])
+}
+
+func areSequencesClose(first, second uint32) bool {
+	return first-second+maxSequenceDistance <= 2*maxSequenceDistance
 }
 
 // Displace removes the entry of connection if that is closed, or only an unanswered attempt of the local port. It returns
@@ -108,15 +127,17 @@ func (e *entry) getPin() (pin Pin) {
 	return pin
 }
 
-// isRivalAnswer reports whether an inbound packet is from a second backend that has accepted the connection's SYN, which
-// was retransmitted across a change. The guest has taken the first answer, so the pin must stay.
-func (e *entry) isRivalAnswer(info *packet.Info, header *geneve.Header) bool {
-	return e.flags&flagPeerForwards != 0 && isSYNACK(info) && e.peerPortID != header.Source.PortID &&
-		e.isEstablishedByPeer()
-}
-
-func (e *entry) isEstablishedByPeer() bool {
-	return e.ends[sidePeer]&endAcknowledged != 0 && e.ends[sideLocal]&endSynchronizing == 0 && !e.isClosed()
+// isRivalAnswer reports whether an inbound packet is from a second backend, which has received a SYN or a first datagram
+// that was repeated across a change. The guest has taken the first answer, so the pin must stay.
+func (e *entry) isRivalAnswer(now time.Duration, info *packet.Info, header *geneve.Header) bool {
+	switch {
+	case e.flags&flagPeerForwards == 0 || e.peerPortID == header.Source.PortID || e.getOpener() != sideLocal:
+		return false
+	case info.Protocol == packet.ProtocolTCP:
+		return isSYNACK(info) && e.ends[sidePeer]&endAcknowledged != 0 && e.ends[sideLocal]&endSynchronizing == 0 && !e.isClosed()
+	}
+	const answerFlags = geneve.FlagForwarded | geneve.FlagReply
+	return header.Flags&(answerFlags|geneve.FlagOpeningDenied) == answerFlags && now-e.peerSentAt < minPinSilence
 }
 
 func (e *entry) recordForwarding(header *geneve.Header) {

@@ -175,7 +175,7 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 		}
 		tracked = t.insert(now, connection, created)
 	}
-	if tracked.isRivalAnswer(info, header) {
+	if tracked.isRivalAnswer(now, info, header) {
 		return
 	}
 	previous := tracked.state

@@ -88,7 +88,7 @@ func (r *receiver) admitToBackend(now Time, p *port, header *geneve.Header, info
 	isMember, isHealthy, hasFailed := p.judgeBalancers(header, info.Destination, selectLocalService(header, info, connection))
 	isPinned, isFinal := header.Balancing&geneve.Pinned != 0, header.Balancing&geneve.Final != 0
 	isTCP, isOpening := header.Service.Protocol == packet.ProtocolTCP, policy.IsOpening(header, info)
-	isOwned := isPinned || isTracked && r.tracker.getConnections(now, p).OwnsPacket(now, connection, info)
+	isOwned := isPinned || isTracked && r.tracker.getConnections(now, p).OwnsPacket(now, connection, info, payload)
 	switch {
 	case !isMember && r.tenants.Find(p.TenantID).sliceVersion >= header.Version:
 		return admissionReturn

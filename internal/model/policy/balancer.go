@@ -200,10 +200,10 @@ func (r *backendRanking) classify(backend model.Port) backendClass {
 	switch {
 	case health == BackendSilent:
 		return classSilent
-	case health == BackendUnhealthy:
-		return classUnhealthy
 	case backend.IsDraining():
 		return classDraining
+	case health == BackendUnhealthy:
+		return classUnhealthy
 	}
 	return classAvailable
 }
