@@ -60,6 +60,8 @@ func TestBackendRewritesEachPacketOfARunAndKeepsItsConnectionsThroughACrash(t *t
 	h := newBackendHost(t)
 	h.receive(buildBalancedHeader(server, 11, 0), buildSegment(clientSocket, balancerSocket, packet.TCPSyn))
 	require.Equal(t, [][]byte{buildSegment(clientSocket, serverSocket, packet.TCPSyn)}, h.takeDeliveredPackets())
+	h.send(server, buildSegment(serverSocket, clientSocket, packet.TCPSyn|packet.TCPAck))
+	h.takeDatagrams()
 	h.save()
 	h.restart()
 	h.SetAttached(h.now, server.ID, true, h)
@@ -129,6 +131,7 @@ func TestUnhealthyBackendGivesUpItsFlowsButNotItsTCPConnections(t *testing.T) {
 	h.receive(udpHeader, datagram)
 	h.receive(buildBalancedHeader(server, version, 0), buildSegment(clientSocket, balancerSocket, packet.TCPSyn))
 	require.Len(t, h.takeDeliveries(), 2)
+	h.send(server, buildSegment(serverSocket, clientSocket, packet.TCPSyn|packet.TCPAck))
 
 	h.result = backendhealth.ConnectionRefused
 	h.requireHealthAfter(3*time.Second, backendhealth.ConnectionRefused)

@@ -189,15 +189,18 @@ type backendRanking struct {
 	health   HealthView
 }
 
+func (r *backendRanking) getHealth(backend model.Port) BackendHealth {
+	if r.health == nil {
+		return BackendAvailable
+	}
+	return r.health.GetBackendHealth(r.balancer.ID, backend)
+}
+
 func (r *backendRanking) classify(backend model.Port) backendClass {
 	if !backend.Exists() || backend.HostID() == 0 || !backend.CanServe(r.balancer) || r.registry != nil && r.registry.IsFenced(backend.HostID()) {
 		return classAbsent
 	}
-	health := BackendAvailable
-	if r.health != nil {
-		health = r.health.GetBackendHealth(r.balancer.ID, backend)
-	}
-	switch {
+	switch health := r.getHealth(backend); {
 	case health == BackendSilent:
 		return classSilent
 	case backend.IsDraining():
@@ -231,9 +234,10 @@ func (r *backendRanking) judgePin(selector *Selector, pinned model.Port) geneve.
 	switch {
 	case selector.IsFinal && class != classAbsent:
 		return honored | geneve.Final
-	case selector.Service.Protocol == packet.ProtocolTCP && !selector.IsOpening, class == classAvailable, class == classDraining:
+	case selector.Service.Protocol == packet.ProtocolTCP && !selector.IsOpening, class == classAvailable,
+		class == classDraining && r.getHealth(pinned) == BackendAvailable:
 		return honored
-	case class == classUnhealthy:
+	case class == classUnhealthy, class == classDraining:
 		var lists [classAbsent]rankedList
 		if r.rankBackends(&lists, 1, true); lists[classAvailable].length == 0 {
 			return honored | geneve.Final
