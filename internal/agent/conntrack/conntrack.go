@@ -81,6 +81,8 @@ type Table struct {
 	unrecordedSendAt time.Duration
 	hasImported      bool
 	hasTransferred   bool
+	// highestPortAlias is at least the alias of every entry.
+	highestPortAlias PortAlias
 }
 
 // NewTable returns an empty table for at most limit connections, which it mirrors in storage.
@@ -251,6 +253,7 @@ func (t *Table) insert(now time.Duration, connection key, created entry) *entry 
 	}
 	t.evictor.addLoad(connection, created.state, 1)
 	t.indexNATPort(now, connection, &created)
+	t.highestPortAlias = max(t.highestPortAlias, created.portAlias)
 	return t.entries.Set(connection, created)
 }
 

@@ -80,6 +80,7 @@ type entry struct {
 	hasSeenSYN bool
 	// isTransferred is true from Table.MarkTransferred until the next packet.
 	isTransferred bool
+	portAlias     PortAlias
 	// natPort is the source port that the connection has on the outside, or 0.
 	natPort uint16
 	// nextSequences holds the TCP sequence number after the last one that each side has sent.

@@ -19,6 +19,7 @@ const RecordLength = 52
 //	48  idle time in milliseconds (4)
 //
 // An entry with a NAT port has format version 3, and that port in the first two bytes of its IPv4-mapped local address.
+// The high half of byte 0 is the PortAlias, which only a backend has.
 // Format version 1 has other flags in byte 1, zero in byte 2, and the remaining lifetime instead of the idle time.
 type Record [RecordLength]byte
 
@@ -49,8 +50,11 @@ func encodeRecord(now time.Duration, connection key, tracked *entry) (record Rec
 		record[0] = recordVersion3
 		binary.BigEndian.PutUint16(record[4:], tracked.natPort)
 	}
+	record[0] |= byte(tracked.portAlias) << 4
 	return record
 }
+
+func (record *Record) getVersion() byte { return record[0] & 0x0f }
 
 // decode returns the connection of a record that was encoded at encodedAt.
 func (record *Record) decode(encodedAt time.Duration) (connection key, decoded entry) {
@@ -63,11 +67,12 @@ func (record *Record) decode(encodedAt time.Duration) (connection key, decoded e
 	}
 	decoded.peerPortID = binary.BigEndian.Uint64(record[40:])
 	decoded.activeAt = encodedAt
-	if record[0] == recordVersion3 {
+	decoded.portAlias = PortAlias(record[0] >> 4)
+	if record.getVersion() == recordVersion3 {
 		decoded.natPort = binary.BigEndian.Uint16(record[4:])
 		clear(connection.localAddress[:2])
 	}
-	if record[0] == recordVersion1 {
+	if record.getVersion() == recordVersion1 {
 		convertVersion1Flags(record[1], &connection, &decoded)
 	} else {
 		decoded.flags = entryFlags(record[1])
@@ -117,8 +122,8 @@ func (t *Table) ImportRecords(now time.Duration, records []byte) error {
 		return fmt.Errorf("connection records have %d bytes: expected a multiple of %d", len(records), RecordLength)
 	}
 	for record := range slices.Chunk(records, RecordLength) {
-		if record[0] < recordVersion1 || record[0] > recordVersion3 {
-			return fmt.Errorf("connection record has format version %d: expected at most %d", record[0], recordVersion3)
+		if version := (*Record)(record).getVersion(); version < recordVersion1 || version > recordVersion3 {
+			return fmt.Errorf("connection record has format version %d: expected at most %d", version, recordVersion3)
 		}
 	}
 	t.hasImported = true
@@ -164,8 +169,9 @@ func (t *Table) mergeEntry(now time.Duration, connection key, imported entry) en
 	}
 	// The peer knows the connection by its earlier NAT port.
 	merged.natPort = cmp.Or(imported.natPort, existing.natPort)
+	merged.portAlias = imported.portAlias // The guest knows it by its earlier alias.
 	if existing.hasSeenSYN {
-		merged.natPort = existing.natPort
+		merged.natPort, merged.portAlias = existing.natPort, existing.portAlias
 	}
 	merged.slot = 0
 	merged.savedAt = 0

@@ -181,14 +181,18 @@ func (r *receiver) admitsDirectPacket(now Time, p *port, header *geneve.Header, 
 }
 
 // translation has the addresses that replace those of a packet. One that is invalid stays. The zero value changes nothing.
-type translation struct{ source, destination netip.Addr }
+type translation struct {
+	source, destination netip.Addr
+	// These are 0 unless the connection has a conntrack.PortAlias. Each needs its address.
+	sourcePort, destinationPort uint16
+}
 
 func (t *translation) apply(data []byte, info *packet.Info) {
 	if t.destination.IsValid() {
-		packet.TranslateDestination(data, info, t.destination, 0)
+		packet.TranslateDestination(data, info, t.destination, t.destinationPort)
 	}
 	if t.source.IsValid() {
-		packet.TranslateSource(data, info, t.source, 0)
+		packet.TranslateSource(data, info, t.source, t.sourcePort)
 	}
 }
 
@@ -229,63 +233,75 @@ func (s *sender) translateOutput(replacement *translation, info *packet.Info, ou
 		return output
 	}
 	info.Source, info.Destination = replacement.source, cmp.Or(replacement.destination, info.Destination)
+	if replacement.destinationPort != 0 && info.HasTransportHeader() && !info.IsICMP() {
+		info.DestinationPort = replacement.destinationPort
+	}
 	s.translator = translatingOutput{output, replacement}
 	return &s.translator
 }
 
-// prepareBackendDelivery returns the translation of a packet for the backend p. It returns false if the guest could not tell
-// the packet's connection from another one.
+// prepareBackendDelivery returns the translation of a packet of connection for the backend p. It returns false if the guest
+// could not tell that connection from another one.
 func (c *connectionTracker) prepareBackendDelivery(
-	now Time, p *port, header *geneve.Header, info *packet.Info, payload []byte,
-) (result translation, isDistinct bool) {
-	connection, isTracked := conntrack.IdentifyInbound(info, payload, header)
+	now Time, p *port, header *geneve.Header, info *packet.Info, connection conntrack.Connection, isTracked bool,
+) (result translation, alias conntrack.PortAlias, isDistinct bool) {
 	own := p.findFirstAddress(info.Destination)
 	if addressed := p.findBalancer(info.Destination, selectLocalService(header, info, connection)); addressed != nil && !addressed.IsPassthrough {
 		result.destination = own
 	} else if info.Destination != own {
-		return result, true
+		return result, 0, true
 	}
 	if result.destination.IsValid() && slices.Contains(p.Addresses, info.Source) {
 		result.source = info.Destination // The guest would drop a packet from its own address.
-		return result, true
+		return result, 0, true
 	}
-	return result, !isTracked || info.IsICMPError() || c.claimConnection(now, p, connection, info.Destination)
+	if !isTracked {
+		return result, 0, true
+	}
+	alias, isDistinct = c.getConnections(now, p).FindPortAlias(now, connection)
+	if !isDistinct && !info.IsICMPError() {
+		alias, isDistinct = conntrack.SelectPortAlias(connection, func(seen conntrack.Connection) bool {
+			// A segment without an entry may have had any alias, so only an opening can choose one.
+			return (seen == connection || policy.IsOpening(header, info)) && c.claimGuestView(now, p, seen, own)
+		})
+	}
+	if alias != 0 {
+		result.source, result.sourcePort = info.Source, connection.ApplyAlias(alias).GetRemotePort()
+	}
+	return result, alias, isDistinct || info.IsICMPError()
 }
 
 // deliverToBackend is the rest of deliverPacket for a port with a load balancer, through which the packet need not have come.
 func (r *receiver) deliverToBackend(now Time, p *port, header *geneve.Header, info *packet.Info, delivery Delivery, output Output) {
-	replacement, isDistinct := r.tracker.prepareBackendDelivery(now, p, header, info, delivery.Packet)
+	connection, isTracked := conntrack.IdentifyInbound(info, delivery.Packet, header)
+	replacement, alias, isDistinct := r.tracker.prepareBackendDelivery(now, p, header, info, connection, isTracked)
 	switch {
-	case !isDistinct:
-		r.dropOnPort(now, p, packet.DropConnectionCollision)
-		return
-	case !r.tracker.trackInbound(now, p, delivery.Packet, info, header):
+	case isDistinct && !r.tracker.trackInbound(now, p, delivery.Packet, info, header):
 		r.dropOnPort(now, p, packet.DropFirewall)
+		return
+	case !isDistinct || alias != 0 && !p.connections.SetPortAlias(now, connection, alias):
+		r.dropOnPort(now, p, packet.DropConnectionCollision)
 		return
 	case replacement.destination.IsValid():
 		r.untranslatedHeaders = append(r.untranslatedHeaders[:0], delivery.Packet[:info.PayloadOffset]...)
 		r.lastDelivered.balancerAddress = info.Destination
-		replacement.apply(delivery.Packet, info)
 	}
+	replacement.apply(delivery.Packet, info)
 	r.passToGuest(p, header, delivery, output)
 	if replacement.source.IsValid() {
 		r.lastDelivered = deliveredPacket{} // The rest of a run would get only its destination rewritten.
 	}
 }
 
-// claimConnection returns false if another connection with the same peer and ports as connection, whose local address is
-// local, has the port's first address in the guest.
-func (c *connectionTracker) claimConnection(now Time, p *port, connection conntrack.Connection, local netip.Addr) bool {
-	table, own := c.getConnections(now, p), p.findFirstAddress(local)
-	if table.Contains(now, connection) {
-		return true
+// claimGuestView returns false if the guest has a connection at its first address own with the peer and the ports of seen.
+func (c *connectionTracker) claimGuestView(now Time, p *port, seen conntrack.Connection, own netip.Addr) bool {
+	table, service := c.getConnections(now, p), seen.GetLocalService()
+	isTaken := func(local netip.Addr) bool {
+		other, exists := table.FindByGuestView(now, seen, local)
+		return exists && !table.Displace(now, other)
 	}
-	if local != own && !table.Displace(now, connection.ReplaceLocalAddress(own)) {
-		return false
-	}
-	service := connection.GetLocalService()
-	return !slices.ContainsFunc(p.Balancers, func(other *model.Balancer) bool {
-		return other.Address != local && isTranslating(other, own, service) && !table.Displace(now, connection.ReplaceLocalAddress(other.Address))
+	return !isTaken(own) && !slices.ContainsFunc(p.Balancers, func(other *model.Balancer) bool {
+		return isTranslating(other, own, service) && isTaken(other.Address)
 	})
 }
 
@@ -301,28 +317,41 @@ func (c *connectionTracker) findReplyTranslation(now Time, p *port, info *packet
 	if !isTracked || info.Source != p.findFirstAddress(info.Source) {
 		return nil, packet.DropNone
 	}
+	table, service := c.getConnections(now, p), connection.GetLocalService()
 	if info.TCPFlags&(packet.TCPSyn|packet.TCPAck) == packet.TCPSyn {
-		if !c.claimConnection(now, p, connection, info.Source) {
+		alias, exists := table.FindPortAlias(now, connection)
+		if alias != 0 && !table.Displace(now, connection) || (!exists || alias != 0) && !c.claimGuestView(now, p, connection, info.Source) {
 			return nil, packet.DropConnectionCollision
 		}
 		return nil, packet.DropNone
 	}
-	table, service := c.getConnections(now, p), connection.GetLocalService()
+	restoreConnection := func(local netip.Addr) *translation {
+		switch actual, exists := table.FindByGuestView(now, connection, local); {
+		case exists && actual.GetRemotePort() != connection.GetRemotePort():
+			return &translation{source: local, destination: info.Destination, destinationPort: actual.GetRemotePort()}
+		case exists && local != info.Source:
+			return &translation{source: local}
+		}
+		return nil
+	}
 	isServed := false
 	for _, candidate := range p.Balancers {
 		if !isTranslating(candidate, info.Source, service) {
 			continue
 		}
 		isServed = true
-		balanced := connection.ReplaceLocalAddress(candidate.Address)
-		if table.Contains(now, balanced) {
-			return &translation{source: candidate.Address}, packet.DropNone
+		if restored := restoreConnection(candidate.Address); restored != nil {
+			return restored, packet.DropNone
 		}
+		balanced := connection.ReplaceLocalAddress(candidate.Address)
 		for _, client := range p.Addresses {
 			if info.Destination == candidate.Address && table.Contains(now, balanced.ReplaceRemoteAddress(client)) {
 				return &translation{source: candidate.Address, destination: client}, packet.DropNone
 			}
 		}
+	}
+	if restored := restoreConnection(info.Source); restored != nil {
+		return restored, packet.DropNone
 	}
 	// The client would answer a segment from the port's own address with a reset.
 	if isServed && info.Protocol == packet.ProtocolTCP && c.mayBeInTransit(now, p) && !table.Contains(now, connection) {

@@ -2,14 +2,17 @@ package guest
 
 import (
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 )
@@ -186,6 +189,43 @@ func TestFailedBackendsLeaveWithoutAControlPlane(t *testing.T) {
 	c.waitForHealth("front-4", "unhealthy: its host does not answer", onDeadHost)
 	require.NoError(t, c.Kill(c.ListNames(inventory.Gateway)...))
 	c.waitForHealth("front-4", "unknown", backends...)
+}
+
+func newDialerWithSourcePort(port int) net.Dialer {
+	return net.Dialer{Timeout: waitTimeout, LocalAddr: &net.TCPAddr{Port: port}, Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEADDR, 1) // The bind fails too.
+		})
+	}}
+}
+
+func TestBackendReachesItselfAndOneSourcePortReachesTwoBalancers(t *testing.T) {
+	c := startCluster(t, offloadForever)
+	client, only := c.hosts[0].startGuest(10), c.hosts[1].startBackend(11)
+	for family, address := range []netip.Addr{balancerIPv4, balancerIPv6} {
+		c.createBalancer(fmt.Sprint("first-", family), address, "--protocol tcp --ports 7000")
+		c.createBalancer(fmt.Sprint("second-", family), address.Next(), "--protocol tcp --ports 7000")
+		for _, connection := range only.openConnections(address, 3) {
+			connection.requireEcho(1 << 20)
+		}
+		for _, source := range []*guest{client, only.guest} {
+			var connections []*backendConnection
+			for _, destination := range []netip.Addr{address, address.Next(), only.listAddresses()[family]} {
+				connection, err := source.dialBackend(newDialerWithSourcePort(20000), destination)
+				require.NoError(t, err, "from %s to %s", source.name, destination)
+				connections = append(connections, connection)
+			}
+			for index, connection := range connections {
+				connection.requireEcho(200_000 + index)
+			}
+			only.host.crashAndRestart()
+			requireEchoes(t, "the crash of the backend's agent", connections)
+			only.moveTo(c.hosts[3-slices.Index(c.hosts, only.host)])
+			requireEchoes(t, "the move of the backend", connections)
+			require.NoError(t, connections[0].Close())
+			requireEchoes(t, "the end of another connection", connections[1:])
+		}
+	}
 }
 
 func TestRouteSurvivesItsNextHops(t *testing.T) {
