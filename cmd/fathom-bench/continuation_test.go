@@ -13,7 +13,8 @@ import (
 	"fathom.example/fathom/internal/harness/checker"
 )
 
-// continuedWorkload leaves the ports of its burst behind, and its tenant has no quota for a second one.
+// continuedWorkload leaves the ports of its burst behind, and its tenant has no quota for a second one. No batch is due at 0,
+// because the error of a generator's clock would decide whether its samples are in the measured period.
 const continuedWorkload = `format_version: 1
 name: continued
 duration: 1s
@@ -24,7 +25,7 @@ tenants:
   sizes: 49
 policy: {firewall_rules: 3, routes: 2}
 changes: {rate: 100, mix: {boot: 4, delete: 4, firewall: 2, route: 1, move: 1}}
-bursts: [{tenant: burst, start: 0s, duration: 1s, ports: 50, batch_size: 10}]
+bursts: [{tenant: burst, start: 100ms, duration: 800ms, ports: 50, batch_size: 10}]
 traffic: [{name: light, pattern: random_pairs, flows: 20, packets_per_second: 20, packet_bytes: 100}]
 probes: {boots: 10, revocations: 10, timeout: 2200ms}`
 
