@@ -15,18 +15,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 // TestRandomFrontendFaults revokes offloaded flows while waits skip frontends. Each tenant has a dead host, so that the
 // hosts' own reports end no wait while the hosts are tracked.
 func TestRandomFrontendFaults(t *testing.T) {
-	t.Run("stalls", func(t *testing.T) { runFrontendFaults(t, false) })
-	t.Run("stalls and restarts", func(t *testing.T) { runFrontendFaults(t, true) })
+	t.Run("stalls", func(t *testing.T) { runFrontendFaults(t, true, (*randomOperations).drawStall) })
+	t.Run("gateway stalls", func(t *testing.T) { runFrontendFaults(t, true, (*randomOperations).drawGatewayStall) })
+	t.Run("restarts", func(t *testing.T) { runFrontendFaults(t, false, (*randomOperations).drawRestart) })
+	t.Run("starts from peers", func(t *testing.T) { runFrontendFaults(t, false, (*randomOperations).drawStartFromPeer) })
+	t.Run("panics", func(t *testing.T) { runFrontendFaults(t, false, (*randomOperations).drawPanic) })
 }
 
-func runFrontendFaults(t *testing.T, hasRestarts bool) {
+// runFrontendFaults calls drawFault periodically. keepsHostsTracked is true if its faults make no baseline.
+func runFrontendFaults(t *testing.T, keepsHostsTracked bool, drawFault func(*randomOperations)) {
 	const phaseCount = 4
 	t.Parallel()
 	seed := *operationsSeed
@@ -38,8 +44,9 @@ func runFrontendFaults(t *testing.T, hasRestarts bool) {
 	size.ExtraArguments[inventory.Frontend] = []string{"--offload-threshold", "20000"}
 	processes, err := devcluster.Create(filepath.Join(t.ArtifactDir(), "cluster"), size)
 	require.NoError(t, err)
+	environment := []string{panicDirectoryVariable + "=" + processes.Directory}
+	processes.ExtraEnvironment = map[inventory.Role][]string{inventory.Frontend: environment, inventory.Gateway: environment}
 	o := &randomOperations{random: rand.New(rand.NewPCG(seed, 0)), faults: map[string]activeFault{}}
-	o.chooseCommand = func(inventory.Role) []string { return processes.Command }
 	o.load = &load{cluster: startCreatedCluster(t, processes)}
 	var spareHosts []uint32
 	for index := range 16 {
@@ -57,50 +64,96 @@ func runFrontendFaults(t *testing.T, hasRestarts bool) {
 		o.setHostFault(hostCrash, spareHosts...)
 		for endTime := time.Now().Add(*operationsDuration / phaseCount); time.Now().Before(endTime); time.Sleep(pollInterval) {
 			o.endFaults(time.Now())
-			o.drawFrontendFault(hasRestarts)
+			drawFault(o)
 		}
 		o.endFaults(time.Now().Add(time.Hour))
 		o.waitForReadiness(o.ListNames(inventory.Roles...)...)
+		if keepsHostsTracked {
+			o.requireProgress()
+		}
 		o.setHostFault(nil, spareHosts...)
 		o.logStep("all faults have ended")
 	}
 	stop()
-	o.requireRecovery()
+	// A contained error stays listed for 10 minutes, so the status can have problems.
+	o.waitUntilHostsAreTracked()
+	o.requireProgress()
+	o.recordReads(o.api)
 }
 
-func (o *randomOperations) drawFrontendFault(hasRestarts bool) {
-	frontends := o.ListNames(inventory.Frontend)
-	name := frontends[o.random.IntN(len(frontends))]
-	switch draw := o.random.IntN(200); {
-	case draw < 10:
+func (o *randomOperations) drawServer(roles ...inventory.Role) string {
+	names := o.ListNames(roles...)
+	return names[o.random.IntN(len(names))]
+}
+
+func (o *randomOperations) drawStall() {
+	frontends, name := o.ListNames(inventory.Frontend), o.drawServer(inventory.Frontend)
+	switch draw := o.random.IntN(100); {
+	case draw < 5:
 		o.interruptServers(simv1.FaultKind_FAULT_KIND_PAUSE, o.Pause, o.Resume, name)
-	case draw < 12:
+	case draw < 6:
 		zone := o.getProcess(name).Zone
 		o.interruptServers(simv1.FaultKind_FAULT_KIND_PAUSE, o.Pause, o.Resume,
 			slices.DeleteFunc(frontends, func(other string) bool { return o.getProcess(other).Zone != zone })...)
-	case draw < 18:
+	case draw < 9:
 		o.random.Shuffle(len(frontends), func(i, j int) { frontends[i], frontends[j] = frontends[j], frontends[i] })
 		o.isolateServers(frontends[:1+o.random.IntN(3)]...)
-	case draw < 24:
+	case draw < 12:
 		o.separateServerFromHosts()
-	case draw < 30:
+	case draw < 15:
 		o.cutOffFlowEnds()
-	case !hasRestarts:
-	case draw < 33:
-		o.interruptServers(simv1.FaultKind_FAULT_KIND_KILL, o.Kill, o.Start, name)
-	case draw < 35:
-		o.interruptServers(simv1.FaultKind_FAULT_KIND_GRACEFUL_STOP, o.Stop, o.Start, name)
-	case draw < 36:
-		o.interruptServers(simv1.FaultKind_FAULT_KIND_KILL, o.Kill, o.startWithoutFiles, name)
-	case draw < 38:
-		o.interruptServers(simv1.FaultKind_FAULT_KIND_KILL, o.Kill, o.Start, o.ListNames(inventory.Gateway)[o.random.IntN(3)])
-	case draw < 39:
-		o.interruptServers(simv1.FaultKind_FAULT_KIND_PAUSE, o.Pause, o.Resume, o.ListNames(inventory.Controller)[:2]...)
-	case draw < 45:
-		o.removeFaultyServer()
-	case draw < 47:
-		o.restartFromStalePeer(name)
 	}
+}
+
+func (o *randomOperations) drawGatewayStall() {
+	switch name, draw := o.drawServer(inventory.Gateway), o.random.IntN(100); {
+	case draw < 2:
+		o.interruptServers(simv1.FaultKind_FAULT_KIND_PAUSE, o.Pause, o.Resume, name)
+	case draw < 4:
+		o.isolateServers(name)
+	case draw < 5:
+		o.isolateServers(name, o.drawServer(inventory.Frontend))
+	case draw < 10:
+		o.cutOffFlowEnds()
+	case draw < 40:
+		o.drawStall()
+	}
+}
+
+func (o *randomOperations) drawRestart() {
+	switch name, draw := o.drawServer(inventory.Frontend, inventory.Gateway), o.random.IntN(200); {
+	case draw < 4:
+		o.interruptServers(simv1.FaultKind_FAULT_KIND_KILL, o.Kill, o.Start, name)
+	case draw < 7:
+		o.interruptServers(simv1.FaultKind_FAULT_KIND_GRACEFUL_STOP, o.Stop, o.Start, name)
+	case draw < 8:
+		o.interruptServers(simv1.FaultKind_FAULT_KIND_KILL, o.Kill, o.startWithoutFiles, name)
+	case draw < 9:
+		o.interruptServers(simv1.FaultKind_FAULT_KIND_PAUSE, o.Pause, o.Resume, o.ListNames(inventory.Controller)[:2]...)
+	case draw < 15:
+		o.removeFaultyServer()
+	default:
+		o.drawStall()
+	}
+}
+
+// drawPanic makes one server contain an error of one tenant.
+func (o *randomOperations) drawPanic() {
+	sites := []containment.Site{containment.SiteChange, containment.SitePortTable, containment.SitePort, containment.SiteRule, containment.SiteRuleScan}
+	name, n := o.drawServer(inventory.Frontend), o.tenants[o.random.IntN(len(o.tenants))]
+	key := "panics of " + name
+	if _, isFaulty := o.faults[key]; isFaulty || o.random.IntN(100) >= 10 {
+		o.drawStall()
+		return
+	}
+	site := sites[o.random.IntN(len(sites))]
+	o.logStep("%s panics at %s for %s", name, site, n.name)
+	// The frontend removes the tenant's ports from its hosts.
+	fault := &simv1.Fault{
+		Kind: simv1.FaultKind_FAULT_KIND_KILL, Role: simv1.Role_ROLE_HOST, Hosts: []uint32{n.clientHost, n.serverHost}, StartTime: history.Now(),
+	}
+	o.recording.AddFault(fault)
+	o.addFault(key, 3*time.Second, n.injectPanics([]string{name}, site))
 }
 
 // interruptServers applies a fault to those of names that have none.
@@ -148,23 +201,44 @@ func (o *randomOperations) startWithoutFiles(names ...string) error {
 	return o.Start(names...)
 }
 
-// restartFromStalePeer lets waits skip peerName, and then restarts a gateway that reaches no other server.
-func (o *randomOperations) restartFromStalePeer(peerName string) {
-	const gatewayName, staleDuration = "gateway-1", 1500 * time.Millisecond
-	if _, isFaulty := o.faults[gatewayName]; isFaulty {
+// drawStartFromPeer restarts a server that reaches only one peer, which waits may have skipped. It then isolates that server, so
+// that the controllers know only its previous process, and makes hosts move.
+func (o *randomOperations) drawStartFromPeer() {
+	const staleDuration, startTimeout, isolationDuration = time.Second, 6 * time.Second, 5 * time.Second
+	name, peerName := o.drawServer(inventory.Frontend, inventory.Gateway), o.drawServer(inventory.Frontend, inventory.Gateway)
+	if name == peerName {
 		return
 	}
-	o.logStep("restarting %s from the stale %s", gatewayName, peerName)
-	defer o.separateProcess(peerName, o.listServersExcept(gatewayName)...)()
-	healPair := o.separateProcess(peerName, gatewayName)
+	rejectPackets := func(name string, others ...string) (heal func()) {
+		var expressions []string
+		for _, other := range others {
+			// The rule's reject precedes the drop that dropPackets appends, so a connection fails without a timeout.
+			expressions = append(expressions, fmt.Sprint("ip saddr $process ip daddr ", o.getProcess(other).IP, " tcp flags syn reject with tcp reset\n",
+				"ip saddr $process ip daddr ", o.getProcess(other).IP, " tcp flags & rst == 0"))
+		}
+		return o.dropPackets(name, expressions...)
+	}
+	healPeer := rejectPackets(peerName, o.listServersExcept(peerName)...)
 	time.Sleep(staleDuration)
-	defer o.recordFault(simv1.FaultKind_FAULT_KIND_KILL, gatewayName)()
-	require.NoError(o.t, o.Kill(gatewayName))
-	defer o.separateProcess(gatewayName, o.listServersExcept(peerName)...)()
-	healPair()
-	require.NoError(o.t, o.Start(gatewayName))
-	ctx, cancel := context.WithTimeout(o.t.Context(), 2*staleDuration)
+	recordEnd := o.recordFault(simv1.FaultKind_FAULT_KIND_KILL, name)
+	require.NoError(o.t, o.Kill(name))
+	reachable := []string{name, peerName, o.drawServer(inventory.Frontend), o.drawServer(inventory.Frontend)}
+	var heals []func()
+	for _, server := range reachable {
+		heals = append(heals, rejectPackets(server, o.listServersExcept(reachable...)...))
+	}
+	healPeer()
+	require.NoError(o.t, o.Start(name))
+	ctx, cancel := context.WithTimeout(o.t.Context(), startTimeout)
 	defer cancel()
-	o.logStep("readiness of %s: %v", gatewayName, o.WaitUntilReady(ctx, gatewayName))
-	<-ctx.Done()
+	o.logStep("start of %s beside %s: %v", name, reachable[1:], o.WaitUntilReady(ctx, name))
+	defer recordEnd()
+	defer rejectPackets(name, o.listServersExcept(name)...)()
+	for _, heal := range heals {
+		heal()
+	}
+	for endTime := time.Now().Add(isolationDuration); time.Now().Before(endTime); time.Sleep(5 * pollInterval) {
+		o.cutOffFlowEnds()
+		o.separateServerFromHosts()
+	}
 }
