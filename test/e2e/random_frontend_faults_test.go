@@ -24,15 +24,28 @@ import (
 // TestRandomFrontendFaults revokes offloaded flows while waits skip frontends. Each tenant has a dead host, so that the
 // hosts' own reports end no wait while the hosts are tracked.
 func TestRandomFrontendFaults(t *testing.T) {
-	t.Run("stalls", func(t *testing.T) { runFrontendFaults(t, true, (*randomOperations).drawStall) })
-	t.Run("gateway stalls", func(t *testing.T) { runFrontendFaults(t, true, (*randomOperations).drawGatewayStall) })
-	t.Run("restarts", func(t *testing.T) { runFrontendFaults(t, false, (*randomOperations).drawRestart) })
-	t.Run("starts from peers", func(t *testing.T) { runFrontendFaults(t, false, (*randomOperations).drawStartFromPeer) })
-	t.Run("panics", func(t *testing.T) { runFrontendFaults(t, false, (*randomOperations).drawPanic) })
+	for name, scenario := range map[string]faultScenario{
+		"stalls":            {drawFault: (*randomOperations).drawStall, keepsHostsTracked: true},
+		"gateway stalls":    {drawFault: (*randomOperations).drawGatewayStall, keepsHostsTracked: true},
+		"suspensions":       {drawFault: (*randomOperations).drawSuspension, usesGateways: true},
+		"restarts":          {drawFault: (*randomOperations).drawRestart},
+		"starts from peers": {drawFault: (*randomOperations).drawStartFromPeer},
+		"panics":            {drawFault: (*randomOperations).drawPanic},
+	} {
+		t.Run(name, scenario.run)
+	}
 }
 
-// runFrontendFaults calls drawFault periodically. keepsHostsTracked is true if its faults make no baseline.
-func runFrontendFaults(t *testing.T, keepsHostsTracked bool, drawFault func(*randomOperations)) {
+type faultScenario struct {
+	// drawFault is called periodically.
+	drawFault func(*randomOperations)
+	// keepsHostsTracked is true if the faults make no baseline, so that waits must succeed after them without the dead hosts.
+	keepsHostsTracked bool
+	// usesGateways keeps the flows on the gateways, and no host dead, because that would acknowledge no suspension.
+	usesGateways bool
+}
+
+func (s faultScenario) run(t *testing.T) {
 	const phaseCount = 4
 	t.Parallel()
 	seed := *operationsSeed
@@ -54,7 +67,11 @@ func runFrontendFaults(t *testing.T, keepsHostsTracked bool, drawFault func(*ran
 		if index%4 == 3 {
 			hosts.serverHost = hosts.clientHost
 		}
-		spareHosts = append(spareHosts, hosts.spareHost)
+		if s.usesGateways {
+			hosts.packetPath = gatewayPath
+		} else {
+			spareHosts = append(spareHosts, hosts.spareHost)
+		}
 		o.tenants = append(o.tenants, o.createTenant(fmt.Sprint("tenant-", index), hosts, newPortCreation("idle", hosts.spareHost)))
 	}
 	stop := o.startRevocations()
@@ -64,11 +81,11 @@ func runFrontendFaults(t *testing.T, keepsHostsTracked bool, drawFault func(*ran
 		o.setHostFault(hostCrash, spareHosts...)
 		for endTime := time.Now().Add(*operationsDuration / phaseCount); time.Now().Before(endTime); time.Sleep(pollInterval) {
 			o.endFaults(time.Now())
-			drawFault(o)
+			s.drawFault(o)
 		}
 		o.endFaults(time.Now().Add(time.Hour))
 		o.waitForReadiness(o.ListNames(inventory.Roles...)...)
-		if keepsHostsTracked {
+		if s.keepsHostsTracked {
 			o.requireProgress()
 		}
 		o.setHostFault(nil, spareHosts...)
@@ -117,6 +134,35 @@ func (o *randomOperations) drawGatewayStall() {
 		o.cutOffFlowEnds()
 	case draw < 40:
 		o.drawStall()
+	}
+}
+
+// drawSuspension keeps gateway-1 stale for long periods, in which hosts lose their sessions and their other gateways.
+func (o *randomOperations) drawSuspension() {
+	const staleName, key = "gateway-1", "feed of gateway-1"
+	name := o.ListNames(inventory.Gateway)[1+o.random.IntN(2)]
+	_, isStale := o.faults[key]
+	switch draw := o.random.IntN(200); {
+	case !isStale && draw < 6:
+		// It still exchanges datagrams with the other gateways.
+		o.logStep("separating %s from its feed", staleName)
+		o.addFault(key, 20*time.Second, o.dropPackets(staleName, dialedInput))
+	case draw < 36:
+		o.cutOffFlowEnds()
+	case draw < 39:
+		o.separateServerFromHosts()
+	case draw < 41:
+		o.interruptServers(simv1.FaultKind_FAULT_KIND_GRACEFUL_STOP, o.Stop, o.Start, name)
+	case draw < 42:
+		o.interruptServers(simv1.FaultKind_FAULT_KIND_KILL, o.Kill, o.Start, name)
+	case draw < 46:
+		if _, isFaulty := o.faults["path to "+name]; !isFaulty {
+			o.logStep("dropping the packets from %s to simhost-2", name)
+			o.addFault("path to "+name, 6*time.Second,
+				o.dropPackets(name, fmt.Sprint("ip saddr $process ip daddr ", o.getProcess("simhost-2").IP)))
+		}
+	case draw < 49:
+		o.interruptServers(simv1.FaultKind_FAULT_KIND_PAUSE, o.Pause, o.Resume, o.drawServer(inventory.Frontend))
 	}
 }
 
