@@ -149,10 +149,8 @@ func (f *Forwarder) selectLastHop(now time.Time, permitted *job) netip.AddrPort 
 		f.sendControl(new(*header), host, permitted.datagram[geneve.HeaderLength:])
 	}
 	f.Counters.Passed.Add(1)
+	// The peer decides again. header.Version stays that of the verdict, because a wait may have skipped the peer.
 	header.Flags &^= geneve.VerdictFlags
-	if header.Balancing == 0 { // At an earlier version, the peer might not know the backend.
-		header.Version = permitted.request.version
-	}
 	header.SubpathIndex = 0 // The probe has taken this subpath.
 	return confirmed
 }
