@@ -57,7 +57,7 @@ func newTraceCommand() *cobra.Command {
 		func(ctx context.Context, _ []string) error {
 			request.Tenant = s.tenant
 			return s.printResponse(
-				output.Table{Columns: "verdict reason path protocol port route route_prefix version staleness_ms"},
+				output.Table{Columns: "verdict reason path protocol port route route_prefix load_balancer version staleness_ms"},
 				output.Table{
 					Title:   "Source (egress)",
 					Columns: "source.port source.address source.host source.applied_version source.rule source.action source.public_address",

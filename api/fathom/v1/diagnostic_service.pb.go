@@ -752,7 +752,7 @@ type TraceRequest struct {
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// The name of the sending port, or "external" for the outside, which needs source_address.
 	From string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	// A destination address, or the name of a port.
+	// A destination address, or the name of a port or else of a load balancer, whose first service is then the default.
 	To string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	// Default: the sending port's first address of the destination's family.
 	SourceAddress string `protobuf:"bytes,4,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
@@ -840,6 +840,7 @@ type TraceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "deliver", "drop", "one_way" if the replies would be dropped, or "unknown" if
 	// the rules permit the packet, but one of its hosts does not answer or has an underlay fault.
+	// "partial" if the rules permit it for only some backends of a load balancer; destination is then another one.
 	Verdict string `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// Why the verdict is not "deliver", such as "no_route" or "ingress_denied".
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -851,11 +852,13 @@ type TraceResponse struct {
 	Source      *TraceEndpoint `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
 	Destination *TraceEndpoint `protobuf:"bytes,6,opt,name=destination,proto3" json:"destination,omitempty"`
 	// The name and prefix of the matched route or subnet.
-	Route         string `protobuf:"bytes,7,opt,name=route,proto3" json:"route,omitempty"`
-	RoutePrefix   string `protobuf:"bytes,8,opt,name=route_prefix,json=routePrefix,proto3" json:"route_prefix,omitempty"`
-	Protocol      string `protobuf:"bytes,9,opt,name=protocol,proto3" json:"protocol,omitempty"`
-	Port          uint32 `protobuf:"varint,10,opt,name=port,proto3" json:"port,omitempty"`
-	StalenessMs   uint64 `protobuf:"varint,11,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
+	Route       string `protobuf:"bytes,7,opt,name=route,proto3" json:"route,omitempty"`
+	RoutePrefix string `protobuf:"bytes,8,opt,name=route_prefix,json=routePrefix,proto3" json:"route_prefix,omitempty"`
+	Protocol    string `protobuf:"bytes,9,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	Port        uint32 `protobuf:"varint,10,opt,name=port,proto3" json:"port,omitempty"`
+	StalenessMs uint64 `protobuf:"varint,11,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
+	// The load balancer that selects the destination. destination then describes one of its backends.
+	LoadBalancer  string `protobuf:"bytes,12,opt,name=load_balancer,json=loadBalancer,proto3" json:"load_balancer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -965,6 +968,13 @@ func (x *TraceResponse) GetStalenessMs() uint64 {
 		return x.StalenessMs
 	}
 	return 0
+}
+
+func (x *TraceResponse) GetLoadBalancer() string {
+	if x != nil {
+		return x.LoadBalancer
+	}
+	return ""
 }
 
 type TraceEndpoint struct {
@@ -1627,7 +1637,7 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12%\n" +
 	"\x0esource_address\x18\x04 \x01(\tR\rsourceAddress\x12\x1a\n" +
 	"\bprotocol\x18\x05 \x01(\tR\bprotocol\x12\x12\n" +
-	"\x04port\x18\x06 \x01(\rR\x04port\"\xe9\x02\n" +
+	"\x04port\x18\x06 \x01(\rR\x04port\"\x8e\x03\n" +
 	"\rTraceResponse\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
@@ -1640,7 +1650,8 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\bprotocol\x18\t \x01(\tR\bprotocol\x12\x12\n" +
 	"\x04port\x18\n" +
 	" \x01(\rR\x04port\x12!\n" +
-	"\fstaleness_ms\x18\v \x01(\x04R\vstalenessMs\"\xe6\x01\n" +
+	"\fstaleness_ms\x18\v \x01(\x04R\vstalenessMs\x12#\n" +
+	"\rload_balancer\x18\f \x01(\tR\floadBalancer\"\xe6\x01\n" +
 	"\rTraceEndpoint\x12%\n" +
 	"\x0epublic_address\x18\x14 \x01(\tR\rpublicAddress\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\tR\x04port\x12\x18\n" +

@@ -275,6 +275,7 @@ func (m *TraceResponse) CloneVT() *TraceResponse {
 	r.Protocol = m.Protocol
 	r.Port = m.Port
 	r.StalenessMs = m.StalenessMs
+	r.LoadBalancer = m.LoadBalancer
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -911,6 +912,9 @@ func (this *TraceResponse) EqualVT(that *TraceResponse) bool {
 		return false
 	}
 	if this.StalenessMs != that.StalenessMs {
+		return false
+	}
+	if this.LoadBalancer != that.LoadBalancer {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1940,6 +1944,13 @@ func (m *TraceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LoadBalancer) > 0 {
+		i -= len(m.LoadBalancer)
+		copy(dAtA[i:], m.LoadBalancer)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LoadBalancer)))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.StalenessMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalenessMs))
 		i--
@@ -2883,6 +2894,10 @@ func (m *TraceResponse) SizeVT() (n int) {
 	}
 	if m.StalenessMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StalenessMs))
+	}
+	l = len(m.LoadBalancer)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5602,6 +5617,38 @@ func (m *TraceResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadBalancer", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LoadBalancer = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

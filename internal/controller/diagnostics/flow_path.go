@@ -56,7 +56,8 @@ func (p *tracedPacket) findRule(rules []*queryv1.Flow) (found *queryv1.Flow) {
 	maxBitCount := -1
 	for _, rule := range rules {
 		local, remote := decodePrefix(rule.GetLocalPrefix()), decodePrefix(rule.GetRemotePrefix())
-		isMatch := rule.GetPortId() == p.sourcePortID && local.Contains(p.sourceAddress) && remote.Contains(p.destinationAddress)
+		isMatch := rule.GetPortId() == p.sourcePortID && local.Contains(p.sourceAddress) && remote.Contains(p.destinationAddress) &&
+			(p.balancer == nil || rule.GetPeerPortId() == p.destinationPortID)
 		if bitCount := local.Bits() + remote.Bits(); isMatch && bitCount > maxBitCount {
 			found, maxBitCount = rule, bitCount
 		}

@@ -33,6 +33,10 @@ type tracedPacket struct {
 	outside                                            outsideEnd
 	// sourceAbility and destinationAbility are what the packet needs from the agent at that end, or nil.
 	sourceAbility, destinationAbility *feature.Ability
+	// balancer is nil unless a load balancer selects the destination, which is then none of skippedBackendIDs if it has others.
+	balancer          *model.Balancer
+	skippedBackendIDs []uint64
+	isPartlyPermitted bool
 }
 
 // Trace implements DiagnosticService.
@@ -40,9 +44,21 @@ func (s *Service) Trace(ctx context.Context, request *fathomv1.TraceRequest) (*f
 	if err := s.shards.AcceptStale(ctx, model.SystemShard); err != nil {
 		return nil, err
 	}
-	var packet tracedPacket
+	var skippedBackendIDs []uint64
+	for {
+		packet := tracedPacket{skippedBackendIDs: skippedBackendIDs}
+		response, err := s.tracePacket(ctx, request, &packet)
+		if err != nil || !packet.needsOtherBackend(response) {
+			return response, err
+		}
+		skippedBackendIDs = append(skippedBackendIDs, packet.destinationPortID)
+	}
+}
+
+func (s *Service) tracePacket(ctx context.Context, request *fathomv1.TraceRequest, packet *tracedPacket) (*fathomv1.TraceResponse, error) {
 	var response *fathomv1.TraceResponse
 	evaluatePacket := func(state machine.TenantState, tenant *model.Tenant) (err error) {
+		request := replaceBalancerName(state.Catalog, tenant, request)
 		if isFromOutside(state.Catalog, request) {
 			response, err = packet.evaluateInbound(state.Catalog, tenant, request)
 			return err
@@ -79,6 +95,9 @@ func (s *Service) Trace(ctx context.Context, request *fathomv1.TraceRequest) (*f
 	if !isLocal && packet.destinationPortID != 0 {
 		limitVerdictToHost(response, "destination", packet.destinationPortID, destination.Response.GetHost())
 		limitVerdictToAgent(response, "destination", packet.destinationAbility, false, destination.Response.GetHost())
+	}
+	if packet.isPartlyPermitted && response.Verdict == "drop" && strings.HasSuffix(response.Reason, "gress_denied") {
+		response.Verdict = "partial"
 	}
 	response.StalenessMs = s.getStalenessMs(source, destination)
 	return response, nil
@@ -168,6 +187,13 @@ func (p *tracedPacket) parseService(request *fathomv1.TraceRequest) error {
 // evaluatePolicy describes what the source's agent or a gateway does with the packet.
 func (p *tracedPacket) evaluatePolicy(state *catalog.Shard, tenant *model.Tenant) *fathomv1.TraceResponse {
 	path := policy.Resolve(tenant, p.sourcePortID, p.sourceAddress, p.destinationAddress)
+	if path.Outcome == policy.NeedsBackend && path.SelectBalancer(p.service) {
+		path = p.selectBackend(tenant, path.Balancer, func(backendID uint64) policy.Path {
+			completed := path
+			completed.UseBackend(backendID)
+			return completed
+		})
+	}
 	explanation := path.Explain(policy.Traffic{Service: p.service})
 	response := &fathomv1.TraceResponse{
 		Verdict:     "drop",
@@ -178,6 +204,7 @@ func (p *tracedPacket) evaluatePolicy(state *catalog.Shard, tenant *model.Tenant
 		Protocol:    input.FormatProtocol(p.service.Protocol),
 		Port:        uint32(p.service.Port),
 	}
+	response.LoadBalancer = p.getBalancerName(state)
 	p.sourceHostID = path.Source.HostID()
 	if p.sourceHostID != 0 && p.evaluateAtSource(tenant, path.Source, response) {
 		return response
@@ -219,7 +246,7 @@ func (p *tracedPacket) evaluatePolicy(state *catalog.Shard, tenant *model.Tenant
 		response.Reason = "ingress_denied"
 	}
 	if path.IsOutbound() {
-		p.describeOutbound(tenant, response)
+		p.describeOutbound(tenant, path.SourceBalancer, response)
 	}
 	return response
 }

@@ -31,8 +31,11 @@ func isFromOutside(state *catalog.Shard, request *fathomv1.TraceRequest) bool {
 }
 
 // describeOutbound completes the response for a packet whose path leads to the outside.
-func (p *tracedPacket) describeOutbound(tenant *model.Tenant, response *fathomv1.TraceResponse) {
+func (p *tracedPacket) describeOutbound(tenant *model.Tenant, sourceBalancer *model.Balancer, response *fathomv1.TraceResponse) {
 	p.outside = outsideEnd{cmp.Or(tenant.GetAccess(p.sourcePortID).FindMappings(p.sourceAddress)), p.destinationAddress}
+	if sourceBalancer != nil {
+		p.outside.mapping = new(policy.MakeBalancerMapping(sourceBalancer))
+	}
 	p.destinationPortID = 0
 	p.sourceAbility = feature.OutsideAccess
 	response.Source.PublicAddress = p.outside.mapping.Public.String()
@@ -78,12 +81,27 @@ func (p *tracedPacket) evaluateInbound(
 		Protocol:    input.FormatProtocol(p.service.Protocol), Port: uint32(p.service.Port),
 	}
 	portID, mapping := external.FindMapping(tenant.GenericTables(), p.destinationAddress, p.service.Port)
-	if mapping == nil {
+	var path policy.Path
+	switch selector := tenant.FindPublicBalancer(p.destinationAddress, p.service.Protocol, p.service.Port); {
+	case mapping != nil:
+		path, p.destinationAbility = policy.ResolveInbound(tenant, portID, mapping, p.sourceAddress), feature.OutsideAccess
+	case selector != nil:
+		mapping = new(policy.MakeBalancerMapping(selector))
+		path = p.selectBackend(tenant, selector, func(backendID uint64) policy.Path {
+			if backendID == 0 {
+				return policy.Path{Outcome: policy.NoBackend}
+			}
+			return policy.ResolveInbound(tenant, backendID, mapping, p.sourceAddress)
+		})
+		if response.LoadBalancer = p.getBalancerName(state); !path.Destination.Exists() {
+			response.Reason = path.Outcome.String()
+			return response, nil
+		}
+		portID = path.Destination.ID()
+	default:
 		return response, nil
 	}
-	path := policy.ResolveInbound(tenant, portID, mapping, p.sourceAddress)
 	p.outside = outsideEnd{mapping, p.sourceAddress}
-	p.destinationAbility = feature.OutsideAccess
 	p.destinationPortID, p.destinationHostID = portID, path.Destination.HostID()
 	destination := response.Destination
 	destination.Port, destination.Address = state.PortName(portID), mapping.Private.String()

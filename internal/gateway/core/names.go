@@ -5,6 +5,7 @@ import (
 
 	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/balancer"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/namequery"
 	"fathom.example/fathom/internal/network/packet"
@@ -24,6 +25,7 @@ func (f *Forwarder) answerNameQuery(header geneve.Header, sender netip.AddrPort,
 	var recordBuffer [namequery.MaxRecordDataLength]byte
 	var recordData []byte
 	var status namequery.Status
+	kind := namequery.KindPort
 	f.gateway.readState(func(state *model.State) {
 		if f.isInjecting {
 			containment.InjectPanic(containment.SiteVerdict, header.TenantID)
@@ -31,12 +33,16 @@ func (f *Forwarder) answerNameQuery(header geneve.Header, sender netip.AddrPort,
 		var tenant *model.Tenant
 		if tenant, status = findQueryingTenant(state, &header); tenant != nil {
 			header.Version = tenant.Version()
-			status, recordData = resolveName(state.GetShard(tenant.ID()), tenant, &query, recordBuffer[:0])
+			if record := findNamedBalancer(tenant, &query); record != nil {
+				status, kind, recordData = namequery.StatusFound, namequery.KindBalancer, appendBalancerRecord(recordBuffer[:0], record, &query)
+			} else {
+				status, recordData = resolveName(state.GetShard(tenant.ID()), tenant, &query, recordBuffer[:0])
+			}
 		}
 	})
 	header.Flags = geneve.FlagReply
 	var answerBuffer [namequery.QueryLength]byte
-	f.sendControl(&header, sender, query.AppendAnswer(answerBuffer[:0], status, namequery.KindPort, recordData))
+	f.sendControl(&header, sender, query.AppendAnswer(answerBuffer[:0], status, kind, recordData))
 	f.Counters.NameAnswers[status].Add(1)
 }
 
@@ -58,7 +64,38 @@ func findQueryingTenant(state *model.State, header *geneve.Header) (*model.Tenan
 	return tenant, namequery.StatusFound
 }
 
-// resolveName appends the record data of the answer to buffer.
+// findNamedBalancer returns the load balancer that answers query, or nil. Of those that share an address, the oldest with a
+// label answers a reverse query.
+func findNamedBalancer(tenant *model.Tenant, query *namequery.Query) *model.Balancer {
+	switch {
+	case query.Type == namequery.TypeReverse:
+		for _, record := range tenant.ListBalancersByAddress(query.Address) {
+			if record.Label != "" && !record.IsPublic() {
+				return record
+			}
+		}
+	case query.Type < namequery.TypeReverse && query.Kind == namequery.KindBalancer:
+		return balancer.FindByLabel(tenant.GenericTables(), string(query.Label))
+	}
+	return nil
+}
+
+func appendBalancerRecord(buffer []byte, record *model.Balancer, query *namequery.Query) []byte {
+	if query.Type == namequery.TypeReverse {
+		return append(buffer, record.Label...)
+	}
+	return appendAddressRecord(buffer, record.Address, query.Type)
+}
+
+// appendAddressRecord appends address if queryType asks for its family.
+func appendAddressRecord(buffer []byte, address netip.Addr, queryType namequery.Type) []byte {
+	if queryType == namequery.TypeIPv4 && address.Is4() || queryType == namequery.TypeIPv6 && address.Is6() {
+		buffer, _ = address.AppendBinary(buffer) // It never returns an error.
+	}
+	return buffer
+}
+
+// resolveName appends the record data of the answer to buffer, for a query that no load balancer answers.
 func resolveName(shard *model.Shard, tenant *model.Tenant, query *namequery.Query, buffer []byte) (namequery.Status, []byte) {
 	switch {
 	case query.Type == namequery.TypeSubnetOverlap && tenant.RoutingTable().OverlapsSubnet(query.Prefix):
@@ -78,9 +115,7 @@ func resolveName(shard *model.Shard, tenant *model.Tenant, query *namequery.Quer
 	}
 	var addresses [model.MaxAddressesPerPort]netip.Addr
 	for _, address := range port.AppendAddresses(addresses[:0]) {
-		if query.Type == namequery.TypeIPv4 && address.Is4() || query.Type == namequery.TypeIPv6 && address.Is6() {
-			buffer, _ = address.AppendBinary(buffer) // It never returns an error.
-		}
+		buffer = appendAddressRecord(buffer, address, query.Type)
 	}
 	return namequery.StatusFound, buffer
 }
