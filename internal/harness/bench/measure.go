@@ -119,6 +119,9 @@ func (r *runner) completeRecord(errs []error) {
 	if r.outside != nil {
 		r.outside.driver.FillRecord(r.record)
 	}
+	if r.balancers != nil {
+		r.balancers.FillRecord(r.record)
+	}
 }
 
 // setStartTime selects the start of the measured period, and publishes it to the other generators.
@@ -215,16 +218,19 @@ func (r *runner) runLoad(ctx context.Context) []error {
 	if len(r.Workload.Changes.Surges) > 0 {
 		defer runtime.KeepAlive(make([]byte, surgeBallastSize))
 	}
-	var flowErr, callErr, outsideErr error
+	var flowErr, callErr, outsideErr, balancerErr error
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.driver.RunChanges(ctx, r.record.StartTime) })
 	tasks.Go(func() { outsideErr = r.runOutside(ctx) })
+	if r.balancers != nil {
+		tasks.Go(func() { balancerErr = r.balancers.Run(ctx, r.record.StartTime) })
+	}
 	tasks.Go(func() { r.driver.RunNameQueries(ctx, r.record.StartTime, r.Workload) })
 	tasks.Go(func() { flowErr = r.driver.RunFlows(ctx, r.record.StartTime) })
 	tasks.Go(func() { callErr = r.driver.RunCalls(ctx, r.record.StartTime, r.Workload.Duration) })
 	_ = notify.Sleep(ctx, time.Until(r.getOrigin().Add(r.Workload.Duration+r.Workload.Probes.Timeout)))
 	tasks.Wait()
-	return []error{flowErr, callErr, outsideErr}
+	return []error{flowErr, callErr, outsideErr, balancerErr}
 }
 
 // startDisruptions starts the faults, the controller changes and the profiles. wait returns when all have ended.

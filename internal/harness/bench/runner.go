@@ -49,6 +49,8 @@ type runner struct {
 	disks   map[string]*faults.Disk
 	// outside is set only for a workload that has one.
 	outside *outsideRun
+	// balancers is set only for a workload that has load balancers.
+	balancers *load.BalancerDriver
 	// rendezvous is set only in a run with several generators.
 	rendezvous *load.Rendezvous
 	target     *target.Target
@@ -130,6 +132,12 @@ func (r *runner) runPrimary(ctx context.Context) error {
 	r.waitForLeaders(ctx)
 	if err := r.loadOutside(ctx); err != nil {
 		return fmt.Errorf("load the outside: %w", err)
+	}
+	if r.Workload.LoadBalancers != nil {
+		r.balancers = load.NewBalancerDriver(r.driver, r.Workload, r.record)
+		if err := r.balancers.LoadTenants(ctx); err != nil {
+			return fmt.Errorf("load the load balancers: %w", err)
+		}
 	}
 	return r.measure(ctx)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -55,6 +56,56 @@ func (r *replayer) findBalancer(address netip.Addr) *balancerState {
 	for _, balancer := range r.balancers {
 		if balancer.address == address {
 			return balancer
+		}
+	}
+	return nil
+}
+
+func (b *balancerState) matchesService(opened service) bool {
+	return (b.protocol == anyProtocol || b.protocol == int(opened.protocol)) &&
+		(len(b.ports) == 0 || slices.ContainsFunc(b.ports, func(p portRange) bool { return p.first <= opened.port && opened.port <= p.last }))
+}
+
+// hasBackend accepts nil.
+func (b *balancerState) hasBackend(port *portState) bool {
+	return port != nil && port.host != noHost && slices.Contains(port.tags, b.backendTag) &&
+		(b.isPassthrough || port.getFirstAddress(b.address).IsValid())
+}
+
+// findBalancer returns an internal load balancer for which match is true at version, or nil. It lowers *until like lifetime.observe.
+func (t *tenant) findBalancer(version uint64, until *uint64, match func(*balancerState) bool) *balancerState {
+	for _, balancer := range t.balancers {
+		if !balancer.isPublic && match(balancer) && balancer.observe(version, until) {
+			return balancer
+		}
+	}
+	return nil
+}
+
+// servesAddress reports whether port may send from address because it is a backend.
+func (t *tenant) servesAddress(port *portState, address netip.Addr, version uint64, until *uint64) bool {
+	return t.findBalancer(version, until, func(b *balancerState) bool { return b.address == address && b.hasBackend(port) }) != nil
+}
+
+// listBackends returns the bound backends at version, in order of ID.
+func (t *tenant) listBackends(balancer *balancerState, version uint64, until *uint64) (backends []*portState) {
+	for _, states := range t.ports {
+		if port := findPort(states, version, until); balancer.hasBackend(port) {
+			backends = append(backends, port)
+		}
+	}
+	slices.SortFunc(backends, func(a, b *portState) int { return cmp.Compare(a.id, b.id) })
+	return backends
+}
+
+// selectBackend applies question.backendPortID.
+func (t *tenant) selectBackend(balancer *balancerState, q *question, version uint64, until *uint64) *portState {
+	if port := findPort(t.ports[q.backendPortID], version, until); balancer.hasBackend(port) {
+		return port
+	}
+	if q.canChangeBackend {
+		if backends := t.listBackends(balancer, version, until); len(backends) > 0 {
+			return backends[0]
 		}
 	}
 	return nil

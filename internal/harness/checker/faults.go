@@ -32,9 +32,11 @@ type fault struct {
 
 // faultSchedule decides which components are healthy, from the injected faults alone.
 type faultSchedule struct {
-	sources      *sourceSet
-	byHost       map[uint32][]fault
-	bySource     map[*source][]fault
+	sources  *sourceSet
+	byHost   map[uint32][]fault
+	bySource map[*source][]fault
+	// failedChecks has, by host, the periods in which its VMs fail their health checks. They excuse nothing else.
+	failedChecks map[uint32][]fault
 	gateways     []fault
 	controlPlane []fault
 	// servers holds all faults of controllers, frontends and gateways.
@@ -54,6 +56,7 @@ func newFaultSchedule(records []recordedFault, sources *sourceSet, topology *sim
 		}
 	}
 	schedule := faultSchedule{sources: sources, byHost: map[uint32][]fault{}, bySource: map[*source][]fault{}}
+	schedule.failedChecks = map[uint32][]fault{}
 	var controllers, frontends []fault
 	for _, record := range latest {
 		converted := record.convert()
@@ -62,8 +65,12 @@ func newFaultSchedule(records []recordedFault, sources *sourceSet, topology *sim
 		}
 		switch record.Role {
 		case simv1.Role_ROLE_HOST:
+			byHost := schedule.byHost
+			if record.Kind == simv1.FaultKind_FAULT_KIND_FAILED_CHECKS {
+				byHost = schedule.failedChecks
+			}
 			for _, host := range record.Hosts {
-				schedule.byHost[host] = append(schedule.byHost[host], converted)
+				byHost[host] = append(byHost[host], converted)
 			}
 		case simv1.Role_ROLE_SIMHOST:
 			for _, name := range record.Targets {

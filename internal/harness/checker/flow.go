@@ -73,6 +73,7 @@ func (c *checker) verifyFlow(flowID uint64, trace *FlowTrace, findings *tally) {
 			trace.TenantID = holder.id
 		}
 		verifier.matchPackets()
+		verifier.verifyBalancing()
 		verifier.retainRequests()
 	}
 	for promise, first := range verifier.violations {
@@ -260,6 +261,9 @@ func (f *flowVerifier) verifyDelivery(delivery *history.Delivery, index int) {
 	q := f.buildQuestion(send, index)
 	if send.Sender.IsOutside() && delivery.Time-send.Time > maxTransitTime/2 {
 		f.recordHoldingHost(t, &q, send)
+	}
+	if len(t.balancers) > 0 {
+		q.backendPortID = receiver.PortID
 	}
 	if f.canBeTakenForReply(t, delivery) {
 		q.isReply = true

@@ -41,6 +41,9 @@ func (f *flowVerifier) verifyLoss(send *history.Send, deliveryIndex int) {
 		q.openerPortID = openerPortID
 		q.opening = f.flow.reply
 	}
+	if len(t.balancers) > 0 && !send.Reply && send.Hop == 0 {
+		f.selectLosingBackend(t, &q, send, deliveryIndex, senderReport.version)
+	}
 	f.judgeLoss(t, q, send, deliveryIndex, senderReport, senderIsCurrent)
 }
 

@@ -147,6 +147,10 @@ type question struct {
 	isGuess bool
 	// isPeerPublic is set if the address on the outside's side is one that some tenant has ever reserved.
 	isPeerPublic bool
+	// backendPortID selects one of the verdicts of a packet for a load balancer, which has one for each backend. If that port is
+	// no backend, the packet goes to any other one if canChangeBackend is set, and is otherwise not delivered.
+	backendPortID    uint64
+	canChangeBackend bool
 }
 
 // verdict is the answer to a question for a range of versions.
@@ -185,14 +189,14 @@ func (t *tenant) decide(q *question, version uint64) verdict {
 	case sender.host != q.senderHost && q.senderHost != anyHost:
 		result.reason = "the source port is not bound to the source host"
 		return result
-	case !sender.forwarding && !slices.Contains(sender.addresses, q.source):
+	case !sender.forwarding && !slices.Contains(sender.addresses, q.source) && !t.servesAddress(sender, q.source, version, until):
 		result.reason = "the source port does not own the source address"
 		return result
 	case sender.access != nil && t.isOutbound(sender, q.source, q.destination, version, until):
 		t.decideOutbound(q, sender, &result)
 		return result
 	}
-	receiver := t.resolve(q.destination, version, until)
+	receiver := t.resolve(q, version, until)
 	if receiver == nil || receiver.host == noHost {
 		result.reason = "the destination address resolves to no bound port"
 		return result
@@ -215,10 +219,21 @@ func (t *tenant) isInternal(address netip.Addr, version uint64, until *uint64) b
 	})
 }
 
-// resolve returns the port that receives packets for address at version, or nil.
-func (t *tenant) resolve(address netip.Addr, version uint64, until *uint64) *portState {
+// resolve returns the port that receives the packet of q at version, or nil.
+func (t *tenant) resolve(q *question, version uint64, until *uint64) *portState {
+	owner, balancer := t.findDestination(q.destination, q.service, version, until)
+	if balancer != nil {
+		return t.selectBackend(balancer, q, version, until)
+	}
+	return owner
+}
+
+// findDestination returns the port or else the load balancer that receives packets for address at version. Both may be nil.
+func (t *tenant) findDestination(address netip.Addr, opened service, version uint64, until *uint64) (*portState, *balancerState) {
 	if t.isInternal(address, version, until) {
-		return findPort(t.owners[address], version, until)
+		return findPort(t.owners[address], version, until), t.findBalancer(version, until, func(candidate *balancerState) bool {
+			return candidate.address == address && candidate.matchesService(opened)
+		})
 	}
 	var longest *routeState
 	for _, route := range t.routes {
@@ -228,7 +243,8 @@ func (t *tenant) resolve(address netip.Addr, version uint64, until *uint64) *por
 		}
 	}
 	if longest == nil {
-		return nil
+		return nil, nil
 	}
-	return findPort(t.ports[longest.nextHopPortID], version, until)
+	return findPort(t.ports[longest.nextHopPortID], version, until),
+		t.findBalancer(version, until, func(candidate *balancerState) bool { return candidate.id == longest.nextHopBalancerID })
 }

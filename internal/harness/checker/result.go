@@ -130,6 +130,10 @@ type Counts struct {
 	DuplicateCount int64 `json:"duplicate_count"`
 	// OutsideDeliveryCount is the part of DeliveryCount from or to the outside.
 	OutsideDeliveryCount int64 `json:"outside_delivery_count,omitempty"`
+	// BalancedConnectionCount counts the flows that reached a backend of a load balancer. AvoidingConnectionCount is the part
+	// that opened while some backend was not allowed to get it.
+	BalancedConnectionCount int64 `json:"balanced_connection_count,omitempty"`
+	AvoidingConnectionCount int64 `json:"avoiding_connection_count,omitempty"`
 	// NameQueryCount counts the DNS queries of VMs.
 	NameQueryCount int64 `json:"name_query_count,omitempty"`
 	// ReusedAddressCount counts the reservations of a public address that another tenant had held before.

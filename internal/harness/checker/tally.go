@@ -67,6 +67,8 @@ func (t *tally) merge(other *tally) {
 	t.SendCount += other.SendCount
 	t.DeliveryCount += other.DeliveryCount
 	t.OutsideDeliveryCount += other.OutsideDeliveryCount
+	t.BalancedConnectionCount += other.BalancedConnectionCount
+	t.AvoidingConnectionCount += other.AvoidingConnectionCount
 	t.NameQueryCount += other.NameQueryCount
 	t.DeniedCount += other.DeniedCount
 	t.PathChangeCount += other.PathChangeCount

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/harness/history"
+	"fathom.example/fathom/internal/network/backendhealth"
 )
 
 const maxFaultDelay = 10 * time.Second
@@ -91,6 +93,14 @@ func (h *simulatedHost) crash(disk simv1.DiskFault, wasCrashed bool) error {
 	}
 }
 
+// answerHealthProbe is core.Config.StartHealthProbe.
+func (h *simulatedHost) answerHealthProbe(core.HealthProbe) (_ backendhealth.Status, isFinished bool) {
+	if h.faults.current.Load().GetFailChecks() {
+		return backendhealth.Status{Reason: backendhealth.ConnectionRefused}, true
+	}
+	return backendhealth.Status{Reason: backendhealth.Passed}, true
+}
+
 // recordOpenFaults writes the current fault to a recording that has just started.
 func (h *simulatedHost) recordOpenFaults() {
 	h.faults.mutex.Lock()
@@ -114,6 +124,7 @@ func (h *simulatedHost) listFaultIntervals(fault *simv1.HostFault) []*simv1.Faul
 		{fault.Loss > 0, simv1.FaultKind_FAULT_KIND_LOSS, simv1.Plane_PLANE_DATA},
 		{fault.Duplication > 0, simv1.FaultKind_FAULT_KIND_DUPLICATION, simv1.Plane_PLANE_DATA},
 		{fault.Delay > 0, simv1.FaultKind_FAULT_KIND_DELAY, simv1.Plane_PLANE_DATA},
+		{active: fault.FailChecks, kind: simv1.FaultKind_FAULT_KIND_FAILED_CHECKS},
 		{active: fault.Paused, kind: simv1.FaultKind_FAULT_KIND_PAUSE},
 		{active: fault.Crashed, kind: simv1.FaultKind_FAULT_KIND_KILL},
 		{active: fault.Disk == simv1.DiskFault_DISK_FAULT_ROLLBACK, kind: simv1.FaultKind_FAULT_KIND_DISK_ROLLBACK},

@@ -171,7 +171,7 @@ func (s *simulator) addHost(runtime *host.Runtime, trust *auth.Trust, entry enro
 	if err != nil {
 		return err
 	}
-	var limits core.Config
+	limits := core.Config{StartHealthProbe: h.answerHealthProbe}
 	if config.HostCount <= maxSpreadingHostCount {
 		limits.ReplyPort = entry.UnderlayAddress.Port()
 	}

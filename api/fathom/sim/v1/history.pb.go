@@ -160,6 +160,8 @@ const (
 	FaultKind_FAULT_KIND_FULL_DISK FaultKind = 12
 	// A fence of hosts. It never ends.
 	FaultKind_FAULT_KIND_FENCE FaultKind = 13
+	// The VMs of hosts fail their health checks. It affects nothing else.
+	FaultKind_FAULT_KIND_FAILED_CHECKS FaultKind = 14
 )
 
 // Enum value maps for FaultKind.
@@ -179,6 +181,7 @@ var (
 		11: "FAULT_KIND_SLOW_DISK",
 		12: "FAULT_KIND_FULL_DISK",
 		13: "FAULT_KIND_FENCE",
+		14: "FAULT_KIND_FAILED_CHECKS",
 	}
 	FaultKind_value = map[string]int32{
 		"FAULT_KIND_UNSPECIFIED":   0,
@@ -195,6 +198,7 @@ var (
 		"FAULT_KIND_SLOW_DISK":     11,
 		"FAULT_KIND_FULL_DISK":     12,
 		"FAULT_KIND_FENCE":         13,
+		"FAULT_KIND_FAILED_CHECKS": 14,
 	}
 )
 
@@ -1251,7 +1255,7 @@ type Write struct {
 	Version    uint64          `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	Operations []*v1.Operation `protobuf:"bytes,8,rep,name=operations,proto3" json:"operations,omitempty"`
 	// Set for OUTCOME_SAVED: the API's result for each operation. The checker reads
-	// only the id, addresses and NAT block of a created port, a created public address, and the result of an update.
+	// only the id, addresses and NAT block of a created port, a created public address or load balancer, and the result of an update.
 	Results       []*v1.OperationResult `protobuf:"bytes,9,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2042,7 +2046,7 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\rROLE_FRONTEND\x10\x02\x12\x10\n" +
 	"\fROLE_GATEWAY\x10\x03\x12\x10\n" +
 	"\fROLE_SIMHOST\x10\x04\x12\r\n" +
-	"\tROLE_HOST\x10\x05*\xec\x02\n" +
+	"\tROLE_HOST\x10\x05*\x8a\x03\n" +
 	"\tFaultKind\x12\x1a\n" +
 	"\x16FAULT_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fFAULT_KIND_KILL\x10\x01\x12\x14\n" +
@@ -2058,7 +2062,8 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\x12\x18\n" +
 	"\x14FAULT_KIND_SLOW_DISK\x10\v\x12\x18\n" +
 	"\x14FAULT_KIND_FULL_DISK\x10\f\x12\x14\n" +
-	"\x10FAULT_KIND_FENCE\x10\r*S\n" +
+	"\x10FAULT_KIND_FENCE\x10\r\x12\x1c\n" +
+	"\x18FAULT_KIND_FAILED_CHECKS\x10\x0e*S\n" +
 	"\x05Plane\x12\x15\n" +
 	"\x11PLANE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPLANE_CONTROL\x10\x01\x12\x0e\n" +

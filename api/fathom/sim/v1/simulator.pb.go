@@ -1436,7 +1436,9 @@ type HostFault struct {
 	// Needs `crashed`.
 	Disk DiskFault `protobuf:"varint,10,opt,name=disk,proto3,enum=fathom.sim.v1.DiskFault" json:"disk,omitempty"`
 	// Only datagrams from and to other hosts are dropped; gateways stay reachable.
-	CutDirect     bool `protobuf:"varint,11,opt,name=cut_direct,json=cutDirect,proto3" json:"cut_direct,omitempty"`
+	CutDirect bool `protobuf:"varint,11,opt,name=cut_direct,json=cutDirect,proto3" json:"cut_direct,omitempty"`
+	// The host's VMs refuse the probes of health checks, but still answer other packets.
+	FailChecks    bool `protobuf:"varint,12,opt,name=fail_checks,json=failChecks,proto3" json:"fail_checks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1544,6 +1546,13 @@ func (x *HostFault) GetDisk() DiskFault {
 func (x *HostFault) GetCutDirect() bool {
 	if x != nil {
 		return x.CutDirect
+	}
+	return false
+}
+
+func (x *HostFault) GetFailChecks() bool {
+	if x != nil {
+		return x.FailChecks
 	}
 	return false
 }
@@ -1830,7 +1839,7 @@ const file_fathom_sim_v1_simulator_proto_rawDesc = "" +
 	"\x11reported_versions\x18\b \x03(\v2/.fathom.sim.v1.HostStatus.ReportedVersionsEntryR\x10reportedVersions\x1aC\n" +
 	"\x15ReportedVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe6\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x87\x03\n" +
 	"\tHostFault\x12$\n" +
 	"\x0ecut_control_in\x18\x01 \x01(\bR\fcutControlIn\x12&\n" +
 	"\x0fcut_control_out\x18\x02 \x01(\bR\rcutControlOut\x12\x1e\n" +
@@ -1845,7 +1854,9 @@ const file_fathom_sim_v1_simulator_proto_rawDesc = "" +
 	"\x04disk\x18\n" +
 	" \x01(\x0e2\x18.fathom.sim.v1.DiskFaultR\x04disk\x12\x1d\n" +
 	"\n" +
-	"cut_direct\x18\v \x01(\bR\tcutDirect\"[\n" +
+	"cut_direct\x18\v \x01(\bR\tcutDirect\x12\x1f\n" +
+	"\vfail_checks\x18\f \x01(\bR\n" +
+	"failChecks\"[\n" +
 	"\x13SetHostFaultRequest\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12.\n" +
 	"\x05fault\x18\x02 \x01(\v2\x18.fathom.sim.v1.HostFaultR\x05fault\"\x16\n" +

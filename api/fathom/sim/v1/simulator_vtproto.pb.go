@@ -470,6 +470,7 @@ func (m *HostFault) CloneVT() *HostFault {
 	r.Crashed = m.Crashed
 	r.Disk = m.Disk
 	r.CutDirect = m.CutDirect
+	r.FailChecks = m.FailChecks
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1181,6 +1182,9 @@ func (this *HostFault) EqualVT(that *HostFault) bool {
 		return false
 	}
 	if this.CutDirect != that.CutDirect {
+		return false
+	}
+	if this.FailChecks != that.FailChecks {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2452,6 +2456,16 @@ func (m *HostFault) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailChecks {
+		i--
+		if m.FailChecks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.CutDirect {
 		i--
 		if m.CutDirect {
@@ -3202,6 +3216,9 @@ func (m *HostFault) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disk))
 	}
 	if m.CutDirect {
+		n += 2
+	}
+	if m.FailChecks {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6404,6 +6421,26 @@ func (m *HostFault) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.CutDirect = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailChecks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FailChecks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

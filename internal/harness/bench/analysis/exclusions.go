@@ -76,7 +76,7 @@ func newExclusions(run *record.Run) *exclusions {
 	}
 	for _, fault := range run.ListFaults() {
 		faults := byRole[fault.Role]
-		if faults == nil || fault.Kind == workload.FaultDuplicate {
+		if faults == nil || fault.Kind == workload.FaultDuplicate || fault.Kind == workload.FaultFailChecks {
 			continue
 		}
 		affected := hostFault{period: e.getPeriod(fault.StartTime, fault.UndoTime)}

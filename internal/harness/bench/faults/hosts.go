@@ -41,6 +41,8 @@ func buildHostFault(fault plan.Fault) *simv1.HostFault {
 		result.CutControlOut = true
 	case workload.FaultCutDirect:
 		result.CutDirect = true
+	case workload.FaultFailChecks:
+		result.FailChecks = true
 	case workload.FaultPause:
 		result.Paused = true
 	case workload.FaultKill:

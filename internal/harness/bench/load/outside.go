@@ -3,13 +3,10 @@ package load
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,15 +33,10 @@ var outsideSubnets = []string{"10.0.0.0/24", "fd00::/64"}
 // OutsideDriver executes workload.Outside. The system selects the public addresses, so it has no plan: each change and
 // flow is drawn from the state at its due time.
 type OutsideDriver struct {
-	driver   *Driver
-	workload *workload.Workload
+	drawingDriver
 	settings *workload.Outside
 	endpoint *simhost.Outside
 	tenants  []*outsideTenant
-	// origin is the start of the measured period.
-	origin         int64
-	lastFlowNumber atomic.Uint64
-	tasks          errgroup.Group
 
 	mutex  sync.Mutex
 	probes []record.Probe
@@ -78,16 +70,7 @@ type outsidePort struct {
 
 // NewOutsideDriver returns a driver that records its calls through driver.
 func NewOutsideDriver(driver *Driver, w *workload.Workload, endpoint *simhost.Outside) *OutsideDriver {
-	return &OutsideDriver{driver: driver, workload: w, settings: w.Outside, endpoint: endpoint}
-}
-
-// newRandom returns one of the independent streams of the workload's seed.
-func (o *OutsideDriver) newRandom(kind, index int) *rand.Rand {
-	return rand.New(rand.NewPCG(o.workload.Seed, 1<<63|uint64(kind)<<32|uint64(index)))
-}
-
-func (o *OutsideDriver) drawHost(random *rand.Rand) uint32 {
-	return uint32(1 + random.IntN(o.workload.Fleet.Hosts))
+	return &OutsideDriver{drawingDriver: drawingDriver{driver: driver, workload: w, streamPrefix: 1 << 63}, settings: w.Outside, endpoint: endpoint}
 }
 
 // LoadTenants creates the tenants, and returns when they are in force.
@@ -99,13 +82,7 @@ func (o *OutsideDriver) LoadTenants(ctx context.Context) error {
 		o.tenants = append(o.tenants, tenant)
 		operations := o.buildTenant(tenant, index)
 		group.Go(func() error {
-			response, err := writePersistently(ctx, func(int) (*fathomv1.WriteResponse, error) {
-				return o.write(ctx, tenant, operations...)
-			})
-			if err == nil && !o.driver.waitForVersion(ctx, tenant.id, response.Version, inForceTimeout).InForce {
-				return fmt.Errorf("tenant %s: version %d is not in force after %s", tenant.name, response.Version, inForceTimeout)
-			}
-			return err
+			return o.loadTenant(ctx, tenant.name, func(int) (*fathomv1.WriteResponse, error) { return o.write(ctx, tenant, operations...) })
 		})
 	}
 	return group.Wait()
@@ -229,12 +206,7 @@ func (o *OutsideDriver) Run(ctx context.Context, origin int64) error {
 			return nil
 		})
 	}
-	for classIndex, class := range o.settings.Traffic {
-		for index := range class.Flows {
-			slot := &flowSlot{class: &class, classIndex: len(o.workload.Traffic) + classIndex, random: o.newRandom(2+classIndex, index)}
-			o.tasks.Go(func() error { return o.runFlows(ctx, slot) })
-		}
-	}
+	o.startSlots(ctx, o.settings.Traffic, len(o.workload.Traffic), o.runFlow)
 	return o.tasks.Wait()
 }
 

@@ -23,33 +23,13 @@ type outsideChange struct {
 	dueTime int64
 }
 
-// runChanges makes the tenant's share of the changes, one at a time. Their due times are a Poisson process.
+// runChanges makes the tenant's share of the changes, one at a time.
 func (o *OutsideDriver) runChanges(ctx context.Context, tenant *outsideTenant, random *rand.Rand) {
-	if o.settings.ChangeRate == 0 {
-		return
-	}
-	change := outsideChange{o, tenant, random, o.origin - int64(o.workload.Warmup)}
-	mix := o.settings.Mix
-	kinds := []struct {
-		weight float64
-		apply  func(context.Context)
-	}{
+	change, mix := &outsideChange{OutsideDriver: o, tenant: tenant, random: random}, o.settings.Mix
+	o.drawChanges(ctx, random, o.settings.ChangeRate/float64(len(o.listActiveTenants())), &change.dueTime, []changeKind{
 		{mix.Address, change.toggleAddresses}, {mix.Swap, change.swapAddresses}, {mix.NAT, change.changeNAT},
 		{mix.Firewall, change.toggleDenyRules}, {mix.Move, change.movePort},
-	}
-	for {
-		change.dueTime += int64(random.ExpFloat64() * float64(len(o.listActiveTenants())) / o.settings.ChangeRate * float64(time.Second))
-		if change.dueTime >= o.origin+int64(o.workload.Duration) || !sleepUntil(ctx, change.dueTime) {
-			return
-		}
-		draw := random.Float64() * (mix.Address + mix.Swap + mix.NAT + mix.Firewall + mix.Move)
-		for _, kind := range kinds {
-			if draw -= kind.weight; draw < 0 {
-				kind.apply(ctx)
-				break
-			}
-		}
-	}
+	})
 }
 
 // drawPort returns one of the first portCount ports that may change, or nil.
@@ -70,20 +50,7 @@ func (c *outsideChange) commit(ctx context.Context, operations ...*fathomv1.Oper
 		c.driver.countRefusal("outside_"+connect.CodeOf(err).String(), err)
 		return false
 	}
-	sample := record.Wait{
-		DueTime: c.dueTime, TenantID: response.TenantId, Version: response.Version,
-		WriteLatency: time.Duration(history.Now() - c.dueTime),
-	}
-	driver := c.driver
-	c.tasks.Go(func() error {
-		if wait := driver.waitForVersion(ctx, sample.TenantID, sample.Version, inForceTimeout); wait.InForce {
-			sample.InForceTime = wait.ReturnTime
-		}
-		driver.mutex.Lock()
-		defer driver.mutex.Unlock()
-		driver.waits = append(driver.waits, sample)
-		return nil
-	})
+	c.sampleWait(ctx, c.dueTime, response)
 	return true
 }
 

@@ -1,12 +1,10 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"time"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/internal/harness/bench/plan"
@@ -15,22 +13,8 @@ import (
 	"fathom.example/fathom/internal/harness/history"
 )
 
-const (
-	// serverCount is small, so that the connections of a port compete for its block.
-	serverCount = 2
-	// flowRetryInterval follows a draw for which no port had the required access.
-	flowRetryInterval = 100 * time.Millisecond
-	// The source ports of consecutive flows differ, and are below those that the simulators select.
-	firstOutsideSourcePort = 1024
-	outsideSourcePortCount = 30_000
-)
-
-// flowSlot is one of the concurrent flows of a class.
-type flowSlot struct {
-	class      *workload.OutsideTrafficClass
-	classIndex int
-	random     *rand.Rand
-}
+// serverCount is small, so that the connections of a port compete for its block.
+const serverCount = 2
 
 // drawServer returns an address of the outside with the family of peer.
 func drawServer(random *rand.Rand, peer netip.Addr) netip.Addr {
@@ -41,41 +25,9 @@ func drawServer(random *rand.Rand, peer netip.Addr) netip.Addr {
 	return history.GetDestination(prefix.Addr().Next(), serverCount, random.Uint32())
 }
 
-// runFlows runs the flows of slot one after another.
-func (o *OutsideDriver) runFlows(ctx context.Context, slot *flowSlot) error {
-	class := slot.class
-	startTime := o.origin + int64(class.Start)
-	if class.Start == 0 {
-		startTime -= slot.random.Int64N(int64(o.workload.Warmup))
-	}
-	endTime := o.origin + int64(min(cmp.Or(class.End, o.workload.Duration), o.workload.Duration))
-	for startTime < endTime && sleepUntil(ctx, startTime) {
-		number := o.lastFlowNumber.Add(1)
-		flow := &simv1.Flow{
-			Id: plan.MakeOutsideFlowID(slot.classIndex, number), StartTime: startTime, Duration: endTime - startTime,
-			SourcePort: uint32(firstOutsideSourcePort + number%outsideSourcePortCount), DestinationPort: trafficPort,
-			PacketsPerSecond: class.PacketsPerSecond, Size: uint32(class.PacketBytes),
-		}
-		if !class.DurationSeconds.IsZero() {
-			flow.Duration = min(flow.Duration, int64(class.DurationSeconds.Sample(slot.random)*float64(time.Second)))
-		}
-		if class.Protocol == workload.ProtocolTCP {
-			flow.Protocol = simv1.Protocol_PROTOCOL_TCP
-		}
-		isStarted, err := o.runFlow(ctx, slot, flow)
-		if err != nil {
-			return err
-		}
-		if startTime += int64(flowRetryInterval); isStarted {
-			startTime = flow.StartTime + flow.Duration
-		}
-	}
-	return nil
-}
-
 // listActiveTenants leaves out the target of a flood.
 func (o *OutsideDriver) listActiveTenants() []*outsideTenant {
-	isFlood := func(class workload.OutsideTrafficClass) bool { return class.Pattern == workload.PatternFlood }
+	isFlood := func(class workload.DrawnTrafficClass) bool { return class.Pattern == workload.PatternFlood }
 	if slices.ContainsFunc(o.settings.Traffic, isFlood) {
 		return o.tenants[1:]
 	}

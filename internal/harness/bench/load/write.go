@@ -140,7 +140,7 @@ func reduceResults(operations []*fathomv1.Operation, results []*fathomv1.Operati
 				}
 			}
 		case *fathomv1.Operation_UpdatePort, *fathomv1.Operation_UpdateRule, *fathomv1.Operation_CreateTenant,
-			*fathomv1.Operation_CreatePublicAddress:
+			*fathomv1.Operation_CreatePublicAddress, *fathomv1.Operation_CreateLoadBalancer, *fathomv1.Operation_UpdateLoadBalancer:
 		default:
 			result.Resource = nil
 		}

@@ -157,6 +157,10 @@ func describeCounts(c checker.Counts) string {
 	if c.OutsideDeliveryCount > 0 {
 		description += fmt.Sprintf(" (%d from or to the outside), %d reused public addresses", c.OutsideDeliveryCount, c.ReusedAddressCount)
 	}
+	if c.BalancedConnectionCount > 0 {
+		description += fmt.Sprintf(", %d balanced connections (%d had to avoid a failed or draining backend)",
+			c.BalancedConnectionCount, c.AvoidingConnectionCount)
+	}
 	if c.NameQueryCount > 0 {
 		description += fmt.Sprintf(", %d DNS queries", c.NameQueryCount)
 	}

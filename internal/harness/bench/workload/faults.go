@@ -43,6 +43,8 @@ const (
 	FaultSlowDisk Keyword = "slow_disk"
 	// FaultFullDisk fails the target's writes with ENOSPC. A target that has exited is started afterwards.
 	FaultFullDisk Keyword = "full_disk"
+	// FaultFailChecks makes the VMs of hosts fail the health checks of load balancers.
+	FaultFailChecks Keyword = "fail_checks"
 	// FaultFence fences healthy hosts. After a quarter of the duration of any fence, their ports move to other hosts.
 	FaultFence Keyword = "fence"
 	// FaultFenceCutOff fences hosts that have a FaultCutControl for the duration, and so confirm only afterwards.
@@ -62,7 +64,7 @@ var (
 	// RestartFaultKinds lists the kinds that end with a start of the target.
 	RestartFaultKinds = []Keyword{FaultKill, FaultStop, FaultRollback, FaultWipe, FaultFullDisk}
 	// FaultKinds lists every kind of fault.
-	FaultKinds = append(slices.Clone(defaultFaultKinds), FaultSlowCPU, FaultSlowDisk, FaultFullDisk,
+	FaultKinds = append(slices.Clone(defaultFaultKinds), FaultSlowCPU, FaultSlowDisk, FaultFullDisk, FaultFailChecks,
 		FaultFence, FaultFenceCutOff, FaultFenceStopped)
 	// defaultFaultKinds are those of a generator that lists none.
 	defaultFaultKinds = []Keyword{
@@ -126,7 +128,7 @@ type TimedFault struct {
 // Faults of one generator do not overlap; those of different generators do.
 type RandomFaults struct {
 	Roles []Keyword `yaml:"roles"`
-	// Kinds defaults to every kind that applies to the role, except the slow and full ones and fences.
+	// Kinds defaults to every kind that applies to the role, except the slow and full ones, fail_checks and fences.
 	Kinds []Keyword `yaml:"kinds"`
 	// Count is the number of targets of each fault, at most all of the role; unset means 1.
 	Count Distribution `yaml:"count"`
@@ -144,7 +146,7 @@ func IsApplicable(kind, role Keyword) bool {
 		return role == RoleController || role == RoleHost
 	case FaultCutControl:
 		return role == RoleHost || role == RoleSimhost
-	case FaultCutDirect, FaultFence, FaultFenceCutOff, FaultFenceStopped:
+	case FaultCutDirect, FaultFailChecks, FaultFence, FaultFenceCutOff, FaultFenceStopped:
 		return role == RoleHost
 	case FaultSlowDisk, FaultFullDisk:
 		return role == RoleController || role == RoleSimhost

@@ -25,9 +25,9 @@ type Outside struct {
 	NATPorts     int `yaml:"nat_ports"`
 	NATBlockSize int `yaml:"nat_block_size"`
 	// ChangeRate is for all of these tenants together. Every change is awaited.
-	ChangeRate float64               `yaml:"change_rate"`
-	Mix        OutsideMix            `yaml:"mix"`
-	Traffic    []OutsideTrafficClass `yaml:"traffic"`
+	ChangeRate float64             `yaml:"change_rate"`
+	Mix        OutsideMix          `yaml:"mix"`
+	Traffic    []DrawnTrafficClass `yaml:"traffic"`
 }
 
 // OutsideMix holds the relative weights of the kinds of change.
@@ -42,7 +42,7 @@ type OutsideMix struct {
 	Move     float64 `yaml:"move"`
 }
 
-// Patterns of an OutsideTrafficClass, beside PatternForged, which is inbound from a private or public address of the tenant.
+// Patterns of an DrawnTrafficClass, beside PatternForged, which is inbound from a private or public address of the tenant.
 const (
 	PatternInbound  Keyword = "inbound"
 	PatternOutbound Keyword = "outbound"
@@ -55,8 +55,8 @@ const (
 	PatternFlood Keyword = "flood"
 )
 
-// OutsideTrafficClass is a constant number of flows from or to the outside. Its fields are those of TrafficClass.
-type OutsideTrafficClass struct {
+// DrawnTrafficClass is a constant number of flows that are drawn during the run. Its fields are those of TrafficClass.
+type DrawnTrafficClass struct {
 	Name             string        `yaml:"name"`
 	Pattern          Keyword       `yaml:"pattern"`
 	Protocol         Keyword       `yaml:"protocol"`
@@ -103,15 +103,23 @@ func (v *validator) checkOutside(w *Workload) {
 	mix := o.Mix
 	v.require(min(mix.Address, mix.Swap, mix.NAT, mix.Firewall, mix.Move) >= 0 && (o.ChangeRate == 0 || mix != OutsideMix{}),
 		"outside.mix", mix, "must have a positive weight, and no negative one")
+	v.checkDrawnTraffic(w, "outside", o.Traffic, nil,
+		PatternInbound, PatternOutbound, PatternNAT, PatternUnsolicited, PatternForged, PatternBetweenTenants, PatternFlood)
+}
+
+// checkDrawnTraffic checks the classes of section, whose names must differ from those of w.Traffic and earlier.
+func (v *validator) checkDrawnTraffic(w *Workload, section string, classes, earlier []DrawnTrafficClass, patterns ...Keyword) {
 	names := map[string]bool{}
 	for _, class := range w.Traffic {
 		names[class.Name] = true
 	}
-	for index, class := range o.Traffic {
-		field := fmt.Sprintf("outside.traffic[%d]", index)
+	for _, class := range earlier {
+		names[class.Name] = true
+	}
+	for index, class := range classes {
+		field := fmt.Sprintf("%s.traffic[%d]", section, index)
 		v.checkName(field+".name", class.Name, names)
-		v.checkKeyword(field+".pattern", class.Pattern,
-			PatternInbound, PatternOutbound, PatternNAT, PatternUnsolicited, PatternForged, PatternBetweenTenants, PatternFlood)
+		v.checkKeyword(field+".pattern", class.Pattern, patterns...)
 		if class.Protocol != "" {
 			v.checkKeyword(field+".protocol", class.Protocol, ProtocolUDP, ProtocolTCP)
 		}

@@ -82,6 +82,7 @@ func (w *Workload) Validate() error {
 	v.checkProbes(w.Probes)
 	v.checkFaults(w)
 	v.checkOutside(w)
+	v.checkLoadBalancers(w)
 	v.checkNameQueries(w.NameQueries)
 	v.checkTransientTenants(w.TransientTenants)
 	v.checkControllerChanges(w)

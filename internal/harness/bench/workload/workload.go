@@ -53,6 +53,8 @@ type Workload struct {
 	NameQueries NameQueries    `yaml:"name_queries,omitempty"`
 	// Outside is nil for a workload without public addresses.
 	Outside *Outside `yaml:"outside,omitempty"`
+	// LoadBalancers is nil for a workload without them.
+	LoadBalancers *LoadBalancers `yaml:"load_balancers,omitempty"`
 	// TransientTenants are created and deleted during the run.
 	TransientTenants []TransientTenants `yaml:"transient_tenants"`
 	// ControllerChanges add controllers to a local cluster, and remove them.

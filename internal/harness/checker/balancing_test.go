@@ -1,0 +1,106 @@
+package checker
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/harness/history"
+)
+
+// In each case db and spare are backends from version 2, and web sends TCP (flow 2) or UDP (flow 3) to their load balancer.
+func TestBalancedConnections(t *testing.T) {
+	const tcpFlowID, udpFlowID = 2, 3
+	spare := history.Endpoint{TenantID: acme, PortID: 4, Host: 3}
+	send := func(b *builder, flowID uint64, milliseconds int) history.Send {
+		b.sequence++
+		return b.addSend(history.Send{FlowID: flowID, Sender: web, Sequence: b.sequence}, milliseconds)
+	}
+	// exchange records a request for each receiver, 100 ms apart, and its reply.
+	exchange := func(b *builder, flowID uint64, milliseconds int, receivers ...history.Endpoint) {
+		for index, receiver := range receivers {
+			b.deliver(send(b, flowID, milliseconds+100*index), receiver, history.PathGateway)
+			reply := history.Send{FlowID: flowID, Sender: receiver, Sequence: b.sequence, Reply: true}
+			b.deliver(b.addSend(reply, milliseconds+100*index+1), web, history.PathGateway)
+		}
+	}
+	commit := func(b *builder, milliseconds int, changes ...change) {
+		b.write(acme, milliseconds, changes...)
+		for host := uint32(1); host <= 3; host++ {
+			b.report(host, milliseconds+10, b.versions[acme])
+		}
+		b.wait(milliseconds+20, b.versions[acme])
+	}
+	updateDB := func(tag string, isDraining bool) change {
+		return change{
+			operation: &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: &fathomv1.UpdatePort{Name: "db"}}},
+			port:      &fathomv1.Port{Addresses: []string{"10.0.0.11"}, Tags: []string{tag}, Draining: isDraining},
+		}
+	}
+	failHost := func(b *builder, host uint32, kind simv1.FaultKind) {
+		b.addFault(newHostFault(host, kind, simv1.Plane_PLANE_UNSPECIFIED), 10_000, 20_000)
+	}
+	const failedChecks, kill = simv1.FaultKind_FAULT_KIND_FAILED_CHECKS, simv1.FaultKind_FAULT_KIND_KILL
+	for name, testCase := range map[string]struct {
+		build           func(*builder)
+		expectedPromise Promise
+	}{
+		"any backend":     {func(b *builder) { exchange(b, tcpFlowID, 9000, db, db); exchange(b, udpFlowID, 9000, spare, spare) }, 0},
+		"changed backend": {func(b *builder) { exchange(b, tcpFlowID, 9000, db, db, spare) }, PromiseDelivery},
+		"changed by a drain": {func(b *builder) {
+			commit(b, 9150, updateDB("db", true))
+			exchange(b, udpFlowID, 9000, db, db, spare)
+		}, PromiseDelivery},
+		"changed by a removal": {func(b *builder) {
+			commit(b, 9150, updateDB("other", false))
+			exchange(b, udpFlowID, 9000, db, db, spare)
+		}, 0},
+		"request after a removal": {func(b *builder) {
+			commit(b, 9150, updateDB("other", false))
+			b.deliver(send(b, tcpFlowID, 9200), db, history.PathDirect)
+		}, PromiseEnforcement},
+		"opening after a drain":     {func(b *builder) { commit(b, 8000, updateDB("db", true)); exchange(b, tcpFlowID, 9000, db) }, PromiseEnforcement},
+		"opening during a failover": {func(b *builder) { failHost(b, 2, failedChecks); exchange(b, tcpFlowID, 12_900, db, db, db) }, 0},
+		"opening after a failover":  {func(b *builder) { failHost(b, 2, failedChecks); exchange(b, tcpFlowID, 13_100, db) }, PromiseDelivery},
+		"UDP after a failover":      {func(b *builder) { failHost(b, 2, failedChecks); exchange(b, udpFlowID, 12_850, db, db, db) }, PromiseDelivery},
+		"no healthy backend": {func(b *builder) {
+			failHost(b, 2, failedChecks)
+			failHost(b, 3, failedChecks)
+			exchange(b, tcpFlowID, 14_000, db)
+		}, 0},
+		"loss with failed checks":     {func(b *builder) { failHost(b, 2, failedChecks); send(b, tcpFlowID, 11_000) }, PromiseDelivery},
+		"loss during a host failover": {func(b *builder) { failHost(b, 2, kill); send(b, tcpFlowID, 12_900) }, 0},
+		"loss after a host failover":  {func(b *builder) { failHost(b, 2, kill); send(b, tcpFlowID, 13_100) }, PromiseDelivery},
+		"loss of another backend's connection": {func(b *builder) {
+			failHost(b, 2, kill)
+			exchange(b, tcpFlowID, 9000, spare)
+			send(b, tcpFlowID, 11_000)
+		}, PromiseDelivery},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBuilder(t)
+			spareCreation := createPort("spare", spare, "10.0.0.12")
+			spareCreation.operation.GetCreatePort().Tags = []string{"db"}
+			commit(b, 100, spareCreation, change{operation: &fathomv1.Operation{Kind: &fathomv1.Operation_CreateLoadBalancer{
+				CreateLoadBalancer: &fathomv1.LoadBalancer{
+					Name: "front", Address: "10.0.0.100", Protocol: "any", Passthrough: true, BackendTag: "db", HealthCheck: "tcp:80",
+				},
+			}}})
+			for flowID, protocol := range map[uint64]simv1.Protocol{tcpFlowID: simv1.Protocol_PROTOCOL_TCP, udpFlowID: simv1.Protocol_PROTOCOL_UDP} {
+				b.hosts[1].AddFlow(&simv1.Flow{
+					Id: flowID, Host: 1, PortId: web.PortID, SourceAddress: "10.0.0.10", DestinationAddress: "10.0.0.100",
+					Protocol: protocol, SourcePort: 40000, DestinationPort: 80, Echo: true, Handshake: flowID == tcpFlowID,
+				})
+			}
+			testCase.build(b)
+			expected := map[Promise]int64{}
+			if testCase.expectedPromise != 0 {
+				expected[testCase.expectedPromise] = 1
+			}
+			result := b.check()
+			require.Equal(t, expected, result.ViolationsByPromise, "%v", result.Violations)
+		})
+	}
+}
