@@ -20,6 +20,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Which samples a run is judged by](decisions/benchmark-verdict.md)
 - [Renewal, revocation and replacing the CA](decisions/certificates.md)
 - [Generating 150,000 changes a second](decisions/change-generator.md)
+- [80,000 changes per second on one machine](decisions/change-rate.md)
 - [The history format and the checker](decisions/checker.md)
 - [Checking an `in_force` that needs no host's report](decisions/checking-in-force.md)
 - [Checking public addresses, NAT and DNS under faults](decisions/checking-the-outside.md)

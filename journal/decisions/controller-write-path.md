@@ -84,3 +84,5 @@ The audit store orders an hour's entries by tenant, so its compactions grow with
 The controllers are no longer the first limit. With `fathom-bench load` and 2,000,000 ports, three of them saved 100,000/s at 23 / 78 ms, where release 4 saved at most 71,000. They saved 60,000/s, half of it in one tenant of 500,000 ports, at 7 / 25 ms.
 At 80,000 with every host connected, the feed's median delay was 36 ms to frontends and 1.5 to gateways, and a frontend's queue had a p99 of 284, although frontends used fewer cores than at 60,000. The feed and the
 event loops exclude each other there through the replica's lock, which is the next suspect. It was not isolated.
+
+[80,000 changes per second](change-rate.md) confirms that, and continues from here.
