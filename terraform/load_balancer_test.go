@@ -30,13 +30,17 @@ func TestLoadBalancerChangesInPlace(t *testing.T) {
 		t.Helper()
 		require.Regexp(t, pattern, w.runCommand("fathom load-balancer list --tenant acme"))
 	}
+	applyInPlace := func(configuration string) {
+		t.Helper()
+		require.Contains(t, w.applyConfiguration(configuration), "0 added, 2 changed, 0 destroyed")
+	}
 	w.applyConfiguration(formatBalancer(`ports = ["80"]`+"\n"+`health_check = "HTTP:80"`) + formatRoute(`next_hop = "drop"`))
 	requireFields(`10\.0\.0\.2 .* tcp +80 .* http:80/ `)
-	w.applyInPlace(formatBalancer(`address = "fd00::9"`+"\n"+`passthrough = true`) + formatRoute("next_hop_load_balancer = fathom_load_balancer.front.name"))
+	applyInPlace(formatBalancer(`address = "fd00::9"`+"\n"+`passthrough = true`) + formatRoute("next_hop_load_balancer = fathom_load_balancer.front.name"))
 	requireFields(`fd00::9 .* any `)
 	w.runCommand("tofu state rm fathom_load_balancer.front && tofu import fathom_load_balancer.front acme/front")
 	w.requireEmptyPlan()
-	w.applyInPlace(formatBalancer(`subnet = "subnet-1"`+"\n"+`passthrough = true`) + formatRoute(`next_hop = "drop"`))
+	applyInPlace(formatBalancer(`subnet = "subnet-1"`+"\n"+`passthrough = true`) + formatRoute(`next_hop = "drop"`))
 	requireFields(`10\.0\.0\.2 `)
 	w.applyConfiguration("")
 }
