@@ -45,6 +45,7 @@ func TestBalancerInputIsNormalizedOrRefused(t *testing.T) {
 		`"protocol": "any"`:                              "requires passthrough",
 		`"health_check": "tcp:80/path"`:                  "must be tcp:PORT or http:PORT/PATH",
 		`"health_check": "tcp:0"`:                        "must be tcp:PORT or http:PORT/PATH",
+		`"health_check": "http:80/%zz"`:                  "two hexadecimal digits",
 		`"health_check": "http:80/a\r\nHost: b"`:         "printable ASCII",
 		`"address": "10.0.0.5"`:                          "is in use by port target",
 		`"address": "10.0.0.1"`:                          "is reserved",

@@ -3,6 +3,7 @@ package input
 import (
 	"cmp"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -90,6 +91,9 @@ func parseHealthCheck(value string) (port uint16, path string, err error) {
 		return 0, "", NewInvalidError(field, value, "the path has more than %d characters", MaxHealthCheckPathLength)
 	case strings.ContainsFunc(path, func(character rune) bool { return character <= ' ' || character > '~' || character == '#' }):
 		return 0, "", NewInvalidError(field, value, "the path must be printable ASCII without spaces or '#'; percent-encode other characters")
+	}
+	if _, err := url.ParseRequestURI("/" + path); err != nil {
+		return 0, "", NewInvalidError(field, value, "each '%%' in the path must precede two hexadecimal digits")
 	}
 	return uint16(number), "/" + path, nil
 }

@@ -71,6 +71,10 @@ func TestBalancedConnectionsSurviveChangesAndCrashes(t *testing.T) {
 			requireEchoes(t, "the crash of a backend's agent", connections)
 			client.host.crashAndRestart()
 			requireEchoes(t, "the crash of the client's agent", connections)
+			second.moveTo(c.hosts[0])
+			requireEchoes(t, "the move of a backend", connections)
+			client.moveTo(c.hosts[1])
+			requireEchoes(t, "the move of the client", connections)
 
 			// No byte reaches a backend once its removal is in force.
 			first.setTags("none")
@@ -276,8 +280,12 @@ func TestKeepalivedMovesAVirtualIP(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "config"), []byte(config), 0o600))
 		member.startDaemon("keepalived --dont-fork --vrrp --use-file %[1]s/config --pid %[1]s/parent --vrrp_pid %[1]s/child", directory)
 	}
+	c.createBalancer("service-6", balancerIPv6, "--passthrough --health-check http:8080/")
+	pair[1].run("ip address add %s/128 dev lo", balancerIPv6)
 	client.waitForBackends(balancerIPv4, pair[0])
+	client.waitForBackends(balancerIPv6, pair[1])
 	c.waitForHealth("service", "unhealthy", pair[1])
+	c.waitForHealth("service-6", "healthy", pair[1])
 	require.NoError(t, c.Kill(c.ListNames(inventory.Controller, inventory.Frontend)...))
 	require.NoError(t, c.Kill(pair[0].host.Name))
 	client.waitForBackends(balancerIPv4, pair[1])
