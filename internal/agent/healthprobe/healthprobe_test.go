@@ -51,6 +51,7 @@ func TestHTTPResponses(t *testing.T) {
 		"error after hints":     {"HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 503 Busy\r\n\r\n", "", backendhealth.Status{Reason: backendhealth.BadHTTPStatus, HTTPStatus: 503}},
 		"endless body":          {"HTTP/1.1 200 OK\r\n\r\n", "data", passed},
 		"endless header":        {"HTTP/1.1 200 OK\r\n", "Name: value\r\n", invalid},
+		"oversized header":      {"HTTP/1.1 200 OK\r\n" + strings.Repeat("Name: value\r\n", 2000) + "\r\n", "", invalid},
 		"endless informational": {"", "HTTP/1.1 100 Continue\r\n\r\n", invalid},
 		"other protocol":        {"SSH-2.0-server\r\n", "", invalid},
 		"closed":                {"", "", invalid},
