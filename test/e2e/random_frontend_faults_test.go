@@ -149,21 +149,42 @@ func (o *randomOperations) drawSuspension() {
 		o.addFault(key, 20*time.Second, o.dropPackets(staleName, dialedInput))
 	case draw < 36:
 		o.cutOffFlowEnds()
-	case draw < 39:
-		o.separateServerFromHosts()
-	case draw < 41:
+	case draw < 38:
 		o.interruptServers(simv1.FaultKind_FAULT_KIND_GRACEFUL_STOP, o.Stop, o.Start, name)
-	case draw < 42:
+	case draw < 39:
 		o.interruptServers(simv1.FaultKind_FAULT_KIND_KILL, o.Kill, o.Start, name)
+	case draw < 43:
+		o.cutGatewayFromHosts(name, "ip saddr $process ip daddr %s")
 	case draw < 46:
-		if _, isFaulty := o.faults["path to "+name]; !isFaulty {
-			o.logStep("dropping the packets from %s to simhost-2", name)
-			o.addFault("path to "+name, 6*time.Second,
-				o.dropPackets(name, fmt.Sprint("ip saddr $process ip daddr ", o.getProcess("simhost-2").IP)))
-		}
+		o.cutGatewayFromHosts(name, "ip saddr $process ip daddr %[1]s", "ip daddr $process ip saddr %[1]s")
 	case draw < 49:
 		o.interruptServers(simv1.FaultKind_FAULT_KIND_PAUSE, o.Pause, o.Resume, o.drawServer(inventory.Frontend))
 	}
+}
+
+// cutGatewayFromHosts drops the packets that match any of formats, whose argument is the address of one simulator.
+func (o *randomOperations) cutGatewayFromHosts(name string, formats ...string) {
+	if _, isFaulty := o.faults["path to "+name]; isFaulty {
+		return
+	}
+	var expressions []string
+	simulator := o.getProcess(o.drawServer(inventory.Simhost))
+	for _, format := range formats {
+		expressions = append(expressions, fmt.Sprintf(format, simulator.IP))
+	}
+	o.logStep("dropping the packets of %s that match %q", name, expressions)
+	// dropPackets declares a cut from all roles, which the control plane would announce.
+	fault := &simv1.Fault{
+		Kind: simv1.FaultKind_FAULT_KIND_PARTITION, Role: simv1.Role_ROLE_GATEWAY, Targets: []string{name},
+		PeerRoles: []simv1.Role{simv1.Role_ROLE_SIMHOST}, StartTime: history.Now(),
+	}
+	o.recording.AddFault(fault)
+	heal := o.dropPackets(name, expressions...)
+	o.addFault("path to "+name, 6*time.Second, func() {
+		heal()
+		fault.EndTime = history.Now()
+		o.recording.AddFault(fault)
+	})
 }
 
 func (o *randomOperations) drawRestart() {
