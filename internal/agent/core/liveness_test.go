@@ -168,6 +168,25 @@ func TestFlowLeavesADeadPeerSoonWithoutAFrontend(t *testing.T) {
 	require.Less(t, u.measureOutage(1), 2*time.Second)
 }
 
+func TestConnectionLeavesTheDirectPathToADeadBackendSoon(t *testing.T) {
+	u := newTestUnderlay(t)
+	front := server
+	front.Address = balancerSocket.Addr()
+	rule := client.BuildRule(front, serverHostAddress, true)
+	rule.Key.BackendPortId = server.ID
+	u.clientHost.applyRules(rule)
+	u.serverHost.applyRules(front.BuildRule(client, clientHostAddress, false))
+	u.deliverDatagrams()
+	u.clientHost.send(client, buildSegment(clientSocket, balancerSocket, packet.TCPSyn))
+	u.clientHost.receiveAnswerOfBackend(server.ID, 11)
+	u.isLost = func(datagram transit) bool { return datagram.destination == serverHostAddress }
+	for range 200 {
+		u.clientHost.send(client, buildSegment(clientSocket, balancerSocket, packet.TCPAck))
+		u.runFlows(10*time.Millisecond, time.Second, 0)
+	}
+	require.Equal(t, []core.Path{core.PathDirect, core.PathGateway}, u.clientHost.pathChanges)
+}
+
 func TestReplayedConfirmationsDoNotKeepADirectPathInUse(t *testing.T) {
 	u := newOffloadedUnderlay(t)
 	var captured []transit

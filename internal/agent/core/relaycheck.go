@@ -19,9 +19,10 @@ const (
 	// through all pairs of gateways. It also selects the next subpath.
 	relayHashStep = 1<<30 + 1
 	// Without that evidence a flow falls back after between one and two times maxSilence. Without a frontend the limit
-	// is maxSilenceWhileStale, because the peer's host may be dead, and only the gateways know where its VM went.
-	maxSilence           = 5 * time.Second
-	maxSilenceWhileStale = 750 * time.Millisecond
+	// is maxSilenceWithAlternative, because the peer's host may be dead, and only the gateways know where its VM went.
+	// That also applies to a backend of a load balancer, because the gateways can move its flows to another one.
+	maxSilence                = 5 * time.Second
+	maxSilenceWithAlternative = 750 * time.Millisecond
 )
 
 // relayProbeBackoff spaces unanswered probes through the gateways.
@@ -66,8 +67,8 @@ func (ps *pathSelector) reviewSilence(now Time, p *port, rule *directRule, outpu
 
 func (ps *pathSelector) getSilenceLimit(now Time, rule *directRule) time.Duration {
 	limit := maxSilence
-	if now >= ps.gateways.currentUntil {
-		limit = maxSilenceWhileStale
+	if now >= ps.gateways.currentUntil || rule.key.backendPortID != 0 {
+		limit = maxSilenceWithAlternative
 	}
 	jitter := time.Duration(makeRequestToken(rule.relay.silentSince, rule.peerAddress)) * time.Millisecond
 	return limit + jitter%limit
