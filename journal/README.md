@@ -105,7 +105,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A write that no voter records has an unknown outcome](decisions/unrecorded-writes.md)
 - [The version interval](decisions/version-interval.md)
 - [Many waits of one large tenant](decisions/waits-of-large-tenants.md)
-- [Waits past stalled servers: designed, not built](decisions/waits-past-stalled-servers.md)
+- [Waits past stalled servers](decisions/waits-past-stalled-servers.md)
 - [Keeping former configurations from serving](decisions/witnesses.md)
 - [The collapse under overload was in the client](decisions/write-collapse.md)
 - [One limit on writes](decisions/write-limit.md)

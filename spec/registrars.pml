@@ -8,7 +8,8 @@
  *
  * Bounds: MAX_MOVES (new sessions and agent restarts), MAX_DROPS (of frontend 0's registrars, which it may then choose again).
  * Variants: SHARED_FRONTEND (both hosts start on frontend 0), SAME_HOST (both ends are on host 0), CHANGED_PORT (version 1 also
- * changes a port of host 0), DELAYED_HELLO, RESTART (of frontend 2), REMOVAL (of frontend 2, which keeps running).
+ * changes a port of host 0), DELAYED_HELLO, RESTART (of frontend 2), REMOVAL (of frontend 2, which keeps running),
+ * RESET (shard 0 voids frontend 0's earlier clearances).
  * Each MUTATION_* removes one condition. Each WITNESS_* asserts that a useful in_force is unreachable.
  */
 #ifndef MAX_DROPS
@@ -45,8 +46,8 @@ Frontend frontends[6];
 Host hosts[2];
 Session hello; /* Of host 0, in flight to frontend 0 unless number is 0. */
 byte moveCount, dropCount;
-/* List 1 names the new process of frontend 2, or omits that frontend. */
-bit isCommitted, listIndex, hasReadList, awaitedListIndex, isInForce, isUnverified, hasStalePeerStart;
+/* List 1 names the new process of frontend 2, omits that frontend, or has the reset. */
+bit isCommitted, listIndex, dropListIndex, hasReadList, awaitedListIndex, isInForce, isUnverified, hasStalePeerStart;
 hidden byte i, j, isPending, listsPeer[2], latestNumber;
 
 inline clearSession(target) { target.number = 0; target.sequence = 0; target.mayHoldRule = 0; target.isFollowed = 0; target.lacksPort = 0 }
@@ -73,7 +74,9 @@ inline sampleFrontend(f) {
   }; skip
 }
 
-#ifdef REMOVAL
+#if defined(RESET)
+#define IS_COUNTED(r) 1
+#elif defined(REMOVAL)
 #define IS_COUNTED(r) (r < 2 || !awaitedListIndex)
 #else
 #define IS_COUNTED(r) (r < 2 || SAMPLE(r).process == awaitedListIndex)
@@ -190,17 +193,20 @@ proctype RunSession(byte f; byte h) {
 #define REGISTER(r) \
   :: d_step { f < 2 && !frontends[f].version && frontends[f].confirmedSequence < frontends[f].sequence && MAY_ANSWER(r) && HAS_BARRIER(r) -> \
        frontends[r].receivedSequences[f] = frontends[f].sequence; frontends[f].confirmedSequence = frontends[f].sequence }
+#if defined(MUTATION_READ_WITHOUT_RESET)
+#define HAS_RESET 1
+#elif defined(MUTATION_RESET_BEFORE_DROP)
+#define HAS_RESET frontends[0].listIndex
+#else
+#define HAS_RESET (frontends[0].listIndex > dropListIndex)
+#endif
 #if defined(MUTATION_DROP_WITHOUT_ANSWER)
 #define IS_DROP_CONFIRMED 1
 #elif defined(MUTATION_DROP_WITHOUT_READ)
-#define IS_DROP_CONFIRMED (frontends[0].confirmedSequence >= frontends[0].dropSequence || frontends[0].listIndex)
-#elif defined(MUTATION_READ_WITHOUT_REMOVAL)
-#define IS_DROP_CONFIRMED (frontends[0].confirmedSequence >= frontends[0].dropSequence || !isCommitted)
-#elif defined(REMOVAL)
-/* A linearizable read leaves the frontend at version 0 only before the commit. */
-#define IS_DROP_CONFIRMED (frontends[0].confirmedSequence >= frontends[0].dropSequence || frontends[0].listIndex && !isCommitted)
+#define IS_DROP_CONFIRMED (frontends[0].confirmedSequence >= frontends[0].dropSequence || HAS_RESET)
 #else
-#define IS_DROP_CONFIRMED (frontends[0].confirmedSequence >= frontends[0].dropSequence)
+/* A linearizable read leaves the frontend at version 0 only before the commit. */
+#define IS_DROP_CONFIRMED (frontends[0].confirmedSequence >= frontends[0].dropSequence || HAS_RESET && !isCommitted)
 #endif
 #ifdef MUTATION_BARRIER_WITH_REGISTRARS
 #define MAY_ANSWER_PEER 1
@@ -216,7 +222,8 @@ proctype RunFrontend(byte f) {
   REGISTER(1 - f % 2)
   REGISTER(2)
   :: d_step { f == 0 && dropCount < MAX_DROPS && frontends[0].hasRegistrars ->
-       dropCount++; frontends[0].hasRegistrars = 0; frontends[0].sequence++; frontends[0].dropSequence = frontends[0].sequence }
+       dropCount++; frontends[0].hasRegistrars = 0; frontends[0].sequence++; frontends[0].dropSequence = frontends[0].sequence;
+       dropListIndex = frontends[0].listIndex }
   :: d_step { f == 0 && frontends[0].dropSequence && IS_DROP_CONFIRMED -> frontends[0].dropSequence = 0; frontends[0].needsAnswer = 0 }
   :: d_step { f == 0 && !frontends[0].needsAnswer ->
        frontends[0].hasRegistrars = 1; frontends[0].needsAnswer = 1; frontends[0].confirmedSequence = frontends[0].sequence }
@@ -252,7 +259,7 @@ init {
        frontends[2].process = 1; isUnverified = 1; frontends[2].version = 0; frontends[2].receivedSequences[0] = 0; frontends[2].receivedSequences[1] = 0 }
   :: d_step { frontends[2].process && !listIndex -> listIndex = 1 }
   :: d_step { isUnverified && listIndex -> isUnverified = 0; frontends[2].version = isCommitted }
-#elif defined(REMOVAL)
+#elif defined(REMOVAL) || defined(RESET)
   :: d_step { !listIndex -> listIndex = 1 }
 #endif
   :: d_step { hasReadList && !isInForce -> evaluateWait() }

@@ -270,6 +270,7 @@ func (s *server) getMemberInfo() *feedv1.MemberInfo {
 	info.SessionCount = uint32(s.core.GetSessionCount())
 	info.Zone = s.zone
 	info.IsSlow = s.core.IsSlow()
+	info.RequiredResetIndex = s.core.GetRequiredResetIndex()
 	info.StallPercent = s.core.GetStallPercent()
 	return info
 }

@@ -51,8 +51,13 @@ func (l *ServerList) IsStopped(server *statev1.ListedServer) bool {
 	return server.GetStopIndex() > l.PeerStartIndex
 }
 
-// GetProcessIndex returns the last entry that has done more than to suspend gateways or to return them.
+// GetProcessIndex returns the last entry that has done more than to suspend or return gateways, or to reset frontends.
 func (l *ServerList) GetProcessIndex() uint64 { return cmp.Or(l.ProcessIndex, l.Index) }
+
+// GetResetIndex returns the index of shard 0 that a clearance of the frontend with name must have, for a wait to skip that.
+func (l *ServerList) GetResetIndex(name string) uint64 {
+	return max(l.GetProcessIndex(), l.Find(RoleFrontend, name).GetResetIndex())
+}
 
 // IsSuspended reports whether hosts must omit the gateway with name from their pools.
 func (l *ServerList) IsSuspended(name string) bool {

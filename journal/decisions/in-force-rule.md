@@ -73,8 +73,7 @@ The steady flow also found a gap in the oracle. After both hosts had lost a conn
 
 ## What stands in the way of more
 
-- **A wait follows the slowest listed frontend.** Both hosts of a rule may be on it, and no other server can know that they are not. Letting a frontend without hosts retire would need an entry in shard 0 for
-  each return, and helps only if hosts leave slow frontends altogether.
+- **A wait followed the slowest listed server.** It now [skips most stalled ones](waits-past-stalled-servers.md).
 - **A wait follows the slowest host with an earlier change of the tenant,** for up to 0.5 s if that removes a port, and without a limit if it adds one. With 0.9% of slow hosts, the median of a tenant with 500 changes/s was 200 ms.
   Packets would be safe without this, but a caller that waits only for its last version relies on its earlier ports.
 - **An answer without `in_force` names every host that lacks a claim,** so a blocked wait still costs a lookup per host.

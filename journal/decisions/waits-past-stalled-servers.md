@@ -1,8 +1,8 @@
-# Waits past stalled servers: designed, not built
+# Waits past stalled servers
 
 ## The problem
 
-[A wait](in-force-rule.md) needs every listed server. Two runs had 200,000 hosts, 45 frontends and 14 gateways on 174 shared machines. Times are ms.
+[A wait](in-force-rule.md) needed every listed server. Two runs had 200,000 hosts, 45 frontends and 14 gateways on 174 shared machines. Times are ms.
 
 | Run | Write, p50 | In force, p50 | In force, p99 (required: 200; goal: 60) |
 |---|---:|---:|---|
@@ -15,7 +15,7 @@ That frontend was marked slow, and ended run 1 without a direct rule and run 2 w
 
 ## What the two runs show
 
-Only totals, logs and final counters were kept, so no single wait or packet can be traced. None of the fixes is built.
+Only totals, logs and final counters were kept, so no single wait or packet can be traced. The last column has what was proposed then.
 
 | Symptom | Measured | Inferred or guessed | Fix |
 |---|---|---|---|
@@ -39,85 +39,82 @@ A stalled frontend can resume after the answer, and install a stale rule at both
 | Register each rule with the host's standby | A host can choose any two frontends unnoticed, so only one zone may be missing. Up to 2.4% of the hosts had no standby. It also changes the agents. |
 | Register in the tenant's log | The simplest, and a wait needs no frontend. But offload would need a quorum. |
 | Register with a gateway | Waits need those anyway. But a gateway's crash would make a baseline, and a silent zone has gateways too. |
-| **Register with a fixed frontend of another zone** | Chosen. Agents do not change. |
+| Register with any gateway, and keep only a counter there | No registrars to choose, and no baseline after all: a gateway's restart changes the list, which forces a fresh clearance. But with all gateways down, no frontend could prove that it was not skipped. |
+| Register each rule with fixed frontends of other zones, which publish it | The first design, at commit e5284a40 with its model. It needs releases, a table and its handover at each registrar, registrars in the list, and a new rule for superseding sessions. |
+| **Publish rules in the frontend's own clearance, and register only a counter** | Chosen. A registrar keeps one number per frontend, and the controller sees one consistent instant of each frontend. |
 
-## The rule
+## Registrars
 
-The server list gives each frontend two **registrars**: frontends in two other zones. A **registration** is a listed rule that is published in advance: (frontend process, host, session, tenant, peer host).
+[docs/server-list.md](../../docs/server-list.md#skipped-frontends) has the behavior, and `spec/registrars.pml` the protocol.
 
-1. Before a frontend sends a session a rule, either registrar must have its registration. The answer has the registrar's position, the **barrier**. The frontend reaches it, and only then resolves the rule.
-2. It releases a registration once the host has acknowledged the withdrawal, or the session is superseded. A closed or forgotten session keeps its registrations.
-3. A session whose `Hello` has rules supersedes no other until those are registered again, and the host holds only rules that are exact at the barrier and at the frontend's position at the `Hello`.
-4. A registrar publishes its registrations with its clearance. After its restart it represents a frontend only once that has sent all of them again.
-5. **A wait needs each frontend, or else both of its registrars.** It treats every registration of a missing frontend as a listed, stale rule. The test for stale pairs is unchanged.
-6. A missing frontend's last clearance still shows who is tracked, and which ports were acknowledged. Each host with a later change of the tenant's ports needs a claim, or a session on a frontend that is clear.
-   A removal is awaited for 0.5 s, as today.
+1. A session's record names the tenant and peer of each rule that its host may hold or may be sent. Each addition raises the frontend's **sequence**.
+2. The frontend sends such a rule only after one of two registrars has that sequence, and the replica has reached that registrar's position in the tenant's shard.
+3. A wait skips the frontend if both registrars have the version, and neither has a higher sequence than the frontend's last clearance. It takes each named rule as stale, and each later port change as unacknowledged.
 
-A registration either precedes the registrar's clearance, and the wait sees it, or follows it, and its barrier is at or above the version. So `in_force` keeps its meaning.
+A registration either precedes the registrar's clearance, and the wait sees that it lacks one, or follows it, and its answer is at or above the version. The price of the counter is a window of about a millisecond
+per rule, in which a stall leaves the frontend unskippable. A frontend that has the version, but an exception for the tenant, is skipped in the same way without any registrar.
 
-Any frontends may be missing, as long as none is missing together with one of its registrars. That includes a whole zone. Registrars never resolve a rule, so a missing frontend still blocks two kinds of tenant, until the hosts
-move, which they do after 0.3 to 0.5 s:
-
-- One with a rule whose two ends are both missing. With random placement that is 0.6 of the 1,300 offloaded flows for one frontend, and a ninth of them for a zone.
-- One with a changed port there. The largest tenant changes about 12 a second on each frontend, so it still follows most stalls, though not an emptied frontend. To remove that, the host must save a hinted port and
-  acknowledge it to the standby, at one more datagram per change. That step is not modelled: a [provisional port](standby-hints.md) is safe today because it is never saved.
+| Question | Options | Choice |
+|---|---|---|
+| Who chooses registrars | In the list, each change needs an entry and a barrier. | The frontend, which names them in its clearance. Dropping them is one more registration, and choosing new ones is free. |
+| A registrar's restart | Mark it incomplete until each frontend has sent everything again. | Nothing. The restart changes the list, and a skipped frontend's clearance must be from after that. |
+| A start from a skipped frontend | The starting server asks two peers. | The frontend refuses until it has dropped its registrars, so the start is unchanged. All drop them in an outage. |
+| A changed port on a skipped frontend | The host saves a hinted port and acknowledges it to the standby. That also needs hinted removals, handoffs and changes, and a merge with the stalled session's later updates. | The host moves to its standby, without the probe's timeout. No new safety argument, and the same request resolves a rule with both ends there. |
+| Offload latency | Overlap the registration with the first rule. The wait would then see only one end of a pair. | Not overlapped. On one machine the median rose by about 0.5 ms, of 50. Between machines each end took 3 ms from the report to the rule. |
 
 ## Gateways: no rule can skip one
 
 Let gateway G and the hosts of a flow be silent. The controller cannot tell a pause from a partition in which they forward together, which [autonomy](../../docs/guarantees.md) requires without a time limit and with one gateway.
-So a wait must hear from G or from one of the hosts. Leases, or two gateways per verdict, would break that promise.
+So a wait must hear from G or from one of the hosts. But the hosts' answer need not be about the version, and can be given once per stall: they acknowledge a pool without G.
 
-But the hosts' answer need not be about the version. It can be given once per stall, instead of once per wait:
-
-1. Shard 0 **suspends** a gateway that is slow or silent. Hosts omit it from their pools, save that, and acknowledge.
-2. A wait that finds G suspended, in a read that follows the commit, passes a host without G if the host has acknowledged the suspension. Other hosts need a claim, or G.
-3. G returns in two entries. From the first, waits need it again. It then reads all shards linearizably, and the second entry returns it to the pools.
-
-Unlike a removal this makes no baseline: a dead host blocks its tenants only while G is really behind. Until the acknowledgements arrive, about a tick, waits use claims as today. A gateway must raise a packet's version
-before it passes it to a peer. An uplink cannot be suspended, since the outside has no pool. A host that is cut off during a suspension knows fewer gateways, so suspend at most one zone's.
-
-## The price in autonomy
-
-- **A start without a quorum needs two peers.** [Today's](server-list.md) needs one, because every server has all that a wait relied on. A skipped one does not. The new start needs a frontend and one of its registrars, or
-  gateways of two zones. Suspended gateways must therefore all be in one zone. This weakens a documented promise.
-- A frontend that reaches neither registrar offloads no new flow. One without registrars, in a small cluster, works and is awaited as today.
-
-## Changes and cost
-
-| Package | Change |
+| Option | Assessment |
 |---|---|
-| `model` (`servers.go`) | Registrars and suspensions, behind a feature version. A new registrar counts once it is complete. |
-| `replication/link` | Register, release and the barrier, between frontends; registrations in `Clearance`; two peers for a start. A skipped server cannot confirm the list, so its confirmation must not be needed. |
-| `frontend/core` | A registration state before `rules.go` resolves; rule 3 in `sessionorder.go`; the registrar's table; its handover; suspensions in `gatewaypool.go` and `baseline.go` |
-| `controller/clearance` | `CheckFrontends` accepts registrars; an index of registrations by tenant; an index of the hosts that have not acknowledged a suspension |
-| `controller/machine`, `controller/waits` | The hosts of recent port changes, beside `RecentVersions`. If that history is too short, or a subnet has changed, the wait needs every frontend. |
+| Leases, or two gateways per verdict | They break that promise for every gateway. |
+| A slow gateway records a stop, and returns as a new process | Modelled already, and no host acknowledges anything. But it drops packets, and a silent gateway cannot do it. |
+| Remove it | The baseline untracks every dead host for good. |
+| Faster ticks while a gateway is late | 2.5 times the hosts' work, and a paused host still blocks. Not built. |
+| **Suspend it: a removal without a baseline** | Chosen. Hosts acknowledge it like a baseline, but those that have not are only awaited while G is really behind. `spec/suspension.pml` has the return in two entries. |
 
-| Per | Cost, computed |
-|---|---|
-| Offload | At each end, one round trip between zones, sent to both registrars, and later a release. The ends are sequential, so about 6 ms are added to 62. Run 1 installed 160 rules a second: under 1,000 messages a second, and 3,200 records in the clearances to five controllers. |
-| Change | No message, and about 24 bytes at each controller per changed port, for a few seconds. A re-resolved rule keeps its registration. |
-| Wait | One lookup per missing frontend, and one per port change that it lacks |
-| Suspension | Three log entries, and two saved pool updates per host. That suits stalls that repeat for minutes, and a silent zone. |
+A silent zone's frontends cannot confirm the entry that suspends its gateways, and a wait needed every server's confirmation of the list. So the list distinguishes entries that change a process from those that do not.
+Such a frontend has not saved the suspension either, and its next process could start from G. That process can serve only hosts that lack the suspension, and is unverified again when it learns of it.
 
-The gain is a guess. With independent delays, the frontends' part of the median falls from the p98.5 of a round trip to its p91, and that of the p99 from p99.98 to p99. The slowest gateway then decides: about 35 at the median,
-and 150 to 250 at p99. The goal of 60 is out of reach on these machines, where the write alone has a p99 of 48. Build registrars first, since frontends made the tail of run 1. A silent zone needs both parts.
+The price is autonomy: no server starts from a suspended gateway, and a host that is cut off meanwhile does not know it. Hence the limits of a third of the pool, and of two or three remaining gateways.
 
-## The model
+## Results
 
-[waits-past-stalled-servers.pml](waits-past-stalled-servers.pml) has three frontends, two hosts and two versions. Spin searched all states of each configuration, and found no false `in_force`.
+Times are ms. `stalled-frontends.yaml --scale 0.05` on 32 cores that lost time to other guests, three alternating pairs, at commits c30d10cb and 2377b91b. All passed.
 
-| Configuration | States |
-|---|---:|
-| Hosts on two frontends, or on one; one move | 9.0 and 8.5 million |
-| Hosts on two frontends; a registrar's restart | 379,000 |
-| Both ends on one host; two moves and a registrar's restart | 13.2 million |
-| Both ends on one host; two moves and a changed port | 6.4 million |
-| A suspended gateway, with two hosts or one | 30,000 and 1,100 |
+| | Every frontend | Registrars and moves |
+|---|---|---|
+| In force, p50 | 111, 119, 138 | 12.6, 10.3, 11.9 |
+| In force, p99 | 1,220, 1,376, 1,352 | 554, 176, 182 |
+| The same, largest tenant | 1,030, 1,405, 1,298 | 606, 54, 230 |
+| Offload, p50 | 50.1, 50.8, 50.3 | 51.3, 50.4, 50.8 |
+| Hosts asked to move; all moves | 0; 1,833 to 2,059 | 140, 50, 74; 1,925 to 2,183 |
+| Cores of controllers; frontends | 1.70 to 1.80; 1.62 to 1.74 | 1.74 to 1.82; 1.54 to 1.58 |
 
-Each of its 18 mutations gives a violation. Two witnesses show that a wait can end while a frontend or the gateway is stale, without any claim. A search with three moves did not finish in 100 s.
+Skipping and the moves were not measured apart. In a traced run, each wait of over 130 ms was blocked by a changed port on a host that did not move, probably because its standby was the other stalled frontend.
 
-My first rule 3 had only the registrar's barrier, and the model refuted it (`MUTATION_BARRIER_OF_REGISTRAR_ONLY`). A host carries a stale rule to a frontend that has already published, a stale registrar accepts it, and the
-former frontend releases its registration. The wait then sees the rule nowhere.
+At 200,000 hosts, with registrars and without suspension (commit f0a781bd), two invalid runs had a median of 13% stolen CPU time. The last frontend had a change after 41 (p50) and 362 (p99), and the last gateway after 15 and 160.
+Small tenants' waits took 68 and 442, of which the write took 19 and 291. 96 waits reached the timeout of 5 s. All the hosts that they named were on one simulator, whose boots stayed unacknowledged for up to 7.4 s.
+With a silent zone 106 did. The last hosts left its frontends 4 to 6 s after the fault, which is the likely cause; no history was kept.
 
-Not modelled: the two parts together, agent restarts and delayed Hellos, baselines, epochs, changes of registrars, passes between gateways, and the races of a start from two peers.
-`spec/in_force.pml` and `spec/servers.pml` must cover those before this is built.
+## Checks
+
+`TestRegistrarHistories` and `TestSuspensionHistories` drive the production code through scripted faults, and the former also through delayed Hellos, agent restarts and baselines. With `TestWaitHistories` they catch 27 mutants.
+Spin finds a violation for each of 24 mutations. One condition has only a unit test: a registrar must have confirmed the suspension. The simulated feed never delivers a tenant's change before shard 0. Neither check has epochs.
+
+## What failed
+
+- **Dropping registrars after 1 s of staleness,** meant for outages. A starved frontend would have done that, and then held every wait up. Now a registrar must be stale too.
+- **Replacing failed registrars only after their removal.** `silent-zone.yaml` pauses two random frontends. In one run a third had just those two, and withdrew 620 rules in 20 s. It now asks shard 0 for a
+  reset, which voids its earlier clearances, and then reads all shards. That replaced the rule for removals.
+- **A detour reset the packet's version,** and its peer decided again. That peer could be suspended and stale. The first design had named this, and it was lost in the second. A review found it; neither check has detours through a stale peer.
+- A rule that waited for its registration outlived its tenant's work queue, and the next task of a small tenant dereferenced that. Seed 181 found it.
+
+## What stands in the way of more
+
+- **A host with an unacknowledged port blocks its tenant's later versions.** That is the meaning of `in_force`, and busy tenants follow the slowest machine for it.
+- **A host that has not left a silent zone blocks its tenants,** since it may be forwarding with a silent gateway. The first seconds of a zone's loss depend on the slowest failover.
+- **The median follows the slowest of the gateways that are merely noisy.** Immediate acknowledgements to every controller would save about one request of a few ms, at 14,000 messages/s each. Not built.
+- A gateway's first two stalls, and every stall in a pool of three, still cost a tick. A process's start or stop needs every frontend's confirmation, so a restart during a zone's loss ends the skipping.

@@ -64,3 +64,11 @@ func TestServersStartFromOneFrontendAfterAnOutageHasBegun(t *testing.T) {
 	s.startFlow(s.newServerFlow(443)).waitForPath(s.server, history.PathGateway)
 	restartControllers()
 }
+
+func TestFrontendOffloadsAgainAfterBothRegistrarsHaveFailed(t *testing.T) {
+	c := startCluster(t, devcluster.Size{Frontends: 3})
+	frontends := c.ListNames(inventory.Frontend)
+	c.waitForRegistrars(2, frontends[0])
+	c.kill(frontends[1:]...)
+	c.createTenant("alone", c.newPlacement(0, directPath)).openConnection(80)
+}

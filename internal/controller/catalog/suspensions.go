@@ -14,14 +14,20 @@ import (
 	"fathom.example/fathom/internal/model"
 )
 
-// applySuspensions must follow the other parts of command.
+// applySuspensions applies the parts of command that a skipped frontend need not confirm. It must follow the others.
 func (e *serverListEdit) applySuspensions(command *commandv1.ServerListCommand) {
 	e.hasProcessChange = len(e.edited) > 0
 	if !e.list.IsActive() {
 		return
 	}
 	for _, listed := range e.list.Servers {
-		if listed.Role != model.RoleGateway || e.isEdited(listed) {
+		if e.isEdited(listed) {
+			continue
+		}
+		if listed.Role == model.RoleFrontend {
+			if slices.Contains(command.GetResetFrontends(), listed.Name) {
+				e.editServer(listed).ResetIndex = e.change.Index
+			}
 			continue
 		}
 		hasReturned := func(returned *statev1.ListedServer) bool {
@@ -31,18 +37,19 @@ func (e *serverListEdit) applySuspensions(command *commandv1.ServerListCommand) 
 		switch isSkipped := model.IsSkipped(listed); {
 		case !isSkipped && slices.Contains(command.GetSuspendedGateways(), listed.Name):
 			e.hasSuspension = true
-			e.putSuspension(listed, &statev1.Suspension{})
+			e.editServer(listed).Suspension = &statev1.Suspension{}
 		case isSkipped && slices.Contains(command.GetReturningGateways(), listed.Name):
-			e.putSuspension(listed, &statev1.Suspension{ReturnIndex: e.change.Index})
+			e.editServer(listed).Suspension = &statev1.Suspension{ReturnIndex: e.change.Index}
 		case listed.Suspension.GetReturnIndex() != 0 && slices.ContainsFunc(command.GetReturnedGateways(), hasReturned):
-			e.putSuspension(listed, nil)
+			e.editServer(listed).Suspension = nil
 		}
 	}
 }
 
-func (e *serverListEdit) putSuspension(listed *statev1.ListedServer, suspension *statev1.Suspension) {
+// editServer returns the copy of listed that the entry puts.
+func (e *serverListEdit) editServer(listed *statev1.ListedServer) *statev1.ListedServer {
 	server := listed.CloneVT()
-	server.Suspension = suspension
 	e.edited[[2]string{server.Role, server.Name}] = true
 	e.change.PutServers = append(e.change.PutServers, server)
+	return server
 }

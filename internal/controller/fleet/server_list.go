@@ -136,6 +136,10 @@ func (p *serverListPlanner) planCommand(now time.Time, observed serverObservatio
 		}
 		runningCount++
 		p.heardAt[[2]string{string(report.Identity.Role), report.Identity.Name}] = now
+		if name := report.Identity.Name; report.Listing.GetEpoch() == observed.epoch && report.RequiredResetIndex > observed.list.GetResetIndex(name) &&
+			observed.isLeader {
+			command.ResetFrontends = append(command.ResetFrontends, name)
+		}
 		if request := report.Listing.GetRequest(); request.GetServer() != nil && request.Epoch == observed.epoch {
 			request = request.CloneVT()
 			request.Server.Role, request.Server.Name = string(report.Identity.Role), report.Identity.Name

@@ -28,6 +28,8 @@ const (
 	outageStaleness = time.Second
 	// maxUnsuitableDuration lets a registrar stall without being replaced. Every wait needs the frontend during a replacement.
 	maxUnsuitableDuration = time.Second
+	// dropTimeout is how long a frontend waits for its registrars to confirm a drop, before it asks shard 0 for a reset.
+	dropTimeout = 500 * time.Millisecond
 	// peerBarrierRetention is the time without registrars after a peer's request for a barrier, which outlasts its retries.
 	peerBarrierRetention = 10 * time.Second
 	// maxUnreachedAnswerCount bounds the answers whose positions a lagging replica has yet to reach.
@@ -49,7 +51,11 @@ type registrarSet struct {
 	// dropSequence, unless it is 0, is that of the first clearance without names. An earlier clearance may still count at a
 	// controller, so names stays until that sequence is confirmed for every shard.
 	dropSequence uint64
-	// dropBarrier, unless it is 0, is a linearizable read that replaces that confirmation, because a registrar was removed.
+	// The drop began at droppedAt, when the replica had dropIndex of shard 0 in dropEpoch.
+	droppedAt            time.Duration
+	dropEpoch, dropIndex uint64
+	// dropBarrier, unless it is 0, is a linearizable read that replaces that confirmation, because the server list has voided
+	// the earlier clearances. Each wait that uses an earlier list has a version from before the read.
 	dropBarrier uint64
 	// No registrars are chosen before suspendedUntil.
 	suspendedUntil time.Duration
@@ -93,12 +99,12 @@ func (r *registrarSet) update() {
 	case keepsRegistrars || r.dropSequence != 0:
 	case r.isActive:
 		r.dropSequence = r.addRegistration()
+		r.droppedAt, r.dropEpoch, r.dropIndex = f.now, f.state.Positions.Epoch, f.state.Positions.Indexes[model.SystemShard]
 	default:
 		r.names = nil
 	}
-	// Each wait that counts a removed registrar has a version from before the removal.
-	isRemoved := func(name string) bool { return servers.Find(model.RoleFrontend, name) == nil }
-	if r.dropSequence != 0 && r.dropBarrier == 0 && slices.ContainsFunc(r.names, isRemoved) {
+	isReset := f.state.Positions.Epoch > r.dropEpoch || servers.GetResetIndex(f.config.Name) > r.dropIndex
+	if r.dropSequence != 0 && r.dropBarrier == 0 && isReset {
 		r.dropBarrier = f.startedBarrier + 1
 	}
 	if r.dropSequence != 0 && (slices.Min(r.confirmedSequences) >= r.dropSequence || r.dropBarrier != 0 && f.hasReadAllShards(r.dropBarrier)) {
@@ -245,6 +251,14 @@ func (f *Frontend) PreparePeerBarrier() error {
 		return fmt.Errorf("a wait may have skipped the peer, so it first needs an answer from one of its registrars %q", r.names)
 	}
 	return nil
+}
+
+// GetRequiredResetIndex returns feedv1.MemberInfo.required_reset_index.
+func (f *Frontend) GetRequiredResetIndex() uint64 {
+	if r := &f.registrars; r.dropSequence != 0 && r.dropBarrier == 0 && f.now-r.droppedAt >= dropTimeout {
+		return r.dropIndex + 1
+	}
+	return 0
 }
 
 // NeedsBarrierForRegistrars reports whether the caller must call StartBarrier although no host has connected.

@@ -150,11 +150,17 @@ func TestRegistrarIsReplacedThroughTheOtherOneIfItStaysUnsuitable(t *testing.T) 
 	require.Equal(t, []string{"c-1", "a-2"}, f.activateRegistrars())
 }
 
-func TestRemovedRegistrarsAreReplacedAfterALinearizableRead(t *testing.T) {
+func TestFailedRegistrarsAreReplacedAfterAResetAndALinearizableRead(t *testing.T) {
 	f := newRegisteredFlow(t, "b", "c", "a", "a")
-	list := f.state.Registry.Servers()
-	f.updateServers(&commandv1.ServerListCommand{SilentServers: []*statev1.ListedServer{list.Find(model.RoleFrontend, "b-0"), list.Find(model.RoleFrontend, "c-1")}})
-	f.advanceTime(maxUnsuitableDuration)
+	reset := &commandv1.ServerListCommand{ResetFrontends: []string{f.frontend.config.Name}}
+	f.updateServers(reset)
+	for _, name := range f.listRegistrars() {
+		f.editMember(name, func(member *feedv1.Member) { member.State = feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE })
+	}
+	f.advanceTime(maxUnsuitableDuration + dropTimeout)
+	require.False(t, f.frontend.NeedsBarrierForRegistrars(), "the reset precedes the drop")
+	require.Equal(t, f.state.Positions.Indexes[model.SystemShard]+1, f.frontend.GetRequiredResetIndex())
+	f.updateServers(reset)
 	require.True(t, f.frontend.NeedsBarrierForRegistrars())
 	f.frontend.CompleteBarrier(f.frontend.StartBarrier(), 1)
 	f.advanceTime(TimerInterval)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/frontend/core"
@@ -35,6 +36,8 @@ var registrarScripts = [][]episodeStep{
 	// Registrars that are dropped, or removed.
 	{partitionSubject, dropRegistrars, toggleFirewall, doNothing, startHeavyFlow},
 	{partitionSubject, hideOtherFrontends, toggleFirewall, hidePeer, removePeerAndTellSubject, dropRegistrars, startHeavyFlow},
+	{partitionSubject, joinSteps(hideOtherFrontends, hidePeer, toggleFirewall), dropRegistrars, resetSubject, startHeavyFlow},
+	{joinSteps(hideOtherFrontends, hidePeer, withholdClearances, dropRegistrars), resetSubject, stallSubjectTenants, toggleFirewall, startHeavyFlow},
 	// A start from a frontend that a wait has skipped.
 	{partitionSubject, toggleFirewall, doNothing, restartGatewayInPartition},
 }
@@ -158,6 +161,11 @@ func dropRegistrars(e *episode) {
 	if e.subject.isRunning() {
 		_ = e.subject.frontend.core.PreparePeerBarrier() // The error says that the registrars have yet to answer.
 	}
+}
+
+func resetSubject(e *episode) {
+	e.updateList(&commandv1.ServerListCommand{ResetFrontends: []string{e.subject.name}})
+	e.subject.deliverSystemShard()
 }
 
 func restartPeerGracefully(e *episode) {

@@ -52,7 +52,7 @@ func (v *ServerView) CoversSkippedGateways(shard int, epoch, index uint64) bool 
 
 // Confirmation names the servers that have not confirmed a list, although waits can use it.
 type Confirmation struct {
-	// UnconfirmedFrontends have confirmed all but suspensions, which a zone's frontends miss together with its gateways.
+	// UnconfirmedFrontends have confirmed all but resets and suspensions, which a zone's frontends miss together with its gateways.
 	UnconfirmedFrontends []string
 	// HasUnconfirmedGateway is true if a gateway for which model.IsSkipped is true has not confirmed the list.
 	HasUnconfirmedGateway bool
@@ -125,6 +125,8 @@ type ServerReport struct {
 	IsRunning bool
 	// IsSlow is set for a gateway that hosts avoid because it keeps stalling.
 	IsSlow bool
+	// RequiredResetIndex is that of feedv1.MemberInfo.
+	RequiredResetIndex uint64
 }
 
 // ListServerReports returns a report for each member, in no order.
@@ -134,7 +136,7 @@ func (h *Hub) ListServerReports() (reports []ServerReport) {
 	for identity, record := range h.members {
 		reports = append(reports, ServerReport{
 			Identity: identity, Listing: record.listing, IsRunning: record.link != nil && time.Since(record.LastContact) < maxRunningSilence,
-			IsSlow: record.isAvoidedAsSlow(),
+			IsSlow: record.isAvoidedAsSlow(), RequiredResetIndex: record.Info.GetRequiredResetIndex(),
 		})
 	}
 	return reports

@@ -830,8 +830,10 @@ type ServerListCommand struct {
 	ReturningGateways []string `protobuf:"bytes,7,rep,name=returning_gateways,json=returningGateways,proto3" json:"returning_gateways,omitempty"`
 	// The suspension of each ends if its entry still has this process_id and suspension.
 	ReturnedGateways []*v11.ListedServer `protobuf:"bytes,8,rep,name=returned_gateways,json=returnedGateways,proto3" json:"returned_gateways,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The names of frontends whose reset_index becomes that of this entry.
+	ResetFrontends []string `protobuf:"bytes,9,rep,name=reset_frontends,json=resetFrontends,proto3" json:"reset_frontends,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ServerListCommand) Reset() {
@@ -916,6 +918,13 @@ func (x *ServerListCommand) GetReturningGateways() []string {
 func (x *ServerListCommand) GetReturnedGateways() []*v11.ListedServer {
 	if x != nil {
 		return x.ReturnedGateways
+	}
+	return nil
+}
+
+func (x *ServerListCommand) GetResetFrontends() []string {
+	if x != nil {
+		return x.ResetFrontends
 	}
 	return nil
 }
@@ -2014,7 +2023,7 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x18delete_address_pool_name\x18R \x01(\tH\x00R\x15deleteAddressPoolName\x12.\n" +
 	"\x12create_uplink_name\x18S \x01(\tH\x00R\x10createUplinkName\x12.\n" +
 	"\x12delete_uplink_name\x18T \x01(\tH\x00R\x10deleteUplinkNameB\x06\n" +
-	"\x04kind\"\x9b\x03\n" +
+	"\x04kind\"\xc4\x03\n" +
 	"\x11ServerListCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12;\n" +
 	"\brequests\x18\x02 \x03(\v2\x1f.fathom.state.v1.ListingRequestR\brequests\x12D\n" +
@@ -2023,7 +2032,8 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x0fconfirmed_index\x18\x05 \x01(\x04R\x0econfirmedIndex\x12-\n" +
 	"\x12suspended_gateways\x18\x06 \x03(\tR\x11suspendedGateways\x12-\n" +
 	"\x12returning_gateways\x18\a \x03(\tR\x11returningGateways\x12J\n" +
-	"\x11returned_gateways\x18\b \x03(\v2\x1d.fathom.state.v1.ListedServerR\x10returnedGateways\"=\n" +
+	"\x11returned_gateways\x18\b \x03(\v2\x1d.fathom.state.v1.ListedServerR\x10returnedGateways\x12'\n" +
+	"\x0freset_frontends\x18\t \x03(\tR\x0eresetFrontends\"=\n" +
 	"\n" +
 	"EpochHosts\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +

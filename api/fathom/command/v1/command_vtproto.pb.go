@@ -428,6 +428,11 @@ func (m *ServerListCommand) CloneVT() *ServerListCommand {
 		}
 		r.ReturnedGateways = tmpContainer
 	}
+	if rhs := m.ResetFrontends; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ResetFrontends = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1572,6 +1577,15 @@ func (this *ServerListCommand) EqualVT(that *ServerListCommand) bool {
 			} else if !proto.Equal(p, q) {
 				return false
 			}
+		}
+	}
+	if len(this.ResetFrontends) != len(that.ResetFrontends) {
+		return false
+	}
+	for i, vx := range this.ResetFrontends {
+		vy := that.ResetFrontends[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3070,6 +3084,15 @@ func (m *ServerListCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ResetFrontends) > 0 {
+		for iNdEx := len(m.ResetFrontends) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ResetFrontends[iNdEx])
+			copy(dAtA[i:], m.ResetFrontends[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ResetFrontends[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
 	}
 	if len(m.ReturnedGateways) > 0 {
 		for iNdEx := len(m.ReturnedGateways) - 1; iNdEx >= 0; iNdEx-- {
@@ -4770,6 +4793,12 @@ func (m *ServerListCommand) SizeVT() (n int) {
 			} else {
 				l = proto.Size(e)
 			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ResetFrontends) > 0 {
+		for _, s := range m.ResetFrontends {
+			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -7551,6 +7580,38 @@ func (m *ServerListCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					return err
 				}
 			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResetFrontends", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ResetFrontends = append(m.ResetFrontends, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -170,9 +170,11 @@ type MemberInfo struct {
 	// True if a frontend has lately stalled repeatedly, and far more than most others. It passes its hosts on, and is sent none.
 	IsSlow bool `protobuf:"varint,40,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	// The share of about the last 20 s in which a frontend's process was stalled, in percent.
-	StallPercent  uint32 `protobuf:"varint,41,opt,name=stall_percent,json=stallPercent,proto3" json:"stall_percent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StallPercent uint32 `protobuf:"varint,41,opt,name=stall_percent,json=stallPercent,proto3" json:"stall_percent,omitempty"`
+	// Set while none of a frontend's registrars lets it drop them: the fathom.state.v1.ListedServer.reset_index that it needs.
+	RequiredResetIndex uint64 `protobuf:"varint,45,opt,name=required_reset_index,json=requiredResetIndex,proto3" json:"required_reset_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MemberInfo) Reset() {
@@ -299,6 +301,13 @@ func (x *MemberInfo) GetIsSlow() bool {
 func (x *MemberInfo) GetStallPercent() uint32 {
 	if x != nil {
 		return x.StallPercent
+	}
+	return 0
+}
+
+func (x *MemberInfo) GetRequiredResetIndex() uint64 {
+	if x != nil {
+		return x.RequiredResetIndex
 	}
 	return 0
 }
@@ -553,7 +562,7 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"\x1bfathom/feed/v1/member.proto\x12\x0efathom.feed.v1\";\n" +
 	"\tPositions\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\xc4\x03\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\xf6\x03\n" +
 	"\n" +
 	"MemberInfo\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
@@ -571,7 +580,8 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"\arelease\x18\x14 \x01(\tR\arelease\x12\"\n" +
 	"\rstart_time_us\x18\x15 \x01(\x03R\vstartTimeUs\x12\x17\n" +
 	"\ais_slow\x18( \x01(\bR\x06isSlow\x12#\n" +
-	"\rstall_percent\x18) \x01(\rR\fstallPercent\"\x7f\n" +
+	"\rstall_percent\x18) \x01(\rR\fstallPercent\x120\n" +
+	"\x14required_reset_index\x18- \x01(\x04R\x12requiredResetIndex\"\x7f\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x04info\x18\x02 \x01(\v2\x1a.fathom.feed.v1.MemberInfoR\x04info\x121\n" +

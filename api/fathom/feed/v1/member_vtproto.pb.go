@@ -62,6 +62,7 @@ func (m *MemberInfo) CloneVT() *MemberInfo {
 	r.StartTimeUs = m.StartTimeUs
 	r.IsSlow = m.IsSlow
 	r.StallPercent = m.StallPercent
+	r.RequiredResetIndex = m.RequiredResetIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -247,6 +248,9 @@ func (this *MemberInfo) EqualVT(that *MemberInfo) bool {
 		return false
 	}
 	if this.StallPercent != that.StallPercent {
+		return false
+	}
+	if this.RequiredResetIndex != that.RequiredResetIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -480,6 +484,13 @@ func (m *MemberInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequiredResetIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredResetIndex))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.StallPercent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StallPercent))
@@ -886,6 +897,9 @@ func (m *MemberInfo) SizeVT() (n int) {
 	}
 	if m.StallPercent != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StallPercent))
+	}
+	if m.RequiredResetIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredResetIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1473,6 +1487,25 @@ func (m *MemberInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StallPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredResetIndex", wireType)
+			}
+			m.RequiredResetIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredResetIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

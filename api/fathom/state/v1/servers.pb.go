@@ -44,7 +44,7 @@ type ServerListChange struct {
 	UnconfirmedIndex uint64 `protobuf:"varint,7,opt,name=unconfirmed_index,json=unconfirmedIndex,proto3" json:"unconfirmed_index,omitempty"`
 	// The last entry that suspended a gateway, or 0.
 	SuspensionIndex uint64 `protobuf:"varint,8,opt,name=suspension_index,json=suspensionIndex,proto3" json:"suspension_index,omitempty"`
-	// If the latest entries have only changed ListedServer.suspension, the last entry before those; otherwise 0.
+	// If the latest entries have only changed ListedServer.suspension or reset_index, the last entry before those; otherwise 0.
 	ProcessIndex  uint64 `protobuf:"varint,9,opt,name=process_index,json=processIndex,proto3" json:"process_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -157,7 +157,9 @@ type ListedServer struct {
 	// The entry that recorded the stop of the process, or 0. It holds only while it is above peer_start_index.
 	StopIndex uint64 `protobuf:"varint,6,opt,name=stop_index,json=stopIndex,proto3" json:"stop_index,omitempty"`
 	// Present while hosts omit the gateway from their pools. It outlasts the process.
-	Suspension    *Suspension `protobuf:"bytes,7,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	Suspension *Suspension `protobuf:"bytes,7,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	// The entry before which no clearance lets a wait skip this frontend, or 0. It frees the frontend from registrars that have failed.
+	ResetIndex    uint64 `protobuf:"varint,8,opt,name=reset_index,json=resetIndex,proto3" json:"reset_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +241,13 @@ func (x *ListedServer) GetSuspension() *Suspension {
 		return x.Suspension
 	}
 	return nil
+}
+
+func (x *ListedServer) GetResetIndex() uint64 {
+	if x != nil {
+		return x.ResetIndex
+	}
+	return 0
 }
 
 // Suspension lets a wait skip a gateway for the hosts that have acknowledged ServerListChange.suspension_index.
@@ -392,7 +401,7 @@ const file_fathom_state_v1_servers_proto_rawDesc = "" +
 	"\x0fdeleted_servers\x18\x06 \x03(\v2\x1d.fathom.state.v1.ListedServerR\x0edeletedServers\x12+\n" +
 	"\x11unconfirmed_index\x18\a \x01(\x04R\x10unconfirmedIndex\x12)\n" +
 	"\x10suspension_index\x18\b \x01(\x04R\x0fsuspensionIndex\x12#\n" +
-	"\rprocess_index\x18\t \x01(\x04R\fprocessIndex\"\xf9\x01\n" +
+	"\rprocess_index\x18\t \x01(\x04R\fprocessIndex\"\x9a\x02\n" +
 	"\fListedServer\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -404,7 +413,9 @@ const file_fathom_state_v1_servers_proto_rawDesc = "" +
 	"stop_index\x18\x06 \x01(\x04R\tstopIndex\x12;\n" +
 	"\n" +
 	"suspension\x18\a \x01(\v2\x1b.fathom.state.v1.SuspensionR\n" +
-	"suspension\"/\n" +
+	"suspension\x12\x1f\n" +
+	"\vreset_index\x18\b \x01(\x04R\n" +
+	"resetIndex\"/\n" +
 	"\n" +
 	"Suspension\x12!\n" +
 	"\freturn_index\x18\x01 \x01(\x04R\vreturnIndex\"\xe8\x01\n" +

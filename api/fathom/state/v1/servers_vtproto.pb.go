@@ -69,6 +69,7 @@ func (m *ListedServer) CloneVT() *ListedServer {
 	r.PeerBarrierCount = m.PeerBarrierCount
 	r.StopIndex = m.StopIndex
 	r.Suspension = m.Suspension.CloneVT()
+	r.ResetIndex = m.ResetIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -215,6 +216,9 @@ func (this *ListedServer) EqualVT(that *ListedServer) bool {
 		return false
 	}
 	if !this.Suspension.EqualVT(that.Suspension) {
+		return false
+	}
+	if this.ResetIndex != that.ResetIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -401,6 +405,11 @@ func (m *ListedServer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResetIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResetIndex))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Suspension != nil {
 		size, err := m.Suspension.MarshalToSizedBufferVT(dAtA[:i])
@@ -638,6 +647,9 @@ func (m *ListedServer) SizeVT() (n int) {
 	if m.Suspension != nil {
 		l = m.Suspension.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ResetIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResetIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1162,6 +1174,25 @@ func (m *ListedServer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResetIndex", wireType)
+			}
+			m.ResetIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResetIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
