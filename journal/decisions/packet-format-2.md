@@ -1,7 +1,6 @@
 # The second packet format
 
-Status: built with `translate` and the NAT port. `balanced`, the attempt and the fields for encryption are reserved, so this release drops a packet that has them,
-as it must: it would deliver one that it should pass to the next backend.
+Status: built with `translate`, the NAT port and the fields of [load balancers](load-balancers.md). The fields for encryption are reserved, so this release drops a packet that has them.
 
 ## Problem
 

@@ -17,9 +17,10 @@ import (
 const (
 	// maxSequenceDistance is how far a segment may be from the expected number at the start and the end of a connection.
 	maxSequenceDistance = 1 << 20
-	// minPinSilence is how long the backend of a flow must have sent nothing before another one's answer moves the pin. Until
-	// then, that answer may be to a packet from before the pin. If the backend has failed, the gateways ignore the pin anyway.
-	minPinSilence = time.Second
+	// minPinAge is how long the pin of a flow stays although another backend answers, because that may be the answer to a
+	// packet from before the pin. If the backend has failed, the gateways ignore the pin anyway.
+	minPinAge   = time.Second
+	pinTimeUnit = 50 * time.Millisecond
 )
 
 // Connection identifies a connection from the local port's side.
@@ -137,12 +138,15 @@ func (e *entry) isRivalAnswer(now time.Duration, info *packet.Info, header *gene
 		return isSYNACK(info) && e.ends[sidePeer]&endAcknowledged != 0 && e.ends[sideLocal]&endSynchronizing == 0 && !e.isClosed()
 	}
 	const answerFlags = geneve.FlagForwarded | geneve.FlagReply
-	return header.Flags&(answerFlags|geneve.FlagOpeningDenied) == answerFlags && now-e.peerSentAt < minPinSilence
+	return header.Flags&(answerFlags|geneve.FlagOpeningDenied) == answerFlags && uint16(now/pinTimeUnit)-e.pinnedAt <= uint16(minPinAge/pinTimeUnit)
 }
 
-func (e *entry) recordForwarding(header *geneve.Header) {
+func (e *entry) recordForwarding(now time.Duration, header *geneve.Header, previousPeerID uint64) {
 	e.flags &^= flagPeerForwards
 	if header.Flags&geneve.FlagForwarded != 0 && header.Source.PortID != geneve.ExternalPortID {
 		e.flags |= flagPeerForwards
+		if e.peerPortID != previousPeerID {
+			e.pinnedAt = uint16(now / pinTimeUnit)
+		}
 	}
 }

@@ -196,7 +196,7 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 		tracked.otherRouterID = header.OpenerPortID
 	}
 	tracked.recordPacket(now, info, sidePeer)
-	tracked.recordForwarding(header)
+	tracked.recordForwarding(now, header, previous.peerPortID)
 	t.commitChange(now, connection, tracked, previous)
 }
 

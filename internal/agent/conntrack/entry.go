@@ -60,6 +60,8 @@ type state struct {
 	// isYieldPending is true until the local port sends with flagYielded. Until then records omit the change of opener,
 	// because the guest may have been sending to another host.
 	isYieldPending bool
+	// pinnedAt is the time at which peerPortID became the pin, in pinTimeUnit. It wraps around, and is not saved.
+	pinnedAt uint16
 }
 
 type entry struct {

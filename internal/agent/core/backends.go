@@ -22,8 +22,8 @@ import (
 	"fathom.example/fathom/internal/network/packet"
 )
 
-// backendTransitTime is how long after a backend's move its host drops the TCP segments for which it has no entry. The entry
-// may be in transit, and any other treatment ends with a reset.
+// backendTransitTime is how long after a backend's move a TCP segment without an entry may belong to one that is in transit.
+// Such a segment must not cause a reset.
 const backendTransitTime = 5 * time.Second
 
 func decodeBalancer(message *sessionv1.Balancer) (*model.Balancer, error) {
@@ -96,6 +96,8 @@ func (r *receiver) admitToBackend(now Time, p *port, header *geneve.Header, info
 		return admissionHold
 	case !isMember: // A stalled frontend must not delay the connections of the other backends.
 		return admissionRefuse
+	case isFinal && isTCP && !isOpening && !isOwned && header.Flags&geneve.FlagHeld != 0:
+		return admissionDrop
 	case isFinal:
 		return admissionAccept
 	case hasFailed && !isTCP && !info.IsICMPError():
@@ -106,8 +108,6 @@ func (r *receiver) admitToBackend(now Time, p *port, header *geneve.Header, info
 		return admissionRefuse
 	case r.tracker.awaitsHandoff(now, p):
 		return admissionHold
-	case isTCP && r.tracker.mayBeInTransit(now, p):
-		return admissionDrop
 	}
 	return admissionRefuse
 }
@@ -163,6 +163,9 @@ func (r *receiver) receiveBalanced(
 		if !r.returns.takeQuota(now, header.TenantID) {
 			r.dropOnPort(now, p, packet.DropReturnLimit)
 			break
+		}
+		if r.tracker.mayBeInTransit(now, p) && info.TCPFlags&packet.TCPSyn == 0 {
+			header.Flags |= geneve.FlagHeld // The other backends still get the segment, but the final attempt does not reset it.
 		}
 		header.Refuse()
 		r.sendDatagram(gateway, header, payload, output)

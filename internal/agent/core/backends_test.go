@@ -143,7 +143,7 @@ func TestUnhealthyBackendGivesUpItsFlowsButNotItsTCPConnections(t *testing.T) {
 	require.Len(t, h.takeDeliveries(), 1)
 }
 
-func TestMovedBackendDropsSegmentsWhileTheirEntriesMayBeInTransit(t *testing.T) {
+func TestSegmentCausesNoResetWhileItsEntryMayBeInTransit(t *testing.T) {
 	moved := server
 	moved.Generation++
 	h := newHost(t, serverHostAddress)
@@ -157,11 +157,20 @@ func TestMovedBackendDropsSegmentsWhileTheirEntriesMayBeInTransit(t *testing.T) 
 	exchangeSegments()
 	require.Zero(t, h.getCounter("dropped_backend_moved"), "both wait for the handoff")
 	h.advance(4 * time.Second)
-	require.Equal(t, uint64(2), h.getCounter("dropped_backend_moved"))
-	require.Empty(t, exchange(h))
+	require.Equal(t, uint64(1), h.getCounter("dropped_backend_moved"))
+	refusals := exchange(h)
+	require.Len(t, refusals, 1)
+
+	other, final := newBackendHost(t), buildBalancedHeader(server, 11, geneve.Final)
+	final.Flags |= refusals[0].header.Flags
+	other.receive(final, refusals[0].getPayload())
+	require.Equal(t, uint64(1), other.getCounter("dropped_backend_moved"))
+
 	h.advance(time.Second)
 	exchangeSegments()
-	require.Len(t, exchange(h), 2)
+	sent := exchange(h)
+	require.Len(t, sent, 2)
+	require.Zero(t, sent[0].header.Flags&geneve.FlagHeld)
 }
 
 func TestPassthroughBackendSendsOnlyFromItsServices(t *testing.T) {
@@ -173,11 +182,15 @@ func TestPassthroughBackendSendsOnlyFromItsServices(t *testing.T) {
 	require.Equal(t, uint64(1), h.getCounter("dropped_spoofed_source"))
 }
 
-func (h *testHost) receiveAnswerOfBackend(backendID, version uint64) {
+func buildAnswerHeader(backendID, version uint64) geneve.Header {
 	header := server.BuildDecidedHeader(client, version)
 	header.Source.PortID, header.OpenerPortID = backendID, client.ID
 	header.Flags |= geneve.FlagReply | geneve.FlagForwarded
-	h.receive(header, buildSegment(balancerSocket, clientSocket, packet.TCPSyn|packet.TCPAck))
+	return header
+}
+
+func (h *testHost) receiveAnswerOfBackend(backendID, version uint64) {
+	h.receive(buildAnswerHeader(backendID, version), buildSegment(balancerSocket, clientSocket, packet.TCPSyn|packet.TCPAck))
 }
 
 func TestClientPinsAConnectionToItsFirstAnswer(t *testing.T) {
@@ -193,6 +206,22 @@ func TestClientPinsAConnectionToItsFirstAnswer(t *testing.T) {
 		require.Equal(t, backendID, header.GetPinnedPortID())
 		require.Equal(t, startVersion+backendID, header.GetPinVersion())
 		require.EqualValues(t, startVersion, header.Version, "a router's flow must not wait for a later version")
+	}
+}
+
+func TestFlowTakesTheNextBackendThatAnswersUnlessItsPinIsNew(t *testing.T) {
+	h := newHost(t, clientHostAddress, client)
+	request := packet.AppendUDP(nil, clientSocket, balancerSocket, nil)
+	h.send(client, request)
+	for _, step := range []struct {
+		delay                 time.Duration
+		backendID, expectedID uint64
+	}{{0, 7, 7}, {900 * time.Millisecond, 8, 7}, {time.Second, 7, 7}, {0, 8, 8}, {0, 7, 8}} {
+		h.advance(step.delay)
+		h.takeDatagrams()
+		h.receive(buildAnswerHeader(step.backendID, startVersion), packet.AppendUDP(nil, balancerSocket, clientSocket, nil))
+		h.send(client, request)
+		require.Equal(t, step.expectedID, exchange(h)[0].header.GetPinnedPortID())
 	}
 }
 

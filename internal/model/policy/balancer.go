@@ -232,6 +232,8 @@ func (r *backendRanking) judgePin(selector *Selector, pinned model.Port) geneve.
 	const honored = geneve.Balanced | geneve.Pinned
 	class := r.classify(pinned)
 	switch {
+	case class == classDraining && selector.IsOpening && (selector.IsFinal || selector.Service.Protocol == packet.ProtocolTCP):
+		// A host has accepted it at an earlier version, at which the port may not have been draining.
 	case selector.IsFinal && class != classAbsent:
 		return honored | geneve.Final
 	case selector.Service.Protocol == packet.ProtocolTCP && !selector.IsOpening, class == classAvailable,

@@ -1,0 +1,68 @@
+# The packet path of load balancers
+
+Status: built. [The manual](../../docs/load-balancers.md) has the behavior, [the packet format](../../docs/packet-format.md#load-balancers) the header, and [backend health](backend-health.md) the probes and marks.
+
+## Problem
+
+A connection must keep its backend while backends are added and drained, and while gateways fail. Gateways must keep no per-flow state, a removal must bind like any
+revocation, and a tenant without load balancers must pay nothing.
+
+## Who remembers the backend
+
+| Option | Result |
+|---|---|
+| A table in each gateway | A lost gateway, or a rehash by a router, breaks the connections that a change has displaced. Rejected. |
+| The client's host selects | It would need the backends, so each change would reprogram every client. Rejected. |
+| **The client's entry names the port that answered (a pin). Without a pin, the backends' hosts are asked in the order of a rendezvous hash.** | Chosen. Both use the connection entries that exist, so they are saved, handed over and expired by existing code. |
+
+A host cannot tell a load balancer from a router, so it pins every connection whose answer is `forwarded`. The pin uses the destination field of format 1, which every other
+destination overwrites. Replies are in format 1 too. A client on an agent of the previous release therefore works like an outside one: through the gateways, and without a pin.
+
+## Where the address is rewritten
+
+| Option | Result |
+|---|---|
+| The entry has the guest's addresses, plus the load balancer's | An IPv6 address does not fit the 52-byte record, so the connection file and the handoff would need a new format. Rejected. |
+| **The entry has the addresses of the underlay** | Chosen. No record changes, and passthrough is the same code without the rewrite. A reply costs one more lookup per run, and only from a port number that a load balancer has. |
+
+The first version copied each run of replies to rewrite it. `BenchmarkBackend` (32 full segments, sealed) took 27.8 µs and 50 kB against 10.9 µs without a load balancer. Rewriting the copy
+that sealing makes anyway gave 15.1 µs against 13.7 µs in one noisy run, and is outside the host's lock.
+
+## Holes in the first design
+
+The seeded simulation found those marked with an asterisk.
+
+| Hole | Fix |
+|---|---|
+| 15 attempts need 30 hops, and the limit is 16. | A refusal takes back the gateway's hop. Only a restart of the attempts counts. |
+| Restarting the attempts at each new version starves a tenant with many writes, and a new mark shifts the order without any version. | The refusal names its backend. The attempts restart only if that is not the previous candidate. |
+| With 15 unhealthy backends ahead of it, a segment never reaches its own. Skipping them loses their connections. | A segment takes the available, unhealthy and draining backends in turn. |
+| A gateway that lacks a new backend takes its pin for that of a removed one, and another backend resets the connection. It also drops the backend's replies as spoofed. | The entry keeps the version of the first answer, in a field that was unused by then. A gateway that cannot honor a pin waits for that version. The packet's own version stays, so routers' flows wait for nothing. |
+| * A port that leaves one of two load balancers on an address still got its packets by a direct rule, and still sent its replies, while only its own host lagged. | Gateways check a reply's source port, and direct rules have only the backend's services. |
+| A UDP flow never ends, so its pin would keep it on a failed backend. | Only TCP follows a pin there. |
+| * A SYN or first datagram that is repeated across a change reaches two backends. The second answer moved the pin, and the second entry took a public connection's segments. | The pin ignores a second SYN-ACK, and for 1 s another backend's datagrams. A half-open entry takes only a segment that acknowledges its own SYN-ACK. |
+| The first fix for that waited for 1 s of the old backend's silence, so a flow was unpinned for that long after each failover. The benchmark's checker found it. | The second counts from the pin. |
+| A closed entry takes the segments of a later connection with the same ports on another backend. | It takes only those near its sequence number. |
+| * Dropping unknown segments for 5 s after a move stalls every public connection whose attempts pass that backend. | The host refuses them with `held`, and only the final attempt drops. |
+| A moved guest's reply without its entry leaves with the port's own address, and the client resets the connection. | It waits 0.5 s for the handoff, and TCP is then dropped for up to 5 s. |
+| An agent that restarts is silent, so another backend resets its public connections. | The final attempt goes to a silent first choice. |
+| * A stale gateway's final attempt kept a SYN on a backend that had since begun to drain. | A returned opening selects again if its backend drains. |
+| A new backend whose frontend stalls would hold its share of all packets. | Its host refuses what another backend can take. |
+
+`policy.Dependency` needed no field for the load balancer: each change of a port's load balancers also puts that port, which invalidates its direct rules on both hosts.
+
+## Evidence
+
+`TestBalancerHistories` runs TCP and UDP, IPv4 and IPv6, fragments, ICMP errors, passthrough, a next hop, a public address and backends that reach themselves. Its oracle has only the API's results, and does not know the hash.
+`TestRemovedCheckIsCaught` removes each condition in `balancerMutations`.
+
+
+
+## What remains
+
+- A public connection has no pin, so a gateway that lacks its new backend can have it reset. So can a stale gateway together with the stale former host of a backend that has just moved.
+- A public UDP flow follows its first choice, so it moves when that changes or drains.
+- A segment without an entry costs up to 16 round trips between a gateway and hosts, and each attempt after the first looks up all backends. A flood of them is bounded only by the tenant's share of the gateway and its limit of returned packets.
+- A routed packet does not name its load balancer, so a port with two that can be next hops must pass both checks.
+- The fragments of an answered UDP flow from an agent of the previous release lack the source port, and may go to another backend than its whole datagrams.
+- The simulation has no health checks, waits or agents of the previous release.
