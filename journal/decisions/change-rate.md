@@ -65,7 +65,8 @@ A run has 240 boots, so its p99 is the third slowest. **There is no reserve.** O
 The marginal cost is **22 µs** per change and controller instead of 28: the cores above, less the 3.5 of the earlier build at 5,000/s. A follower's whole profile has 24 µs instead of 38.
 
 `reference.yaml --scale 0.1 --duration 15s`, one run each, had boots of 18.3 and revocations of 14.0 at p99, against 15.1 and 13.0 before. Another run had 17.8 and 12.9. The builds also differ in all other work of that time,
-and the cause was not isolated. At `--scale 0.025` on six cores, one pair had boots of 11.8 against 12.1, and revocations of 8.1 against 9.2.
+and the cause was not isolated. Three alternating pairs at `--scale 0.03` on six cores of a shared machine had equal medians. Their p99 was 20.1, 20.8 and 12.5 against 11.9, 14.4 and 14.0 for boots,
+and 16.8, 10.5 and 11.1 against 11.9, 26.0 and 13.4 for revocations. So a slower tail of boots is not excluded.
 
 ### Overload
 
