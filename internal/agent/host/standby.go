@@ -21,8 +21,6 @@ const (
 	standbyTimeout = time.Second
 	// outageStandbyTimeout replaces it if that standby has just sent a hint.
 	outageStandbyTimeout = 4 * time.Second
-	// A host that is slow itself postpones the handshake once, by up to maxStandbyDeferral.
-	maxStandbyDeferral = 10 * time.Second
 	// maxStandbyDelay follows a refusal, because a frontend that lacks files keeps lacking them.
 	maxStandbyDelay = 10 * time.Minute
 )
@@ -40,8 +38,6 @@ type standbyState struct {
 	failedHashes []uint64
 	// followsRedirect is true from a redirect until the next check has been scheduled.
 	followsRedirect bool
-	// wasDeferred is true if the host has postponed its next handshake because it was slow itself.
-	wasDeferred bool
 }
 
 // hasFailed reports whether the last tick named the frontend at address as failed. It requires host.mutex.
@@ -107,11 +103,6 @@ func (s *session) startStandbyMaintenance() {
 		candidates := s.orderFrontends()
 		if len(candidates) < 2 {
 			s.standby.timer.Reset(standbyCheckInterval)
-			return
-		}
-		isSlow := s.standby.conn == nil && s.getProbeTimeout() >= maxProbeTimeout/2
-		if s.standby.wasDeferred = isSlow && !s.standby.wasDeferred; s.standby.wasDeferred {
-			s.standby.timer.Reset(rand.N(maxStandbyDeferral))
 			return
 		}
 		s.standby.isMaintaining = true
