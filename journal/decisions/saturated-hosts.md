@@ -39,7 +39,7 @@ One run each, on five shared cores. Rows add to those above them.
 | The last design without `TCP_THIN_LINEAR_TIMEOUTS` | 9,500 | 0 | 7.4 |
 
 The first step alone was not enough, because a sudden queue makes receipts missing before it makes them late. The parts of a row were not measured apart. Without the socket option there were as many retransmissions, so it stays.
-The slowest hosts are those without a standby, whose dial takes four round trips of 2 s.
+The slowest hosts were probably those without a standby, whose dial takes four round trips of up to 2 s.
 
 A member is compared with its own bundle, not with a clock. A frontend that is slow itself thus finds no host late, and a whole slow rack is found only by the hosts' round trips to gateways. The tick tells the host its delay, less
 the host's own time for the save, which gives it a fresh round trip without a packet.

@@ -67,6 +67,18 @@ The next run at 200,000 hosts emptied ten frontends without a fault, in 40,319 m
 The moves were under 1% of a simulator's packets. But a host that has just moved lacks a standby, and such hosts were the last to leave a silent zone and lost its two packets. Hints cover boots and
 [registrars](waits-past-stalled-servers.md) cover waits, so a slow frontend now passes on only its hosts with direct rules. It passes on all while it stalls for 15% of the time and six times the median, at a rate that grows with the square.
 
+`gray-machines.yaml --scale 0.1` on 32 quiet cores, three runs, together with registrars and against figures of another day:
+
+| p99, ms | Before | Now |
+|---|---|---|
+| Boot | 66 | 80, 60, 91 |
+| Revocation | 57 to 59 | 58, 61, 50 |
+| In force | 736 to 752 | 287, 328, 321 |
+| Host moves | 2,034 to 2,339 | 755, 761, 606 |
+
+The five slowest boots of each run were all in its first 1.6 s, many on the paused frontend's hosts. Those probably had no standby yet: hosts that were slow during the start postponed that dial by up to 10 s, which I then removed.
+The slowest revocations are writes before the [slow leader's handover](leader-placement.md). Most remaining moves are for silence, such as those of hosts that a wait needs.
+
 The repeated comparison also had a bug. It compared an old figure with the present median, so a frontend that had long recovered became slow again whenever a peer paused and left the median. A failed comparison now ends the state.
 
 ## Revocations behind a stalled frontend
