@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -214,8 +215,11 @@ func BenchmarkBalancerInLargeTenant(b *testing.B) {
 	}
 	creation, portDeletion := formatBalancerCreation("front", `"backend_tag": "web"`), `{"delete_port": {"name": "new-0"}}`
 	run("port_without_balancer", formatTaggedPorts("new", "web", 1)[0], portDeletion)
-	run("create_and_delete_balancer", creation, `{"delete_load_balancer": {"name": "front"}}`)
+	// The creation puts the backends, which makes them the newest ports, so the full scan can be timed only once.
+	startTime := time.Now()
 	mustWrite(b, shard, creation)
+	b.Log("the creation with a full scan took", time.Since(startTime))
+	run("delete_and_create_balancer", `{"delete_load_balancer": {"name": "front"}}`, creation)
 	run("other_port", formatTaggedPorts("new", "other", 1)[0], portDeletion)
 	run("backend", formatTaggedPorts("new", "web", 1)[0], portDeletion)
 }
