@@ -44,3 +44,12 @@ func TestLoadBalancerChangesInPlace(t *testing.T) {
 	requireFields(`10\.0\.0\.2 `)
 	w.applyConfiguration("")
 }
+
+func TestOmittedDrainingIsFalse(t *testing.T) {
+	w := newWorkspace(t).withDualStackTenant()
+	w.applyConfiguration(formatBlueAndGreenPorts("draining = true", ""))
+	require.True(t, w.getPort("blue").Draining)
+	w.runCommand("fathom port update green --tenant acme --draining")
+	w.applyInPlace(formatBlueAndGreenPorts("", ""))
+	require.False(t, w.getPort("blue").Draining || w.getPort("green").Draining)
+}
