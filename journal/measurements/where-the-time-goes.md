@@ -142,3 +142,8 @@ the generator was 63 late at p99 in the first, and just over 1% of the packets w
 - The failover is no longer the problem: every host had a session after 1.7 s instead of 9.6, and the worst 10 s had boots of 452, revocations of 410 and versions of 917.
 - With gateways silent, a wait needs every host, and took 816 at the median. 96 and 106 waits did not succeed within 5 s.
 - Ten frontends were emptied as slow in the reference run, which made most of its moves.
+
+## Fewer, larger machines, with suspended gateways
+
+The question: with gateways suspended, stragglers bounded and fewer evacuations, do both workloads pass? And does a machine's tunnel carry 3,600 hosts, which a region needs to stay below 256 machines?
+Neither has an answer on one machine.
