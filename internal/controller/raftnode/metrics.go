@@ -100,9 +100,9 @@ func (r *replica) newGauges(shardIndex int) []prometheus.Collector {
 }
 
 var stoppedIndexDescription = prometheus.NewDesc("fathom_raft_stopped_index",
-	"The log index at which an internal error has stopped the replica.", []string{"shard", "stage", "tenant"}, nil)
+	"The log index at which an internal error has stopped the replica, or 0.", []string{"shard", "stage", "tenant"}, nil)
 
-// stopCollector has a series for each stopped replica of node.
+// stopCollector has a series for each replica of node. Its stage and tenant are empty unless the replica is stopped.
 type stopCollector struct{ node *Node }
 
 // Describe implements prometheus.Collector.
@@ -113,11 +113,16 @@ func (c stopCollector) Describe(descriptions chan<- *prometheus.Desc) {
 // Collect implements prometheus.Collector.
 func (c stopCollector) Collect(series chan<- prometheus.Metric) {
 	selfID := findMemberByName(c.node.cluster.Load().Membership, c.node.name).GetId()
-	for _, failure := range c.node.view.Load().members[selfID].failures {
-		if failure.IsStopped {
-			series <- prometheus.MustNewConstMetric(stoppedIndexDescription, prometheus.GaugeValue, float64(failure.LogIndex),
-				strconv.Itoa(int(failure.ShardIndex)), failure.Stage, strings.ToValidUTF8(failure.Tenant, "?"))
+	failures := c.node.view.Load().members[selfID].failures
+	for shardIndex := range c.node.replicas {
+		var logIndex uint64
+		var stage, tenant string
+		for _, failure := range failures {
+			if failure.IsStopped && int(failure.ShardIndex) == shardIndex {
+				logIndex, stage, tenant = failure.LogIndex, failure.Stage, strings.ToValidUTF8(failure.Tenant, "?")
+			}
 		}
+		series <- prometheus.MustNewConstMetric(stoppedIndexDescription, prometheus.GaugeValue, float64(logIndex), strconv.Itoa(shardIndex), stage, tenant)
 	}
 }
 
