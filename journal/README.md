@@ -59,6 +59,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Library contracts](decisions/library-contracts.md)
 - [When a link is replaced](decisions/link-failover.md)
 - [How a host checks its next hops](decisions/liveness.md)
+- [The state of load balancers, and how the checker judges them](decisions/load-balancer-state.md)
 - [The packet path of load balancers](decisions/load-balancers.md)
 - [Raft's batches are repeated as datagrams](decisions/lossy-controllers.md)
 - [Connections whose entries are lost](decisions/lost-connection-entries.md)

@@ -12,8 +12,13 @@ import (
 	"fathom.example/fathom/internal/harness/history"
 )
 
-// backendFailoverTime is how long a change of a backend's health may take to apply.
-const backendFailoverTime = int64(3 * time.Second)
+const (
+	// backendFailoverTime is how long a change of a backend's health may take to apply.
+	backendFailoverTime = int64(3 * time.Second)
+	// pinHoldTime is how long after a flow has got a backend the answers of another one need not bind it. The promise is 1 s,
+	// by a coarse clock.
+	pinHoldTime = int64(1100 * time.Millisecond)
+)
 
 // findBalancerAt returns the load balancer of the flow's requests at version, or nil.
 func (f *flowVerifier) findBalancerAt(t *tenant, version uint64) *balancerState {
@@ -29,7 +34,11 @@ func (f *flowVerifier) getVersionInForce(t *tenant, sendTime int64) uint64 {
 // hasFailed reports whether the port has been a dead or unhealthy backend from backendFailoverTime before during to its end.
 // A port that is added or moved to a failed host fails at that time.
 func (f *flowVerifier) hasFailed(t *tenant, balancer *balancerState, portID uint64, during period) bool {
-	first, last := f.getVersionInForce(t, during.startTime-backendFailoverTime), t.getNewestVersion(during.endTime)
+	// A dead host may keep every wait from succeeding, so the versions count from their writes.
+	first, last := t.getNewestVersion(during.startTime-backendFailoverTime), t.getNewestVersion(during.endTime)
+	if first == 0 || t.commits[first-1].returnTime+backendFailoverTime > during.startTime {
+		first = f.getVersionInForce(t, during.startTime-backendFailoverTime)
+	}
 	backend := findPort(t.ports[portID], first, new(uint64(noEnd)))
 	if backend == nil || slices.ContainsFunc(t.ports[portID], func(port *portState) bool {
 		return port.from <= last && first < port.to && (port.boundVersion != backend.boundVersion || !balancer.hasBackend(port))
@@ -85,12 +94,14 @@ func (f *flowVerifier) verifyBalancing() {
 		return
 	}
 	var previous *history.Delivery
-	// answerTime is when the client first had a reply since the last change of backend.
-	answerTime := int64(endless)
+	// firstAnswered is the request of the first reply that the client has received, at answerTime.
+	firstAnswered, answerTime := previous, int64(endless)
 	for index := range f.trace.Deliveries {
 		delivery := &f.trace.Deliveries[index]
 		if delivery.Send.Reply {
-			answerTime = min(answerTime, delivery.Time)
+			if delivery.Time < answerTime && previous != nil && previous.Receiver == delivery.Send.Sender {
+				firstAnswered, answerTime = previous, delivery.Time
+			}
 			continue
 		}
 		balancer := f.findBalancerAt(t, t.getNewestVersion(delivery.Send.Time))
@@ -102,17 +113,26 @@ func (f *flowVerifier) verifyBalancing() {
 		} else if !f.flow.Handshake {
 			f.verifyBackendHealth(t, balancer, delivery)
 		}
-		if previous != nil && previous.Receiver.PortID != delivery.Receiver.PortID {
-			if previous.Send.Time > answerTime {
-				f.verifyBackendChange(t, balancer, previous, delivery)
-				if f.flow.Handshake {
-					return // A real guest would reset the connection.
-				}
-			}
-			answerTime = endless
+		switch {
+		case previous != nil && previous.Receiver.PortID != delivery.Receiver.PortID && f.isBoundToReceiver(previous, index):
+			f.verifyBackendChange(t, balancer, previous, delivery)
+		case f.flow.Handshake && delivery.Send.Time > answerTime+transitionWindow && firstAnswered.Receiver.PortID != delivery.Receiver.PortID:
+			f.verifyBackendChange(t, balancer, firstAnswered, delivery) // No earlier request after the answer has reached its sender.
+		default:
+			previous = delivery
+			continue
+		}
+		if f.flow.Handshake {
+			return // A real guest would reset the connection.
 		}
 		previous = delivery
 	}
+}
+
+// isBoundToReceiver reports whether request, which precedes deliveryIndex, was sent while its connection had that backend.
+func (f *flowVerifier) isBoundToReceiver(request *history.Delivery, deliveryIndex int) bool {
+	answer := f.findPinningReply(&request.Send, deliveryIndex)
+	return answer != nil && answer.Send.Sender.PortID == request.Receiver.PortID
 }
 
 func (f *flowVerifier) verifyOpening(t *tenant, balancer *balancerState, delivery *history.Delivery) {
@@ -146,7 +166,7 @@ func (f *flowVerifier) verifyBackendHealth(t *tenant, balancer *balancerState, d
 	}
 }
 
-// verifyBackendChange judges two consecutive requests of an answered connection that have reached different ports.
+// verifyBackendChange judges two requests of an answered connection that have reached different ports.
 func (f *flowVerifier) verifyBackendChange(t *tenant, balancer *balancerState, previous, next *history.Delivery) {
 	during := period{previous.Send.Time, max(previous.Time, next.Time)}
 	backend := findPort(t.ports[previous.Receiver.PortID], t.getNewestVersion(during.endTime), new(uint64(noEnd)))
@@ -202,12 +222,14 @@ func (f *flowVerifier) selectLosingBackend(t *tenant, q *question, send *history
 	}
 }
 
-// findPinningReply returns the reply that has selected the backend of send, or nil. That is the first one that the client of a
-// TCP connection has received, and otherwise the last.
+// findPinningReply returns the reply that has selected the backend of send, or nil. That is the first one that the client has
+// received. Without a handshake, another backend's reply replaces it after pinHoldTime.
 func (f *flowVerifier) findPinningReply(send *history.Send, deliveryIndex int) (pinning *history.Delivery) {
 	for index := range deliveryIndex {
-		reply := &f.trace.Deliveries[index]
-		if reply.Send.Reply && reply.Time < send.Time && (pinning == nil || f.flow.Handshake == (reply.Time < pinning.Time)) {
+		switch reply := &f.trace.Deliveries[index]; {
+		case !reply.Send.Reply || reply.Time >= send.Time:
+		case pinning == nil, reply.Time < pinning.Time,
+			!f.flow.Handshake && reply.Send.Sender.PortID != pinning.Send.Sender.PortID && reply.Time > pinning.Time+pinHoldTime:
 			pinning = reply
 		}
 	}

@@ -47,8 +47,9 @@ func TestBalancedConnections(t *testing.T) {
 		build           func(*builder)
 		expectedPromise Promise
 	}{
-		"any backend":     {func(b *builder) { exchange(b, tcpFlowID, 9000, db, db); exchange(b, udpFlowID, 9000, spare, spare) }, 0},
-		"changed backend": {func(b *builder) { exchange(b, tcpFlowID, 9000, db, db, spare) }, PromiseDelivery},
+		"any backend":           {func(b *builder) { exchange(b, tcpFlowID, 9000, db, db); exchange(b, udpFlowID, 9000, spare, spare) }, 0},
+		"changed backend":       {func(b *builder) { exchange(b, tcpFlowID, 9000, db, db, spare) }, PromiseDelivery},
+		"changed after the SYN": {func(b *builder) { exchange(b, tcpFlowID, 9000, db, spare, spare) }, PromiseDelivery},
 		"changed by a drain": {func(b *builder) {
 			commit(b, 9150, updateDB("db", true))
 			exchange(b, udpFlowID, 9000, db, db, spare)
@@ -57,6 +58,17 @@ func TestBalancedConnections(t *testing.T) {
 			commit(b, 9150, updateDB("other", false))
 			exchange(b, udpFlowID, 9000, db, db, spare)
 		}, 0},
+		"changed twice within a second": {func(b *builder) {
+			commit(b, 9150, updateDB("other", false))
+			commit(b, 9350, updateDB("db", false))
+			exchange(b, udpFlowID, 9000, db, db, spare, spare, db)
+		}, 0},
+		"changed back later": {func(b *builder) {
+			commit(b, 9150, updateDB("other", false))
+			commit(b, 9350, updateDB("db", false))
+			exchange(b, udpFlowID, 9000, db, db)
+			exchange(b, udpFlowID, 10_200, spare, spare, db)
+		}, PromiseDelivery},
 		"request after a removal": {func(b *builder) {
 			commit(b, 9150, updateDB("other", false))
 			b.deliver(send(b, tcpFlowID, 9200), db, history.PathDirect)
