@@ -76,17 +76,22 @@ func (t *Table) Contains(now time.Duration, connection Connection) bool {
 // connection with the same ports: the successor of a closed one, or the one whose answer to a retransmitted SYN came first.
 func (t *Table) OwnsPacket(now time.Duration, connection Connection, info *packet.Info, data []byte) bool {
 	tracked := t.findLive(now, connection.key)
-	if tracked == nil || info.Protocol != packet.ProtocolTCP || !info.HasTransportHeader() {
+	if tracked == nil || !connection.key.isTCP() || !info.HasTransportHeader() {
 		return tracked != nil
 	}
 	local, peer := tracked.ends[sideLocal], tracked.ends[sidePeer]
+	var quoted packet.Info
+	isError := info.ParseQuote(data, &quoted)
 	switch {
 	case tracked.isClosed():
-		return peer&endHasSequence != 0 && areSequencesClose(info.TCPSequence, tracked.nextSequences[sidePeer])
-	case peer&endAcknowledged != 0 || info.TCPFlags&packet.TCPAck == 0:
+		return !isError && peer&endHasSequence != 0 && areSequencesClose(info.TCPSequence, tracked.nextSequences[sidePeer])
+	case peer&endAcknowledged != 0 || !isError && info.TCPFlags&packet.TCPAck == 0:
 		return true
-	case local&endHasSequence == 0: // A record has no sequence numbers.
-		return local&endAcknowledged != 0
+	case local&(endAcknowledged|endHasSequence) == endAcknowledged:
+		// A record has no sequence numbers. A duplicate SYN clears both flags, but not the number.
+		return true
+	case isError:
+		return areSequencesClose(tcpipheader.TCP(data[info.PayloadOffset+quoted.TransportOffset:]).SequenceNumber(), tracked.nextSequences[sideLocal])
 	}
 	return areSequencesClose(tcpipheader.TCP(data[info.TransportOffset:]).AckNumber(), tracked.nextSequences[sideLocal])
 }

@@ -64,9 +64,10 @@ func (p *Port) mayUseBalancerAddress(info *packet.Info, data []byte) bool {
 	})
 }
 
-// mayBeInTransit reports whether p has recently come from another host, which may still have entries of it.
-func (c *connectionTracker) mayBeInTransit(now Time, p *port) bool {
-	return p.Generation > 1 && p.learnedAt > c.restoredAt && now < p.learnedAt+backendTransitTime
+// mayBeInTransit reports whether p may have just come from another host, which may still have entries of it. A restarted
+// agent does not know when that was.
+func (p *port) mayBeInTransit(now Time) bool {
+	return p.Generation > 1 && now < p.learnedAt+backendTransitTime
 }
 
 // admission is the decision of a backend's host on a balanced packet.
@@ -96,7 +97,7 @@ func (r *receiver) admitToBackend(now Time, p *port, header *geneve.Header, info
 		return admissionHold
 	case !isMember: // A stalled frontend must not delay the connections of the other backends.
 		return admissionRefuse
-	case isFinal && isTCP && !isOpening && !isOwned && header.Flags&geneve.FlagHeld != 0:
+	case isFinal && (isTCP && !isOpening || info.IsICMPError()) && !isOwned && header.Flags&geneve.FlagHeld != 0:
 		return admissionDrop
 	case isFinal:
 		return admissionAccept
@@ -164,7 +165,7 @@ func (r *receiver) receiveBalanced(
 			r.dropOnPort(now, p, packet.DropReturnLimit)
 			break
 		}
-		if r.tracker.mayBeInTransit(now, p) && info.TCPFlags&packet.TCPSyn == 0 {
+		if p.mayBeInTransit(now) && info.TCPFlags&packet.TCPSyn == 0 {
 			header.Flags |= geneve.FlagHeld // The other backends still get the segment, but the final attempt does not reset it.
 		}
 		header.Refuse()
@@ -357,7 +358,7 @@ func (c *connectionTracker) findReplyTranslation(now Time, p *port, info *packet
 		return restored, packet.DropNone
 	}
 	// The client would answer a segment from the port's own address with a reset.
-	if isServed && info.Protocol == packet.ProtocolTCP && c.mayBeInTransit(now, p) && !table.Contains(now, connection) {
+	if isServed && info.Protocol == packet.ProtocolTCP && p.mayBeInTransit(now) && !table.Contains(now, connection) {
 		return nil, packet.DropBackendMoved
 	}
 	return nil, packet.DropNone

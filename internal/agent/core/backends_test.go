@@ -173,6 +173,33 @@ func TestSegmentCausesNoResetWhileItsEntryMayBeInTransit(t *testing.T) {
 	require.Zero(t, sent[0].header.Flags&geneve.FlagHeld)
 }
 
+func TestDuplicateSYNLeavesAHalfOpenConnectionWithItsBackend(t *testing.T) {
+	h := newBackendHost(t)
+	h.receive(buildBalancedHeader(server, 11, 0), buildSegment(clientSocket, balancerSocket, packet.TCPSyn))
+	h.send(server, buildSegment(serverSocket, clientSocket, packet.TCPSyn|packet.TCPAck))
+	h.receive(buildBalancedHeader(server, 11, 0), buildSegment(clientSocket, balancerSocket, packet.TCPSyn))
+	h.takeDatagrams()
+	h.takeDeliveries()
+	acknowledgement := buildSegment(clientSocket, balancerSocket, packet.TCPAck)
+	ofAnotherBackend := slices.Clone(acknowledgement)
+	ofAnotherBackend[packet.IPv4HeaderLength+8] = 0x40 // The high byte of the acknowledgement number.
+	h.receive(buildBalancedHeader(server, 11, 0), ofAnotherBackend)
+	h.requireRefusal(1)
+	h.receive(buildBalancedHeader(server, 11, 0), acknowledgement)
+	require.Len(t, h.takeDeliveries(), 1)
+}
+
+func TestPacketKeepsItsPinWhenTheBackendHasLeftTheHost(t *testing.T) {
+	h := newBackendHost(t)
+	h.apply(&sessionv1.Update{Departures: []*sessionv1.Departure{{TenantId: tenantID, PortId: server.ID, Generation: 1, Version: 12}}})
+	for balancing, expectedID := range map[geneve.Balancing]uint64{geneve.Pinned: server.ID, 2: 0} {
+		h.receive(buildBalancedHeader(server, 11, balancing), buildSegment(clientSocket, balancerSocket, packet.TCPAck))
+		returned := exchange(h)[0].header
+		require.Equal(t, expectedID, returned.GetPinnedPortID())
+		require.Zero(t, returned.GetRefusingPortID())
+	}
+}
+
 func TestPassthroughBackendSendsOnlyFromItsServices(t *testing.T) {
 	h := newHost(t, serverHostAddress, server)
 	h.setBackend(server, true)

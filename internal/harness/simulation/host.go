@@ -53,6 +53,10 @@ type host struct {
 	connections       conntrack.MemoryStorage
 	connectionsLostAt time.Duration
 	hasConfirmedFence bool
+	// outages are the times in which the agent was down. A current one has no end.
+	outages []interval
+	// keyedAt is the time of the first update with packet keys.
+	keyedAt time.Duration
 
 	maxSessionDelay, maxSaveDelay time.Duration
 	// cutOffUntil ends a time in which no session message is sent successfully.
@@ -82,6 +86,9 @@ func (h *host) hasPacketKey() bool { return h.machine.IsSynchronized() || h.getD
 
 func (h *host) start() {
 	h.statistics["host_starts"]++
+	if len(h.outages) > 0 {
+		h.outages[len(h.outages)-1].end = h.now
+	}
 	config := core.Config{ProcessID: uint64(h.now) + h.eventCount, ConnectionStorage: &h.connections}
 	if h.spreadsFlows() {
 		config.ReplyPort = h.address.Port()
@@ -112,6 +119,7 @@ func (h *host) crash() {
 	h.machine = nil
 	h.pendingImage = nil
 	h.oracle.recordStop(h)
+	h.outages = append(h.outages, interval{start: h.now})
 }
 
 // rollBackDisk gives a stopped host an earlier or empty disk.
@@ -181,6 +189,9 @@ func (h *host) receiveMessage(message *sessionv1.FrontendMessage) {
 func (h *host) applyUpdate(update *sessionv1.Update) {
 	if _, err := h.machine.ApplyUpdate(h.now, update, h); err != nil {
 		h.recordViolation("protocol", "%s refused an update: %v", h.name, err)
+	}
+	if update.PacketKeys != nil && h.keyedAt == 0 {
+		h.keyedAt = h.now
 	}
 	if h.hasConfirmedFence {
 		h.verifyStopped()
@@ -292,6 +303,10 @@ func (h *host) AllocateDatagram(destination netip.AddrPort, length int) []byte {
 func (h *host) DeliverPacket(portID uint64, delivery core.Delivery) {
 	h.statistics["deliveries_"+delivery.Path.String()]++
 	receiver := h.findVM(portID)
+	if h.balancers != nil {
+		h.balancers.receivePacket(receiver, delivery.Packet)
+		return
+	}
 	if h.outside != nil {
 		h.outside.judge.verifyDelivery(receiver, delivery.Packet)
 		return

@@ -300,7 +300,7 @@ const mutationVariable = "SIMULATION_MUTATION"
 func buildMutantBinary(t *testing.T) string {
 	sources := map[string]string{}
 	for _, current := range slices.Concat(
-		mutations, waitMutations, serverMutations, registrarMutations, suspensionMutations, outsideMutations, churnMutations, nameMutations,
+		mutations, waitMutations, serverMutations, registrarMutations, suspensionMutations, outsideMutations, churnMutations, nameMutations, balancerMutations,
 	) {
 		path, err := filepath.Abs(filepath.Join("../..", current.file))
 		require.NoError(t, err)
@@ -344,6 +344,7 @@ func TestRemovedCheckIsCaught(t *testing.T) {
 	runMutants(t, binaryPath, suspensionMutations, "TestSuspensionHistories", RunSuspensions)
 	runMutants(t, binaryPath, outsideMutations, "TestOutsideHistories", RunOutside)
 	runMutants(t, binaryPath, nameMutations, "TestNameHistories", RunNames)
+	runMutants(t, binaryPath, balancerMutations, "TestBalancerHistories", RunBalancers)
 	runMutants(t, binaryPath, waitMutations, "TestWaitHistories", RunWaits)
 }
 

@@ -58,18 +58,7 @@ type simulatedUplink struct {
 // RunOutside is Run for a history with public addresses and NAT, whose packets are all to or from the outside.
 func RunOutside(seed uint64, trace io.Writer) (Statistics, error) {
 	return runHistory(seed, trace, func(s *simulation) {
-		s.workload = &workload{simulation: s, tenantIDs: map[string]uint64{}}
-		w := &outsideWorkload{workload: s.workload, judge: newOutsideOracle(s), pendingReservations: map[uint64]bool{}}
-		s.outside = w
-		w.commitRegistryChange(s.controller.registry.CreatePool(
-			&fathomv1.AddressPool{Name: "default", Prefix: poolPrefix.String(), QuarantineSeconds: new(uint32(0))}, poolEpoch))
-		for index, g := range s.gateways {
-			w.uplinks = append(w.uplinks, &simulatedUplink{gateway: g})
-			if index < uplinkCount {
-				w.commitRegistryChange(s.controller.registry.CreateUplink(g.name))
-				w.uplinks[index].id = s.controller.registry.ListUplinks()[index].Id
-			}
-		}
+		w := startOutside(s)
 		for _, name := range tenantNames {
 			w.changeAccess(name)
 		}
@@ -84,6 +73,23 @@ func RunOutside(seed uint64, trace io.Writer) (Statistics, error) {
 			s.scheduleAt(activeDuration+recoveryDuration/2, w.judge.verifyLosses)
 		}
 	})
+}
+
+// startOutside creates the pool and the uplinks.
+func startOutside(s *simulation) *outsideWorkload {
+	s.workload = &workload{simulation: s, tenantIDs: map[string]uint64{}}
+	w := &outsideWorkload{workload: s.workload, judge: newOutsideOracle(s), pendingReservations: map[uint64]bool{}}
+	s.outside = w
+	w.commitRegistryChange(s.controller.registry.CreatePool(
+		&fathomv1.AddressPool{Name: "default", Prefix: poolPrefix.String(), QuarantineSeconds: new(uint32(0))}, poolEpoch))
+	for index, g := range s.gateways {
+		w.uplinks = append(w.uplinks, &simulatedUplink{gateway: g})
+		if index < uplinkCount {
+			w.commitRegistryChange(s.controller.registry.CreateUplink(g.name))
+			w.uplinks[index].id = s.controller.registry.ListUplinks()[index].Id
+		}
+	}
+	return w
 }
 
 func (w *outsideWorkload) commitRegistryChange(change *statev1.RegistryChange, err error) {
@@ -216,6 +222,10 @@ func (u *simulatedUplink) updateStatus() {
 
 // Send implements core.Uplink. The server answers each packet, sometimes late.
 func (u *simulatedUplink) Send(data []byte, _ bool) {
+	if u.balancers != nil {
+		u.balancers.receivePacket(nil, data)
+		return
+	}
 	source := u.outside.judge.verifyOutbound(data)
 	u.scheduleAfter(u.drawDuration(drawElement(u.simulation, 0, 0, time.Second)), func() { u.outside.sendInbound(source) })
 }

@@ -21,6 +21,7 @@ type tenantVersion struct {
 	ports       map[uint64]*referencePort
 	rules       map[string]referenceRule
 	routes      map[string]referenceRoute
+	balancers   map[string]*referenceBalancer
 	// subnetGrowthBits is the number of bits by which the IPv4 subnet has grown. No packet uses the added addresses.
 	subnetGrowthBits int
 }
@@ -45,20 +46,22 @@ type service struct {
 
 func newTenantVersion() *tenantVersion {
 	return &tenantVersion{
-		ports:  map[uint64]*referencePort{},
-		rules:  map[string]referenceRule{},
-		routes: map[string]referenceRoute{},
+		ports:     map[uint64]*referencePort{},
+		rules:     map[string]referenceRule{},
+		routes:    map[string]referenceRoute{},
+		balancers: map[string]*referenceBalancer{},
 	}
 }
 
 // applyWrite returns the next version.
 func (v *tenantVersion) applyWrite(operations []*fathomv1.Operation, results []*fathomv1.OperationResult) *tenantVersion {
 	next := &tenantVersion{ports: maps.Clone(v.ports), rules: maps.Clone(v.rules), routes: maps.Clone(v.routes)}
-	next.subnetGrowthBits = v.subnetGrowthBits
+	next.balancers, next.subnetGrowthBits = maps.Clone(v.balancers), v.subnetGrowthBits
 	for index, operation := range operations {
 		port := results[index].GetPort()
 		rule := results[index].GetRule()
 		route := results[index].GetRoute()
+		balancer := results[index].GetLoadBalancer()
 		switch {
 		case operation.GetDeleteTenant() != nil:
 			return &tenantVersion{isDeleted: true}
@@ -75,6 +78,8 @@ func (v *tenantVersion) applyWrite(operations []*fathomv1.Operation, results []*
 			delete(next.rules, rule.Name)
 		case operation.GetDeleteRoute() != nil:
 			delete(next.routes, route.Name)
+		case balancer != nil:
+			next.balancers[balancer.Name] = &referenceBalancer{balancer, netip.MustParseAddr(balancer.Address)}
 		case port != nil:
 			next.ports[port.Id] = &referencePort{port, parseAll(port.Addresses, netip.MustParseAddr)}
 		case rule != nil:

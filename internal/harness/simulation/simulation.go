@@ -51,8 +51,10 @@ type simulation struct {
 	frontends  []*frontend
 	// waiter is nil in a history without waits.
 	waiter *waiter
-	// outside is nil except in RunOutside, whose packets it judges instead of oracle.
+	// outside is nil except in RunOutside, whose packets it judges instead of oracle, and in RunBalancers.
 	outside *outsideWorkload
+	// balancers is nil except in RunBalancers, and then takes the packets from outside.
+	balancers *balancerWorkload
 }
 
 // Run simulates the history of seed and returns its first violation, if any. The message of that
