@@ -74,7 +74,7 @@ func Run(ctx context.Context, config Config) error {
 		IndexLabels: true, Observer: s, GetInfo: s.getInfo, HandleQuery: s.handleQuery,
 	})
 	s.datapath, err = NewDatapath(config.UnderlayAddress, config.WorkerCount, core.Config{
-		State: s.follower.State, StateReadLock: s.follower.RLocker(),
+		State: s.follower.State, StateReadLock: s.follower.RLocker(), ReadStaleness: s.follower.GetStaleness,
 		Capacity: config.Capacity, ChargeTenant: config.Monitor.Usage.Charge,
 	})
 	if err != nil {

@@ -53,6 +53,7 @@ type Forwarder struct {
 	uplink         Uplink
 	inbound        []inboundPacket
 	inboundBacklog backlog
+	denials        denialQueue
 	// outboundCount is what the next flush adds to Counters.Outbound.
 	outboundCount uint64
 }
@@ -75,6 +76,7 @@ func (g *Gateway) NewForwarder(output Output) *Forwarder {
 	return &Forwarder{
 		gateway: g, output: output, jobs: make([]job, 0, batchSize), backlog: newBacklog(g.config.Capacity),
 		inboundBacklog: newBacklog(g.config.Capacity),
+		denials:        denialQueue{byteCounts: map[uint64]int{}},
 		drops:          dropCounters{counts: packet.DropCounters{MaxKeyCount: MaxDropKeyCount}},
 	}
 }
@@ -188,6 +190,7 @@ func (f *Forwarder) Poll(now time.Time) time.Time {
 	if scanAt := f.gateway.hold.getNextScanTime(); !scanAt.IsZero() && !now.Before(scanAt) {
 		f.scanHold(now)
 	}
+	backlogDueAt = selectEarlier(backlogDueAt, f.pollDenials(now))
 	backlogDueAt = selectEarlier(backlogDueAt, f.pollBackends(now)) // The packets above may have started a watch.
 	return selectEarlier(backlogDueAt, f.gateway.hold.getNextScanTime())
 }
@@ -320,6 +323,10 @@ func (f *Forwarder) sendBatch(now time.Time) {
 			header.Flags &^= geneve.FlagDirect | geneve.FlagDecided
 			switch {
 			case reason != packet.DropNone:
+				if header.Source.PortID == geneve.ExternalPortID && current.verdict.isDeniedByState() &&
+					f.deferDenial(now, header.TenantID, current.sender, current.datagram) {
+					continue
+				}
 			case current.verdict.outbound != notOutbound:
 				if reason = f.sendOutbound(current); reason == packet.DropNone {
 					continue

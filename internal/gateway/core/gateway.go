@@ -32,6 +32,9 @@ type Config struct {
 	// ReadClock, if set, is read after packets have been handled, to measure their CPU time.
 	// Without it, all packets cost the same.
 	ReadClock func() time.Time
+	// ReadStaleness, if set, returns the time since State was last known to have every committed change. Without it, State
+	// counts as current.
+	ReadStaleness func() time.Duration
 	// ChargeTenant, if set, receives unbiased samples of each tenant's cost.
 	ChargeTenant func(tenantID uint64, cpuTime time.Duration, byteCount int)
 }

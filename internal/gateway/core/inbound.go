@@ -31,7 +31,12 @@ func (f *Forwarder) ReceiveInbound(now time.Time, datagrams []packet.Datagram, h
 	if hasValidChecksums {
 		flags |= geneve.FlagChecksummed
 	}
-	packets := f.identifyTenants(datagrams)
+	f.forwardInbound(now, datagrams, flags)
+}
+
+// forwardInbound runs datagrams from the outside through the packet path, with flags in the header of each whole packet.
+func (f *Forwarder) forwardInbound(now time.Time, datagrams []packet.Datagram, flags geneve.Flags) {
+	packets := f.identifyTenants(now, datagrams)
 	var index int
 	f.runPacketLoop(&index, func() {
 		for ; index < len(packets); index++ {
@@ -54,15 +59,15 @@ func (f *Forwarder) ReceiveInbound(now time.Time, datagrams []packet.Datagram, h
 
 // receivePassedFragment handles a geneve.ControlOutsideFragment.
 func (f *Forwarder) receivePassedFragment(now time.Time, datagram *packet.Datagram) {
-	if packets := f.identifyTenants([]packet.Datagram{*datagram}); len(packets) > 0 {
+	if packets := f.identifyTenants(now, []packet.Datagram{*datagram}); len(packets) > 0 {
 		f.admitFragment(now, &packets[0])
 	}
 }
 
-// identifyTenants returns the packets whose destination a tenant has reserved, and counts the others as dropped. The
+// identifyTenants returns the packets whose destination a tenant has reserved, and defers or drops the others. The
 // result is valid until the next call. Only a gateway with an open uplink may select a tenant by an address, because the
 // reuse of an address waits for no other.
-func (f *Forwarder) identifyTenants(datagrams []packet.Datagram) []inboundPacket {
+func (f *Forwarder) identifyTenants(now time.Time, datagrams []packet.Datagram) []inboundPacket {
 	if f.ring == nil || !f.gateway.uplinks.isOpen.Load() {
 		f.drops.addCount(packet.DropKey{Reason: packet.DropNoUplink}, uint64(len(datagrams)))
 		return nil
@@ -90,7 +95,9 @@ func (f *Forwarder) identifyTenants(datagrams []packet.Datagram) []inboundPacket
 				current.tenantID = reservations.FindOwner(lastDestination)
 			}
 			if current.tenantID == 0 {
-				f.drops.add(0, packet.DropNoPublicAddress)
+				if !f.deferDenial(now, computeUnownedKey(lastDestination), netip.AddrPort{}, datagram.Data) {
+					f.drops.add(0, packet.DropNoPublicAddress)
+				}
 				continue
 			}
 			current.datagram = datagram.Data

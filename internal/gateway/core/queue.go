@@ -22,9 +22,10 @@ type queuedPacket struct {
 	data   []byte
 	digest geneve.TailDigest
 	sender netip.AddrPort
-	// version, hopCount and expiresAt are set only in the hold.
+	// version and hopCount are set only in the hold, quotaKey only in a denialQueue, and expiresAt in both.
 	version   uint64
 	hopCount  uint8
+	quotaKey  uint64
 	expiresAt time.Time
 	// emptiedChunk is set by pop in the last packet of a chunk.
 	emptiedChunk *queueChunk

@@ -1,0 +1,124 @@
+package core
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
+)
+
+const (
+	// denialLimitBytes bounds the denialQueue of one Forwarder. One quota key can use at most half.
+	denialLimitBytes = 8 << 20
+	// denialBatchSize packets are decided again in one Poll, so that a full queue does not delay other packets.
+	denialBatchSize    = 256
+	denialPollInterval = 10 * time.Millisecond
+	// Packets for addresses without a tenant share the quota keys below unownedKeyCount, which are no tenant IDs.
+	unownedKeyCount = 256
+)
+
+// denialQueue keeps the packets from the outside that the state denies, until the state is known to have every change that
+// was committed before they arrived. They are then decided a last time.
+//
+// Such a packet has no version that could show that the gateway is behind. The age of the state cannot show it either,
+// because a short stall looks like the gap between two heartbeats. So every denied packet waits, and no permitted one does.
+type denialQueue struct {
+	queue  packetQueue
+	memory queueMemory
+	// byteCounts has the size of the queued packets of each quota key.
+	byteCounts map[uint64]int
+	// isReleasing is true while packets get their last decision.
+	isReleasing bool
+}
+
+// isDeniedByState reports whether a later state could permit a packet that v drops.
+func (v *verdict) isDeniedByState() bool {
+	return !v.isStateTooOld && v.dropReason != packet.DropNotReady && v.dropReason != packet.DropInternalError
+}
+
+// computeUnownedKey returns the quota key of an address without a tenant. All addresses of an IPv6 /64 have the same one.
+func computeUnownedKey(address netip.Addr) uint64 {
+	content := address.As16()
+	if address.Is6() {
+		clear(content[8:])
+	}
+	return xxhash.Sum64(content[:]) % unownedKeyCount
+}
+
+// deferDenial queues a copy of datagram, a denied packet from the outside. quotaKey is its tenant ID, or a result of
+// computeUnownedKey. If it returns false, the caller drops the packet.
+func (f *Forwarder) deferDenial(now time.Time, quotaKey uint64, sender netip.AddrPort, datagram []byte) bool {
+	d, config := &f.denials, &f.gateway.config
+	if config.ReadStaleness == nil || d.isReleasing || d.byteCounts[quotaKey] >= denialLimitBytes-d.memory.byteCount {
+		return false
+	}
+	if config.ReadClock != nil {
+		now = config.ReadClock() // A stall may separate the caller's reading of the clock from the packet's arrival.
+	}
+	queued := d.memory.push(&d.queue, sender, datagram)
+	queued.quotaKey, queued.expiresAt = quotaKey, now.Add(HoldTimeout)
+	d.byteCounts[quotaKey] += len(datagram) + queuedPacketBytes
+	return true
+}
+
+func (d *denialQueue) popPacket() *queuedPacket {
+	queued := d.memory.pop(&d.queue)
+	if d.byteCounts[queued.quotaKey] -= len(queued.data) + queuedPacketBytes; d.byteCounts[queued.quotaKey] == 0 {
+		delete(d.byteCounts, queued.quotaKey)
+	}
+	return queued
+}
+
+// pollDenials decides one batch of the packets for which the state is current, or that have waited for HoldTimeout. It returns
+// when it is next due, or the zero time.
+func (f *Forwarder) pollDenials(now time.Time) time.Time {
+	d := &f.denials
+	if d.queue.packetCount == 0 {
+		return time.Time{}
+	}
+	// A packet that expires before releasedUntil has arrived before the state was last current, or has timed out.
+	releasedUntil := now.Add(max(HoldTimeout-f.gateway.config.ReadStaleness(), 0))
+	var buffer [denialBatchSize]*queuedPacket
+	packets := buffer[:0]
+	for len(packets) < denialBatchSize && d.queue.packetCount > 0 && d.queue.getHead().expiresAt.Before(releasedUntil) {
+		packets = append(packets, d.popPacket())
+	}
+	if len(packets) > 0 {
+		f.releaseDenials(now, packets)
+	}
+	if len(packets) == denialBatchSize {
+		return now
+	}
+	return now.Add(denialPollInterval)
+}
+
+func (f *Forwarder) releaseDenials(now time.Time, packets []*queuedPacket) {
+	var owned []*queuedPacket
+	var unowned []packet.Datagram
+	for _, queued := range packets {
+		isOwned := queued.quotaKey >= unownedKeyCount
+		switch wasPaused := now.After(queued.expiresAt.Add(maxScanDelay)); {
+		case wasPaused && isOwned:
+			f.CountExpiredDrops(queued.quotaKey, 1)
+		case wasPaused:
+			f.CountExpiredDrops(0, 1)
+		case isOwned:
+			owned = append(owned, queued)
+		default:
+			unowned = append(unowned, packet.Datagram{Data: queued.data})
+		}
+	}
+	f.updateKeys()
+	f.denials.isReleasing = true
+	f.forwardQueued(now, owned)
+	if len(unowned) > 0 {
+		f.forwardInbound(now, unowned, geneve.FlagForwarded)
+	}
+	f.denials.isReleasing = false
+	for _, queued := range packets {
+		queued.recycle()
+	}
+}
