@@ -141,6 +141,8 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 		if header.HopCount > 0 {
 			r.sendDatagram(source, &geneve.Header{Control: geneve.ControlDetour, Version: header.Version}, payload, output)
 		}
+	case geneve.ControlUplinkProbe:
+		r.relayUplinkProbe(now, source, &header, payload, output)
 	case controlDirectPath:
 		r.selector.receivePathMessage(now, &header, payload, output)
 	case geneve.ControlPortAnswer:

@@ -34,7 +34,7 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 			f.gateway.hosts.recordProbeAnswer(now, host, datagram.Source, int64(header.Version))
 		}
 	case geneve.ControlUplinkProbe:
-		f.handleUplinkProbe(now, header, datagram.Source)
+		f.handleUplinkProbe(now, header, datagram.Source, datagram.Data[geneve.HeaderLength:])
 	case geneve.ControlOutsideFragment:
 		f.receivePassedFragment(now, datagram)
 	case geneve.ControlHealthQuery:

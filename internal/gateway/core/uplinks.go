@@ -18,6 +18,8 @@ const (
 	uplinkProbeInterval = 100 * time.Millisecond
 	// uplinkSilence without an answer takes a peer out of use, which needs no controller.
 	uplinkSilence = 350 * time.Millisecond
+	// relayedAnswerLifetime exceeds the time in which each of UplinkStatus.Hosts is asked once to relay a probe.
+	relayedAnswerLifetime = time.Second
 )
 
 // Bits of the Version of an answer to a geneve.ControlUplinkProbe.
@@ -27,6 +29,9 @@ const (
 	uplinkIsCurrent
 	// uplinkLacksRoute is for IPv4, and the next bit for IPv6.
 	uplinkLacksRoute
+
+	// uplinkCanTakeOver are the bits of a peer for which a stale uplink stops announcing the pools.
+	uplinkCanTakeOver = uplinkIsOpen | uplinkIsServing | uplinkIsCurrent
 )
 
 // UplinkStatus is what a gateway knows about the uplinks without asking them.
@@ -37,7 +42,8 @@ type UplinkStatus struct {
 	IsCurrent bool
 	// LacksRoute is true for IPv4 or IPv6 if the uplink has no default route of that family.
 	LacksRoute [2]bool
-	// Hosts is a sample of the hosts while the gateway is to find out whether it is isolated, and nil otherwise.
+	// Hosts is a sample of the hosts while the gateway is to find out whether it is isolated, and nil otherwise. They also
+	// relay its probes of the peers that do not answer directly.
 	Hosts []netip.AddrPort
 	// Address is this gateway's, and Peers has those of the other enrolled uplinks.
 	Address netip.AddrPort
@@ -48,6 +54,8 @@ type uplinkPeer struct {
 	address    netip.AddrPort
 	answeredAt time.Time
 	statusBits uint64
+	// relayedCurrentAt is the time of the last answer through a host, if that had uplinkCanTakeOver.
+	relayedCurrentAt time.Time
 }
 
 // uplinkTable follows the uplinks of the other gateways by probes. It is idle in a cluster without uplinks.
@@ -106,7 +114,8 @@ func (g *Gateway) SetUplinkStatus(now time.Time, status UplinkStatus) (needsPoll
 	return t.nextProbeAt.CompareAndSwap(0, now.UnixNano())
 }
 
-// HasCurrentUplinkPeer reports whether another uplink serves, and is in touch with the controllers.
+// HasCurrentUplinkPeer reports whether another uplink serves, and is in touch with the controllers. This gateway
+// may reach it only through a host.
 func (g *Gateway) HasCurrentUplinkPeer() bool {
 	selection := g.uplinks.selection.Load()
 	return selection != nil && selection.hasCurrentPeer
@@ -129,6 +138,9 @@ func (t *uplinkTable) updateSelection(now time.Time) {
 	}
 	selection.arePeersSilent = len(t.peers) > 0 && min(now.Sub(lastAnswerAt), now.Sub(t.peersChangedAt)) >= uplinkSilence
 	for _, peer := range t.peers {
+		if now.Sub(peer.answeredAt) >= uplinkSilence && now.Sub(peer.relayedCurrentAt) < relayedAnswerLifetime {
+			selection.hasCurrentPeer = true
+		}
 		switch {
 		case peer.statusBits&uplinkIsOpen == 0:
 		case peer.statusBits&uplinkIsServing != 0 && now.Sub(peer.answeredAt) < uplinkSilence:
@@ -161,6 +173,12 @@ func (f *Forwarder) pollUplinks(now time.Time) time.Time {
 	t.mutex.Lock()
 	t.updateSelection(now)
 	peers, hosts := t.status.Peers, t.isolation.selectHosts()
+	var silentPeers []netip.AddrPort
+	for _, peer := range t.peers {
+		if len(hosts) > 0 && now.Sub(peer.answeredAt) >= uplinkSilence {
+			silentPeers = append(silentPeers, peer.address)
+		}
+	}
 	t.mutex.Unlock()
 	f.gateway.fragments.removeExpired(now, &f.drops)
 	if f.updateKeys(); f.ring != nil {
@@ -169,14 +187,19 @@ func (f *Forwarder) pollUplinks(now time.Time) time.Time {
 		}
 		for _, host := range hosts {
 			f.sendControl(&geneve.Header{Control: geneve.ControlDetour, Flags: geneve.FlagConfirm}, host, nil)
+			for _, peer := range silentPeers {
+				f.sendControl(&geneve.Header{Control: geneve.ControlUplinkProbe}, host, geneve.AppendRelayAddress(nil, peer))
+			}
 		}
 		f.flush(now)
 	}
 	return now.Add(uplinkProbeInterval)
 }
 
-// handleUplinkProbe answers a probe, even during a drain, or records an answer.
-func (f *Forwarder) handleUplinkProbe(now time.Time, header *geneve.Header, source netip.AddrPort) {
+// handleUplinkProbe answers a probe, even during a drain, or records an answer. body is empty unless source is a host that
+// relays the message.
+func (f *Forwarder) handleUplinkProbe(now time.Time, header *geneve.Header, source netip.AddrPort, body []byte) {
+	relayedFrom, _ := geneve.CutRelayAddress(body)
 	t := &f.gateway.uplinks
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -189,7 +212,13 @@ func (f *Forwarder) handleUplinkProbe(now time.Time, header *geneve.Header, sour
 				answer.Version |= 1 << index
 			}
 		}
-		f.sendControl(&answer, source, nil)
+		f.sendControl(&answer, source, body)
+	} else if peer := t.findPeer(relayedFrom); peer != nil {
+		// The next poll updates the selection. The peer stays out of use, because it cannot receive this gateway's packets.
+		peer.relayedCurrentAt = time.Time{}
+		if header.Version&uplinkCanTakeOver == uplinkCanTakeOver {
+			peer.relayedCurrentAt = now
+		}
 	} else if peer := t.findPeer(source); peer != nil {
 		t.isolation.recordAnswer(now)
 		isChanged := peer.statusBits != header.Version || now.Sub(peer.answeredAt) >= uplinkSilence

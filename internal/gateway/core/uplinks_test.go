@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 func TestGatewayThatReachesNoUplinkReturnsAPacketOnce(t *testing.T) {
@@ -30,4 +32,35 @@ func TestUplinkWithoutADefaultRouteSendsOnlyIfNoPeerHasOne(t *testing.T) {
 	f.answerProbes(map[netip.AddrPort]uint64{peerGateways[1]: serving | uplinkLacksRoute})
 	require.Empty(t, f.receive(newOutbound(serverOffset, externalAddress, 0)))
 	require.Len(t, f.uplink.packets, 1)
+}
+
+func TestUplinkLearnsOfACurrentPeerThroughAHost(t *testing.T) {
+	host, peer := clientHost.UnderlayAddress, peerGateways[0]
+	f, peerFixture := newOutsideFixture(t, 0), newOutsideFixture(t, 0)
+	f.gateway.SetUplinkStatus(f.now, UplinkStatus{IsOpen: true, Address: ownGateway, Peers: peerGateways[:1], Hosts: []netip.AddrPort{host}})
+	relayProbes := func(peerStatus UplinkStatus) {
+		peerFixture.gateway.SetUplinkStatus(peerFixture.now, peerStatus)
+		for _, probe := range f.advance(uplinkProbeInterval) {
+			if probe.address == host && probe.header.Control == geneve.ControlUplinkProbe {
+				require.Equal(t, geneve.AppendRelayAddress(nil, peer), probe.payload)
+				probe.payload = geneve.AppendRelayAddress(nil, ownGateway)
+				answer := peerFixture.requireOne(peerFixture.receive(probe))
+				require.Equal(t, probe.payload, answer.payload)
+				answer.payload = geneve.AppendRelayAddress(nil, peer)
+				f.receive(answer)
+			}
+		}
+		f.advance(uplinkProbeInterval)
+	}
+	current := UplinkStatus{IsOpen: true, IsCurrent: true}
+	for _, unsuitable := range []UplinkStatus{{IsOpen: true}, {IsCurrent: true}} {
+		relayProbes(current)
+		require.True(t, f.gateway.HasCurrentUplinkPeer())
+		require.Empty(t, f.gateway.uplinks.selection.Load().working)
+		relayProbes(unsuitable)
+		require.False(t, f.gateway.HasCurrentUplinkPeer())
+	}
+	relayProbes(current)
+	f.advance(relayedAnswerLifetime)
+	require.False(t, f.gateway.HasCurrentUplinkPeer())
 }

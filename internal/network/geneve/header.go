@@ -144,7 +144,7 @@ const (
 	// sends its Version and its body back through that peer. With FlagConfirm, it checks the path without a peer.
 	ControlDetour ControlType = 9
 	// ControlUplinkProbe asks a peer gateway whether its uplink is open. The peer sends it back with FlagReply, and with
-	// its status in Version.
+	// its status in Version. A host relays both if they have a relay address as their body and a HopCount of 0.
 	ControlUplinkProbe ControlType = 13
 	// ControlOutsideFragment passes a fragment from the outside, its body, to the gateway that tracks its datagram.
 	ControlOutsideFragment ControlType = 14

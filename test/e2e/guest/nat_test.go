@@ -90,6 +90,11 @@ func TestClosedConnectionsReturnTheirNATPorts(t *testing.T) {
 	// A server may answer a SYN for its socket in TIME_WAIT with an ACK, which costs a RST and a second SYN. Reusing the
 	// oldest port would cause 64 on average.
 	require.Less(t, worker.readKernelCounters()["TcpOutRsts"], 16)
+	// A SYN with an old timestamp raises both counts. A stall of the machine can raise one of them. The server's counter depends on its kernel.
+	serverCounters := o.readKernelCounters()
+	refusedCount := serverCounters["TcpExtPAWSEstab"] + serverCounters["TcpExtPAWSTimewait"]
+	repeatedCount := worker.readKernelCounters()["TcpExtTCPSynRetrans"]
+	require.Zero(t, min(refusedCount, repeatedCount), "the server refused %d segments, and the client repeated %d SYNs", refusedCount, repeatedCount)
 
 	c.runFathom("port delete %s --tenant acme", worker.name)
 	successor := c.hosts[1].startGuest(10)

@@ -75,3 +75,32 @@ func TestUplinkWithdrawsOnlyIfItReachesNoHost(t *testing.T) {
 	underlay.run("nft delete table ip %s", table)
 	o.waitForNextHops(2)
 }
+
+func TestUplinkThatReachesOnlyHostsWithdrawsWhileAnotherIsCurrent(t *testing.T) {
+	o := startOutside(t, 2)
+	c, web := o.cluster, o.cluster.hosts[0].startGuest(10)
+	c.allowFromOutside("acme")
+	web.startEchoServer()
+	stale, err := c.GetProcess("gateway-1")
+	require.NoError(t, err)
+	table, underlay := generateName("block"), namespace{t: t}
+	underlay.run("nft 'add table ip %[1]s; add chain ip %[1]s input { type filter hook input priority 0; }'", table)
+	defer underlay.run("nft delete table ip %s", table)
+	for _, name := range c.ListNames(inventory.Controller, inventory.Frontend, inventory.Gateway) {
+		server, err := c.GetProcess(name)
+		require.NoError(t, err)
+		underlay.run("nft 'add rule ip %[1]s input ip saddr %[2]s ip daddr %[3]s drop; add rule ip %[1]s input ip saddr %[3]s ip daddr %[2]s drop'",
+			table, stale.IP, server.IP)
+	}
+	o.waitForNextHops(1)
+	require.Contains(t, o.run("ip route show %s", ipv4Pool), o.uplinks[1].name)
+	public := web.giveNewIPv4Address()
+	for range 16 {
+		o.connect("tcp", public).requireEcho(100)
+	}
+	// The last uplink announces the pools, however stale it is.
+	require.NoError(t, c.Kill("gateway-2"))
+	waitUntil(t, "the stale uplink announces the pool", func() bool {
+		return strings.Contains(o.run("ip route show %s", ipv4Pool), o.uplinks[0].name)
+	})
+}
