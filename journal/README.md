@@ -100,6 +100,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Avoiding a gateway that keeps stalling](decisions/slow-gateways.md)
 - [Keeping leaders off a slow controller](decisions/slow-leaders.md)
 - [A leader that works stays](decisions/stable-leaders.md)
+- [Uplinks that are behind](decisions/stale-uplinks.md)
 - [Hints from the standby frontend, and rarer ticks](decisions/standby-hints.md)
 - [Terraform updates ports in place, and validates no whole plan](decisions/terraform-updates-in-place.md)
 - [Token revocation](decisions/token-revocation.md)

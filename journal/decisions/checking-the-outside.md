@@ -72,8 +72,5 @@ The probe starts when the write returns, and repeats every 5 ms, so the figure i
 
 ## What remains
 
-- An inbound packet carries no version, so an uplink that resumes after a stall drops the queued ones that only a missed change permits: 136 in one of three runs of random faults, after a pause of 0.9 s. The checker
-  has no exemption for this. The uplink could hold such denied packets until its feed is current.
-- An uplink that reaches hosts but no server stays announced, and drops the packets for new addresses. Hosts could tell it that other uplinks are current.
 - The checker has no ICMP, fragments, packets between one tenant's public addresses, pool settings or upstream DNS. It does not see the private port to which a reply was translated.
 - The outside runs only in a local cluster, and the harness has no watchdog and no fault of the outside link.
