@@ -133,11 +133,11 @@ func (e *entry) getPin() (pin Pin) {
 	return pin
 }
 
-// isRivalAnswer reports whether an inbound packet is from a second backend, which has received a SYN or a first datagram
-// that was repeated across a change. The guest has taken the first answer, so the pin must stay.
+// isRivalAnswer reports whether an inbound packet of a pinned connection is from a second backend, which has received a SYN or
+// a first datagram that was repeated across a change. The guest has taken the first answer, so the pin must stay.
 func (e *entry) isRivalAnswer(now time.Duration, info *packet.Info, header *geneve.Header) bool {
 	switch {
-	case e.flags&flagPeerForwards == 0 || e.peerPortID == header.Source.PortID || e.getOpener() != sideLocal:
+	case e.peerPortID == header.Source.PortID || e.getOpener() != sideLocal:
 		return false
 	case info.Protocol == packet.ProtocolTCP:
 		return isSYNACK(info) && e.ends[sidePeer]&endAcknowledged != 0 && e.ends[sideLocal]&endSynchronizing == 0 && !e.isClosed()

@@ -177,7 +177,7 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 		}
 		tracked = t.insert(now, connection, created)
 	}
-	if tracked.isRivalAnswer(now, info, header) {
+	if tracked.flags&flagPeerForwards != 0 && tracked.isRivalAnswer(now, info, header) {
 		return
 	}
 	previous := tracked.state

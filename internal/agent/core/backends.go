@@ -383,7 +383,8 @@ func (s *sender) sendBackendRun(now Time, p *port, run [][]byte, info *packet.In
 	if replacement != nil && info.IsICMPError() { // Connection tracking reads its quote.
 		run, sentOutput = [][]byte{cloneSentPacket(run[0], sentOutput)}, output
 	}
-	traffic, reason := s.trackAndTransmit(now, p, run, &sentInfo, sentOutput)
+	var traffic classification
+	reason = s.trackAndTransmit(now, p, run, &sentInfo, &traffic, sentOutput)
 	if info.MoreFragments {
 		s.recordFirstFragment(now, p, info, fragmentTreatment{traffic, replacement}, output)
 	}

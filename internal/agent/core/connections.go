@@ -57,23 +57,23 @@ func (c *connectionTracker) recordUntracked(now Time, p *port, info *packet.Info
 	c.getConnections(now, p).RecordUntracked(now, info)
 }
 
-// trackOutbound records and classifies a packet of p that has its transport header.
-func (c *connectionTracker) trackOutbound(now Time, p *port, data []byte, info *packet.Info) classification {
-	marks := c.getConnections(now, p).TrackOutbound(now, c.getSendVersion(p), info, data)
-	if p.repliesThroughFormerAddress(info, &marks) {
+// trackOutbound records a packet of p that has its transport header, and classifies it in traffic, which must be zero.
+func (c *connectionTracker) trackOutbound(now Time, p *port, data []byte, info *packet.Info, traffic *classification) {
+	marks := &traffic.Marks
+	*marks = c.getConnections(now, p).TrackOutbound(now, c.getSendVersion(p), info, data)
+	if p.repliesThroughFormerAddress(info, marks) {
 		// A NAT carries only what the port opens. UDP has no handshake, so the socket's next datagram is that opening.
 		p.connections.TakeOverOpening(now, info)
-		marks = p.connections.TrackOutbound(now, c.getSendVersion(p), info, data)
+		*marks = p.connections.TrackOutbound(now, c.getSendVersion(p), info, data)
 	}
 	c.countEvictions(now, p)
 	if !slices.Contains(p.Addresses, info.Source) {
 		marks.MarkForwarded(info)
 	}
-	traffic := classification{service: geneve.Service{Protocol: info.Protocol, Port: info.DestinationPort}, Marks: marks}
+	traffic.service = geneve.Service{Protocol: info.Protocol, Port: info.DestinationPort}
 	if p.Message.ExternalAccess != nil {
 		traffic.natPort = c.proposeNATPort(now, p, data, info)
 	}
-	return traffic
 }
 
 // trackInbound records a packet that is about to be delivered to p. It returns false if the packet is conditional and

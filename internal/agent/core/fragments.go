@@ -131,7 +131,7 @@ func (s *sender) transmitLaterFragment(
 	now Time, p *port, run [][]byte, info packet.Info, traffic fragmentTreatment, output Output,
 ) packet.DropReason {
 	output = s.translateOutput(traffic.replacement, &info, output)
-	return s.fragmentAndTransmit(now, p, run, &info, traffic.classification, output)
+	return s.fragmentAndTransmit(now, p, run, &info, &traffic.classification, output)
 }
 
 func (s *sender) expireFragments(now Time, p *port) {

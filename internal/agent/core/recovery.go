@@ -31,9 +31,9 @@ type recoveredEntries struct {
 }
 
 // markUnknownOpener asks that the destination's host judge packetCount packets of p, if their entry may have been lost.
-func (c *connectionTracker) markUnknownOpener(now Time, p *port, marks conntrack.Marks, packetCount int, header *geneve.Header) {
-	if marks.QueryPriority != conntrack.NoQuery && c.mayHaveLostEntries(now, p, header.Service.Protocol) &&
-		c.getConnections(now, p).AdmitQueries(now, marks.QueryPriority, packetCount) {
+func (c *connectionTracker) markUnknownOpener(now Time, p *port, priority conntrack.QueryPriority, packetCount int, header *geneve.Header) {
+	if priority != conntrack.NoQuery && c.mayHaveLostEntries(now, p, header.Service.Protocol) &&
+		c.getConnections(now, p).AdmitQueries(now, priority, packetCount) {
 		header.OpenerPortID = geneve.UnknownOpener
 	}
 }

@@ -82,19 +82,20 @@ func (s *sender) sendRun(now Time, p *port, run [][]byte, info *packet.Info, out
 	if p.Message.ExternalAccess != nil && s.tracker.holdForHandoff(now, p, run, info) {
 		return packet.DropNone
 	}
-	traffic, reason := s.trackAndTransmit(now, p, run, info, output)
+	var traffic classification
+	reason := s.trackAndTransmit(now, p, run, info, &traffic, output)
 	if info.MoreFragments {
 		s.recordFirstFragment(now, p, info, fragmentTreatment{classification: traffic}, output)
 	}
 	return reason
 }
 
-// trackAndTransmit is for a run whose packets have their transport headers.
-func (s *sender) trackAndTransmit(now Time, p *port, run [][]byte, info *packet.Info, output Output) (classification, packet.DropReason) {
+// trackAndTransmit is for a run whose packets have their transport headers. It sets traffic.
+func (s *sender) trackAndTransmit(now Time, p *port, run [][]byte, info *packet.Info, traffic *classification, output Output) packet.DropReason {
 	last := run[len(run)-1]
 	lastInfo := describeLastPacket(info, last)
-	traffic := s.tracker.trackOutbound(now, p, last, &lastInfo)
-	return traffic, s.fragmentAndTransmit(now, p, run, info, traffic, output)
+	s.tracker.trackOutbound(now, p, last, &lastInfo, traffic)
+	return s.fragmentAndTransmit(now, p, run, info, traffic, output)
 }
 
 func sendPacketTooBig(p *port, data []byte, info *packet.Info, output Output) {
@@ -110,7 +111,7 @@ func sendPacketTooBig(p *port, data []byte, info *packet.Info, output Output) {
 
 // fragmentAndTransmit transmits run. A packet that exceeds the MTU is alone in its run, and becomes IPv4 fragments.
 func (s *sender) fragmentAndTransmit(
-	now Time, p *port, run [][]byte, info *packet.Info, traffic classification, output Output,
+	now Time, p *port, run [][]byte, info *packet.Info, traffic *classification, output Output,
 ) packet.DropReason {
 	if info.Length <= p.MTU {
 		return s.transmit(now, p, run, info, traffic, output)
@@ -134,7 +135,7 @@ func (h *hostTables) getSendVersion(p *port) uint64 {
 
 // transmit sends run by a confirmed direct rule if that permits it, and otherwise to a gateway.
 func (s *sender) transmit(
-	now Time, p *port, run [][]byte, info *packet.Info, traffic classification, output Output,
+	now Time, p *port, run [][]byte, info *packet.Info, traffic *classification, output Output,
 ) packet.DropReason {
 	byteCount := countBytes(run)
 	header := geneve.Header{
@@ -171,7 +172,7 @@ func (s *sender) transmit(
 	if traffic.PinnedPortID != 0 {
 		header.SetPin(traffic.PinnedPortID, traffic.PeerVersion)
 	}
-	s.tracker.markUnknownOpener(now, p, traffic.Marks, len(run), &header)
+	s.tracker.markUnknownOpener(now, p, traffic.QueryPriority, len(run), &header)
 	if !s.selector.sendToGateway(now, &header, run, hashFlow(info), output) {
 		return packet.DropNoGateway
 	}
