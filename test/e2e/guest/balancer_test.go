@@ -71,10 +71,6 @@ func TestBalancedConnectionsSurviveChangesAndCrashes(t *testing.T) {
 			requireEchoes(t, "the crash of a backend's agent", connections)
 			client.host.crashAndRestart()
 			requireEchoes(t, "the crash of the client's agent", connections)
-			second.moveTo(c.hosts[0])
-			requireEchoes(t, "the move of a backend", connections)
-			client.moveTo(c.hosts[1])
-			requireEchoes(t, "the move of the client", connections)
 
 			// No byte reaches a backend once its removal is in force.
 			first.setTags("none")
@@ -87,6 +83,10 @@ func TestBalancedConnectionsSurviveChangesAndCrashes(t *testing.T) {
 			})
 			require.Equal(t, receivedBytes, first.receivedBytes.Load())
 
+			second.moveTo(c.hosts[0])
+			requireEchoes(t, "the move of a backend", connections)
+			client.moveTo(c.hosts[1])
+			requireEchoes(t, "the move of the client", connections)
 			require.NoError(t, c.Kill(c.ListNames(inventory.Gateway)[0]))
 			requireEchoes(t, "the crash of a gateway", connections)
 			client.waitForBackends(balancerIPv4, second, third)
