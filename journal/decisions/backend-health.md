@@ -21,3 +21,31 @@ A failed backend must get no new connection after 3 s, also without a controller
 - Nothing is saved. A new state is "starting": it refuses new flows, keeps old ones and is not marked. "Healthy" would send connections to a booting guest for 0.5 to 1.6 s, and "unhealthy" would move every UDP flow at each restart of an agent.
 - A passthrough backend is probed at the load balancer's address. keepalived then needs no script, since only the master has that address. An appliance need not have it, so a forwarding port is probed at its own.
 - gVisor keeps a closed connection for a minute if the guest does not close its end. A dialed one is now aborted after 2 s, like an accepted one.
+
+## Cost
+
+With HTTP checks of 40 guests, an agent used 2.0 to 2.5% of a core instead of 0.8%, and 6 MiB more.
+
+## What real guests found
+
+| Finding | Change |
+|---|---|
+| A client's second connection from one source port, to another address of the same backend, timed out while the first was open. The design dropped it on purpose, but Linux reuses source ports across destinations. | The guest sees the remote port XOR one of 15 masks. Four bits of the entry's record hold the mask's number, so it survives a crash and a move, and needs no second index. Rewriting the source address would have hidden the client. Refusing the SYN would not help with one backend. |
+| The API accepted the path `/%zz`, which no probe can request. | It is refused. |
+| For 5 s after a backend's move, it drops segments that it has no entry for. The resets of another, removed backend's connections therefore took 7 s. | None: a refusal could reset a connection whose entry is in transit. |
+
+## Beside HAProxy
+
+The goal was twice HAProxy's rates, and the [results](../../docs/performance.md#load-balancers) are 1.8 and 1.7 times. On shared cores the limit is the path without any load balancer, at 1.9 and 2.0 times.
+
+The first run had 4.1 Gbit/s, against 5.6 without a load balancer. Its profile showed the copy of each run of replies, with its page faults and garbage collection.
+Rewriting in the datagram's buffer raised that share from 74% to 93%; the two figures are from different runs on a noisy machine.
+
+Connections remain 13% below the limit. The likely cause is that each SYN crosses a gateway, which was not profiled separately. Avoiding that needs the backends and their health on the client's host, so each change of a backend would reprogram its clients.
+
+## Open
+
+- The limit of watched backends is shared, so tenants with very many load balancers in use can leave others without marks.
+- A gateway that loses the answers in an overload of its own marks healthy hosts as silent, and moves UDP flows.
+- A connection with a port alias is delivered packet by packet, and a router's ICMP error about it reaches the guest with the real port.
+- No figure is from a quiet machine or from separate hosts, and no run had more than 40 backends.
