@@ -45,6 +45,7 @@ Connections remain 13% below the limit. The likely cause is that each SYN crosse
 
 ## Open
 
+- A gateway without a watch, after its start or 10 idle minutes, sends to a long-dead host for 0.8 s. `load-balancers-faults.yaml` saw that in one of four runs. Preferring the backends that have answered would still lose the first packet, and would move public UDP flows at each start of a watch. Holding the first openings until the answers arrive would lose none; it is not built.
 - The limit of watched backends is shared, so tenants with very many load balancers in use can leave others without marks.
 - A gateway that loses the answers in an overload of its own marks healthy hosts as silent, and moves UDP flows.
 - A connection with a port alias is delivered packet by packet, and a router's ICMP error about it reaches the guest with the real port.
