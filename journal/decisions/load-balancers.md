@@ -42,9 +42,10 @@ The seeded simulation found those marked with an asterisk.
 | A UDP flow never ends, so its pin would keep it on a failed backend. | Only TCP follows a pin there. |
 | * A SYN or first datagram that is repeated across a change reaches two backends. The second answer moved the pin, and the second entry took a public connection's segments. | The pin ignores a second SYN-ACK, and for 1 s another backend's datagrams. A half-open entry takes only a segment that acknowledges its own SYN-ACK. |
 | The first fix for that waited for 1 s of the old backend's silence, so a flow was unpinned for that long after each failover. The benchmark's checker found it. | The second counts from the pin. |
+| * That second entry also took the connection's ICMP errors, and a duplicate SYN made the first one refuse the acknowledgement. | An error must quote the entry's sequence number, which outlasts a duplicate SYN. |
 | A closed entry takes the segments of a later connection with the same ports on another backend. | It takes only those near its sequence number. |
 | * Dropping unknown segments for 5 s after a move stalls every public connection whose attempts pass that backend. | The host refuses them with `held`, and only the final attempt drops. |
-| A moved guest's reply without its entry leaves with the port's own address, and the client resets the connection. | It waits 0.5 s for the handoff, and TCP is then dropped for up to 5 s. |
+| A moved guest's reply without its entry leaves with the port's own address, and the client resets the connection. | It waits 0.5 s for the handoff, and TCP is then dropped for up to 5 s. The simulation showed that a restart must start those 5 s again. |
 | An agent that restarts is silent, so another backend resets its public connections. | The final attempt goes to a silent first choice. |
 | * A stale gateway's final attempt kept a SYN on a backend that had since begun to drain. | A returned opening selects again if its backend drains. |
 | A new backend whose frontend stalls would hold its share of all packets. | Its host refuses what another backend can take. |
@@ -54,13 +55,40 @@ The seeded simulation found those marked with an asterisk.
 ## Evidence
 
 `TestBalancerHistories` runs TCP and UDP, IPv4 and IPv6, fragments, ICMP errors, passthrough, a next hop, a public address and backends that reach themselves. Its oracle has only the API's results, and does not know the hash.
-`TestRemovedCheckIsCaught` removes each condition in `balancerMutations`.
+`TestRemovedCheckIsCaught` removes each of the 14 conditions in `balancerMutations`, and the seeds up to 26 catch them. A direct rule of a route that ignores its backend needed 45 seeds, which is too slow to keep.
+`held` in a refusal, and the pin of a packet whose backend has left the host, change the outcome too rarely, so unit tests have them.
 
+## Speed
 
+Nanoseconds per packet of a tenant without load balancers, before and after, on 3 cores of a shared machine. The two builds ran alternately.
+
+| Benchmark | Best | Median | Worst |
+|---|---|---|---|
+| `BenchmarkForwarder`, `few-small-1` (3 runs) | 737, 741 | 762, 782 | 834, 830 |
+| `BenchmarkForwarder`, `few-small-32` | 304, 319 | 347, 325 | 366, 371 |
+| `BenchmarkForwarder`, `many-small` | 1,462, 1,163 | 1,497, 1,391 | 1,520, 1,561 |
+| `BenchmarkMachine`, `receive_gateway/128` (60 runs) | 291, 289 | 440, 450 | 517, 496 |
+| `BenchmarkMachine`, `receive_direct/128` | 329, 337 | 486, 491 | 556, 578 |
+| `BenchmarkMachine`, `send_gateway/128` | 460, 474 | 674, 693 | 954, 1,005 |
+| `BenchmarkMachine`, `send_direct_reply/128` | 406, 438 | 606, 632 | 851, 904 |
+
+A gateway differs by less than the noise: it parses a packet again for a selector only after the lookup has found a load balancer. The medians of a host are 1 to 4% higher, once per run of packets.
+Sending was at first 9% slower, because the pin had enlarged a structure that four calls copied. It is now passed by pointer.
+
+`BenchmarkSelectBackend` includes the lookup of the path:
+
+| Backends | Pinned | First attempt | Second attempt of a segment |
+|---:|---:|---:|---:|
+| 8 | 344 | 405 | 708 |
+| 256 | 347 | 1,399 | 8,221 |
+
+A first attempt looks up only the backends whose score beats the best so far. A later one needs each backend's class; a list of the draining ones would avoid that.
 
 ## What remains
 
 - A public connection has no pin, so a gateway that lacks its new backend can have it reset. So can a stale gateway together with the stale former host of a backend that has just moved.
+- A client that has moved has no pin until its handoff, and a restarted one has lost the version of its pin. Until then it has the races of a public connection.
+- Until its handoff, a moved backend takes a connection's replies for those of a new one to its own address with the same ports.
 - A public UDP flow follows its first choice, so it moves when that changes or drains.
 - A segment without an entry costs up to 16 round trips between a gateway and hosts, and each attempt after the first looks up all backends. A flood of them is bounded only by the tenant's share of the gateway and its limit of returned packets.
 - A routed packet does not name its load balancer, so a port with two that can be next hops must pass both checks.
