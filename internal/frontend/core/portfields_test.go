@@ -18,6 +18,9 @@ func TestEveryPortFieldReachesTheHost(t *testing.T) {
 	otherFields := strings.Fields("name new_name tags update_fields addresses mac public_addresses nat")
 	samples := map[protoreflect.Kind]string{protoreflect.BoolKind: "true", protoreflect.Uint64Kind: "10000"}
 	f := newOffloadedFlow(t)
+	// Only the host of a backend needs the field draining.
+	f.write(testTenant, parseOperation(`update_port: {name: %q, tags: "web"}`, f.web.Name),
+		parseOperation(`create_load_balancer: {name: "front", backend_tag: "web"}`))
 	fields := new(fathomv1.UpdatePort).ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
 		field := fields.Get(index)

@@ -55,6 +55,8 @@ func (c *testCluster) computeExpectedPort(portID uint64) *sessionv1.Port {
 	require.NoError(c.t, err)
 	expected := &sessionv1.Port{PortId: portID, Mac: mac, UnderlayMtu: c.registry.Replica().PacketKeys().UnderlayMtu}
 	copyEqualFields(expected, port)
+	expected.Balancers = c.computeExpectedBalancers(port)
+	expected.Draining = expected.Draining && len(expected.Balancers) > 0
 	subnets, _, err := c.shards[model.ShardOfID(portID)].ListSubnets(port.Tenant, catalog.Page{})
 	require.NoError(c.t, err)
 	for _, text := range port.Addresses {
@@ -71,6 +73,31 @@ func (c *testCluster) computeExpectedPort(portID uint64) *sessionv1.Port {
 			encoded.DnsServers = append(encoded.DnsServers, netip.MustParseAddr(server).AsSlice())
 		}
 		expected.Addresses = append(expected.Addresses, encoded)
+	}
+	return expected
+}
+
+// computeExpectedBalancers derives the load balancers of port from their descriptions in the API, in order of name.
+func (c *testCluster) computeExpectedBalancers(port *fathomv1.Port) (expected []*sessionv1.Balancer) {
+	balancers, _, err := catalog.ListResources[fathomv1.LoadBalancer](c.shards[model.ShardOfID(port.Id)], port.Tenant, catalog.Page{})
+	require.NoError(c.t, err)
+	for _, balancer := range balancers {
+		if !slices.Contains(port.Tags, balancer.BackendTag) {
+			continue
+		}
+		encoded := &sessionv1.Balancer{
+			Address: netip.MustParseAddr(balancer.Address).AsSlice(), IsPublic: balancer.PublicAddress != "",
+			Protocol: map[string]uint32{"tcp": 6, "udp": 17}[balancer.Protocol],
+		}
+		copyEqualFields(encoded, balancer)
+		for _, text := range balancer.Ports {
+			var first, last uint32
+			_, _ = fmt.Sscanf(text, "%d-%d", &first, &last)
+			encoded.PortRanges = append(encoded.PortRanges, first<<16|max(first, last))
+		}
+		_, target, _ := strings.Cut(balancer.HealthCheck, ":")
+		_, _ = fmt.Sscanf(target, "%d%s", &encoded.HealthCheckPort, &encoded.HealthCheckPath)
+		expected = append(expected, encoded)
 	}
 	return expected
 }
@@ -175,6 +202,13 @@ func TestEveryOperationReachesTheSlice(t *testing.T) {
 		`update_port: {name: "web", public_addresses: "own"}`,
 		`update_port: {name: "web", update_fields: ["nat", "public_addresses"]}`,
 		`delete_nat: {name: "egress"}`,
+		`update_port: {name: "db", draining: true}`,
+		`create_load_balancer: {name: "front", ports: "80", backend_tag: "a"}`,
+		`update_load_balancer: {name: "front", ports: ["80", "8000-8999"], health_check: "http:8080/ready"}`,
+		`update_port: {name: "web", tags: "b"}`,
+		`update_load_balancer: {name: "front", backend_tag: "b", protocol: "udp", health_check: "tcp:53", passthrough: true}`,
+		`update_load_balancer: {name: "front", public_address: "own"}`,
+		`delete_load_balancer: {name: "front"}`,
 		`delete_public_address: {name: "own"}`,
 		`update_route: {name: "egress", next_hop: "other"}`,
 		`delete_route: {name: "egress"}`,
