@@ -94,13 +94,16 @@ func (f *flowVerifier) verifyBalancing() {
 		return
 	}
 	var previous *history.Delivery
-	// firstAnswered is the request of the first reply that the client has received, at answerTime.
+	// firstAnswered is the request of the first reply that the client has received, at answerTime. It is nil if one batch had the
+	// replies of two backends, because the history does not have their order.
 	firstAnswered, answerTime := previous, int64(endless)
 	for index := range f.trace.Deliveries {
 		delivery := &f.trace.Deliveries[index]
 		if delivery.Send.Reply {
 			if delivery.Time < answerTime && previous != nil && previous.Receiver == delivery.Send.Sender {
 				firstAnswered, answerTime = previous, delivery.Time
+			} else if delivery.Time == answerTime && firstAnswered != nil && firstAnswered.Receiver != delivery.Send.Sender {
+				firstAnswered = nil
 			}
 			continue
 		}
@@ -116,7 +119,8 @@ func (f *flowVerifier) verifyBalancing() {
 		switch {
 		case previous != nil && previous.Receiver.PortID != delivery.Receiver.PortID && f.isBoundToReceiver(previous, index):
 			f.verifyBackendChange(t, balancer, previous, delivery)
-		case f.flow.Handshake && delivery.Send.Time > answerTime+transitionWindow && firstAnswered.Receiver.PortID != delivery.Receiver.PortID:
+		case f.flow.Handshake && firstAnswered != nil && delivery.Send.Time > answerTime+transitionWindow &&
+			firstAnswered.Receiver.PortID != delivery.Receiver.PortID:
 			f.verifyBackendChange(t, balancer, firstAnswered, delivery) // No earlier request after the answer has reached its sender.
 		default:
 			previous = delivery

@@ -50,6 +50,11 @@ func TestBalancedConnections(t *testing.T) {
 		"any backend":           {func(b *builder) { exchange(b, tcpFlowID, 9000, db, db); exchange(b, udpFlowID, 9000, spare, spare) }, 0},
 		"changed backend":       {func(b *builder) { exchange(b, tcpFlowID, 9000, db, db, spare) }, PromiseDelivery},
 		"changed after the SYN": {func(b *builder) { exchange(b, tcpFlowID, 9000, db, spare, spare) }, PromiseDelivery},
+		"two answers at once": {func(b *builder) {
+			exchange(b, tcpFlowID, 9000, db)
+			exchange(b, tcpFlowID, 9000, spare)
+			exchange(b, tcpFlowID, 9200, spare)
+		}, 0},
 		"changed by a drain": {func(b *builder) {
 			commit(b, 9150, updateDB("db", true))
 			exchange(b, udpFlowID, 9000, db, db, spare)
