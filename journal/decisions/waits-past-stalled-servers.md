@@ -95,6 +95,20 @@ Times are ms. `stalled-frontends.yaml --scale 0.05` on 32 cores that lost time t
 
 Skipping and the moves were not measured apart. In a traced run, each wait of over 130 ms was blocked by a changed port on a host that did not move, probably because its standby was the other stalled frontend.
 
+With suspension too (commit 491faa89):
+
+| Workload | Before | After |
+|---|---|---|
+| `gray-machines.yaml --scale 0.05`, 32 cores, three alternating pairs: p99 | 695, 732, 711 | 720, 288, 574 |
+| The same, p50 | 18.4, 14.5, 14.7 | 9.5, 9.7, 8.9 |
+| `silent-zone.yaml --scale 0.15` with one whole zone paused, 4 shared cores, one pair: p50 and p99 from 4 s into the fault | 390, 481 | 7.2, 32 |
+| The same with its random servers, where the two paused frontends could not be skipped | 401, 498 | 404, 488 |
+
+`gray-machines.yaml` misses the goal of 400. Its gateway is suspended only after its second stall, and those two stalls are 5% of the run. Its offloads' median rose from 47 to 50, with other changes between the commits.
+With registrars alone, `gray-only-frontend.yaml --scale 0.01` fell from 575 to 15 at p99, in one pair. `dead-hosts.yaml --scale 0.01` kept its median of 6, and its p99 of about 210 samples was 38 before and 297 after; that was not traced.
+
+The gate is undecided. Three of six runs of `reference.yaml --scale 0.1 --duration 12s` were invalid, because the machine lost CPU time. The valid ones had offload p99s of 61 and 75 before, and 64 after.
+
 At 200,000 hosts, with registrars and without suspension (commit f0a781bd), two invalid runs had a median of 13% stolen CPU time. The last frontend had a change after 41 (p50) and 362 (p99), and the last gateway after 15 and 160.
 Small tenants' waits took 68 and 442, of which the write took 19 and 291. 96 waits reached the timeout of 5 s. All the hosts that they named were on one simulator, whose boots stayed unacknowledged for up to 7.4 s.
 With a silent zone 106 did. The last hosts left its frontends 4 to 6 s after the fault, which is the likely cause; no history was kept.

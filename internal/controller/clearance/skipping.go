@@ -19,8 +19,7 @@ const maxUnobservedHostCount = 256
 func (t *Table) isRepresented(source *frontend, query Query) bool {
 	latest, list, version := source.latest, query.List, query.Version
 	// A registrar's new process knows no earlier registration. It changes the list, so a clearance from after that has them all.
-	hasList := latest.Epoch == version.Epoch && len(latest.Indexes) > int(version.Shard) && latest.Indexes[model.SystemShard] >= list.GetProcessIndex() &&
-		latest.Indexes[model.SystemShard] >= list.Find(model.RoleFrontend, source.name).ResetIndex
+	hasList := latest.Epoch == version.Epoch && len(latest.Indexes) > int(version.Shard) && latest.Indexes[model.SystemShard] >= list.GetResetIndex(source.name)
 	isLater := func(registration *queryv1.Registration) bool {
 		return registration.Name == source.name && registration.Sequence > latest.RegistrationSequence
 	}

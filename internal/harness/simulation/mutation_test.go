@@ -247,7 +247,7 @@ var registrarMutations = []mutation{
 	{"skip_with_one_registrar", "controller/clearance/skipping.go", "latest.Registrars, isMissing", "latest.Registrars[:min(len(latest.Registrars), map[bool]int{false: 2, true: 1}[MUTATED])], isMissing", waitPromises},
 	{"skip_with_lagging_registrar", "controller/clearance/skipping.go", "!registrar.latest.HasReached(version)", makeFalse, waitPromises},
 	{"skip_ignores_later_registration", "controller/clearance/skipping.go", "registration.Sequence > latest.RegistrationSequence", makeFalse, waitPromises},
-	{"skip_with_clearance_before_list", "controller/clearance/skipping.go", "latest.Indexes[model.SystemShard] >= list.GetProcessIndex()", makeTrue, waitPromises},
+	{"skip_with_clearance_before_list", "controller/clearance/skipping.go", "latest.Indexes[model.SystemShard] >= list.GetResetIndex(source.name)", makeTrue, waitPromises},
 	{"skip_ignores_registered_pair", "controller/clearance/skipping.go", "frontendsByRule[key.reverse()] != nil", makeFalse, waitPromises},
 	{"skip_ignores_listed_peer", "controller/clearance/skipping.go", "t.rules.isStale(key.reverse(), query.Version.Version)", makeFalse, waitPromises},
 	{"skip_ignores_port_change", "controller/clearance/skipping.go", "!finished.Covers(change.HistoryPoint)", makeFalse, waitPromises},
@@ -261,6 +261,7 @@ var registrarMutations = []mutation{
 	{"unverified_registrar_answers", "frontend/core/registrars.go", "f.state.IsUnverified", makeFalse, waitPromises},
 	{"drop_precedes_answer", "frontend/core/registrars.go", "slices.Min(r.confirmedSequences) >= r.dropSequence", makeTrue, waitPromises},
 	{"drop_precedes_read", "frontend/core/registrars.go", "f.hasReadAllShards(r.dropBarrier)", makeTrue, waitPromises},
+	{"drop_precedes_reset", "frontend/core/registrars.go", "servers.GetResetIndex(f.config.Name) > r.dropIndex", makeTrue, waitPromises},
 	{"skipped_frontend_answers_barrier", "frontend/core/registrars.go", "r.update(); len(r.names) > 0", "r.update(); !MUTATED && len(r.names) > 0", waitPromises},
 }
 
