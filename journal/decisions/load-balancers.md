@@ -35,7 +35,7 @@ The seeded simulation found those marked with an asterisk.
 | Hole | Fix |
 |---|---|
 | 15 attempts need 30 hops, and the limit is 16. | A refusal takes back the gateway's hop. Only a restart of the attempts counts. |
-| Restarting the attempts at each new version starves a tenant with many writes, and a new mark shifts the order without any version. | The refusal names its backend. The attempts restart only if that is not the previous candidate. |
+| Restarting the attempts at each new version starves a tenant with many writes, and a new mark shifts the order without any version. | The refusal names its backend. The attempts restart if that is not the previous candidate. The simulation showed that this misses some changes of order, so a new version restarts them too, within 8 hops. |
 | With 15 unhealthy backends ahead of it, a segment never reaches its own. Skipping them loses their connections. | A segment takes the available, unhealthy and draining backends in turn. |
 | A gateway that lacks a new backend takes its pin for that of a removed one, and another backend resets the connection. It also drops the backend's replies as spoofed. | The entry keeps the version of the first answer, in a field that was unused by then. A gateway that cannot honor a pin waits for that version. The packet's own version stays, so routers' flows wait for nothing. |
 | * A port that leaves one of two load balancers on an address still got its packets by a direct rule, and still sent its replies, while only its own host lagged. | Gateways check a reply's source port, and direct rules have only the backend's services. |
@@ -55,7 +55,7 @@ The seeded simulation found those marked with an asterisk.
 ## Evidence
 
 `TestBalancerHistories` runs TCP and UDP, IPv4 and IPv6, fragments, ICMP errors, passthrough, a next hop, a public address and backends that reach themselves. Its oracle has only the API's results, and does not know the hash.
-`TestRemovedCheckIsCaught` removes each of the 14 conditions in `balancerMutations`, and the seeds up to 26 catch them. A direct rule of a route that ignores its backend needed 45 seeds, which is too slow to keep.
+The seeds 1 to 1,100 pass. `TestRemovedCheckIsCaught` removes each of the 14 conditions in `balancerMutations`, and the seeds up to 26 catch them. A direct rule of a route that ignores its backend needed 45 seeds, which is too slow to keep.
 `held` in a refusal, and the pin of a packet whose backend has left the host, change the outcome too rarely, so unit tests have them.
 
 ## Speed

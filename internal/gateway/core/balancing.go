@@ -15,6 +15,16 @@ func (j *job) readSelector() policy.Selector {
 	return policy.ReadSelector(&j.header, &info, payload)
 }
 
+// readSelectorAt starts the attempts of a segment again if the tenant has changed since the last one, which may have moved its
+// backend ahead of those that have refused it. A tenant with many writes must not use up the hops that way.
+func (j *job) readSelectorAt(version uint64) policy.Selector {
+	selector := j.readSelector()
+	if !selector.IsOpening && j.header.Version < version && j.header.HopCount < geneve.MaxHopCount/2 {
+		selector.Attempt = 0
+	}
+	return selector
+}
+
 // sharesBalancedVerdict reports whether the job has the verdict of previous, which has the same request and a Balancing.
 func (j *job) sharesBalancedVerdict(previous *job) bool {
 	return !previous.verdict.isStateTooOld && j.header.GetPinVersion() == previous.header.GetPinVersion() &&
@@ -23,7 +33,7 @@ func (j *job) sharesBalancedVerdict(previous *job) bool {
 
 // computeBalancedVerdict completes computeVerdict for a path that needs a backend.
 func (g *Gateway) computeBalancedVerdict(state *model.State, tenant *model.Tenant, current *job, path *policy.Path) verdict {
-	selector := current.readSelector()
+	selector := current.readSelectorAt(tenant.Version())
 	balancing := path.SelectBackend(&selector, state.Registry, &g.backendMarks)
 	if pinVersion := current.header.GetPinVersion(); balancing&geneve.Pinned == 0 && tenant.Version() < pinVersion {
 		// Another gateway may have opened the connection on a new backend. Any other backend would reset it.
@@ -45,7 +55,7 @@ func (g *Gateway) computeInboundBalancedVerdict(state *model.State, tenant *mode
 	if reason := policy.CheckOutsidePeer(state.Registry, state.Positions.Epoch, r.tenantID, &mapping, peer); reason != packet.DropNone {
 		return verdict{dropReason: reason}
 	}
-	selector := current.readSelector()
+	selector := current.readSelectorAt(tenant.Version())
 	path, balancing := policy.ResolveInboundBalancer(tenant, r.destinationAddress, peer, &selector, state.Registry, &g.backendMarks)
 	decision, flags := path.JudgeInbound(&mapping, r.traffic, &r.quoted)
 	return makeBackendVerdict(state, tenant, &path, balancing, decision, flags)

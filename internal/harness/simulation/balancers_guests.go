@@ -36,9 +36,11 @@ type balancedConnection struct {
 	// receiverIDs are the ports that have received a request that was sent before the first answer.
 	receiverIDs []uint64
 	isReset     bool
-	// answeredPacketCount counts the fragments of the answers that were sent in the final exchange.
-	answeredPacketCount int
+	// These are true once the first and the last part of an answer in the final exchange have arrived.
+	hasFinalStart, hasFinalEnd bool
 }
+
+func (c *balancedConnection) hasFinalAnswer() bool { return c.hasFinalStart && c.hasFinalEnd }
 
 func (c *balancedConnection) String() string {
 	return fmt.Sprintf("%s %v > %v of port %d, opened at %v, with backend %d", c.protocol, c.client, c.server, c.clientID, c.openedAt, c.backendID)
@@ -280,7 +282,7 @@ func (w *balancerWorkload) receiveReply(reply *balancedPacket, info *packet.Info
 	case reply.tcpFlags == packet.TCPRst:
 		w.judge.verifyReset(reply)
 		c.isReset = true
-	case c.backendID == 0:
+	case c.backendID == 0 && info.HasTransportHeader():
 		c.backendID, c.answeredVersion, c.answeredAt = reply.sender.portID, reply.acceptedVersion, w.now
 		w.statistics["balanced_connections"]++
 	}
@@ -291,7 +293,8 @@ func (w *balancerWorkload) receiveReply(reply *balancedPacket, info *packet.Info
 		c.lastReply = reply
 	}
 	if reply.sentAt > activeDuration+maxFaultDuration && info.Source == c.server.Addr() {
-		c.answeredPacketCount++
+		c.hasFinalStart = c.hasFinalStart || info.HasTransportHeader()
+		c.hasFinalEnd = c.hasFinalEnd || !info.MoreFragments
 	}
 }
 
@@ -317,7 +320,7 @@ func (w *balancerWorkload) startFinalExchanges() {
 	for _, c := range required {
 		for index := range 3 {
 			w.scheduleAfter(time.Duration(index)*300*time.Millisecond, func() {
-				if c.answeredPacketCount == 0 {
+				if !c.hasFinalAnswer() {
 					w.sendRequest(c)
 				}
 			})

@@ -297,12 +297,8 @@ func (v *tenantVersion) findClient(c *balancedConnection) *referencePort {
 func (o *balancerOracle) verifyFinalExchanges() {
 	for _, c := range o.finalConnections {
 		o.statistics["deliveries_required"]++
-		expectedCount := 1
-		if c.protocol == "udp" && c.server.Addr().Is4() {
-			expectedCount = 2
-		}
-		if c.answeredPacketCount < expectedCount {
-			o.recordViolation("delivery", "%v got %d packets at the end: expected %d", c, c.answeredPacketCount, expectedCount)
+		if !c.hasFinalAnswer() {
+			o.recordViolation("delivery", "%v got no whole answer at the end", c)
 		}
 	}
 }
