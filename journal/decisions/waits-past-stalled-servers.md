@@ -105,13 +105,17 @@ With suspension too (commit 491faa89):
 | The same with its random servers, where the two paused frontends could not be skipped | 401, 498 | 404, 488 |
 
 `gray-machines.yaml` misses the goal of 400. Its gateway is suspended only after its second stall, and those two stalls are 5% of the run. Its offloads' median rose from 47 to 50, with other changes between the commits.
-With registrars alone, `gray-only-frontend.yaml --scale 0.01` fell from 575 to 15 at p99, in one pair. `dead-hosts.yaml --scale 0.01` kept its median of 6, and its p99 of about 210 samples was 38 before and 297 after; that was not traced.
+With registrars alone, `gray-only-frontend.yaml --scale 0.01` fell from 575 to 15 at p99, in one pair. `dead-hosts.yaml --scale 0.01` kept its median of 6, and its p99 of about 210 samples was 38 before, and 297, 49 and 10 after. The 297 was not traced.
 
 The gate is undecided. Three of six runs of `reference.yaml --scale 0.1 --duration 12s` were invalid, because the machine lost CPU time. The valid ones had offload p99s of 61 and 75 before, and 64 after.
 
 At 200,000 hosts, with registrars and without suspension (commit f0a781bd), two invalid runs had a median of 13% stolen CPU time. The last frontend had a change after 41 (p50) and 362 (p99), and the last gateway after 15 and 160.
 Small tenants' waits took 68 and 442, of which the write took 19 and 291. 96 waits reached the timeout of 5 s. All the hosts that they named were on one simulator, whose boots stayed unacknowledged for up to 7.4 s.
 With a silent zone 106 did. The last hosts left its frontends 4 to 6 s after the fault, which is the likely cause; no history was kept.
+
+With suspension, on 96 larger machines (commit 325dc742), the reference run was valid and passed: waits took 42 and 302, and writes 14 and 90. With a silent zone the last hosts left after 15 s, and 1,526 waits timed out.
+After the zone's return, waits had a p99 of 603, against 159 before the fault. The logs show that a slow gateway had returned to make room for the zone's five, and was suspended again 0.7 s after their return began.
+Every host then had to acknowledge again, which is the likely cause. Another is that a returning gateway is awaited even if it still lags. Neither is confirmed.
 
 ## Checks
 
