@@ -247,3 +247,22 @@ func (f *flowVerifier) canBackendDrop(t *tenant, q *question, backend *portState
 		f.faults.canDirectPathDrop(backend.host, during.startTime, during.endTime) ||
 		f.findReceiverExemption(&lostPacket{tenant: t, sendTime: during.startTime, arrivalTime: during.endTime}, backend) != ""
 }
+
+// recordHoldingBackend finds the host that can have held a late request of a TCP connection whose backend was removed. Such a
+// request tries the other backends, and one that is new on a host without a session holds it. A real client would have had a reset.
+func (f *flowVerifier) recordHoldingBackend(t *tenant, delivery *history.Delivery, deliveryIndex int) {
+	send := &delivery.Send
+	if send.Reply || !f.flow.Handshake || delivery.Time-send.Time <= maxTransitTime/2 {
+		return
+	}
+	version := t.getNewestVersion(send.Time)
+	balancer, answer := f.findBalancerAt(t, version), f.findPinningReply(send, deliveryIndex)
+	if balancer == nil || answer == nil || !f.wasRemoved(t, balancer, answer.Send.Sender.PortID, period{answer.Send.Time, send.Time}) {
+		return
+	}
+	for _, backend := range t.listBackends(balancer, version, new(uint64(noEnd))) {
+		if !f.faults.isReachable(backend.host, send.Time, delivery.Time) {
+			f.setHoldingHost(send, backend.host)
+		}
+	}
+}

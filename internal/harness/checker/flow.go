@@ -264,6 +264,7 @@ func (f *flowVerifier) verifyDelivery(delivery *history.Delivery, index int) {
 	}
 	if len(t.balancers) > 0 {
 		q.backendPortID = receiver.PortID
+		f.recordHoldingBackend(t, delivery, index)
 	}
 	if f.canBeTakenForReply(t, delivery) {
 		q.isReply = true

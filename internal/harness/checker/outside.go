@@ -86,11 +86,15 @@ func (f *flowVerifier) isDeliveredOutside(v verdict, q *question, delivery *hist
 // recordHoldingHost adds send, a packet from the outside with the question q, to FlowTrace.HoldingHosts.
 func (f *flowVerifier) recordHoldingHost(t *tenant, q *question, send *history.Send) {
 	if receiver := t.decide(q, t.getNewestVersion(send.Time)).receiver; receiver != nil {
-		if f.trace.HoldingHosts == nil {
-			f.trace.HoldingHosts = map[uint32]uint32{}
-		}
-		f.trace.HoldingHosts[send.Sequence] = receiver.host
+		f.setHoldingHost(send, receiver.host)
 	}
+}
+
+func (f *flowVerifier) setHoldingHost(send *history.Send, host uint32) {
+	if f.trace.HoldingHosts == nil {
+		f.trace.HoldingHosts = map[uint32]uint32{}
+	}
+	f.trace.HoldingHosts[send.Sequence] = host
 }
 
 // findOldestVersion returns the lowest version by which host may have handled a packet at the given time.
