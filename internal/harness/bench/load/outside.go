@@ -24,8 +24,9 @@ const (
 	// Firewall changes deny trafficPort, and never probePort.
 	trafficPort = 7
 	probePort   = 9
-	natName     = "egress"
 )
+
+func formatNATName(index int) string { return "egress-" + strconv.Itoa(index) }
 
 // outsideSubnets are those of every tenant, so that only the tenant tells two ports apart.
 var outsideSubnets = []string{"10.0.0.0/24", "fd00::/64"}
@@ -91,12 +92,15 @@ func (o *OutsideDriver) LoadTenants(ctx context.Context) error {
 // buildTenant adds the ports to tenant, and returns its first write. Every second public port starts with addresses. Every
 // second tenant denies other egress than to trafficPort, so that its replies depend on connection tracking.
 func (o *OutsideDriver) buildTenant(tenant *outsideTenant, index int) []*fathomv1.Operation {
-	quota := &fathomv1.Quota{MaxPublicAddresses: uint32(2*o.settings.PublicPorts + 1)}
-	nat := &fathomv1.Nat{Name: natName, PublicAddresses: []string{natName}, BlockSize: uint32(o.settings.NATBlockSize)}
+	quota := &fathomv1.Quota{MaxPublicAddresses: uint32(2*o.settings.PublicPorts + 1 + o.settings.SpareNATs)}
 	operations := []*fathomv1.Operation{
 		{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: outsideSubnets, Quota: quota}}},
-		buildCreatePublicAddress(natName, PoolNames[0]),
-		{Kind: &fathomv1.Operation_CreateNat{CreateNat: nat}},
+	}
+	for natIndex := range 1 + o.settings.SpareNATs {
+		name := formatNATName(natIndex)
+		nat := &fathomv1.Nat{Name: name, PublicAddresses: []string{name}, BlockSize: uint32(o.settings.NATBlockSize)}
+		operations = append(operations,
+			buildCreatePublicAddress(name, PoolNames[0]), &fathomv1.Operation{Kind: &fathomv1.Operation_CreateNat{CreateNat: nat}})
 	}
 	operations = slices.Concat(operations,
 		buildExternalRules(&fathomv1.FirewallRule{Name: "open-in", Direction: "ingress", Action: "allow"}, trafficPort, probePort),
@@ -112,7 +116,7 @@ func (o *OutsideDriver) buildTenant(tenant *outsideTenant, index int) []*fathomv
 		tenant.ports = append(tenant.ports, port)
 		creation := &fathomv1.CreatePort{Name: port.name, Host: formatHostName(port.host), Tags: []string{port.name}}
 		if portIndex >= o.settings.PublicPorts {
-			creation.Nat = natName
+			creation.Nat = formatNATName(0)
 		} else if portIndex%2 == 0 {
 			var reservations []*fathomv1.Operation
 			creation.PublicAddresses, reservations = o.buildReservations(port.name)

@@ -122,7 +122,7 @@ func (c *outsideChange) changeNAT(ctx context.Context) {
 	if port.hasNAT && c.random.IntN(2) == 0 {
 		c.commit(ctx, buildSetNAT(""))
 	} else {
-		c.commit(ctx, buildSetNAT(""), buildSetNAT(natName))
+		c.commit(ctx, buildSetNAT(""), buildSetNAT(formatNATName(c.tenant.requestCount%(1+c.settings.SpareNATs))))
 	}
 }
 

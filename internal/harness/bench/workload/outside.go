@@ -24,6 +24,8 @@ type Outside struct {
 	PublicPorts  int `yaml:"public_ports"`
 	NATPorts     int `yaml:"nat_ports"`
 	NATBlockSize int `yaml:"nat_block_size"`
+	// SpareNATs is the number of further NATs of each tenant, each with its own address, among which changes move the ports.
+	SpareNATs int `yaml:"spare_nats"`
 	// ChangeRate is for all of these tenants together. Every change is awaited.
 	ChangeRate float64             `yaml:"change_rate"`
 	Mix        OutsideMix          `yaml:"mix"`
@@ -97,6 +99,7 @@ func (v *validator) checkOutside(w *Workload) {
 	checkRange(v, "outside.tenants", o.Tenants, 2, 10_000)
 	checkRange(v, "outside.public_ports", o.PublicPorts, 3, 100)
 	checkRange(v, "outside.nat_ports", o.NATPorts, 1, 100)
+	checkRange(v, "outside.spare_nats", o.SpareNATs, 0, 3)
 	v.require(o.NATBlockSize == 0 || bits.OnesCount(uint(o.NATBlockSize)) == 1 && o.NATBlockSize >= 64 && o.NATBlockSize <= 32768,
 		"outside.nat_block_size", o.NATBlockSize, "must be a power of two from 64 to 32768")
 	checkRange(v, "outside.change_rate", o.ChangeRate, 0, maxChangeRate)
