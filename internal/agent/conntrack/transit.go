@@ -6,10 +6,11 @@ import (
 	"fathom.example/fathom/internal/network/packet"
 )
 
-// lateHandoffTime after the port's arrival, the peers know its connections by the NAT ports that this host has selected.
-const lateHandoffTime = time.Second
+// HandoffTimeout after the port's arrival, its packets stop waiting for a handoff. From then on, the peers know its connections
+// by the NAT ports that this host has selected.
+const HandoffTimeout = 500 * time.Millisecond
 
-// selectLateNATPort returns the NAT port of a connection whose record has natPort and arrives after lateHandoffTime. It takes
+// selectLateNATPort returns the NAT port of a connection whose record has natPort and arrives after HandoffTimeout. It takes
 // none from an entry that has been active since recordActiveAt.
 func (t *Table) selectLateNATPort(now time.Duration, connection key, natPort uint16, recordActiveAt time.Duration) uint16 {
 	isInUse := func(tracked *entry) bool {

@@ -7,7 +7,6 @@ package core
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"fathom.example/fathom/internal/agent/conntrack"
 	"fathom.example/fathom/internal/base/densemap"
@@ -17,7 +16,7 @@ import (
 
 const (
 	// handoffTimeout ends the wait after the port's arrival. A dead host, and one without connections, send no handoff.
-	handoffTimeout = 500 * time.Millisecond
+	handoffTimeout = conntrack.HandoffTimeout
 	// maxHeldOutbound is the number of packets per port. Further ones are sent without waiting.
 	maxHeldOutbound = 1024
 )

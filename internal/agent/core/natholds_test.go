@@ -102,3 +102,21 @@ func TestSegmentWithoutAnEntryGetsANATPortAtOnceUnlessThePortHasMoved(t *testing
 	host.send(moved, segment)
 	require.Zero(t, exchange(host)[0].header.NATPort)
 }
+
+func TestHandoffRightAfterTheTimeoutChangesNoNATPort(t *testing.T) {
+	oldHost := newHost(t, clientHostAddress, client)
+	oldHost.setExternalAccess(11, blockAccess)
+	query := client.BuildUDP(4000, outsidePeer, 53, 0)
+	oldHost.send(client, query)
+	formerPort := oldHost.takeDatagram().header.NATPort
+	oldHost.advance(time.Second)
+
+	newHost, moved := receiveMovedClient(t)
+	newHost.send(moved, query)
+	newHost.advance(500 * time.Millisecond)
+	natPort := exchange(newHost)[0].header.NATPort
+	require.NotEqual(t, formerPort, natPort)
+	handOverClient(oldHost, newHost, geneve.Binding{PortID: moved.ID, Generation: uint64(moved.Generation)})
+	newHost.send(moved, query)
+	require.Equal(t, natPort, newHost.takeDatagram().header.NATPort)
+}
