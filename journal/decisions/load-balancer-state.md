@@ -54,7 +54,7 @@ What `workloads/load-balancers.yaml` and its fault version found:
 | A moved backend dropped the segments of other backends' connections for 5 s: 15,000 packets per run. | Fixed: it refuses them. |
 | A new UDP flow lost 0.805 s of packets 5 s after a backend's host had died: once in 4 runs with the fixes above. That is the time in which a gateway that had not used the load balancer finds a silent host. | A known issue. The gateway would have to hold its first openings until the backends' hosts answer. |
 | The segments of a connection whose backend was removed waited up to 7.6 s at a new backend on a host without a session, and two runs missed the promised round trip. | The benchmark now excludes those samples like others that a faulty host holds. Its clients keep sending where a real one would get a reset. |
-| A backend that had moved to a host without a session still got SYNs 4.5 s later, which that host held for 1.3 s. One run missed the promised round trip. | A known issue. Gateways would have to avoid a backend whose host lacks its binding. |
+| A backend that had moved to a host without a session still got SYNs 4.5 s later, which that host held for 1.3 s. One run missed the promised round trip. | A known issue. A host without a frontend that called a missing binding unhealthy was tried and reverted: one run passed, but seed 49 of `TestBalancerHistories` then moved a UDP flow to another backend. |
 | The checker itself took a port that moved to a failed host for one that had failed long before, and judged the segments of connections whose backend was removed. It also counted a backend's membership from the last version in force, which a dead host holds back, and so excused most of the first finding. | Corrected. |
 
 ## What remains
