@@ -1,5 +1,5 @@
 .PHONY: build test test-setup test-unit test-race test-raft test-clusters test-libraries test-e2e test-integrations test-guests
-.PHONY: test-terraform lint demo package provider generate
+.PHONY: test-terraform test-mutations test-integrations-and-mutations lint demo package provider generate
 
 GO_TEST ?= go test
 
@@ -10,7 +10,7 @@ build:
 RUN_JOBS := go run ./test/jobs
 
 test: test-setup
-	$(RUN_JOBS) test-e2e:4 test-integrations:2 test-unit:3
+	$(RUN_JOBS) test-e2e:4 test-integrations-and-mutations:2 test-unit:3
 
 # Compiling uses every core that it gets, so it precedes the tests that have real clocks. Without the git history
 # there is no previous release, which only the upgrade tests need and report.
@@ -27,6 +27,7 @@ TEST_FLAGS := -count 1 -timeout 60m
 RAFT_PACKAGE := ./internal/controller/raftnode
 CLUSTER_PACKAGES := ./internal/cli ./internal/controller ./cmd/fathom-bench ./test/formats
 SIMULATION_PACKAGE := ./internal/harness/simulation
+MUTATION_TEST := TestRemovedCheckIsCaught
 LIBRARY_PACKAGES = $(filter-out $(RAFT_PACKAGE) $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGE) ./test/e2e%,\
 	$(subst fathom.example/fathom,.,$(shell go list ./...)))
 
@@ -44,10 +45,16 @@ test-clusters:
 
 test-libraries:
 	@$(GO_TEST) $(TEST_FLAGS) $(LIBRARY_PACKAGES)
-	$(GO_TEST) $(TEST_FLAGS) $(SIMULATION_PACKAGE)
+	$(GO_TEST) $(TEST_FLAGS) -skip $(MUTATION_TEST) $(SIMULATION_PACKAGE)
+
+# This test builds its own binary, without the race detector, so test-race would only repeat it.
+test-mutations:
+	$(GO_TEST) $(TEST_FLAGS) -run $(MUTATION_TEST) $(SIMULATION_PACKAGE)
 
 test-e2e:
 	$(GO_TEST) $(TEST_FLAGS) ./test/e2e
+
+test-integrations-and-mutations: test-integrations test-mutations
 
 test-integrations: test-guests test-terraform
 
