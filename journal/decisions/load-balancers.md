@@ -48,7 +48,7 @@ The seeded simulation found those marked with an asterisk.
 | A moved guest's reply without its entry leaves with the port's own address, and the client resets the connection. | It waits 0.5 s for the handoff, and TCP is then dropped for up to 5 s. The simulation showed that a restart must start those 5 s again. |
 | An agent that restarts is silent, so another backend resets its public connections. | The final attempt goes to a silent first choice. |
 | * A stale gateway's final attempt kept a SYN on a backend that had since begun to drain. | A returned opening selects again if its backend drains. |
-| A new backend whose frontend stalls would hold its share of all packets. | Its host refuses what another backend can take. |
+| A new backend whose frontend stalls would hold its share of all packets. | Its host refuses what another backend can take, also while it lacks the port itself. The benchmark's checker found that case. |
 
 `policy.Dependency` needed no field for the load balancer: each change of a port's load balancers also puts that port, which invalidates its direct rules on both hosts.
 

@@ -175,6 +175,23 @@ func (r *receiver) receiveBalanced(
 	return false, true
 }
 
+// refuseForMissingPort refuses a balanced packet for a binding that the host has not learned, or returns false to hold it. A
+// moved backend may have the connection of any packet but a SYN, so those wait once.
+func (r *receiver) refuseForMissingPort(now Time, gateway netip.AddrPort, header *geneve.Header, payload []byte, output Output) bool {
+	var info packet.Info
+	if header.Balancing&(geneve.Pinned|geneve.Final) != 0 || info.Parse(payload) != nil {
+		return false
+	}
+	mayBeOwned := header.Destination.Generation > 1 && info.TCPFlags&packet.TCPSyn == 0
+	if mayBeOwned && header.Flags&geneve.FlagHeld == 0 || !r.returns.takeQuota(now, header.TenantID) {
+		return false
+	}
+	header.Refuse()
+	r.sendDatagram(gateway, header, payload, output)
+	r.counters.events[counterBackendRefusals]++
+	return true
+}
+
 // admitsDirectPacket reports whether p takes a packet that its direct rule permits. The rule knows neither the services of a
 // load balancer nor the port's health.
 func (r *receiver) admitsDirectPacket(now Time, p *port, header *geneve.Header, info *packet.Info, payload []byte) bool {

@@ -121,6 +121,23 @@ func TestHostWithoutTheLoadBalancerHoldsOnlyWhatNoOtherBackendCanTake(t *testing
 	require.Len(t, h.takeDeliveries(), 1)
 }
 
+func TestHostWithoutThePortHoldsOnlyWhatTheBackendMayOwn(t *testing.T) {
+	h, moved := newHost(t, serverHostAddress), server
+	moved.Generation++
+	syn, segment := buildSegment(clientSocket, balancerSocket, packet.TCPSyn), buildSegment(clientSocket, balancerSocket, packet.TCPAck)
+	h.receive(buildBalancedHeader(moved, 11, 0), syn)
+	h.requireRefusal(1)
+	h.receive(buildBalancedHeader(server, 11, 0), segment)
+	h.requireRefusal(1)
+	header := buildBalancedHeader(moved, 11, 0)
+	h.receive(header, segment)
+	h.receive(buildBalancedHeader(moved, 11, geneve.Final), syn)
+	require.Equal(t, uint64(2), h.getCounter("held_packets"))
+	header.Flags |= geneve.FlagHeld
+	h.receive(header, segment)
+	h.requireRefusal(1)
+}
+
 func TestUnhealthyBackendGivesUpItsFlowsButNotItsTCPConnections(t *testing.T) {
 	h := newProbedHost(t, backendhealth.Passed)
 	h.advance(0)

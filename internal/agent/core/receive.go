@@ -188,7 +188,7 @@ func (r *receiver) receiveFromGateway(now Time, gateway netip.AddrPort, header *
 		if hasDeparted {
 			r.returnAfterDeparture(now, header, payload, departureVersion, output)
 		}
-		return hasDeparted
+		return hasDeparted || header.Balancing != 0 && r.refuseForMissingPort(now, gateway, header, payload, output)
 	}
 	if p.isAboutToAttach(now) || header.NeedsTranslation && (r.awaitsMapping(p, header, payload) || r.awaitsNATEntry(now, p, *header, payload)) {
 		return false
