@@ -147,3 +147,41 @@ the generator was 63 late at p99 in the first, and just over 1% of the packets w
 
 The question: with gateways suspended, stragglers bounded and fewer evacuations, do both workloads pass? And does a machine's tunnel carry 3,600 hosts, which a region needs to stay below 256 machines?
 Neither has an answer on one machine.
+
+Commit 325dc742 on 96 machines: 21 frontends and 55 simulator machines of 8 cores, and 15 gateways of 4. One valid run of each workload (seeds 958979138 and 792637258). **The reference passed, and the zone's loss failed.**
+[The manual](../../docs/performance.md#the-full-fleet) has their figures. The tunnel carried 3,600 hosts with 58% of the machine idle. The limits are counted as above, with a loaded trip of 1.95:
+
+| Figure | Limit | At the loaded trip | p50 | p50 over the loaded limit | p99 over the plain UDP p99 |
+|---|---:|---:|---:|---:|---:|
+| Write | 5 | 8.8 | 14 | 1.6 | 1.8 |
+| Boot | 10.5 | 17.2 | 32 | 1.9 | 3.1 |
+| Revocation | 8 | 12.8 | 17 | 1.3 | 1.8 |
+| In force | 9 | 16.6 | 42 | 2.5 | 6.1 |
+
+| Hop | Samples | p50 | p90 | p99 | Max | Processes of the slowest 1% |
+|---|---|---|---|---|---|---|
+| change: queue_and_commit | 24575 | 9.0 | 23.6 | 57.9 | 134.5 | controller-4 100% (1.59 cores, 16% stolen) |
+| change: feed_to_gateway | 357631 | 1.4 | 4.4 | 13.3 | 85.6 | gateway-15 28% (0.35 cores, 21% stolen), gateway-10 17% (0.49 cores, 16% stolen), gateway-6 14% (0.34 cores, 11% stolen) |
+| change: feed_to_frontend | 500597 | 1.4 | 5.2 | 23.5 | 289.2 | frontend-14 44% (0.53 cores, 29% stolen), frontend-2 12% (0.68 cores, 29% stolen), frontend-15 7% (0.56 cores, 30% stolen) |
+| boot: frontend_queue | 10651 | 0.3 | 0.8 | 4.1 | 39.9 | frontend-14 34% (0.53 cores, 29% stolen), frontend-2 11% (0.68 cores, 29% stolen), frontend-5 8% (0.54 cores, 9% stolen) |
+| boot: host_round_trip | 9959 | 9.4 | 23.4 | 85.0 | 375.7 | frontend-14 13% (0.53 cores, 29% stolen), frontend-7 9% (0.37 cores, 9% stolen), frontend-10 8% (0.41 cores, 10% stolen) |
+| revocation: frontend_queue | 2016 | 0.3 | 1.0 | 4.7 | 106.8 | frontend-14 38% (0.53 cores, 29% stolen), frontend-2 19% (0.68 cores, 29% stolen), frontend-15 9% (0.56 cores, 30% stolen) |
+| revocation: host_round_trip | 1870 | 8.6 | 20.6 | 65.8 | 216.0 | frontend-3 21% (0.43 cores, 11% stolen), frontend-1 15% (0.34 cores, 5% stolen), frontend-14 10% (0.53 cores, 29% stolen) |
+
+| Fan-out, p50 / p99 of the changes | Changes | Half of the processes | 90% | The last | Which was last |
+|---|---|---|---|---|---|
+| feed_to_gateway | 22698 | 1.3 / 7.6 | 3.4 / 13.0 | 5.6 / 39.8 | gateway-10 25% (0.49 cores, 16% stolen), gateway-5 18% (0.38 cores, 22% stolen), gateway-15 17% (0.35 cores, 21% stolen) |
+| feed_to_frontend | 22784 | 1.3 / 8.8 | 3.6 / 26.7 | 9.4 / 125.3 | frontend-14 27% (0.53 cores, 29% stolen), frontend-2 18% (0.68 cores, 29% stolen), frontend-15 14% (0.56 cores, 30% stolen) |
+
+| Median / highest process | Own cores: computing | In the kernel | Waiting for a core | Machine, %: computing | Kernel and network | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|
+| controller | 0.84 / 1.17 | 0.22 / 0.42 | 0.04 / 0.58 | 10.09 / 14.75 | 9.36 / 19.70 | 1.94 / 2.86 | 2.73 / 20.19 | 75.97 / 80.34 |
+| frontend | 0.31 / 0.48 | 0.09 / 0.20 | 0.02 / 0.15 | 4.86 / 6.68 | 11.57 / 16.62 | 0.16 / 0.37 | 7.37 / 29.63 | 75.48 / 89.36 |
+| gateway | 0.18 / 0.26 | 0.16 / 0.22 | 0.14 / 0.44 | 6.96 / 9.80 | 27.43 / 32.22 | 0.23 / 0.38 | 7.24 / 21.66 | 57.63 / 84.61 |
+| simhost | 0.26 / 0.40 | 0.24 / 0.52 | 0.17 / 0.77 | 8.31 / 11.21 | 23.27 / 28.78 | 2.16 / 4.27 | 7.84 / 58.18 | 58.28 / 70.20 |
+
+**What stands in the way.** Machines are 58 to 76% idle, and wait for the network. The tail is now mostly the write: the leader lost 16% of its time while the median controller lost 3%, and kept its shards.
+In the 9 s before the other run's fault, under a quieter leader, the p99 was 26 for writes, 82 for boots, 28 for revocations and 159 for waits. That short window is no result, but shows what the choice of the leader is worth.
+
+The layout made the failover slow. With 9,500 hosts each, twice the manual's sizing, the frontends had no room for standbys within `--max-sessions`, and so turned off all standbys and hints, in both runs. Hosts left the silent
+zone after 1.7 to 15 s. Seven of the 14 other frontends were marked slow, so the other seven filled up and refused 10,262 sessions, whose hosts then dialed the paused zone.
