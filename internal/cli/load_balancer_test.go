@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,6 +39,30 @@ func TestTraceThroughLoadBalancers(t *testing.T) {
 	requireSuccess(t, "public-address create web --tenant acme", "{}")
 	requireSuccess(t, "load-balancer update front --tenant acme --public-address web", `{"subnet": ""}`)
 	requireReason("trace --tenant acme --from external --source-address 198.51.100.1 --to front", "drop", "ingress_denied", "web-2")
+}
+
+func TestTraceDescribesTheBackendsThatGatewaysUse(t *testing.T) {
+	startCluster(t)
+	requireSuccess(t, "tenant create acme --subnet 10.0.0.0/24", "{}")
+	requireSuccess(t, "port create client --tenant acme --host host-1", "{}")
+	requireSuccess(t, "load-balancer create hop --tenant acme --backend-tag web --passthrough", "{}")
+	requireSuccess(t, "route create exit --tenant acme --prefix 0.0.0.0/0 --next-hop-load-balancer hop", "{}")
+	for index := range 10 {
+		requireSuccess(t, fmt.Sprintf("port create web-%d --tenant acme --host host-2 --tag web --ip-forwarding", index), "{}")
+	}
+	requireSuccess(t, "port create last --tenant acme --host host-3 --tag web --wait", "{}")
+	requireTrace := func(destination, verdict, reason string) {
+		t.Helper()
+		result := runCommand(t, "trace --tenant acme --from client -o json --to "+destination, "")
+		response := result.requireFields(t, result.exitCode, `{"verdict": "`+verdict+`", "reason": "`+reason+`"}`)
+		require.Equal(t, "last", response["destination"].(map[string]any)["port"])
+	}
+	requireTrace("192.0.2.1", "partial", "next_hop_without_ip_forwarding")
+
+	requireSuccess(t, "host fence host-2 --stopped", "{}")
+	requireTrace("hop", "deliver", "")
+	requireSuccess(t, "port update last --tenant acme --draining", "{}")
+	requireTrace("hop", "deliver", "")
 }
 
 func TestApplyOrdersLoadBalancersAmongOtherResources(t *testing.T) {

@@ -33,9 +33,9 @@ type tracedPacket struct {
 	outside                                            outsideEnd
 	// sourceAbility and destinationAbility are what the packet needs from the agent at that end, or nil.
 	sourceAbility, destinationAbility *feature.Ability
-	// balancer is nil unless a load balancer selects the destination, which is then none of skippedBackendIDs if it has others.
+	// balancer is nil unless a load balancer selects the destination, which is then one that search has not skipped, if it has any.
 	balancer          *model.Balancer
-	skippedBackendIDs []uint64
+	search            *backendSearch
 	isPartlyPermitted bool
 }
 
@@ -44,14 +44,16 @@ func (s *Service) Trace(ctx context.Context, request *fathomv1.TraceRequest) (*f
 	if err := s.shards.AcceptStale(ctx, model.SystemShard); err != nil {
 		return nil, err
 	}
-	var skippedBackendIDs []uint64
+	var search backendSearch
 	for {
-		packet := tracedPacket{skippedBackendIDs: skippedBackendIDs}
+		packet := tracedPacket{search: &search}
 		response, err := s.tracePacket(ctx, request, &packet)
-		if err != nil || !packet.needsOtherBackend(response) {
-			return response, err
+		if err != nil {
+			return nil, err
 		}
-		skippedBackendIDs = append(skippedBackendIDs, packet.destinationPortID)
+		if final := search.recordResponse(&packet, response); final != nil {
+			return final, nil
+		}
 	}
 }
 
@@ -96,7 +98,7 @@ func (s *Service) tracePacket(ctx context.Context, request *fathomv1.TraceReques
 		limitVerdictToHost(response, "destination", packet.destinationPortID, destination.Response.GetHost())
 		limitVerdictToAgent(response, "destination", packet.destinationAbility, false, destination.Response.GetHost())
 	}
-	if packet.isPartlyPermitted && response.Verdict == "drop" && strings.HasSuffix(response.Reason, "gress_denied") {
+	if packet.isPartlyPermitted && (strings.HasSuffix(response.Reason, "gress_denied") || response.Reason == reasonNoIPForwarding) {
 		response.Verdict = "partial"
 	}
 	response.StalenessMs = s.getStalenessMs(source, destination)
@@ -235,9 +237,9 @@ func (p *tracedPacket) evaluatePolicy(state *catalog.Shard, tenant *model.Tenant
 		response.Reason = "source_unbound"
 	case path.Outcome != policy.Resolved:
 		response.Reason = path.Outcome.String()
-	case explanation.Permitted && path.Route.ID != 0 && !path.Destination.IPForwarding():
+	case explanation.Permitted && lacksIPForwarding(&path):
 		response.Verdict = "one_way"
-		response.Reason = "next_hop_without_ip_forwarding"
+		response.Reason = reasonNoIPForwarding
 	case explanation.Permitted:
 		response.Verdict = "deliver"
 	case !explanation.Egress.Allowed:
@@ -249,6 +251,13 @@ func (p *tracedPacket) evaluatePolicy(state *catalog.Shard, tenant *model.Tenant
 		p.describeOutbound(tenant, path.SourceBalancer, response)
 	}
 	return response
+}
+
+const reasonNoIPForwarding = "next_hop_without_ip_forwarding"
+
+// lacksIPForwarding reports whether the resolved path ends at a next hop that may not reply.
+func lacksIPForwarding(path *policy.Path) bool {
+	return path.Route.ID != 0 && !path.Destination.IPForwarding()
 }
 
 // limitVerdictToFence drops a permitted packet if the host at that end is fenced, as gateways do.

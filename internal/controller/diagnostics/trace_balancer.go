@@ -1,7 +1,7 @@
 package diagnostics
 
 // A flow's hash and the backends' health select its backend, and a trace knows neither. It therefore describes the backend
-// that says most: one whose rules deny the packet if there is one, and otherwise one that is up.
+// that says most: one whose rules deny the packet or that may not reply if there is one, and otherwise one that is up.
 
 import (
 	"cmp"
@@ -45,36 +45,69 @@ func replaceBalancerName(state *catalog.Shard, tenant *model.Tenant, request *fa
 // selectBackend returns the result of resolve for the backend to describe, or for the ID 0 if selector has none that is bound.
 func (p *tracedPacket) selectBackend(tenant *model.Tenant, selector *model.Balancer, resolve func(backendID uint64) policy.Path) policy.Path {
 	p.balancer, p.destinationAbility = selector, feature.Balancing
-	var activeIDs, drainingIDs []uint64
+	var activeIDs, drainingIDs, downIDs []uint64
 	for _, id := range tenant.ListBackendIDs(selector) {
 		switch port, _ := tenant.Port(id); {
 		case port.HostID() == 0 || !port.CanServe(selector):
+		case slices.Contains(p.search.downHostIDs, port.HostID()):
+			downIDs = append(downIDs, id)
 		case port.IsDraining():
 			drainingIDs = append(drainingIDs, id)
 		default:
 			activeIDs = append(activeIDs, id)
 		}
 	}
+	// This is the order in which gateways use them.
 	if len(activeIDs) == 0 {
 		activeIDs = drainingIDs
 	}
-	var deniedID, unskippedID, permittedID uint64
+	if len(activeIDs) == 0 {
+		activeIDs = downIDs
+	}
+	var deniedID, oneWayID, unskippedID, permittedID uint64
 	for _, id := range slices.Backward(activeIDs) {
 		if path := resolve(id); !path.Explain(policy.Traffic{Service: p.service}).Permitted {
 			deniedID = id
-		} else if permittedID = id; !slices.Contains(p.skippedBackendIDs, id) {
+		} else if lacksIPForwarding(&path) {
+			oneWayID = id
+		} else if permittedID = id; !slices.Contains(p.search.detachedPortIDs, id) {
 			unskippedID = id
 		}
 	}
-	p.isPartlyPermitted = deniedID != 0 && permittedID != 0
-	return resolve(cmp.Or(deniedID, unskippedID, permittedID))
+	p.isPartlyPermitted = deniedID != 0 && oneWayID != 0 || cmp.Or(deniedID, oneWayID) != 0 && permittedID != 0
+	return resolve(cmp.Or(deniedID, oneWayID, unskippedID, permittedID))
 }
 
-// needsOtherBackend reports whether response describes a backend that is down, which gateways would pass over.
-func (p *tracedPacket) needsOtherBackend(response *fathomv1.TraceResponse) bool {
-	isDown := response.Reason == "destination_detached" || strings.HasPrefix(response.Reason, "destination_host_")
-	return p.balancer != nil && isDown && len(p.skippedBackendIDs) < maxSkippedBackendCount &&
-		!slices.Contains(p.skippedBackendIDs, p.destinationPortID)
+// backendSearch holds what the earlier passes of one trace have learned about backends that gateways would pass over.
+type backendSearch struct {
+	detachedPortIDs, downHostIDs []uint64
+	// uncertain is the first response with the verdict "unknown", or nil.
+	uncertain *fathomv1.TraceResponse
+}
+
+// recordResponse returns the response of the trace, or nil if it needs a pass for another backend.
+func (b *backendSearch) recordResponse(p *tracedPacket, response *fathomv1.TraceResponse) *fathomv1.TraceResponse {
+	skippedIDs, id := &b.downHostIDs, p.destinationHostID
+	switch {
+	case p.balancer == nil:
+		return response
+	case response.Reason == "destination_detached":
+		skippedIDs, id = &b.detachedPortIDs, p.destinationPortID
+	case response.Reason != "destination_agent_needs_upgrade" && !strings.HasPrefix(response.Reason, "destination_host_"):
+		return response
+	}
+	if response.Verdict == "unknown" {
+		b.uncertain = cmp.Or(b.uncertain, response)
+	}
+	switch {
+	case slices.Contains(*skippedIDs, id): // No other backend is left.
+	case len(b.detachedPortIDs)+len(b.downHostIDs) == maxSkippedBackendCount:
+		response.Verdict = "unknown"
+	default:
+		*skippedIDs = append(*skippedIDs, id)
+		return nil
+	}
+	return cmp.Or(b.uncertain, response)
 }
 
 func (p *tracedPacket) getBalancerName(state *catalog.Shard) string {

@@ -27,6 +27,7 @@ func TestAgentOfThePreviousReleaseIsAClientButNoBackend(t *testing.T) {
 	c.waitForHealth("front", "unhealthy", unsupported)
 	client.waitForBackends(balancerIPv4, first, second)
 	requireEchoes(t, "an unsupported backend was added", connections)
+	require.Equal(t, "deliver", c.runFathom("trace --tenant acme --from %s --to front", second.name)["verdict"])
 
 	client.host.restartAs(currentProgram)
 	client.waitForBackends(balancerIPv4, first, second, unsupported)
