@@ -139,6 +139,8 @@ func (b *watchedBackend) getMark() policy.BackendHealth {
 	switch {
 	case b.status.Reason == backendhealth.HostSilent:
 		return policy.BackendSilent
+	case b.status.Reason == backendhealth.Detached:
+		return policy.BackendDetached
 	case b.status.GetState() == backendhealth.StateUnhealthy:
 		return policy.BackendUnhealthy
 	}

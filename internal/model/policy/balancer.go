@@ -21,6 +21,8 @@ const (
 	BackendAvailable BackendHealth = iota
 	// BackendUnhealthy gets no new connections, but may have earlier ones.
 	BackendUnhealthy
+	// BackendDetached has no guest, so unlike an unhealthy backend it cannot serve as a last resort.
+	BackendDetached
 	// BackendSilent is on a host that does not answer.
 	BackendSilent
 )
@@ -147,6 +149,7 @@ type backendClass uint8
 const (
 	classAvailable backendClass = iota
 	classUnhealthy
+	classDetached
 	classDraining
 	classSilent
 	// classAbsent cannot receive a packet.
@@ -207,6 +210,8 @@ func (r *backendRanking) classify(backend model.Port) backendClass {
 		return classDraining
 	case health == BackendUnhealthy:
 		return classUnhealthy
+	case health == BackendDetached:
+		return classDetached
 	}
 	return classAvailable
 }
@@ -250,8 +255,8 @@ func (r *backendRanking) judgePin(selector *Selector, pinned model.Port) geneve.
 
 // selectCandidate returns the backend of the selector's attempt, which does not exist if there is none at all.
 //
-// An opening tries only the available backends. Any other packet may belong to a backend that has since become unhealthy or
-// draining, so it takes the three classes in turn: however large one of them is, it hides no other.
+// An opening tries only the available backends. Any other packet may belong to a backend that has since become unhealthy,
+// detached or draining, so it takes those classes in turn: however large one of them is, it hides no other.
 func (r *backendRanking) selectCandidate(selector *Selector) (model.Port, geneve.Balancing) {
 	attempt := int(selector.Attempt)
 	var lists [classAbsent]rankedList
