@@ -26,6 +26,8 @@ A history with an outside is judged in one partition, because one flow reaches s
 | A moved port sent before its handoff. A UDP flow left with another NAT port and then returned to the first, and segments and replies were dropped. | 35 violations in the first run, which had no fault | Such packets wait for the handoff, for up to 500 ms. |
 | A reply to a public address reached the new host before the handoff. | 1 violation in three runs of random faults | It waits too. |
 | A handoff that arrived seconds late replaced running mappings, and took ports from new connections. | 3 violations when cut-off hosts returned | After 1 s, a port in use stays. |
+| A handoff between the 500 ms of the wait and that 1 s still replaced a running mapping. | 1 violation in each of two of four runs; none in the next five | Both limits are now one constant. |
+| A stalled uplink dropped queued packets, and one that reached only hosts stayed announced. | 1,197 violations with six short pauses | [Stale uplinks](stale-uplinks.md) |
 | A gateway without an uplink, cut from the other gateways, lost every outbound packet of the hosts that kept it. | 466 violations in 9 s | It returns the packet to the host once. |
 | An uplink that was cut from the whole underlay announced the pools forever, because it withdrew only for a current peer. Reading found this. | 11,685 violations in 9 s | It probes up to 128 hosts, and withdraws if none answers. A last surviving server therefore stays. |
 | The outside could forge a tenant's own public address. | 146 violations in 6 s | A routing rule admits a pool's sources only from the uplink's own device. Packets between public addresses never take another path. |
@@ -40,7 +42,7 @@ Each is one run of 6 to 20 s. "Stale" means that an uplink and a third of the ho
 
 | Removed condition | Run | Violations |
 |---|---|---|
-| Reuse waits for every uplink. | Stale | 372 of isolation |
+| Reuse waits for every uplink. | Stale | 372 of isolation; only 6 in `public-addresses-faults` now that the stale uplink withdraws after 3 s |
 | A restarted uplink opens only with its saved version. | Every server fails except a stale gateway, from which the uplink restarts | 485 of isolation; none with the condition |
 | Shard 0 gives the address to the tenant, with all later checks of the peer | Stale | 1,470 of isolation |
 | No packets between tenants | No fault | 584 of isolation |
@@ -52,8 +54,8 @@ Each is one run of 6 to 20 s. "Stale" means that an uplink and a third of the ho
 | Each tenant has its own inbound queue. | Flood | 4,235 of delivery |
 | The wait for a handoff | No fault | 15 of delivery |
 | A name is resolved in the caller's tenant. | No fault | 2,077 of isolation |
-| A proposed port is in the sender's block. | Stale | **None.** With one NAT address, the packet is one that the host's version permits. `TestOutsideHistories` catches it. |
-| A gateway that is behind answers no name. | Stale | **None.** No host with a later version asked the stale gateway. |
+| A proposed port is in the sender's block. | `public-addresses-stale` | 99 of enforcement. None with one NAT per tenant, because the packet is then one that the host's version permits. |
+| A gateway that is behind answers no name, and the host checks the answer's version. | `public-addresses-stale` | 1,135 of enforcement. None until the current gateway stalled, because no host with a later version asked the stale one. |
 
 The barrier against a delayed attachment was not removed: the harness cannot delay one write inside a controller.
 The run of the second row is not in `workloads/`, because it destroys every current copy of the state, and the checker then reports losses that no design can avoid.
@@ -72,5 +74,8 @@ The probe starts when the write returns, and repeats every 5 ms, so the figure i
 
 ## What remains
 
+- A stale uplink and a stale host can open a TCP connection to the former port of an address. When the uplink withdraws, the segments reach the new port, and a deny rule drops its replies.
+  The checker dates the connection's versions by the new port's host, and reports them: 9 violations in one of nine runs. It should take the host that received the SYN.
+- While the only gateway that hosts reach is behind them, DNS queries fail, as the guarantees allow. The checker reports that, so `public-addresses-stale` stalls the current gateway only briefly.
 - The checker has no ICMP, fragments, packets between one tenant's public addresses, pool settings or upstream DNS. It does not see the private port to which a reply was translated.
 - The outside runs only in a local cluster, and the harness has no watchdog and no fault of the outside link.

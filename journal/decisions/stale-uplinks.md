@@ -12,7 +12,7 @@ Random faults showed 136 violations in one run of three. `public-addresses-stall
 | Pass denied packets to a peer | A flood would cross the underlay, and the peer may be behind too. Not built. |
 | Stop reading the device after a stall | Permitted packets would wait too, and without a controller nothing ends the wait. Not built. |
 | Hold denied packets while the state is older than a threshold | Heartbeats are 50 ms apart and carry an age of their own, so a safe threshold misses short stalls and feed delays. Not built. |
-| **Hold every denied packet until the state is confirmed as of its arrival, or for 2 s** | Chosen. It needs no threshold and no message. With seed 11, the workload had 1,197 violations before and none after. |
+| **Hold every denied packet until the state is confirmed as of its arrival, or for 2 s** | Chosen. It needs no threshold and no message. With seed 11, the workload had 1,197 violations before and none after; two more seeds had none either. |
 
 The price is one copy and a second decision for each denied packet that fits the quota; its CPU time was not measured. A packet can also be delivered by a change that followed it closely, as after any delay in the network.
 The queue is one FIFO per worker with a byte count per tenant, so it takes no lock and no scan. Addresses without a tenant are hashed to 256 quotas, because a released address is a likely target of a flood.
