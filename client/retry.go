@@ -133,6 +133,7 @@ func (c *Client) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if tenantID := wait.GetTenantId(); tenantID != 0 {
 			target = c.router.findLeaderByID(tenantID) // Slow and lossy controllers lead no shard.
 		}
+		unknownMethodCount := 0
 		failure := c.runAttempts(ctx, deadline, tenant, requestID, func() *WriteError {
 			if target == nil {
 				target = c.transport.selectEndpoint()
@@ -142,7 +143,13 @@ func (c *Client) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			if err == nil {
 				return nil
 			}
-			if !connect.IsWireError(err) && ctx.Err() == nil {
+			if !connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnimplemented {
+				// HTTP status 404: the controller's release lacks the method. During an upgrade, another controller may have it.
+				if unknownMethodCount++; unknownMethodCount > len(c.transport.endpoints) {
+					cause := fmt.Errorf("the controller's release lacks the method %s; upgrade the controllers", request.Spec().Procedure)
+					return &WriteError{Outcome: fathomv1.Outcome_OUTCOME_NOT_SAVED, Cause: connect.NewError(connect.CodeUnimplemented, cause)}
+				}
+			} else if !connect.IsWireError(err) && ctx.Err() == nil {
 				target.markFailed()
 			}
 			if isWait {

@@ -94,6 +94,17 @@ func TestUnfinalizedClusterCanGoBackToThePreviousRelease(t *testing.T) {
 	c.requireFeatureVersion(feature.Version3)
 }
 
+// Those controllers lack the methods that list the later kinds of resources.
+func TestCurrentCommandAppliesAFileToThePreviousRelease(t *testing.T) {
+	previousCommand := []string{previousrelease.Load(t).Program}
+	c := openStoredCluster(t, previousrelease.FeatureVersion)
+	currentCommand := c.Command
+	c.Command = previousCommand
+	c.start()
+	c.Command = currentCommand
+	c.requireOutput("apply -f acme.yaml", `{"changes": []}`)
+}
+
 func TestPreviousReleaseSavesWritesAndFinalizesBesideAnUpgradedController(t *testing.T) {
 	c := startUnfinalizedCluster(t)
 	c.Command = c.previousCommand
