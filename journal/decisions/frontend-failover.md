@@ -106,6 +106,6 @@ With calls, the loss of a zone at full size gave a worst p99 of 1,345, 472 and 2
 [Ticks](group-ticks.md) give every host a signal every 150 ms, so a host can notice the silence itself and switch to a connection that is already open. Calls, successors and the
 outlier rule were deleted. Calls were not run at full size together with ticks (commit 64845cf has both), so [the result](../measurements/fleet-with-ticks.md) does not separate the two changes.
 
-- A frontend offers standby connections only if twice its share of hosts fits its session limit. With 20,000 files, the full fleet needs 22 frontends. Without one, a host leaves a silent frontend after about 2.3 s.
+- A frontend offers standby connections only if twice its share of hosts fits its session limit. With 20,000 files, the full fleet needs 22 frontends. Without one, a host leaves a silent frontend after about 2.3 s. [That threshold was removed later](full-frontends.md).
 - At first every host probed a silent frontend early. On 18 frontends of two vCPUs, those probes and the searches that followed kept the frontends late: 758,634 moves without any load. Only a host with a standby now probes early, and rarely.
 - Without the outlier rule, hosts stay on a frontend whose path is merely slow. `faulty-frontend.yaml --scale 0.02` had a worst boot p99 of 732 ms under a delay of 200 ms, against 555 at c72763b; its other faults gave at most 299.

@@ -1,6 +1,11 @@
 package host
 
-import "time"
+import (
+	"time"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/session/sessionfailure"
+)
 
 // IsOverloadSuspected reports whether the host's past sessions and attempts would delay its next handshake.
 func (h *Host) IsOverloadSuspected() bool {
@@ -46,4 +51,24 @@ func (h *Host) PlanDialAfterSilence(standbyCount, failureCount int) []string {
 	s.planAttempt(&plan, standbyCount, time.Time{})
 	s.planHedges(&plan)
 	return append([]string{plan.address}, plan.hedgeAddresses...)
+}
+
+// ListDialsAfterSilence returns the addresses that the host would dial in turn if it left its frontend for silence, and the
+// next refusalCount frontends refused its Hello.
+func (h *Host) ListDialsAfterSilence(refusalCount int) (addresses []string) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	s := h.running.Load().session
+	current, search := s.current, s.search
+	defer func() { s.current, s.search = current, search }()
+	s.current = nil
+	s.search.recordSessionEnd(sessionEnd{conn: &connection{address: current.address, hasSlice: true, leaveReason: reasonSilent}})
+	refusal := sessionfailure.RefusalError{Refusal: &sessionv1.Refusal{Reason: sessionv1.Refusal_REASON_UNAVAILABLE}}
+	for range refusalCount {
+		var plan attempt
+		s.planAttempt(&plan, 0, time.Time{})
+		addresses = append(addresses, plan.address)
+		s.search.recordSessionEnd(sessionEnd{conn: &connection{address: plan.address}, err: refusal})
+	}
+	return addresses
 }

@@ -25,7 +25,7 @@ var (
 const (
 	// maxStalenessReportDelay exceeds the interval of heartbeats.
 	maxStalenessReportDelay = 1200 * time.Millisecond
-	// A host avoids the zone of its silent frontend until maxZoneAvoidanceCount dials have failed.
+	// A host avoids the zone of its silent frontend until maxZoneAvoidanceCount dials have failed without a refusal.
 	maxZoneAvoidanceCount = 2
 	// maxSlowAnswerDelay bounds the extra time that a silent frontend gets because the standby was slow too.
 	maxSlowAnswerDelay = 500 * time.Millisecond
@@ -238,24 +238,37 @@ func (s *session) orderFrontends() []string {
 	if s.current != nil {
 		avoidedAddress = s.current.address
 	}
-	return sessionorder.OrderFrontends(s.instance.host.rackKey, s.listFrontendZones(), avoidedAddress, s.listDegradedFrontends()...)
+	addresses := sessionorder.OrderFrontends(s.instance.host.rackKey, s.listFrontendZones(), avoidedAddress, s.listDegradedFrontends()...)
+	// A slow frontend answers, so it precedes the failed ones.
+	lastAddresses := append(s.listFailedFrontends(), avoidedAddress)
+	isLast := func(address string) bool { return slices.Contains(lastAddresses, address) }
+	leading := slices.DeleteFunc(slices.Clone(addresses), isLast)
+	return append(leading, slices.DeleteFunc(addresses, func(address string) bool { return !isLast(address) })...)
 }
 
 // listDegradedFrontends returns the addresses that the host tries only after all others. host.mutex must be held.
 func (s *session) listDegradedFrontends() []string {
-	list := s.instance.machine.GetFrontendList()
-	failed := slices.DeleteFunc(slices.Clone(list.GetAddresses()), func(address string) bool { return !s.hasFailed(address) })
-	degraded := append(failed, list.GetSlowAddresses()...)
+	return append(s.listFailedFrontends(), s.instance.machine.GetFrontendList().GetSlowAddresses()...)
+}
+
+// listFailedFrontends returns the addresses that will probably not answer. host.mutex must be held.
+func (s *session) listFailedFrontends() []string {
+	addresses := s.instance.machine.GetFrontendList().GetAddresses()
+	failed := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return !s.hasFailed(address) })
+	silentAddress := s.search.silentAddress
+	if s.current != nil && s.isSilent() {
+		silentAddress = s.current.address
+	}
 	// A paused frontend accepts connections, so a dial into a silent zone costs the whole handshake timeout.
-	if s.current != nil && s.isSilent() && s.search.failureCount < maxZoneAvoidanceCount {
+	if silentAddress != "" && s.search.failureCount-s.search.refusalCount < maxZoneAvoidanceCount {
 		zoneByAddress := s.listFrontendZones()
 		for address, zone := range zoneByAddress {
-			if zone != "" && zone == zoneByAddress[s.current.address] {
-				degraded = append(degraded, address)
+			if zone != "" && zone == zoneByAddress[silentAddress] {
+				failed = append(failed, address)
 			}
 		}
 	}
-	return degraded
+	return failed
 }
 
 // beginDial returns false if the reason for plan has ended during its delay.

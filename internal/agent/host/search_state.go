@@ -25,6 +25,10 @@ type searchState struct {
 	attempt *attempt
 	// failureCount and timeoutCount count attempts since the host last had a slice from a frontend.
 	failureCount, timeoutCount int
+	// refusalCount is the part of failureCount that frontends have refused.
+	refusalCount int
+	// silentAddress is the frontend that the host has left for its silence since it last had a slice, or "".
+	silentAddress string
 	// hasSeenUnavailable is true if one of those attempts ended with REASON_UNAVAILABLE.
 	hasSeenUnavailable bool
 	// overloadPenalty grows by stableSessionDuration with each sign of overload, and shrinks by the duration of other sessions.
@@ -51,6 +55,8 @@ type sessionEnd struct {
 func (state *searchState) resetBackoff() {
 	state.failureCount = 0
 	state.timeoutCount = 0
+	state.refusalCount = 0
+	state.silentAddress = ""
 	state.hasSeenUnavailable = false
 }
 
@@ -70,8 +76,15 @@ func (state *searchState) recordOverload() {
 	}
 }
 
-func (state *searchState) recordFailedAttempt(err error) {
+func (state *searchState) countFailure(err error) {
 	state.failureCount++
+	if _, isRefused := errors.AsType[sessionfailure.RefusalError](err); isRefused {
+		state.refusalCount++
+	}
+}
+
+func (state *searchState) recordFailedAttempt(err error) {
+	state.countFailure(err)
 	state.fence = findFencedRefusal(err)
 	state.wasLastAttemptUnprocessed = true
 	switch {
@@ -96,7 +109,10 @@ func (state *searchState) recordSessionEnd(end sessionEnd) {
 	if end.conn.hasSlice {
 		state.lastAddress = end.conn.address
 	} else {
-		state.failureCount++
+		state.countFailure(end.err)
+	}
+	if end.conn.leaveReason == reasonSilent {
+		state.silentAddress = end.conn.address
 	}
 }
 

@@ -21,7 +21,7 @@ const (
 	standbyTimeout = time.Second
 	// outageStandbyTimeout replaces it if that standby has just sent a hint.
 	outageStandbyTimeout = 4 * time.Second
-	// maxStandbyDelay follows a refusal, because a frontend that lacks files keeps lacking them.
+	// maxStandbyDelay bounds the backoff of a host whose standby connections fail or are refused.
 	maxStandbyDelay = 10 * time.Minute
 )
 
@@ -147,7 +147,7 @@ func (s *session) maintainStandby(conn *connection, address, primaryAddress stri
 		state := &s.standby
 		state.isMaintaining = false
 		delay := standbyCheckInterval
-		switch _, isRefused := errors.AsType[sessionfailure.RefusalError](err); {
+		switch {
 		case s.ctx.Err() != nil:
 			if err == nil {
 				conn.Close()
@@ -159,9 +159,6 @@ func (s *session) maintainStandby(conn *connection, address, primaryAddress stri
 			}
 			state.conn = conn
 			s.instance.machine.SetHintKey(conn.tickKey)
-		case isRefused:
-			state.failureCount++
-			delay = maxStandbyDelay
 		default:
 			state.failureCount++
 			delay = backoff.Exponential{Min: s.getStandbyDelay(), Max: maxStandbyDelay}.GetDelay(state.failureCount)

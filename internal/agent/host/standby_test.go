@@ -85,3 +85,20 @@ func TestHostThatIsRedirectedToItsStandbyDialsAnotherSoon(t *testing.T) {
 	require.Eventually(t, func() bool { return session.frontend.probeCount.Load() > 0 }, eventTimeout, time.Millisecond)
 	require.Less(t, time.Since(startedAt), 2*standbyDelay, "this is the shortest delay after a failover")
 }
+
+func TestHostTriesAnotherStandbyAfterARefusal(t *testing.T) {
+	cluster := newCluster(t, 3)
+	agent, session := startHostWithStandbyDelay(cluster, time.Hour)
+	var others []*testFrontend
+	for _, frontend := range cluster.frontends {
+		if frontend != session.frontend {
+			frontend.refusal.Store(&sessionv1.Refusal{Reason: sessionv1.Refusal_REASON_UNAVAILABLE})
+			others = append(others, frontend)
+		}
+	}
+	settings := cluster.buildSlice(10).Settings
+	settings.StandbyDelayMs = 10
+	session.applyUpdate(&sessionv1.Update{Settings: settings})
+	agent.CheckStandby()
+	require.Eventually(t, func() bool { return others[0].greetings.Load() > 0 && others[1].greetings.Load() > 0 }, eventTimeout, time.Millisecond)
+}

@@ -100,7 +100,7 @@ func (b *balancer) rebalanceSessions(now time.Duration) {
 	meanCount := totalCount / (len(peers) + 1)
 	excessCount := b.frontend.GetSessionCount() - meanCount
 	// Without a quorum the session counts in the membership may be old.
-	if excessCount <= 0 || b.frontend.staleness >= MaxStaleness || b.frontend.membership.hasRecentFailure(now) {
+	if excessCount <= 0 || b.frontend.staleness >= MaxStaleness || b.isFailoverRecent(now) {
 		return
 	}
 	tolerance := meanCount*imbalancePercent/100 + imbalanceSlack
@@ -118,6 +118,13 @@ func (b *balancer) rebalanceSessions(now time.Duration) {
 		capacity += min(rebalanceRate, (meanCount-int(target.GetSessionCount())+1)/2)
 	}
 	b.redirectSessions(now, max(1, capacity*excessCount/totalExcessCount), targets, (*Session).isPrompt)
+}
+
+func (b *balancer) isFailoverRecent(now time.Duration) bool {
+	if b.frontend.silences.isOutage {
+		return b.frontend.membership.hasFailureWithin(now, outageBalanceDelay)
+	}
+	return b.frontend.membership.hasFailureWithin(now, failoverDuration)
 }
 
 // redirectSessions asks up to limit selected hosts to move to the one of targets that their rack prefers, and returns their

@@ -18,6 +18,8 @@ const (
 	// failoverDuration is the time after a frontend's failure in which its hosts move and dial new standbys. No host is
 	// moved for balance then.
 	failoverDuration = 5 * time.Second
+	// outageBalanceDelay replaces it for balance while many frontends are unresponsive. Their return needs moves anyway.
+	outageBalanceDelay = 90 * time.Second
 )
 
 // failedPeers holds the other frontends that the controllers do not hear.
@@ -43,8 +45,8 @@ func (f *failedPeers) update(now time.Duration, members []*feedv1.Member, ownNam
 	}
 }
 
-func (m *membership) hasRecentFailure(now time.Duration) bool {
-	return slices.ContainsFunc(m.failedPeers, func(failed failedPeer) bool { return now-failed.since < failoverDuration })
+func (m *membership) hasFailureWithin(now, maxAge time.Duration) bool {
+	return slices.ContainsFunc(m.failedPeers, func(failed failedPeer) bool { return now-failed.since < maxAge })
 }
 
 // appendFailedPeers adds the frontends that hosts must not rely on as their standbys to hashes.

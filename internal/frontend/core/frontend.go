@@ -269,7 +269,7 @@ func (f *Frontend) HandleBatchEnd(int) {
 func (f *Frontend) HandleStatus(status model.FeedStatus) {
 	f.stable.positions = f.stable.positions.Advance(status.Stable)
 	f.advanceStableVersions()
-	f.broadcast(f.membership.update(f.now, status.Membership, f.config.Name))
+	f.broadcast(f.membership.update(f.now, status.Membership, f.config.Name, f.countRequiredFrontends()))
 	f.monitorGateways()
 	f.hintSilences()
 }

@@ -18,7 +18,7 @@ func (m *membership) setGatewayStates(now time.Duration, states ...feedv1.Member
 		info := &feedv1.MemberInfo{Address: fmt.Sprintf("192.0.2.%d:7100", index+1)}
 		latest.Gateways = append(latest.Gateways, &feedv1.Member{Info: info, State: state})
 	}
-	m.update(now, latest, "frontend-1")
+	m.update(now, latest, "frontend-1", 1)
 	m.monitor.advanceTime(now, m.gateways, 1)
 }
 

@@ -62,7 +62,7 @@ type membership struct {
 }
 
 // update returns the parts that hosts must be sent again.
-func (m *membership) update(now time.Duration, latest *feedv1.Membership, ownName string) (changed partSet) {
+func (m *membership) update(now time.Duration, latest *feedv1.Membership, ownName string, requiredFrontendCount int) (changed partSet) {
 	if latest == nil || latest == m.latest {
 		return 0
 	}
@@ -77,7 +77,7 @@ func (m *membership) update(now time.Duration, latest *feedv1.Membership, ownNam
 		changed |= partGateways
 	}
 	m.failedPeers.update(now, latest.Frontends, ownName)
-	if m.updateFrontends(now, latest.Frontends, ownName) {
+	if m.updateFrontends(now, latest.Frontends, ownName, requiredFrontendCount) {
 		changed |= partFrontends
 	}
 	return changed
@@ -162,9 +162,14 @@ func (m *membership) listTickSuspicions() []uint64 {
 	return hashes
 }
 
+// countRequiredFrontends returns the number of frontends that can hold all hosts despite the tolerated imbalance.
+func (f *Frontend) countRequiredFrontends() int {
+	return 1 + f.state.Registry.HostCount()*(100+imbalancePercent)/100/f.config.MaxSessionCount
+}
+
 // updateFrontends reports whether the list for hosts changes. A frontend stays in it while it is unresponsive or
 // starting, because every change is a message to every host and a write to its disk, just when hosts fail over.
-func (m *membership) updateFrontends(now time.Duration, members []*feedv1.Member, ownName string) bool {
+func (m *membership) updateFrontends(now time.Duration, members []*feedv1.Member, ownName string, requiredFrontendCount int) bool {
 	list := &sessionv1.FrontendList{}
 	previousPeers := m.peers
 	m.peers = nil
@@ -185,6 +190,10 @@ func (m *membership) updateFrontends(now time.Duration, members []*feedv1.Member
 			}
 			m.peers = append(m.peers, current)
 		}
+	}
+	// Hosts choose slow frontends last, so after the loss of a zone the remaining ones would have to hold all of them.
+	if len(list.Addresses)-len(list.Addresses)/spareDivisor-len(list.SlowAddresses) < requiredFrontendCount {
+		list.SlowAddresses = nil
 	}
 	if len(list.Addresses) == 0 || list.EqualVT(m.frontendList) {
 		return false

@@ -149,20 +149,38 @@ func TestLaggingGatewayIsPreferredToAnUnresponsiveOne(t *testing.T) {
 	require.EqualValues(t, 1, updates[0].Gateways.PreferredCount)
 }
 
-func TestStandbyConnectionsAreOnOnlyWhileAllFit(t *testing.T) {
+func TestStandbyConnectionsAreOfferedAlthoughNotAllFit(t *testing.T) {
 	c := newTestCluster(t, 10)
-	getDelay := func() (delayMs uint32) {
-		c.advanceTime(time.Second)
-		for _, update := range c.hosts[0].updates {
-			if update.Settings != nil {
-				delayMs = update.Settings.StandbyDelayMs
-			}
-		}
-		return delayMs
-	}
-	require.NotZero(t, getDelay())
 	c.frontend.config.MaxSessionCount = 19
-	require.Zero(t, getDelay())
-	c.setMembership(&feedv1.Membership{Frontends: newServingMembers("frontend", 2)})
-	require.NotZero(t, getDelay())
+	c.advanceTime(time.Second)
+	c.frontend.broadcast(partSettings)
+	c.advanceTime(time.Second)
+	updates := c.takeUpdates(func(update *sessionv1.Update) bool { return update.Settings != nil })
+	require.NotZero(t, updates[len(updates)-1].Settings.StandbyDelayMs)
+}
+
+func TestSlowFrontendsAreListedOnlyIfTheRestCanLoseAZone(t *testing.T) {
+	c := newTestCluster(t, 200)
+	c.frontend.config.MaxSessionCount = 19
+	for slowCount, expectedCount := range map[int]int{1: 1, 2: 2, 3: 0, 7: 0} {
+		frontends := newServingMembers("frontend", 21)
+		for _, member := range frontends[1 : 1+slowCount] {
+			member.Info.IsSlow = true
+		}
+		c.setMembership(&feedv1.Membership{Frontends: frontends})
+		require.Len(t, c.frontend.membership.frontendList.SlowAddresses, expectedCount, "%d slow frontends", slowCount)
+	}
+}
+
+func TestNoHostMovesForBalanceEarlyInAnOutage(t *testing.T) {
+	c := newTestCluster(t, 300)
+	frontends := newServingMembers("frontend", 6)
+	for _, member := range frontends[4:] {
+		member.State = feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE
+	}
+	c.setMembership(&feedv1.Membership{Frontends: frontends})
+	c.advanceTime(outageBalanceDelay - time.Second)
+	require.Empty(t, c.takeUpdates(hasRedirect))
+	c.advanceTime(time.Second + balanceInterval)
+	require.NotEmpty(t, c.takeUpdates(hasRedirect))
 }

@@ -8,16 +8,12 @@ const (
 	minStandbyDelay        = 200 * time.Millisecond
 )
 
-// updateStandbyDelay turns standby connections off while the frontends lack the files for all of them. Frontends that
-// full also lack the processor time for their handshakes and probes; see journal/decisions/frontend-failover.md.
+// updateStandbyDelay offers standby connections even if not all of them fit. The listener refuses the excess, and hosts
+// without one still dial early. See journal/decisions/full-frontends.md.
 func (f *Frontend) updateStandbyDelay() {
-	hostsPerFrontend := f.state.Registry.HostCount() / max(1, len(f.membership.frontendList.GetAddresses()))
-	delay := max(time.Duration(hostsPerFrontend)*standbyHandshakePeriod, minStandbyDelay)
-	if 2*hostsPerFrontend > f.config.MaxSessionCount {
-		delay = 0
-	}
-	if (delay == 0) != (f.standbyDelay == 0) {
+	if f.standbyDelay == 0 {
 		f.broadcast(partSettings)
 	}
-	f.standbyDelay = delay
+	hostsPerFrontend := f.state.Registry.HostCount() / max(1, len(f.membership.frontendList.GetAddresses()))
+	f.standbyDelay = max(time.Duration(hostsPerFrontend)*standbyHandshakePeriod, minStandbyDelay)
 }

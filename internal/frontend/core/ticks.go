@@ -126,7 +126,7 @@ func (t *tickSender) countMissedTick(member *groupMember) {
 	if member.isAwaitingReceipt {
 		t.loop.counters.MissedTickCount++
 		now := t.loop.scheduler.now
-		if !member.presumeLateReceipt(now, t.loop.frontend.membership.hasRecentFailure(now)) {
+		if !member.presumeLateReceipt(now, t.loop.frontend.membership.hasFailureWithin(now, failoverDuration)) {
 			member.missedCount = min(member.missedCount+1, maxMissedTickCount)
 		}
 		if member.isRelay {
