@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model/input"
@@ -151,6 +152,8 @@ func TestEachCallGetsItsOwnRequestID(t *testing.T) {
 
 func TestConcurrentWritesGetTheirOwnResults(t *testing.T) {
 	c := startFakeCluster(t, savedAnswer)
+	// On a loaded machine many writes exceed maxQueueDelay together, and the throttle would deny them their next attempt.
+	c.client.throttle.getLimiter("").SetLimit(rate.Inf)
 	var writers sync.WaitGroup
 	for version := range uint64(3 * maxBatchLength) {
 		writers.Go(func() {
