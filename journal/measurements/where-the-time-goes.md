@@ -185,3 +185,8 @@ In the 9 s before the other run's fault, under a quieter leader, the p99 was 26 
 
 The layout made the failover slow. With 9,500 hosts each, twice the manual's sizing, the frontends had no room for standbys within `--max-sessions`, and so turned off all standbys and hints, in both runs. Hosts left the silent
 zone after 1.7 to 15 s. Seven of the 14 other frontends were marked slow, so the other seven filled up and refused 10,262 sessions, whose hosts then dialed the paused zone.
+
+## The same 96 machines with standbys and a better choice of the leader
+
+The question: do full frontends now keep their standbys, and does the fleet keep its promises through a zone's loss? Do leaders settle on a quiet controller when the noise is real and irregular? One machine showed both
+only at 3,600 hosts, and with injected stalls.
