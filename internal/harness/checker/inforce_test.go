@@ -48,6 +48,13 @@ func TestInForceNeedsOnlyTheHostsOfChangedPorts(t *testing.T) {
 		"the old host removes in time":  {func(b *builder) { b.attach(3, 110, 2); b.removeDB(299, 0) }, ""},
 		"the old host removes late":     {func(b *builder) { b.attach(3, 110, 2); b.removeDB(301, 0) }, stillRunning},
 		"the old host changes sessions": {func(b *builder) { b.attach(3, 110, 2); b.removeDB(400, 350) }, ""},
+		"the old host removes 4 s late": {func(b *builder) { b.attach(3, 110, 2); b.removeDB(4300, 0) }, stillRunning},
+		"the simulator also attaches late": {func(b *builder) {
+			b.attach(3, 110, 2)
+			b.removeDB(4300, 0)
+			b.write(acme, 150, movePort("web", "host-2"))
+			b.attach(2, 4300, 3)
+		}, ""},
 		"the old host is paused": {func(b *builder) {
 			b.attach(3, 110, 2)
 			b.removeDB(900, 0)

@@ -3,6 +3,7 @@ package checker
 // A wait stops depending on a host's removal of a port once the host has left any update unacknowledged for
 // acknowledgementTimeout. The history has no acknowledgements, and a machine can be that slow without an injected fault.
 // So a late removal is excused by a measured delay: that of some change of a port on the same simulator, around that time.
+// A late removal is not such evidence, neither for itself nor for another one, because one bug could cause both.
 
 import (
 	"fmt"
@@ -42,13 +43,21 @@ func (c *checker) recordPortDelay(host uint32, saved commit, appliedTime int64, 
 	}
 }
 
-// inspectRemoval records the delay of a removal, and whether it was late.
+// inspectRemoval records a removal as late, or else its delay.
 func (c *checker) inspectRemoval(t *tenant, removal *simv1.PortRemoval, findings *tally) {
 	version := findBindingEnd(t.ports[removal.PortId], removal.BoundVersion)
 	if version > uint64(len(t.commits)) {
 		return
 	}
-	c.recordPortDelay(removal.Host, t.commits[version-1], removal.EndTime, findings)
+	if late, isLate := c.findLateRemoval(t, removal, version, findings); isLate {
+		findings.lateRemovals = append(findings.lateRemovals, late)
+	} else {
+		c.recordPortDelay(removal.Host, t.commits[version-1], removal.EndTime, findings)
+	}
+}
+
+// findLateRemoval reports whether version, which took the port from its host, was in force first without another exemption.
+func (c *checker) findLateRemoval(t *tenant, removal *simv1.PortRemoval, version uint64, findings *tally) (lateRemoval, bool) {
 	answer := t.versionsInForce.findFirstOf(version)
 	origin := c.sources.findSource(removal.Host)
 	clockError := origin.getClockError(answer.time)
@@ -56,17 +65,17 @@ func (c *checker) inspectRemoval(t *tenant, removal *simv1.PortRemoval, findings
 	endTime := origin.convertTime(removal.EndTime)
 	// A host that returns on an old disk starts the port after the write.
 	if answer.version == 0 || endTime-clockError <= answer.time || origin.convertTime(removal.StartTime)+clockError >= writeTime {
-		return
+		return lateRemoval{}, false
 	}
 	if origin.convertTime(removal.SessionStartTime)+clockError >= writeTime || answer.time-writeTime >= acknowledgementTimeout ||
 		!c.faults.hasControlPlane(removal.Host, writeTime-reconnectTime, answer.time) {
 		findings.addExemptions(exemptHostUnreachable, 1)
-		return
+		return lateRemoval{}, false
 	}
-	findings.lateRemovals = append(findings.lateRemovals, lateRemoval{origin, period{writeTime, answer.time}, fmt.Sprintf(
+	return lateRemoval{origin, period{writeTime, answer.time}, fmt.Sprintf(
 		"tenant %d: WaitForVersion returned in_force for %s, but host-%d, whose session had no fault, "+
 			"ran port %d until %s, which version %d took from it",
-		t.id, answer, removal.Host, removal.PortId, formatTime(endTime), version)})
+		t.id, answer, removal.Host, removal.PortId, formatTime(endTime), version)}, true
 }
 
 // verifyLateRemovals runs after the last partition, because the delays of all tenants count.
