@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"fathom.example/fathom/internal/base/notify"
 )
 
@@ -26,6 +28,8 @@ type Load struct {
 	Stall time.Duration
 	// Utilization is the share of MaxCount cores that the process has used.
 	Utilization float64
+	// StolenShare is the share of the machine's CPU time that its hypervisor gave to other guests.
+	StolenShare float64
 }
 
 // LoadMeter measures the Load while Run is running. The zero value is ready, and GetLoad is safe for concurrent use.
@@ -33,6 +37,7 @@ type LoadMeter struct {
 	load atomic.Pointer[Load]
 	// These have the latest interval first.
 	stalls       [stallIntervalCount]time.Duration
+	stolenShares [stallIntervalCount]float64
 	utilizations [utilizationIntervalCount]float64
 }
 
@@ -48,6 +53,7 @@ func (m *LoadMeter) GetLoad() Load {
 func (m *LoadMeter) Run(ctx context.Context) {
 	for {
 		startTime, startCPUTime := time.Now(), ReadCPUTime()
+		startStolenSeconds := readStolenSeconds()
 		var latenessSum, probeCount time.Duration
 		for ; time.Since(startTime) < loadInterval; probeCount++ {
 			dueTime := time.Now().Add(probeInterval)
@@ -59,16 +65,31 @@ func (m *LoadMeter) Run(ctx context.Context) {
 		m.addInterval(Load{
 			Stall:       latenessSum / max(1, probeCount),
 			Utilization: float64(ReadCPUTime()-startCPUTime) / float64(time.Since(startTime)) / float64(MaxCount),
+			StolenShare: (readStolenSeconds() - startStolenSeconds) / time.Since(startTime).Seconds(),
 		})
 	}
 }
 
 func (m *LoadMeter) addInterval(latest Load) {
-	m.load.Store(&Load{Stall: addToMedian(m.stalls[:], latest.Stall), Utilization: addToMedian(m.utilizations[:], latest.Utilization)})
+	m.load.Store(&Load{
+		Stall:       AddToMedian(m.stalls[:], latest.Stall),
+		Utilization: AddToMedian(m.utilizations[:], latest.Utilization),
+		StolenShare: AddToMedian(m.stolenShares[:], latest.StolenShare),
+	})
 }
 
-// addToMedian replaces the last of values with a new first one, and returns their median.
-func addToMedian[T time.Duration | float64](values []T, latest T) T {
+// readStolenSeconds returns the mean time that each core has lost since the boot, or 0 if /proc/stat is unreadable.
+func readStolenSeconds() float64 {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := proc.Stat() // It is empty after an error.
+	return stat.CPUTotal.Steal / float64(max(1, len(stat.CPU)))
+}
+
+// AddToMedian replaces the last of values with a new first one, and returns their median.
+func AddToMedian[T time.Duration | float64](values []T, latest T) T {
 	copy(values[1:], values)
 	values[0] = latest
 	return slices.Sorted(slices.Values(values))[len(values)/2]

@@ -263,11 +263,11 @@ func (e *engine) tick() {
 	}
 }
 
-// receive handles a message from a peer.
-func (e *engine) receive(senderID uint64, message peerMessage) {
+// receive handles a message from a peer, which was read from its connection at arrivalTime.
+func (e *engine) receive(senderID uint64, message peerMessage, arrivalTime time.Time) {
 	switch payload := message.envelope.GetPayload().(type) {
 	case *shardv1.Envelope_NodeReport:
-		e.handleReport(senderID, payload.NodeReport)
+		e.handleReport(senderID, payload.NodeReport, arrivalTime, time.Now())
 	case *shardv1.Envelope_Call:
 		e.handleCall(senderID, message.shardIndex, payload.Call, e.node.config.HandleCall)
 	case *shardv1.Envelope_SaveProgress:

@@ -46,6 +46,8 @@ type peerHealth struct {
 	unavailableTime time.Time
 	roundTrip       movingAverage
 	latestRoundTrip time.Duration
+	// latestTransit is latestRoundTrip without the waits in both nodes' queues. queueDelay is the sum of those of report.
+	latestTransit, queueDelay time.Duration
 	// exclusionTime is when this node last began to ignore the peer as a leader. See excludeLaggingPeers.
 	exclusionTime time.Time
 	isExcluded    bool
@@ -75,18 +77,19 @@ func (e *engine) isResponsive(p *peer, now time.Time) bool {
 	return p != nil && p.stream != nil && now.Sub(p.health.echoTime) < e.node.config.ElectionTimeout
 }
 
-func (e *engine) handleReport(senderID uint64, report *shardv1.NodeReport) {
+func (e *engine) handleReport(senderID uint64, report *shardv1.NodeReport, arrivalTime, now time.Time) {
 	p := e.peers[senderID]
 	if p == nil {
 		return
 	}
-	now := time.Now()
 	health := &p.health
+	health.queueDelay = time.Duration(report.SendQueueUs)*time.Microsecond + now.Sub(arrivalTime)
 	echoAge := time.Duration(e.getClock(now)-report.EchoedTimeUs) * time.Microsecond
 	e.confirmDistantFollower(senderID, echoAge)
 	if report.EchoedTimeUs != 0 && report.EchoedTimeUs != health.report.GetEchoedTimeUs() {
 		health.latestRoundTrip = min(max(echoAge-time.Duration(report.EchoDelayUs)*time.Microsecond, 0), peerTimeout)
 		health.roundTrip.addSample(health.latestRoundTrip)
+		health.latestTransit = max(0, health.latestRoundTrip-health.queueDelay-time.Duration(report.EchoQueueUs)*time.Microsecond)
 		health.echoTime = now
 	}
 	if report.IsImpaired {
@@ -94,6 +97,15 @@ func (e *engine) handleReport(senderID uint64, report *shardv1.NodeReport) {
 	}
 	health.report = report
 	health.receiptTime = now
+}
+
+// addEcho makes outgoing echo the peer's last report, if there is one.
+func (h *peerHealth) addEcho(outgoing *shardv1.NodeReport, now time.Time) {
+	if h.report != nil {
+		outgoing.EchoedTimeUs = h.report.SendTimeUs
+		outgoing.EchoDelayUs = now.Sub(h.receiptTime).Microseconds()
+		outgoing.EchoQueueUs = h.queueDelay.Microseconds()
+	}
 }
 
 // exchangeReports judges this node, tells its peers, and publishes the resulting view.
@@ -112,7 +124,8 @@ func (e *engine) exchangeReports(now time.Time) {
 			CommitDelayUs:   e.health.commitDelay.Microseconds(),
 			ResponsiveCount: uint32(e.health.responsiveCount),
 			IsImpaired:      e.health.isImpaired,
-			StallUs:         e.load.getReportedStall(now).Microseconds(),
+			StallUs:         e.load.stall.getReportedDelay(now).Microseconds(),
+			TransitUs:       e.load.transit.getReportedDelay(now).Microseconds(),
 			IsSlow:          e.load.isSlow(now),
 			IsBusy:          e.load.isBusy(now),
 			LedShards:       ledShards,
@@ -124,11 +137,8 @@ func (e *engine) exchangeReports(now time.Time) {
 	}
 	for id, p := range e.peers {
 		report := newReport()
-		if p.health.report != nil {
-			report.EchoedTimeUs = p.health.report.SendTimeUs
-			report.EchoDelayUs = now.Sub(p.health.receiptTime).Microseconds()
-		}
-		e.send(id, peerMessage{envelope: &shardv1.Envelope{Payload: &shardv1.Envelope_NodeReport{NodeReport: report}}})
+		p.health.addEcho(report, now)
+		e.send(id, peerMessage{envelope: &shardv1.Envelope{Payload: &shardv1.Envelope_NodeReport{NodeReport: report}}, reportTime: now})
 	}
 	e.publishView(newReport(), now)
 }

@@ -1,8 +1,8 @@
 package raftnode
 
 // Leaders gather on one member, which saves packets and fsyncs. Two conditions of a member's process change that: it is
-// slow if it stalls much more than its peers, and busy if writes use most of its cores. A slow member hands its shards to
-// the one that stalls least. While any member is busy, the balancer spreads the leaders. See
+// slow if its stall or its transit time is much longer than its peers', and busy if writes use most of its cores. A slow
+// member hands its shards to the quickest one. While any member is busy, the balancer spreads the leaders. See
 // journal/decisions/leader-placement.md.
 
 import (
@@ -15,13 +15,16 @@ import (
 )
 
 const (
-	// A stall is much longer than another if it exceeds slowStallFactor times that, plus slowStallMargin.
-	slowStallFactor = 2
-	slowStallMargin = 2 * time.Millisecond
+	// See delaySignal.factor. That of a transit time is lower, because the distance is a constant part of it.
+	slowStallFactor   = 2
+	slowTransitFactor = 1.5
+	slowMargin        = 2 * time.Millisecond
+	// slowStolenShare is the stolen time from which a member's mean transit time is attributed to its machine.
+	slowStolenShare = 0.1
 	// slowHoldTime is how long a member receives no leader after it was slow.
 	slowHoldTime = 30 * time.Second
-	// A member reports the stall at which it gave up a shard for yieldMemoryTime. If leading is what makes a member
-	// stall, the shards thus visit each member at most once in that time.
+	// A member reports the delay at which it gave up a shard for yieldMemoryTime. If leading is what causes that
+	// delay, the shards thus visit each member at most once in that time.
 	yieldMemoryTime = 5 * time.Minute
 
 	// A member becomes busy above both of these, which are a share of its cores and bytes per second of the logs
@@ -53,38 +56,60 @@ type logRates struct{ led, all float64 }
 type nodeLoad struct {
 	// Load.Stall is 0 if it is not measured.
 	processors.Load
-	// isStalling is set while this node is slow, and its own load does not explain that.
-	isStalling bool
+	stall, transit delaySignal
+	transitMeter   transitMeter
 	// slowTime and busyTime are when those conditions last held.
 	slowTime, busyTime time.Time
-	// yieldedStall is the stall at yieldTime, when this node last gave up a shard for it.
-	yieldedStall time.Duration
+}
+
+// delaySignal is one of this node's delays that it compares with those of its peers. A delay of 0 is not measured.
+type delaySignal struct {
+	delay time.Duration
+	// A delay is much longer than another if it exceeds factor times that, plus slowMargin.
+	factor float64
+	// isExcessive is set while delay is much longer than the peers' median, and load does not explain that.
+	isExcessive bool
+	// yieldedDelay is the delay at yieldTime, when this node last gave up a shard for it.
+	yieldedDelay time.Duration
 	yieldTime    time.Time
 }
 
-func isMuchLonger(stall, other time.Duration) bool {
-	return other > 0 && stall > slowStallFactor*other+slowStallMargin
+func (s *delaySignal) isMuchLonger(delay, other time.Duration) bool {
+	return other > 0 && delay > time.Duration(s.factor*float64(other))+slowMargin
 }
 
 func (l *nodeLoad) isSlow(now time.Time) bool { return now.Sub(l.slowTime) < slowHoldTime }
 
 func (l *nodeLoad) isBusy(now time.Time) bool { return now.Sub(l.busyTime) < busyHoldTime }
 
-func (l *nodeLoad) getReportedStall(now time.Time) time.Duration {
-	if now.Sub(l.yieldTime) < yieldMemoryTime {
-		return max(l.Stall, l.yieldedStall)
+func (s *delaySignal) getReportedDelay(now time.Time) time.Duration {
+	if now.Sub(s.yieldTime) < yieldMemoryTime {
+		return max(s.delay, s.yieldedDelay)
 	}
-	return l.Stall
+	return s.delay
 }
 
-// update judges this node. peerStall is the median of the peers.
-func (l *nodeLoad) update(measured processors.Load, peerStall time.Duration, rates logRates, isSpread bool, now time.Time) {
+// peerDelays are the medians of what the responsive peers report.
+type peerDelays struct{ stall, transit time.Duration }
+
+// update judges this node.
+func (l *nodeLoad) update(measured processors.Load, peers peerDelays, rates logRates, isSpread bool, now time.Time) {
 	l.Load = measured
-	l.isStalling = l.Utilization < busyUtilization && isMuchLonger(l.Stall, peerStall)
-	if l.isStalling {
+	isLoaded := l.Utilization >= busyUtilization
+	l.stall.delay, l.stall.factor = l.Stall, slowStallFactor
+	l.stall.isExcessive = !isLoaded && l.stall.isMuchLonger(l.Stall, peers.stall)
+	l.transit.delay, l.transit.factor = l.transitMeter.mean, slowTransitFactor
+	// A busy process wakes its readers late, which raises the mean but not the minimum. So the mean is evidence only
+	// together with stolen time. Under a load that spreads the leaders, reports follow many appends on a connection.
+	provenTransit := l.transitMeter.minimum
+	if l.StolenShare >= slowStolenShare {
+		provenTransit = l.transitMeter.mean
+	}
+	l.transit.isExcessive = !isLoaded && !isSpread && l.transit.isMuchLonger(provenTransit, peers.transit)
+	if l.stall.isExcessive || l.transit.isExcessive {
 		l.slowTime = now
 	}
-	if l.Utilization >= busyUtilization && rates.led >= busyLogRate ||
+	if isLoaded && rates.led >= busyLogRate ||
 		isSpread && l.Utilization >= spreadUtilization && rates.all >= spreadLogRate {
 		l.busyTime = now
 	}
@@ -94,12 +119,8 @@ func (e *engine) updateLoad(now time.Time) {
 	if e.node.config.LoadMeter == nil {
 		return
 	}
-	var peerStalls []time.Duration
-	for _, p := range e.peers {
-		if stall := p.getStall(); stall > 0 && e.isResponsive(p, now) {
-			peerStalls = append(peerStalls, stall)
-		}
-	}
+	e.load.transitMeter.addSample(e.computePeerMedian(now, func(p *peer) time.Duration { return p.health.latestTransit }), now)
+	peers := peerDelays{e.computePeerMedian(now, (*peer).getStall), e.computePeerMedian(now, (*peer).getTransit)}
 	var rates logRates
 	for g := range e.listGroups() {
 		rate := g.logRate.update(now)
@@ -108,43 +129,63 @@ func (e *engine) updateLoad(now time.Time) {
 		}
 	}
 	wasSlow, wasBusy := e.load.isSlow(now), e.load.isBusy(now)
-	e.load.update(e.node.config.LoadMeter.GetLoad(), getLowerMedian(peerStalls), rates, e.node.view.Load().isSpread, now)
+	e.load.update(e.node.config.LoadMeter.GetLoad(), peers, rates, e.node.view.Load().isSpread, now)
+	e.node.metrics.transit.Set(e.load.transit.delay.Seconds())
 	if e.load.isSlow(now) && !wasSlow {
-		e.node.logger.Warn("this controller waits for the CPU much longer than the others, and hands over the shards that it leads",
-			"stall", e.load.Stall.String(), "median_stall", getLowerMedian(peerStalls).String())
+		e.node.logger.Warn("this controller waits for the CPU or the network much longer than the others, and hands over the shards that it leads",
+			"stall", e.load.Stall.String(), "median_stall", peers.stall.String(),
+			"transit", e.load.transit.delay.String(), "median_transit", peers.transit.String(), "stolen_share", e.load.StolenShare)
 	}
 	if e.load.isBusy(now) && !wasBusy {
 		e.node.logger.Info("this controller is busy with writes, so the leaders are spread", "utilization", e.load.Utilization)
 	}
 }
 
+// computePeerMedian returns the lower median of the responsive peers' measured delays, or 0 if there are none.
+func (e *engine) computePeerMedian(now time.Time, getDelay func(*peer) time.Duration) time.Duration {
+	var delays []time.Duration
+	for _, p := range e.peers {
+		if delay := getDelay(p); delay > 0 && e.isResponsive(p, now) {
+			delays = append(delays, delay)
+		}
+	}
+	return getLowerMedian(delays)
+}
+
+func (p *peer) getTransit() time.Duration {
+	return time.Duration(p.health.report.GetTransitUs()) * time.Microsecond
+}
+
 func (p *peer) getStall() time.Duration {
 	return time.Duration(p.health.report.GetStallUs()) * time.Microsecond
 }
 
-// leaveStallingLeader hands the shard to the voter that stalls least, if that is much less than this node does.
+// leaveStallingLeader hands the shard to the voter whose delay is shortest, if that is much shorter than this node's.
 func (g *group) leaveStallingLeader(now time.Time) {
-	load := &g.engine.load
-	if !load.isStalling || now.Before(g.leadership.nextBalanceTime) {
+	signal, getPeerDelay := &g.engine.load.stall, (*peer).getStall
+	if !signal.isExcessive {
+		signal, getPeerDelay = &g.engine.load.transit, (*peer).getTransit
+	}
+	if !signal.isExcessive || now.Before(g.leadership.nextBalanceTime) {
 		return
 	}
 	view := g.engine.node.view.Load()
 	candidateIDs := slices.DeleteFunc(g.rankVoters(), func(id uint64) bool {
 		return !g.canLead(id) || !view.members[getMemberID(id)].isFitToLead()
 	})
-	getStall := func(id uint64) time.Duration { return g.engine.peers[getMemberID(id)].getStall() }
-	if successorID := load.chooseSuccessor(candidateIDs, getStall); successorID != 0 {
-		load.yieldedStall, load.yieldTime = load.Stall, now
+	getDelay := func(id uint64) time.Duration { return getPeerDelay(g.engine.peers[getMemberID(id)]) }
+	if successorID := signal.chooseSuccessor(candidateIDs, getDelay); successorID != 0 {
+		signal.yieldedDelay, signal.yieldTime = signal.delay, now
 		g.transferLeadership(successorID, now)
 	}
 }
 
-// chooseSuccessor returns the first of candidateIDs that stalls least, or 0 unless that is much less than l.Stall.
-func (l *nodeLoad) chooseSuccessor(candidateIDs []uint64, getStall func(id uint64) time.Duration) (bestID uint64) {
-	bestStall := l.Stall
+// chooseSuccessor returns the first of candidateIDs whose delay is shortest, or 0 unless that is much shorter than s.delay.
+func (s *delaySignal) chooseSuccessor(candidateIDs []uint64, getDelay func(id uint64) time.Duration) (bestID uint64) {
+	bestDelay := s.delay
 	for _, id := range candidateIDs {
-		if stall := getStall(id); stall < bestStall && isMuchLonger(l.Stall, stall) {
-			bestID, bestStall = id, stall
+		if delay := getDelay(id); delay < bestDelay && s.isMuchLonger(s.delay, delay) {
+			bestID, bestDelay = id, delay
 		}
 	}
 	return bestID

@@ -93,7 +93,7 @@ func TestSuccessorIsTheCandidateThatStallsLeast(t *testing.T) {
 		"one stalls far less": {[]uint64{similarID, slowerID}, slowerID},
 		"none stall far less": {[]uint64{unmeasuredID, similarID}, 0},
 	} {
-		load := nodeLoad{Load: stallingLoad}
+		load := delaySignal{delay: stallingLoad.Stall, factor: slowStallFactor}
 		require.Equal(t, test.expectedID, load.chooseSuccessor(test.candidateIDs, func(id uint64) time.Duration { return stalls[id] }), name)
 	}
 }
@@ -112,9 +112,9 @@ func TestMemberIsSlowOnlyForAMuchLongerStallThatItsLoadDoesNotExplain(t *testing
 	} {
 		var load nodeLoad
 		now := time.Now()
-		load.update(test.load, test.peerStall, logRates{}, false, now)
-		require.Equal(t, test.expected, load.isStalling, name)
-		load.update(idleLoad, test.peerStall, logRates{}, false, now)
+		load.update(test.load, peerDelays{stall: test.peerStall}, logRates{}, false, now)
+		require.Equal(t, test.expected, load.stall.isExcessive, name)
+		load.update(idleLoad, peerDelays{stall: test.peerStall}, logRates{}, false, now)
 		require.Equal(t, test.expected, load.isSlow(now.Add(slowHoldTime/2)), name)
 		require.False(t, load.isSlow(now.Add(slowHoldTime)), name)
 	}
@@ -122,9 +122,9 @@ func TestMemberIsSlowOnlyForAMuchLongerStallThatItsLoadDoesNotExplain(t *testing
 
 func TestFormerLeaderReportsTheStallAtWhichItYielded(t *testing.T) {
 	now := time.Now()
-	load := nodeLoad{Load: idleLoad, yieldedStall: stallingLoad.Stall, yieldTime: now}
-	require.Equal(t, stallingLoad.Stall, load.getReportedStall(now.Add(2*slowHoldTime)))
-	require.Equal(t, idleLoad.Stall, load.getReportedStall(now.Add(yieldMemoryTime)))
+	load := delaySignal{delay: idleLoad.Stall, yieldedDelay: stallingLoad.Stall, yieldTime: now}
+	require.Equal(t, stallingLoad.Stall, load.getReportedDelay(now.Add(2*slowHoldTime)))
+	require.Equal(t, idleLoad.Stall, load.getReportedDelay(now.Add(yieldMemoryTime)))
 }
 
 func TestMemberIsBusyWithHysteresis(t *testing.T) {
@@ -144,7 +144,7 @@ func TestMemberIsBusyWithHysteresis(t *testing.T) {
 	} {
 		var load nodeLoad
 		now := time.Now()
-		load.update(test.load, idleLoad.Stall, test.rates, test.isSpread, now)
+		load.update(test.load, peerDelays{stall: idleLoad.Stall}, test.rates, test.isSpread, now)
 		require.Equal(t, test.expected, load.isBusy(now.Add(busyHoldTime/2)), name)
 		require.False(t, load.isBusy(now.Add(busyHoldTime)), name)
 	}
@@ -245,7 +245,7 @@ func TestLeaderOfAHotShardLeadsNoOther(t *testing.T) {
 func TestUnmeasuredStallMakesNoPeerSlow(t *testing.T) {
 	now := time.Now()
 	var starting, peer nodeLoad
-	starting.update(processors.Load{}, 0, logRates{}, false, now)
-	peer.update(processors.Load{Stall: 3 * time.Millisecond}, starting.getReportedStall(now), logRates{}, false, now)
+	starting.update(processors.Load{}, peerDelays{}, logRates{}, false, now)
+	peer.update(processors.Load{Stall: 3 * time.Millisecond}, peerDelays{stall: starting.stall.getReportedDelay(now)}, logRates{}, false, now)
 	require.False(t, peer.isSlow(now))
 }

@@ -16,6 +16,7 @@ type metrics struct {
 	electionsWon     prometheus.Counter
 	storageFailures  prometheus.Counter
 	containedErrors  prometheus.Counter
+	transit          prometheus.Gauge
 }
 
 func newMetrics(node *Node) (*metrics, error) {
@@ -39,13 +40,16 @@ func newMetrics(node *Node) (*metrics, error) {
 		containedErrors: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "fathom_contained_errors_total", Help: "Internal errors that were limited to one shard or one call.",
 		}),
+		transit: prometheus.NewGauge(prometheus.GaugeOpts{
+			Name: "fathom_raft_transit_seconds", Help: "Recent median round trip to the other controllers, without the waits in their queues.",
+		}),
 	}
 	if node.config.Registerer == nil {
 		return m, nil
 	}
 	collectors := []prometheus.Collector{m.syncDuration, m.snapshotDuration, m.electionsWon, m.storageFailures, m.containedErrors, stopCollector{node}}
 	if meter := node.config.LoadMeter; meter != nil {
-		collectors = append(collectors, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		collectors = append(collectors, m.transit, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "fathom_raft_stall_seconds", Help: "Recent mean time for which work waited until this process ran it.",
 		}, func() float64 { return meter.GetLoad().Stall.Seconds() }))
 	}

@@ -35,6 +35,8 @@ type peerMessage struct {
 	envelope    *shardv1.Envelope
 	// isDeferrable lets the message share a packet with the next other one, or wait for the next poll.
 	isDeferrable bool
+	// reportTime is the send time of a NodeReport.
+	reportTime time.Time
 }
 
 // supersedes reports whether m makes an unsent earlier message unnecessary.

@@ -141,9 +141,10 @@ func (e *engine) postBatch(senderID uint64, batch *shardv1.Batch) (err error) {
 			return err
 		}
 	}
+	arrivalTime := time.Now()
 	e.post(func() {
 		for _, message := range messages {
-			e.receive(senderID, message)
+			e.receive(senderID, message, arrivalTime)
 		}
 	})
 	return nil

@@ -180,6 +180,9 @@ func (s *outboundStream) writeBatches(ctx context.Context, conn *wire.Conn) erro
 			batch := new(shardv1.Batch)
 			size := int64(0)
 			for ; len(remaining) > 0 && size < maxAppendBytes; remaining = remaining[1:] {
+				if report := remaining[0].envelope.GetNodeReport(); report != nil {
+					report.SendQueueUs = time.Since(remaining[0].reportTime).Microseconds()
+				}
 				batch.Envelopes = append(batch.Envelopes, remaining[0].encode())
 				size += remaining[0].estimateSize()
 			}

@@ -606,10 +606,17 @@ type NodeReport struct {
 	// The mean time for which work waits until the sender runs it, or that at which it recently gave up its shards if
 	// that is higher. It is 0 if the sender neither measures it nor follows a placement that spreads the leaders.
 	StallUs int64 `protobuf:"varint,10,opt,name=stall_us,json=stallUs,proto3" json:"stall_us,omitempty"`
-	// Set while the sender's stalls are, or recently were, much longer than those of its peers.
+	// Set while the sender's stall or transit time is, or recently was, much longer than that of its peers.
 	IsSlow bool `protobuf:"varint,11,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	// Set while the sender's load is a reason to spread the leaders.
-	IsBusy        bool            `protobuf:"varint,12,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	IsBusy bool `protobuf:"varint,12,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	// The send_queue_us of the echoed report, plus its wait for the sender's event loop. echo_delay_us starts after that.
+	EchoQueueUs int64 `protobuf:"varint,13,opt,name=echo_queue_us,json=echoQueueUs,proto3" json:"echo_queue_us,omitempty"`
+	// The lasting median round trip to the sender's peers without the waits in queues, or that at which it
+	// recently gave up its shards if that is higher. It is 0 if the sender has not measured it.
+	TransitUs int64 `protobuf:"varint,14,opt,name=transit_us,json=transitUs,proto3" json:"transit_us,omitempty"`
+	// The time from send_time_us until the sender began to write this report to the connection.
+	SendQueueUs   int64           `protobuf:"varint,15,opt,name=send_queue_us,json=sendQueueUs,proto3" json:"send_queue_us,omitempty"`
 	Failures      []*ShardFailure `protobuf:"bytes,20,rep,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -727,6 +734,27 @@ func (x *NodeReport) GetIsBusy() bool {
 		return x.IsBusy
 	}
 	return false
+}
+
+func (x *NodeReport) GetEchoQueueUs() int64 {
+	if x != nil {
+		return x.EchoQueueUs
+	}
+	return 0
+}
+
+func (x *NodeReport) GetTransitUs() int64 {
+	if x != nil {
+		return x.TransitUs
+	}
+	return 0
+}
+
+func (x *NodeReport) GetSendQueueUs() int64 {
+	if x != nil {
+		return x.SendQueueUs
+	}
+	return 0
 }
 
 func (x *NodeReport) GetFailures() []*ShardFailure {
@@ -1371,7 +1399,7 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	" \x01(\v2\x15.fathom.shard.v1.CallH\x00R\n" +
 	"callResult\x12<\n" +
 	"\rsave_progress\x18\v \x01(\v2\x15.fathom.shard.v1.CallH\x00R\fsaveProgressB\t\n" +
-	"\apayload\"\x96\x04\n" +
+	"\apayload\"\xfd\x04\n" +
 	"\n" +
 	"NodeReport\x12 \n" +
 	"\fsend_time_us\x18\x01 \x01(\x03R\n" +
@@ -1389,7 +1417,11 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"\bstall_us\x18\n" +
 	" \x01(\x03R\astallUs\x12\x17\n" +
 	"\ais_slow\x18\v \x01(\bR\x06isSlow\x12\x17\n" +
-	"\ais_busy\x18\f \x01(\bR\x06isBusy\x129\n" +
+	"\ais_busy\x18\f \x01(\bR\x06isBusy\x12\"\n" +
+	"\recho_queue_us\x18\r \x01(\x03R\vechoQueueUs\x12\x1d\n" +
+	"\n" +
+	"transit_us\x18\x0e \x01(\x03R\ttransitUs\x12\"\n" +
+	"\rsend_queue_us\x18\x0f \x01(\x03R\vsendQueueUs\x129\n" +
 	"\bfailures\x18\x14 \x03(\v2\x1d.fathom.shard.v1.ShardFailureR\bfailures\"\x99\x01\n" +
 	"\fShardFailure\x12\x1f\n" +
 	"\vshard_index\x18\x01 \x01(\rR\n" +

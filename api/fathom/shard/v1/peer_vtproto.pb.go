@@ -273,6 +273,9 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.StallUs = m.StallUs
 	r.IsSlow = m.IsSlow
 	r.IsBusy = m.IsBusy
+	r.EchoQueueUs = m.EchoQueueUs
+	r.TransitUs = m.TransitUs
+	r.SendQueueUs = m.SendQueueUs
 	if rhs := m.LedShards; rhs != nil {
 		tmpContainer := make([]*ShardReport, len(rhs))
 		for k, v := range rhs {
@@ -967,6 +970,15 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if this.IsBusy != that.IsBusy {
+		return false
+	}
+	if this.EchoQueueUs != that.EchoQueueUs {
+		return false
+	}
+	if this.TransitUs != that.TransitUs {
+		return false
+	}
+	if this.SendQueueUs != that.SendQueueUs {
 		return false
 	}
 	if len(this.Failures) != len(that.Failures) {
@@ -1853,6 +1865,21 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if m.SendQueueUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendQueueUs))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.TransitUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransitUs))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.EchoQueueUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoQueueUs))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.IsBusy {
 		i--
@@ -2800,6 +2827,15 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.IsBusy {
 		n += 2
+	}
+	if m.EchoQueueUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoQueueUs))
+	}
+	if m.TransitUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransitUs))
+	}
+	if m.SendQueueUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendQueueUs))
 	}
 	if len(m.Failures) > 0 {
 		for _, e := range m.Failures {
@@ -4601,6 +4637,63 @@ func (m *NodeReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsBusy = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoQueueUs", wireType)
+			}
+			m.EchoQueueUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoQueueUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransitUs", wireType)
+			}
+			m.TransitUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransitUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendQueueUs", wireType)
+			}
+			m.SendQueueUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendQueueUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Failures", wireType)
