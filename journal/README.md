@@ -57,6 +57,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [In force without every host's report](decisions/in-force-rule.md)
 - [Which known issues are limits](decisions/known-limits.md)
 - [Leaders follow stalls and load](decisions/leader-placement.md)
+- [Leaders follow the transit time](decisions/leader-transit.md)
 - [Library contracts](decisions/library-contracts.md)
 - [When a link is replaced](decisions/link-failover.md)
 - [How a host checks its next hops](decisions/liveness.md)
