@@ -44,3 +44,10 @@ One entry also has the writes of many tenants. That is a second consensus protoc
 - Raft's event loop, the transport, the proposer and the background tasks, including the goroutines of a wait. Their state is shared by all shards, and no log can rebuild it.
 - A panic while a loaded snapshot is swapped in, and content of a later release.
 - A tenant can repeat a dry run that panics, and each repetition blocks its shard on that controller for one rebuild.
+
+## A stopped replica must reject appends
+
+With a full log, a stopped replica first dropped every append. The leader then kept assuming that its entries arrived, and sent a snapshot only
+once its window of 1,024 messages had filled. A test with the race detector on a loaded machine timed out before it had written that many.
+The replica now lets Raft reject an append that follows a gap, so the leader probes, and notices its own compaction. In that test the replica
+continues at index 160 to 177 instead of 1,107 to 1,147 (9 runs each).

@@ -155,7 +155,8 @@ func (g *group) refusesAppend(message *raftpb.Message) bool {
 		return false
 	}
 	if g.stop.storedSize >= g.engine.node.config.SnapshotThreshold {
-		return true
+		// Raft rejects an append after a gap. Without that answer the leader would assume that its entries have arrived.
+		return message.GetIndex() <= g.lastEntry.index
 	}
 	for _, entry := range message.Entries {
 		g.stop.storedSize += uint64(len(entry.Data)) + entryOverhead

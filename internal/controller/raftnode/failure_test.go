@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // panickingStateMachine panics before it changes anything, and so needs no rollback.
@@ -88,6 +89,17 @@ func TestStoppedReplicaContinuesFromALaterSnapshotOfTheLeader(t *testing.T) {
 	c.write(writer, 100)
 	c.writeUntilFailures(writer)
 	c.verify(c.nodes...)
+}
+
+// A leader that gets no rejection sends a snapshot only after maxInflightCount further appends.
+func TestStoppedReplicaWithAFullLogLetsRaftRejectAnAppendAfterAGap(t *testing.T) {
+	const threshold, lastIndex = 4096, 43
+	g := &group{
+		engine: &engine{node: &Node{config: Config{SnapshotThreshold: threshold}}},
+		stop:   stopState{failure: new(Failure), storedSize: threshold}, lastEntry: entryID{index: lastIndex},
+	}
+	require.True(t, g.refusesAppend(&raftpb.Message{Type: new(raftpb.MsgApp), Index: new(uint64(lastIndex))}))
+	require.False(t, g.refusesAppend(&raftpb.Message{Type: new(raftpb.MsgApp), Index: new(uint64(lastIndex + 1))}))
 }
 
 func TestReplicaKeepsServingAfterItsSnapshotPanics(t *testing.T) {
