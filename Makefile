@@ -31,8 +31,10 @@ MUTATION_TEST := TestRemovedCheckIsCaught
 LIBRARY_PACKAGES = $(filter-out $(RAFT_PACKAGE) $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGE) ./test/e2e%,\
 	$(subst fathom.example/fathom,.,$(shell go list ./...)))
 
+# The simulation scales with its cores, so it follows the other jobs and gets all of theirs.
 test-unit:
 	$(RUN_JOBS) test-raft:3 test-clusters:5 test-libraries:6
+	$(GO_TEST) $(TEST_FLAGS) -skip $(MUTATION_TEST) $(SIMULATION_PACKAGE)
 
 test-race:
 	$(MAKE) --no-print-directory test-unit TEST_FLAGS='$(TEST_FLAGS) -race'
@@ -45,7 +47,6 @@ test-clusters:
 
 test-libraries:
 	@$(GO_TEST) $(TEST_FLAGS) $(LIBRARY_PACKAGES)
-	$(GO_TEST) $(TEST_FLAGS) -skip $(MUTATION_TEST) $(SIMULATION_PACKAGE)
 
 # This test builds its own binary, without the race detector, so test-race would only repeat it.
 test-mutations:
