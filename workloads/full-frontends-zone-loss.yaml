@@ -14,6 +14,8 @@ policy: {firewall_rules: 8, allow_list_share: 0.5}
 changes: {rate: 100, mix: {boot: 40, delete: 40, firewall: 18, move: 2}}
 traffic:
   - {name: light, pattern: random_pairs, flows: 1300, packets_per_second: 0.6, packet_bytes: 200, replies: true}
+  - {name: connections, pattern: random_pairs, protocol: tcp, flows: 10, packets_per_second: 0.2, server_packets_per_second: 0.5,
+     packet_bytes: 200}
 probes: {boots: 1000, revocations: 4, timeout: 4s, wait_share: 0.05}
 
 faults:

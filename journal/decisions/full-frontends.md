@@ -35,7 +35,7 @@ which needs three cores at an estimated 1 ms each.
 
 ## Results
 
-`full-frontends-zone-loss.yaml`: 3,600 hosts, nine frontends of which three are slow, on five shared cores. One run each. The changes were measured together; each has a unit test. No run had a violation.
+`full-frontends-zone-loss.yaml`: 3,600 hosts, nine frontends of which three are slow, on five shared cores. One run each, without the ten TCP connections that the workload has now. The changes were measured together; each has a unit test. No run had a violation.
 
 | `--max-sessions` | Build | First host left after, s | Last | Longest without a session, ms | Worst 10 s p99 of boot and version, ms | First redirect after the fault, s |
 |---|---|---:|---:|---:|---|---:|
