@@ -149,6 +149,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Comparison with OVN](measurements/ovn-comparison.md)
 - [Runs on real machines](measurements/real-machines.md)
 - [Refused writes and dry runs did not pay for their time](measurements/refused-write-cost.md)
+- [A review of the checks of load balancers](measurements/review-of-the-balancer-checks.md)
 - [A second check of feature version 5](measurements/second-check-of-version-5.md)
 - [Controllers that lack CPU time](measurements/starved-controllers.md)
 - [Independent check after group ticks, standby connections and witnesses](measurements/third-independent-check.md)

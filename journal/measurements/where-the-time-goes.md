@@ -190,3 +190,30 @@ zone after 1.7 to 15 s. Seven of the 14 other frontends were marked slow, so the
 
 The question: do full frontends now keep their standbys, and does the fleet keep its promises through a zone's loss? Do leaders settle on a quiet controller when the noise is real and irregular? One machine showed both
 only at 3,600 hosts, and with injected stalls.
+
+Commit 960d06f6, seeds 240292149 and 56107857, on machines twice as noisy: the median frontend lost 23% of its time. **Both runs failed;** the reference was valid, and the zone's loss was invalid.
+
+| p50 / p99 | Write | Boot | Revocation | In force | Plain UDP | Lost without an exemption | Host moves |
+|---|---|---|---|---|---|---:|---:|
+| Limit, at a loaded trip of 3.75 | 16 | 30 | 22 | 31 | | | |
+| Reference | 16 / 50 | 43 / 216 | 20 / 78 | 71 / 747 | 7.5 / 103 | 3 | 595 |
+| The leader's zone silent for 30 s | 32 / 1,208 | 62 / 1,306 | 31 / 1,541 | 173 / 3,505 | 8.1 / 120 | 3 | 66,670 |
+
+| Fan-out, p50 / p99 of the changes | Changes | Half of the processes | 90% | The last | Which was last |
+|---|---|---|---|---|---|
+| feed_to_gateway | 22650 | 2.3 / 6.4 | 7.6 / 37.1 | 13.2 / 111.6 | gateway-3 19% (0.35 cores, 39% stolen), gateway-15 18% (0.24 cores, 42% stolen), gateway-13 14% (0.21 cores, 30% stolen) |
+| feed_to_frontend | 22587 | 2.1 / 9.4 | 8.3 / 43.7 | 28.4 / 461.4 | frontend-19 30% (0.72 cores, 47% stolen), frontend-21 17% (0.66 cores, 44% stolen), frontend-8 13% (0.71 cores, 29% stolen) |
+
+| Median / highest process | Own cores: computing | In the kernel | Waiting for a core | Machine, %: computing | Kernel and network | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|
+| controller | 0.82 / 1.56 | 0.26 / 0.42 | 0.16 / 0.56 | 9.66 / 20.38 | 10.78 / 20.09 | 2.42 / 2.67 | 10.61 / 28.19 | 52.06 / 74.74 |
+| frontend | 0.45 / 0.55 | 0.20 / 0.25 | 0.12 / 0.34 | 6.01 / 7.67 | 15.11 / 17.24 | 0.25 / 0.52 | 22.68 / 47.25 | 57.20 / 83.63 |
+| gateway | 0.20 / 0.23 | 0.18 / 0.19 | 0.24 / 0.36 | 7.69 / 9.43 | 28.30 / 32.17 | 0.35 / 0.63 | 16.22 / 41.59 | 45.01 / 81.75 |
+| simhost | 0.30 / 0.44 | 0.29 / 0.40 | 0.32 / 1.11 | 9.19 / 13.99 | 24.17 / 29.23 | 2.82 / 4.47 | 15.37 / 51.74 | 46.01 / 64.37 |
+
+- **Leaders moved once in the reference run,** and both leaders were quiet (4 and 5% stolen, against a median of 11). The write's p99 fell from 91 to 50 although the network was twice as slow. In the other run the write's median was
+  52 before the fault, so the choice does not always work; its cause was not examined.
+- **The failover is repaired:** the median host left after 0.7 s, and the last after 3.9, with one move each. Every wait for a saved write succeeded, against 1,526 that did not before.
+- **What stands in the way.** Medians are within 1.5 times their loaded limit, and waits within 2.3. The required p99s of 100, 60 and 200 are below or near two plain UDP round trips at p99 on these machines. The three lost packets of the
+  reference run had one machine at an end, which stalled for 2.3 s. The zone's loss needs three more things: the client or controller refused 1,244 writes while leaders changed, two sparse packets went to a silent gateway
+  1.6 s after the fault, and a quorum of three follows its slowest member.
