@@ -7,8 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -71,7 +69,7 @@ func Create(directory string, size Size) (*Cluster, error) {
 	if err := checkCount("processes", processCount, 1, maxProcesses); err != nil {
 		return nil, err
 	}
-	address, err := findFreeNetwork()
+	address, err := reserveNetwork()
 	if err != nil {
 		return nil, err
 	}
@@ -97,18 +95,6 @@ func checkCount(field string, count, minimum, maximum int) error {
 		return fmt.Errorf("%s %d: expected %d to %d", field, count, minimum, maximum)
 	}
 	return nil
-}
-
-// findFreeNetwork returns the first address of a random loopback /24 in which no cluster is running.
-func findFreeNetwork() (address netip.Addr, err error) {
-	for range 10 {
-		address = netip.AddrFrom4([4]byte{127, 1 + rand.N[byte](254), rand.N[byte](255), 1})
-		var listener net.Listener
-		if listener, err = net.Listen("tcp", netip.AddrPortFrom(address, inventory.FirstPort).String()); err == nil {
-			return address, listener.Close()
-		}
-	}
-	return address, fmt.Errorf("find a free loopback address: %w", err)
 }
 
 // Open returns the cluster in directory. The error wraps fs.ErrNotExist if there is none.
