@@ -39,10 +39,23 @@ func TestBalancedConnections(t *testing.T) {
 			port:      &fathomv1.Port{Addresses: []string{"10.0.0.11"}, Tags: []string{tag}, Draining: isDraining},
 		}
 	}
+	// answerLate records a request that receiver gets and answers only at answerMilliseconds.
+	answerLate := func(b *builder, flowID uint64, milliseconds, answerMilliseconds int, receiver history.Endpoint) {
+		request := send(b, flowID, milliseconds)
+		b.hosts[receiver.Host].AddDelivery(history.Delivery{Send: request, Time: toTime(answerMilliseconds), Receiver: receiver})
+		reply := history.Send{FlowID: flowID, Sender: receiver, Sequence: request.Sequence, Reply: true}
+		b.deliver(b.addSend(reply, answerMilliseconds), web, history.PathGateway)
+	}
+	// replaceDB removes and adds db without a wait. Only the host of db reports that.
+	replaceDB := func(b *builder) {
+		b.write(acme, 1000, updateDB("other", false))
+		b.write(acme, 2000, updateDB("db", false))
+		b.report(2, 2010, b.versions[acme])
+	}
 	failHost := func(b *builder, host uint32, kind simv1.FaultKind) {
 		b.addFault(newHostFault(host, kind, simv1.Plane_PLANE_UNSPECIFIED), 10_000, 20_000)
 	}
-	const failedChecks, kill = simv1.FaultKind_FAULT_KIND_FAILED_CHECKS, simv1.FaultKind_FAULT_KIND_KILL
+	const failedChecks, kill, pause = simv1.FaultKind_FAULT_KIND_FAILED_CHECKS, simv1.FaultKind_FAULT_KIND_KILL, simv1.FaultKind_FAULT_KIND_PAUSE
 	for name, testCase := range map[string]struct {
 		build           func(*builder)
 		expectedPromise Promise
@@ -73,6 +86,67 @@ func TestBalancedConnections(t *testing.T) {
 			commit(b, 9350, updateDB("db", false))
 			exchange(b, udpFlowID, 9000, db, db)
 			exchange(b, udpFlowID, 10_200, spare, spare, db)
+		}, PromiseDelivery},
+		"changed after tied answers": {func(b *builder) {
+			exchange(b, tcpFlowID, 9000, db)
+			exchange(b, tcpFlowID, 9000, spare, spare)
+			exchange(b, tcpFlowID, 15_000, db)
+		}, PromiseDelivery},
+		"UDP changed on its second request": {func(b *builder) {
+			exchange(b, udpFlowID, 9000, db)
+			exchange(b, udpFlowID, 12_000, spare)
+		}, PromiseDelivery},
+		"UDP leaves a paused backend, which answers late": {func(b *builder) {
+			failHost(b, 2, pause)
+			answerLate(b, udpFlowID, 10_500, 20_000, db)
+			exchange(b, udpFlowID, 12_000, spare, spare)
+			exchange(b, udpFlowID, 20_100, spare)
+		}, 0},
+		"a late answer takes UDP from a healthy backend": {func(b *builder) {
+			failHost(b, 2, pause)
+			answerLate(b, udpFlowID, 10_500, 20_000, db)
+			exchange(b, udpFlowID, 12_000, spare, spare)
+			exchange(b, udpFlowID, 20_100, db)
+		}, PromiseDelivery},
+		"UDP leaves a backend that only lacks a session": {func(b *builder) {
+			b.addFault(newHostFault(2, simv1.FaultKind_FAULT_KIND_PARTITION, simv1.Plane_PLANE_CONTROL), 9000, 20_000)
+			exchange(b, udpFlowID, 10_000, db, db, spare)
+		}, PromiseDelivery},
+		"UDP leaves a backend after a crash of the client's agent": {func(b *builder) {
+			failHost(b, 1, kill)
+			exchange(b, udpFlowID, 9000, db, db)
+			exchange(b, udpFlowID, 21_000, spare)
+		}, PromiseDelivery},
+		"UDP leaves a backend after the client's host lost its disk": {func(b *builder) {
+			failHost(b, 1, simv1.FaultKind_FAULT_KIND_DISK_WIPE)
+			exchange(b, udpFlowID, 9000, db, db)
+			exchange(b, udpFlowID, 21_000, spare)
+		}, 0},
+		"changed after a removal that preceded the opening": {func(b *builder) {
+			replaceDB(b)
+			exchange(b, tcpFlowID, 9000, db, db, spare)
+		}, PromiseDelivery},
+		"loss after a removal that preceded the opening": {func(b *builder) {
+			replaceDB(b)
+			b.report(1, 2010, b.versions[acme])
+			exchange(b, tcpFlowID, 9000, db, db)
+			send(b, tcpFlowID, 9200)
+		}, PromiseDelivery},
+		"changed to a backend that is being removed": {func(b *builder) {
+			commit(b, 9200, deletePort("spare"))
+			exchange(b, tcpFlowID, 9000, db, db, spare)
+		}, PromiseDelivery},
+		"opening on a backend that was added to a failed host": {func(b *builder) {
+			failHost(b, 2, failedChecks)
+			commit(b, 1000, updateDB("other", false))
+			commit(b, 15_000, updateDB("db", false))
+			exchange(b, tcpFlowID, 15_500, db)
+		}, PromiseDelivery},
+		"loss after a backend was added to a dead host": {func(b *builder) {
+			failHost(b, 2, kill)
+			commit(b, 1000, updateDB("other", false))
+			commit(b, 15_000, updateDB("db", false))
+			send(b, tcpFlowID, 15_500)
 		}, PromiseDelivery},
 		"request after a removal": {func(b *builder) {
 			commit(b, 9150, updateDB("other", false))

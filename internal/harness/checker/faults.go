@@ -28,6 +28,8 @@ type fault struct {
 	delay        int64
 	isRemoved    bool
 	isOneWay     bool
+	// peerRoles is empty for a fault that affects the traffic with every role.
+	peerRoles []simv1.Role
 }
 
 // faultSchedule decides which components are healthy, from the injected faults alone.
@@ -147,6 +149,7 @@ func (r recordedFault) convert() fault {
 		role:         r.Role,
 		plane:        r.getPlane(),
 		targets:      r.Targets,
+		peerRoles:    r.PeerRoles,
 		delay:        r.Delay,
 		isRemoved:    r.IsRemoved,
 		isOneWay:     r.IsOneWay,

@@ -29,6 +29,8 @@ type flowVerifier struct {
 	verdicts map[question]*[]verdict
 	// pathChanges holds the path changes of requests and of replies.
 	pathChanges [2][]pathChange
+	// pinChanges is ordered by time, and empty unless a load balancer has answered the flow.
+	pinChanges []pinChange
 	// violations holds the first violation of each promise, and their number.
 	violations [PromiseAutonomy + 1]flowViolation
 }
@@ -72,8 +74,8 @@ func (c *checker) verifyFlow(flowID uint64, trace *FlowTrace, findings *tally) {
 		if holder := c.findHolder(verifier.flow.destination, verifier.flow.StartTime); holder != nil && trace.TenantID == 0 {
 			trace.TenantID = holder.id
 		}
-		verifier.matchPackets()
 		verifier.verifyBalancing()
+		verifier.matchPackets()
 		verifier.retainRequests()
 	}
 	for promise, first := range verifier.violations {
@@ -264,7 +266,7 @@ func (f *flowVerifier) verifyDelivery(delivery *history.Delivery, index int) {
 	}
 	if len(t.balancers) > 0 {
 		q.backendPortID = receiver.PortID
-		f.recordHoldingBackend(t, delivery, index)
+		f.recordHoldingBackend(t, delivery)
 	}
 	if f.canBeTakenForReply(t, delivery) {
 		q.isReply = true

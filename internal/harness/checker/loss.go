@@ -42,7 +42,7 @@ func (f *flowVerifier) verifyLoss(send *history.Send, deliveryIndex int) {
 		q.opening = f.flow.reply
 	}
 	if len(t.balancers) > 0 && !send.Reply && send.Hop == 0 {
-		f.selectLosingBackend(t, &q, send, deliveryIndex, senderReport.version)
+		f.selectLosingBackend(t, &q, send, senderReport.version)
 	}
 	f.judgeLoss(t, q, send, deliveryIndex, senderReport, senderIsCurrent)
 }

@@ -200,6 +200,7 @@ func (f *flowVerifier) canUplinkHaveDropped(lost *lostPacket) bool {
 	// An outbound packet may pass between two gateways, so it also needs their traffic with each other.
 	if !lost.Sender.IsOutside() && hasFault(f.faults.gateways, func(candidate *fault) bool {
 		return candidate.kind == simv1.FaultKind_FAULT_KIND_PARTITION &&
+			(len(candidate.peerRoles) == 0 || slices.Contains(candidate.peerRoles, simv1.Role_ROLE_GATEWAY)) &&
 			period{candidate.startTime, candidate.startTime + gatewayFailoverTime}.overlaps(lost.sendTime, lost.arrivalTime+faultLeadTime)
 	}) {
 		return true

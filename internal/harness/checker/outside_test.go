@@ -185,6 +185,14 @@ func TestOutsidePackets(t *testing.T) {
 		"an outbound packet is lost": {expectedPromise: PromiseDelivery, build: func(b *outsideBuilder) {
 			b.addSend(history.Send{FlowID: outboundFlowID, Sender: web}, 1000)
 		}},
+		"an outbound packet is lost when a gateway is cut from the others": {expectedExemption: exemptUplinkFault, build: func(b *outsideBuilder) {
+			b.failUplink(simv1.FaultKind_FAULT_KIND_PARTITION, append(sources, simv1.Role_ROLE_GATEWAY)...)
+			b.addSend(history.Send{FlowID: outboundFlowID, Sender: web}, 5500)
+		}},
+		"an outbound packet is lost when a gateway is cut from the control plane": {expectedPromise: PromiseDelivery, build: func(b *outsideBuilder) {
+			b.failUplink(simv1.FaultKind_FAULT_KIND_PARTITION, sources...)
+			b.addSend(history.Send{FlowID: outboundFlowID, Sender: web}, 5500)
+		}},
 		"a host without a session lacks an address that has moved to it": {expectedExemption: exemptHostUnreachable, build: func(b *outsideBuilder) {
 			b.addFault(newHostFault(1, simv1.FaultKind_FAULT_KIND_PARTITION, simv1.Plane_PLANE_CONTROL), 1000, 9000)
 			b.write(acme, 2000, setAccess("db", "10.0.0.11", "", ""), setAccess("web", "10.0.0.10", publicAddress, ""))
