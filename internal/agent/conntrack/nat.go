@@ -57,6 +57,8 @@ type natIndex struct {
 	randomState uint64
 	// pausedUntil ends the searchPause.
 	pausedUntil time.Duration
+	// hasRestoredPort is set if a NAT port is from before the agent's restart, which has reset Table.ObservedSince.
+	hasRestoredPort bool
 }
 
 // GetNATPort returns the NAT port in block for the outbound IPv4 packet in data, which TrackOutbound has recorded, or 0.

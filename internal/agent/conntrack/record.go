@@ -131,7 +131,7 @@ func (t *Table) ImportRecords(now time.Duration, records []byte) error {
 		connection, imported := (*Record)(record).decode(now)
 		if !imported.hasExpired(now, connection) {
 			merged := t.mergeEntry(now, connection, imported)
-			if merged.natPort != 0 && now-t.ObservedSince >= HandoffTimeout {
+			if merged.natPort != 0 && t.isHandoffLate(now) {
 				merged.natPort = t.selectLateNATPort(now, connection, merged.natPort, imported.activeAt)
 			}
 			t.commitChange(now, connection, t.insert(now, connection, merged), merged.state)

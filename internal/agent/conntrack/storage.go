@@ -43,6 +43,9 @@ func (t *Table) Restore(now time.Duration, saved Saved) {
 	restored.slot = saved.Slot
 	restored.savedAt = min(saved.SavedAt, now)
 	t.insert(now, connection, restored)
+	if restored.natPort != 0 {
+		t.nat.hasRestoredPort = true
+	}
 }
 
 // MemoryStorage is a Storage that outlives tables, but not the process. The zero value is empty.

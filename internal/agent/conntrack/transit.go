@@ -10,7 +10,12 @@ import (
 // by the NAT ports that this host has selected.
 const HandoffTimeout = 500 * time.Millisecond
 
-// selectLateNATPort returns the NAT port of a connection whose record has natPort and arrives after HandoffTimeout. It takes
+// isHandoffLate reports whether the peers may already know the NAT ports that this host has selected.
+func (t *Table) isHandoffLate(now time.Duration) bool {
+	return now-t.ObservedSince >= HandoffTimeout || t.nat != nil && t.nat.hasRestoredPort
+}
+
+// selectLateNATPort returns the NAT port of a connection whose record has natPort and arrives late. It takes
 // none from an entry that has been active since recordActiveAt.
 func (t *Table) selectLateNATPort(now time.Duration, connection key, natPort uint16, recordActiveAt time.Duration) uint16 {
 	isInUse := func(tracked *entry) bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"fathom.example/fathom/internal/agent/conntrack"
 	"fathom.example/fathom/internal/network/packet"
 )
 
@@ -22,4 +23,18 @@ func TestLateHandoffChangesNoNATPortThatIsInUse(t *testing.T) {
 	require.NoError(t, successor.ImportRecords(successor.now, former.AppendRecords(nil, former.now, 0, former.Len())))
 	successor.requireMappings(webServer, map[uint16]uint16{100: connectionPort})
 	require.Equal(t, flowPort, successor.sendThroughNAT(datagram))
+}
+
+func TestHandoffRightAfterARestartChangesNoNATPort(t *testing.T) {
+	storage := new(conntrack.MemoryStorage)
+	former, successor := newTable(t), &testTable{conntrack.NewTable(owner, 1000, storage), t, 5 * time.Second}
+	datagram := packet.AppendUDP(nil, getLocal(200), webServer, nil)
+	formerPort, flowPort := former.sendThroughNAT(datagram), successor.sendThroughNAT(datagram)
+	require.NotEqual(t, formerPort, flowPort)
+
+	restarted := &testTable{conntrack.NewTable(owner, 1000, storage), t, 6 * time.Second}
+	restarted.ObservedSince = restarted.now
+	restarted.Restore(restarted.now, storage.List()[0])
+	require.NoError(t, restarted.ImportRecords(restarted.now, former.AppendRecords(nil, restarted.now, 0, former.Len())))
+	require.Equal(t, flowPort, restarted.sendThroughNAT(datagram))
 }
