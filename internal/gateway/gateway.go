@@ -75,7 +75,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 	s.datapath, err = NewDatapath(config.UnderlayAddress, config.WorkerCount, core.Config{
 		State: s.follower.State, StateReadLock: s.follower.RLocker(), ReadStaleness: s.follower.GetStaleness,
-		Capacity: config.Capacity, ChargeTenant: config.Monitor.Usage.Charge,
+		Capacity: config.Capacity, ChargeTenant: config.Monitor.Usage.Charge, NotifyDeferredWork: s.follower.NotifyDeferredWork,
 	})
 	if err != nil {
 		return fmt.Errorf("underlay-address: %w", err)

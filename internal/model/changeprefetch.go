@@ -62,7 +62,6 @@ func (p *changePrefetcher) addChangedIndexEntries(change *prefetchedChange) {
 	if port := change.mutation.GetPutPort(); port != nil {
 		p.addPortInsertion(ports, change.tenantID, port)
 		p.addHostHeadEntry(change, port.HostId)
-		p.addLabelEntry(ports, change.tenantID, port.DnsLabel)
 	} else if change.portID != 0 {
 		p.addHashEntry(&ports.byID, hashID(change.portID))
 	}
@@ -104,8 +103,7 @@ func (p *changePrefetcher) addNeighbors(change *prefetchedChange) {
 	}
 	p.addHostHeadEntry(change, port.HostID())
 	if ports.labels != nil && change.mutation.GetDeletePortId() != 0 {
-		var buffer labelBuffer
-		p.addLabelEntry(ports, port.TenantID(), ports.labels.getPages().appendLabel(buffer[:0], change.portSlot))
+		p.addLabelTail(ports.labels, change.portSlot)
 	}
 	for _, lists := range [...]*slotLists{&ports.tenantLists, &ports.hostLists} {
 		if own := lists.findLink(change.portSlot); own != nil {
@@ -125,6 +123,14 @@ func (p *changePrefetcher) addTenantTables(change *prefetchedChange) {
 	case tenant == nil:
 	case change.portID != 0:
 		p.addLink(&ports.tenantLists, tenant.firstPortSlot)
+		if labels := ports.labels; labels != nil && tenant.labelIndexState != labelIndexAbsent {
+			var buffer labelBuffer
+			label := change.mutation.GetPutPort().GetDnsLabel()
+			if change.mutation.GetDeletePortId() != 0 {
+				label = labels.getPages().appendLabel(buffer[:0], change.portSlot)
+			}
+			p.addLabelEntry(labels, tenant.id, label)
+		}
 	case change.mutation.GetPutRule() != nil || change.mutation.GetDeleteRuleId() != 0:
 		records, _ := tenant.rules.GetLookupMemory()
 		addRecords(&p.Prefetcher, unsafe.SliceData(records), len(records))

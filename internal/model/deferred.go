@@ -18,12 +18,13 @@ const portRemovalsPerMutation = 4
 
 // HasDeferredWork reports whether RunDeferredWork has something to do.
 func (s *Shard) HasDeferredWork() bool {
-	return s != nil && len(s.deletedTenants)+len(s.unindexedTenants) > 0
+	return s != nil && (len(s.deletedTenants)+len(s.unindexedTenants) > 0 || s.ports.labels.getNextUnindexedTenant() != nil)
 }
 
 // RunDeferredWork does one step of each kind of deferred work. It needs the same locking as a change.
 func (s *Shard) RunDeferredWork() {
 	s.removeDeletedPorts(portRemovalsPerStep)
+	s.indexLabels()
 	if len(s.unindexedTenants) > 0 {
 		s.indexNextTenant()
 	}

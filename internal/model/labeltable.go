@@ -1,9 +1,7 @@
 package model
 
 import (
-	"bytes"
 	"encoding/binary"
-	"hash/maphash"
 	"unsafe"
 )
 
@@ -13,8 +11,6 @@ const (
 	// tailSlotOffset is the offset in a labelHead of the slot of its first labelTail.
 	tailSlotOffset = 12
 )
-
-var labelHashSeed = maphash.MakeSeed()
 
 // labelHead is a length, and a label of up to 15 bytes. Of a longer label it has 11 bytes, and the slot of a labelTail.
 type labelHead [16]byte
@@ -41,12 +37,9 @@ type labelTable struct {
 	heads   slab[labelHead]
 	tails   slab[labelTail]
 	byLabel hashIndex
-	// tailCount is the number of allocated tails.
-	tailCount int
-}
-
-func hashLabel(tenantID uint64, label []byte) uint32 {
-	return uint32(mixWords(maphash.Bytes(labelHashSeed, label), tenantID))
+	queue   labelIndexQueue
+	// labelCount is the number of labels that are not empty, and tailCount that of allocated tails.
+	labelCount, tailCount int
 }
 
 // findHead returns nil for a slot beyond the last page.
@@ -90,7 +83,7 @@ func (t *labelTable) getPages() labelPages { return labelPages{t.heads.pages, t.
 func (t *labelTable) capture() labelPages { return labelPages{t.heads.capture(), t.tails.capture()} }
 
 // insert gives a label of at most maxLabelLength bytes to a port that has none. An empty label is not stored.
-func (t *labelTable) insert(tenantID uint64, portSlot uint32, label []byte) {
+func (t *labelTable) insert(tenant *Tenant, portSlot uint32, label []byte) {
 	if len(label) == 0 {
 		return
 	}
@@ -99,7 +92,8 @@ func (t *labelTable) insert(tenantID uint64, portSlot uint32, label []byte) {
 		binary.LittleEndian.PutUint32(head[tailSlotOffset:], t.storeTail(label[tailSlotOffset-1:]))
 	}
 	*t.heads.edit(portSlot) = head
-	t.byLabel.insert(hashLabel(tenantID, label), portSlot)
+	t.labelCount++
+	t.setIndexed(tenant, portSlot, true)
 }
 
 // storeTail returns the first slot of the chain that holds data.
@@ -115,13 +109,12 @@ func (t *labelTable) storeTail(data []byte) uint32 {
 }
 
 // remove has no effect if the port has no label.
-func (t *labelTable) remove(tenantID uint64, portSlot uint32) {
-	var buffer labelBuffer
-	label := t.getPages().appendLabel(buffer[:0], portSlot)
-	if len(label) == 0 {
+func (t *labelTable) remove(tenant *Tenant, portSlot uint32) {
+	if head := t.getPages().findHead(portSlot); head == nil || head[0] == 0 {
 		return
 	}
-	t.byLabel.remove(hashLabel(tenantID, label), portSlot)
+	t.setIndexed(tenant, portSlot, false)
+	t.labelCount--
 	head := t.heads.edit(portSlot)
 	for slot := head.getTailSlot(); slot != 0; t.tailCount-- {
 		nextSlot := t.tails.get(slot).nextSlot
@@ -131,14 +124,6 @@ func (t *labelTable) remove(tenantID uint64, portSlot uint32) {
 	*head = labelHead{}
 }
 
-// find returns the slot of a port with this label for which isOfTenant is true, or 0.
-func (t *labelTable) find(tenantID uint64, label []byte, isOfTenant func(portSlot uint32) bool) uint32 {
-	return t.byLabel.find(hashLabel(tenantID, label), func(portSlot uint32) bool {
-		var buffer labelBuffer
-		return isOfTenant(portSlot) && bytes.Equal(t.getPages().appendLabel(buffer[:0], portSlot), label)
-	})
-}
-
 // estimateBytes returns 0 if t is nil.
 func (t *labelTable) estimateBytes() int {
 	// meanIndexEntryBytes allows for the unused entries of byLabel.
@@ -146,5 +131,5 @@ func (t *labelTable) estimateBytes() int {
 	if t == nil {
 		return 0
 	}
-	return t.byLabel.count*(len(labelHead{})+meanIndexEntryBytes) + t.tailCount*int(unsafe.Sizeof(labelTail{}))
+	return t.labelCount*len(labelHead{}) + t.byLabel.count*meanIndexEntryBytes + t.tailCount*int(unsafe.Sizeof(labelTail{}))
 }

@@ -24,35 +24,17 @@ const (
 // HasPortLabels reports whether PortByLabel and AppendPortLabel may be called for the shard's tenants.
 func (s *Shard) HasPortLabels() bool { return s.ports.labels != nil }
 
-// PortByLabel returns the tenant's port with this DNS label. It requires Shard.HasPortLabels.
-func (t *Tenant) PortByLabel(label []byte) (Port, bool) {
-	ports := &t.shard.ports
-	port := ports.get(ports.labels.find(t.id, label, func(slot uint32) bool { return ports.records.get(slot).tenantID == t.id }))
-	return port, port.Exists()
-}
-
 // AppendPortLabel appends the DNS label of one of the tenant's ports, which may be empty. It requires Shard.HasPortLabels.
 func (t *Tenant) AppendPortLabel(buffer []byte, port Port) []byte {
 	return t.shard.ports.labels.getPages().appendLabel(buffer, t.shard.ports.findByID(port.ID()))
 }
 
-// cloneLabel returns nil if the shard has no labels or no such port, and otherwise a slice that may be empty.
-func (t *portTable) cloneLabel(portID uint64) []byte {
-	if t.labels == nil {
-		return nil
-	}
-	if slot := t.findByID(portID); slot != 0 {
-		return t.labels.getPages().appendLabel(make([]byte, 0, len(labelHead{})), slot)
-	}
-	return nil
-}
-
 // updateLabel applies statev1.Port.DnsLabel to the port in slot.
-func (t *portTable) updateLabel(tenantID uint64, slot uint32, label []byte) {
+func (t *portTable) updateLabel(tenant *Tenant, slot uint32, label []byte) {
 	if t.labels != nil && label != nil {
 		t.isChanging = true
-		t.labels.remove(tenantID, slot)
-		t.labels.insert(tenantID, slot, label)
+		t.labels.remove(tenant, slot)
+		t.labels.insert(tenant, slot, label)
 		t.isChanging = false
 	}
 }
@@ -101,7 +83,6 @@ func (l *Loader) loadLabels(encoded []byte) error {
 	if ports.labels == nil {
 		return nil
 	}
-	ports.labels.byLabel.reserve(ports.byID.count)
 	var buffer [labelLoadBatchSize]loadedLabel
 	for len(encoded) > 0 {
 		batch := buffer[:0]
@@ -125,6 +106,8 @@ func (l *Loader) loadLabels(encoded []byte) error {
 
 var errMalformedLabels = errors.New("port_labels is malformed")
 
+var tenantWithoutIndex Tenant
+
 func (l *Loader) insertLabels(batch []loadedLabel) error {
 	ports := &l.shard.ports
 	for _, entry := range batch {
@@ -135,18 +118,12 @@ func (l *Loader) insertLabels(batch []loadedLabel) error {
 		l.prefetcher.addLabelHead(ports, addIndexedRecord(&l.prefetcher, &ports.byID, &ports.records, hashID(entry.portID)))
 	}
 	l.prefetcher.loadLines()
-	var slots [labelLoadBatchSize]uint32
-	for index, entry := range batch {
-		if slots[index] = ports.findByID(entry.portID); slots[index] != 0 {
-			l.prefetcher.addLabelEntry(ports, ports.records.get(slots[index]).tenantID, entry.label)
+	for _, entry := range batch {
+		if slot := ports.findByID(entry.portID); slot != 0 {
+			// No tenant of a loading shard has an index, which spares the lookup of the port's own.
+			ports.updateLabel(&tenantWithoutIndex, slot, entry.label)
 		} else if !l.shard.HasQuarantinedTenant() {
 			return fmt.Errorf("label %q names unknown port %d", entry.label, entry.portID)
-		}
-	}
-	l.prefetcher.loadLines()
-	for index, entry := range batch {
-		if slot := slots[index]; slot != 0 {
-			ports.updateLabel(ports.records.get(slot).tenantID, slot, entry.label)
 		}
 	}
 	return nil
@@ -162,9 +139,16 @@ func (p *Prefetcher) addLabelHead(ports *portTable, slot uint32) {
 	}
 }
 
+// addLabelTail adds the first tail of the label of the port in slot, if it has one.
+func (p *Prefetcher) addLabelTail(labels *labelTable, slot uint32) {
+	if head := labels.getPages().findHead(slot); head != nil && head.getTailSlot() != 0 {
+		addRecords(p, labels.tails.get(head.getTailSlot()), 1)
+	}
+}
+
 // addLabelEntry adds the index entry of label, which may be empty.
-func (p *Prefetcher) addLabelEntry(ports *portTable, tenantID uint64, label []byte) {
-	if ports.labels != nil && len(label) > 0 {
-		p.addHashEntry(&ports.labels.byLabel, hashLabel(tenantID, label))
+func (p *Prefetcher) addLabelEntry(labels *labelTable, tenantID uint64, label []byte) {
+	if len(label) > 0 {
+		p.addHashEntry(&labels.byLabel, hashLabel(tenantID, label))
 	}
 }

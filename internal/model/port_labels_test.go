@@ -1,6 +1,7 @@
 package model
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -90,6 +91,10 @@ func TestLabelsMatchMapThroughRollbacksAndSnapshots(t *testing.T) {
 		}
 		snapshot, expectedInSnapshot := shard.Capture(), maps.Clone(expected)
 		tenantIDs := slices.Sorted(maps.Keys(expected))
+		if random.IntN(4) == 0 {
+			shard.Tenant(tenantIDs[random.IntN(len(tenantIDs))]).RequestLabelIndex()
+			shard.RunDeferredWork()
+		}
 		for range 100 {
 			tenantID := tenantIDs[random.IntN(len(tenantIDs))]
 			transaction, labels := shard.Begin(shard.Tenant(tenantID)), maps.Clone(expected[tenantID])
@@ -127,6 +132,86 @@ func createLabeledPort(shard *Shard, tenant *Tenant, label []byte) *statev1.Chan
 	return transaction.Commit()
 }
 
+// buildLabeledTenant returns a new tenant whose ports have their IDs as labels.
+func buildLabeledTenant(shard *Shard, portCount int) *Tenant {
+	tenant := shard.Tenant(shard.Begin(nil).Commit().TenantId)
+	for range portCount {
+		createLabeledPort(shard, tenant, fmt.Append(nil, MakeID(shard.nextCounter, shard.index)))
+	}
+	return tenant
+}
+
+func TestOnlyRequestedLabelsAreIndexed(t *testing.T) {
+	shard := NewShard(1, labelOptions)
+	idle, large, small := buildLabeledTenant(shard, 10), buildLabeledTenant(shard, 3*labelsPerIndexStep), buildLabeledTenant(shard, 20)
+	require.Zero(t, shard.ports.labels.byLabel.count)
+	require.True(t, large.RequestLabelIndex())
+	require.False(t, large.RequestLabelIndex())
+	require.True(t, small.RequestLabelIndex())
+	shard.RunDeferredWork()
+	require.Equal(t, labelsPerIndexStep, shard.ports.labels.byLabel.count)
+	shard.RunDeferredWork()
+	require.Equal(t, labelIndexComplete, small.labelIndexState, "tenants take turns")
+	require.False(t, large.CanFindLabels())
+	for shard.HasDeferredWork() {
+		shard.RunDeferredWork()
+	}
+	require.True(t, large.CanFindLabels())
+	createLabeledPort(shard, idle, []byte("new"))
+	require.Equal(t, large.PortCount()+small.PortCount(), shard.ports.labels.byLabel.count)
+}
+
+func TestLabelIndexIncludesChangesBetweenItsSteps(t *testing.T) {
+	random, shard := rand.New(rand.NewPCG(1, 2)), NewShard(1, labelOptions)
+	tenant, deleted := buildLabeledTenant(shard, 8*labelsPerIndexStep), buildLabeledTenant(shard, 2*labelsPerIndexStep)
+	var portIDs []uint64
+	for port := range tenant.Ports() {
+		portIDs = append(portIDs, port.ID())
+	}
+	tenant.RequestLabelIndex()
+	deleted.RequestLabelIndex()
+	shard.RunDeferredWork()
+	shard.RunDeferredWork()
+	require.NoError(t, shard.Apply(makeDeletion(deleted), nil))
+	for ; !tenant.CanFindLabels(); shard.RunDeferredWork() {
+		for index := range 100 {
+			transaction := shard.Begin(tenant)
+			portID := portIDs[random.IntN(len(portIDs))]
+			if index < 10 {
+				portID = shard.ports.get(shard.ports.labels.queue.nextSlots[tenant]).ID() // The next step would begin here.
+			}
+			port, exists := tenant.Port(portID)
+			if !exists {
+				transaction.Rollback()
+				continue
+			}
+			switch message := port.Encode(); random.IntN(3) {
+			case 0:
+				transaction.DeletePort(portID)
+			case 1:
+				message.DnsLabel = fmt.Append(nil, "renamed-in-version-", tenant.Version())
+				fallthrough
+			default:
+				transaction.PutPort(message)
+			}
+			if random.IntN(4) == 0 {
+				transaction.Rollback()
+			} else {
+				transaction.Commit()
+			}
+		}
+	}
+	for shard.HasDeferredWork() {
+		shard.RunDeferredWork()
+	}
+	require.Equal(t, tenant.PortCount(), shard.ports.labels.byLabel.count)
+	for port := range tenant.Ports() {
+		found, exists := tenant.PortByLabel(tenant.AppendPortLabel(nil, port))
+		require.True(t, exists, "port %d", port.ID())
+		require.Equal(t, port.ID(), found.ID())
+	}
+}
+
 func TestShardHasAllLabelsOrNone(t *testing.T) {
 	frontend := NewShard(1, Options{})
 	require.False(t, frontend.HasPortLabels())
@@ -155,6 +240,8 @@ func TestLabelsOfOtherTenantsSurviveAPanicInThePortTable(t *testing.T) {
 	next := createLabeledPort(source, source.Tenant(failing.TenantId), []byte("a"))
 	applyChange(failing)
 	applyChange(healthy)
+	replica.GetTenant(healthy.TenantId).RequestLabelIndex()
+	replica.RunDeferredWork(NopObserver{})
 	containment.SetInjectorForTest(func(site containment.Site, tenantID uint64) bool {
 		return site == containment.SitePortTable && tenantID == failing.TenantId
 	})

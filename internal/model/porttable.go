@@ -108,13 +108,13 @@ func (t *portTable) insert(tenant *Tenant, message *statev1.Port) (uint32, error
 		t.replaceHostHead(record.hostID, head, slot)
 	}
 	t.isChanging = false
-	t.updateLabel(tenant.id, slot, message.DnsLabel)
+	t.updateLabel(tenant, slot, message.DnsLabel)
 	return slot, nil
 }
 
 // remove deletes the port in slot with its label.
 func (t *portTable) remove(tenant *Tenant, slot uint32) {
-	t.updateLabel(tenant.id, slot, []byte{})
+	t.updateLabel(tenant, slot, []byte{})
 	t.removeRecord(tenant, slot)
 }
 
@@ -126,6 +126,7 @@ func (t *portTable) removeRecord(tenant *Tenant, slot uint32) {
 	for i := range port.addressCount() {
 		t.byAddress.remove(hashAddress(tenant.id, port.address(i)), slot)
 	}
+	t.prepareLabelUnlink(tenant, slot)
 	tenant.firstPortSlot = t.tenantLists.remove(tenant.firstPortSlot, slot)
 	tenant.portCount--
 	t.overflowByteCount -= estimateOverflowBytes(port)

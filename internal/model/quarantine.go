@@ -71,7 +71,7 @@ func (s *Shard) rebuildPortTable() {
 	s.ports = makePortTable(Options{IndexHosts: s.options.IndexHosts, IndexLabels: labels != nil})
 	s.deletedTenants, s.deletedPortCount = nil, 0
 	for tenant := range s.Tenants() {
-		tenant.firstPortSlot, tenant.portCount = 0, 0
+		tenant.firstPortSlot, tenant.portCount, tenant.labelIndexState = 0, 0, labelIndexAbsent
 	}
 	var message statev1.Port
 	var label labelBuffer
@@ -167,6 +167,9 @@ func (s *State) runDeferredStep(shard *Shard, observer Observer) {
 		if !s.Failures.Run(containment.StageReplica, tenantID, func() { shard.removeDeletedPorts(portRemovalsPerStep) }) {
 			shard.rebuildPortTable()
 		}
+	}
+	if tenant := shard.ports.labels.getNextUnindexedTenant(); tenant != nil && !s.Failures.Run(containment.StageReplica, tenant.id, shard.indexLabels) {
+		shard.rebuildPortTable()
 	}
 	if len(shard.unindexedTenants) == 0 {
 		return

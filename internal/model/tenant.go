@@ -18,7 +18,8 @@ type Tenant struct {
 	firstPortSlot uint32
 	portCount     uint32
 	// isIndexQueued is set while the tenant is in Shard.unindexedTenants.
-	isIndexQueued bool
+	isIndexQueued   bool
+	labelIndexState labelIndexState
 }
 
 // ID returns the tenant's ID.

@@ -8,6 +8,8 @@ type undoLog struct {
 	// for each change in every replica.
 	steps   []func()
 	records []undoRecord
+	// labelData is the memory of the records' labels.
+	labelData []byte
 }
 
 // undoRecord holds the earlier state of a port or a rule, which may not have existed. One of the two IDs is set.
@@ -25,8 +27,10 @@ func (l *undoLog) addStep(step func()) { l.steps = append(l.steps, step) }
 func (l *undoLog) addPort(tenant *Tenant, id uint64, changesLabel bool) (existed bool) {
 	port, existed := tenant.Port(id)
 	record := undoRecord{portID: id, port: port.Clone()}
-	if existed && changesLabel {
-		record.label = tenant.shard.ports.cloneLabel(id)
+	if existed && changesLabel && tenant.shard.HasPortLabels() {
+		start := len(l.labelData)
+		l.labelData = tenant.AppendPortLabel(slices.Grow(l.labelData, maxLabelLength), port)
+		record.label = l.labelData[start:]
 	}
 	l.steps, l.records = append(l.steps, nil), append(l.records, record)
 	return existed
@@ -69,7 +73,7 @@ func (r *undoRecord) restore(tenant *Tenant) error {
 func (l *undoLog) release() undoLog {
 	clear(l.steps)
 	clear(l.records)
-	empty := undoLog{l.steps[:0], l.records[:0]}
+	empty := undoLog{l.steps[:0], l.records[:0], l.labelData[:0]}
 	*l = undoLog{}
 	return empty
 }

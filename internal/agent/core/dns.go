@@ -15,14 +15,23 @@ const (
 	DNSPort = 53
 
 	maxQueriesPerSecond = 5000
-	// maxGatewayQueryCount limits a port's pending internal queries. It covers the burst of the rate limit.
-	maxGatewayQueryCount = 1280
-	// Each query at the upstream has a socket. A port may have maxUpstreamQueryCount of them while the host has fewer than
-	// sharedUpstreamQueryCount, and always reservedUpstreamQueryCount, so that no tenant can take all of another's.
-	maxUpstreamQueryCount      = 256
-	sharedUpstreamQueryCount   = 4096
-	reservedUpstreamQueryCount = 16
 )
+
+// pendingLimit bounds the queries that wait for one kind of server. A port may have maxCount of them while the host has fewer
+// than sharedCount, and always reservedCount, so that no tenant can take all of another's.
+type pendingLimit struct{ maxCount, sharedCount, reservedCount int }
+
+var (
+	// gatewayQueryLimit covers the burst of a port's rate limit. Its sharedCount bounds the retries after an outage of the
+	// gateways, which delay every port of the host.
+	gatewayQueryLimit = pendingLimit{maxCount: 1280, sharedCount: 2048, reservedCount: 64}
+	// Each query at the upstream has a socket.
+	upstreamQueryLimit = pendingLimit{maxCount: 256, sharedCount: 4096, reservedCount: 16}
+)
+
+func (l pendingLimit) isReached(portQueryCount, hostQueryCount int) bool {
+	return portQueryCount >= l.maxCount || portQueryCount >= l.reservedCount && hostQueryCount >= l.sharedCount
+}
 
 // dnsResolver answers the DNS queries that guests send to their router addresses. It caches nothing.
 type dnsResolver struct {
@@ -136,7 +145,7 @@ func (r *dnsResolver) startQuery(now Time, p *port, client dnsClient, message []
 		} else {
 			r.forwardQuery(now, r.allocateToken(now), query)
 		}
-	case p.dns.gatewayQueryCount >= maxGatewayQueryCount:
+	case gatewayQueryLimit.isReached(p.dns.gatewayQueryCount, r.queries.Len()-r.upstreamQueryCount):
 		r.dropQuery(now, p, client, packet.DropDNSLimit)
 	default:
 		// The pool is not empty, because it turns the resolver on.
@@ -185,8 +194,7 @@ func (r *dnsResolver) forwardQuery(now Time, token uint32, query *pendingQuery) 
 		r.removeQuery(token, query)
 		query.retryAt = 0
 	}
-	count := p.dns.upstreamQueryCount
-	if count >= maxUpstreamQueryCount || count >= reservedUpstreamQueryCount && r.upstreamQueryCount >= sharedUpstreamQueryCount {
+	if upstreamQueryLimit.isReached(p.dns.upstreamQueryCount, r.upstreamQueryCount) {
 		r.dropQuery(now, p, query.client, packet.DropDNSLimit)
 		return
 	}

@@ -201,6 +201,31 @@ func TestGatewayThatCannotAnswerIsReplacedAtOnce(t *testing.T) {
 	require.Equal(t, "NOERROR", h.takeResponse(client))
 }
 
+func TestQueryReturnsToTheFirstGatewayThatIndexes(t *testing.T) {
+	h := newResolverHost(t, client)
+	h.sendQuery(client, "db.internal.")
+	var asked []netip.AddrPort
+	for range gateways {
+		query := h.takeDatagram()
+		asked = append(asked, query.destination)
+		h.answerQuery(query, namequery.StatusIndexing)
+	}
+	require.ElementsMatch(t, gateways, asked, "another gateway may have the index")
+
+	h.advance(100 * time.Millisecond)
+	query := h.takeDatagram()
+	require.Equal(t, asked[0], query.destination)
+	h.answerQuery(query, namequery.StatusIndexing)
+	h.advance(200 * time.Millisecond)
+	require.Equal(t, asked[0], h.takeDatagram().destination)
+
+	h.advance(400 * time.Millisecond)
+	query = h.takeDatagram()
+	require.NotEqual(t, asked[0], query.destination, "the first gateway has become silent")
+	h.answerQuery(query, namequery.StatusFound)
+	require.Equal(t, "NOERROR", h.takeResponse(client))
+}
+
 func TestSilentGatewayDelaysOnlyOneQuery(t *testing.T) {
 	h := newResolverHost(t, client)
 	h.sendQuery(client, "db.internal.")
@@ -309,6 +334,10 @@ func TestPendingQueriesAreBoundedAndEachPortKeepsAShare(t *testing.T) {
 		sendQueries(ports[0], "db.internal.", 1000)
 	}
 	require.Len(t, h.takeDatagrams(), 1280)
+	for index, expectedCount := range []int{2048 - 1280, 64, 64} {
+		sendQueries(ports[1+index], "db.internal.", 1000)
+		require.Len(t, h.takeDatagrams(), expectedCount)
+	}
 	h.advance(2 * time.Second)
 	h.takeDatagrams()
 	require.Zero(t, sendQueries(ports[0], "db.internal.", 1))

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -26,6 +27,9 @@ type gatewayAttempts struct {
 	version uint64
 	// askedGateways has the destination of each attempt.
 	askedGateways []netip.AddrPort
+	// indexingGateway, if valid, has begun to index the tenant's names. It gets the attempt after the next timeout, because
+	// in a large pool each attempt would otherwise reach a gateway that has yet to begin.
+	indexingGateway netip.AddrPort
 	// retryAt is 0 once the query has been passed to the upstream.
 	retryAt, expiresAt Time
 }
@@ -40,6 +44,10 @@ type substituteGateway struct {
 // askNextGateway makes the next attempt. An answer to an earlier one is still accepted.
 func (r *dnsResolver) askNextGateway(now Time, token uint32, query *pendingQuery, output Output) {
 	target := r.selectNameGateway(now, query)
+	if query.indexingGateway.IsValid() && now >= query.retryAt && !r.isReportedFenced {
+		target = cmp.Or(r.selector.gateways.findGateway(query.indexingGateway), target)
+		query.indexingGateway = netip.AddrPort{}
+	}
 	attemptCount := len(query.askedGateways)
 	header := geneve.Header{
 		Control: geneve.ControlNameQuery, TenantID: query.port.TenantID, Version: query.version, Source: query.port.getBinding(), Token: token,
@@ -102,7 +110,10 @@ func (r *dnsResolver) receiveNameAnswer(now Time, source netip.AddrPort, header 
 	}
 	attemptCount := len(query.askedGateways)
 	switch {
-	case answer.Status == namequery.StatusBehind || answer.Status == namequery.StatusUnavailable || header.Version < query.version:
+	case answer.Status >= namequery.StatusBehind || header.Version < query.version:
+		if answer.Status == namequery.StatusIndexing {
+			query.indexingGateway = cmp.Or(query.indexingGateway, source)
+		}
 		if source == query.askedGateways[attemptCount-1] && attemptCount < min(promptAttemptCount+1, len(r.selector.gateways.pool)) {
 			r.askNextGateway(now, token, query, output)
 		}

@@ -35,7 +35,7 @@ type receivedBatch struct {
 
 var receivedBatchPool = sync.Pool{New: func() any { return &receivedBatch{reader: underlay.NewReader(portBatchSize)} }}
 
-// portQueue is a socket that receives the data packets of one port.
+// portQueue is a socket that receives the data packets of one port, and the answers to its name queries.
 type portQueue struct {
 	instance *instance
 	siblings *portQueues
@@ -89,7 +89,7 @@ func (q *portQueue) ProcessBatch(batch *receivedBatch, turn worker.Turn) {
 
 // portQueues gives each port of a real host its own receive queue in the kernel and its own goroutines. A port that
 // receives more than it can take therefore loses only its own packets. The queues share the address of the host's main
-// socket, which keeps the control messages and the packets of unknown ports. A nil *portQueues has no queue.
+// socket, which keeps other control messages and the packets of unknown ports. A nil *portQueues has no queue.
 type portQueues struct {
 	instance  *instance
 	scheduler *worker.Scheduler
@@ -172,7 +172,8 @@ func (s *portQueues) addQueue() (*portQueue, error) {
 func (s *portQueues) buildSelector() []bpf.Instruction {
 	program := []bpf.Instruction{
 		bpf.LoadAbsolute{Off: geneve.OffsetControl, Size: 1},
-		bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(geneve.ControlNone), SkipTrue: 1},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(geneve.ControlNone), SkipTrue: 2},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(geneve.ControlNameQuery), SkipTrue: 1},
 		bpf.RetConstant{Val: 0},
 		bpf.LoadAbsolute{Off: geneve.OffsetDestinationPortID, Size: 4},
 		bpf.StoreScratch{Src: bpf.RegA, N: 0},

@@ -21,10 +21,12 @@ import (
 
 // Config configures a Gateway.
 type Config struct {
-	// State is read, never changed.
+	// State is read, never changed, except that a name query can request deferred work.
 	State *model.State
 	// StateReadLock, if set, is held while State is read.
 	StateReadLock sync.Locker
+	// NotifyDeferredWork, if set, is called with that lock when State has new deferred work.
+	NotifyDeferredWork func()
 	// Capacity, if positive, limits the packets per second that all Forwarders together decide.
 	Capacity int
 	// Port is the UDP port on which the gateway receives.
@@ -67,6 +69,9 @@ type Gateway struct {
 func NewGateway(config Config) *Gateway {
 	if config.StateReadLock == nil {
 		config.StateReadLock = new(sync.Mutex)
+	}
+	if config.NotifyDeferredWork == nil {
+		config.NotifyDeferredWork = func() {}
 	}
 	if config.ChargeTenant == nil {
 		config.ChargeTenant = func(uint64, time.Duration, int) {}

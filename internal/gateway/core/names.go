@@ -36,11 +36,12 @@ func (f *Forwarder) answerNameQuery(header geneve.Header, sender netip.AddrPort,
 			if record := findNamedBalancer(tenant, &query); record != nil {
 				status, kind, recordData = namequery.StatusFound, namequery.KindBalancer, appendBalancerRecord(recordBuffer[:0], record, &query)
 			} else {
-				status, recordData = resolveName(state.GetShard(tenant.ID()), tenant, &query, recordBuffer[:0])
+				status, recordData = f.resolveName(state.GetShard(tenant.ID()), tenant, &query, recordBuffer[:0])
 			}
 		}
 	})
-	header.Flags = geneve.FlagReply
+	// The destination selects the port's receive queue on its host.
+	header.Flags, header.Destination = geneve.FlagReply, header.Source
 	var answerBuffer [namequery.QueryLength]byte
 	f.sendControl(&header, sender, query.AppendAnswer(answerBuffer[:0], status, kind, recordData))
 	f.Counters.NameAnswers[status].Add(1)
@@ -96,7 +97,7 @@ func appendAddressRecord(buffer []byte, address netip.Addr, queryType namequery.
 }
 
 // resolveName appends the record data of the answer to buffer, for a query that no load balancer answers.
-func resolveName(shard *model.Shard, tenant *model.Tenant, query *namequery.Query, buffer []byte) (namequery.Status, []byte) {
+func (f *Forwarder) resolveName(shard *model.Shard, tenant *model.Tenant, query *namequery.Query, buffer []byte) (namequery.Status, []byte) {
 	switch {
 	case query.Type == namequery.TypeSubnetOverlap && tenant.RoutingTable().OverlapsSubnet(query.Prefix):
 		return namequery.StatusFound, nil
@@ -108,6 +109,12 @@ func resolveName(shard *model.Shard, tenant *model.Tenant, query *namequery.Quer
 		return namequery.StatusNotFound, nil
 	case query.Kind != namequery.KindPort || !shard.HasPortLabels():
 		return namequery.StatusUnavailable, nil
+	}
+	if tenant.RequestLabelIndex() {
+		f.gateway.config.NotifyDeferredWork()
+	}
+	if !tenant.CanFindLabels() {
+		return namequery.StatusIndexing, nil
 	}
 	port, exists := tenant.PortByLabel(query.Label)
 	if !exists {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -69,8 +70,8 @@ func (f *fixture) resolveName(question namequery.Question, edit func(*geneve.Hea
 	answer, isWellFormed := question.DecodeAnswer(sent.payload)
 	require.True(f.t, isWellFormed)
 	expected := query.header
-	expected.Flags = geneve.FlagReply
-	if answer.Status <= namequery.StatusNotInternal {
+	expected.Flags, expected.Destination = geneve.FlagReply, expected.Source
+	if answer.Status <= namequery.StatusNotInternal || answer.Status == namequery.StatusIndexing {
 		expected.Version = f.State.GetTenant(expected.TenantID).Version()
 	}
 	require.Equal(f.t, message{query.address, expected, sent.payload}, sent)
@@ -147,6 +148,28 @@ func TestGatewayWithoutLabelsDeniesNoName(t *testing.T) {
 	}
 }
 
+func TestFirstQueryOfALargeTenantStartsItsIndex(t *testing.T) {
+	f := newNamesFixture(t, 0)
+	notificationCount := 0
+	f.gateway.config.NotifyDeferredWork = func() { notificationCount++ }
+	var mutations []*statev1.Mutation
+	for index := range uint64(5000) {
+		mutations = append(mutations, putNamedPort(tenantID+(1000+index)<<8, serverHost, fmt.Sprint("port-", index)))
+	}
+	f.Commit(tenantID, mutations...)
+	require.Equal(t, "db", f.resolveName(namequery.Question{Type: namequery.TypeReverse, Address: serverAddress}, nil).Label)
+	require.False(t, f.State.HasDeferredWork(), "a reverse query needs no index")
+
+	stepCount := 0
+	for ; f.resolveName(databaseQuestion, nil).Status == namequery.StatusIndexing; stepCount++ {
+		require.True(t, f.State.HasDeferredWork())
+		f.State.RunDeferredWork(model.NopObserver{})
+	}
+	require.Equal(t, 3, stepCount)
+	require.Equal(t, 1, notificationCount)
+	require.Equal(t, []netip.Addr{serverAddress}, f.resolveName(databaseQuestion, nil).Addresses)
+}
+
 func TestGatewayAnswersNoNameAnswer(t *testing.T) {
 	f := newNamesFixture(t, 0)
 	answer, truncated := newNameQuery(tenantID, databaseQuestion), newNameQuery(tenantID, databaseQuestion)
@@ -188,6 +211,8 @@ func BenchmarkNameQuery(b *testing.B) {
 	f := newNamesFixture(b, 0)
 	forwarder := f.gateway.NewForwarder(discardingNameOutput{})
 	datagrams := sealMessages(newNameQuery(tenantID, databaseQuestion))
+	forwarder.Receive(f.now, datagrams)
+	f.State.RunDeferredWork(model.NopObserver{})
 	b.ReportAllocs()
 	for b.Loop() {
 		forwarder.Receive(f.now, datagrams)

@@ -40,7 +40,7 @@ func newGateway(s *simulation, index int) *gateway {
 func (g *gateway) start() {
 	g.state = g.buildSnapshot(maxSnapshotLag)
 	g.observer = model.NopObserver{}
-	g.core = core.NewGateway(core.Config{State: g.state})
+	g.core = core.NewGateway(core.Config{State: g.state, NotifyDeferredWork: func() { g.state.RunDeferredWork(model.NopObserver{}) }})
 	g.forwarder = g.core.NewForwarder(g)
 	var peers []netip.AddrPort
 	for _, peer := range g.gateways {

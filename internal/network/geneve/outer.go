@@ -27,9 +27,13 @@ func GetOuterFields(datagram []byte) (fields packet.OuterFields) {
 	return fields
 }
 
-// GetDestinationPortID returns the port whose receive queue takes datagram, or 0 if it is not a data packet.
+// GetDestinationPortID returns the port whose receive queue takes datagram, or 0 if it is neither a data packet nor the
+// answer to a name query.
 func GetDestinationPortID(datagram []byte) uint64 {
-	if !hasHeader(datagram) || ControlType(datagram[OffsetControl]) != ControlNone {
+	if !hasHeader(datagram) {
+		return 0
+	}
+	if control := ControlType(datagram[OffsetControl]); control != ControlNone && control != ControlNameQuery {
 		return 0
 	}
 	return binary.BigEndian.Uint64(datagram[OffsetDestinationPortID:])

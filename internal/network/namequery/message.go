@@ -38,7 +38,7 @@ const (
 // Status is the outcome of a query.
 type Status uint8
 
-// Statuses. After StatusBehind and StatusUnavailable, another gateway may be able to answer.
+// Statuses. From StatusBehind on, another gateway may be able to answer.
 const (
 	// StatusFound says that the name exists. It may have no address of the requested family.
 	StatusFound Status = iota
@@ -53,13 +53,15 @@ const (
 	// StatusUnavailable says that the gateway does not have the names, as before feature version 5, or that its state is
 	// unverified.
 	StatusUnavailable
+	// StatusIndexing says that the gateway is indexing the names of a large tenant, and can soon answer.
+	StatusIndexing
 	// StatusCount is the number of statuses.
 	StatusCount
 )
 
 // String returns the status as a metric's label.
 func (status Status) String() string {
-	return [StatusCount]string{"found", "not_found", "not_internal", "refused", "behind", "unavailable"}[status]
+	return [StatusCount]string{"found", "not_found", "not_internal", "refused", "behind", "unavailable", "indexing"}[status]
 }
 
 const (

@@ -216,6 +216,9 @@ func (f *Follower) getCertificatePolicy() *certificatev1.Policy {
 	return f.State.Registry.PacketKeys().GetCertificatePolicy()
 }
 
+// NotifyDeferredWork must follow a request for deferred work by a reader of State, which may still hold the lock.
+func (f *Follower) NotifyDeferredWork() { f.workDeferred.Broadcast() }
+
 // runDeferredWork completes what large changes have left, in steps between which others get the lock.
 func (f *Follower) runDeferredWork(ctx context.Context) error {
 	hasWork := func() bool {

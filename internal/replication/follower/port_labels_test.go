@@ -15,6 +15,7 @@ import (
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/replication/feed"
 	"fathom.example/fathom/internal/replication/link/linktest"
+	"fathom.example/fathom/test/knownissues"
 )
 
 func (c *testController) publishPort(name string) {
@@ -69,28 +70,44 @@ func TestRunningGatewayLoadsLabelsAfterFinalization(t *testing.T) {
 	require.Same(t, withoutPorts, f.State.Shards[2])
 }
 
+// startUnlistedFollower waits only for the feed, because a follower that the server list omits never becomes ready.
+func (c *testController) startUnlistedFollower(name string, config Config) *Follower {
+	f := c.newFollower(name, config)
+	linktest.StartTask(c.t, func(ctx context.Context) { assert.NoError(c.t, f.Run(ctx)) })
+	require.Eventually(c.t, func() bool { return f.Subscriber.CheckReadiness() == nil }, testTimeout, time.Millisecond)
+	return f
+}
+
+func TestKnownIssueGatewayWithOnlyFrontendsHasNoNames(t *testing.T) {
+	c := startController(t)
+	c.publishRecord(1, c.commitTenant(1, "acme"))
+	c.publishPort("db")
+	c.finalizeUpgrade()
+	listener, err := wire.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	c.startUnlistedFollower("frontend-1", Config{FeedListener: listener})
+	c.Stop()
+
+	f := c.startUnlistedFollower("gateway-1", Config{IndexLabels: true, Peers: []string{listener.Addr().String()}})
+	waitForState(t, f, hasTenantCounts(1, 0))
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, f.CountShardsWithoutLabels()) })
+}
+
 func TestGatewayThatStartsFromAFrontendLoadsLabelsFromAGateway(t *testing.T) {
 	c := startController(t)
 	c.publishRecord(1, c.commitTenant(1, "acme"))
 	c.publishPort("db")
 	c.finalizeUpgrade()
-	// The server list omits these followers, so they never become ready.
-	startUnlisted := func(name string, config Config) *Follower {
-		f := c.newFollower(name, config)
-		linktest.StartTask(t, func(ctx context.Context) { assert.NoError(t, f.Run(ctx)) })
-		require.Eventually(t, func() bool { return f.Subscriber.CheckReadiness() == nil }, testTimeout, time.Millisecond)
-		return f
-	}
 	frontendListener, err := wire.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	gatewayListener, err := wire.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	gated := &gatedListener{gatewayListener, make(chan struct{}), t.Context()}
-	startUnlisted("frontend-1", Config{FeedListener: frontendListener})
-	startUnlisted("gateway-1", Config{FeedListener: gated, IndexLabels: true})
+	c.startUnlistedFollower("frontend-1", Config{FeedListener: frontendListener})
+	c.startUnlistedFollower("gateway-1", Config{FeedListener: gated, IndexLabels: true})
 	c.Stop()
 
-	f := startUnlisted("gateway-2", Config{IndexLabels: true, Peers: []string{frontendListener.Addr().String(), gated.Addr().String()}})
+	f := c.startUnlistedFollower("gateway-2", Config{IndexLabels: true, Peers: []string{frontendListener.Addr().String(), gated.Addr().String()}})
 	require.Equal(t, 1, f.CountShardsWithoutLabels())
 	close(gated.opened)
 	waitForState(t, f, hasLabel("db"))

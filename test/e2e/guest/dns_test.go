@@ -3,6 +3,7 @@ package guest
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -16,6 +17,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/agent/tcpstack"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 )
@@ -195,6 +198,29 @@ func TestNamesFollowChangesAndOutlastFailures(t *testing.T) {
 	requireAnswers("the loss of the other gateway", expected)
 	require.NoError(t, c.Kill(gateways[0]))
 	require.Regexp(t, `status: SERVFAIL.* EDE: 22`, vm.runDig("@%s db.internal", ipv4Resolver))
+}
+
+func TestFirstQueryOfALargeTenantIsAnswered(t *testing.T) {
+	c := startCluster(t, "")
+	vm := c.hosts[0].startGuest(10)
+	config, err := client.LoadConfig(c.GetClientConfigPath())
+	require.NoError(t, err)
+	api, err := client.New(config)
+	require.NoError(t, err)
+	c.runFathom("subnet create large --tenant acme --prefix 10.9.0.0/16")
+	for block := 1; block <= 12; block++ {
+		request := &fathomv1.WriteRequest{Tenant: "acme"}
+		for index := range 100 {
+			port := &fathomv1.CreatePort{Name: fmt.Sprint("port-", block, "-", index), Addresses: []string{fmt.Sprint("10.9.", block, ".", index)}}
+			request.Operations = append(request.Operations, &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: port}})
+		}
+		_, err := api.Write(t.Context(), request)
+		require.NoError(t, err)
+	}
+	c.runFathom("port create db --tenant acme --address 10.0.0.5 --wait")
+	// A reverse query needs no index of the names.
+	waitUntil(t, "the resolver answers", func() bool { return vm.runDig("@%s +short -x 10.0.0.5", ipv4Resolver) == "db.internal." })
+	require.Equal(t, "10.9.1.7", vm.runDig("@%s +short port-1-7.internal", ipv4Resolver))
 }
 
 func TestOutsideNamesAreResolvedOnlyForPortsWithOutsideAccess(t *testing.T) {
