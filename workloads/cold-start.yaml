@@ -6,10 +6,10 @@ name: cold-start
 duration: 100s
 
 changes: {timeout: 45s}
-# The tenant's quota holds 65 s of boots. They cover the outage and the window "recovered".
+# The burst of region.yaml with its deletions, and then one that covers the window "recovered".
 bursts:
-  - {tenant: burst, start: 5s, duration: 35s, ports: 525000, batch_size: 250, concurrent_calls: true}
-  - {tenant: burst, start: 70s, duration: 30s, ports: 450000, batch_size: 250, concurrent_calls: true}
+  - {tenant: burst, start: 5s, duration: 60s, ports: 900000, batch_size: 250, concurrent_calls: true, delete_duration: 10s}
+  - {tenant: burst, start: 75s, duration: 25s, ports: 375000, batch_size: 250, concurrent_calls: true}
 # The traffic of region.yaml, and a few TCP streams that show whether the restart loses connection state.
 traffic:
   - {name: light, pattern: random_pairs, flows: 272000, packets_per_second: 0.6, packet_bytes: 200, replies: true,

@@ -64,8 +64,8 @@ func TestReplicasRestartFromPeersWithoutControllers(t *testing.T) {
 	restartControllers := l.kill(l.ListNames(inventory.Controller)...)
 	for _, name := range l.ListNames(inventory.Gateway, inventory.Frontend) {
 		l.terminate(name)()
-		l.waitForPortNames()
 	}
+	l.waitForPortNames()
 	l.tenants[0].requireNewOffload()
 
 	restartControllers()

@@ -60,12 +60,22 @@ func TestSlowFrontendPassesItsHostsOnGradually(t *testing.T) {
 		c.runWithStalls(time.Second, 300*time.Millisecond)
 	}
 	c.takeUpdates(hasRedirect)
-	c.advanceTime(balanceInterval)
-	redirects := c.takeUpdates(hasRedirect)
-	require.Contains(t, []int{evacuationRate, 2 * evacuationRate}, len(redirects), "one or two rounds")
-	for _, update := range redirects {
-		require.NotEqual(t, frontends[5].Info.Address, update.RedirectAddress)
+	waitForRound := func() time.Duration {
+		for deadline := c.now + balanceInterval; ; {
+			require.Less(t, c.now, deadline)
+			c.advanceTime(TimerInterval)
+			if redirects := c.takeUpdates(hasRedirect); len(redirects) > 0 {
+				require.Len(t, redirects, evacuationRate)
+				for _, update := range redirects {
+					require.NotEqual(t, frontends[5].Info.Address, update.RedirectAddress)
+				}
+				return c.now
+			}
+		}
 	}
+	firstRoundAt := waitForRound()
+	severity := float64(c.frontend.GetStallPercent()) / severeStallPercent
+	require.InDelta(t, float64(balanceInterval)/(severity*severity), waitForRound()-firstRoundAt, float64(TimerInterval))
 }
 
 func TestSlowFrontendPassesOnHostsWithDirectRulesFirst(t *testing.T) {
