@@ -74,8 +74,5 @@ The probe starts when the write returns, and repeats every 5 ms, so the figure i
 
 ## What remains
 
-- A stale uplink and a stale host can open a TCP connection to the former port of an address. When the uplink withdraws, the segments reach the new port, and a deny rule drops its replies.
-  The checker dates the connection's versions by the new port's host, and reports them: 9 violations in one of nine runs. It should take the host that received the SYN.
-- While the only gateway that hosts reach is behind them, DNS queries fail, as the guarantees allow. The checker reports that, so `public-addresses-stale` stalls the current gateway only briefly.
 - The checker has no ICMP, fragments, packets between one tenant's public addresses, pool settings or upstream DNS. It does not see the private port to which a reply was translated.
 - The outside runs only in a local cluster, and the harness has no watchdog and no fault of the outside link.

@@ -17,14 +17,22 @@ import (
 
 // outsideRun is the part of a run whose workload has an outside. The methods of runner in this file do nothing without one.
 type outsideRun struct {
-	router *outsiderouter.Router
-	driver *load.OutsideDriver
+	router   *outsiderouter.Router
+	driver   *load.OutsideDriver
+	endpoint *simhost.Outside
 	// stop ends the router and the recording. It is nil until they have started.
 	stop func() error
 }
 
 func (r *runner) listUplinkNames() []string {
 	return r.cluster.ListNames(inventory.Gateway)[:r.Workload.Outside.Uplinks]
+}
+
+func (r *runner) getOutsideEndpoint() *simhost.Outside {
+	if r.outside == nil {
+		return nil
+	}
+	return r.outside.endpoint
 }
 
 // createUplinkNamespaces precedes the start of the local cluster.
@@ -55,6 +63,7 @@ func (r *runner) loadOutside(ctx context.Context) error {
 		return err
 	}
 	endpoint := simhost.NewOutside(r.outside.router, writer)
+	r.outside.endpoint = endpoint
 	routerContext, stopRouter := context.WithCancel(ctx)
 	stopped := make(chan struct{})
 	go func() {

@@ -134,7 +134,7 @@ func (r *runner) runPrimary(ctx context.Context) error {
 		return fmt.Errorf("load the outside: %w", err)
 	}
 	if r.Workload.LoadBalancers != nil {
-		r.balancers = load.NewBalancerDriver(r.driver, r.Workload, r.record)
+		r.balancers = load.NewBalancerDriver(r.driver, r.Workload, r.record, r.getOutsideEndpoint())
 		if err := r.balancers.LoadTenants(ctx); err != nil {
 			return fmt.Errorf("load the load balancers: %w", err)
 		}

@@ -20,6 +20,8 @@ type balancerState struct {
 	backendTag string
 
 	isPublic, isPassthrough, hasHealthCheck bool
+	// access has the address of a public load balancer.
+	access outsideAccess
 }
 
 // createBalancer takes from the result only the ID, and the address and protocol unless the request has them.
@@ -43,6 +45,7 @@ func (r *replayer) addBalancer(name string, definition *fathomv1.LoadBalancer) (
 		if state.address, err = netip.ParseAddr(strings.TrimSpace(definition.Address)); err != nil {
 			return err
 		}
+		state.access.publicAddresses[getFamily(state.address)] = state.address
 	}
 	if owners := r.tenant.owners[state.address]; len(owners) > 0 && owners[len(owners)-1].to == noEnd && !state.isPublic {
 		return fmt.Errorf("address %s belongs to port %q", state.address, owners[len(owners)-1].name)
@@ -76,6 +79,16 @@ func (b *balancerState) hasBackend(port *portState) bool {
 func (t *tenant) findBalancer(version uint64, until *uint64, match func(*balancerState) bool) *balancerState {
 	for _, balancer := range t.balancers {
 		if !balancer.isPublic && match(balancer) && balancer.observe(version, until) {
+			return balancer
+		}
+	}
+	return nil
+}
+
+// findPublicBalancer returns the public load balancer of a connection to address and opened at version, or nil.
+func (t *tenant) findPublicBalancer(address netip.Addr, opened service, version uint64, until *uint64) *balancerState {
+	for _, balancer := range t.balancers {
+		if balancer.isPublic && balancer.address == address && balancer.matchesService(opened) && balancer.observe(version, until) {
 			return balancer
 		}
 	}

@@ -17,6 +17,9 @@ const backendFailoverTime = int64(3 * time.Second)
 
 // findBalancerAt returns the load balancer of the flow's requests at version, or nil.
 func (f *flowVerifier) findBalancerAt(t *tenant, version uint64) *balancerState {
+	if f.flow.Host == history.OutsideHost {
+		return t.findPublicBalancer(f.flow.destination, f.flow.request, version, new(uint64(noEnd)))
+	}
 	_, balancer := t.findDestination(f.flow.destination, f.flow.request, version, new(uint64(noEnd)))
 	return balancer
 }
@@ -24,6 +27,18 @@ func (f *flowVerifier) findBalancerAt(t *tenant, version uint64) *balancerState 
 // getVersionInForce returns the version that binds a packet that is sent at sendTime, or 1.
 func (f *flowVerifier) getVersionInForce(t *tenant, sendTime int64) uint64 {
 	return max(1, t.versionsInForce.findLastBefore(sendTime-f.sources.findSource(f.flow.Host).getClockError(sendTime)).version)
+}
+
+// findOldestBackendVersion returns the lowest version by which a packet from the outside can have reached its backend.
+func (f *flowVerifier) findOldestBackendVersion(t *tenant, sendTime int64) uint64 {
+	inForce, pins := f.getVersionInForce(t, sendTime), f.findPins(sendTime)
+	if len(pins) != 1 || !f.flow.Handshake {
+		return inForce
+	}
+	if backend := findPort(t.ports[pins[0].portID], t.getNewestVersion(sendTime), new(uint64(noEnd))); backend != nil {
+		return max(inForce, f.findOldestVersion(t, backend.host, sendTime))
+	}
+	return inForce
 }
 
 // hasHostFailed reports whether the backends on host have been dead or unhealthy from backendFailoverTime before during to its end.
@@ -74,7 +89,11 @@ func (f *flowVerifier) verifyBalancing() {
 	if t == nil || len(t.balancers) == 0 || f.flow.DestinationCount > 1 {
 		return
 	}
-	f.verifyPins(t)
+	if f.flow.Host == history.OutsideHost {
+		f.verifyPublicBackends(t)
+	} else {
+		f.verifyPins(t)
+	}
 	isOpening := true
 	for index := range f.trace.Deliveries {
 		delivery := &f.trace.Deliveries[index]
@@ -153,7 +172,8 @@ func (f *flowVerifier) selectLosingBackend(t *tenant, q *question, send *history
 	for version := first; version <= last; {
 		until := uint64(noEnd)
 		for _, backend := range t.listBackends(balancer, version, &until) {
-			if !q.canChangeBackend && !slices.ContainsFunc(pins, func(bound pin) bool { return bound.portID == backend.id }) ||
+			isPinned := slices.ContainsFunc(pins, func(bound pin) bool { return bound.portID == backend.id })
+			if !q.canChangeBackend && !isPinned && !f.canLoseAttempt(balancer, backend, atSend) ||
 				canAvoidFailed && f.hasHostFailed(balancer, backend.host, atSend) && !f.isFollowingMove(t, backend.id, during) {
 				continue
 			}

@@ -261,12 +261,12 @@ func (f *flowVerifier) verifyDelivery(delivery *history.Delivery, index int) {
 		return
 	}
 	q := f.buildQuestion(send, index)
-	if send.Sender.IsOutside() && delivery.Time-send.Time > maxTransitTime/2 {
-		f.recordHoldingHost(t, &q, send)
-	}
 	if len(t.balancers) > 0 {
 		q.backendPortID = receiver.PortID
 		f.recordHoldingBackend(t, delivery)
+	}
+	if send.Sender.IsOutside() && delivery.Time-send.Time > maxTransitTime/2 {
+		f.recordHoldingHost(t, &q, send)
 	}
 	if f.canBeTakenForReply(t, delivery) {
 		q.isReply = true

@@ -142,9 +142,23 @@ func (v *nameVerifier) findExemption(host uint32, during period) string {
 	case v.faults.canHostDrop(host, during.startTime, during.endTime),
 		v.faults.hasLostDisk(host, during.startTime-reconnectTime, during.endTime):
 		return exemptHostFault
-	case v.faults.forwardingOutages.overlap(during.startTime-recoveryTime, during.endTime),
-		v.faults.gatewayFeedOutages.overlap(during.startTime-recoveryTime, during.endTime):
+	case v.lacksCurrentGateway(host, during):
 		return exemptGatewayFault
 	}
 	return ""
+}
+
+// lacksCurrentGateway reports whether, at some time of the query, every gateway was down, cut from the hosts, or without changes
+// since before the tenant version of host.
+func (v *nameVerifier) lacksCurrentGateway(host uint32, during period) bool {
+	hostVersion := v.sources.findSource(host).getReports(host, v.t.id).findLastBefore(during.endTime + maxTransitTime).version
+	var disabling []fault
+	for _, candidate := range v.faults.gateways {
+		isBehind := candidate.affects(simv1.Plane_PLANE_CONTROL) && v.t.getNewestVersion(candidate.startTime-maxTransitTime) < hostVersion
+		if candidate.affects(simv1.Plane_PLANE_DATA) || isBehind {
+			candidate.plane = simv1.Plane_PLANE_DATA
+			disabling = append(disabling, candidate)
+		}
+	}
+	return findOutages(disabling, simv1.Plane_PLANE_DATA, v.topology.GetGatewayCount()).overlap(during.startTime-recoveryTime, during.endTime)
 }

@@ -49,3 +49,41 @@ func TestNameQueries(t *testing.T) {
 		})
 	}
 }
+
+// gateway-1 receives no changes from 5 s, gateway-2 has a fault from 8 s, and a query fails at 10 s.
+func TestFailedQueryIsExcusedOnlyWithoutACurrentGateway(t *testing.T) {
+	sources, hosts := []simv1.Role{simv1.Role_ROLE_CONTROLLER, simv1.Role_ROLE_FRONTEND}, []simv1.Role{simv1.Role_ROLE_HOST}
+	for name, testCase := range map[string]struct {
+		writeMilliseconds      int
+		secondGatewayPeers     []simv1.Role
+		gatewayCount           uint32
+		expectedViolationCount int
+	}{
+		"the only reachable gateway is behind":     {6000, hosts, 2, 0},
+		"both gateways are behind":                 {9000, sources, 2, 0},
+		"the only reachable gateway is not behind": {1000, hosts, 2, 1},
+		"the second gateway has the version":       {6000, sources, 2, 1},
+		"a third gateway is healthy":               {6000, hosts, 3, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBuilder(t)
+			b.driver.AddEvent(&simv1.Event{Event: &simv1.Event_Topology{Topology: &simv1.Topology{
+				ControllerCount: 3, FrontendCount: 2, GatewayCount: testCase.gatewayCount,
+			}}})
+			b.write(acme, testCase.writeMilliseconds, denyIngress("db"))
+			b.report(1, testCase.writeMilliseconds+100, 2)
+			cutGateway := func(name string, peers []simv1.Role, milliseconds int) {
+				b.addFault(&simv1.Fault{
+					Role: simv1.Role_ROLE_GATEWAY, Targets: []string{name}, Kind: simv1.FaultKind_FAULT_KIND_PARTITION, PeerRoles: peers,
+				}, milliseconds, 20_000)
+			}
+			cutGateway("gateway-1", sources, 5000)
+			cutGateway("gateway-2", testCase.secondGatewayPeers, 8000)
+			b.hosts[1].AddEvent(&simv1.Event{Event: &simv1.Event_NameQuery{NameQuery: &simv1.NameQuery{
+				TenantId: acme, PortId: web.PortID, Host: 1, Question: "A db.internal.", ResponseCode: "SERVFAIL",
+				SendTime: toTime(10_000), AnswerTime: toTime(12_000),
+			}}})
+			require.Len(t, b.check().Violations, testCase.expectedViolationCount)
+		})
+	}
+}

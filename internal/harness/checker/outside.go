@@ -64,6 +64,7 @@ func (f *flowVerifier) adaptQuestion(q *question, send *history.Send) {
 		q.source, q.destination, q.service.port = socket.local.Addr(), socket.remote.Addr(), socket.remote.Port()
 		peer = q.source
 	} else if t := f.tenants[send.Sender.TenantID]; t != nil && f.flow.Host == history.OutsideHost {
+		q.publicSource = q.source
 		if states := t.ports[send.Sender.PortID]; len(states) > 0 {
 			index := sort.Search(len(states)-1, func(i int) bool { return states[i].to > t.getNewestVersion(send.Time) })
 			q.source = states[index].getFirstAddress(q.source)
@@ -111,6 +112,12 @@ func (c *checker) findOldestVersion(t *tenant, host uint32, at int64) uint64 {
 func (f *flowVerifier) verifyInboundLoss(send *history.Send, deliveryIndex int) {
 	q := f.buildQuestion(send, deliveryIndex)
 	if t := f.findHolder(q.destination, send.Time); t != nil {
+		if f.findBalancerAt(t, t.getNewestVersion(send.Time)) != nil {
+			first := f.findOldestBackendVersion(t, send.Time)
+			f.selectLosingBackend(t, &q, send, first)
+			f.judgeLoss(t, q, send, deliveryIndex, report{send.Time, first}, true)
+			return
+		}
 		if receiver := t.decide(&q, t.getNewestVersion(send.Time)).receiver; receiver != nil {
 			f.judgeLoss(t, q, send, deliveryIndex, report{send.Time, f.findOldestVersion(t, receiver.host, send.Time)}, true)
 			return
@@ -152,12 +159,27 @@ func (f *flowVerifier) getStatePeriod(lost *lostPacket) period {
 	return during
 }
 
+// findFirstAnswer returns the first reply that the flow's client has received, or nil.
+func (f *flowVerifier) findFirstAnswer() (first *history.Delivery) {
+	for index := range f.trace.Deliveries {
+		if reply := &f.trace.Deliveries[index]; reply.Send.Reply && (first == nil || reply.Time < first.Time) {
+			first = reply
+		}
+	}
+	return first
+}
+
 // hasConnectionEnded reports whether a change of the tenant has ended the connection with the outside to which lost belongs,
 // although its applicable versions, from first to last, permit it. A connection ends with its public address or block.
 func (f *flowVerifier) hasConnectionEnded(lost *lostPacket, q question, first, last uint64) bool {
 	guest, isOutside := lost.getGuest()
 	if !isOutside || lost.Sender.IsOutside() && !lost.Reply && f.flow.request.protocol == protocolUDP {
 		return false
+	}
+	if f.flow.Host == history.OutsideHost && f.flow.Handshake && f.findBalancerAt(lost.tenant, last) == nil {
+		if answer := f.findFirstAnswer(); answer != nil && answer.Time < lost.Time && answer.Send.Sender.PortID != guest.PortID {
+			return true // A stale uplink and a stale host have opened it to the former port of the address.
+		}
 	}
 	first = min(first, f.findOldestVersion(lost.tenant, guest.Host, f.getStatePeriod(lost).startTime))
 	return !f.isTranslationStable(lost.tenant, q, first, last)

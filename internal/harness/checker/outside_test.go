@@ -23,12 +23,13 @@ const (
 // and web has the block 1024-2047 of natAddress.
 type outsideBuilder struct {
 	*builder
-	outside   *history.Writer
-	socketIDs map[[2]string]uint64
+	outside       *history.Writer
+	socketIDs     map[[2]string]uint64
+	inboundFlowID uint64
 }
 
 func newOutsideBuilder(t *testing.T) *outsideBuilder {
-	b := &outsideBuilder{builder: newBuilderWithFeatureVersion(t, 5), socketIDs: map[[2]string]uint64{}}
+	b := &outsideBuilder{builder: newBuilderWithFeatureVersion(t, 5), socketIDs: map[[2]string]uint64{}, inboundFlowID: inboundFlowID}
 	var err error
 	b.outside, err = history.Create(b.directory, &simv1.Header{
 		Source: "outside", StartTime: toTime(0), FirstHost: history.OutsideHost, HostCount: 3,
@@ -89,7 +90,7 @@ func (b *outsideBuilder) getSocket(local, remote string) history.Endpoint {
 // sendInbound records the next request of the inbound flow, with other addresses if the test says so.
 func (b *outsideBuilder) sendInbound(milliseconds int, source, destination string) history.Send {
 	b.sequence++
-	send := history.Send{FlowID: inboundFlowID, Sender: b.getSocket(source, destination), Sequence: b.sequence, Time: toTime(milliseconds)}
+	send := history.Send{FlowID: b.inboundFlowID, Sender: b.getSocket(source, destination), Sequence: b.sequence, Time: toTime(milliseconds)}
 	b.outside.AddSends(send)
 	return send
 }
@@ -237,5 +238,41 @@ func TestOutsidePackets(t *testing.T) {
 				require.Empty(t, result.Exemptions)
 			}
 		})
+	}
+}
+
+// addInboundFlow replaces the inbound flow by one to destination that has replies.
+func (b *outsideBuilder) addInboundFlow(protocol simv1.Protocol, destination string) {
+	b.inboundFlowID = outboundFlowID + 1
+	b.outside.AddFlow(&simv1.Flow{
+		Id: b.inboundFlowID, Host: history.OutsideHost, SourceAddress: "198.51.100.1", SourcePort: 5000, DestinationAddress: destination,
+		DestinationPort: 80, StartTime: toTime(7000), Protocol: protocol, Echo: true, Handshake: protocol == simv1.Protocol_PROTOCOL_TCP,
+	})
+}
+
+// passInbound records a request to port 80 of destination that reaches receiver, and returns the reply, which is not yet delivered.
+func (b *outsideBuilder) passInbound(milliseconds int, destination string, receiver history.Endpoint) history.Send {
+	request := b.sendInbound(milliseconds, client, destination+":80")
+	b.deliver(request, receiver, history.PathGateway)
+	return b.addSend(history.Send{FlowID: request.FlowID, Sender: receiver, Sequence: request.Sequence, Reply: true}, milliseconds+1)
+}
+
+// deliverOutside records that reply reaches the client from port 80 of source.
+func (b *outsideBuilder) deliverOutside(reply history.Send, source string) {
+	b.outside.AddDelivery(history.Delivery{Send: reply, Time: reply.Time + 1e6, Receiver: b.getSocket(client, source+":80")})
+}
+
+// The address moves from db to web at 6 s, which the host of db does not learn. web may not open connections to the outside.
+func TestRepliesAreRequiredOnlyFromThePortThatAcceptedTheConnection(t *testing.T) {
+	for acceptingPort, expectedViolationCount := range map[history.Endpoint]int{db: 0, web: 1} {
+		b := newOutsideBuilder(t)
+		b.write(acme, 6000, setAccess("db", "10.0.0.11", "", ""), setAccess("web", "10.0.0.10", publicAddress, ""),
+			createRule(&fathomv1.FirewallRule{Name: "closed", Direction: "egress", Action: "deny", RemotePrefixes: []string{"external"}}))
+		b.report(1, 6010, 3)
+		b.addInboundFlow(simv1.Protocol_PROTOCOL_TCP, publicAddress)
+		b.deliverOutside(b.passInbound(7000, publicAddress, acceptingPort), publicAddress)
+		b.passInbound(9000, publicAddress, web)
+		require.NoError(t, b.outside.Close())
+		require.Len(t, b.check().Violations, expectedViolationCount)
 	}
 }

@@ -72,7 +72,12 @@ func (p *portState) getFirstAddress(other netip.Addr) netip.Addr {
 // isOutbound reports whether the packets of port from source to destination go to the outside at version.
 func (t *tenant) isOutbound(port *portState, source, destination netip.Addr, version uint64, until *uint64) bool {
 	return port.access.selectFamily(source) != outsideAccess{} && source == port.getFirstAddress(source) &&
-		!t.isInternal(destination, version, until) &&
+		t.isOutside(destination, version, until)
+}
+
+// isOutside reports whether destination is in no subnet, and has no route but a default one, at version.
+func (t *tenant) isOutside(destination netip.Addr, version uint64, until *uint64) bool {
+	return !t.isInternal(destination, version, until) &&
 		!slices.ContainsFunc(t.routes, func(route *routeState) bool {
 			return route.prefix.Bits() > 0 && route.prefix.Contains(destination) && route.observe(version, until)
 		})
@@ -83,8 +88,8 @@ func isPermittedPeer(q *question, peer netip.Addr) bool {
 	return !q.isPeerPublic && peer.IsGlobalUnicast() && !peer.IsPrivate()
 }
 
-// decideOutbound completes result for a packet of sender for which isOutbound is true.
-func (t *tenant) decideOutbound(q *question, sender *portState, result *verdict) {
+// decideOutbound completes result for a packet of sender that goes to the outside through access.
+func (t *tenant) decideOutbound(q *question, sender *portState, access *outsideAccess, result *verdict) {
 	if !isPermittedPeer(q, q.destination) {
 		result.reason = "the pool does not permit the destination address"
 		return
@@ -95,7 +100,7 @@ func (t *tenant) decideOutbound(q *question, sender *portState, result *verdict)
 		permitted, rule = t.applyFirewall(to, from, q.opening, result.from, &result.to)
 	}
 	result.complete(permitted, rule, outsidePort)
-	result.access = sender.access
+	result.access = access
 }
 
 // decideInbound is decide for a packet from the outside, whose destination is a public address.
@@ -109,26 +114,30 @@ func (t *tenant) decideInbound(q *question, version uint64) verdict {
 			receiver = port
 		}
 	}
+	if receiver != nil {
+		result.access = receiver.access
+	} else if balancer := t.findPublicBalancer(q.destination, q.service, version, until); balancer != nil {
+		receiver, result.access = t.selectBackend(balancer, q, version, until), &balancer.access
+	}
 	if receiver == nil || receiver.host == noHost {
-		result.reason = "no bound port has the public address or the block"
+		result.reason = "no bound port has the public address or the block, or is the backend"
 		return result
 	}
 	private := receiver.getFirstAddress(q.destination)
-	if !isPermittedPeer(q, q.source) || !t.isOutbound(receiver, private, q.source, version, until) {
+	if !isPermittedPeer(q, q.source) || !t.isOutside(q.source, version, until) {
 		result.reason = "the source address is not one of the outside"
 		return result
 	}
 	from, to := party{port: outsidePort, address: q.source}, party{port: receiver, address: private}
 	var permitted bool
 	var rule *ruleState
-	if !receiver.access.block.contains(public) {
+	if !result.access.block.contains(public) {
 		permitted, rule = t.applyFirewall(from, to, q.service, version, until)
 	}
 	if !permitted && q.isReply && q.openerPortID == receiver.id {
 		permitted, rule = t.applyFirewall(to, from, q.opening, version, until)
 	}
 	result.complete(permitted, rule, receiver)
-	result.access = receiver.access
 	return result
 }
 

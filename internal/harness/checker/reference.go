@@ -147,6 +147,8 @@ type question struct {
 	isGuess bool
 	// isPeerPublic is set if the address on the outside's side is one that some tenant has ever reserved.
 	isPeerPublic bool
+	// publicSource is the address to which the outside has sent the request of a reply.
+	publicSource netip.Addr
 	// backendPortID selects one of the verdicts of a packet for a load balancer, which has one for each backend. If that port is
 	// no backend, the packet goes to any other one if canChangeBackend is set, and is otherwise not delivered.
 	backendPortID    uint64
@@ -182,6 +184,7 @@ func (t *tenant) decide(q *question, version uint64) verdict {
 	result := verdict{lifetime: lifetime{version, noEnd}}
 	until := &result.to
 	sender := findPort(t.ports[q.senderPortID], version, until)
+	balancer := t.findPublicBalancer(q.publicSource, q.opening, version, until)
 	switch {
 	case sender == nil:
 		result.reason = "the source port does not exist"
@@ -189,11 +192,17 @@ func (t *tenant) decide(q *question, version uint64) verdict {
 	case sender.host != q.senderHost && q.senderHost != anyHost:
 		result.reason = "the source port is not bound to the source host"
 		return result
+	case balancer != nil && !balancer.hasBackend(sender):
+		result.reason = "the source port is not a backend of the public load balancer"
+		return result
+	case balancer != nil:
+		t.decideOutbound(q, sender, &balancer.access, &result)
+		return result
 	case !sender.forwarding && !slices.Contains(sender.addresses, q.source) && !t.servesAddress(sender, q.source, version, until):
 		result.reason = "the source port does not own the source address"
 		return result
 	case sender.access != nil && t.isOutbound(sender, q.source, q.destination, version, until):
-		t.decideOutbound(q, sender, &result)
+		t.decideOutbound(q, sender, sender.access, &result)
 		return result
 	}
 	receiver := t.resolve(q, version, until)

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math/rand/v2"
+	"net/netip"
 	"strconv"
 
 	"connectrpc.com/connect"
@@ -12,6 +13,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/harness/bench/record"
 	"fathom.example/fathom/internal/harness/bench/workload"
+	"fathom.example/fathom/internal/harness/simhost"
 )
 
 const (
@@ -19,6 +21,9 @@ const (
 	// The addresses of the load balancers are the same in every tenant, so that only the tenant tells two apart.
 	balancedAddress    = "10.0.3.250"
 	passthroughAddress = "fd00::ffff"
+	nextHopAddress     = "10.0.3.251"
+	// The backends answer in place of routedAddress, as proxies would.
+	routedAddress = "192.168.0.1"
 )
 
 // BalancerDriver executes workload.LoadBalancers.
@@ -27,14 +32,17 @@ type BalancerDriver struct {
 	settings        *workload.LoadBalancers
 	tenants         []*balancerTenant
 	firstClassIndex int
+	// outside is nil unless the workload has one.
+	outside *simhost.Outside
 }
 
-// balancerTenant is changed by one goroutine. Its ID and its clients are constant once it is loaded.
+// balancerTenant is changed by one goroutine. Its ID, its clients and its addresses are constant once it is loaded.
 type balancerTenant struct {
 	*BalancerDriver
 	name             string
 	id               uint64
 	clients, servers []*balancerPort
+	publicAddresses  []netip.Addr
 	random           *rand.Rand
 	dueTime          int64
 	requestCount     int
@@ -42,16 +50,17 @@ type balancerTenant struct {
 }
 
 type balancerPort struct {
-	name                  string
-	id                    uint64
-	host                  uint32
-	isBackend, isDraining bool
+	name                                string
+	id                                  uint64
+	host                                uint32
+	isBackend, isDraining, isForwarding bool
 }
 
 // NewBalancerDriver returns a driver that records its calls through driver. It adds its traffic classes to run.
-func NewBalancerDriver(driver *Driver, w *workload.Workload, run *record.Run) *BalancerDriver {
+func NewBalancerDriver(driver *Driver, w *workload.Workload, run *record.Run, outside *simhost.Outside) *BalancerDriver {
 	b := &BalancerDriver{
 		drawingDriver: drawingDriver{driver: driver, workload: w, streamPrefix: 3 << 62}, settings: w.LoadBalancers, firstClassIndex: len(run.Classes),
+		outside: outside,
 	}
 	for _, class := range b.settings.Traffic {
 		run.Classes = append(run.Classes, record.Class{Name: class.Name})
@@ -71,10 +80,7 @@ func (b *BalancerDriver) LoadTenants(ctx context.Context) error {
 			return b.loadTenant(ctx, tenant.name, func(int) (*fathomv1.WriteResponse, error) {
 				response, err := tenant.write(ctx, operations)
 				if err == nil {
-					tenant.id = response.TenantId
-					for offset, client := range tenant.clients {
-						client.id = response.Results[len(operations)-len(tenant.clients)+offset].GetPort().GetId()
-					}
+					err = tenant.copyResults(response)
 				}
 				return response, err
 			})
@@ -83,22 +89,61 @@ func (b *BalancerDriver) LoadTenants(ctx context.Context) error {
 	return group.Wait()
 }
 
+// copyResults takes the IDs and the public addresses from the response to buildCreation.
+func (t *balancerTenant) copyResults(response *fathomv1.WriteResponse) error {
+	t.id = response.TenantId
+	for offset, client := range t.clients {
+		client.id = response.Results[len(response.Results)-len(t.clients)+offset].GetPort().GetId()
+	}
+	for _, result := range response.Results {
+		if balancer := result.GetLoadBalancer(); balancer.GetPublicAddress() != "" && balancer.Protocol != "udp" {
+			address, err := netip.ParseAddr(balancer.Address)
+			if err != nil {
+				return err
+			}
+			t.publicAddresses = append(t.publicAddresses, address)
+		}
+	}
+	return nil
+}
+
 // buildCreation adds the ports to the tenant, and returns its first write, which ends with the clients.
 func (t *balancerTenant) buildCreation() []*fathomv1.Operation {
 	creation := &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/22", "fd00::/64"}}
 	operations := []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: creation}}}
-	for _, balancer := range []*fathomv1.LoadBalancer{
-		{Name: "tcp", Address: balancedAddress, Protocol: "tcp", Ports: []string{strconv.Itoa(trafficPort)}},
-		{Name: "udp", Address: balancedAddress, Protocol: "udp", Ports: []string{strconv.Itoa(trafficPort)}},
-		{Name: "passthrough", Address: passthroughAddress, Passthrough: true},
-	} {
-		balancer.BackendTag, balancer.HealthCheck = backendTag, "tcp:"+strconv.Itoa(probePort)
-		operations = append(operations, &fathomv1.Operation{Kind: &fathomv1.Operation_CreateLoadBalancer{CreateLoadBalancer: balancer}})
+	addBalancers := func(balancers ...*fathomv1.LoadBalancer) {
+		for _, balancer := range balancers {
+			balancer.BackendTag, balancer.HealthCheck = backendTag, "tcp:"+strconv.Itoa(probePort)
+			operations = append(operations, &fathomv1.Operation{Kind: &fathomv1.Operation_CreateLoadBalancer{CreateLoadBalancer: balancer}})
+		}
+	}
+	ports := []string{strconv.Itoa(trafficPort)}
+	addBalancers(
+		&fathomv1.LoadBalancer{Name: "tcp", Address: balancedAddress, Protocol: "tcp", Ports: ports},
+		&fathomv1.LoadBalancer{Name: "udp", Address: balancedAddress, Protocol: "udp", Ports: ports},
+		&fathomv1.LoadBalancer{Name: "passthrough", Address: passthroughAddress, Passthrough: true})
+	if t.settings.HasPattern(workload.PatternRouted) {
+		addBalancers(&fathomv1.LoadBalancer{Name: "next-hop", Address: nextHopAddress, Passthrough: true})
+		route := &fathomv1.Route{Name: "balanced", Prefix: routedAddress + "/32", NextHopLoadBalancer: "next-hop"}
+		operations = append(operations, &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRoute{CreateRoute: route}})
+	}
+	if t.settings.HasPattern(workload.PatternPublic) {
+		creation.Quota = &fathomv1.Quota{MaxPublicAddresses: uint32(len(PoolNames))}
+		operations = append(operations, buildExternalRules(&fathomv1.FirewallRule{Name: "open", Direction: "ingress", Action: "allow"}, trafficPort)...)
+		operations = append(operations, buildCreatePublicAddress("ipv4", PoolNames[0]))
+		addBalancers(
+			&fathomv1.LoadBalancer{Name: "public-tcp", PublicAddress: "ipv4", Protocol: "tcp", Ports: ports},
+			&fathomv1.LoadBalancer{Name: "public-udp", PublicAddress: "ipv4", Protocol: "udp", Ports: ports})
+		if t.workload.Outside.IPv6Pool.IsValid() {
+			operations = append(operations, buildCreatePublicAddress("ipv6", PoolNames[1]))
+			addBalancers(&fathomv1.LoadBalancer{Name: "public-passthrough", PublicAddress: "ipv6", Passthrough: true})
+		}
 	}
 	for index := range t.settings.Servers + t.settings.Clients {
 		port := &balancerPort{name: formatPortName(int32(index)), host: t.drawHost(t.random)}
 		if index < t.settings.Servers {
 			t.servers, port.isBackend = append(t.servers, port), index%4 != 3
+			port.isForwarding = t.settings.HasPattern(workload.PatternRouted)
 		} else {
 			t.clients = append(t.clients, port)
 		}
@@ -115,7 +160,7 @@ func (p *balancerPort) listTags() []string {
 }
 
 func (p *balancerPort) buildCreation() *fathomv1.Operation {
-	creation := &fathomv1.CreatePort{Name: p.name, Host: formatHostName(p.host), Tags: p.listTags()}
+	creation := &fathomv1.CreatePort{Name: p.name, Host: formatHostName(p.host), Tags: p.listTags(), IpForwarding: p.isForwarding}
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: creation}}
 }
 
@@ -163,7 +208,7 @@ func (t *balancerTenant) runChanges(ctx context.Context) {
 			return port.buildUpdate()
 		})},
 		{mix.Replace, t.changeServer(func(port *balancerPort) []*fathomv1.Operation {
-			*port = balancerPort{name: port.name, host: t.drawHost(t.random), isBackend: true}
+			*port = balancerPort{name: port.name, host: t.drawHost(t.random), isBackend: true, isForwarding: port.isForwarding}
 			return []*fathomv1.Operation{{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: port.name}}}, port.buildCreation()}
 		})},
 		{mix.Move, t.changeServer(func(port *balancerPort) []*fathomv1.Operation {
@@ -202,10 +247,19 @@ func (b *BalancerDriver) Run(ctx context.Context, origin int64) error {
 }
 
 func (b *BalancerDriver) runFlow(ctx context.Context, slot *flowSlot, flow *simv1.Flow) (isStarted bool, _ error) {
-	client := drawElement(slot.random, drawElement(slot.random, b.tenants).clients)
+	tenant := drawElement(slot.random, b.tenants)
+	if slot.class.Pattern == workload.PatternPublic {
+		address := drawElement(slot.random, tenant.publicAddresses)
+		flow.SourceAddress, flow.DestinationAddress, flow.Echo = drawServer(slot.random, address).String(), address.String(), true
+		return true, b.outside.RunFlow(ctx, flow)
+	}
+	client := drawElement(slot.random, tenant.clients)
 	flow.Host, flow.PortId, flow.DestinationAddress, flow.Echo = client.host, client.id, balancedAddress, true
-	if slot.class.Pattern == workload.PatternPassthrough {
+	switch slot.class.Pattern {
+	case workload.PatternPassthrough:
 		flow.DestinationAddress = passthroughAddress
+	case workload.PatternRouted:
+		flow.DestinationAddress = routedAddress
 	}
 	b.driver.startFlow(ctx, flow)
 	sleepUntil(ctx, flow.StartTime+flow.Duration)

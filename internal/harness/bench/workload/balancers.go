@@ -1,9 +1,11 @@
 package workload
 
+import "slices"
+
 // BalancerGroup is the report group of the tenants of LoadBalancers.
 const BalancerGroup = "load_balancers"
 
-// LoadBalancers adds tenants whose clients send to internal load balancers with health checks. Scaling leaves it unchanged.
+// LoadBalancers adds tenants whose clients send to load balancers with health checks. Scaling leaves it unchanged.
 type LoadBalancers struct {
 	Tenants int `yaml:"tenants"`
 	// Each tenant has Clients ports that only send, and Servers ports of which three quarters are backends at first.
@@ -27,13 +29,20 @@ type BalancerMix struct {
 	Firewall float64 `yaml:"firewall"`
 }
 
-// Patterns of the traffic of LoadBalancers.
+// Patterns of the traffic of LoadBalancers, beside PatternRouted, which follows a route whose next hop is a load balancer.
 const (
 	// PatternBalanced goes to an IPv4 load balancer that rewrites the destination.
 	PatternBalanced Keyword = "balanced"
 	// PatternPassthrough goes to an IPv6 load balancer that does not.
 	PatternPassthrough Keyword = "passthrough"
+	// PatternPublic goes from the outside to a public load balancer: one of each kind above, if the outside has both pools.
+	PatternPublic Keyword = "public"
 )
+
+// HasPattern reports whether a traffic class has pattern.
+func (b *LoadBalancers) HasPattern(pattern Keyword) bool {
+	return slices.ContainsFunc(b.Traffic, func(class DrawnTrafficClass) bool { return class.Pattern == pattern })
+}
 
 func (v *validator) checkLoadBalancers(w *Workload) {
 	b := w.LoadBalancers
@@ -52,5 +61,6 @@ func (v *validator) checkLoadBalancers(w *Workload) {
 	if w.Outside != nil {
 		earlier = w.Outside.Traffic
 	}
-	v.checkDrawnTraffic(w, "load_balancers", b.Traffic, earlier, PatternBalanced, PatternPassthrough)
+	v.checkDrawnTraffic(w, "load_balancers", b.Traffic, earlier, PatternBalanced, PatternPassthrough, PatternRouted, PatternPublic)
+	v.require(w.Outside != nil || !b.HasPattern(PatternPublic), "load_balancers.traffic", PatternPublic, "needs the section outside")
 }
