@@ -14,14 +14,8 @@ import (
 	"fathom.example/fathom/internal/network/packet"
 )
 
-const (
-	// maxSequenceDistance is how far a segment may be from the expected number at the start and the end of a connection.
-	maxSequenceDistance = 1 << 20
-	// minPinAge is how long the pin of a flow stays although another backend answers, because that may be the answer to a
-	// packet from before the pin. If the backend has failed, the gateways ignore the pin anyway.
-	minPinAge   = time.Second
-	pinTimeUnit = 50 * time.Millisecond
-)
+// maxSequenceDistance is how far a segment may be from the expected number at the start and the end of a connection.
+const maxSequenceDistance = 1 << 20
 
 // Connection identifies a connection from the local port's side.
 type Connection struct{ key key }
@@ -79,16 +73,13 @@ func (t *Table) OwnsPacket(now time.Duration, connection Connection, info *packe
 	if tracked == nil || !connection.key.isTCP() || !info.HasTransportHeader() {
 		return tracked != nil
 	}
-	local, peer := tracked.ends[sideLocal], tracked.ends[sidePeer]
+	peer := tracked.ends[sidePeer]
 	var quoted packet.Info
 	isError := info.ParseQuote(data, &quoted)
 	switch {
 	case tracked.isClosed():
 		return !isError && peer&endHasSequence != 0 && areSequencesClose(info.TCPSequence, tracked.nextSequences[sidePeer])
 	case peer&endAcknowledged != 0 || !isError && info.TCPFlags&packet.TCPAck == 0:
-		return true
-	case local&(endAcknowledged|endHasSequence) == endAcknowledged:
-		// A record has no sequence numbers. A duplicate SYN clears both flags, but not the number.
 		return true
 	case isError:
 		return areSequencesClose(tcpipheader.TCP(data[info.PayloadOffset+quoted.TransportOffset:]).SequenceNumber(), tracked.nextSequences[sideLocal])
@@ -133,25 +124,50 @@ func (e *entry) getPin() (pin Pin) {
 	return pin
 }
 
-// isRivalAnswer reports whether an inbound packet of a pinned connection is from a second backend, which has received a SYN or
-// a first datagram that was repeated across a change. The guest has taken the first answer, so the pin must stay.
-func (e *entry) isRivalAnswer(now time.Duration, info *packet.Info, header *geneve.Header) bool {
-	switch {
-	case e.peerPortID == header.Source.PortID || e.getOpener() != sideLocal:
-		return false
-	case info.Protocol == packet.ProtocolTCP:
-		return isSYNACK(info) && e.ends[sidePeer]&endAcknowledged != 0 && e.ends[sideLocal]&endSynchronizing == 0 && !e.isClosed()
+// ReleasePin lets the next answer pin the flow of an outbound packet, if that is pinned to portID.
+func (t *Table) ReleasePin(now time.Duration, info *packet.Info, portID uint64) {
+	connection, isTracked := makeKey(info, sideLocal)
+	if tracked := t.findLive(now, connection); isTracked && tracked != nil && tracked.getPin().PinnedPortID == portID {
+		previous := tracked.state
+		tracked.flags &^= flagPeerForwards | flagPeerReplies
+		t.commitChange(now, connection, tracked, previous)
 	}
-	const answerFlags = geneve.FlagForwarded | geneve.FlagReply
-	return header.Flags&(answerFlags|geneve.FlagOpeningDenied) == answerFlags && uint16(now/pinTimeUnit)-e.pinnedAt <= uint16(minPinAge/pinTimeUnit)
 }
 
-func (e *entry) recordForwarding(now time.Duration, header *geneve.Header, previousPeerID uint64) {
+func isFromForwardingPort(header *geneve.Header) bool {
+	return header.Flags&geneve.FlagForwarded != 0 && header.Source.PortID != geneve.ExternalPortID
+}
+
+// mayBeRivalAnswer reports whether an inbound packet may be from a second backend, which has received a SYN or a datagram that
+// was sent before the first answer. Such a packet can be arbitrarily late, and must not set the pin.
+func (e *entry) mayBeRivalAnswer(info *packet.Info, header *geneve.Header) bool {
+	switch {
+	case e.peerPortID == header.Source.PortID || e.getOpener() != sideLocal || !isFromForwardingPort(header):
+		return false
+	case info.Protocol == packet.ProtocolTCP:
+		return isSYNACK(info) && e.ends[sideLocal]&endSynchronizing == 0
+	}
+	return e.flags&flagPeerForwards != 0 && header.Flags&(geneve.FlagReply|geneve.FlagOpeningDenied) == geneve.FlagReply
+}
+
+// recordRivalAnswer keeps the entry alive, because the sender may also be the new next hop of a route.
+func (e *entry) recordRivalAnswer(now time.Duration, info *packet.Info) {
+	if info.Protocol != packet.ProtocolTCP || e.peerPortID == 0 { // A rival has other sequence numbers than the pin.
+		e.recordPacket(now, info, sidePeer)
+	}
+}
+
+func (e *entry) recordForwarding(header *geneve.Header) {
 	e.flags &^= flagPeerForwards
-	if header.Flags&geneve.FlagForwarded != 0 && header.Source.PortID != geneve.ExternalPortID {
+	if isFromForwardingPort(header) {
 		e.flags |= flagPeerForwards
-		if e.peerPortID != previousPeerID {
-			e.pinnedAt = uint16(now / pinTimeUnit)
-		}
+	}
+}
+
+// discardUnconfirmedPin is for an imported entry. The former host may have received its SYN-ACK after the guest had left.
+func (e *entry) discardUnconfirmedPin(connection key) {
+	if connection.isTCP() && e.flags&flagPeerForwards != 0 && e.getOpener() == sideLocal && e.ends[sideLocal]&endAcknowledged == 0 {
+		e.flags &^= flagPeerForwards
+		e.peerPortID = 0
 	}
 }

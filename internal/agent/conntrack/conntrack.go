@@ -177,18 +177,20 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 		}
 		tracked = t.insert(now, connection, created)
 	}
-	if tracked.flags&flagPeerForwards != 0 && tracked.isRivalAnswer(now, info, header) {
-		return
-	}
 	previous := tracked.state
 	if !isInitialSYN(info) {
 		tracked.applyClaim(claim, func() bool { return t.hasObservedSilence(now, tracked) })
+	}
+	if tracked.mayBeRivalAnswer(info, header) {
+		tracked.recordRivalAnswer(now, info)
+		t.commitChange(now, connection, tracked, previous)
+		return
 	}
 	// An opener's port changes only with a packet that the rules permitted as that port's own.
 	if tracked.getOpener() == sideLocal || !claim.isReply || claim.isOpeningDenied {
 		tracked.peerPortID = header.Source.PortID
 	}
-	if tracked.peerPortID != previous.peerPortID || info.TCPFlags&packet.TCPSyn != 0 {
+	if tracked.peerPortID != previous.peerPortID || info.TCPFlags&packet.TCPSyn != 0 || tracked.version == 0 {
 		tracked.version = header.Version
 	}
 	tracked.otherRouterID = 0
@@ -196,7 +198,8 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 		tracked.otherRouterID = header.OpenerPortID
 	}
 	tracked.recordPacket(now, info, sidePeer)
-	tracked.recordForwarding(now, header, previous.peerPortID)
+	tracked.recordForwarding(header)
+	tracked.isBalanced = header.Balancing != 0
 	t.commitChange(now, connection, tracked, previous)
 }
 

@@ -60,8 +60,6 @@ type state struct {
 	// isYieldPending is true until the local port sends with flagYielded. Until then records omit the change of opener,
 	// because the guest may have been sending to another host.
 	isYieldPending bool
-	// pinnedAt is the time at which peerPortID became the pin, in pinTimeUnit. It wraps around, and is not saved.
-	pinnedAt uint16
 }
 
 type entry struct {
@@ -82,7 +80,9 @@ type entry struct {
 	hasSeenSYN bool
 	// isTransferred is true from Table.MarkTransferred until the next packet.
 	isTransferred bool
-	portAlias     PortAlias
+	// isBalanced is true if the local port is a backend of the connection. Only a record of format version 4 keeps it.
+	isBalanced bool
+	portAlias  PortAlias
 	// natPort is the source port that the connection has on the outside, or 0.
 	natPort uint16
 	// nextSequences holds the TCP sequence number after the last one that each side has sent.

@@ -19,6 +19,7 @@ const RecordLength = 52
 //	48  idle time in milliseconds (4)
 //
 // An entry with a NAT port has format version 3, and that port in the first two bytes of its IPv4-mapped local address.
+// A backend's half-open TCP connection has format version 4, and the high 15 bits of its sequence number above the idle time.
 // The high half of byte 0 is the PortAlias, which only a backend has.
 // Format version 1 has other flags in byte 1, zero in byte 2, and the remaining lifetime instead of the idle time.
 type Record [RecordLength]byte
@@ -27,6 +28,9 @@ const (
 	recordVersion1 = 1
 	recordVersion2 = 2
 	recordVersion3 = 3
+	recordVersion4 = 4
+	// version4IdleMask exceeds transientTCPTimeout, and is below maxSequenceDistance.
+	version4IdleMask = 1<<17 - 1
 
 	version1Replied = 1 << 1
 	version1Closing = 1 << 2
@@ -45,7 +49,12 @@ func encodeRecord(now time.Duration, connection key, tracked *entry) (record Rec
 	binary.BigEndian.PutUint16(record[36:], connection.localPort)
 	binary.BigEndian.PutUint16(record[38:], connection.remotePort)
 	binary.BigEndian.PutUint64(record[40:], tracked.peerPortID)
-	binary.BigEndian.PutUint32(record[48:], uint32((now - tracked.activeAt).Milliseconds()))
+	idleField := uint32((now - tracked.activeAt).Milliseconds())
+	if tracked.isBalanced && connection.isTCP() && tracked.ends[sidePeer]&endAcknowledged == 0 && tracked.natPort == 0 {
+		record[0] = recordVersion4
+		idleField = min(idleField, version4IdleMask) | tracked.nextSequences[sideLocal]&^version4IdleMask
+	}
+	binary.BigEndian.PutUint32(record[48:], idleField)
 	if tracked.natPort != 0 {
 		record[0] = recordVersion3
 		binary.BigEndian.PutUint16(record[4:], tracked.natPort)
@@ -78,7 +87,12 @@ func (record *Record) decode(encodedAt time.Duration) (connection key, decoded e
 		decoded.flags = entryFlags(record[1])
 		decoded.ends[sideLocal] = endFlags(record[2]) & savedEndFlags
 		decoded.ends[sidePeer] = endFlags(record[2] >> 4)
-		decoded.activeAt -= time.Duration(binary.BigEndian.Uint32(record[48:])) * time.Millisecond
+		idleField := binary.BigEndian.Uint32(record[48:])
+		if record.getVersion() == recordVersion4 {
+			decoded.isBalanced, decoded.nextSequences[sideLocal] = true, idleField&^version4IdleMask
+			idleField &= version4IdleMask
+		}
+		decoded.activeAt -= time.Duration(idleField) * time.Millisecond
 	}
 	decoded.localSentAt = decoded.activeAt
 	decoded.peerSentAt = decoded.activeAt
@@ -122,14 +136,15 @@ func (t *Table) ImportRecords(now time.Duration, records []byte) error {
 		return fmt.Errorf("connection records have %d bytes: expected a multiple of %d", len(records), RecordLength)
 	}
 	for record := range slices.Chunk(records, RecordLength) {
-		if version := (*Record)(record).getVersion(); version < recordVersion1 || version > recordVersion3 {
-			return fmt.Errorf("connection record has format version %d: expected at most %d", version, recordVersion3)
+		if version := (*Record)(record).getVersion(); version < recordVersion1 || version > recordVersion4 {
+			return fmt.Errorf("connection record has format version %d: expected at most %d", version, recordVersion4)
 		}
 	}
 	t.hasImported = true
 	for record := range slices.Chunk(records, RecordLength) {
 		connection, imported := (*Record)(record).decode(now)
 		if !imported.hasExpired(now, connection) {
+			imported.discardUnconfirmedPin(connection)
 			merged := t.mergeEntry(now, connection, imported)
 			if merged.natPort != 0 && t.isHandoffLate(now) {
 				merged.natPort = t.selectLateNATPort(now, connection, merged.natPort, imported.activeAt)
@@ -166,7 +181,14 @@ func (t *Table) mergeEntry(now time.Duration, connection key, imported entry) en
 			merged.ends[index] |= (existing.ends[index] | imported.ends[index]) & progressFlags
 		}
 		merged.flags |= existing.flags & (flagReset | flagValidReset)
+		if existing.ends[sidePeer]&endAcknowledged != 0 { // The SYN has had its answer.
+			merged.ends[sideLocal] &^= endSynchronizing
+		}
+		if merged.peerPortID == 0 && imported.flags&flagPeerForwards != 0 {
+			merged.peerPortID, merged.flags = imported.peerPortID, merged.flags|flagPeerForwards
+		}
 	}
+	merged.nextSequences[sideLocal] = cmp.Or(existing.nextSequences[sideLocal], imported.nextSequences[sideLocal])
 	// The peer knows the connection by its earlier NAT port.
 	merged.natPort = cmp.Or(imported.natPort, existing.natPort)
 	merged.portAlias = imported.portAlias // The guest knows it by its earlier alias.

@@ -176,13 +176,15 @@ func (r *receiver) receiveBalanced(
 }
 
 // refuseForMissingPort refuses a balanced packet for a binding that the host has not learned, or returns false to hold it. A
-// moved backend may have the connection of any packet but a SYN, so those wait once.
+// moved backend may have the connection of any packet but a SYN or one of a guest's unanswered flow, so those wait once.
 func (r *receiver) refuseForMissingPort(now Time, gateway netip.AddrPort, header *geneve.Header, payload []byte, output Output) bool {
 	var info packet.Info
 	if header.Balancing&(geneve.Pinned|geneve.Final) != 0 || info.Parse(payload) != nil {
 		return false
 	}
-	mayBeOwned := header.Destination.Generation > 1 && info.TCPFlags&packet.TCPSyn == 0
+	isNewFlow := info.Protocol != packet.ProtocolTCP && !header.IsAnswered() && header.OpenerPortID == 0 &&
+		header.Source.PortID != geneve.ExternalPortID
+	mayBeOwned := header.Destination.Generation > 1 && info.TCPFlags&packet.TCPSyn == 0 && !isNewFlow
 	if mayBeOwned && header.Flags&geneve.FlagHeld == 0 || !r.returns.takeQuota(now, header.TenantID) {
 		return false
 	}
@@ -190,6 +192,14 @@ func (r *receiver) refuseForMissingPort(now Time, gateway netip.AddrPort, header
 	r.sendDatagram(gateway, header, payload, output)
 	r.counters.events[counterBackendRefusals]++
 	return true
+}
+
+// receivePinRelease handles a geneve.ControlPinRelease.
+func (c *connectionTracker) receivePinRelease(now Time, header *geneve.Header, body []byte) {
+	var info packet.Info
+	if p := c.findDestination(header); p != nil && info.Parse(body) == nil {
+		c.getConnections(now, p).ReleasePin(now, &info, header.OpenerPortID)
+	}
 }
 
 // admitsDirectPacket reports whether p takes a packet that its direct rule permits. The rule knows neither the services of a

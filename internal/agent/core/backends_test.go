@@ -190,14 +190,29 @@ func TestSegmentCausesNoResetWhileItsEntryMayBeInTransit(t *testing.T) {
 	require.Zero(t, sent[0].header.Flags&geneve.FlagHeld)
 }
 
-func TestDuplicateSYNLeavesAHalfOpenConnectionWithItsBackend(t *testing.T) {
+func TestDuplicateSYNAndCrashLeaveAHalfOpenConnectionWithItsBackend(t *testing.T) {
+	for _, isCrashing := range []bool{false, true} {
+		verifyHalfOpenConnection(t, isCrashing)
+	}
+}
+
+func verifyHalfOpenConnection(t *testing.T, isCrashing bool) {
+	const sequenceByte = 0x90 // The high byte of the backend's sequence number.
 	h := newBackendHost(t)
 	h.receive(buildBalancedHeader(server, 11, 0), buildSegment(clientSocket, balancerSocket, packet.TCPSyn))
-	h.send(server, buildSegment(serverSocket, clientSocket, packet.TCPSyn|packet.TCPAck))
+	answer := buildSegment(serverSocket, clientSocket, packet.TCPSyn|packet.TCPAck)
+	answer[packet.IPv4HeaderLength+4] = sequenceByte
+	h.send(server, answer)
 	h.receive(buildBalancedHeader(server, 11, 0), buildSegment(clientSocket, balancerSocket, packet.TCPSyn))
 	h.takeDatagrams()
 	h.takeDeliveries()
+	if isCrashing {
+		h.save()
+		h.restart()
+		h.SetAttached(h.now, server.ID, true, h)
+	}
 	acknowledgement := buildSegment(clientSocket, balancerSocket, packet.TCPAck)
+	acknowledgement[packet.IPv4HeaderLength+8] = sequenceByte
 	ofAnotherBackend := slices.Clone(acknowledgement)
 	ofAnotherBackend[packet.IPv4HeaderLength+8] = 0x40 // The high byte of the acknowledgement number.
 	h.receive(buildBalancedHeader(server, 11, 0), ofAnotherBackend)
@@ -253,20 +268,44 @@ func TestClientPinsAConnectionToItsFirstAnswer(t *testing.T) {
 	}
 }
 
-func TestFlowTakesTheNextBackendThatAnswersUnlessItsPinIsNew(t *testing.T) {
+func TestFlowFollowsAnotherAnswerOnlyAfterAGatewayHasReleasedItsPin(t *testing.T) {
 	h := newHost(t, clientHostAddress, client)
 	request := packet.AppendUDP(nil, clientSocket, balancerSocket, nil)
 	h.send(client, request)
-	for _, step := range []struct {
-		delay                 time.Duration
-		backendID, expectedID uint64
-	}{{0, 7, 7}, {900 * time.Millisecond, 8, 7}, {time.Second, 7, 7}, {0, 8, 8}, {0, 7, 8}} {
-		h.advance(step.delay)
+	for _, step := range []struct{ releasedID, backendID, expectedID uint64 }{{0, 7, 7}, {0, 8, 7}, {9, 8, 7}, {7, 8, 8}, {7, 7, 8}} {
+		h.advance(3 * time.Second)
 		h.takeDatagrams()
+		if step.releasedID != 0 {
+			h.receive(geneve.Header{
+				Control: geneve.ControlPinRelease, TenantID: tenantID, Destination: buildAnswerHeader(0, 0).Destination, OpenerPortID: step.releasedID,
+			}, request)
+		}
 		h.receive(buildAnswerHeader(step.backendID, startVersion), packet.AppendUDP(nil, balancerSocket, clientSocket, nil))
 		h.send(client, request)
-		require.Equal(t, step.expectedID, exchange(h)[0].header.GetPinnedPortID())
+		require.Equal(t, step.expectedID, exchange(h)[0].header.GetPinnedPortID(), "%+v", step)
 	}
+}
+
+// After a move, the host cannot tell whether the guest has had an earlier answer.
+func TestSYNACKOfAnUnseenSYNSetsNoPin(t *testing.T) {
+	h := newHost(t, clientHostAddress, client)
+	h.receiveAnswerOfBackend(8, startVersion)
+	h.send(client, buildSegment(clientSocket, balancerSocket, packet.TCPAck))
+	require.Zero(t, exchange(h)[0].header.GetPinnedPortID())
+}
+
+func TestHostWithoutThePortRefusesOnlyTheFlowsThatAreNew(t *testing.T) {
+	h, moved := newHost(t, serverHostAddress), server
+	moved.Generation++
+	datagram, header := packet.AppendUDP(nil, clientSocket, balancerSocket, nil), buildBalancedHeader(moved, 11, 0)
+	header.Service.Protocol = packet.ProtocolUDP
+	h.receive(header, datagram)
+	header.OpenerService = geneve.Service{Protocol: packet.ProtocolUDP, Port: clientSocket.Port()}
+	h.receive(header, datagram)
+	h.requireRefusal(1)
+	header.Source = geneve.Binding{PortID: geneve.ExternalPortID}
+	h.receive(header, datagram)
+	require.Equal(t, uint64(2), h.getCounter("held_packets"), "the answered flow, and the one from the outside")
 }
 
 func TestOnlyConnectionsThatArePinnedToItsBackendUseADirectRule(t *testing.T) {

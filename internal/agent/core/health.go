@@ -205,7 +205,7 @@ func (h *hostTables) answerHealthQuery(now Time, source netip.AddrPort, header g
 		h.dropOnHost(now, header.TenantID, packet.DropMalformed)
 		return
 	}
-	status := backendhealth.Status{Reason: backendhealth.Starting} // The binding may be on its way.
+	status := backendhealth.Status{Reason: backendhealth.PortMissing}
 	if p := h.findDestination(&header); p != nil {
 		status = p.getBackendStatus(now, header.OpenerPortID)
 	}

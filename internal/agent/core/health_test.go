@@ -146,7 +146,7 @@ func TestHealthAnswerReturnsThroughTheRelayAndHidesOtherTenants(t *testing.T) {
 	h := newProbedHost(t, backendhealth.Passed)
 	h.advance(0)
 	answer, reason := h.queryHealth(geneve.Header{TenantID: otherTenantID, HopCount: 1, Version: 7}, gateways[1])
-	require.Equal(t, backendhealth.Starting, reason)
+	require.Equal(t, backendhealth.PortMissing, reason)
 	relayAddress, _ := geneve.CutRelayAddress(answer.getPayload())
 	require.Equal(t, []any{gateways[0], gateways[1], uint8(0), uint64(7)}, []any{answer.destination, relayAddress, answer.header.HopCount, answer.header.Version})
 }

@@ -152,6 +152,8 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 		r.resolver.receiveNameAnswer(now, source, &header, payload, output)
 	case geneve.ControlHealthQuery:
 		r.answerHealthQuery(now, source, header, payload, output)
+	case geneve.ControlPinRelease:
+		r.tracker.receivePinRelease(now, &header, payload)
 	case controlConnectionsReceived:
 		r.tracker.handoffs.receiveAcknowledgement(now, &header, controlLink{r.hostTables, output})
 	default:

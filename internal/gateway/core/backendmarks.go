@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/network/backendhealth"
@@ -26,7 +25,8 @@ const (
 	watchInterval = 200 * time.Millisecond
 	// queryPeriodRounds is the period of the queries for a backend whose health is known.
 	queryPeriodRounds = 5
-	// silentRounds unanswered queries mark a backend, just before a client repeats the SYN that started the watch.
+	// silentRounds unanswered queries mark a backend, just before a client repeats a SYN that waits for it. So do as many
+	// rounds in which the backend's host lacks the port.
 	silentRounds = 4
 	// idleRounds without a packet end a watch.
 	idleRounds = int(10 * time.Minute / watchInterval)
@@ -45,6 +45,8 @@ type watchedBackend struct {
 	// waitRounds is the number of rounds until the next query.
 	waitRounds      int
 	unansweredCount int
+	// missingCount is the number of consecutive answers with backendhealth.PortMissing.
+	missingCount int
 	// minToken is the lowest token of an answer that is not outdated.
 	minToken uint64
 }
@@ -55,12 +57,19 @@ type balancerWatch struct {
 	wasUsed              atomic.Bool
 	// marks has the backends that are not available, and is nil if there are none. The map is immutable.
 	marks atomic.Pointer[map[geneve.Binding]policy.BackendHealth]
+	// verified has the backends whose status is known, in the order of the port IDs. The slice is immutable.
+	verified atomic.Pointer[[]geneve.Binding]
+	// roundAt is the time of the last round in Unix nanoseconds.
+	roundAt atomic.Int64
 
 	// The remaining fields are guarded by backendMarks.mutex.
 	// backends is in the order of the port IDs.
 	backends  []watchedBackend
 	dueAt     time.Time
 	idleCount int
+	waiting   []waitingPackets
+	// isWoken is true while the watch is in backendMarks.woken.
+	isWoken bool
 }
 
 // backendMarks is safe for concurrent use. Its mutex is acquired after the state lock.
@@ -71,19 +80,29 @@ type backendMarks struct {
 	backendCount atomic.Int64
 	// dueAt is the due time of the first watch in Unix nanoseconds, 1 if it is due at once, or 0 without a watch.
 	dueAt atomic.Int64
+	// hasWoken is true if woken is not empty.
+	hasWoken atomic.Bool
 
 	mutex sync.Mutex
 	// added has the watches before their first round, and queue the others in the order of dueAt.
 	added, queue []*balancerWatch
-	lastToken    uint64
+	// woken has the watches whose waiting packets may need a query, or may be released.
+	woken         []*balancerWatch
+	waitingMemory queueMemory
+	lastToken     uint64
 }
 
 // GetBackendHealth returns the mark of a backend, and keeps its load balancer watched. The caller must call Poll soon.
 func (m *backendMarks) GetBackendHealth(balancerID uint64, backend model.Port) policy.BackendHealth {
 	if watch := m.useWatch(backend.TenantID(), balancerID); watch != nil {
-		if marks := watch.marks.Load(); marks != nil {
-			return (*marks)[geneve.Binding{PortID: backend.ID(), Generation: uint64(backend.Generation())}]
-		}
+		return watch.getMark(geneve.Binding{PortID: backend.ID(), Generation: uint64(backend.Generation())})
+	}
+	return policy.BackendAvailable
+}
+
+func (w *balancerWatch) getMark(binding geneve.Binding) policy.BackendHealth {
+	if marks := w.marks.Load(); marks != nil {
+		return (*marks)[binding]
 	}
 	return policy.BackendAvailable
 }
@@ -139,6 +158,8 @@ func (b *watchedBackend) getMark() policy.BackendHealth {
 	switch {
 	case b.status.Reason == backendhealth.HostSilent:
 		return policy.BackendSilent
+	case b.status.Reason == backendhealth.PortMissing && b.missingCount > silentRounds:
+		return policy.BackendMissing
 	case b.status.Reason == backendhealth.Detached:
 		return policy.BackendDetached
 	case b.status.GetState() == backendhealth.StateUnhealthy:
@@ -149,9 +170,14 @@ func (b *watchedBackend) getMark() policy.BackendHealth {
 
 func (w *balancerWatch) publishMarks() {
 	marks := map[geneve.Binding]policy.BackendHealth{}
+	verified := make([]geneve.Binding, 0, len(w.backends))
 	for index := range w.backends {
-		if backend := &w.backends[index]; backend.getMark() != policy.BackendAvailable {
+		backend := &w.backends[index]
+		if backend.getMark() != policy.BackendAvailable {
 			marks[backend.binding] = backend.getMark()
+		}
+		if backend.status.Reason != backendhealth.NotQueried {
+			verified = append(verified, backend.binding)
 		}
 	}
 	if len(marks) == 0 {
@@ -159,6 +185,7 @@ func (w *balancerWatch) publishMarks() {
 	} else {
 		w.marks.Store(&marks)
 	}
+	w.verified.Store(&verified)
 }
 
 // readBackends replaces w.backends by those in state, and keeps what is known about unchanged ones. It returns false if the
@@ -208,6 +235,17 @@ func locateBackend(state *model.State, tenant *model.Tenant, balancer *model.Bal
 
 // pollBackends runs the rounds that are due, and returns when the next is, or the zero time.
 func (f *Forwarder) pollBackends(now time.Time) time.Time {
+	dueAt := f.runDueRounds(now)
+	if f.gateway.backendMarks.hasWoken.Load() {
+		f.serveWaitingPackets(now)
+		if f.gateway.backendMarks.hasWoken.Load() || f.gateway.backendMarks.dueAt.Load() == 1 {
+			return now // A released packet waits for another backend.
+		}
+	}
+	return dueAt
+}
+
+func (f *Forwarder) runDueRounds(now time.Time) time.Time {
 	m := &f.gateway.backendMarks
 	if dueAt := m.dueAt.Load(); dueAt == 0 {
 		return time.Time{}
@@ -252,20 +290,22 @@ func (f *Forwarder) runWatchRound(now time.Time, watch *balancerWatch) int {
 	f.gateway.config.StateReadLock.Lock()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	previousCount, exists := len(watch.backends), false
-	f.gateway.failures.Run(containment.StagePacket, watch.tenantID, func() { exists = watch.readBackends(f.gateway.config.State) })
+	exists := f.readBackends(watch)
 	f.gateway.config.StateReadLock.Unlock()
+	m.wakeWatch(watch)
 	if watch.idleCount++; watch.wasUsed.Swap(false) {
 		watch.idleCount = 0
 	}
 	if !exists || watch.idleCount > idleRounds {
 		m.watches.Delete(watch.balancerID)
-		m.backendCount.Add(-1 - int64(previousCount))
+		m.backendCount.Add(-1 - int64(len(watch.backends)))
 		return 0
 	}
-	m.backendCount.Add(int64(len(watch.backends) - previousCount))
-	m.lastToken = max(m.lastToken+1, uint64(now.UnixMicro())) // It exceeds those of an earlier process.
-	hasNewMark := false
+	if watch.isOutdated(now) {
+		watch.discardAnswers()
+	}
+	watch.roundAt.Store(now.UnixNano())
+	token, hasNewMark := m.makeToken(now), false
 	for index := range watch.backends {
 		backend := &watch.backends[index]
 		if backend.waitRounds--; backend.waitRounds > 0 || !backend.host.IsValid() || f.ring == nil {
@@ -275,7 +315,7 @@ func (f *Forwarder) runWatchRound(now time.Time, watch *balancerWatch) int {
 			hasNewMark = hasNewMark || backend.status.Reason != backendhealth.HostSilent
 			backend.status, backend.waitRounds = backendhealth.Status{Reason: backendhealth.HostSilent}, queryPeriodRounds
 		}
-		f.queryBackend(watch, backend, m.lastToken)
+		f.queryBackend(watch, backend, token)
 	}
 	if hasNewMark {
 		watch.publishMarks()
@@ -284,6 +324,22 @@ func (f *Forwarder) runWatchRound(now time.Time, watch *balancerWatch) int {
 	m.queue = append(m.queue, watch)
 	m.dueAt.CompareAndSwap(0, 1)
 	return len(watch.backends)
+}
+
+// discardAnswers makes the unmarked backends unverified. A mark stays until an answer contradicts it.
+func (w *balancerWatch) discardAnswers() {
+	for index := range w.backends {
+		if backend := &w.backends[index]; backend.status.Reason != backendhealth.NotQueried && backend.getMark() == policy.BackendAvailable {
+			*backend = watchedBackend{binding: backend.binding, host: backend.host}
+		}
+	}
+	w.publishMarks()
+}
+
+// makeToken returns a token that exceeds all earlier ones, also those of an earlier process.
+func (m *backendMarks) makeToken(now time.Time) uint64 {
+	m.lastToken = max(m.lastToken+1, uint64(now.UnixMicro()))
+	return m.lastToken
 }
 
 // queryBackend asks the backend's host. A repeated query takes another subpath, and also goes through a peer.
@@ -329,13 +385,17 @@ func (m *backendMarks) recordAnswer(header *geneve.Header, status backendhealth.
 	if backend == nil || backend.binding != header.Destination || backend.minToken == 0 || header.Version < backend.minToken {
 		return
 	}
-	previousMark := backend.getMark()
+	previousMark, wasVerified := backend.getMark(), backend.status.Reason != backendhealth.NotQueried
 	backend.status, backend.minToken, backend.unansweredCount, backend.waitRounds = status, header.Version+1, 0, queryPeriodRounds
-	if status.Reason == backendhealth.Starting {
+	if backend.missingCount++; status.Reason != backendhealth.PortMissing {
+		backend.missingCount = 0
+	}
+	if status.Reason == backendhealth.Starting || status.Reason == backendhealth.PortMissing {
 		backend.waitRounds = 0
 	}
-	if backend.getMark() != previousMark {
+	if backend.getMark() != previousMark || !wasVerified {
 		watch.publishMarks()
+		m.wakeWatch(watch)
 	}
 }
 

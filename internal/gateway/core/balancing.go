@@ -34,14 +34,12 @@ func (j *job) sharesBalancedVerdict(previous *job) bool {
 // computeBalancedVerdict completes computeVerdict for a path that needs a backend.
 func (g *Gateway) computeBalancedVerdict(state *model.State, tenant *model.Tenant, current *job, path *policy.Path) verdict {
 	selector := current.readSelectorAt(tenant.Version())
-	balancing := path.SelectBackend(&selector, state.Registry, &g.backendMarks)
-	if pinVersion := current.header.GetPinVersion(); balancing&geneve.Pinned == 0 && tenant.Version() < pinVersion {
-		// Another gateway may have opened the connection on a new backend. Any other backend would reset it.
-		current.request.version = pinVersion
-		return verdict{isStateTooOld: true, balancing: geneve.Balanced}
-	}
-	decision, flags := path.JudgeConnection(current.request.traffic, &current.request.quoted)
-	return makeBackendVerdict(state, tenant, path, balancing, decision, flags)
+	return judgeAttempts(state, tenant, current, &selector, func() (policy.Path, geneve.Balancing, policy.Decision, geneve.Flags) {
+		selected := *path
+		balancing := selected.SelectBackend(&selector, state.Registry, &g.backendMarks)
+		decision, flags := selected.JudgeConnection(current.request.traffic, &current.request.quoted)
+		return selected, balancing, decision, flags
+	})
 }
 
 // computeInboundBalancedVerdict completes computeInboundVerdict for an address that no port has.
@@ -56,9 +54,39 @@ func (g *Gateway) computeInboundBalancedVerdict(state *model.State, tenant *mode
 		return verdict{dropReason: reason}
 	}
 	selector := current.readSelectorAt(tenant.Version())
-	path, balancing := policy.ResolveInboundBalancer(tenant, r.destinationAddress, peer, &selector, state.Registry, &g.backendMarks)
-	decision, flags := path.JudgeInbound(&mapping, r.traffic, &r.quoted)
-	return makeBackendVerdict(state, tenant, &path, balancing, decision, flags)
+	return judgeAttempts(state, tenant, current, &selector, func() (policy.Path, geneve.Balancing, policy.Decision, geneve.Flags) {
+		path, balancing := policy.ResolveInboundBalancer(tenant, r.destinationAddress, peer, &selector, state.Registry, &g.backendMarks)
+		decision, flags := path.JudgeInbound(&mapping, r.traffic, &r.quoted)
+		return path, balancing, decision, flags
+	})
+}
+
+// judgeAttempts returns the verdict of the attempt of selector, which judgeAttempt selects and judges. Any packet but an opening skips
+// the backends whose rules deny it, because a later one may have its connection.
+func judgeAttempts(
+	state *model.State, tenant *model.Tenant, current *job, selector *policy.Selector,
+	judgeAttempt func() (policy.Path, geneve.Balancing, policy.Decision, geneve.Flags),
+) verdict {
+	for skippedCount := 0; ; skippedCount++ {
+		path, balancing, decision, flags := judgeAttempt()
+		pinVersion := current.header.GetPinVersion()
+		if balancing&geneve.Pinned == 0 && tenant.Version() < pinVersion {
+			// Another gateway may have opened the connection on a new backend. Any other backend would reset it.
+			current.request.version = pinVersion
+			return verdict{isStateTooOld: true, balancing: geneve.Balanced}
+		}
+		result := makeBackendVerdict(state, tenant, &path, balancing, decision, flags)
+		result.needsLiveBackend = !selector.IsSegment() || balancing&geneve.Pinned == 0
+		result.needsCurrentState = selector.IsSegment() && balancing&(geneve.Final|geneve.Pinned) == geneve.Final && pinVersion == 0
+		if result.dropReason != packet.DropFirewall || selector.IsOpening || balancing&(geneve.Final|geneve.Pinned) != 0 ||
+			skippedCount == geneve.FinalAttempt {
+			if skippedCount > 0 {
+				result.flags |= geneve.FlagHeld // A skipped backend may have the connection, so the final attempt must not reset it.
+			}
+			return result
+		}
+		selector.Attempt, selector.RefusingPortID = balancing.GetAttempt()+1, path.Destination.ID()
+	}
 }
 
 func makeBackendVerdict(
@@ -85,6 +113,11 @@ func (f *Forwarder) recordAttempt(current *job) {
 		f.Counters.FinalAttempts.Add(1)
 	}
 	refusingPortID := header.GetRefusingPortID()
+	if pinnedPortID := header.GetPinnedPortID(); pinnedPortID != 0 && balancing&geneve.Pinned == 0 {
+		f.releasePin(current, pinnedPortID)
+	} else if refusingPortID != 0 && header.Balancing.GetAttempt() == 1 {
+		f.releasePin(current, refusingPortID)
+	}
 	if refusingPortID == 0 {
 		return
 	}
@@ -97,5 +130,31 @@ func (f *Forwarder) recordAttempt(current *job) {
 		if !header.AddHop() || header.HopCount == geneve.MaxHopCount {
 			current.verdict.balancing |= geneve.Final
 		}
+	}
+}
+
+// releasePin tells the client's host that a packet of its flow does not go to the backend portID, to which it may be pinned. Only
+// then does the host follow another backend's answer, which it could not tell from a late one.
+func (f *Forwarder) releasePin(current *job, portID uint64) {
+	header, payload := &current.header, current.datagram[geneve.HeaderLength:]
+	var info packet.Info
+	if header.Service.Protocol == packet.ProtocolTCP || !header.IsAnswered() || header.Source.PortID == geneve.ExternalPortID ||
+		info.Parse(payload) != nil || !info.HasTransportHeader() || info.IsICMPError() {
+		return
+	}
+	var host model.Host
+	f.gateway.readState(func(state *model.State) {
+		if tenant := state.GetTenant(header.TenantID); tenant != nil {
+			if client, exists := tenant.Port(header.Source.PortID); exists {
+				host, _ = state.Registry.Host(client.HostID())
+			}
+		}
+	})
+	if host.UnderlayAddress.IsValid() {
+		release := geneve.Header{
+			Control: geneve.ControlPinRelease, TenantID: header.TenantID, Destination: header.Source, OpenerPortID: portID,
+			SubpathIndex: header.SubpathIndex,
+		}
+		f.sendControl(&release, host.UnderlayAddress, payload)
 	}
 }

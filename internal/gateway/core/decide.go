@@ -30,7 +30,11 @@ type verdict struct {
 	isStateTooOld    bool
 	isRouted         bool
 	needsTranslation bool
-	outbound         outboundAction
+	// needsLiveBackend is true if a mark of the selected backend would move the packet to another.
+	needsLiveBackend bool
+	// needsCurrentState is true if the packet will cause a reset, although a backend that the state lacks may have its connection.
+	needsCurrentState bool
+	outbound          outboundAction
 	// balancing is not 0, even in a drop, if the verdict depends on the packet's policy.Selector.
 	balancing   geneve.Balancing
 	flags       geneve.Flags

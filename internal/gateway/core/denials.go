@@ -21,7 +21,7 @@ const (
 )
 
 // denialQueue keeps the packets from the outside that the state denies, until the state is known to have every change that
-// was committed before they arrived. They are then decided a last time.
+// was committed before they arrived. They are then decided a last time. So are the segments that no known backend takes.
 //
 // Such a packet has no version that could show that the gateway is behind. The age of the state cannot show it either,
 // because a short stall looks like the gap between two heartbeats. So every denied packet waits, and no permitted one does.
@@ -61,6 +61,20 @@ func (f *Forwarder) deferDenial(now time.Time, quotaKey uint64, sender netip.Add
 	queued := d.memory.push(&d.queue, sender, datagram)
 	queued.quotaKey, queued.expiresAt = quotaKey, now.Add(HoldTimeout)
 	d.byteCounts[quotaKey] += len(datagram) + queuedPacketBytes
+	return true
+}
+
+// deferReset returns true if it has queued or dropped the segment of current, because the state may lack its backend.
+func (f *Forwarder) deferReset(now time.Time, current *job) bool {
+	readStaleness, tenantID := f.gateway.config.ReadStaleness, current.header.TenantID
+	switch {
+	case readStaleness == nil, f.denials.isReleasing && readStaleness() < HoldTimeout:
+		return false
+	case f.denials.isReleasing:
+		f.drops.add(tenantID, packet.DropHoldTimeout)
+	case !f.deferDenial(now, tenantID, current.sender, current.datagram):
+		f.drops.add(tenantID, packet.DropHoldOverflow)
+	}
 	return true
 }
 

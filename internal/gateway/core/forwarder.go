@@ -334,6 +334,9 @@ func (f *Forwarder) sendBatch(now time.Time) {
 			case !current.verdict.nextHop.IsValid():
 				f.Counters.Held.Add(1)
 				continue
+			case current.verdict.needsLiveBackend && f.holdForBackend(now, current),
+				current.verdict.needsCurrentState && f.deferReset(now, current):
+				continue
 			case !header.AddHop():
 				reason = packet.DropHopLimit
 			case current.verdict.isStateTooOld:

@@ -103,8 +103,10 @@ func (g *Gateway) SetPeers(peers []netip.AddrPort, currentPeers ...netip.AddrPor
 // If it returns true, the caller should call Poll on some Forwarder.
 func (g *Gateway) NotifyStateChange() bool { return g.hold.requestScan() }
 
-// GetHeldCount returns the number of packets that wait for a newer version.
-func (g *Gateway) GetHeldCount() int { return g.hold.getPacketCount() }
+// GetHeldCount returns the number of packets that wait for a newer version, or for the answer of a backend's host.
+func (g *Gateway) GetHeldCount() int {
+	return g.hold.getPacketCount() + g.backendMarks.getWaitingCount()
+}
 
 // getDeletedTenantVersion returns the version that a deleted tenant counts as. A packet with a later one may be from a restore
 // that brings the tenant back: that raises its version to the new epoch, a Unix time in microseconds.

@@ -43,6 +43,10 @@ type balancerWorkload struct {
 // RunBalancers is Run for a history whose packets go through load balancers.
 func RunBalancers(seed uint64, trace io.Writer) (Statistics, error) {
 	return runHistory(seed, trace, func(s *simulation) {
+		for _, g := range s.gateways {
+			g.knowsStaleness = true
+			g.startCore()
+		}
 		w := &balancerWorkload{
 			outsideWorkload: startOutside(s), judge: &balancerOracle{simulation: s},
 			sockets: map[socketKey]*balancedConnection{}, nextClientPort: clientPort,

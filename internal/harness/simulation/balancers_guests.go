@@ -29,8 +29,6 @@ type balancedConnection struct {
 	// when that port received the request.
 	backendID, answeredVersion uint64
 	answeredAt                 time.Duration
-	// isRivalLate is true if another backend has answered a second after the first.
-	isRivalLate bool
 	// lastReply is the latest data segment of that backend, or nil.
 	lastReply *balancedPacket
 	// receiverIDs are the ports that have received a request that was sent before the first answer.
@@ -285,9 +283,6 @@ func (w *balancerWorkload) receiveReply(reply *balancedPacket, info *packet.Info
 	case c.backendID == 0 && info.HasTransportHeader():
 		c.backendID, c.answeredVersion, c.answeredAt = reply.sender.portID, reply.acceptedVersion, w.now
 		w.statistics["balanced_connections"]++
-	}
-	if c.backendID != 0 && reply.sender.portID != c.backendID && w.now-c.answeredAt >= time.Second {
-		c.isRivalLate = true
 	}
 	if reply.tcpFlags == packet.TCPAck && reply.sender.portID == c.backendID {
 		c.lastReply = reply

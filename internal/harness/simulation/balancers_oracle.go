@@ -152,10 +152,12 @@ func (o *balancerOracle) verifyBackend(p *balancedPacket, receiver *vm, versions
 		c.receiverIDs = append(c.receiverIDs, receiver.portID)
 	}
 	// Without another backend, or while a gateway does not hear the others, the load balancer fails open.
-	if p.tcpFlags == packet.TCPSyn && o.expectsContinuity && !o.hasHadOutage() && !slices.ContainsFunc(versions, func(version *tenantVersion) bool {
+	if p.tcpFlags == packet.TCPSyn && o.expectsContinuity && !slices.ContainsFunc(versions, func(version *tenantVersion) bool {
 		selected := version.findBalancer(p.protocol, p.server)
 		return selected.hasBackend(version.ports[receiver.portID]) && (!version.ports[receiver.portID].Draining ||
-			version.findPort(func(port *referencePort) bool { return selected.hasBackend(port) && !port.Draining }) == nil)
+			version.findPort(func(port *referencePort) bool {
+				return selected.hasBackend(port) && !port.Draining && !o.hasOutageSince(p.sentAt, port)
+			}) == nil)
 	}) {
 		o.recordViolation("draining", "%v reached %v", p, receiver)
 	}
@@ -188,7 +190,7 @@ func (o *balancerOracle) hasBeenBackendBefore(c *balancedConnection, end uint64)
 
 // mustKeepBackend reports whether the backend of c has remained one, and nothing else excuses another.
 func (o *balancerOracle) mustKeepBackend(c *balancedConnection) bool {
-	if !o.expectsContinuity || c.backendID == 0 || c.protocol == "udp" && c.isRivalLate {
+	if !o.expectsContinuity || c.backendID == 0 {
 		return false
 	}
 	var hasOutage, hasClientMoved, hasAnyPortMoved bool
@@ -205,18 +207,13 @@ func (o *balancerOracle) mustKeepBackend(c *balancedConnection) bool {
 		hasClientMoved = hasClientMoved || hasMoved(c.clientID)
 		hasAnyPortMoved = hasAnyPortMoved || slices.ContainsFunc(c.receiverIDs, hasMoved)
 	}
+	if c.protocol == "tcp" {
+		return true
+	}
 	// The pin of UDP yields to an outage. A client that has moved lacks its pin until the handoff. Without a pin, only the
-	// backend's entry identifies it, which an outage or a move can hide, and which a rival may have too.
-	isPinned := c.clientID != 0 && !hasClientMoved
-	hasRival := len(c.receiverIDs) > 1
-	// A stale gateway and a stale host can agree on the backend's former binding, which has never had the entry.
-	if !isPinned && versions[0].ports[c.backendID].Generation != o.oracle.tenants[c.tenantID][c.answeredVersion].ports[c.backendID].Generation {
-		return false
-	}
-	if c.protocol == "udp" {
-		return !hasOutage && (isPinned || !hasAnyPortMoved && !hasRival)
-	}
-	return isPinned || !hasOutage && (!hasRival || !hasAnyPortMoved && !hasClientMoved && !o.hasHadOutage())
+	// backend's entry identifies it, which a move can hide, and which a rival may have too.
+	hasBackendMoved := versions[0].ports[c.backendID].Generation != o.oracle.tenants[c.tenantID][c.answeredVersion].ports[c.backendID].Generation
+	return !hasOutage && (!hasClientMoved || !hasBackendMoved && !hasAnyPortMoved && len(c.receiverIDs) <= 1)
 }
 
 func (p *referencePort) getGeneration() uint32 {
@@ -232,10 +229,6 @@ func (h *host) listSilences() []interval {
 		return append([]interval{{end: h.keyedAt}}, h.outages...)
 	}
 	return h.outages
-}
-
-func (o *balancerOracle) hasHadOutage() bool {
-	return slices.ContainsFunc(o.hosts, func(h *host) bool { return len(h.listSilences()) > 0 })
 }
 
 // hasOutageSince reports whether the host of one of ports, which may be nil, was down at or shortly before since, or later.

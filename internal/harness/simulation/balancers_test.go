@@ -11,11 +11,11 @@ import (
 var balancerMutations = []mutation{
 	{"client_sets_no_pin", "agent/core/send.go", "header.SetPin(traffic.PinnedPortID, traffic.PeerVersion)", skip, "connection"},
 	{"pin_omits_version", "gateway/core/balancing.go", "tenant.Version() < pinVersion", makeFalse, "connection"},
-	{"rival_answer_moves_pin", "agent/conntrack/conntrack.go", "tracked.isRivalAnswer(now, info, header)", makeFalse, "connection"},
+	{"rival_answer_moves_pin", "agent/conntrack/conntrack.go", "tracked.mayBeRivalAnswer(info, header)", makeFalse, "connection"},
 	{"pin_outlives_backend", "model/policy/balancer.go", "pinned.CanServe(p.Balancer)", makeTrue, "enforcement|connection|delivery"},
 	{"backend_never_refuses", "agent/core/backends.go", "isPinned || isTracked", "MUTATED || ORIGINAL", "connection"},
 	{"rival_takes_acknowledgement", "agent/conntrack/balancing.go", "peer&endAcknowledged != 0", makeTrue, "connection"},
-	{"segment_skips_draining_backend", "model/policy/balancer.go", "class == classAvailable || !selector.IsOpening", "class == classAvailable || !MUTATED && !selector.IsOpening", "connection|delivery"},
+	{"segment_skips_draining_backend", "model/policy/balancer.go", "index < lists[class].length", "ORIGINAL && (!MUTATED || class == classAvailable)", "connection|delivery"},
 	// Either check alone keeps most new connections away, so both have one name.
 	{"draining_ignored", "model/policy/balancer.go", "backend.IsDraining()", makeFalse, "draining"},
 	{"draining_ignored", "agent/core/backends.go", "!p.Message.Draining", makeTrue, "draining"},

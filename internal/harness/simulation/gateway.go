@@ -21,6 +21,8 @@ type gateway struct {
 	core      *core.Gateway
 	forwarder *core.Forwarder
 	pollAt    time.Duration
+	// knowsStaleness is false if the core takes its state for current.
+	knowsStaleness bool
 	// heldPackets are those received since the hold was last empty.
 	heldPackets []*sentPacket
 }
@@ -40,7 +42,15 @@ func newGateway(s *simulation, index int) *gateway {
 func (g *gateway) start() {
 	g.state = g.buildSnapshot(maxSnapshotLag)
 	g.observer = model.NopObserver{}
-	g.core = core.NewGateway(core.Config{State: g.state, NotifyDeferredWork: func() { g.state.RunDeferredWork(model.NopObserver{}) }})
+	g.startCore()
+}
+
+func (g *gateway) startCore() {
+	config := core.Config{State: g.state, NotifyDeferredWork: func() { g.state.RunDeferredWork(model.NopObserver{}) }}
+	if g.knowsStaleness {
+		config.ReadStaleness = g.readStaleness
+	}
+	g.core = core.NewGateway(config)
 	g.forwarder = g.core.NewForwarder(g)
 	var peers []netip.AddrPort
 	for _, peer := range g.gateways {
@@ -50,6 +60,20 @@ func (g *gateway) start() {
 	}
 	g.core.SetPeers(peers)
 	g.core.SetServing(true)
+}
+
+// readStaleness returns the age of the oldest tenant version that the gateway lacks.
+func (g *gateway) readStaleness() (staleness time.Duration) {
+	for tenantID, versions := range g.oracle.tenants {
+		missing := uint64(1)
+		if tenant := g.state.GetTenant(tenantID); tenant != nil {
+			missing = tenant.Version() + 1
+		}
+		if missing < uint64(len(versions)) && !g.state.IsTenantDeleted(tenantID) {
+			staleness = max(staleness, g.now-versions[missing].committedAt)
+		}
+	}
+	return staleness
 }
 
 func (g *gateway) crash() {

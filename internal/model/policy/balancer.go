@@ -23,6 +23,8 @@ const (
 	BackendUnhealthy
 	// BackendDetached has no guest, so unlike an unhealthy backend it cannot serve as a last resort.
 	BackendDetached
+	// BackendMissing is on a host that has not learned its binding, and that holds the packets of its connections until it does.
+	BackendMissing
 	// BackendSilent is on a host that does not answer.
 	BackendSilent
 )
@@ -150,6 +152,7 @@ const (
 	classAvailable backendClass = iota
 	classUnhealthy
 	classDetached
+	classMissing
 	classDraining
 	classSilent
 	// classAbsent cannot receive a packet.
@@ -208,6 +211,8 @@ func (r *backendRanking) classify(backend model.Port) backendClass {
 		return classSilent
 	case backend.IsDraining():
 		return classDraining
+	case health == BackendMissing:
+		return classMissing
 	case health == BackendUnhealthy:
 		return classUnhealthy
 	case health == BackendDetached:
@@ -241,8 +246,8 @@ func (r *backendRanking) judgePin(selector *Selector, pinned model.Port) geneve.
 		// A host has accepted it at an earlier version, at which the port may not have been draining.
 	case selector.IsFinal && class != classAbsent:
 		return honored | geneve.Final
-	case selector.Service.Protocol == packet.ProtocolTCP && !selector.IsOpening, class == classAvailable,
-		class == classDraining && r.getHealth(pinned) == BackendAvailable:
+	case selector.IsSegment(), class == classAvailable, class == classMissing && selector.Service.Protocol != packet.ProtocolTCP,
+		class == classDraining && (r.getHealth(pinned) == BackendAvailable || r.getHealth(pinned) == BackendMissing):
 		return honored
 	case class == classUnhealthy, class == classDraining:
 		var lists [classAbsent]rankedList
@@ -253,23 +258,16 @@ func (r *backendRanking) judgePin(selector *Selector, pinned model.Port) geneve.
 	return 0
 }
 
+// IsSegment reports whether the packet continues a TCP connection, which no other backend can take over.
+func (s *Selector) IsSegment() bool { return s.Service.Protocol == packet.ProtocolTCP && !s.IsOpening }
+
 // selectCandidate returns the backend of the selector's attempt, which does not exist if there is none at all.
-//
-// An opening tries only the available backends. Any other packet may belong to a backend that has since become unhealthy,
-// detached or draining, so it takes those classes in turn: however large one of them is, it hides no other.
 func (r *backendRanking) selectCandidate(selector *Selector) (model.Port, geneve.Balancing) {
 	attempt := int(selector.Attempt)
 	var lists [classAbsent]rankedList
 	// Without an available backend, the other lists are complete in any case.
 	r.rankBackends(&lists, min(attempt+1, geneve.FinalAttempt), selector.IsOpening || attempt == 0)
-	candidates := make([]model.Port, 0, classSilent*geneve.FinalAttempt)
-	for index := range min(attempt+1, geneve.FinalAttempt) {
-		for class := range classSilent {
-			if index < lists[class].length && (class == classAvailable || !selector.IsOpening) {
-				candidates = append(candidates, lists[class].backends[index].port)
-			}
-		}
-	}
+	candidates := appendCandidates(make([]model.Port, 0, classAbsent*geneve.FinalAttempt), &lists, selector)
 	if attempt > 0 && (attempt > len(candidates) || candidates[attempt-1].ID() != selector.RefusingPortID) {
 		attempt = 0 // The order has changed since the previous attempt, so the packet could miss its backend.
 	}
@@ -280,10 +278,36 @@ func (r *backendRanking) selectCandidate(selector *Selector) (model.Port, geneve
 	if class < 0 {
 		return model.Port{}, 0
 	}
-	// The connection is probably on the first choice. If that only has an agent that restarts, another would reset it.
-	if silent := &lists[classSilent]; !selector.IsOpening && selector.Service.Protocol == packet.ProtocolTCP &&
-		silent.length > 0 && silent.backends[0].score > lists[class].backends[0].score {
-		class = int(classSilent)
-	}
 	return lists[class].backends[0].port, geneve.Balanced | geneve.Final | geneve.Balancing(attempt)
+}
+
+// appendCandidates appends the backends in lists in the order of the attempts.
+//
+// An opening tries only the available backends. Any other packet may belong to a backend that has since become unhealthy,
+// detached or draining, so it takes those classes in turn: however large one of them is, it hides no other. Missing and silent
+// backends delay or lose a packet, so only a segment tries them, and last. Their agents may only be restarting, and the final
+// attempt would reset their connections.
+func appendCandidates(candidates []model.Port, lists *[classAbsent]rankedList, selector *Selector) []model.Port {
+	appendInTurn := func(classes ...backendClass) {
+		for index := range min(int(selector.Attempt)+1, geneve.FinalAttempt) {
+			for _, class := range classes {
+				if index < lists[class].length {
+					candidates = append(candidates, lists[class].backends[index].port)
+				}
+			}
+		}
+	}
+	switch {
+	case selector.IsOpening:
+		appendInTurn(classAvailable)
+	case !selector.IsSegment():
+		appendInTurn(classAvailable, classUnhealthy, classDetached, classDraining)
+	case selector.PinnedPortID == 0: // Otherwise its backend has been removed, and no other has the connection.
+		appendInTurn(classAvailable, classUnhealthy, classDetached, classDraining)
+		if lists[classMissing].length+lists[classSilent].length > 0 {
+			candidates = candidates[:min(len(candidates), geneve.FinalAttempt-1)]
+			appendInTurn(classMissing, classSilent)
+		}
+	}
+	return candidates
 }

@@ -151,12 +151,18 @@ func TestBalancerWithoutAnAvailableBackendFailsOpen(t *testing.T) {
 	require.Equal(t, NoPort, path.Outcome)
 }
 
-func TestSegmentOfASilentFirstChoiceIsNotResetByAnother(t *testing.T) {
-	f := newBalancerFixture(4, 3)
-	order := f.listAttempts(makeSelector(1, false))
-	f.health[order[0]] = BackendSilent
-	require.Equal(t, []uint64{order[1], order[2], order[0]}, f.listAttempts(makeSelector(1, false)))
-	require.Equal(t, []uint64{order[1], order[2], order[1]}, f.listAttempts(makeSelector(1, true)))
+func TestSegmentTriesSilentAndMissingBackendsBeforeItCausesAReset(t *testing.T) {
+	for _, health := range []BackendHealth{BackendSilent, BackendMissing} {
+		f := newBalancerFixture(4, 3)
+		order := f.listAttempts(makeSelector(1, false))
+		f.health[order[1]] = health
+		require.Equal(t, []uint64{order[0], order[2], order[1], order[0]}, f.listAttempts(makeSelector(1, false)))
+		require.Equal(t, []uint64{order[0], order[2], order[0]}, f.listAttempts(makeSelector(1, true)))
+
+		large := newBalancerFixture(41, 40)
+		large.health[large.portIDs[1]] = health
+		require.Equal(t, large.portIDs[1], large.listAttempts(makeSelector(1, false))[geneve.FinalAttempt-1])
+	}
 }
 
 func TestOnlyTCPFollowsItsPinToAFailedBackend(t *testing.T) {
@@ -171,11 +177,13 @@ func TestOnlyTCPFollowsItsPinToAFailedBackend(t *testing.T) {
 		require.Equal(t, geneve.Balanced|expected, balancing)
 		require.Equal(t, selector.Service != webService, path.Balancer.ID == id)
 	}
+	f.health[pinned] = BackendMissing
+	requireSelection(udp, pinned, geneve.Pinned)
 	f.setBackends(true, pinned)
 	requireSelection(udp, pinned, geneve.Pinned)
 	f.health[pinned] = BackendUnhealthy
 	requireSelection(Selector{Service: webService, PinnedPortID: pinned}, pinned, geneve.Pinned)
-	requireSelection(Selector{Service: webService, PinnedPortID: f.portIDs[3]}, other, 0)
+	requireSelection(Selector{Service: webService, PinnedPortID: f.portIDs[3]}, other, geneve.Final)
 	requireSelection(udp, other, 0)
 	f.health[other] = BackendUnhealthy
 	requireSelection(udp, pinned, geneve.Pinned|geneve.Final)

@@ -29,6 +29,8 @@ const (
 	Unbound
 	NoAddress
 	HostSilent
+	// PortMissing means that the host has not learned the backend's binding, as when it has no session.
+	PortMissing
 )
 
 // The states that the API and the metrics show.
@@ -51,6 +53,7 @@ var descriptions = [...]struct{ state, text string }{
 	Unbound:           {StateUnhealthy, "the port is on no host"},
 	NoAddress:         {StateUnhealthy, "the port has no address of the load balancer's family"},
 	HostSilent:        {StateUnhealthy, "its host does not answer"},
+	PortMissing:       {StateUnknown, "its host has not learned the port yet"},
 }
 
 // Status is the health of one backend of one load balancer, or the result of one probe.

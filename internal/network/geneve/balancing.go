@@ -17,23 +17,34 @@ const (
 	FinalAttempt = 15
 )
 
+// ControlPinRelease tells the host of the binding Destination that a gateway has passed over the backend in OpenerPortID for the
+// packet in the body, which that binding has sent.
+const ControlPinRelease ControlType = 20
+
 // GetAttempt returns the number of backends that have refused the packet.
 func (b Balancing) GetAttempt() uint8 { return uint8(b & FinalAttempt) }
 
 // pinMarker is in the Destination.Generation of a source host's pin. No port has that many bindings.
 const pinMarker = 1 << 31
 
-// SetPin asks for the backend portID, which has answered at version. It keeps format 1 and the packet's Version, because a host
+// unknownPinOffset replaces the offset of a pin's version that the host has lost.
+const unknownPinOffset = pinMarker - 1
+
+// SetPin asks for the backend portID, which has answered at version, or 0. It keeps format 1 and the packet's Version, because a host
 // cannot tell a load balancer from a router. Other destinations ignore it.
 func (header *Header) SetPin(portID, version uint64) {
-	header.Destination = Binding{portID, pinMarker | min(max(version, header.Version)-header.Version, pinMarker-1)}
+	offset := min(max(version, header.Version)-header.Version, unknownPinOffset)
+	if version == 0 {
+		offset = unknownPinOffset
+	}
+	header.Destination = Binding{portID, pinMarker | offset}
 }
 
 func (header *Header) hasSourcePin() bool { return header.Destination.Generation&pinMarker != 0 }
 
 // GetPinVersion returns the version of SetPin, or 0. A gateway below it cannot tell a new backend from a removed one.
 func (header *Header) GetPinVersion() uint64 {
-	if !header.hasSourcePin() {
+	if !header.hasSourcePin() || header.Destination.Generation == pinMarker|unknownPinOffset {
 		return 0
 	}
 	return header.Version + header.Destination.Generation - pinMarker
@@ -48,6 +59,12 @@ func (header *Header) GetPinnedPortID() uint64 {
 		return header.OpenerPortID
 	}
 	return 0
+}
+
+// IsAnswered reports whether the source port has opened the packet's flow, which is not TCP, and has had a reply. It is also
+// true for an unanswered echo request.
+func (header *Header) IsAnswered() bool {
+	return header.OpenerService.Protocol == 0 || header.Flags&FlagReply == 0 && header.OpenerPortID == header.Source.PortID
 }
 
 // Refuse turns the header of a balanced packet from a gateway into that of the packet's refusal. It takes back the gateway's
