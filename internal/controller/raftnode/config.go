@@ -145,8 +145,8 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
-	// ElectionTimeout is the least silence after which a follower campaigns.
-	// A closed connection to the leader starts an election without it.
+	// ElectionTimeout is the time for which a leader may lack a quorum. A follower campaigns after a silence of three
+	// quarters of it, or as soon as its connection to the leader closes.
 	ElectionTimeout time.Duration
 	// SnapshotThreshold is the size in bytes of one shard's log at which it is
 	// compacted, unless the last snapshot is larger.

@@ -169,10 +169,10 @@ func (g *group) tick(now time.Time) {
 		g.proposals.isBlocked = false
 		g.isDirty = true
 	}
-	// The library's random timeout is up to twice as long, and lets candidates collide.
-	g.forgetSilentLeader(electionTicks)
+	g.forgetSilentLeader(silentLeaderTicks)
 	if g.rejoin.isComplete {
-		if g.isRaftTickDue() {
+		// The library's timeout would start a campaign out of turn.
+		if g.isRaftTickDue() && g.leadership.campaignTick == 0 {
 			g.raft.Tick()
 		}
 		g.campaignIfDue()
@@ -231,11 +231,10 @@ func (g *group) stepPeerMessage(message *raftpb.Message) {
 	case message.GetTo() != g.replicaID || !g.permitsMessage(message) || g.holdProbe(message) || g.refusesAppend(message):
 	case g.contradictsCommittedEntries(message):
 		g.handleDivergence()
+	case g.isAbandonedPreVote(message):
+	case message.GetType() == raftpb.MsgPreVote:
+		g.stepPreVote(message)
 	default:
-		// Followers notice a silence at different times. The library would ignore the first candidate, which asks once.
-		if message.GetType() == raftpb.MsgPreVote {
-			g.forgetSilentLeader(electionTicks / 2)
-		}
 		// A rejection starts probing, and sendAppend would take the appends that are still queued for probes.
 		if message.GetType() == raftpb.MsgAppResp && message.GetReject() {
 			g.processReady()
@@ -326,6 +325,9 @@ func (g *group) appendToLog(message *raftpb.Message, mustSync bool) {
 		g.lastEntry = getEntryID(message.Entries[len(message.Entries)-1])
 	}
 	g.log.appendEntries(message.Entries)
+	for _, response := range message.Responses {
+		g.yieldToCandidate(response)
+	}
 	onWritten := func() {
 		if replaced != nil {
 			g.durableConfiguration = update.Snapshot.State.Configuration
@@ -368,6 +370,7 @@ func isDeferrable(message *raftpb.Message) bool {
 func (g *group) deliver(message *raftpb.Message) {
 	g.yieldToCandidate(message)
 	switch {
+	case message.GetTo() == g.replicaID && g.isAbandonedPreVote(message):
 	case message.GetTo() == g.replicaID:
 		g.step(message)
 	case message.GetType() == raftpb.MsgSnap:

@@ -11,6 +11,9 @@ import (
 )
 
 const (
+	// silentLeaderTicks is the silence after which a follower campaigns. The library's own timeout is a random one of
+	// electionTicks or more, which lets candidates collide.
+	silentLeaderTicks = electionTicks * 3 / 4
 	// campaignStaggerTicks, or a longer round trip, separates the early campaigns of successive candidates.
 	campaignStaggerTicks = 2
 	// balanceInterval separates one shard's attempts to move its leader for
@@ -25,6 +28,8 @@ type leadershipState struct {
 	campaignTick uint64
 	// hasYielded adds voteDelay to campaignTick. That of an idle disk is known only while the vote is being saved.
 	hasYielded bool
+	// Until precedenceEndTick, this replica's early campaign excludes those of later-ranked replicas.
+	precedenceEndTick uint64
 	// leaderContactTick is the tick of the last message from the leader.
 	leaderContactTick uint64
 	// termTick is the tick at which this replica entered its term.
@@ -84,24 +89,17 @@ func (g *group) scheduleCampaign(excludedID uint64) {
 	if rank < 0 {
 		return
 	}
+	isQuickPeer := func(id uint64) bool {
+		p := g.engine.peers[getMemberID(id)]
+		return id != g.replicaID && (p == nil || !p.health.report.GetIsSlow())
+	}
 	// A slow member would hand the shard on at once.
-	if g.mustYieldLeadership() || g.engine.load.isSlow(time.Now()) {
+	if g.mustYieldLeadership() || g.engine.load.isSlow(time.Now()) && slices.ContainsFunc(ranked, isQuickPeer) {
 		rank += len(ranked)
 	}
 	staggerTicks := max(campaignStaggerTicks, g.convertToTicks(g.leadership.quorumRoundTrip))
 	g.leadership.campaignTick = g.engine.tickCount + 1 + uint64(rank)*staggerTicks
 	g.leadership.hasYielded = false
-}
-
-// yieldToCandidate postpones this replica's campaign if message supports another. A vote needs two fsyncs, which can
-// outlast the stagger. A campaign in that time would depose the winner, and then lose for lack of its first entry.
-func (g *group) yieldToCandidate(message *raftpb.Message) {
-	isVote := message.GetType() == raftpb.MsgVoteResp || message.GetType() == raftpb.MsgPreVoteResp
-	if isVote && !message.GetReject() && g.leadership.campaignTick != 0 {
-		g.scheduleCampaign(message.GetTo())
-		g.leadership.campaignTick += electionTicks / 2
-		g.leadership.hasYielded = true
-	}
 }
 
 // forgetSilentLeader treats the leader as lost if this follower has had no message from it for minSilentTicks.
@@ -154,7 +152,8 @@ func (g *group) campaignIfDue() {
 	}
 	g.leadership.campaignTick = 0
 	status := g.raft.BasicStatus()
-	if status.Lead == 0 && status.RaftState == raft.StateFollower && !g.engine.isDraining {
+	if status.Lead == 0 && status.RaftState != raft.StateCandidate && !g.engine.isDraining {
+		g.leadership.precedenceEndTick = g.engine.tickCount + supportTicks + g.convertToTicks(g.leadership.voteDelay)
 		_ = g.raft.Campaign()
 	}
 }
