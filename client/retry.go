@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"reflect"
 	"time"
@@ -86,6 +87,8 @@ func (c *Client) runAttempts(
 				return failure
 			}
 			remainingOverloadDelay -= delay
+		} else if errors.Is(failure.Cause, errFormerLeader) {
+			delay = 0 // The successor is known, and each leader change causes one such retry.
 		} else if !c.throttle.getLimiter(tenant).Allow() {
 			// The delay lengthens an outage by at most a quarter.
 			delay = max(delay, min(time.Since(startTime)/4, maxThrottledDelay))

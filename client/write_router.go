@@ -210,6 +210,7 @@ func (r *writeRouter) maintainStream(target *endpoint, predecessor *writeStream)
 			target.markFailed()
 			r.update(func() {
 				delete(r.streams, target.address)
+				r.passRateOn(stream)
 				r.lastFailure = err
 			})
 		}
@@ -251,11 +252,23 @@ func (r *writeRouter) mergeLeaderAddresses(previous, addresses []string) {
 			changeTime := time.Now()
 			time.AfterFunc(formerLeaderTimeout, func() {
 				if !former.hasNamedLeader(shardIndex, address) {
+					r.update(func() { r.passRateOn(former) })
 					former.abandonWrites(isMoved, changeTime)
 				}
 			})
 		}
 		r.leaderAddresses[shardIndex] = address
+	}
+}
+
+// passRateOn prepares the other streams for the writes of one whose controller has failed. The caller holds the mutex.
+func (r *writeRouter) passRateOn(failed *writeStream) {
+	now := time.Now()
+	count := failed.estimateFailoverCount(now)
+	for _, stream := range r.streams {
+		if stream != failed {
+			stream.admitFailover(count, now)
+		}
 	}
 }
 

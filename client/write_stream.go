@@ -41,7 +41,13 @@ const (
 	// More would wait in buffers where nobody can refuse them, and a slow controller would save them after their timeouts.
 	minSentCount      = 256
 	targetResultDelay = 500 * time.Millisecond
+	// For failoverDuration after a controller's failure, the other streams may also send the writes that the failed one
+	// would have saved in that time, up to maxFailoverCount. Their own windows know nothing of that rate yet.
+	failoverDuration = 2 * time.Second
+	maxFailoverCount = 32 << 10
 )
+
+var errFormerLeader = errors.New("the controller no longer leads the shard")
 
 var errStreamReplaced = errors.New("the stream was replaced")
 
@@ -89,6 +95,12 @@ type writeStream struct {
 	pending map[uint64]*pendingWrite
 	// window counts those of pending that are sent.
 	window inflight.Window
+	// answeredWindowSize is the size of window at the last result, which was at answerTime.
+	answeredWindowSize float64
+	answerTime         time.Time
+	// Until failoverEndTime, failoverCount writes may be sent beyond window.
+	failoverCount   int64
+	failoverEndTime time.Time
 	// failure is set when the stream accepts no more writes.
 	failure error
 }
@@ -246,7 +258,7 @@ func (s *writeStream) takeBatch() []*fathomv1.StreamedWrite {
 	var batch []*fathomv1.StreamedWrite
 	now := time.Now()
 	// A replaced stream ends as soon as nothing can be sent.
-	hasRoom := func() bool { return s.window.HasRoom(now) || s.failure != nil }
+	hasRoom := func() bool { return s.window.HasRoomBeyond(s.getFailoverCount(now), now) || s.failure != nil }
 	for size := 0; s.queue.Len() > 0 && hasRoom(); {
 		for write := range s.queue.PopRound(sendQuantum) {
 			s.backlog.removeWrite(write.message.GetRequest().GetTenant())
@@ -308,6 +320,9 @@ func (s *writeStream) removeAnsweredWrites(results []*fathomv1.StreamedResult) [
 			s.window.FinishWork(1, now)
 		}
 	}
+	if len(results) > 0 {
+		s.answeredWindowSize, s.answerTime = s.window.GetSize(now), now
+	}
 	s.backlog.limit.Store(int64(s.window.GetSize(now) * maxSendDelay.Seconds() / targetResultDelay.Seconds()))
 	return writes
 }
@@ -322,6 +337,35 @@ func (s *writeStream) inheritWindow(predecessor *writeStream) {
 	defer s.mutex.Unlock()
 	s.window.StartWork(finishedCount)
 	s.window.FinishWork(finishedCount, now)
+}
+
+// estimateFailoverCount returns the number of writes that the stream would have saved in failoverDuration, or 0 if it
+// had none saved in that time.
+func (s *writeStream) estimateFailoverCount(now time.Time) int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now.Sub(s.answerTime) > failoverDuration {
+		return 0
+	}
+	return min(int64((s.answeredWindowSize-minSentCount)*float64(failoverDuration/targetResultDelay)), maxFailoverCount)
+}
+
+// admitFailover lets the stream send count writes beyond its window for failoverDuration, unless it may send more already.
+func (s *writeStream) admitFailover(count int64, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if count > s.getFailoverCount(now) {
+		s.failoverCount, s.failoverEndTime = count, now.Add(failoverDuration)
+		s.resumeSending()
+	}
+}
+
+// getFailoverCount requires the mutex.
+func (s *writeStream) getFailoverCount(now time.Time) int64 {
+	if now.Before(s.failoverEndTime) {
+		return s.failoverCount
+	}
+	return 0
 }
 
 // resumeSending wakes the sender for the writes that wait for the window. The caller holds the mutex.
@@ -348,7 +392,7 @@ func (s *writeStream) abandonWrites(isSelected func(tenant string) bool, cutoff 
 			if write.state.Load() == stateSent {
 				s.window.AbandonWork(1)
 			}
-			write.failure = write.newFailure(errors.New("the controller no longer leads the shard"))
+			write.failure = write.newFailure(errFormerLeader)
 			close(write.done)
 		}
 	}

@@ -24,7 +24,12 @@ func NewWindow(minSize, maxSize int64, targetDelay time.Duration) Window {
 }
 
 // HasRoom reports whether work of any size may start.
-func (w *Window) HasRoom(now time.Time) bool { return w.startedWork < w.GetSize(now) }
+func (w *Window) HasRoom(now time.Time) bool { return w.HasRoomBeyond(0, now) }
+
+// HasRoomBeyond is HasRoom for a window that is larger by extraSize.
+func (w *Window) HasRoomBeyond(extraSize int64, now time.Time) bool {
+	return w.startedWork < w.GetSize(now)+float64(extraSize)
+}
 
 // GetSize returns the work that may be in the stage.
 func (w *Window) GetSize(now time.Time) float64 {

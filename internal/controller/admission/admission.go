@@ -253,6 +253,8 @@ type Load struct {
 	NetworkDelay time.Duration
 	// SaveDelay is the part that the save of its acknowledgement in the credentials directory causes.
 	SaveDelay time.Duration
+	// ElectionDelay is the part that the backlog of a recent election may cause.
+	ElectionDelay time.Duration
 }
 
 // UpdateLimit recomputes the limit on all tenants' writes. Call it about every 50 ms, with increasing times.

@@ -133,7 +133,7 @@ func (l *writeLimiter) updateLimit(load Load, now time.Time) {
 	l.controller.recordProgress(l.savedCost, elapsed)
 	l.replicas.recordProgress(appliedCost, elapsed)
 	limit := min(
-		l.controller.updateLimit(l.pendingCost.Seconds(), l.latency, targetLatency+load.NetworkDelay+load.SaveDelay, now),
+		l.controller.updateLimit(l.pendingCost.Seconds(), l.latency, targetLatency+load.NetworkDelay+load.SaveDelay+load.ElectionDelay, now),
 		l.replicas.updateLimit(l.savedCost-appliedCost, load.ReplicaLag, targetReplicaLag, now),
 	)
 

@@ -8,24 +8,56 @@ import (
 
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/admission"
+	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/link"
 )
 
-const lagCheckInterval = 50 * time.Millisecond
+const (
+	lagCheckInterval = 50 * time.Millisecond
+	// electionBacklogDuration is the time after an election in which the writes that it delayed are saved.
+	electionBacklogDuration = 2 * time.Second
+)
+
+// electionWatcher notices elections by the shards' terms.
+type electionWatcher struct {
+	termSum      uint64
+	electionTime time.Time
+}
+
+// getElectionDelay returns the latency that a recent election explains. A new leader has measured no throughput yet, so
+// a limit for that latency would refuse most of the backlog.
+func (w *electionWatcher) getElectionDelay(termSum uint64, now time.Time) time.Duration {
+	if termSum != w.termSum {
+		w.termSum, w.electionTime = termSum, now
+	}
+	if now.Sub(w.electionTime) < electionBacklogDuration {
+		return shards.MaxStaleness
+	}
+	return 0
+}
+
+func (p *Pipeline) sumTerms() (sum uint64) {
+	for shardIndex := range p.shards.Tenants {
+		sum += p.shards.Node.ShardStatus(shardIndex).Term
+	}
+	return sum
+}
 
 // watchLoad updates the limits on writes until ctx ends.
 func (p *Pipeline) watchLoad(ctx context.Context) {
+	var elections electionWatcher
 	for notify.Sleep(ctx, lagCheckInterval) == nil {
 		// A gateway's replica has the same rule indexes as a frontend's.
 		if !p.replicaSize.recordSizes(p.hub.ListMembers(auth.RoleGateway)) && p.replicaSize.describeShortage() == "" {
 			p.replicaSize.recordSizes(p.hub.ListMembers(auth.RoleFrontend))
 		}
 		p.Admission.UpdateLimit(admission.Load{
-			ReplicaLag:   p.getReplicaLag(),
-			NetworkDelay: p.shards.Node.ShardStatus(model.SystemShard).ConfirmationDelay,
-			SaveDelay:    p.shards.Node.GetSaveDelay(),
+			ReplicaLag:    p.getReplicaLag(),
+			NetworkDelay:  p.shards.Node.ShardStatus(model.SystemShard).ConfirmationDelay,
+			SaveDelay:     p.shards.Node.GetSaveDelay(),
+			ElectionDelay: elections.getElectionDelay(p.sumTerms(), time.Now()),
 		}, time.Now())
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/replication/link"
 )
 
@@ -44,4 +45,13 @@ func TestComputePoolLag(t *testing.T) {
 	} {
 		require.Equal(t, test.expectedLag, computePoolLag(test.members, now), name)
 	}
+}
+
+func TestElectionExplainsLatencyOnlyWhileItsBacklogIsSaved(t *testing.T) {
+	now := time.Now()
+	watcher := electionWatcher{termSum: 7}
+	require.Zero(t, watcher.getElectionDelay(7, now))
+	require.Equal(t, shards.MaxStaleness, watcher.getElectionDelay(8, now))
+	require.Equal(t, shards.MaxStaleness, watcher.getElectionDelay(8, now.Add(electionBacklogDuration/2)))
+	require.Zero(t, watcher.getElectionDelay(8, now.Add(electionBacklogDuration)))
 }
