@@ -116,6 +116,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [One limit on writes](decisions/write-limit.md)
 - [Validating and allocating on the controller](decisions/write-validation.md)
 - [AF_XDP lost packets on an interface with fewer transmit than receive queues](decisions/xdp-transmit-queues.md)
+- [From a zone's silence to the first saved write](decisions/zone-failover.md)
 
 ## measurements
 

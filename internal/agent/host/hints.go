@@ -36,6 +36,9 @@ func (s *session) receiveHint(step *step, datagram *packet.Datagram) {
 	}
 	if s.current != nil && hint.UnresponsiveAddress == s.current.address {
 		s.recordSilence(step.now)
+		if hint.IsOutage {
+			s.health.nextEvidenceProbeAt = 0 // The standby limits these hints.
+		}
 		s.probeOnEvidence(step.now, hint.IsOutage)
 		s.health.isOutage = hint.IsOutage
 		if s.health.probedAt != 0 {

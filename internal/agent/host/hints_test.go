@@ -81,3 +81,15 @@ func TestIdleHostWaitsOutAStallUntilItMissesAChange(t *testing.T) {
 	cluster.sendHint(agent, 2, &sessionv1.Hint{ChangedShard: 1, ChangedIndex: 11})
 	require.Same(t, standby, receiveEvent(t, cluster.sessions).frontend)
 }
+
+// The heartbeat's timeout, after which a host leaves at any cost, is an hour too.
+func TestHostLeavesForAStaleStandbyInAnOutageAlthoughItHasJustProbed(t *testing.T) {
+	cluster, agent, session, standby := startHostWithHints(t)
+	standby.stalenessMs.Store(60000)
+	outage := &sessionv1.Hint{UnresponsiveAddress: session.frontend.address, IsOutage: true}
+	cluster.sendHint(agent, 1, outage)
+	session.readProbe()
+	cluster.sendTick(agent, sessiontick.Header{Number: 2, Interval: time.Hour}, 1, 10) // It was in transit, and cancels the probe.
+	cluster.sendHint(agent, 2, outage)
+	require.Same(t, standby, receiveEvent(t, cluster.sessions).frontend)
+}

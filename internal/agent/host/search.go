@@ -29,6 +29,8 @@ const (
 	maxZoneAvoidanceCount = 2
 	// maxSlowAnswerDelay bounds the extra time that a silent frontend gets because the standby was slow too.
 	maxSlowAnswerDelay = 500 * time.Millisecond
+	// outageProbeTimeout is the age of an unanswered probe from which a host leaves for a stale frontend in an outage.
+	outageProbeTimeout = 2 * probeTimeout
 	fencedRetryDelay   = 10 * time.Second
 )
 
@@ -400,7 +402,9 @@ func (s *session) isImprovement(conn *connection) bool {
 	case reasonStale:
 		return isFresh
 	case reasonSilent:
-		return isFresh || s.getLastResortDelay() <= 0
+		// In an outage, an election and the arriving hosts make the other frontends stale for a while.
+		isOutageConfirmed := s.health.isOutage && s.instance.host.runtime.getTime()-s.health.probedAt >= outageProbeTimeout
+		return isFresh || isOutageConfirmed || s.getLastResortDelay() <= 0
 	default:
 		return true
 	}

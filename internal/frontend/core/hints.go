@@ -33,6 +33,10 @@ const (
 	// It is an outage if at least minOutageFrontendCount frontends, and 1/outageDivisor of all, are unresponsive.
 	minOutageFrontendCount = 2
 	outageDivisor          = 4
+	// The hosts that have not left a frontend are told of an outage outageHintCount times, outageHintInterval apart. A late
+	// tick of the silent frontend cancels a host's probe.
+	outageHintCount    = 5
+	outageHintInterval = 300 * time.Millisecond
 )
 
 // Standby is the subscription of a host that has its session with another frontend.
@@ -258,12 +262,14 @@ type peerSilences struct {
 }
 
 type silenceHint struct {
-	sentAt            time.Duration
-	isOutage, isEnded bool
+	sentAt time.Duration
+	// outageCount is the number of announcements of an outage.
+	outageCount int
+	isEnded     bool
 }
 
-// hintSilences tells the hosts of each frontend that has become unresponsive. A frontend that is itself starved tells
-// none, because it could not serve them either.
+// hintSilences tells the hosts of each frontend that has become unresponsive. A frontend that is itself starved could hardly
+// serve them, and its peers may only be starved too. So it announces only an outage, and omits the first announcement.
 func (f *Frontend) hintSilences() {
 	s := &f.silences
 	members := f.membership.latest.GetFrontends()
@@ -282,14 +288,21 @@ func (f *Frontend) hintSilences() {
 			delete(s.hints, address)
 		}
 	}
-	if f.IsStarved(f.now) {
-		return
-	}
+	isStarved := f.IsStarved(f.now)
 	for _, address := range s.addresses {
-		if last, wasSent := s.hints[address]; wasSent && (last.isOutage || !s.isOutage) {
+		last, wasSent := s.hints[address]
+		next := silenceHint{sentAt: f.now}
+		if s.isOutage {
+			next.outageCount = last.outageCount + 1
+		}
+		isRepetitionDue := !last.isEnded && last.outageCount < outageHintCount && f.now-last.sentAt >= outageHintInterval
+		if isDue := s.isOutage && (last.outageCount == 0 || isRepetitionDue) || !wasSent && !isStarved; !isDue {
 			continue
 		}
-		s.hints[address] = silenceHint{sentAt: f.now, isOutage: s.isOutage}
+		s.hints[address] = next
+		if isStarved && next.outageCount == 1 {
+			continue
+		}
 		for _, loop := range f.loops {
 			for _, standby := range loop.hints.all {
 				if standby.primaryAddress == address {

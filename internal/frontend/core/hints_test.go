@@ -167,3 +167,25 @@ func TestOneMissedTickPutsVersionsOnTheConnection(t *testing.T) {
 	c.advanceTime(2 * c.loop.groups.interval)
 	require.Equal(t, result.Version, host.getReportedVersion(result.TenantID))
 }
+
+func TestOutageIsRepeatedToTheHostsThatRemainAlsoByAStarvedStandby(t *testing.T) {
+	for stall, expectedFirstCount := range map[time.Duration]int{0: 1, maxCountedStall: 0} {
+		c := newTestCluster(t, 2)
+		frontends := newServingMembers("frontend", 6)
+		frontends[1].State, frontends[2].State = feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE, feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE
+		remaining, leaving := c.hosts[0], c.hosts[1]
+		remaining.subscribeToHints(frontends[1].Info.Address)
+		subscription := leaving.subscribeToHints(frontends[1].Info.Address)
+		c.advanceTime(TimerInterval)
+		c.frontend.stalls = stallMeter{measuredAt: c.now, shortSum: 2 * stall}
+		c.setMembership(&feedv1.Membership{Frontends: frontends})
+		c.advanceTime(TimerInterval)
+		require.Len(t, remaining.hints, expectedFirstCount)
+		c.advanceTime(outageHintInterval)
+		require.Len(t, remaining.hints, expectedFirstCount+1)
+		c.loop.CloseStandby(subscription)
+		c.advanceTime(10 * outageHintCount * outageHintInterval)
+		require.Len(t, remaining.hints, expectedFirstCount+outageHintCount-1)
+		require.Len(t, leaving.hints, expectedFirstCount+1)
+	}
+}

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -90,6 +91,7 @@ func (h *Hub) updateStates(now time.Time, head model.Positions) (hasStateChanged
 	h.tracker.recordHead(now, head)
 	var gateways []*memberRecord
 	var poolSize int
+	silentZones := listSilentZones(now, maps.Values(h.members))
 	for identity, record := range h.members {
 		hasLeft := record.link == nil && (record.Info.GetIsDraining() || record.lastConn.IsRevoked())
 		if hasLeft || now.Sub(record.LastContact) > forgetAfter {
@@ -98,7 +100,7 @@ func (h *Hub) updateStates(now time.Time, head model.Positions) (hasStateChanged
 			continue
 		}
 		record.Lag = h.tracker.getMemberLag(now, record.Member)
-		record.State = record.computeLinkState(now)
+		record.State = record.computeLinkState(now, silentZones)
 		if identity.Role == auth.RoleFrontend {
 			if record.recordLag(now, record.Lag > frontendLagThreshold) {
 				record.State = feedv1.MemberState_MEMBER_STATE_LAGGING

@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 const (
 	// A member is unresponsive after a silence that depends on its role. That of a frontend starts the calls to
 	// its hosts, and outlasts a stall of 200 ms. A silent gateway is left out earlier, because it lags.
+	// In a silent zone, a gateway has the timeout of a frontend.
 	frontendSilenceTimeout = 300 * time.Millisecond
 	gatewaySilenceTimeout  = time.Second
 	// frontendLagThreshold is the lag beyond which a frontend gets no further hosts.
@@ -51,14 +53,39 @@ type memberRecord struct {
 	excusedSilence time.Duration
 }
 
-// computeLinkState returns the member's state without regard to its lag.
-func (r *memberRecord) computeLinkState(now time.Time) feedv1.MemberState {
-	silenceTimeout := gatewaySilenceTimeout
-	if r.Identity.Role == auth.RoleFrontend {
-		silenceTimeout = frontendSilenceTimeout + r.excusedSilence
+func (r *memberRecord) isSilent(now time.Time) bool {
+	return now.Sub(r.LastContact) > frontendSilenceTimeout+r.excusedSilence
+}
+
+// listSilentZones returns the zones that have several members, all of which are silent, unless no member is heard at all.
+// Hosts must leave such a zone's gateways also if the limit on lagging gateways is used up by slow ones.
+func listSilentZones(now time.Time, records iter.Seq[*memberRecord]) (zones []string) {
+	var heardZones, silentMemberZones []string
+	for record := range records {
+		switch zone := record.Info.GetZone(); {
+		case record.isSilent(now):
+			silentMemberZones = append(silentMemberZones, zone)
+		case !slices.Contains(heardZones, zone):
+			heardZones = append(heardZones, zone)
+		}
+	}
+	for index, zone := range silentMemberZones {
+		isSilent := zone != "" && len(heardZones) > 0 && !slices.Contains(heardZones, zone)
+		if isSilent && slices.Contains(silentMemberZones[:index], zone) && !slices.Contains(zones, zone) {
+			zones = append(zones, zone)
+		}
+	}
+	return zones
+}
+
+// computeLinkState returns the member's state without regard to its lag. silentZones is the result of listSilentZones.
+func (r *memberRecord) computeLinkState(now time.Time, silentZones []string) feedv1.MemberState {
+	isSilent := r.isSilent(now)
+	if r.Identity.Role != auth.RoleFrontend && !slices.Contains(silentZones, r.Info.GetZone()) {
+		isSilent = now.Sub(r.LastContact) > gatewaySilenceTimeout
 	}
 	switch {
-	case r.link == nil || now.Sub(r.LastContact) > silenceTimeout:
+	case r.link == nil || isSilent:
 		return feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE
 	case r.Info.GetIsDraining():
 		return feedv1.MemberState_MEMBER_STATE_DRAINING

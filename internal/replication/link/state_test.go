@@ -1,12 +1,14 @@
 package link
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 type testPool struct {
@@ -80,4 +82,30 @@ func TestHostsAvoidLaggingGatewaysOnlyAsFarAsTheOthersHaveRoom(t *testing.T) {
 	pool.setLoads(0.1, 0.1, 0.1, 0.1)
 	require.Equal(t, []int{2, 3}, pool.listLastinglyLagging(4, 0, 0, 200, 200))
 	require.Len(t, pool.listLastinglyLagging(5, 2000, 2000, 2000, 2000), 2, "low loads do not show that the network has room")
+}
+
+func TestGatewaysOfASilentZoneAreUnresponsiveAsSoonAsItsFrontends(t *testing.T) {
+	now := time.Now()
+	const heard, silent = 0, frontendSilenceTimeout + time.Millisecond
+	newRecord := func(role auth.Role, zone string, silence time.Duration) *memberRecord {
+		record := &memberRecord{link: &memberLink{}}
+		record.Identity.Role, record.Info, record.LastContact = role, &feedv1.MemberInfo{Zone: zone, IsReady: true}, now.Add(-silence)
+		return record
+	}
+	for name, test := range map[string]struct {
+		frontendZone                  string
+		frontendSilence, otherSilence time.Duration
+		expectedState                 feedv1.MemberState
+	}{
+		"silent zone":           {"a", silent, heard, feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE},
+		"its frontend is heard": {"a", heard, heard, feedv1.MemberState_MEMBER_STATE_SERVING},
+		"alone in its zone":     {"c", silent, heard, feedv1.MemberState_MEMBER_STATE_SERVING},
+		"no member is heard":    {"a", silent, silent, feedv1.MemberState_MEMBER_STATE_SERVING},
+	} {
+		gateway := newRecord(auth.RoleGateway, "a", silent)
+		zones := listSilentZones(now, slices.Values([]*memberRecord{
+			gateway, newRecord(auth.RoleFrontend, test.frontendZone, test.frontendSilence), newRecord(auth.RoleGateway, "b", test.otherSilence),
+		}))
+		require.Equal(t, test.expectedState, gateway.computeLinkState(now, zones), name)
+	}
 }
