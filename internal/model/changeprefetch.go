@@ -82,7 +82,7 @@ func (p *changePrefetcher) addChangedRecords(change *prefetchedChange) {
 		p.addLink(&ports.tenantLists, change.portSlot)
 		p.addLink(&ports.hostLists, change.portSlot)
 		if change.mutation.GetDeletePortId() != 0 {
-			p.addLabelHead(ports, change.portSlot)
+			p.addLabelPage(ports, change.portSlot)
 		}
 	}
 }
@@ -103,7 +103,7 @@ func (p *changePrefetcher) addNeighbors(change *prefetchedChange) {
 	}
 	p.addHostHeadEntry(change, port.HostID())
 	if ports.labels != nil && change.mutation.GetDeletePortId() != 0 {
-		p.addLabelTail(ports.labels, change.portSlot)
+		p.addLabelHead(ports, change.portSlot)
 	}
 	for _, lists := range [...]*slotLists{&ports.tenantLists, &ports.hostLists} {
 		if own := lists.findLink(change.portSlot); own != nil {
@@ -123,6 +123,9 @@ func (p *changePrefetcher) addTenantTables(change *prefetchedChange) {
 	case tenant == nil:
 	case change.portID != 0:
 		p.addLink(&ports.tenantLists, tenant.firstPortSlot)
+		if ports.labels != nil && change.mutation.GetDeletePortId() != 0 {
+			p.addLabelTail(ports.labels, change.portSlot)
+		}
 		if labels := ports.labels; labels != nil && tenant.labelIndexState != labelIndexAbsent {
 			var buffer labelBuffer
 			label := change.mutation.GetPutPort().GetDnsLabel()

@@ -129,6 +129,14 @@ func (l *Loader) insertLabels(batch []loadedLabel) error {
 	return nil
 }
 
+// addLabelPage adds what an edit reads to find the page with the label of the port in slot.
+func (p *Prefetcher) addLabelPage(ports *portTable, slot uint32) {
+	if page := int(slot / slabPageSize); ports.labels != nil && page < len(ports.labels.heads.pages) {
+		addRecords(p, &ports.labels.heads.pages[page], 1)
+		addRecords(p, &ports.labels.heads.pageCaptureCounts[page], 1)
+	}
+}
+
 // addLabelHead adds the start of the label of the port in slot, which may be 0.
 func (p *Prefetcher) addLabelHead(ports *portTable, slot uint32) {
 	if ports.labels == nil || slot == 0 {

@@ -25,11 +25,16 @@ type undoRecord struct {
 func (l *undoLog) addStep(step func()) { l.steps = append(l.steps, step) }
 
 func (l *undoLog) addPort(tenant *Tenant, id uint64, changesLabel bool) (existed bool) {
-	port, existed := tenant.Port(id)
+	ports := &tenant.shard.ports
+	slot := ports.findByID(id)
+	port := ports.get(slot)
+	if existed = slot != 0 && port.TenantID() == tenant.id; !existed {
+		port = Port{}
+	}
 	record := undoRecord{portID: id, port: port.Clone()}
 	if existed && changesLabel && tenant.shard.HasPortLabels() {
 		start := len(l.labelData)
-		l.labelData = tenant.AppendPortLabel(slices.Grow(l.labelData, maxLabelLength), port)
+		l.labelData = ports.labels.getPages().appendLabel(slices.Grow(l.labelData, maxLabelLength), slot)
 		record.label = l.labelData[start:]
 	}
 	l.steps, l.records = append(l.steps, nil), append(l.records, record)
