@@ -164,6 +164,7 @@ func TestOnlyRequestedLabelsAreIndexed(t *testing.T) {
 func TestLabelIndexIncludesChangesBetweenItsSteps(t *testing.T) {
 	random, shard := rand.New(rand.NewPCG(1, 2)), NewShard(1, labelOptions)
 	tenant, deleted := buildLabeledTenant(shard, 8*labelsPerIndexStep), buildLabeledTenant(shard, 2*labelsPerIndexStep)
+	neighbor := buildLabeledTenant(shard, 0)
 	var portIDs []uint64
 	for port := range tenant.Ports() {
 		portIDs = append(portIDs, port.ID())
@@ -175,6 +176,7 @@ func TestLabelIndexIncludesChangesBetweenItsSteps(t *testing.T) {
 	require.NoError(t, shard.Apply(makeDeletion(deleted), nil))
 	for ; !tenant.CanFindLabels(); shard.RunDeferredWork() {
 		for index := range 100 {
+			createLabeledPort(shard, neighbor, []byte{}) // It takes the slot of the last deleted port.
 			transaction := shard.Begin(tenant)
 			portID := portIDs[random.IntN(len(portIDs))]
 			if index < 10 {
@@ -210,6 +212,19 @@ func TestLabelIndexIncludesChangesBetweenItsSteps(t *testing.T) {
 		require.True(t, exists, "port %d", port.ID())
 		require.Equal(t, port.ID(), found.ID())
 	}
+}
+
+func TestHashCollisionFindsNoPortOfAnotherTenantOrLabel(t *testing.T) {
+	shard := NewShard(1, labelOptions)
+	tenant, neighbor := buildLabeledTenant(shard, 1), buildLabeledTenant(shard, 0)
+	label := []byte("db")
+	createLabeledPort(shard, neighbor, label)
+	indexAllLabels(shard)
+	for _, slot := range []uint32{tenant.firstPortSlot, neighbor.firstPortSlot} {
+		shard.ports.labels.byLabel.insert(hashLabel(tenant.id, label), slot)
+	}
+	_, exists := tenant.PortByLabel(label)
+	require.False(t, exists)
 }
 
 func TestShardHasAllLabelsOrNone(t *testing.T) {
