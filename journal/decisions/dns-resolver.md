@@ -50,6 +50,18 @@ The latency of single queries changed by less than the noise. What remains is a 
 
 A packet pays one comparison of its destination port, and a TCP frame one more of its address. Starting two stacks and connecting them takes 0.6 ms and allocates 380 kB, with 3 cores.
 
+## Floods
+
+In `TestQueryFloodsOfManyPorts`, 30 ports delayed another tenant's queries. All answers shared the host's main socket, and after an outage of the gateways 38,400 queries were pending and being repeated.
+Answers now name the port as their destination, which selects its own queue, and the host's pending queries have a shared limit. The other tenant's latency on 2 shared cores, where it is 0.4 to 0.6 ms without a flood:
+
+| Change | p50 in a flood | p50 after a pause of all gateways | Slowest query then |
+|---|---|---|---|
+| Neither | 7.3 ms | 459 ms | 705 ms |
+| The shared limit | 3.0 ms | 4.5 ms | 81 ms |
+| The port's queue | 0.7 ms | 1.3 ms | 197 ms |
+| **Both**, three runs | 0.4, 0.7, 0.3 ms | 0.5, 0.9, 0.6 ms | 107, 270, 136 ms |
+
 ## What failed
 
 The first test with real guests flooded the resolver until it dropped queries. With the race detector and busy cores it never reached 5,000 queries/s. The rate limit is now tested only with the core's simulated clock.
@@ -58,4 +70,4 @@ The first test with real guests flooded the resolver until it dropped queries. W
 
 - The upstream's cache is shared. Always requesting recursion prevents listing it, but TTLs and timing remain.
 - The host knows no firewall rules, so an egress rule does not stop a port with a NAT from using the upstream.
-- Gateways' answers share the host's main socket with its control messages, not the port's own queue.
+- Retries run on the host's timer, and are not charged to their tenant. Ports after a host's first 256 have no queue of their own.

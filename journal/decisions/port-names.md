@@ -50,6 +50,33 @@ and in parentheses the worst, from a first run that was disturbed.
 `BenchmarkApplyFeed`, which has no names, held the lock for 820 ns per change before (775 to 1,094) and 764 after (751 to 1,082). At 80,000 changes/s, names of 36 characters cost a gateway 0.03 cores.
 A query takes 423 ns in `BenchmarkNameQuery`, with both authentications and no allocation, in a tenant that is in the cache.
 
+## An index only for tenants that ask
+
+The table above has an index for every tenant, which must not slow those without DNS. The options:
+
+| Option | Result |
+|---|---|
+| Load a tenant's names on its first query | It costs other tenants nothing, but that query needs a controller. Rejected. |
+| No index: search the tenant's ports | Each query of a large tenant holds the read lock for milliseconds. Kept for up to 1,024 ports, until the index exists. |
+| **Keep the bytes, and index a tenant in deferred steps after its first query** | Chosen |
+
+Separate runs on a busy machine differed by 30%, which hid the effect. `BenchmarkPortLabels` now alternates each batch between a replica with names and one without.
+Two replicas without names give 0.98 to 0.99. These are the ratios of the time per change, in three runs on 2 shared AMD EPYC cores:
+
+| Replica | 12 characters | Added bytes per port | 36 characters | Added bytes per port |
+|---|---|---:|---|---:|
+| Every tenant indexed at once | 1.17, 1.17, 1.18 | 33 | 1.37, 1.35, 1.36 | 65 |
+| No query; the undo log copies names without an allocation | 1.09, 1.11, 1.09 | 16 | 1.16, 1.15, 1.15 | 48 |
+| **Also prefetch the page table, and look the port up once** | 1.06, 1.04, 1.06 | 16 | 1.12, 1.13, 1.14 | 48 |
+| The same after a query of every tenant | 1.14, 1.16, 1.16 | 34 | 1.35, 1.33, 1.36 | 66 |
+
+The prefetch cost indexed tenants with long names its gain: they had 1.24 to 1.26 without it. A snapshot loads in 1.20 to 1.34 times the time without names, and took 1.32 to 1.53.
+A profile puts the rest in deletions, which read the name for the undo log. Leaving it in its slot would move that cache miss to the next creation, so it was not tried.
+
+`BenchmarkLabelIndex` indexes 1,000,000 ports in 489 steps. The median step took 0.24 to 0.52 ms in four runs, and the longest 7 to 10 ms, presumably to allocate the last table of 16 MB.
+
+The first design answered `unavailable` meanwhile. In a pool of ten gateways, each attempt would then reach one that had yet to begin. With `indexing`, the agent returns to the first.
+
 ## Wrong guesses
 
 - The first protocol fetched long answers in pages, with a checksum. A port has at most 8 addresses, so one datagram of 130 bytes suffices.
@@ -59,8 +86,10 @@ A query takes 423 ns in `BenchmarkNameQuery`, with both authentications and no a
 
 ## What remains
 
-- If no running gateway has the names and no controller is reachable, internal names fail until one is. Frontends with labels would avoid that, for 0.7 GB each in a region.
-- Each port pays for its name, even in a tenant that never asks. Loading a tenant's names on its first query would need a controller at that moment.
+- If no running gateway has the names and no controller is reachable, internal names fail until one is. Frontends with labels would avoid that, for at least 0.3 GB each in a region.
+- Each port pays for the bytes of its name, even in a tenant that never asks. An index stays until its shard is loaded again.
 - Frontends receive the labels in each snapshot and skip them, because all subscribers share one encoding.
 - The seeded histories replay the log, so they do not cover the reload. Tests of the follower and of the upgrade do.
 - The histories catch a query without its version and a gateway that ignores the binding, but not, in some hundreds of seeds, an unverified gateway that answers. A unit test has that.
+- Unit tests and the histories each fail if versions are ignored, a query has an old version, a rename is lost, or the index ignores the tenant. Nothing failed without
+  the comparison of tenants after equal hashes, so `TestHashCollisionFindsNoPortOfAnotherTenantOrLabel` inserts a collision.
