@@ -18,7 +18,7 @@ var (
 	bytesMetric      = describeMetric("forwarded_bytes_total", "Bytes of tenant IP packets sent to hosts.")
 	dropsMetric      = describeMetric("dropped_packets_total", "Dropped packets by reason.", "reason")
 	busyMetric       = describeMetric("worker_busy_seconds_total", "Time that workers spent on packets.")
-	heldMetric       = describeMetric("held_packets", "Packets that wait for a newer tenant version.")
+	heldMetric       = describeMetric("held_packets", "Packets that wait for a newer tenant version, or for the first answer of a backend's host.")
 	overloadedMetric = describeMetric(
 		"overloaded_workers", "Workers that queue packets by tenant because they cannot keep up.",
 	)

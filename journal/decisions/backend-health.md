@@ -22,6 +22,20 @@ A failed backend must get no new connection after 3 s, also without a controller
 - A passthrough backend is probed at the load balancer's address. keepalived then needs no script, since only the master has that address. An appliance need not have it, so a forwarding port is probed at its own.
 - gVisor keeps a closed connection for a minute if the guest does not close its end. A dialed one is now aborted after 2 s, like an accepted one.
 
+## Backends without an answer
+
+A gateway took a backend for available until its host had missed four queries. So the start of a watch, a new binding or a pause of the gateway sent 0.8 s of new connections to a long-dead host,
+in one of four runs of `load-balancers-faults.yaml`.
+
+| Option | Result |
+|---|---|
+| Watch every load balancer from the start | Not built. Each gateway would query every backend in the cluster, and new bindings would still lose packets. |
+| Prefer the backends that have answered | Not built. The first packet has none, and public UDP flows would move at each start of a watch. |
+| **Hold the packets for a backend until its host answers or is silent** | Chosen. The first packet triggers the query, so a live host costs one round trip, and a dead one 0.8 s instead of the packet. Pinned segments do not wait. |
+
+A host without a session answered "starting" for a port that it lacked, and held that port's packets for 1 s each. It now answers "missing", and refuses a guest's unanswered flow at once.
+After 0.8 s that becomes a mark, which only packets without a pin follow. An immediate mark would move public UDP flows in every ordinary move of a backend.
+
 ## Cost
 
 With HTTP checks of 40 guests, an agent used 2.0 to 2.5% of a core instead of 0.8%, and 6 MiB more.
@@ -45,7 +59,6 @@ Connections remain 13% below the limit. The likely cause is that each SYN crosse
 
 ## Open
 
-- A gateway without a watch, after its start or 10 idle minutes, sends to a long-dead host for 0.8 s. `load-balancers-faults.yaml` saw that in one of four runs. Preferring the backends that have answered would still lose the first packet, and would move public UDP flows at each start of a watch. Holding the first openings until the answers arrive would lose none; it is not built.
 - The limit of watched backends is shared, so tenants with very many load balancers in use can leave others without marks.
 - A gateway that loses the answers in an overload of its own marks healthy hosts as silent, and moves UDP flows.
 - A connection with a port alias is delivered packet by packet, and a router's ICMP error about it reaches the guest with the real port.

@@ -50,11 +50,11 @@ What `workloads/load-balancers.yaml` and its fault version found:
 |---|---|
 | An offloaded UDP flow lost all 7 s of its backend host's outage. A direct path that is silent both ways stayed for up to 10 s, "because gateways would not help". | Fixed: 1.5 s for a backend. |
 | After its backend's removal, a UDP flow was unpinned for 1 s, in which an added backend took it: about 20 flows per run. | Fixed: the second counts from the pin, not from the old backend's last packet. |
-| A flow that loses a backend within 1 s of getting it is still unpinned for the rest of that second: 5 flows in 3 runs. | Kept and documented, and the checker allows exactly that. A client cannot tell the successor's answer from a late answer to a packet from before the pin, unless the backend echoes whether the gateway honored the pin. Moving the pin at the second consecutive answer would bring back the change of backend when a fast flow opens across a change. |
+| A flow that loses a backend within 1 s of getting it is still unpinned for the rest of that second: 5 flows in 3 runs. | Fixed later: [gateways release pins](load-balancers.md#late-answers). |
 | A moved backend dropped the segments of other backends' connections for 5 s: 15,000 packets per run. | Fixed: it refuses them. |
-| A new UDP flow lost 0.805 s of packets 5 s after a backend's host had died: once in 4 runs with the fixes above. That is the time in which a gateway that had not used the load balancer finds a silent host. | A known issue. The gateway would have to hold its first openings until the backends' hosts answer. |
+| A new UDP flow lost 0.805 s of packets 5 s after a backend's host had died: once in 4 runs with the fixes above. That is the time in which a gateway that had not used the load balancer finds a silent host. | Fixed later: the gateway [waits for the first answer](backend-health.md#backends-without-an-answer). |
 | The segments of a connection whose backend was removed waited up to 7.6 s at a new backend on a host without a session, and two runs missed the promised round trip. | The benchmark now excludes those samples like others that a faulty host holds. Its clients keep sending where a real one would get a reset. |
-| A backend that had moved to a host without a session still got SYNs 4.5 s later, which that host held for 1.3 s. One run missed the promised round trip. | A known issue. A host without a frontend that called a missing binding unhealthy was tried and reverted: one run passed, but seed 49 of `TestBalancerHistories` then moved a UDP flow to another backend. |
+| A backend that had moved to a host without a session still got SYNs 4.5 s later, which that host held for 1.3 s. One run missed the promised round trip. | A host without a frontend that called a missing binding unhealthy was tried and reverted: one run passed, but seed 49 of `TestBalancerHistories` then moved a UDP flow to another backend. It now has [a mark that keeps pins](backend-health.md#backends-without-an-answer). |
 | The checker itself took a port that moved to a failed host for one that had failed long before, and judged the segments of connections whose backend was removed. It also counted a backend's membership from the last version in force, which a dead host holds back, and so excused most of the first finding. | Corrected. |
 
 ## What remains

@@ -40,22 +40,46 @@ The seeded simulation found those marked with an asterisk.
 | A gateway that lacks a new backend takes its pin for that of a removed one, and another backend resets the connection. It also drops the backend's replies as spoofed. | The entry keeps the version of the first answer, in a field that was unused by then. A gateway that cannot honor a pin waits for that version. The packet's own version stays, so routers' flows wait for nothing. |
 | * A port that leaves one of two load balancers on an address still got its packets by a direct rule, and still sent its replies, while only its own host lagged. | Gateways check a reply's source port, and direct rules have only the backend's services. |
 | A UDP flow never ends, so its pin would keep it on a failed backend. | Only TCP follows a pin there. |
-| * A SYN or first datagram that is repeated across a change reaches two backends. The second answer moved the pin, and the second entry took a public connection's segments. | The pin ignores a second SYN-ACK, and for 1 s another backend's datagrams. A half-open entry takes only a segment that acknowledges its own SYN-ACK. |
-| The first fix for that waited for 1 s of the old backend's silence, so a flow was unpinned for that long after each failover. The benchmark's checker found it. | The second counts from the pin. |
+| * A SYN or first datagram that is repeated across a change reaches two backends. The second answer moved the pin, and the second entry took a public connection's segments. | The pin ignores a second SYN-ACK, and [another backend's datagrams](#late-answers). A half-open entry takes only a segment that acknowledges its own SYN-ACK. |
 | * That second entry also took the connection's ICMP errors, and a duplicate SYN made the first one refuse the acknowledgement. | An error must quote the entry's sequence number, which outlasts a duplicate SYN. |
 | A closed entry takes the segments of a later connection with the same ports on another backend. | It takes only those near its sequence number. |
 | * Dropping unknown segments for 5 s after a move stalls every public connection whose attempts pass that backend. | The host refuses them with `held`, and only the final attempt drops. |
 | A moved guest's reply without its entry leaves with the port's own address, and the client resets the connection. | It waits 0.5 s for the handoff, and TCP is then dropped for up to 5 s. The simulation showed that a restart must start those 5 s again. |
-| An agent that restarts is silent, so another backend resets its public connections. | The final attempt goes to a silent first choice. |
+| An agent that restarts is silent, so another backend resets its public connections. | A segment tries the silent backends last. Trying only a silent first choice missed the displaced connections. |
 | * A stale gateway's final attempt kept a SYN on a backend that had since begun to drain. | A returned opening selects again if its backend drains. |
 | A new backend whose frontend stalls would hold its share of all packets. | Its host refuses what another backend can take, also while it lacks the port itself. The benchmark's checker found that case. |
 
 `policy.Dependency` needed no field for the load balancer: each change of a port's load balancers also puts that port, which invalidates its direct rules on both hosts.
 
+## Late answers
+
+The first oracle [excused](../measurements/review-of-the-balancer-checks.md) moved clients, agents' outages and late answers. Without those excuses, 10 of 300 seeds failed.
+
+A client's host must follow the successor of a failed backend, but not a late answer to a datagram from before the pin. The two packets look the same.
+
+| Option | Result |
+|---|---|
+| Follow another backend after 1 s of the old one's silence | Each failover left the flow unpinned for 1 s. |
+| Follow it from 1 s after the pin | A resumed host took flows from healthy backends: seeds 49 and 98. |
+| Follow it if the last request is unanswered | Not built. A late answer can arrive within a round trip. |
+| The backend echoes that the gateway passed over a pin | Not built. A reply's header has no free bit, and after two failovers a bit would not say which pin. |
+| **The gateway that passes over a pin tells the client's host, which then pins the next answer** | Chosen. It needs no timer, and costs one message per datagram until the first arrives. |
+
+The first version also released a pin at the refusal of an unanswered datagram, which can be as late as an answer: 12 of 300 seeds failed. Only a packet of an answered flow now causes a release.
+
+The causes in TCP, in the order in which the seeds showed them:
+
+| Cause | Fix |
+|---|---|
+| A moved client's host took a second SYN-ACK for the first. | Only the answer to a SYN that the entry has seen sets a pin. An imported pin counts only if the guest had acknowledged it. |
+| A second backend's half-open entry lost its sequence number in a restart or a move, and then took any segment. | Its record keeps the high 15 bits, above the idle time, which needs only 17. Refusing until the guest repeats its SYN-ACK would have cost the true backend 1 s. |
+| A segment without a pin was dropped at the first backend whose rules denied it: 3 of 500 seeds. | It skips that backend. The final attempt then reset denied connections, in 2 of 1,000 seeds, so it drops them. |
+| A lagging gateway lacked the backend of a segment that had no pin, or whose restarted host had lost the pin's version: 1 of 500 seeds. | The final attempt waits in the queue of denied packets until the state is current. After 2 s it is dropped, so without a controller such connections time out. |
+
 ## Evidence
 
 `TestBalancerHistories` runs TCP and UDP, IPv4 and IPv6, fragments, ICMP errors, passthrough, a next hop, a public address and backends that reach themselves. Its oracle has only the API's results, and does not know the hash.
-The seeds 1 to 1,100 pass. `TestRemovedCheckIsCaught` removes each of the 14 conditions in `balancerMutations`, and the seeds up to 26 catch them. A direct rule of a route that ignores its backend needed 45 seeds, which is too slow to keep.
+The seeds 1 to 1,000 pass. `TestRemovedCheckIsCaught` removes each of the 14 conditions in `balancerMutations`, and the seeds up to 26 catch them. A direct rule of a route that ignores its backend needed 45 seeds, which is too slow to keep.
 `held` in a refusal, and the pin of a packet whose backend has left the host, change the outcome too rarely, so unit tests have them.
 
 ## Speed
@@ -86,8 +110,8 @@ A first attempt looks up only the backends whose score beats the best so far. A 
 
 ## What remains
 
-- A public connection has no pin, so a gateway that lacks its new backend can have it reset. So can a stale gateway together with the stale former host of a backend that has just moved.
-- A client that has moved has no pin until its handoff, and a restarted one has lost the version of its pin. Until then it has the races of a public connection.
+- A client that has moved has no pin until its handoff. A UDP flow that two backends have received can then change between them.
+- A UDP flow stays pinned to a backend that has moved to a host without a session, and waits there.
 - Until its handoff, a moved backend takes a connection's replies for those of a new one to its own address with the same ports.
 - A public UDP flow follows its first choice, so it moves when that changes or drains.
 - A segment without an entry costs up to 16 round trips between a gateway and hosts, and each attempt after the first looks up all backends. A flood of them is bounded only by the tenant's share of the gateway and its limit of returned packets.

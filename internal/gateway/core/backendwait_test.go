@@ -211,3 +211,16 @@ func TestLaggingGatewayCausesNoReset(t *testing.T) {
 		require.Equal(t, test.expectedBalancing, f.requireOne(f.exchange(denialPollInterval)).header.Balancing, name)
 	}
 }
+
+func TestBalancedVerdictDoesNotAllocate(t *testing.T) {
+	f := newPairFixture(t)
+	request := buildBalancedPackets(packet.TCPAck)[0]
+	f.requireOne(f.exchange(0, request))
+	f.forwarder.addJob(f.now, &request.header, new(geneve.TailDigest), request.address, sealMessages(request)[0].Data)
+	current := &f.forwarder.jobs[0]
+	require.Zero(t, testing.AllocsPerRun(100, func() {
+		current.verdict = f.gateway.computeVerdict(f.State, current)
+		f.forwarder.holdForBackend(f.now, current)
+	}))
+	require.Equal(t, routerHost.UnderlayAddress, current.verdict.nextHop)
+}

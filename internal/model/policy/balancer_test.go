@@ -107,6 +107,25 @@ func TestFlowHashIsSymmetricAndStable(t *testing.T) {
 	require.Equal(t, "cb74662791f3286e", fmt.Sprintf("%x", HashFlow(packet.ProtocolTCP, first, second)))
 }
 
+// An agent of feature version 4 omits the opener's service in an answered flow, so its later fragments have no source port.
+func TestFragmentsAgreeWithEachOtherAndWithTheirFlowIfTheHeaderHasItsSourcePort(t *testing.T) {
+	whole := packet.AppendUDP(nil, netip.AddrPortFrom(makePortAddress(0), 40000), netip.AddrPortFrom(balancerAddress, 53), make([]byte, 2000))
+	var wholeInfo packet.Info
+	require.NoError(t, wholeInfo.Parse(whole))
+	first, offset := packet.AppendIPv4Fragment(nil, whole, &wholeInfo, 0, geneve.TenantMTU)
+	last, _ := packet.AppendIPv4Fragment(nil, whole, &wholeInfo, offset, geneve.TenantMTU)
+	for openerService, hasSourcePort := range map[geneve.Service]bool{{}: false, {Protocol: packet.ProtocolUDP, Port: 40000}: true} {
+		hashPacket := func(data []byte) uint64 {
+			var info packet.Info
+			require.NoError(t, info.Parse(data))
+			header := geneve.Header{Service: geneve.Service{Protocol: packet.ProtocolUDP, Port: 53}, OpenerService: openerService}
+			return ReadSelector(&header, &info, data).FlowHash
+		}
+		require.Equal(t, hashPacket(first), hashPacket(last))
+		require.Equal(t, hasSourcePort, hashPacket(first) == hashPacket(whole))
+	}
+}
+
 func TestSegmentFindsItsBackendHoweverManyOthersAreUnhealthy(t *testing.T) {
 	f := newBalancerFixture(201, 200)
 	for _, portID := range f.portIDs[21:] {
