@@ -80,7 +80,7 @@ func TestBalancedConnections(t *testing.T) {
 			commit(b, 9150, updateDB("other", false))
 			commit(b, 9350, updateDB("db", false))
 			exchange(b, udpFlowID, 9000, db, db, spare, spare, db)
-		}, 0},
+		}, PromiseDelivery},
 		"changed back later": {func(b *builder) {
 			commit(b, 9150, updateDB("other", false))
 			commit(b, 9350, updateDB("db", false))

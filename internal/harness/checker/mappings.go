@@ -14,6 +14,8 @@ type mappingUse struct {
 	flow        *flowDefinition
 	socketID    uint64
 	first, last history.Send
+	// A gateway can hold a packet, and so translate it by any version up to its arrival.
+	firstArrivalTime, lastArrivalTime int64
 }
 
 // retainMappings keeps the sources with which the flow's requests reached the outside.
@@ -24,9 +26,9 @@ func (f *flowVerifier) retainMappings() {
 			continue
 		}
 		if len(uses) == 0 || uses[len(uses)-1].socketID != delivery.Receiver.PortID {
-			uses = append(uses, mappingUse{flow: f.flow, socketID: delivery.Receiver.PortID, first: delivery.Send})
+			uses = append(uses, mappingUse{flow: f.flow, socketID: delivery.Receiver.PortID, first: delivery.Send, firstArrivalTime: delivery.Time})
 		}
-		uses[len(uses)-1].last = delivery.Send
+		uses[len(uses)-1].last, uses[len(uses)-1].lastArrivalTime = delivery.Send, delivery.Time
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -82,5 +84,5 @@ func (f *flowVerifier) mustKeepMapping(previous, next mappingUse) bool {
 		return false
 	}
 	first := f.findOldestVersion(t, previous.last.Sender.Host, during.startTime)
-	return f.isTranslationStable(t, f.buildQuestion(&next.first, 0), first, t.getNewestVersion(during.endTime+maxTransitTime))
+	return f.isTranslationStable(t, f.buildQuestion(&next.first, 0), first, t.getNewestVersion(max(previous.lastArrivalTime, next.firstArrivalTime)))
 }

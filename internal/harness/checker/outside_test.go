@@ -163,6 +163,17 @@ func TestOutsidePackets(t *testing.T) {
 			b.write(acme, 1500, setAccess("web", "10.0.0.10", "", natAddress+":2048-3071"))
 			b.passOutbound(2000, natAddress+":2500")
 		}},
+		"a mapping changes before the block": {expectedPromise: PromiseDelivery, build: func(b *outsideBuilder) {
+			b.passOutbound(1000, natAddress+":1500")
+			b.passOutbound(2000, natAddress+":1501")
+			b.write(acme, 2500, setAccess("web", "10.0.0.10", "", natAddress+":2048-3071"))
+		}},
+		"a held packet leaves through a later block": {build: func(b *outsideBuilder) {
+			b.passOutbound(1000, natAddress+":1500")
+			held := b.addSend(history.Send{FlowID: outboundFlowID, Sender: web, Sequence: b.sequence + 1}, 2000)
+			b.write(acme, 4000, setAccess("web", "10.0.0.10", "", natAddress+":2048-3071"))
+			b.outside.AddDelivery(history.Delivery{Send: held, Time: toTime(4500), Receiver: b.getSocket(server, natAddress+":2500")})
+		}},
 		"a request enters a block": {expectedPromise: PromiseEnforcement, build: func(b *outsideBuilder) {
 			b.deliver(b.sendInbound(1000, client, natAddress+":1500"), web, gateway)
 		}},

@@ -8,14 +8,9 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"time"
 
 	"fathom.example/fathom/internal/harness/history"
 )
-
-// pinHoldTime is how long after a flow has got a backend the answers of another one need not bind it. The promise is 1 s,
-// by a coarse clock.
-const pinHoldTime = int64(1100 * time.Millisecond)
 
 // pin is a backend that a connection may be bound to.
 type pin struct {
@@ -122,7 +117,7 @@ func (f *flowVerifier) applyAnswer(t *tenant, balancer *balancerState, pins []pi
 			isBinding = true
 		case !f.flow.Handshake && f.canLeaveBackend(t, balancer, current, period{max(requestTime, current.time), reply.Time}):
 			isBinding = true
-			if requestTime > current.time && reply.Time > current.time+pinHoldTime {
+			if requestTime > current.time { // Otherwise the answer is late, and need not bind.
 				continue
 			}
 		}
