@@ -200,21 +200,19 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handle func
 				e.credentials.Refusals.RecordFailure(socket.RemoteAddr(), err)
 				return
 			}
-			e.credentials.Refusals.RecordSuccess(socket.RemoteAddr(), conn.stream.ConnectionState().PeerCertificates[0].Subject.CommonName)
+			state := conn.stream.ConnectionState()
+			e.credentials.Refusals.RecordSuccess(socket.RemoteAddr(), state.PeerCertificates[0].Subject.CommonName)
+			handleConn := handle
+			if conn.isRevoked {
+				handleConn = e.handleRevoked
+			} else if added, isAdded := e.additions[state.NegotiatedProtocol]; isAdded {
+				conn.maxFrameSize, handleConn = added.endpoint.protocol.MaxFrameSize, added.handle
+			}
+			// This frame lasts as long as the connection. A larger one can double the stack of each, from 4 KiB.
 			handlers.Go(func() {
 				defer conn.Close()
 				defer context.AfterFunc(ctx, func() { conn.Close() })()
-				if conn.isRevoked {
-					e.handleRevoked(ctx, conn)
-					return
-				}
-				if conn.stream.ConnectionState().NegotiatedProtocol == e.protocol.Name {
-					handle(ctx, conn)
-					return
-				}
-				added := e.additions[conn.stream.ConnectionState().NegotiatedProtocol]
-				conn.maxFrameSize = added.endpoint.protocol.MaxFrameSize
-				added.handle(ctx, conn)
+				handleConn(ctx, conn)
 			})
 		})
 	}
