@@ -51,11 +51,16 @@ type pathSelector struct {
 	paths    pathWatcher
 }
 
-// startPath begins to probe the path of a rule that is new or has a new peer.
+// startPath begins to probe the path of a rule that is new or has a new peer. If the peer's probe has requested the rule,
+// an answer to that probe confirms the peer's direction one round trip earlier than a new exchange.
 func (ps *pathSelector) startPath(now Time, p *port, rule *directRule, output Output) {
 	rule.directPath = directPath{isWatched: rule.isWatched, liveness: ps.newLiveness()}
 	rule.liveness.usesOnlyConfirmed = true
 	rule.liveness.reset(now)
+	if request := ps.report.findPeerRequest(now, rule); request != nil {
+		ps.answerProbe(now, p, rule, request.subpathIndex, &request.message, output)
+		return
+	}
 	ps.probeUnconfirmedPath(now, p, rule, output)
 }
 
@@ -149,7 +154,9 @@ func (ps *pathSelector) receivePathMessage(now Time, header *geneve.Header, body
 	rule := p.rules.findClosest(message.key, header.Source.PortID)
 	if rule == nil {
 		if message.flags&pathSolicit != 0 {
-			ps.report.addPeerRequest(now, portFlow{p.ID, message.key}, header.Source.PortID, message.bytesPerSecond)
+			ps.report.addPeerRequest(peerRequest{
+				local: header.Destination, peer: header.Source, subpathIndex: header.SubpathIndex, message: message, receivedAt: now,
+			})
 		}
 		return
 	}

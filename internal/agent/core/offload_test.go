@@ -67,6 +67,40 @@ func TestMeterFindsHeavyFlowAndRoutedTotalDuringScan(t *testing.T) {
 		kinds)
 }
 
+func TestNewRuleAnswersTheProbeThatRequestedIt(t *testing.T) {
+	movedClient := client
+	movedClient.Generation++
+	for name, test := range map[string]struct {
+		ruleDelay   time.Duration
+		peer        agenttest.Port
+		isConfirmed bool
+	}{
+		"recent probe":    {20 * time.Millisecond, client, true},
+		"expired probe":   {3 * time.Second, client, false},
+		"another binding": {20 * time.Millisecond, movedClient, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clientHost, serverHost := newHost(t, clientHostAddress, client), newHost(t, serverHostAddress, server)
+			clientHost.applyRules(client.BuildRule(server, serverHostAddress, true))
+			exchange(clientHost, serverHost)
+			clientHost.advance(test.ruleDelay)
+			serverHost.advance(test.ruleDelay)
+
+			serverHost.applyRules(server.BuildRule(test.peer, clientHostAddress, false))
+			datagrams := serverHost.takeDatagrams()
+			require.Len(t, datagrams, 1)
+			require.GreaterOrEqual(t, len(datagrams[0].getPayload()), geneve.TenantMTU)
+			clientHost.ReceiveDatagram(clientHost.now, packet.Datagram{Data: datagrams[0].data, Source: serverHostAddress}, clientHost)
+			require.Equal(t, test.isConfirmed, len(clientHost.pathChanges) == 1, "the client's path after one datagram")
+
+			exchange(clientHost, serverHost)
+			isBindingEqual := test.peer.Generation == client.Generation
+			require.Equal(t, isBindingEqual, len(clientHost.pathChanges) == 1)
+			require.Equal(t, isBindingEqual, len(serverHost.pathChanges) == 1)
+		})
+	}
+}
+
 func TestTrafficSwitchesOnlyAfterPeerConfirms(t *testing.T) {
 	for name, peerAddress := range map[string]netip.AddrPort{"two hosts": serverHostAddress, "one host": clientHostAddress} {
 		t.Run(name, func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/densemap"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/session/sessioncodec"
@@ -69,7 +70,7 @@ type pendingReport struct {
 	dropsDueAt  Time
 	areDropsDue bool
 
-	peerRequests         densemap.Map[portFlow, struct{}]
+	peerRequests         densemap.Map[portFlow, peerRequest]
 	peerRequestWindowEnd Time
 }
 
@@ -83,17 +84,37 @@ func (r *pendingReport) setFlow(flow pendingFlowKey, latest flowMeasurement) {
 	}
 }
 
-// addPeerRequest asks the frontend for this host's side of a flow that peerPortID wants to offload.
-func (r *pendingReport) addPeerRequest(now Time, flow portFlow, peerPortID, bytesPerSecond uint64) {
-	if now >= r.peerRequestWindowEnd {
-		r.peerRequestWindowEnd = now + peerRequestWindow
-		r.peerRequests = densemap.Map[portFlow, struct{}]{}
+// peerRequest is a probe with pathSolicit that found no rule.
+type peerRequest struct {
+	local, peer  geneve.Binding
+	subpathIndex uint8
+	message      pathMessage
+	receivedAt   Time
+}
+
+// addPeerRequest asks the frontend for this host's side of a flow that a peer wants to offload.
+func (r *pendingReport) addPeerRequest(request peerRequest) {
+	if request.receivedAt >= r.peerRequestWindowEnd {
+		r.peerRequestWindowEnd = request.receivedAt + peerRequestWindow
+		r.peerRequests = densemap.Map[portFlow, peerRequest]{}
 	}
-	if r.peerRequests.Len() < sessioncodec.MaxFlowsPerReport && r.peerRequests.Find(flow) == nil {
-		r.peerRequests.Set(flow, struct{}{})
-		r.setFlow(pendingFlowKey{flow, sessionv1.FlowReport_KIND_PEER_REQUEST, peerPortID},
-			flowMeasurement{bytesPerSecond: bytesPerSecond})
+	flow := portFlow{request.local.PortID, request.message.key}
+	if earlier := r.peerRequests.Find(flow); earlier != nil {
+		*earlier = request
+	} else if r.peerRequests.Len() < sessioncodec.MaxFlowsPerReport {
+		r.peerRequests.Set(flow, request)
+		r.setFlow(pendingFlowKey{flow, sessionv1.FlowReport_KIND_PEER_REQUEST, request.peer.PortID},
+			flowMeasurement{bytesPerSecond: request.message.bytesPerSecond})
 	}
+}
+
+// findPeerRequest returns the recent request that rule accepts, or nil.
+func (r *pendingReport) findPeerRequest(now Time, rule *directRule) *peerRequest {
+	request := r.peerRequests.Find(portFlow{rule.local.PortID, rule.key})
+	if request == nil || now-request.receivedAt >= peerRequestWindow || request.local != rule.local || !rule.acceptsFrom(request.peer) {
+		return nil
+	}
+	return request
 }
 
 // maxFailedGatewayCount bounds the failures in one report.
