@@ -13,7 +13,7 @@ import (
 
 const (
 	heapSampleInterval = 200 * time.Millisecond
-	// The heap grows by the allocations of minCollectionInterval between two collections, up to maxRateHeadroom bytes.
+	// The heap grows by the allocations of the last minCollectionInterval between two collections, up to maxRateHeadroom bytes.
 	// Only maxBytesPerChange count for each change: a bulk load allocates more, but no latency depends on its collections.
 	minCollectionInterval = 3 * time.Second
 	maxRateHeadroom       = 512 << 20
@@ -21,8 +21,6 @@ const (
 	// A large heap grows by baseHeadroom bytes, its scannable bytes, and one part in unscannedDivisor of its size.
 	baseHeadroom     = 128 << 20
 	unscannedDivisor = 16
-	// allocationRateDecay makes the peak allocation rate halve in about 3 s.
-	allocationRateDecay = 0.95
 )
 
 // changeCount is global like the garbage collector, whose headroom it selects.
@@ -38,13 +36,23 @@ func SetDefaultGCPercent(percent int) {
 	}
 }
 
-// heapSample has sizes in bytes.
-type heapSample struct{ liveSize, scannableSize, allocationsPerSecond float64 }
+// heapSample has sizes in bytes. recentAllocations is the result of allocationWindow.addSample.
+type heapSample struct{ liveSize, scannableSize, recentAllocations float64 }
 
-// recordAllocations takes the bytes that the process allocated, and the changes that it applied, in interval.
-func (s *heapSample) recordAllocations(byteCount, changeCount uint64, interval time.Duration) {
-	rate := float64(min(byteCount, changeCount*maxBytesPerChange)) / interval.Seconds()
-	s.allocationsPerSecond = max(rate, s.allocationsPerSecond*allocationRateDecay)
+// allocationWindow has the counted bytes of the last samples, the latest first. A rate that is extrapolated from one
+// sample would give a short burst, such as a backlog, many times its own size as headroom.
+type allocationWindow [minCollectionInterval / heapSampleInterval]uint64
+
+// addSample takes the bytes that the process allocated, and the changes that it applied, since the previous call. It returns
+// the window's sum plus the latest sample, which is the estimate for the time until the next call.
+func (w *allocationWindow) addSample(byteCount, changeCount uint64) float64 {
+	copy(w[1:], w[:])
+	w[0] = min(byteCount, changeCount*maxBytesPerChange)
+	sum := w[0]
+	for _, sample := range w {
+		sum += sample
+	}
+	return float64(sum)
 }
 
 // chooseGCPercent departs from usualPercent in two cases. A collection costs time for pointers, not for bytes, so a large
@@ -52,7 +60,7 @@ func (s *heapSample) recordAllocations(byteCount, changeCount uint64, interval t
 func (s heapSample) chooseGCPercent(usualPercent int) int {
 	liveSize := max(s.liveSize, 4<<20) // The runtime's minimum heap is 4 MiB, and scales with the percentage.
 	headroom := min(liveSize*float64(usualPercent)/100, baseHeadroom+s.scannableSize+liveSize/unscannedDivisor)
-	headroom = max(headroom, min(s.allocationsPerSecond*minCollectionInterval.Seconds(), maxRateHeadroom))
+	headroom = max(headroom, min(s.recentAllocations, maxRateHeadroom))
 	return int(100 * headroom / liveSize)
 }
 
@@ -68,11 +76,12 @@ func AdaptGCPercent(ctx context.Context, usualPercent int) {
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
 	}
 	var sample heapSample
+	var window allocationWindow
 	metrics.Read(values)
 	allocatedSize, cycleCount := values[2].Value.Uint64(), values[3].Value.Uint64()
-	for lastTime := time.Now(); notify.Sleep(ctx, heapSampleInterval) == nil; lastTime = time.Now() {
+	for notify.Sleep(ctx, heapSampleInterval) == nil {
 		metrics.Read(values)
-		sample.recordAllocations(values[2].Value.Uint64()-allocatedSize, changeCount.Swap(0), time.Since(lastTime))
+		sample.recentAllocations = window.addSample(values[2].Value.Uint64()-allocatedSize, changeCount.Swap(0))
 		allocatedSize = values[2].Value.Uint64()
 		// The scannable size includes the garbage since the last collection, so it is read only just after one.
 		if values[3].Value.Uint64() != cycleCount {
