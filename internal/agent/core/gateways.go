@@ -13,6 +13,9 @@ import (
 // the pool is loaded evenly with few gateways per host, and each host has few to check.
 const activeGatewayCount = 2
 
+// otherGatewayMask inverts the bit of a flow hash that selects between two active gateways.
+const otherGatewayMask = 1 << 31
+
 // earlyCheckSpeedup is the factor by which the checks of a frontend's hosts can become more frequent, for one round.
 const earlyCheckSpeedup = 16
 
@@ -196,6 +199,18 @@ func (s *gatewaySelector) isInUse(index int) bool {
 // selectGateway returns the active gateway of a flow by the high bits of flowHash. The low bits select the subpath.
 func (s *gatewaySelector) selectGateway(flowHash uint32) *gateway {
 	return &s.pool[s.active[uint64(flowHash)*uint64(len(s.active))>>32]]
+}
+
+// bypassOverdueGateway returns flowHash, or a hash that selects the other active gateway if only this one is overdue. The
+// timeout of a gateway takes 2.5 times as long, and its probes continue meanwhile.
+func (s *gatewaySelector) bypassOverdueGateway(flowHash uint32) uint32 {
+	if len(s.active) < activeGatewayCount || !s.selectGateway(flowHash).liveness.isOverdue(flowHash) {
+		return flowHash
+	}
+	if other := s.selectGateway(flowHash ^ otherGatewayMask); other.state != gatewayFailed && !other.liveness.isOverdue(flowHash) {
+		return flowHash ^ otherGatewayMask
+	}
+	return flowHash
 }
 
 // selectFallbackGateway returns the index of the gateway that answered last, or of the first one that has not failed

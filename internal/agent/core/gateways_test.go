@@ -200,3 +200,17 @@ func TestUndecidedPacketFromAGatewayGoesToAnotherOne(t *testing.T) {
 	}
 	require.Empty(t, host.takeDeliveries())
 }
+
+func TestPacketsBypassAGatewayWhileItsAnswerIsOverdue(t *testing.T) {
+	host := newHost(t, clientHostAddress, client)
+	require.ElementsMatch(t, gateways[:2], runFlows(host, 60*time.Millisecond, gateways[0]).listUsed())
+	require.Equal(t, gateways[1:2], runFlows(host, 10*time.Millisecond, gateways[0]).listUsed())
+	runFlows(host, 30*time.Millisecond)
+	require.ElementsMatch(t, gateways[:2], runFlows(host, 20*time.Millisecond).listUsed(), "the answer to a repetition ends the bypass")
+}
+
+func TestPacketsDoNotBypassAGatewayForOneThatIsOverdueToo(t *testing.T) {
+	host := newHost(t, clientHostAddress, client)
+	runFlows(host, 70*time.Millisecond, gateways...)
+	require.ElementsMatch(t, gateways[:2], runFlows(host, 20*time.Millisecond, gateways...).listUsed())
+}

@@ -344,6 +344,16 @@ func (l *liveness) findSilence() (longest silence) {
 	return longest
 }
 
+// isOverdue reports whether the subpath of the flow with flowHash has an overdue request, and no other has answered since.
+func (l *liveness) isOverdue(flowHash uint32) bool {
+	index := uint8(flowHash % uint32(l.subpathCount))
+	if s := l.getSubpath(index); s.step == 0 || s.isFailed {
+		return false
+	}
+	_, isFound := l.findConfirmedSubpath(index)
+	return !isFound
+}
+
 // reset forgets all but the round trip of a next hop that the host stops using. After a silence, the following probes
 // are as long as its request.
 func (l *liveness) reset(now Time) {

@@ -173,7 +173,7 @@ func (s *sender) transmit(
 		header.SetPin(traffic.PinnedPortID, traffic.PeerVersion)
 	}
 	s.tracker.markUnknownOpener(now, p, traffic.QueryPriority, len(run), &header)
-	if !s.selector.sendToGateway(now, &header, run, hashFlow(info), output) {
+	if !s.selector.sendToGateway(now, &header, run, s.selector.gateways.bypassOverdueGateway(hashFlow(info)), output) {
 		return packet.DropNoGateway
 	}
 	p.counters.events[counterSentGateway] += uint64(len(run))
