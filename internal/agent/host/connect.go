@@ -37,6 +37,7 @@ func (s *session) connect(ctx context.Context, address string, handshakeTimeout 
 	s.withLock(func() {
 		connectTimeout, handshakeTimeout = s.extendTimeout(dialTimeout, 1), s.extendTimeout(handshakeTimeout, handshakeRoundTripCount)
 	})
+	startedAt := time.Now()
 	underlay.WaitForDevice(handshakePacketCount)
 	dialContext, cancelDial := context.WithTimeout(ctx, connectTimeout)
 	defer cancelDial()
@@ -69,6 +70,7 @@ func (s *session) connect(ctx context.Context, address string, handshakeTimeout 
 		return &connection{
 			Conn:              conn,
 			address:           address,
+			handshakeTime:     time.Since(startedAt),
 			acceptsStandby:    message.Greeting.AcceptsStandby,
 			sendsHints:        message.Greeting.SendsHints,
 			startTime:         message.Greeting.StartTimeUs,

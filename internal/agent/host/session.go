@@ -25,6 +25,8 @@ type connection struct {
 	// tickKey is empty if the frontend sends no ticks.
 	tickKey           []byte
 	greetingStaleness time.Duration
+	// handshakeTime is how long it took from the dial to the Greeting.
+	handshakeTime time.Duration
 	// answerTime is how long the last probe of a standby connection took, or 0.
 	answerTime     time.Duration
 	acceptsStandby bool

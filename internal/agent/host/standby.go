@@ -21,6 +21,9 @@ const (
 	standbyTimeout = time.Second
 	// outageStandbyTimeout replaces it if that standby has just sent a hint.
 	outageStandbyTimeout = 4 * time.Second
+	// A host's first standby connection yields to the hosts without a session for handshakeQueueFactor times the duration of
+	// its own handshake, which shows how many are waiting.
+	handshakeQueueFactor = 4
 	// maxStandbyDelay bounds the backoff of a host whose standby connections fail or are refused.
 	maxStandbyDelay = 10 * time.Minute
 )
@@ -71,7 +74,7 @@ func (s *session) scheduleStandby() {
 	switch {
 	case s.ctx.Err() != nil || s.instance.host.config.SkipsStandby || delay == 0:
 	case s.standby.timer == nil:
-		s.standby.timer = time.AfterFunc(delay+rand.N(delay), s.startStandbyMaintenance)
+		s.standby.timer = time.AfterFunc(s.drawFirstStandbyDelay(), s.startStandbyMaintenance)
 	case s.hasOutdatedSubscription():
 		s.standby.followsRedirect = false
 		s.standby.timer.Reset(0)
@@ -82,6 +85,15 @@ func (s *session) scheduleStandby() {
 		s.standby.failureCount = 0
 		s.standby.timer.Reset(2*delay + rand.N(2*delay))
 	}
+}
+
+// drawFirstStandbyDelay requires host.mutex, and settings that ask for a standby connection.
+func (s *session) drawFirstStandbyDelay() time.Duration {
+	yieldTime := s.getStandbyDelay()
+	if s.current != nil {
+		yieldTime = min(yieldTime, handshakeQueueFactor*s.current.handshakeTime)
+	}
+	return yieldTime + rand.N(s.getStandbyDelay())
 }
 
 // hasOutdatedSubscription reports whether the host has moved and keeps its standby, which would not report the failure of the
