@@ -30,11 +30,18 @@ type Load struct {
 	Utilization float64
 	// StolenShare is the share of the machine's CPU time that its hypervisor gave to other guests.
 	StolenShare float64
+	// RecentStall is the Stall of the last loadInterval if that had several long stalls, and otherwise 0.
+	RecentStall time.Duration
+	// IsStallingNow is true if those were so many that they need no confirmation, and the process's own load explains none.
+	IsStallingNow bool
 }
 
 // LoadMeter measures the Load while Run is running. The zero value is ready, and GetLoad is safe for concurrent use.
 type LoadMeter struct {
 	load atomic.Pointer[Load]
+	// lasting is the Load without its recent stalls.
+	lasting Load
+	recent  recentStalls
 	// These have the latest interval first.
 	stalls       [stallIntervalCount]time.Duration
 	stolenShares [stallIntervalCount]float64
@@ -60,7 +67,11 @@ func (m *LoadMeter) Run(ctx context.Context) {
 			if notify.Sleep(ctx, probeInterval) != nil {
 				return
 			}
-			latenessSum += min(time.Since(dueTime), maxProbeLateness)
+			lateness := min(time.Since(dueTime), maxProbeLateness)
+			latenessSum += lateness
+			if m.recent.addProbe(time.Now(), lateness, ReadCPUTime) {
+				m.publishLoad()
+			}
 		}
 		m.addInterval(Load{
 			Stall:       latenessSum / max(1, probeCount),
@@ -71,11 +82,18 @@ func (m *LoadMeter) Run(ctx context.Context) {
 }
 
 func (m *LoadMeter) addInterval(latest Load) {
-	m.load.Store(&Load{
+	m.lasting = Load{
 		Stall:       AddToMedian(m.stalls[:], latest.Stall),
 		Utilization: AddToMedian(m.utilizations[:], latest.Utilization),
 		StolenShare: AddToMedian(m.stolenShares[:], latest.StolenShare),
-	})
+	}
+	m.publishLoad()
+}
+
+func (m *LoadMeter) publishLoad() {
+	load := m.lasting
+	load.RecentStall, load.IsStallingNow = m.recent.summarize()
+	m.load.Store(&load)
 }
 
 // readStolenSeconds returns the mean time that each core has lost since the boot, or 0 if /proc/stat is unreadable.

@@ -10,11 +10,12 @@ import (
 func TestLoadFollowsOnlyALastingCondition(t *testing.T) {
 	var meter LoadMeter
 	require.Zero(t, meter.GetLoad())
-	usual, unusual := Load{time.Millisecond, 0.1, 0.01}, Load{40 * time.Millisecond, 0.9, 0.3}
+	usual := Load{Stall: time.Millisecond, Utilization: 0.1, StolenShare: 0.01}
+	unusual := Load{Stall: 40 * time.Millisecond, Utilization: 0.9, StolenShare: 0.3}
 	for range stallIntervalCount {
 		meter.addInterval(usual)
 	}
-	partial := Load{usual.Stall, unusual.Utilization, usual.StolenShare}
+	partial := Load{Stall: usual.Stall, Utilization: unusual.Utilization, StolenShare: usual.StolenShare}
 	for _, expected := range []Load{usual, partial, partial, unusual} {
 		meter.addInterval(unusual)
 		require.Equal(t, expected, meter.GetLoad())

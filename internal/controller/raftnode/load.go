@@ -21,10 +21,10 @@ const (
 	slowMargin        = 2 * time.Millisecond
 	// slowStolenShare is the stolen time from which a member's mean transit time is attributed to its machine.
 	slowStolenShare = 0.1
-	// slowHoldTime is how long a member receives no leader after it was slow.
+	// slowHoldTime is how long a member receives no leader after it was slow, unless a much slower one needs a successor.
 	slowHoldTime = 30 * time.Second
 	// A member reports the delay at which it gave up a shard for yieldMemoryTime. If leading is what causes that
-	// delay, the shards thus visit each member at most once in that time.
+	// delay, the shards thus visit each member at most once in that time. For a first burst of stalls it is slowHoldTime.
 	yieldMemoryTime = 5 * time.Minute
 
 	// A member becomes busy above both of these, which are a share of its cores and bytes per second of the logs
@@ -65,6 +65,9 @@ type nodeLoad struct {
 // delaySignal is one of this node's delays that it compares with those of its peers. A delay of 0 is not measured.
 type delaySignal struct {
 	delay time.Duration
+	// burstDelay is that of the last half second if it had several long stalls, or 0. isBurst is set if delay is that value.
+	burstDelay time.Duration
+	isBurst    bool
 	// A delay is much longer than another if it exceeds factor times that, plus slowMargin.
 	factor float64
 	// isExcessive is set while delay is much longer than the peers' median, and load does not explain that.
@@ -72,6 +75,8 @@ type delaySignal struct {
 	// yieldedDelay is the delay at yieldTime, when this node last gave up a shard for it.
 	yieldedDelay time.Duration
 	yieldTime    time.Time
+	// isFirstBurst is set if that delay was a burst, and the node had not yielded within yieldMemoryTime before.
+	isFirstBurst bool
 }
 
 func (s *delaySignal) isMuchLonger(delay, other time.Duration) bool {
@@ -83,13 +88,24 @@ func (l *nodeLoad) isSlow(now time.Time) bool { return now.Sub(l.slowTime) < slo
 func (l *nodeLoad) isBusy(now time.Time) bool { return now.Sub(l.busyTime) < busyHoldTime }
 
 func (s *delaySignal) getReportedDelay(now time.Time) time.Duration {
-	if now.Sub(s.yieldTime) < yieldMemoryTime {
-		return max(s.delay, s.yieldedDelay)
+	memoryTime := yieldMemoryTime
+	if s.isFirstBurst {
+		memoryTime = slowHoldTime
 	}
-	return s.delay
+	if now.Sub(s.yieldTime) < memoryTime {
+		return max(s.delay, s.burstDelay, s.yieldedDelay)
+	}
+	return max(s.delay, s.burstDelay)
 }
 
-// peerDelays are the medians of what the responsive peers report.
+// recordYield is called for each shard that the node gives up. Those within balanceInterval are one handover.
+func (s *delaySignal) recordYield(now time.Time) {
+	elapsed := now.Sub(s.yieldTime)
+	s.isFirstBurst = s.isBurst && (elapsed >= yieldMemoryTime || s.isFirstBurst && elapsed < balanceInterval)
+	s.yieldedDelay, s.yieldTime = s.delay, now
+}
+
+// peerDelays are what one peer reports, or the medians of the responsive ones.
 type peerDelays struct{ stall, transit time.Duration }
 
 // update judges this node.
@@ -97,7 +113,13 @@ func (l *nodeLoad) update(measured processors.Load, peers peerDelays, rates logR
 	l.Load = measured
 	isLoaded := l.Utilization >= busyUtilization
 	l.stall.delay, l.stall.factor = l.Stall, slowStallFactor
-	l.stall.isExcessive = !isLoaded && l.stall.isMuchLonger(l.Stall, peers.stall)
+	// A follower waits for the lasting stall, because a burst would exclude it as a successor.
+	l.stall.burstDelay = l.RecentStall
+	l.stall.isBurst = l.IsStallingNow && rates.led > 0 && !isSpread && !l.stall.isMuchLonger(l.Stall, peers.stall)
+	if l.stall.isBurst {
+		l.stall.delay = max(l.Stall, l.RecentStall)
+	}
+	l.stall.isExcessive = !isLoaded && l.stall.isMuchLonger(l.stall.delay, peers.stall)
 	l.transit.delay, l.transit.factor = l.transitMeter.mean, slowTransitFactor
 	// A busy process wakes its readers late, which raises the mean but not the minimum. So the mean is evidence only
 	// together with stolen time. Under a load that spreads the leaders, reports follow many appends on a connection.
@@ -112,6 +134,17 @@ func (l *nodeLoad) update(measured processors.Load, peers peerDelays, rates logR
 	if isLoaded && rates.led >= busyLogRate ||
 		isSpread && l.Utilization >= spreadUtilization && rates.all >= spreadLogRate {
 		l.busyTime = now
+	}
+}
+
+// endHoldIfQuicker makes this node a successor of a slow leader, if it has recovered and one of its delays is much shorter,
+// and neither much longer. A bulk load can leave every follower in its hold.
+func (l *nodeLoad) endHoldIfQuicker(leader peerDelays, now time.Time) {
+	stall, transit := l.stall.getReportedDelay(now), l.transit.getReportedDelay(now)
+	isQuicker := l.stall.isMuchLonger(leader.stall, stall) || l.transit.isMuchLonger(leader.transit, transit)
+	isSlower := l.stall.isMuchLonger(stall, leader.stall) || l.transit.isMuchLonger(transit, leader.transit)
+	if isQuicker && !isSlower && !l.stall.isExcessive && !l.transit.isExcessive {
+		l.slowTime = time.Time{}
 	}
 }
 
@@ -130,10 +163,15 @@ func (e *engine) updateLoad(now time.Time) {
 	}
 	wasSlow, wasBusy := e.load.isSlow(now), e.load.isBusy(now)
 	e.load.update(e.node.config.LoadMeter.GetLoad(), peers, rates, e.node.view.Load().isSpread, now)
+	for _, p := range e.peers {
+		if report := p.health.report; e.isResponsive(p, now) && report.GetIsSlow() && len(report.GetLedShards()) > 0 {
+			e.load.endHoldIfQuicker(peerDelays{p.getStall(), p.getTransit()}, now)
+		}
+	}
 	e.node.metrics.transit.Set(e.load.transit.delay.Seconds())
 	if e.load.isSlow(now) && !wasSlow {
 		e.node.logger.Warn("this controller waits for the CPU or the network much longer than the others, and hands over the shards that it leads",
-			"stall", e.load.Stall.String(), "median_stall", peers.stall.String(),
+			"stall", e.load.stall.delay.String(), "median_stall", peers.stall.String(),
 			"transit", e.load.transit.delay.String(), "median_transit", peers.transit.String(), "stolen_share", e.load.StolenShare)
 	}
 	if e.load.isBusy(now) && !wasBusy {
@@ -175,7 +213,7 @@ func (g *group) leaveStallingLeader(now time.Time) {
 	})
 	getDelay := func(id uint64) time.Duration { return getPeerDelay(g.engine.peers[getMemberID(id)]) }
 	if successorID := signal.chooseSuccessor(candidateIDs, getDelay); successorID != 0 {
-		signal.yieldedDelay, signal.yieldTime = signal.delay, now
+		signal.recordYield(now)
 		g.transferLeadership(successorID, now)
 	}
 }

@@ -78,6 +78,91 @@ func TestLeadersLeaveAStallingMember(t *testing.T) {
 	c.verify(c.nodes...)
 }
 
+func TestLeadersLeaveAStallingMemberForOneThatHasJustRecovered(t *testing.T) {
+	t.Parallel()
+	var isLeaderStalling atomic.Bool
+	c := startLoadedCluster(t, func(c *testCluster, n *testNode) processors.Load {
+		if n == c.nodes[0] && isLeaderStalling.Load() {
+			return stallingLoad
+		}
+		return idleLoad
+	})
+	// The leader is in its hold too, so that it would get no shard back.
+	for _, n := range c.nodes {
+		e := n.getProcess().engine.Load()
+		e.post(func() { e.load.slowTime = time.Now().Add(time.Hour) })
+	}
+	c.waitUntil(func() error {
+		for id, member := range c.nodes[0].getProcess().view.Load().members {
+			if !member.isSlow {
+				return fmt.Errorf("member %d is not in its hold", id)
+			}
+		}
+		return nil
+	})
+	c.moveLeaders(c.nodes[0])
+	isLeaderStalling.Store(true)
+	c.waitForCommonLeader(c.nodes[1:]...)
+}
+
+func TestHoldEndsOnlyForAMuchSlowerLeader(t *testing.T) {
+	const short, long = time.Millisecond, 12 * time.Millisecond
+	now := time.Now()
+	for name, test := range map[string]struct {
+		stall, transit delaySignal
+		leader         peerDelays
+		expectedSlow   bool
+	}{
+		"longer stall":   {delaySignal{delay: short}, delaySignal{delay: short}, peerDelays{long, short}, false},
+		"longer transit": {delaySignal{delay: short}, delaySignal{delay: short}, peerDelays{short, long}, false},
+		"similar":        {delaySignal{delay: short}, delaySignal{delay: short}, peerDelays{2 * short, short}, true},
+		"still slow":     {delaySignal{delay: short, isExcessive: true}, delaySignal{}, peerDelays{long, short}, true},
+		"has yielded":    {delaySignal{delay: short, yieldedDelay: long, yieldTime: now}, delaySignal{}, peerDelays{long, short}, true},
+		"other signal":   {delaySignal{delay: short}, delaySignal{delay: long}, peerDelays{long, short}, true},
+	} {
+		load := nodeLoad{stall: test.stall, transit: test.transit, slowTime: now}
+		load.stall.factor, load.transit.factor = slowStallFactor, slowTransitFactor
+		load.endHoldIfQuicker(test.leader, now)
+		require.Equal(t, test.expectedSlow, load.isSlow(now), name)
+	}
+}
+
+func TestBurstOfStallsMakesOnlyALeaderSlow(t *testing.T) {
+	burst := processors.Load{Stall: idleLoad.Stall, RecentStall: stallingLoad.Stall, IsStallingNow: true}
+	for name, test := range map[string]struct {
+		load               processors.Load
+		peerStall          time.Duration
+		rates              logRates
+		isSpread, expected bool
+	}{
+		"leader":         {burst, idleLoad.Stall, logRates{led: 1}, false, true},
+		"too few stalls": {processors.Load{Stall: burst.Stall, RecentStall: burst.RecentStall}, idleLoad.Stall, logRates{led: 1}, false, false},
+		"shared stalls":  {burst, burst.RecentStall / 2, logRates{led: 1}, false, false},
+		"follower":       {burst, idleLoad.Stall, logRates{}, false, false},
+		"spread leaders": {burst, idleLoad.Stall, logRates{led: 1}, true, false},
+	} {
+		var load nodeLoad
+		now := time.Now()
+		load.update(test.load, peerDelays{stall: test.peerStall}, test.rates, test.isSpread, now)
+		require.Equal(t, test.expected, load.stall.isExcessive, name)
+		require.Equal(t, burst.RecentStall, load.stall.getReportedDelay(now), name)
+	}
+}
+
+func TestOnlyAFirstBurstIsForgottenWithTheHold(t *testing.T) {
+	now := time.Now()
+	var signal delaySignal
+	for _, expected := range []time.Duration{idleLoad.Stall, stallingLoad.Stall} {
+		signal.delay, signal.isBurst = stallingLoad.Stall, true
+		signal.recordYield(now)
+		signal.recordYield(now) // This is a second shard.
+		signal.delay = idleLoad.Stall
+		require.Equal(t, stallingLoad.Stall, signal.getReportedDelay(now.Add(slowHoldTime/2)))
+		now = now.Add(slowHoldTime)
+		require.Equal(t, expected, signal.getReportedDelay(now))
+	}
+}
+
 func TestSuccessorIsTheCandidateThatStallsLeast(t *testing.T) {
 	const unmeasuredID, similarID, slowerID, fastestID, equallyFastID = 1, 2, 3, 4, 5
 	stalls := map[uint64]time.Duration{
