@@ -19,13 +19,14 @@ const (
 	lateSilence = feed.HeartbeatInterval + 25*time.Millisecond
 	lateLag     = 50 * time.Millisecond
 	// The late time decays with lateTimeConstant, so slowLateTime is 1% of the time: enough to set a p99. One stall adds at
-	// most maxStallLateTime, so that it takes two. The gateway is slow until its late time is below recoveredLateTime,
-	// which takes 33 s from slowLateTime and 102 s from maxLateTime.
-	lateTimeConstant  = 30 * time.Second
-	maxStallLateTime  = 200 * time.Millisecond
-	slowLateTime      = 300 * time.Millisecond
-	recoveredLateTime = 100 * time.Millisecond
-	maxLateTime       = 3 * time.Second
+	// most maxStallLateTime, so that it takes two, or maxRepeatedLateTime if another has reached that within lateTimeConstant.
+	// The gateway is slow until its late time is below recoveredLateTime, which takes 33 s from slowLateTime and 102 s from maxLateTime.
+	lateTimeConstant    = 30 * time.Second
+	maxStallLateTime    = 200 * time.Millisecond
+	maxRepeatedLateTime = time.Second
+	slowLateTime        = 300 * time.Millisecond
+	recoveredLateTime   = 100 * time.Millisecond
+	maxLateTime         = 3 * time.Second
 	// If the whole pool is noisy, moving hosts gains nothing. So slowFactor times the median late time of the others is
 	// added to slowLateTime, and that median itself to recoveredLateTime.
 	slowFactor = 2
@@ -40,8 +41,10 @@ type lateness struct {
 	updatedAt time.Time
 	lateTime  time.Duration
 	// stallLateTime is what the current stall has added to lateTime.
-	stallLateTime  time.Duration
-	isLate, isSlow bool
+	stallLateTime time.Duration
+	// longStallEndedAt is the end of the last stall that reached maxStallLateTime.
+	longStallEndedAt time.Time
+	isLate, isSlow   bool
 }
 
 // advanceTime adds the time since the last call to the late time if isCounted is true.
@@ -50,9 +53,16 @@ func (l *lateness) advanceTime(now time.Time, isCounted bool) {
 	l.updatedAt = now
 	l.lateTime = time.Duration(float64(l.lateTime) * math.Exp(-elapsed.Seconds()/lateTimeConstant.Seconds()))
 	if !l.isLate {
+		if l.stallLateTime >= maxStallLateTime {
+			l.longStallEndedAt = now
+		}
 		l.stallLateTime = 0
 	} else if isCounted {
-		addedTime := min(elapsed, 2*updateInterval, maxStallLateTime-l.stallLateTime) // A longer gap is this controller's stall.
+		limit := maxStallLateTime
+		if now.Sub(l.longStallEndedAt) < lateTimeConstant {
+			limit = maxRepeatedLateTime
+		}
+		addedTime := min(elapsed, 2*updateInterval, max(0, limit-l.stallLateTime)) // A longer gap is this controller's stall.
 		l.stallLateTime += addedTime
 		l.lateTime = min(l.lateTime+addedTime, maxLateTime)
 	}

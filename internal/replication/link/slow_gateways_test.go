@@ -88,6 +88,19 @@ func TestGatewayThatStallsRepeatedlyStaysAvoided(t *testing.T) {
 	require.Len(t, pool.stable, 4)
 }
 
+func TestSecondLongStallOutweighsTheNoiseOfThePool(t *testing.T) {
+	for gap, expected := range map[time.Duration][]int{0: {1}, lateTimeConstant: nil} {
+		pool := newStallingPool(4)
+		for index := range 4 {
+			pool.advance(220*time.Millisecond, index)
+		}
+		pool.repeatStalls(1, 300*time.Millisecond, 1)
+		pool.advance(gap)
+		pool.repeatStalls(1, 800*time.Millisecond, 1)
+		require.Equal(t, expected, pool.listAvoided(), "gap %v", gap)
+	}
+}
+
 func TestFrequentShortStallsMakeAGatewaySlow(t *testing.T) {
 	pool := newStallingPool(4)
 	for range 20 {
