@@ -29,8 +29,6 @@ type Shard struct {
 	deletedPortCount int
 	// unindexedTenants holds the tenants whose rule index is incomplete.
 	unindexedTenants []*Tenant
-	// undoBuffer is the memory of the last transaction's log, for the next one.
-	undoBuffer undoLog
 	// transaction is the memory of each result of Begin in turn.
 	transaction Transaction
 	quarantine  quarantine

@@ -14,7 +14,7 @@ import (
 type Transaction struct {
 	tenant         *Tenant
 	change         *statev1.Change
-	undo           undoLog
+	undo           *undoLog
 	initialCounter uint64
 	// decodedRules, if set, holds the rules of the remaining put_rule mutations.
 	decodedRules   []Rule
@@ -41,7 +41,7 @@ func (s *Shard) Begin(tenant *Tenant) *Transaction {
 
 func (t *Transaction) begin(shard *Shard, tenant *Tenant) {
 	t.initialCounter = shard.nextCounter
-	t.undo = shard.undoBuffer.release()
+	t.undo = undoLogs.Get().(*undoLog)
 	if tenant == nil {
 		tenant = shard.addTenant(t.change.TenantId, 0)
 	}
@@ -86,7 +86,7 @@ func (t *Transaction) Commit() *statev1.Change {
 		shard.updateRuleIndex(t.tenant)
 	}
 	shard.removeDeletedPorts(portRemovalsPerMutation * (len(t.change.Mutations) + 1))
-	shard.undoBuffer = t.undo.release()
+	t.releaseUndoLog()
 	return t.change
 }
 
@@ -100,7 +100,7 @@ func (t *Transaction) OnRollback(step func()) { t.undo.addStep(step) }
 func (t *Transaction) Rollback() {
 	shard := t.tenant.shard
 	t.undo.revert(t.tenant)
-	shard.undoBuffer = t.undo.release()
+	t.releaseUndoLog()
 	t.tenant.version--
 	if t.change.CreateTenant {
 		shard.removeTenant(t.tenant)

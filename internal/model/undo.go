@@ -1,6 +1,12 @@
 package model
 
-import "slices"
+import (
+	"slices"
+	"sync"
+)
+
+// undoLogs is shared, so that not every shard retains the memory of its largest transaction.
+var undoLogs = sync.Pool{New: func() any { return new(undoLog) }}
 
 // undoLog lists how to revert each step of a transaction.
 type undoLog struct {
@@ -74,11 +80,12 @@ func (r *undoRecord) restore(tenant *Tenant) error {
 	}
 }
 
-// release returns an empty log that has the memory of l, and leaves l without memory.
-func (l *undoLog) release() undoLog {
+// releaseUndoLog ends the transaction's use of its log.
+func (t *Transaction) releaseUndoLog() {
+	l := t.undo
 	clear(l.steps)
 	clear(l.records)
-	empty := undoLog{l.steps[:0], l.records[:0], l.labelData[:0]}
-	*l = undoLog{}
-	return empty
+	*l = undoLog{l.steps[:0], l.records[:0], l.labelData[:0]}
+	undoLogs.Put(l)
+	t.undo = nil
 }
