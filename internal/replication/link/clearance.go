@@ -85,11 +85,7 @@ func (c *Client) PublishClearance(change *queryv1.Clearance, describeSessions fu
 	isUrgent := c.isClearanceUrgent.Swap(false)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, current := range c.uplinks {
-		if !current.IsController {
-			continue
-		}
-		current.mutex.Lock()
+	c.visitControllerLinks(func(current *uplink) {
 		queue := &current.clearances
 		queue.unsent = change
 		if queue.hasStarted {
@@ -105,8 +101,7 @@ func (c *Client) PublishClearance(change *queryv1.Clearance, describeSessions fu
 			current.requests.wake()
 		}
 		isAwaited = isAwaited || len(queue.awaited) > 0
-		current.mutex.Unlock()
-	}
+	})
 	c.isClearanceAwaited.Store(isAwaited)
 }
 

@@ -16,17 +16,23 @@ type settlementQueue struct {
 func (c *Client) PublishSettlement(change *queryv1.Settlement, describe func() *queryv1.Settlement) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, current := range c.uplinks {
-		if !current.IsController {
-			continue
-		}
-		current.mutex.Lock()
+	c.visitControllerLinks(func(current *uplink) {
 		queue := &current.settlements
 		if queue.hasStarted && len(queue.unsent) < maxUnsentSettlementCount {
 			queue.unsent = append(queue.unsent, change)
 		} else {
 			*queue = settlementQueue{unsent: []*queryv1.Settlement{describe()}, hasStarted: true}
 		}
-		current.mutex.Unlock()
+	})
+}
+
+// visitControllerLinks calls visit for each link to a controller, with that link's mutex held. It requires c.mutex.
+func (c *Client) visitControllerLinks(visit func(*uplink)) {
+	for _, current := range c.uplinks {
+		if current.IsController {
+			current.mutex.Lock()
+			visit(current)
+			current.mutex.Unlock()
+		}
 	}
 }
