@@ -25,11 +25,13 @@ type ReplicaStatus struct {
 	// IsStopped is set while the replica cannot pass an internal error.
 	IsStopped bool
 	// LeaderName is empty if no leader is known.
-	LeaderName  string
-	IsLeader    bool
-	Term        uint64
-	CommitIndex uint64
-	Applied     Position
+	LeaderName string
+	IsLeader   bool
+	// LeaderChangeTime is when this replica last learned or lost a leader.
+	LeaderChangeTime time.Time
+	Term             uint64
+	CommitIndex      uint64
+	Applied          Position
 	// LastQuorumContact is a local time at which the state machine was
 	// current: it has applied every entry that was committed before then. It
 	// advances about every 60 ms while a quorum is reachable, and is zero
@@ -230,7 +232,7 @@ func (g *group) publishStatus() {
 		Applied:           g.applied,
 		LastQuorumContact: g.reads.lastQuorumContact,
 	}
-	status.LastQuorumConfirmation = g.reads.lastQuorumConfirmation
+	status.LastQuorumConfirmation, status.LeaderChangeTime = g.reads.lastQuorumConfirmation, g.leadership.changeTime
 	if !g.engine.health.isImpaired {
 		status.ConfirmationDelay = 2 * g.leadership.quorumRoundTrip
 	}

@@ -18,6 +18,9 @@ import (
 // quorum before it fails that shard's calls, so that clients try another.
 const MaxStaleness = 600 * time.Millisecond
 
+// newLeaderTimeout is the time that a new leader has to commit its first entry and confirm the replicas.
+const newLeaderTimeout = 400 * time.Millisecond
+
 // QuorumCheckInterval is the period at which a call in progress checks whether its shard still has a quorum.
 const QuorumCheckInterval = 100 * time.Millisecond
 
@@ -68,10 +71,26 @@ func (s *Set) CheckQuorumContact(shardIndex int) error {
 	return nil
 }
 
-// CheckWritable is CheckQuorumContact, but ignores a leader's apply backlog. No other controller would be faster, and
+// isRecoveringFromElection reports whether the replica is about to be current again. An election takes most of
+// MaxStaleness, and no other controller would serve a retry sooner.
+func isRecoveringFromElection(status raftnode.ReplicaStatus, now time.Time) bool {
+	return status.LeaderName != "" && now.Sub(status.LeaderChangeTime) < newLeaderTimeout &&
+		now.Sub(status.LastQuorumContact) < 2*MaxStaleness
+}
+
+// checkProgress is CheckQuorumContact for a call that waits for the quorum anyway, and so exposes no stale state.
+func (s *Set) checkProgress(shardIndex int) error {
+	err := s.CheckQuorumContact(shardIndex)
+	if err != nil && isRecoveringFromElection(s.Node.ShardStatus(shardIndex), time.Now()) {
+		return s.CheckServing(shardIndex)
+	}
+	return err
+}
+
+// CheckWritable is checkProgress, but ignores a leader's apply backlog. No other controller would be faster, and
 // the proposer bounds that backlog without refusing the tenants that did not cause it.
 func (s *Set) CheckWritable(shardIndex int) error {
-	err := s.CheckQuorumContact(shardIndex)
+	err := s.checkProgress(shardIndex)
 	if errors.Is(err, ErrApplyBacklog) && s.Node.ShardStatus(shardIndex).IsLeader {
 		return nil
 	}
@@ -113,7 +132,7 @@ func IsTransient(err error) bool {
 
 // WaitForShard makes the following reads of a shard's local state linearizable.
 func (s *Set) WaitForShard(ctx context.Context, shardIndex int) error {
-	if err := s.CheckQuorumContact(shardIndex); err != nil {
+	if err := s.checkProgress(shardIndex); err != nil {
 		return err
 	}
 	return s.ReadBarrier(ctx, shardIndex)
