@@ -119,9 +119,10 @@ func (f *Frontend) hintPortChange(shard int, index uint64, port model.Port, isNe
 	}
 	h := &f.GetLoop(port.HostID()).hints
 	now := max(f.now, h.loop.scheduler.now)
-	// A starved frontend needs its time for its own hosts.
-	hasBudget := h.portBudget.getReadyTime(portHintBurst) <= now && f.stalls.shortSum < starvedStallTime
 	standby := h.byHost[port.HostID()]
+	// A starved frontend needs its time for its own hosts, and for those that an outage has left without another.
+	isOnlySource := standby != nil && f.silences.isOutage && slices.Contains(f.silences.addresses, standby.primaryAddress)
+	hasBudget := h.portBudget.getReadyTime(portHintBurst) <= now && (f.stalls.shortSum < starvedStallTime || isOnlySource)
 	if standby != nil && standby.session != nil && standby.session.phase == phaseClosed {
 		h.finishHint(standby)
 		standby = nil

@@ -189,3 +189,20 @@ func TestOutageIsRepeatedToTheHostsThatRemainAlsoByAStarvedStandby(t *testing.T)
 		require.Len(t, leaving.hints, expectedFirstCount+1)
 	}
 }
+
+func TestStarvedStandbyHintsPortsOnlyToTheHostsOfAnOutage(t *testing.T) {
+	c := newTestCluster(t, 2)
+	frontends := newServingMembers("frontend", 6)
+	frontends[1].State, frontends[2].State = feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE, feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE
+	c.setMembership(&feedv1.Membership{Frontends: frontends})
+	c.advanceTime(2 * outageHintCount * outageHintInterval)
+	c.hosts[0].subscribeToHints(frontends[1].Info.Address)
+	c.hosts[1].subscribeToHints(frontends[3].Info.Address)
+	c.frontend.stalls = stallMeter{measuredAt: c.now, shortSum: 10 * starvedStallTime}
+	c.createPort("web", 0, "10.0.0.10")
+	c.createPort("db", 1, "10.0.0.11")
+	c.advanceTime(2 * portHintDelay)
+	require.Len(t, c.hosts[0].hints, 1)
+	require.Len(t, c.hosts[0].hints[0].Ports, 1)
+	require.Empty(t, c.hosts[1].hints)
+}
