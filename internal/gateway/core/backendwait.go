@@ -43,7 +43,7 @@ func (w *balancerWatch) isVerified(now time.Time, binding geneve.Binding) bool {
 	return isFound && (*verified)[index] == binding
 }
 
-// holdForBackend returns true if it has queued or dropped the permitted packet of current.
+// holdForBackend returns true if it has queued or dropped the packet of current.
 func (f *Forwarder) holdForBackend(now time.Time, current *job) bool {
 	m, binding := &f.gateway.backendMarks, current.verdict.destination
 	watch := m.findWatch(current.verdict.balancerID)

@@ -48,6 +48,13 @@ func (f *pairFixture) addBackend(offset uint64, host model.Host, address netip.A
 
 func (f *pairFixture) addServer() { f.addBackend(serverOffset, serverHost, serverAddress) }
 
+func (f *pairFixture) addDenyingServer() {
+	const deniedTagID = watchedTagID + 1
+	f.addBackend(serverOffset, serverHost, serverAddress, deniedTagID)
+	f.Commit(tenantID, gatewaytest.PutRule(&statev1.Rule{Id: tenantID + ruleOffset, Priority: 2}),
+		gatewaytest.PutRule(&statev1.Rule{Id: tenantID + 7<<8, Priority: 1, Deny: true, TargetTagIds: []uint32{deniedTagID}}))
+}
+
 // buildBalancedPackets returns one packet for each of flowCount connections. tcpFlags is 0 for UDP.
 func buildBalancedPackets(tcpFlags uint8) (messages []message) {
 	for index := range uint16(flowCount) {
@@ -99,7 +106,8 @@ func (f *pairFixture) requireReceivers(sent []message, expected ...model.Host) {
 
 func TestNoPacketIsLostAtADeadHostThatTheGatewayHasNotQueried(t *testing.T) {
 	for name, prepare := range map[string]func(f *pairFixture){
-		"first use": (*pairFixture).addServer,
+		"first use":       (*pairFixture).addServer,
+		"denying backend": (*pairFixture).addDenyingServer,
 		"new backend": func(f *pairFixture) {
 			f.exchange(time.Second, buildBalancedPackets(0)...)
 			f.addServer()
@@ -177,11 +185,8 @@ func TestGatewayReleasesThePinOfAFlowThatLeavesItsBackend(t *testing.T) {
 }
 
 func TestSegmentSkipsABackendWhoseRulesDenyIt(t *testing.T) {
-	const deniedTagID = watchedTagID + 1
 	f := newPairFixture(t)
-	f.addBackend(serverOffset, serverHost, serverAddress, deniedTagID)
-	f.Commit(tenantID, gatewaytest.PutRule(&statev1.Rule{Id: tenantID + ruleOffset, Priority: 2}),
-		gatewaytest.PutRule(&statev1.Rule{Id: tenantID + 7<<8, Priority: 1, Deny: true, TargetTagIds: []uint32{deniedTagID}}))
+	f.addDenyingServer()
 	f.requireReceivers(f.exchange(0, buildBalancedPackets(packet.TCPAck)...), routerHost)
 	require.Less(t, len(f.exchange(0, buildBalancedPackets(packet.TCPSyn)...)), flowCount)
 }

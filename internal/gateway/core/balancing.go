@@ -97,6 +97,8 @@ func makeBackendVerdict(
 		result.dropReason = outcomeDropReasons[path.Outcome]
 	case flags == 0:
 		result.dropReason, result.ruleID = packet.DropFirewall, decision.RuleID
+		result.balancerID = path.Balancer.ID
+		result.destination = geneve.Binding{PortID: path.Destination.ID(), Generation: uint64(path.Destination.Generation())}
 	default:
 		result = makeHostVerdict(state, tenant, path, flags)
 		result.balancerID = path.Balancer.ID

@@ -322,6 +322,8 @@ func (f *Forwarder) sendBatch(now time.Time) {
 			}
 			header.Flags &^= geneve.FlagDirect | geneve.FlagDecided
 			switch {
+			case reason == packet.DropFirewall && current.verdict.needsLiveBackend && f.holdForBackend(now, current):
+				continue // The rules of a dead backend do not decide.
 			case reason != packet.DropNone:
 				if header.Source.PortID == geneve.ExternalPortID && current.verdict.isDeniedByState() &&
 					f.deferDenial(now, header.TenantID, current.sender, current.datagram) {
