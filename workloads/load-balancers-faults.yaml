@@ -1,4 +1,5 @@
 # load-balancers.yaml while gateways, agents and frontends fail. From 40 s no controller runs, and backends fail meanwhile.
+# The worst 10 s of round_trip_ms, from 22 s, show the packets that hosts without a session have held.
 extends: load-balancers.yaml
 name: load-balancers-faults
 duration: 70s

@@ -59,6 +59,6 @@ What `workloads/load-balancers.yaml` and its fault version found:
 
 ## What remains
 
-- The checker does not model public load balancers or their names, and no workload has a load balancer as a next hop. Real guests test those.
+- The checker does not model the names of load balancers. Real guests test those.
 - A lost opening is excused while any backend's rules deny it, or any backend's host has been dead for under 3 s.
 - No verdict requires that heavy flows are offloaded. The report shows it: under 1% of their bytes crossed a gateway.
