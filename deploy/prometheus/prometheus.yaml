@@ -1,4 +1,4 @@
-# The targets are the machines of the example in docs/operations.md.
+# The targets are the machines of the example in docs/deploy.md.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

@@ -1,6 +1,6 @@
 # Checking public addresses, NAT and DNS under faults
 
-Status: built. [The benchmark](../../docs/benchmark.md#the-outside) has the fields, and [the guarantees](../../docs/guarantees.md) the rules.
+Status: built. [The benchmark](../../docs/workloads.md#the-outside) has the fields, and [the guarantees](../../docs/guarantees.md) the rules.
 
 ## Problem
 

@@ -1,5 +1,5 @@
 // Package workload defines the workload file: its schema, defaults, limits and scaling.
-// It performs no I/O other than reading the file. docs/benchmark.md documents every field.
+// It performs no I/O other than reading the file. docs/workloads.md documents every field.
 package workload
 
 import (
