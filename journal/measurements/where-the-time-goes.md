@@ -217,3 +217,8 @@ Commit 960d06f6, seeds 240292149 and 56107857, on machines twice as noisy: the m
 - **What stands in the way.** Medians are within 1.5 times their loaded limit, and waits within 2.3. The required p99s of 100, 60 and 200 are below or near two plain UDP round trips at p99 on these machines. The three lost packets of the
   reference run had one machine at an end, which stalled for 2.3 s. The zone's loss needs three more things: the client or controller refused 1,244 writes while leaders changed, two sparse packets went to a silent gateway
   1.6 s after the fault, and a quorum of three follows its slowest member.
+
+## The same 96 machines with one-term elections and gateway bypass
+
+The question: does the fleet now keep its promises through the loss of the leader's zone, and are boots, revocations and waits within 100, 60 and 200 ms? One machine shows a failover of
+at most 20,000 hosts with injected stalls; it cannot show 66,000 hosts that move at once over a real network. The 96 machines are the smallest layout that has carried this fleet.
