@@ -39,6 +39,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Where a frontend or gateway takes the feed from](decisions/feed-sources.md)
 - [Feed batching and fan-out](decisions/feed.md)
 - [A wait counts a fenced host until it confirms](decisions/fence-confirmation.md)
+- [The first stalls of a slow machine](decisions/first-stalls.md)
 - [The full fleet with tenant isolation, failover and shard placement](decisions/fleet-limits.md)
 - [Forwarding needed an undocumented port](decisions/forwarding-port.md)
 - [Frontend failover](decisions/frontend-failover.md)

@@ -55,4 +55,4 @@ four stalls of 20 ms, and peers reported theirs from two.
 | Four stalls suffice; four runs | One handed over after about 0.5 s, with a write p99 of 23. Three never did. In the one whose logs I read, the start of the cluster had put both followers into their hold of 30 s. |
 | A follower in its hold may succeed a lastingly slow leader; two runs | 31 elections with a write p99 of 18; and 310, probably because the balancer sent the shards back. |
 
-On noisy machines a quick verdict thus uses up the successors. It would need a hold that is as short as its evidence.
+On noisy machines a quick verdict thus uses up the successors. It [returned](first-stalls.md) once a follower could end its hold.

@@ -57,5 +57,7 @@ snapshot follows. A capture before every record would copy a pointer for each re
 
 - A frontend's bookkeeping of sessions, including the encoding of a computed rule, and its reaction to a record of shard 0. Ending only that session is not safe: a step also changes the tenant's list of hosts, the queues,
   the tick groups, the index of direct rules and the clearance. A lost exception there is a false `in_force`, and closing the session runs over the same structures. Only a restart rebuilds them. It loses no packet, and its snapshot skips the record.
+  A second review found that this code reads only IDs, versions and computed values of a record, and 1.6 million inputs of `FuzzHostMessage` caused no panic. Rebuilding the core within the process would still end every session.
+  Quarantining the tenant of the failed step after a restart would mostly blame the busiest tenant. Neither was built.
 - Endless loops, exhausted memory and fatal errors of the runtime.
 - A controller of the previous release ignores the list of failures.
