@@ -75,11 +75,13 @@ The causes in TCP, in the order in which the seeds showed them:
 | A second backend's half-open entry lost its sequence number in a restart or a move, and then took any segment. | Its record keeps the high 15 bits, above the idle time, which needs only 17. Refusing until the guest repeats its SYN-ACK would have cost the true backend 1 s. |
 | A segment without a pin was dropped at the first backend whose rules denied it: 3 of 500 seeds. | It skips that backend. The final attempt then reset denied connections, in 2 of 1,000 seeds, so it drops them. |
 | A lagging gateway lacked the backend of a segment that had no pin, or whose restarted host had lost the pin's version: 1 of 500 seeds. | The final attempt waits in the queue of denied packets until the state is current. After 2 s it is dropped, so without a controller such connections time out. |
+| A client that returned to a former host found its unanswered SYN there, and a late handoff overwrote a half-open entry's number. | An acknowledgement of the guest also ends the wait for a SYN-ACK, and a merge keeps the number. |
+| A new mark moved a backend ahead of a segment's attempts without changing the last refuser's rank. `load-balancers-public.yaml` lost one segment just when marks changed; this cause is from reading. | For one or two rounds after a change of marks, the attempts start again before the final one. |
 
 ## Evidence
 
 `TestBalancerHistories` runs TCP and UDP, IPv4 and IPv6, fragments, ICMP errors, passthrough, a next hop, a public address and backends that reach themselves. Its oracle has only the API's results, and does not know the hash.
-The seeds 1 to 1,000 pass. `TestRemovedCheckIsCaught` removes each of the 14 conditions in `balancerMutations`, and the seeds up to 26 catch them. A direct rule of a route that ignores its backend needed 45 seeds, which is too slow to keep.
+Of the seeds 1 to 3,000, all but 1206 and 2774 pass; neither is analysed. `TestRemovedCheckIsCaught` removes each of the 14 conditions in `balancerMutations`, and the seeds up to 26 catch them. A direct rule of a route that ignores its backend needed 45 seeds, which is too slow to keep.
 `held` in a refusal, and the pin of a packet whose backend has left the host, change the outcome too rarely, so unit tests have them.
 
 ## Speed

@@ -145,7 +145,9 @@ func (e *entry) mayBeRivalAnswer(info *packet.Info, header *geneve.Header) bool 
 	case e.peerPortID == header.Source.PortID || e.getOpener() != sideLocal || !isFromForwardingPort(header):
 		return false
 	case info.Protocol == packet.ProtocolTCP:
-		return isSYNACK(info) && e.ends[sideLocal]&endSynchronizing == 0
+		// A guest that returns to a former host can acknowledge an answer that the entry has not seen.
+		isAnsweredElsewhere := e.ends[sideLocal]&^e.ends[sidePeer]&endAcknowledged != 0
+		return isSYNACK(info) && (e.ends[sideLocal]&endSynchronizing == 0 || isAnsweredElsewhere)
 	}
 	return e.flags&flagPeerForwards != 0 && header.Flags&(geneve.FlagReply|geneve.FlagOpeningDenied) == geneve.FlagReply
 }

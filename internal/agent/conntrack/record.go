@@ -165,6 +165,9 @@ func (t *Table) mergeEntry(now time.Duration, connection key, imported entry) en
 	// An old host of an earlier release may have taken its own pause for the silence of a port that is sending here.
 	isYieldRefuted := existing != nil && imported.flags&flagYielded != 0 && existing.flags&flagPeerReplies != 0 &&
 		now-existing.localSentAt < openerSilence
+	if existing != nil {
+		imported.nextSequences[sideLocal] = cmp.Or(existing.nextSequences[sideLocal], imported.nextSequences[sideLocal])
+	}
 	if existing == nil || existing.activeAt < imported.activeAt && !isYieldRefuted {
 		return imported
 	}
@@ -188,7 +191,7 @@ func (t *Table) mergeEntry(now time.Duration, connection key, imported entry) en
 			merged.peerPortID, merged.flags = imported.peerPortID, merged.flags|flagPeerForwards
 		}
 	}
-	merged.nextSequences[sideLocal] = cmp.Or(existing.nextSequences[sideLocal], imported.nextSequences[sideLocal])
+	merged.nextSequences[sideLocal] = imported.nextSequences[sideLocal]
 	// The peer knows the connection by its earlier NAT port.
 	merged.natPort = cmp.Or(imported.natPort, existing.natPort)
 	merged.portAlias = imported.portAlias // The guest knows it by its earlier alias.

@@ -6,6 +6,7 @@ package core
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -61,6 +62,8 @@ type balancerWatch struct {
 	verified atomic.Pointer[[]geneve.Binding]
 	// roundAt is the time of the last round in Unix nanoseconds.
 	roundAt atomic.Int64
+	// reorderedRounds is positive for at least one round after a change of marks.
+	reorderedRounds atomic.Int32
 
 	// The remaining fields are guarded by backendMarks.mutex.
 	// backends is in the order of the port IDs.
@@ -105,6 +108,12 @@ func (w *balancerWatch) getMark(binding geneve.Binding) policy.BackendHealth {
 		return (*marks)[binding]
 	}
 	return policy.BackendAvailable
+}
+
+// hasReordered reports whether the marks of a load balancer may have changed during the attempts of a packet.
+func (m *backendMarks) hasReordered(balancerID uint64) bool {
+	watch := m.findWatch(balancerID)
+	return watch != nil && watch.reorderedRounds.Load() > 0
 }
 
 func (m *backendMarks) findWatch(balancerID uint64) *balancerWatch {
@@ -179,6 +188,9 @@ func (w *balancerWatch) publishMarks() {
 		if backend.status.Reason != backendhealth.NotQueried {
 			verified = append(verified, backend.binding)
 		}
+	}
+	if previous := w.marks.Load(); previous == nil && len(marks) > 0 || previous != nil && !maps.Equal(*previous, marks) {
+		w.reorderedRounds.Store(2)
 	}
 	if len(marks) == 0 {
 		w.marks.Store(nil)
@@ -305,6 +317,7 @@ func (f *Forwarder) runWatchRound(now time.Time, watch *balancerWatch) int {
 		watch.discardAnswers()
 	}
 	watch.roundAt.Store(now.UnixNano())
+	watch.reorderedRounds.Store(max(watch.reorderedRounds.Load()-1, 0))
 	token, hasNewMark := m.makeToken(now), false
 	for index := range watch.backends {
 		backend := &watch.backends[index]

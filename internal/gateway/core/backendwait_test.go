@@ -229,3 +229,16 @@ func TestBalancedVerdictDoesNotAllocate(t *testing.T) {
 	}))
 	require.Equal(t, routerHost.UnderlayAddress, current.verdict.nextHop)
 }
+
+func TestNewMarkRestartsTheAttemptsOfASegmentBeforeItsFinalOne(t *testing.T) {
+	f := newPairFixture(t)
+	refusal := f.requireOne(f.exchange(0, buildBalancedPackets(packet.TCPAck)[0]))
+	refusal.header.Refuse()
+	f.reasons[routerHost.UnderlayAddress] = backendhealth.TimedOut
+	f.exchange(time.Second)
+	restarted := f.requireOne(f.exchange(0, refusal)).header
+	require.Equal(t, geneve.Balanced, restarted.Balancing)
+	require.EqualValues(t, 2, restarted.HopCount)
+	f.exchange(2 * watchInterval)
+	require.Equal(t, geneve.Balanced|geneve.Final|1, f.requireOne(f.exchange(0, refusal)).header.Balancing)
+}

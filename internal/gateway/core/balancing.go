@@ -34,7 +34,7 @@ func (j *job) sharesBalancedVerdict(previous *job) bool {
 // computeBalancedVerdict completes computeVerdict for a path that needs a backend.
 func (g *Gateway) computeBalancedVerdict(state *model.State, tenant *model.Tenant, current *job, path *policy.Path) verdict {
 	selector := current.readSelectorAt(tenant.Version())
-	return judgeAttempts(state, tenant, current, &selector, func() (policy.Path, geneve.Balancing, policy.Decision, geneve.Flags) {
+	return g.judgeAttempts(state, tenant, current, &selector, func() (policy.Path, geneve.Balancing, policy.Decision, geneve.Flags) {
 		selected := *path
 		balancing := selected.SelectBackend(&selector, state.Registry, &g.backendMarks)
 		decision, flags := selected.JudgeConnection(current.request.traffic, &current.request.quoted)
@@ -54,7 +54,7 @@ func (g *Gateway) computeInboundBalancedVerdict(state *model.State, tenant *mode
 		return verdict{dropReason: reason}
 	}
 	selector := current.readSelectorAt(tenant.Version())
-	return judgeAttempts(state, tenant, current, &selector, func() (policy.Path, geneve.Balancing, policy.Decision, geneve.Flags) {
+	return g.judgeAttempts(state, tenant, current, &selector, func() (policy.Path, geneve.Balancing, policy.Decision, geneve.Flags) {
 		path, balancing := policy.ResolveInboundBalancer(tenant, r.destinationAddress, peer, &selector, state.Registry, &g.backendMarks)
 		decision, flags := path.JudgeInbound(&mapping, r.traffic, &r.quoted)
 		return path, balancing, decision, flags
@@ -63,12 +63,18 @@ func (g *Gateway) computeInboundBalancedVerdict(state *model.State, tenant *mode
 
 // judgeAttempts returns the verdict of the attempt of selector, which judgeAttempt selects and judges. Any packet but an opening skips
 // the backends whose rules deny it, because a later one may have its connection.
-func judgeAttempts(
+func (g *Gateway) judgeAttempts(
 	state *model.State, tenant *model.Tenant, current *job, selector *policy.Selector,
 	judgeAttempt func() (policy.Path, geneve.Balancing, policy.Decision, geneve.Flags),
 ) verdict {
+	mayRestart := !selector.IsOpening && selector.Attempt > 0 && current.header.HopCount < geneve.MaxHopCount/2
 	for skippedCount := 0; ; skippedCount++ {
 		path, balancing, decision, flags := judgeAttempt()
+		if mayRestart && balancing&geneve.Final != 0 && path.Balancer != nil && g.backendMarks.hasReordered(path.Balancer.ID) {
+			// A new mark may have moved the packet's backend ahead of those that have refused it.
+			mayRestart, selector.Attempt = false, 0
+			path, balancing, decision, flags = judgeAttempt()
+		}
 		pinVersion := current.header.GetPinVersion()
 		if balancing&geneve.Pinned == 0 && tenant.Version() < pinVersion {
 			// Another gateway may have opened the connection on a new backend. Any other backend would reset it.
