@@ -61,8 +61,7 @@ func Run(ctx context.Context, options Options) error {
 	if err := requireEmptyDirectory("output-dir", options.OutputDirectory); err != nil && options.Share.Index == 0 {
 		return err
 	}
-	// Each collection delays the generator, which allocates over 100 MB/s at 50,000 changes/s.
-	relaxCollector(300)
+	relaxCollector(generatorGCPercent)
 	options.KeepState = options.KeepState || options.LoadOnly
 	r := &runner{Options: options, startTime: time.Now()}
 	return errors.Join(r.execute(ctx), r.close(ctx))

@@ -42,7 +42,7 @@ func getMinimumSamples(w *workload.Workload) map[string]int {
 // measure runs the warm-up and the measured period, and collects the simulators' histories.
 // Once the load has started, a failure makes the run invalid but does not end it.
 func (r *runner) measure(ctx context.Context) error {
-	runtime.GC() // The load's garbage would otherwise be collected during the measurement.
+	defer runtime.KeepAlive(r.prepareHeap())
 	if err := r.startRecording(ctx); err != nil {
 		return err
 	}
@@ -208,16 +208,9 @@ func (r *runner) fetchRecordings(ctx context.Context) error {
 	})
 }
 
-// surgeBallastSize unused bytes raise the heap goal, so that a surge starts fewer garbage collections,
-// which delay the generator.
-const surgeBallastSize = 300 << 20
-
 // runLoad returns when all changes have returned and the last probe has ended.
 func (r *runner) runLoad(ctx context.Context) []error {
 	r.hasUnchangedState = false
-	if len(r.Workload.Changes.Surges) > 0 {
-		defer runtime.KeepAlive(make([]byte, surgeBallastSize))
-	}
 	var flowErr, callErr, outsideErr, balancerErr error
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.driver.RunChanges(ctx, r.record.StartTime) })

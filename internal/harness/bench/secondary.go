@@ -14,7 +14,7 @@ func (r *runner) runSecondary(ctx context.Context) error {
 	if err := r.prepareTenants(ctx); err != nil {
 		return err
 	}
-	runtime.GC()
+	defer runtime.KeepAlive(r.prepareHeap())
 	if err := r.measureClocks(ctx); err != nil {
 		return err
 	}

@@ -56,14 +56,7 @@ const changesPerSubmitter = 20_000
 // divideChanges returns the indexes of this generator's changes for each submitter. A tenant has one submitter, which
 // tenants with extra changes share only with each other.
 func divideChanges(p *plan.Plan) map[int32][]int32 {
-	peakRate, firstIndex := 0, 0
-	for index := range p.Changes {
-		for p.Changes[index].Due-p.Changes[firstIndex].Due >= time.Second {
-			firstIndex++
-		}
-		peakRate = max(peakRate, index-firstIndex)
-	}
-	submitterCount := int32(1 + peakRate/changesPerSubmitter)
+	submitterCount := int32(1 + p.ComputePeakRate()/changesPerSubmitter)
 	indexesBySubmitter := map[int32][]int32{}
 	for index := range int32(len(p.Changes)) {
 		tenant := p.Changes[index].Tenant
