@@ -69,6 +69,8 @@ About 16 MB of each process's remaining increase are pages of the binary, which 
 
 That controller holds every shard. One of 15 holds a third.
 
+With the names of ports, one run on 6 shared EPYC cores had 9.24, 4.16 and 4.05 GB resident, which is **462** bytes per port in the controller. After 22 s at 30,000 changes/s it had 499. That build allowed 1 GiB of headroom instead of 512 MiB.
+
 ## What stands in the way of 300
 
 | Part of the 353 live bytes per port | Bytes | What would shrink it |

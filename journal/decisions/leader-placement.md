@@ -39,6 +39,25 @@ Spreading costs 28 to 50% more CPU time, because the shards no longer share pack
 
 A profile of 15 controllers shows no work per change on one that does not hold the shard. The Go client writes to the leader, so it needs no forwarding.
 
+### Pinned controllers
+
+`GOMAXPROCS` does not limit a process's time in the kernel, so `workloads/controller-scaling.sh` pins each controller to one core, and the generator to twelve others. All share one disk. Two alternating pairs of runs on 32 quiet EPYC cores;
+the rates follow each other, with 2 s of warm-up and 4 s measured.
+
+| Controllers | Offered | Saved | Write p50 / p99, ms | Cores in all |
+|---:|---:|---|---|---|
+| 5 | 40,000 | all; all | 54 / 191; 43 / 190 | 4.3; 4.1 |
+| 5 | 60,000 | **56,300; 57,100** | 263 / 876; 242 / 670 | 4.7; 4.6 |
+| 5 | 80,000 | 54,000; 54,200 | 709 / 2,408; 634 / 2,021 | 4.8; 4.7 |
+| 5 | 300,000 | 39,300; 39,100 | 1,001 / 2,498; 847 / 2,268 | 4.8; 4.7 |
+| 15 | 80,000 | all; all | 43 / 199; 51 / 293 | 10.6; 10.7 |
+| 15 | 120,000 | 119,100; 115,700 | 94 / 631; 106 / 838 | 12.1; 12.3 |
+| 15 | 160,000 | **140,300; 139,000** | 366 / 1,391; 359 / 1,357 | 13.5; 13.5 |
+| 15 | 300,000 | 147,900; 115,000 | 615 / 1,660; 813 / 3,325 | 13.5; 14.0 |
+
+Fifteen saved 2.5 and 2.4 times as much as five, and twice as much at a similar latency. No change was needed. At 300,000 offered, five controllers used the same CPU time for 30% fewer writes.
+That was not profiled. It is also the last rate, so the state and the audit store are at their largest.
+
 ## What stands in the way of more
 
 - Replicas are placed by count. If one shard has half of the writes, its five holders apply that half in any cluster, so 15 controllers give at most 1.5 times the rate of 5, and twice if other shards moved away from them.
