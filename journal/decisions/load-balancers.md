@@ -81,7 +81,7 @@ The causes in TCP, in the order in which the seeds showed them:
 ## Evidence
 
 `TestBalancerHistories` runs TCP and UDP, IPv4 and IPv6, fragments, ICMP errors, passthrough, a next hop, a public address and backends that reach themselves. Its oracle has only the API's results, and does not know the hash.
-Of the seeds 1 to 3,000, all but 1206 and 2774 pass; neither is analysed. `TestRemovedCheckIsCaught` removes each of the 14 conditions in `balancerMutations`, and the seeds up to 26 catch them. A direct rule of a route that ignores its backend needed 45 seeds, which is too slow to keep.
+Of the seeds 1 to 3,000, all but 2774 pass, in which a moved client's datagram misses its backend for an unknown cause. `TestRemovedCheckIsCaught` removes each of the 14 conditions in `balancerMutations`, and the seeds up to 26 catch them. A direct rule of a route that ignores its backend needed 45 seeds, which is too slow to keep.
 `held` in a refusal, and the pin of a packet whose backend has left the host, change the outcome too rarely, so unit tests have them.
 
 ## Speed

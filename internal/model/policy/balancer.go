@@ -242,7 +242,7 @@ func (r *backendRanking) judgePin(selector *Selector, pinned model.Port) geneve.
 	const honored = geneve.Balanced | geneve.Pinned
 	class := r.classify(pinned)
 	switch {
-	case class == classDraining && selector.IsOpening && (selector.IsFinal || selector.Service.Protocol == packet.ProtocolTCP):
+	case pinned.IsDraining() && selector.IsOpening && (selector.IsFinal || selector.Service.Protocol == packet.ProtocolTCP):
 		// A host has accepted it at an earlier version, at which the port may not have been draining.
 	case selector.IsFinal && class != classAbsent:
 		return honored | geneve.Final

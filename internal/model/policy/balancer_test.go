@@ -200,6 +200,8 @@ func TestOnlyTCPFollowsItsPinToAFailedBackend(t *testing.T) {
 	requireSelection(udp, pinned, geneve.Pinned)
 	f.setBackends(true, pinned)
 	requireSelection(udp, pinned, geneve.Pinned)
+	f.health[pinned] = BackendSilent // The mark may be outdated, and must not hide the drain from a returned SYN.
+	requireSelection(Selector{Service: webService, PinnedPortID: pinned, IsOpening: true, IsFinal: true}, other, 0)
 	f.health[pinned] = BackendUnhealthy
 	requireSelection(Selector{Service: webService, PinnedPortID: pinned}, pinned, geneve.Pinned)
 	requireSelection(Selector{Service: webService, PinnedPortID: f.portIDs[3]}, other, geneve.Final)
