@@ -45,6 +45,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Frontend failover](decisions/frontend-failover.md)
 - [Event loops, tenant budgets and narrowed direct rules](decisions/frontend-loops.md)
 - [Losing a zone of frontends that are half full](decisions/full-frontends.md)
+- [Offload time, memory and gateway CPU against release 4](decisions/gate-regressions.md)
 - [Fairness in an overloaded gateway](decisions/gateway-fair-queueing.md)
 - [A gateway's traffic without tenants](decisions/gateway-idle-traffic.md)
 - [The gateway's packet path](decisions/gateway-packet-path.md)

@@ -60,7 +60,7 @@ per rule, in which a stall leaves the frontend unskippable. A frontend that has 
 | A registrar's restart | Mark it incomplete until each frontend has sent everything again. | Nothing. The restart changes the list, and a skipped frontend's clearance must be from after that. |
 | A start from a skipped frontend | The starting server asks two peers. | The frontend refuses until it has dropped its registrars, so the start is unchanged. All drop them in an outage. |
 | A changed port on a skipped frontend | The host saves a hinted port and acknowledges it to the standby. That also needs hinted removals, handoffs and changes, and a merge with the stalled session's later updates. | The host moves to its standby, without the probe's timeout. No new safety argument, and the same request resolves a rule with both ends there. |
-| Offload latency | Overlap the registration with the first rule. The wait would then see only one end of a pair. | Not overlapped. On one machine the median rose by about 0.5 ms, of 50. Between machines each end took 3 ms from the report to the rule. |
+| Offload latency | Overlap the registration with the first rule. The wait would then see only one end of a pair. | Not overlapped. On one machine the median rose by about 0.5 ms, of 50. Between machines each end took 3 ms from the report to the rule. On one machine, [an earlier confirmation](gate-regressions.md) saves more than the registrations cost. |
 
 ## Gateways: no rule can skip one
 
