@@ -60,6 +60,8 @@ type balancerWatch struct {
 	marks atomic.Pointer[map[geneve.Binding]policy.BackendHealth]
 	// verified has the backends whose status is known, in the order of the port IDs. The slice is immutable.
 	verified atomic.Pointer[[]geneve.Binding]
+	// starting has the backends for which isStarting is true. The slice is immutable.
+	starting atomic.Pointer[[]geneve.Binding]
 	// roundAt is the time of the last round in Unix nanoseconds.
 	roundAt atomic.Int64
 	// reorderedRounds is positive for at least one round after a change of marks.
@@ -101,6 +103,16 @@ func (m *backendMarks) GetBackendHealth(balancerID uint64, backend model.Port) p
 		return watch.getMark(geneve.Binding{PortID: backend.ID(), Generation: uint64(backend.Generation())})
 	}
 	return policy.BackendAvailable
+}
+
+// IsBackendStarting implements policy.HealthView.
+func (m *backendMarks) IsBackendStarting(balancerID uint64, backend model.Port) bool {
+	watch := m.findWatch(balancerID)
+	if watch == nil {
+		return false
+	}
+	starting := watch.starting.Load()
+	return starting != nil && slices.Contains(*starting, geneve.Binding{PortID: backend.ID(), Generation: uint64(backend.Generation())})
 }
 
 func (w *balancerWatch) getMark(binding geneve.Binding) policy.BackendHealth {
@@ -163,6 +175,10 @@ func (m *backendMarks) recordRefusal(balancerID, portID uint64) {
 	}
 }
 
+func (b *watchedBackend) isStarting() bool {
+	return b.status.Reason == backendhealth.Starting || b.status.Reason == backendhealth.PortMissing
+}
+
 func (b *watchedBackend) getMark() policy.BackendHealth {
 	switch {
 	case b.status.Reason == backendhealth.HostSilent:
@@ -180,8 +196,12 @@ func (b *watchedBackend) getMark() policy.BackendHealth {
 func (w *balancerWatch) publishMarks() {
 	marks := map[geneve.Binding]policy.BackendHealth{}
 	verified := make([]geneve.Binding, 0, len(w.backends))
+	var starting []geneve.Binding
 	for index := range w.backends {
 		backend := &w.backends[index]
+		if backend.isStarting() {
+			starting = append(starting, backend.binding)
+		}
 		if backend.getMark() != policy.BackendAvailable {
 			marks[backend.binding] = backend.getMark()
 		}
@@ -197,6 +217,7 @@ func (w *balancerWatch) publishMarks() {
 	} else {
 		w.marks.Store(&marks)
 	}
+	w.starting.Store(&starting)
 	w.verified.Store(&verified)
 }
 
@@ -398,15 +419,15 @@ func (m *backendMarks) recordAnswer(header *geneve.Header, status backendhealth.
 	if backend == nil || backend.binding != header.Destination || backend.minToken == 0 || header.Version < backend.minToken {
 		return
 	}
-	previousMark, wasVerified := backend.getMark(), backend.status.Reason != backendhealth.NotQueried
+	previousMark, wasStarting, wasVerified := backend.getMark(), backend.isStarting(), backend.status.Reason != backendhealth.NotQueried
 	backend.status, backend.minToken, backend.unansweredCount, backend.waitRounds = status, header.Version+1, 0, queryPeriodRounds
 	if backend.missingCount++; status.Reason != backendhealth.PortMissing {
 		backend.missingCount = 0
 	}
-	if status.Reason == backendhealth.Starting || status.Reason == backendhealth.PortMissing {
+	if backend.isStarting() {
 		backend.waitRounds = 0
 	}
-	if backend.getMark() != previousMark || !wasVerified {
+	if backend.getMark() != previousMark || backend.isStarting() != wasStarting || !wasVerified {
 		watch.publishMarks()
 		m.wakeWatch(watch)
 	}

@@ -242,3 +242,35 @@ func TestNewMarkRestartsTheAttemptsOfASegmentBeforeItsFinalOne(t *testing.T) {
 	f.exchange(2 * watchInterval)
 	require.Equal(t, geneve.Balanced|geneve.Final|1, f.requireOne(f.exchange(0, refusal)).header.Balancing)
 }
+
+// A host without a session would hold the packet of a final attempt, and one with a session would deliver it before the first probe.
+func TestUnsuccessfulSearchEndsAtABackendThatIsNotStarting(t *testing.T) {
+	for _, reason := range []backendhealth.Reason{backendhealth.Starting, backendhealth.PortMissing} {
+		f := newPairFixture(t)
+		f.addServer()
+		searchBackends := func() (final []message) {
+			pending := buildBalancedPackets(0)
+			for index := range pending {
+				pending[index].header.OpenerPortID = geneve.UnknownOpener
+			}
+			for len(pending) > 0 {
+				sent := f.exchange(0, pending...)
+				pending = nil
+				for _, attempt := range sent {
+					if attempt.header.Balancing&geneve.Final != 0 {
+						final = append(final, attempt)
+					} else {
+						attempt.header.Refuse()
+						pending = append(pending, attempt)
+					}
+				}
+			}
+			return final
+		}
+		f.reasons[serverHost.UnderlayAddress] = reason
+		f.requireReceivers(searchBackends(), routerHost)
+		f.reasons[serverHost.UnderlayAddress] = backendhealth.Passed
+		f.exchange(watchInterval)
+		f.requireReceivers(searchBackends(), routerHost, serverHost)
+	}
+}

@@ -32,6 +32,8 @@ const (
 // HealthView gives the health of backends.
 type HealthView interface {
 	GetBackendHealth(balancerID uint64, backend model.Port) BackendHealth
+	// IsBackendStarting reports whether the backend's host has answered that it has no result of the health check yet, or lacks the port.
+	IsBackendStarting(balancerID uint64, backend model.Port) bool
 }
 
 // SelectBackend completes a path whose Outcome is NeedsBackend, and returns the packet's Balancing. The Outcome becomes NoPort
@@ -195,6 +197,8 @@ type backendRanking struct {
 	health   HealthView
 }
 
+func (r *backendRanking) computeScore(portID uint64) uint64 { return mixBits(r.flowHash ^ portID) }
+
 func (r *backendRanking) getHealth(backend model.Port) BackendHealth {
 	if r.health == nil {
 		return BackendAvailable
@@ -225,7 +229,7 @@ func (r *backendRanking) classify(backend model.Port) backendClass {
 // that cannot enter it costs no lookup.
 func (r *backendRanking) rankBackends(lists *[classAbsent]rankedList, maxLength int, onlyAvailable bool) {
 	for _, portID := range r.tenant.ListBackendIDs(r.balancer) {
-		score := mixBits(r.flowHash ^ portID)
+		score := r.computeScore(portID)
 		if onlyAvailable && !lists[classAvailable].admits(score, maxLength) {
 			continue
 		}
@@ -278,7 +282,28 @@ func (r *backendRanking) selectCandidate(selector *Selector) (model.Port, geneve
 	if class < 0 {
 		return model.Port{}, 0
 	}
-	return lists[class].backends[0].port, geneve.Balanced | geneve.Final | geneve.Balancing(attempt)
+	final := lists[class].backends[0].port
+	if !selector.IsOpening && backendClass(class) == classAvailable {
+		final = r.replaceStartingBackend(final)
+	}
+	return final, geneve.Balanced | geneve.Final | geneve.Balancing(attempt)
+}
+
+// replaceStartingBackend returns the first available backend that is not starting, or else firstChoice. A search that no backend has
+// ended asked none whether it takes a new flow. A starting one may be unhealthy, or hold the packet until its host has a session.
+func (r *backendRanking) replaceStartingBackend(firstChoice model.Port) model.Port {
+	if r.health == nil || !r.health.IsBackendStarting(r.balancer.ID, firstChoice) {
+		return firstChoice
+	}
+	best := rankedBackend{port: firstChoice}
+	for _, portID := range r.tenant.ListBackendIDs(r.balancer) {
+		if score := r.computeScore(portID); score > best.score {
+			if backend, _ := r.tenant.Port(portID); r.classify(backend) == classAvailable && !r.health.IsBackendStarting(r.balancer.ID, backend) {
+				best = rankedBackend{score, backend}
+			}
+		}
+	}
+	return best.port
 }
 
 // appendCandidates appends the backends in lists in the order of the attempts.

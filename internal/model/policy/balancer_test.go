@@ -55,6 +55,9 @@ func (f *balancerFixture) GetBackendHealth(_ uint64, backend model.Port) Backend
 	return f.health[backend.ID()]
 }
 
+// IsBackendStarting implements HealthView.
+func (*balancerFixture) IsBackendStarting(uint64, model.Port) bool { return false }
+
 func (f *balancerFixture) selectBackend(selector Selector) (Path, geneve.Balancing) {
 	path := Resolve(f.transaction.Tenant(), f.portIDs[0], makePortAddress(0), balancerAddress)
 	balancing := path.SelectBackend(&selector, nil, f)
