@@ -47,9 +47,7 @@ func (f *flowVerifier) hasHostFailed(balancer *balancerState, host uint32, durin
 		return candidate.startTime+backendFailoverTime <= during.startTime && during.endTime+faultLeadTime <= candidate.endTime
 	}
 	return balancer.hasHealthCheck && hasFault(f.faults.failedChecks[host], covers) ||
-		hasFault(f.faults.byHost[host], func(candidate *fault) bool {
-			return (candidate.kind == simv1.FaultKind_FAULT_KIND_KILL || candidate.kind == simv1.FaultKind_FAULT_KIND_PAUSE) && covers(candidate)
-		})
+		hasFault(f.faults.byHost[host], func(candidate *fault) bool { return candidate.silencesHost() && covers(candidate) })
 }
 
 // canSeemFailed reports whether a fault may make gateways avoid the backends on host during the period.
@@ -173,7 +171,7 @@ func (f *flowVerifier) selectLosingBackend(t *tenant, q *question, send *history
 		until := uint64(noEnd)
 		for _, backend := range t.listBackends(balancer, version, &until) {
 			isPinned := slices.ContainsFunc(pins, func(bound pin) bool { return bound.portID == backend.id })
-			if !q.canChangeBackend && !isPinned && !f.canLoseAttempt(balancer, backend, atSend) ||
+			if !q.canChangeBackend && !isPinned && !f.canLoseAttempt(balancer, backend, atSend) || !f.canBeFirstChoice(t, balancer, backend, during) ||
 				canAvoidFailed && f.hasHostFailed(balancer, backend.host, atSend) && !f.isFollowingMove(t, backend.id, during) {
 				continue
 			}

@@ -174,6 +174,12 @@ func (f *fault) isLossy() bool {
 		f.kind != simv1.FaultKind_FAULT_KIND_SLOW_DISK
 }
 
+// silencesHost reports whether a host with the fault answers no gateway.
+func (f *fault) silencesHost() bool {
+	return f.kind == simv1.FaultKind_FAULT_KIND_KILL || f.kind == simv1.FaultKind_FAULT_KIND_PAUSE ||
+		f.kind == simv1.FaultKind_FAULT_KIND_PARTITION && f.affects(simv1.Plane_PLANE_DATA) && len(f.peerRoles) == 0
+}
+
 // isStall reports whether the fault is a pause so short that a gateway's queue must keep every packet.
 func (f *fault) isStall() bool {
 	return f.kind == simv1.FaultKind_FAULT_KIND_PAUSE && f.endTime-f.startTime <= maxTransitTime

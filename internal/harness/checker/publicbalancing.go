@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/internal/harness/history"
 )
 
@@ -58,7 +59,33 @@ func (f *flowVerifier) canAvailabilityChange(t *tenant, balancer *balancerState,
 		})
 }
 
+// canBeFirstChoice reports whether a datagram from the outside that is in transit during the period can go to backend. It is true
+// for the requests of other flows.
+func (f *flowVerifier) canBeFirstChoice(t *tenant, balancer *balancerState, backend *portState, during period) bool {
+	if !balancer.isPublic || f.flow.Handshake {
+		return true
+	}
+	var previous *history.Delivery
+	for index := range f.trace.Deliveries {
+		if request := &f.trace.Deliveries[index]; !request.Send.Reply && request.Send.Time < during.startTime {
+			previous = request
+		}
+	}
+	if previous == nil || previous.Receiver.PortID == backend.id {
+		return true
+	}
+	// A backend that was available to the previous datagram follows its receiver in the flow's order.
+	return f.canAvailabilityChange(t, balancer, previous.Receiver.PortID, period{previous.Send.Time, during.endTime}) ||
+		f.canAvailabilityChange(t, balancer, backend.id, period{previous.Send.Time, previous.Time})
+}
+
 // canLoseAttempt reports whether a segment from the outside can be lost while it tries backend, which does not have its connection.
+// Gateways stop trying a silent host, until it answers again.
 func (f *flowVerifier) canLoseAttempt(balancer *balancerState, backend *portState, during period) bool {
-	return balancer.isPublic && f.faults.canHostDrop(backend.host, during.startTime, during.endTime) && !f.hasHostFailed(balancer, backend.host, during)
+	return balancer.isPublic && f.faults.canHostDrop(backend.host, during.startTime, during.endTime) &&
+		!f.hasHostFailed(balancer, backend.host, during) && f.faults.hasHostFault(backend.host, func(candidate *fault) bool {
+		return candidate.isLossy() && candidate.affects(simv1.Plane_PLANE_DATA) &&
+			candidate.overlaps(during.startTime-recoveryTime, during.endTime+faultLeadTime) &&
+			(!candidate.silencesHost() || during.startTime < candidate.startTime+backendFailoverTime)
+	})
 }

@@ -33,6 +33,9 @@ func TestPublicBalancedConnections(t *testing.T) {
 	killHost := func(b *outsideBuilder, host uint32) {
 		b.addFault(newHostFault(host, simv1.FaultKind_FAULT_KIND_KILL, simv1.Plane_PLANE_UNSPECIFIED), 10_000, 20_000)
 	}
+	cutHost := func(b *outsideBuilder, host uint32) {
+		b.addFault(newHostFault(host, simv1.FaultKind_FAULT_KIND_PARTITION, simv1.Plane_PLANE_DATA), 10_000, 20_000)
+	}
 	for name, testCase := range map[string]struct {
 		protocol        simv1.Protocol
 		build           func(*outsideBuilder)
@@ -82,6 +85,38 @@ func TestPublicBalancedConnections(t *testing.T) {
 			exchange(b, 9000, db)
 			loseRequest(b, 13_100)
 		}, PromiseDelivery},
+		"segment lost at the end of another backend's failure": {tcp, func(b *outsideBuilder) {
+			killHost(b, 3)
+			exchange(b, 9000, db)
+			loseRequest(b, 20_100)
+		}, PromiseDelivery},
+		"segment lost long after the partition of another backend": {tcp, func(b *outsideBuilder) {
+			cutHost(b, 3)
+			exchange(b, 9000, db)
+			loseRequest(b, 15_000)
+		}, PromiseDelivery},
+		"opening lost right after the partition of a backend": {tcp, func(b *outsideBuilder) { cutHost(b, 3); loseRequest(b, 12_900) }, 0},
+		"opening lost long after the partition of a backend":  {tcp, func(b *outsideBuilder) { cutHost(b, 3); loseRequest(b, 15_000) }, PromiseDelivery},
+		"datagram lost while another backend denies it": {udp, func(b *outsideBuilder) {
+			exchange(b, 9000, db)
+			commit(b, 9500, denyIngress("spare"))
+			loseRequest(b, 11_000)
+		}, PromiseDelivery},
+		"datagram lost while its backend denies it": {udp, func(b *outsideBuilder) {
+			exchange(b, 9000, spare)
+			commit(b, 9500, denyIngress("spare"))
+			loseRequest(b, 11_000)
+		}, 0},
+		"datagram lost during another backend's failover": {udp, func(b *outsideBuilder) {
+			killHost(b, 3)
+			exchange(b, 9000, db)
+			loseRequest(b, 11_000)
+		}, PromiseDelivery},
+		"datagram lost during its backend's failover": {udp, func(b *outsideBuilder) {
+			killHost(b, 3)
+			exchange(b, 9000, spare)
+			loseRequest(b, 11_000)
+		}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newOutsideBuilder(t)
