@@ -69,12 +69,18 @@ func (r *streamReceiver) requireNoNewDatagram(stream *datagramStream) {
 
 // blockControlTraffic drops the TCP segments of a gateway, which keeps forwarding with its last state.
 func (c *cluster) blockControlTraffic(name string) (unblock func()) {
+	unblock = c.blockTCP(name)
+	waitUntil(c.t, name+" is unreachable", func() bool { return c.runFathom("uplink get %s", name)["state"] == "unreachable" })
+	return unblock
+}
+
+// blockTCP drops the TCP segments from and to the named process.
+func (c *cluster) blockTCP(name string) (unblock func()) {
 	process, err := c.GetProcess(name)
 	require.NoError(c.t, err)
 	table, underlay := generateName("block"), namespace{t: c.t}
 	underlay.run("nft 'add table ip %[1]s; add chain ip %[1]s input { type filter hook input priority 0; }; "+
 		"add rule ip %[1]s input ip saddr %[2]s ip protocol tcp drop; add rule ip %[1]s input ip daddr %[2]s ip protocol tcp drop'", table, process.IP)
-	waitUntil(c.t, name+" is unreachable", func() bool { return c.runFathom("uplink get %s", name)["state"] == "unreachable" })
 	return func() { underlay.run("nft delete table ip %s", table) }
 }
 
