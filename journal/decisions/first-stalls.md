@@ -27,19 +27,28 @@ mostly avoid. The due times of the slowest samples did. Nearly all fell before t
 
 ## Results
 
-32 AMD EPYC cores, p99 in ms, fresh seeds. All runs were valid and passed. The builds ran 25 minutes apart, and not alternately. The second also has other changes, to failovers and port names.
+32 AMD EPYC cores, p99 in ms, fresh seeds. All runs were valid and passed. The builds ran half an hour apart, and not alternately. The later ones also have other changes, to failovers and port names.
 
-| | cf444088 | With all five changes |
-|---|---|---|
-| Write | 56, 53, 55 | 26, 32, 20 |
-| Boot | 72, 110, 62 | 44, 53, 33 |
-| Revocation | 55, 57, 60 | 39, 63, 50 |
-| In force | 638, 698, 263 | 319, 315, 273 |
-| Host moves | At least 836, 900, 864 | 588, 651, 608 |
-| Seconds for which the cores waited for their host | 6, 3, 2 | 27, 30, 1 |
+| | cf444088 | With all five changes | Also bypassing to a gateway that has not been used yet |
+|---|---|---|---|
+| Write | 56, 53, 55 | 26, 32, 20 | 23, 32, 27 |
+| Boot | 72, 110, 62 | 44, 53, 33 | 49, 59, 56 |
+| Revocation | 55, 57, 60 | 39, 63, 50 | 19, 50, 19 |
+| In force | 638, 698, 263 | 319, 315, 273 | 339, 242, 313 |
+| Host moves | At least 836, 900, 864 | 588, 651, 608 | 453, 525, 546 |
+| Seconds for which the cores waited for their host | 6, 3, 2 | 27, 30, 1 | 4, 1, 0 |
 
-The changes were not timed apart, but each has its own samples. The leader now hands over after 0.4 s. No boot of the first frontend stall is among the slowest, and those of the first gateway stall took 55 to 78 ms, and 185 once.
+The changes were not timed apart, but each has its own samples. The leader now hands over after 0.4 s. One boot in six runs waited for the first frontend stall. Most of those in the first gateway stall took 55 to 80 ms, and the slowest 185.
 `gateway-flush.sh` lost no packet in three runs.
+
+The bypass has no clear cost on a saturated machine. `saturated-simulator-zone-loss.yaml`, with five builds side by side on six cores each, had these violations by seed. Every run missed a latency promise.
+
+| Build | Violations |
+|---|---|
+| These changes, with an outage announced five times | 1,275, 3,069, 795 |
+| The same without the bypass | 760, 2,273, 989 |
+| These changes, with an outage announced once | 0, 0, 141 |
+| Announced once, without the changes to hosts and gateways | 888, 529, 1,059 |
 
 ## What remains
 
@@ -47,3 +56,5 @@ The changes were not timed apart, but each has its own samples. The leader now h
   meets a gateway that has just resumed. Three such samples will coincide in some runs, as in the one with 63.
 - Most moves are hosts that a wait needs, or that have a direct rule. Without them those waits and revocations would last as long as the stall, so the goal of no move contradicts the others.
 - In a fleet whose plain UDP round trip has a p99 of 100 ms, a boot crosses the network seven times, and a busy tenant's wait needs a host on nearly every machine. These changes cannot bring that to 100 and 200.
+  With them, a run of 200,000 hosts had 266 for boots, 120 for revocations and 1,073 for waits, at a plain UDP p99 of 129. The largest tenant changes about seven ports a second on each machine of simulators, one of which stalled for 2 s.
+  The leader kept its shards and committed in 10.9 at the median, but the harness saw 31. Its own machine, which the plain UDP probes omit, was probably slow: the median clock error was 11.6.

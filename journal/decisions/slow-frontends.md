@@ -101,3 +101,12 @@ The frontends of `small-fleet.yaml` use 10% of a core each. With 3% the boot p99
 
 With 30% loss, the slowest version took 2.0, 2.6 and 2.1 s. Repeating an unanswered bundle after 120 ms gave 3.4, 2.2 and 4.1, and dropping the linear TCP timeouts 1.9, 1.5 and 4.7. Neither was kept. The slowest hosts wait for an
 update or a `Hello` that TCP is repeating, and no tick can pass that. Updates would have to travel as datagrams.
+
+A shortest retransmission timeout of 60 ms instead of 200 (`TCP_RTO_MIN_US`, Linux 6.15) halves that tail. It was not kept, because it adds packets where a machine is saturated, which is the fleet's bottleneck.
+
+| | 200 ms | 60 ms |
+|---|---|---|
+| 30% loss, two seeds: slowest version, ms | 2,982, 1,900 | 1,310, 1,395 |
+| The same: version p99 | 841, 677 | 248, 363 |
+| `simulator-flush.yaml`, one seed: retransmissions | 12,113 | 16,870 |
+| `saturated-simulator-zone-loss.yaml`, three seeds: retransmissions | 23,170, 23,511, 23,533 | 27,694, 28,570, 34,093 |
