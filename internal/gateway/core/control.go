@@ -27,12 +27,7 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 		f.gateway.hosts.recordAnswer(now, datagram.Source, header.GatewayToken)
 		f.gateway.uplinks.isolation.recordAnswer(now)
 	case geneve.ControlDetour:
-		if header.HopCount == 0 {
-			f.relayMessage(now, header, datagram)
-		} else {
-			host, _ := geneve.CutRelayAddress(datagram.Data[geneve.HeaderLength:])
-			f.gateway.hosts.recordProbeAnswer(now, host, datagram.Source, int64(header.Version))
-		}
+		f.handleDetourProbe(now, header, datagram)
 	case geneve.ControlUplinkProbe:
 		f.handleUplinkProbe(now, header, datagram.Source, datagram.Data[geneve.HeaderLength:])
 	case geneve.ControlOutsideFragment:
@@ -43,6 +38,21 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 		f.relayMessage(now, header, datagram)
 	default:
 		f.drops.add(header.TenantID, packet.DropMisdirected)
+	}
+}
+
+// handleDetourProbe records the answer to a probe of this gateway, or relays a peer's probe or its answer.
+// An unverified gateway relays none, because it would drop the packets of the detour.
+func (f *Forwarder) handleDetourProbe(now time.Time, header *geneve.Header, datagram *packet.Datagram) {
+	if header.HopCount > 0 {
+		host, _ := geneve.CutRelayAddress(datagram.Data[geneve.HeaderLength:])
+		f.gateway.recordProbeAnswer(now, host, datagram.Source, int64(header.Version))
+		return
+	}
+	var isUnverified bool
+	f.gateway.readState(func(state *model.State) { isUnverified = state.IsUnverified })
+	if !isUnverified {
+		f.relayMessage(now, header, datagram)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 const (
 	// detourProbeInterval is also the time in which a probe must be answered.
 	detourProbeInterval = 200 * time.Millisecond
-	// searchProbeCount peers are probed at once while none is known to reach a host.
+	// searchProbeCount peers are probed at once in search of a better one than the selected peer.
 	searchProbeCount = 3
 	// maxDetourProbes limits the probes for all hosts in one detourProbeInterval, because congestion causes them too.
 	maxDetourProbes = 4096
@@ -25,7 +25,10 @@ const (
 	// A packet that follows the last answer through the peer by over detourConfirmationLifetime takes both ways, because the
 	// peer may have failed unannounced, and the host's own path may have recovered.
 	detourConfirmationLifetime = 1500 * time.Millisecond
-	// maxDetourHopCount ends a loop with a peer that passes the packet back for lack of its version.
+	// returnPenaltyTime is how long a peer comes after the others once it has passed on a packet for the host.
+	returnPenaltyTime = 10 * time.Second
+	// Beyond maxDetourHopCount, peers have passed the packet back for lack of its version. It then takes both ways: the peer
+	// holds it from minLoopHopCount on.
 	maxDetourHopCount = 4
 )
 
@@ -38,13 +41,49 @@ type detour struct {
 	// lostLength is that of the shortest check that has timed out since answeredAt, or 0.
 	lostLength          uint16
 	passesShortPayloads bool
-	// peer is the first through which the host answered. It is used, however rare packets are, until a probe through
-	// it stays unanswered or it leaves the pool.
-	peer            netip.AddrPort
-	confirmedAt     time.Time
-	probedAt        time.Time
-	isProbeAnswered bool
-	nextPeerIndex   int
+	// peers has those through which the host has answered, in the order of their first answers. Each stays, however rare packets
+	// are, until it leaves the pool or its probes have been unanswered for detourConfirmationLifetime.
+	peers []detourPeer
+	// probedAt is the time of the last probes.
+	probedAt time.Time
+	// searchIndex is the attemptIndex of peerPool.getPeer.
+	searchIndex int
+}
+
+// detourPeer is a peer through which a host has answered.
+type detourPeer struct {
+	address     netip.AddrPort
+	confirmedAt time.Time
+	// unansweredSince is the time of the first probe after confirmedAt, or zero.
+	unansweredSince time.Time
+	// returnedAt is when the peer last passed on a packet for the host, because it lacks the version or the path.
+	returnedAt time.Time
+}
+
+func (p *detourPeer) isSilentFor(now time.Time, duration time.Duration) bool {
+	return !p.unansweredSince.IsZero() && now.Sub(p.unansweredSince) >= duration
+}
+
+// getPenalty returns 0 for a current peer that works. Other peers follow in this order: those that are not current, those
+// that have returned a packet, the earliest first, and silent ones.
+func (p *detourPeer) getPenalty(now time.Time, pool *peerPool) time.Duration {
+	switch {
+	case p.isSilentFor(now, detourProbeInterval):
+		return 2 * returnPenaltyTime
+	case now.Sub(p.returnedAt) < returnPenaltyTime:
+		return 1 + returnPenaltyTime - now.Sub(p.returnedAt)
+	case !slices.Contains(pool.current, p.address):
+		return 1
+	}
+	return 0
+}
+
+// findPeer returns nil if the host has not answered through address.
+func (d *detour) findPeer(address netip.AddrPort) *detourPeer {
+	if index := slices.IndexFunc(d.peers, func(peer detourPeer) bool { return peer.address == address }); index >= 0 {
+		return &d.peers[index]
+	}
+	return nil
 }
 
 func (p *hostPaths) recordTimeout(s *subpath) {
@@ -71,51 +110,85 @@ func (t *hostTable) padCheck(now time.Time, host netip.AddrPort, token uint16) u
 	return s.checkedLength
 }
 
-// selectPeer returns the peer that is to carry the packets for host, and those to probe now. Any may be invalid.
-// isExclusive is false if the packets must also go straight to host.
+// selectPeer returns the peer that is to carry a packet from sender to host, or the zero address, and the peers to probe now.
+// isExclusive is false if the packet must also go straight to host.
 // Probes start before a detour is needed, so that the next packet of a sparse flow can take it.
 func (g *Gateway) selectPeer(
-	now time.Time, host netip.AddrPort,
-) (confirmed netip.AddrPort, isExclusive bool, probed [searchProbeCount]netip.AddrPort) {
+	now time.Time, sender, host netip.AddrPort,
+) (confirmed netip.AddrPort, isExclusive bool, probed []netip.AddrPort) {
 	paths, mutex := g.hosts.lockPaths(now, host)
 	defer mutex.Unlock()
 	d := paths.detour
-	peers := g.peers.Load()
-	if d == nil || now.Sub(d.answeredAt) < minHostSilence || peers == nil {
-		return confirmed, isExclusive, probed
+	pool := g.peerPool.Load()
+	if d == nil || now.Sub(d.answeredAt) < minHostSilence || pool == nil {
+		return confirmed, false, nil
+	}
+	if peer := d.findPeer(sender); peer != nil {
+		peer.returnedAt = now
 	}
 	isProbeDue := now.Sub(d.probedAt) >= detourProbeInterval
-	if isProbeDue && (!d.isProbeAnswered || !slices.Contains(*peers, d.peer)) {
-		d.peer = netip.AddrPort{}
+	if isProbeDue {
+		d.peers = slices.DeleteFunc(d.peers, func(peer detourPeer) bool {
+			return peer.isSilentFor(now, detourConfirmationLifetime) || !pool.hasPeer(peer.address)
+		})
+	}
+	var best detourPeer
+	if len(d.peers) > 0 {
+		best = slices.MinFunc(d.peers, func(a, b detourPeer) int { return cmp.Compare(a.getPenalty(now, pool), b.getPenalty(now, pool)) })
 	}
 	if d.isNeeded {
-		confirmed, isExclusive = d.peer, now.Sub(d.confirmedAt) <= detourConfirmationLifetime
+		confirmed = best.address
+		isExclusive = now.Sub(best.confirmedAt) <= detourConfirmationLifetime && !best.isSilentFor(now, detourProbeInterval)
 	}
-	searchCount := min(searchProbeCount, len(*peers))
-	switch {
-	case isProbeDue && d.peer.IsValid() && g.detourProbes.AllowN(now, 1):
-		probed[0] = d.peer
-	case isProbeDue && !d.peer.IsValid() && g.detourProbes.AllowN(now, searchCount):
-		hostOffset := int(host.Addr().As16()[15]) + int(host.Port()) // It spreads the detours over the peers.
-		for index := range searchCount {
-			probed[index] = (*peers)[(hostOffset+d.nextPeerIndex)%len(*peers)]
-			d.nextPeerIndex++
-		}
-	default:
-		return confirmed, isExclusive, probed
+	if isProbeDue {
+		probed = g.startProbes(now, host, d, pool, best)
 	}
-	d.probedAt = now
-	d.isProbeAnswered = false
 	return confirmed, isExclusive, probed
 }
 
-// recordProbeAnswer takes the answer through peer to the probe that was sent at probedAtMicroseconds, in Unix time.
-func (t *hostTable) recordProbeAnswer(now time.Time, host, peer netip.AddrPort, probedAtMicroseconds int64) {
-	paths, mutex := t.lockPaths(now, host)
+// startProbes returns best, if it is not zero. It adds further peers unless best has no penalty and has answered the last probes.
+func (g *Gateway) startProbes(now time.Time, host netip.AddrPort, d *detour, pool *peerPool, best detourPeer) (probed []netip.AddrPort) {
+	searchCount := min(searchProbeCount, pool.countPeers())
+	var addresses [1 + searchProbeCount]netip.AddrPort
+	selected := addresses[:0]
+	if best.address.IsValid() {
+		selected = append(selected, best.address)
+		if best.getPenalty(now, pool) == 0 && !best.confirmedAt.Before(d.probedAt) {
+			searchCount, d.searchIndex = 0, 0
+		}
+	}
+	hostOffset := uint64(host.Addr().As16()[15]) + uint64(host.Port())
+	for index := range searchCount {
+		if address := pool.getPeer(hostOffset, d.searchIndex+index); address != best.address {
+			selected = append(selected, address)
+		}
+	}
+	if !g.detourProbes.AllowN(now, len(selected)) {
+		return nil
+	}
+	d.probedAt = now
+	d.searchIndex += searchCount
+	for _, address := range selected {
+		if peer := d.findPeer(address); peer != nil && peer.unansweredSince.IsZero() {
+			peer.unansweredSince = now
+		}
+	}
+	return slices.Clone(selected)
+}
+
+// recordProbeAnswer takes the answer through address to the probe that was sent at probedAtMicroseconds, in Unix time.
+// The tag does not cover the UDP source, so an answer from an address that is not a peer's is ignored.
+func (g *Gateway) recordProbeAnswer(now time.Time, host, address netip.AddrPort, probedAtMicroseconds int64) {
+	paths, mutex := g.hosts.lockPaths(now, host)
 	defer mutex.Unlock()
-	if d := paths.detour; d != nil && !d.isProbeAnswered && d.probedAt.UnixMicro() == probedAtMicroseconds {
-		d.isProbeAnswered = true
-		d.peer, d.confirmedAt = peer, now
+	d := paths.detour
+	if d == nil || d.probedAt.IsZero() || d.probedAt.UnixMicro() != probedAtMicroseconds || !g.peerPool.Load().hasPeer(address) {
+		return
+	}
+	if peer := d.findPeer(address); peer != nil {
+		peer.confirmedAt, peer.unansweredSince = now, time.Time{}
+	} else {
+		d.peers = append(d.peers, detourPeer{address: address, confirmedAt: now})
 	}
 }
 
@@ -127,17 +200,15 @@ func (f *Forwarder) selectLastHop(now time.Time, permitted *job) netip.AddrPort 
 	if paddedLength != 0 {
 		f.sendCheckSeparately(header, host, paddedLength)
 	}
-	if !isSuspected || header.HopCount > maxDetourHopCount {
+	if !isSuspected {
 		return host
 	}
-	confirmed, isExclusive, probed := f.gateway.selectPeer(now, host)
+	confirmed, isExclusive, probed := f.gateway.selectPeer(now, permitted.sender, host)
 	for _, peer := range probed {
-		if peer.IsValid() {
-			probe := geneve.Header{Control: geneve.ControlDetour, Version: uint64(now.UnixMicro())}
-			body := make([]byte, max(geneve.RelayAddressLength, f.gateway.hosts.getLostLength(now, host)))
-			geneve.AppendRelayAddress(body[:0], host)
-			f.sendControl(&probe, peer, body)
-		}
+		probe := geneve.Header{Control: geneve.ControlDetour, Version: uint64(now.UnixMicro())}
+		body := make([]byte, max(geneve.RelayAddressLength, f.gateway.hosts.getLostLength(now, host)))
+		geneve.AppendRelayAddress(body[:0], host)
+		f.sendControl(&probe, peer, body)
 	}
 	if !confirmed.IsValid() {
 		return host
@@ -145,7 +216,7 @@ func (f *Forwarder) selectLastHop(now time.Time, permitted *job) netip.AddrPort 
 	if header.Flags&geneve.FlagConfirm != 0 {
 		f.sendCheckSeparately(header, host, f.gateway.hosts.padCheck(now, host, header.GatewayToken))
 	}
-	if !isExclusive {
+	if !isExclusive || header.HopCount > maxDetourHopCount {
 		f.sendControl(new(*header), host, permitted.datagram[geneve.HeaderLength:])
 	}
 	f.Counters.Passed.Add(1)

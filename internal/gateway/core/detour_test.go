@@ -1,6 +1,7 @@
 package core
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"testing"
@@ -24,9 +25,11 @@ var poolAddresses = []netip.AddrPort{
 // furtherHosts has the addresses of hosts that act like the server's.
 var furtherHosts = netip.MustParsePrefix("198.18.0.0/16")
 
-// gatewayPool joins three gateways and the server's host.
+// gatewayPool joins gateways and the server's host.
 type gatewayPool struct {
 	gateways map[netip.AddrPort]*fixture
+	// entryGateway receives the packets of sendPackets.
+	entryGateway netip.AddrPort
 	// The host receives nothing from cutGateways.
 	cutGateways []netip.AddrPort
 	// Payloads below minCutLength pass the cut. paddingLength is added to those of sendPackets.
@@ -35,18 +38,23 @@ type gatewayPool struct {
 	isHostSilent bool
 	// omitsRequests keeps the source host from requesting confirmation, as it may for sparse traffic.
 	omitsRequests bool
+	// transmitsTimerOutput connects what the gateways send between packets: version queries and held packets.
+	transmitsTimerOutput bool
 	// The host's answers wait in delayedAnswers unless that is nil.
 	delayedAnswers []message
 	// lastHops has the gateway of each delivered packet.
 	lastHops []netip.AddrPort
 }
 
-func newGatewayPool(t *testing.T) *gatewayPool {
-	p := &gatewayPool{gateways: map[netip.AddrPort]*fixture{}}
-	for index, address := range poolAddresses {
+func newGatewayPool(t *testing.T) *gatewayPool { return newGatewayPoolAt(t, poolAddresses) }
+
+func newGatewayPoolAt(t *testing.T, addresses []netip.AddrPort) *gatewayPool {
+	p := &gatewayPool{gateways: map[netip.AddrPort]*fixture{}, entryGateway: addresses[0]}
+	for index, address := range addresses {
 		p.gateways[address] = newFixture(t, 0)
 		p.gateways[address].gateway.config.Port = address.Port()
-		p.gateways[address].gateway.SetPeers(slices.Concat(poolAddresses[:index], poolAddresses[index+1:]))
+		peers := slices.Concat(addresses[:index], addresses[index+1:])
+		p.gateways[address].gateway.SetPeers(peers, peers...)
 	}
 	return p
 }
@@ -81,15 +89,23 @@ func (p *gatewayPool) transmitMessage(source netip.AddrPort, sent message) {
 	}
 }
 
-// sendPackets sends count packets to the first gateway, and returns the last hops of the delivered ones.
+// sendPackets sends count packets to entryGateway, and returns the last hops of the delivered ones.
 func (p *gatewayPool) sendPackets(count int, interval time.Duration) []netip.AddrPort {
 	p.lastHops = nil
 	for range count {
-		for _, gateway := range p.gateways {
-			gateway.advance(interval)
+		outputs := map[netip.AddrPort][]message{}
+		for address, gateway := range p.gateways {
+			if messages := gateway.advance(interval); p.transmitsTimerOutput {
+				outputs[address] = messages
+			}
+		}
+		for _, address := range slices.SortedFunc(maps.Keys(outputs), netip.AddrPort.Compare) {
+			for _, output := range outputs[address] {
+				p.transmitMessage(address, output)
+			}
 		}
 		request := newRequest(tenantID)
-		request.address = poolAddresses[0]
+		request.address = p.entryGateway
 		request.payload = packet.AppendUDP(nil, netip.AddrPortFrom(clientAddress, clientPort),
 			netip.AddrPortFrom(serverAddress, servicePort), make([]byte, p.paddingLength))
 		if !p.omitsRequests {

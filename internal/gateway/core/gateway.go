@@ -58,6 +58,7 @@ type Gateway struct {
 	hold         hold
 	hosts        hostTable
 	peers        atomic.Pointer[[]netip.AddrPort]
+	peerPool     atomic.Pointer[peerPool]
 	detourProbes *rate.Limiter
 	limiter      limiter
 	uplinks      uplinkTable
@@ -88,16 +89,6 @@ func NewGateway(config Config) *Gateway {
 // SetServing sets whether the gateway answers probes, confirmation requests and version queries.
 // It forwards either way, because the version check alone makes a decision safe.
 func (g *Gateway) SetServing(isServing bool) { g.isServing.Store(isServing) }
-
-// SetPeers sets the other gateways, to which packets that need a newer version may be passed. Detours use only
-// currentPeers, if there are any, because one that lags would pass the packets back. It retains both.
-func (g *Gateway) SetPeers(peers []netip.AddrPort, currentPeers ...netip.AddrPort) {
-	g.hold.setPeers(peers)
-	if len(currentPeers) == 0 {
-		currentPeers = peers
-	}
-	g.peers.Store(&currentPeers)
-}
 
 // NotifyStateChange makes held packets due before the time that Poll last returned.
 // If it returns true, the caller should call Poll on some Forwarder.

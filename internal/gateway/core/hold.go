@@ -36,6 +36,8 @@ const (
 	// A peer without an uplink passes an outbound packet to another uplink than its sender, if there is one. From
 	// minLoopHopCount on, the packet therefore waits here instead of going back to that peer.
 	minLoopHopCount = 4
+	// From minPoolLoopHopCount on, a packet from any peer waits here. This may be the only gateway that reaches its host.
+	minPoolLoopHopCount = 8
 )
 
 // hold keeps the packets that need a newer tenant version than the gateway has, until the version
@@ -92,9 +94,10 @@ func (t *heldTenant) getPeerVersion(now time.Time) uint64 {
 	return t.peerVersion
 }
 
-// canPassPacket reports whether the peer can take a packet from sender that needs version.
-func (t *heldTenant) canPassPacket(now time.Time, version uint64, sender netip.AddrPort, hopCount uint8) bool {
-	return t.getPeerVersion(now) >= version && (sender != t.peer || hopCount < minLoopHopCount)
+// canPassPacket reports whether tenant.peer can take a packet from sender that needs version.
+func (h *hold) canPassPacket(now time.Time, tenant *heldTenant, version uint64, sender netip.AddrPort, hopCount uint8) bool {
+	isLooping := hopCount >= minLoopHopCount && sender == tenant.peer || hopCount >= minPoolLoopHopCount && slices.Contains(h.peers, sender)
+	return tenant.getPeerVersion(now) >= version && !isLooping
 }
 
 // admit takes a packet that needs version. It returns the peer to pass the packet to, or a reason
@@ -116,7 +119,7 @@ func (h *hold) admit(
 		h.isActive.Store(true)
 	}
 	tenant.lastPacketAt = now
-	if tenant.canPassPacket(now, version, sender, hopCount) {
+	if h.canPassPacket(now, tenant, version, sender, hopCount) {
 		return tenant.peer, packet.DropNone
 	}
 	if !h.memory.hasCapacity(&tenant.queue, HoldLimitBytes) {
@@ -198,7 +201,7 @@ func (h *hold) scan(now time.Time, state *model.State, result *scanResult, drops
 		peerVersion := tenant.getPeerVersion(now)
 		for head := tenant.queue.getHead(); head != nil; head = tenant.queue.getHead() {
 			wasPaused := now.After(head.expiresAt.Add(maxScanDelay))
-			if !wasPaused && (head.version <= ownVersion || tenant.canPassPacket(now, head.version, head.sender, head.hopCount)) {
+			if !wasPaused && (head.version <= ownVersion || h.canPassPacket(now, tenant, head.version, head.sender, head.hopCount)) {
 				result.released = append(result.released, h.memory.pop(&tenant.queue))
 			} else if !wasPaused && isIsolated && now.After(head.expiresAt.Add(isolatedHoldTimeout-HoldTimeout)) {
 				result.returned = append(result.returned, h.memory.pop(&tenant.queue))
