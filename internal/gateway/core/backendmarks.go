@@ -387,9 +387,9 @@ func (f *Forwarder) queryBackend(watch *balancerWatch, backend *watchedBackend, 
 	}
 	var body [geneve.RelayAddressLength + backendhealth.EncodedLength]byte
 	f.sendControl(&header, backend.host, body[:])
-	if peers := f.gateway.peers.Load(); backend.unansweredCount > 0 && peers != nil && len(*peers) > 0 {
+	if pool := f.gateway.peerPool.Load(); backend.unansweredCount > 0 && pool != nil && pool.countPeers() > 0 {
 		geneve.AppendRelayAddress(body[:0], backend.host)
-		f.sendControl(&header, (*peers)[(backend.binding.PortID+uint64(backend.unansweredCount))%uint64(len(*peers))], body[:])
+		f.sendControl(&header, pool.getPeer(backend.binding.PortID, backend.unansweredCount-1), body[:])
 	}
 	backend.unansweredCount++
 }

@@ -105,6 +105,14 @@ func TestRefusalHastensTheNextQuery(t *testing.T) {
 	f.requireMarkAfter(watchInterval, policy.BackendUnhealthy)
 }
 
+func TestQueriesReachTheHostThroughAPeerThatIsNotCurrent(t *testing.T) {
+	f := newWatchFixture(t)
+	cutPeer := netip.MustParseAddrPort("192.0.2.103:6081")
+	f.gateway.SetPeers([]netip.AddrPort{cutPeer, relayingPeer}, cutPeer)
+	f.isDirectPathWorking = false
+	f.requireMarkAfter(5*time.Second, policy.BackendAvailable)
+}
+
 func TestHostIsSilentOnlyIfBothPathsFail(t *testing.T) {
 	f := newWatchFixture(t)
 	f.isDirectPathWorking = false

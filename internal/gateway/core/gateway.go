@@ -57,7 +57,6 @@ type Gateway struct {
 	isServing    atomic.Bool
 	hold         hold
 	hosts        hostTable
-	peers        atomic.Pointer[[]netip.AddrPort]
 	peerPool     atomic.Pointer[peerPool]
 	detourProbes *rate.Limiter
 	limiter      limiter

@@ -16,11 +16,6 @@ type peerPool struct {
 func (g *Gateway) SetPeers(peers []netip.AddrPort, currentPeers ...netip.AddrPort) {
 	g.hold.setPeers(peers)
 	others := slices.DeleteFunc(slices.Clone(peers), func(peer netip.AddrPort) bool { return slices.Contains(currentPeers, peer) })
-	if len(currentPeers) == 0 {
-		g.peers.Store(&peers)
-	} else {
-		g.peers.Store(&currentPeers)
-	}
 	g.peerPool.Store(&peerPool{current: currentPeers, others: others})
 }
 
