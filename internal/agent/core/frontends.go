@@ -4,6 +4,14 @@ import (
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/session/sessiontick"
+)
+
+// A tick that is over maxTickJitter late makes the host check its gateways with each sparse packet. The failover of a zone
+// can congest the remaining frontends just when they have to name its gateways.
+const (
+	maxTickJitter       = 150 * time.Millisecond
+	overdueTickDuration = 3 * time.Second
 )
 
 // GetFrontendList returns the frontends that the host has learned, or nil. The caller must not modify them.
@@ -27,7 +35,7 @@ func (s *gatewaySelector) endSilence(now Time) {
 // mayHaveMissedFailure outlasts a silence until g has answered, because a frontend that resumes is heard before it has the news.
 // It also precedes the silence timeout, which is longer than a flow may use a failed gateway if the host gets no ticks.
 func (s *gatewaySelector) mayHaveMissedFailure(now Time, g *gateway) bool {
-	isOverdue := s.messageDueAt != 0 && now >= s.messageDueAt
+	isOverdue := s.messageDueAt != 0 && now >= s.messageDueAt || s.isTickOverdue(now)
 	return s.isFrontendSilent || isOverdue || g.liveness.confirmedAt < s.silenceEndedAt
 }
 
@@ -38,4 +46,20 @@ func (s *gatewaySelector) recordCurrentFrontend(now Time, silenceTimeout time.Du
 		s.messageDueAt = now + silenceTimeout*2/3
 	}
 	s.endSilence(now)
+}
+
+// isTickOverdue ends after overdueTickDuration, because a frontend may use the connection instead of ticks.
+func (s *gatewaySelector) isTickOverdue(now Time) bool {
+	return s.tickDueAt != 0 && now >= s.tickDueAt && now-s.tickDueAt < overdueTickDuration
+}
+
+// recordTick treats the time before a late tick as a silence: that tick may have waited in a queue since before a failure.
+func (s *gatewaySelector) recordTick(now Time, tick *sessiontick.Tick) {
+	if s.isTickOverdue(now) {
+		s.silenceEndedAt = now
+	}
+	s.tickDueAt = now + tick.Interval + maxTickJitter
+	if tick.ReceiptDelay != 0 {
+		s.tickDueAt += tick.Interval // The frontend may omit the next tick.
+	}
 }

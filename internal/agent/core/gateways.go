@@ -48,6 +48,8 @@ type gatewaySelector struct {
 	currentUntil Time
 	// messageDueAt is the time by which that frontend's next heartbeat should have arrived, or 0.
 	messageDueAt Time
+	// tickDueAt is the same for its next tick.
+	tickDueAt Time
 	// isFrontendSilent is true from a silence until a current frontend is heard again, at silenceEndedAt.
 	isFrontendSilent bool
 	silenceEndedAt   Time
@@ -85,7 +87,7 @@ func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, mess
 			pool[index] = *previous
 		}
 	}
-	s.keepPacketsOfRemovedGateways(now, addresses)
+	s.keepPacketsOfRemovedGateways(addresses)
 	s.pool = pool
 	s.replacedAt = now
 	s.preferredCount = int(message.PreferredCount)
@@ -189,6 +191,9 @@ func (s *gatewaySelector) selectActive(now Time) {
 		if resendAt := s.pool[index].getResendTime(); resendAt != 0 && !s.isInUse(index) {
 			s.resendAt = getEarlier(s.resendAt, max(now, resendAt))
 		}
+	}
+	if resendAt := s.removed.getResendTime(); resendAt != 0 {
+		s.resendAt = getEarlier(s.resendAt, max(now, resendAt))
 	}
 }
 

@@ -128,6 +128,7 @@ func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, route receipt
 	isNew = tick.Number > state.lastNumber
 	if isNew {
 		state.lastNumber = tick.Number
+		s.selector.gateways.recordTick(now, tick)
 		s.recordStaleness(now, tick.StalenessMs)
 		if tick.CheckUnderlay || tick.IsPadded && s.checker.hasNewLocalMTUFault() {
 			s.checker.startCheck(now, output)

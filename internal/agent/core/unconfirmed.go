@@ -10,8 +10,9 @@ import (
 // maxUnconfirmedPacketCount bounds the packets that are kept for one gateway. It covers 2,000 packets/s until the timeout.
 const maxUnconfirmedPacketCount = 256
 
-// maxUnconfirmedAge covers the timeout of a sparse packet's request and of its repetitions.
-const maxUnconfirmedAge = sparseAnswerTimeout + 3*minAnswerTimeout
+// maxUnconfirmedAge covers the timeout of a sparse packet's request and of its repetitions, and then the search for a
+// gateway that works.
+const maxUnconfirmedAge = 3 * sparseAnswerTimeout
 
 // hasExpired allows for the longer timeouts of a host that is slow itself.
 func (s *gatewaySelector) hasExpired(now Time, kept *unconfirmedPacket) bool {
@@ -77,10 +78,14 @@ func (ps *pathSelector) resendPackets(now Time, failed *gateway, output Output) 
 		s.resendAt = getEarlier(s.resendAt, resendAt)
 		return
 	}
-	useful := slices.DeleteFunc(failed.unconfirmed, func(kept unconfirmedPacket) bool {
-		return s.hasExpired(now, &kept) || s.selectGateway(kept.flowHash).state == gatewayFailed
-	})
-	if len(useful) > 0 && s.budget.takeProbe() {
+	useful := slices.DeleteFunc(failed.unconfirmed, func(kept unconfirmedPacket) bool { return s.hasExpired(now, &kept) })
+	if len(useful) > 0 && s.selectGateway(useful[0].flowHash).state == gatewayFailed {
+		failed.unconfirmed = useful // selectActive schedules them again when a gateway answers.
+		return
+	}
+	// The search may have used up the budget. Its result is worth a single packet.
+	isFree := len(useful) == 1 && s.selectGateway(useful[0].flowHash).liveness.confirmedAt > useful[0].sentAt
+	if isFree || len(useful) > 0 && s.budget.takeProbe() {
 		for _, kept := range useful {
 			ps.sendToGateway(now, &kept.header, [][]byte{kept.payload}, kept.flowHash, output)
 		}
@@ -89,11 +94,10 @@ func (ps *pathSelector) resendPackets(now Time, failed *gateway, output Output) 
 }
 
 // keepPacketsOfRemovedGateways is called before the pool is replaced by one with addresses.
-func (s *gatewaySelector) keepPacketsOfRemovedGateways(now Time, addresses []netip.AddrPort) {
+func (s *gatewaySelector) keepPacketsOfRemovedGateways(addresses []netip.AddrPort) {
 	for index := range s.pool {
 		if g := &s.pool[index]; len(g.unconfirmed) > 0 && !slices.Contains(addresses, g.address) {
 			s.removed.unconfirmed = append(s.removed.unconfirmed, g.unconfirmed...)
-			s.resendAt = getEarlier(s.resendAt, max(now, s.removed.getResendTime()))
 		}
 	}
 }

@@ -160,3 +160,54 @@ func TestSparsePacketIsResentBeforeTheFrontendsSilenceTimeout(t *testing.T) {
 	}
 	require.Equal(t, 1, forwardedCount)
 }
+
+// sendSparsePacket sends one packet to a gateway that has failed, and returns how often another one receives it. All answers
+// wait for the end of congestion.
+func sendSparsePacket(host *testHost, congestion time.Duration) (forwardedCount int) {
+	host.takeDatagrams()
+	host.send(client, client.BuildUDP(1000, server, 53, 0))
+	failedGateway := host.takeDatagram().destination
+	for elapsed := time.Duration(0); elapsed < 2*time.Second; elapsed += 10 * time.Millisecond {
+		host.advance(10 * time.Millisecond)
+		if elapsed < congestion {
+			continue
+		}
+		for _, datagram := range host.takeDatagrams() {
+			if datagram.destination == failedGateway {
+				continue
+			}
+			host.receiveGatewayReply(datagram)
+			if datagram.header.Control == geneve.ControlNone {
+				forwardedCount++
+			}
+		}
+	}
+	return forwardedCount
+}
+
+func TestSparsePacketIsResentWhileTicksAreLate(t *testing.T) {
+	for _, hasLateTickArrived := range []bool{false, true} {
+		host := newHost(t, clientHostAddress, client)
+		sendTick := startTicks(t, host)
+		pool := agenttest.BuildGatewayPool(gateways...)
+		pool.CheckIntervalMs = uint32(time.Hour.Milliseconds()) * 24
+		host.apply(&sessionv1.Update{Gateways: pool, Settings: &sessionv1.Settings{SilenceTimeoutMs: 1750}})
+		sendTick(0)
+		host.advance(300 * time.Millisecond)
+		if hasLateTickArrived {
+			sendTick(0)
+		}
+		require.Equal(t, 1, sendSparsePacket(host, 0), "hasLateTickArrived: %t", hasLateTickArrived)
+	}
+}
+
+func TestKeptPacketWaitsUntilAGatewayAnswers(t *testing.T) {
+	host := newHost(t, clientHostAddress, client)
+	pool := agenttest.BuildGatewayPool(gateways...)
+	pool.CheckIntervalMs = uint32(time.Hour.Milliseconds()) * 24
+	pool.PreferredCount = 1
+	host.apply(&sessionv1.Update{Gateways: pool})
+	host.advance(time.Second)
+	host.HandleFrontendSilence(host.now)
+	require.Equal(t, 1, sendSparsePacket(host, 700*time.Millisecond))
+}
