@@ -255,6 +255,8 @@ type Load struct {
 	SaveDelay time.Duration
 	// ElectionDelay is the part that the backlog of a recent election may cause.
 	ElectionDelay time.Duration
+	// FailoverLag is the part of ReplicaLag that the hosts of a lost zone may cause by their arrival.
+	FailoverLag time.Duration
 }
 
 // UpdateLimit recomputes the limit on all tenants' writes. Call it about every 50 ms, with increasing times.

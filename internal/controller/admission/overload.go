@@ -134,7 +134,7 @@ func (l *writeLimiter) updateLimit(load Load, now time.Time) {
 	l.replicas.recordProgress(appliedCost, elapsed)
 	limit := min(
 		l.controller.updateLimit(l.pendingCost.Seconds(), l.latency, targetLatency+load.NetworkDelay+load.SaveDelay+load.ElectionDelay, now),
-		l.replicas.updateLimit(l.savedCost-appliedCost, load.ReplicaLag, targetReplicaLag, now),
+		l.replicas.updateLimit(l.savedCost-appliedCost, load.ReplicaLag, targetReplicaLag+load.FailoverLag, now),
 	)
 
 	if l.isLimiting {

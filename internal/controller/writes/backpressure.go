@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/shards"
@@ -18,6 +19,11 @@ const (
 	lagCheckInterval = 50 * time.Millisecond
 	// electionBacklogDuration is the time after an election in which the writes that it delayed are saved.
 	electionBacklogDuration = 2 * time.Second
+	// For failoverDuration after a quarter of the frontends have become unresponsive, the others may lag by a further
+	// maxFailoverLag. That is granted once per minFailoverInterval, because overloaded frontends are unresponsive at times too.
+	failoverDuration    = 8 * time.Second
+	maxFailoverLag      = 4 * time.Second
+	minFailoverInterval = 30 * time.Second
 )
 
 // electionWatcher notices elections by the shards' terms.
@@ -38,6 +44,31 @@ func (w *electionWatcher) getElectionDelay(termSum uint64, now time.Time) time.D
 	return 0
 }
 
+// outageWatcher notices when many frontends fail together.
+type outageWatcher struct {
+	isOutage  bool
+	startTime time.Time
+}
+
+// getFailoverLag returns the replica lag that a recent outage explains. Refused writes would not shorten the hosts' moves.
+func (w *outageWatcher) getFailoverLag(frontends []link.Member, now time.Time) time.Duration {
+	silentCount := 0
+	for _, frontend := range frontends {
+		if frontend.State == feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE {
+			silentCount++
+		}
+	}
+	wasOutage := w.isOutage
+	w.isOutage = silentCount > 0 && 4*silentCount >= len(frontends)
+	if w.isOutage && !wasOutage && now.Sub(w.startTime) >= minFailoverInterval {
+		w.startTime = now
+	}
+	if w.isOutage && now.Sub(w.startTime) < failoverDuration {
+		return maxFailoverLag
+	}
+	return 0
+}
+
 func (p *Pipeline) sumTerms() (sum uint64) {
 	for shardIndex := range p.shards.Tenants {
 		sum += p.shards.Node.ShardStatus(shardIndex).Term
@@ -48,6 +79,7 @@ func (p *Pipeline) sumTerms() (sum uint64) {
 // watchLoad updates the limits on writes until ctx ends.
 func (p *Pipeline) watchLoad(ctx context.Context) {
 	var elections electionWatcher
+	var outages outageWatcher
 	for notify.Sleep(ctx, lagCheckInterval) == nil {
 		// A gateway's replica has the same rule indexes as a frontend's.
 		if !p.replicaSize.recordSizes(p.hub.ListMembers(auth.RoleGateway)) && p.replicaSize.describeShortage() == "" {
@@ -58,6 +90,7 @@ func (p *Pipeline) watchLoad(ctx context.Context) {
 			NetworkDelay:  p.shards.Node.ShardStatus(model.SystemShard).ConfirmationDelay,
 			SaveDelay:     p.shards.Node.GetSaveDelay(),
 			ElectionDelay: elections.getElectionDelay(p.sumTerms(), time.Now()),
+			FailoverLag:   outages.getFailoverLag(p.hub.ListMembers(auth.RoleFrontend), time.Now()),
 		}, time.Now())
 	}
 }
