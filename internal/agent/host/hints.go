@@ -1,6 +1,7 @@
 package host
 
 import (
+	"math/rand/v2"
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
@@ -13,6 +14,10 @@ const (
 	missedChangeTimeout = 150 * time.Millisecond
 	// minEvidenceProbeInterval limits those probes, so that a frontend that is merely behind gets few.
 	minEvidenceProbeInterval = time.Second
+	// The moves of an outage are outageMoveSpeedup times as dense as the dials of standby connections. maxOutageMoveDelay keeps
+	// the versions of the last hosts within their promise.
+	outageMoveSpeedup  = 6
+	maxOutageMoveDelay = 1500 * time.Millisecond
 )
 
 // hasHints reports whether a standby frontend would tell the host of new ports, and of the failure of its frontend. The methods
@@ -40,6 +45,9 @@ func (s *session) receiveHint(step *step, datagram *packet.Datagram) {
 			s.health.nextEvidenceProbeAt = 0 // The standby limits these hints.
 		}
 		s.probeOnEvidence(step.now, hint.IsOutage)
+		if hint.IsOutage && !s.health.isOutage && step.machine.DirectRuleCount() == 0 {
+			s.health.outageDelay = s.drawOutageDelay()
+		}
 		s.health.isOutage = hint.IsOutage
 		if s.health.probedAt != 0 {
 			s.watchdog.Reset(s.getMoveTime() - step.now)
@@ -51,6 +59,11 @@ func (s *session) receiveHint(step *step, datagram *packet.Datagram) {
 		s.health.isAwaited = true
 		s.watchdog.Reset(0)
 	}
+}
+
+// drawOutageDelay spreads the moves of a zone's hosts, whose packets would otherwise queue for seconds at the other frontends.
+func (s *session) drawOutageDelay() time.Duration {
+	return rand.N(min(s.getStandbyDelay()/outageMoveSpeedup, maxOutageMoveDelay) + 1)
 }
 
 func (s *session) applyHintedPorts(hint *sessionv1.Hint) {
@@ -87,6 +100,7 @@ func (s *session) checkAwaitedChange(conn *connection, awaited *sessionv1.Hint) 
 	now := s.instance.host.runtime.getTime()
 	isMissing := awaited != nil && machine.IsBehindHint(awaited) || machine.IsMissingPort(now, missedChangeTimeout)
 	if isMissing && conn == s.current && conn.hasSlice {
+		s.health.outageDelay = 0
 		s.probeOnEvidence(now, true)
 	}
 	if s.health.missedChange == awaited {

@@ -298,7 +298,7 @@ func (s *session) planHedges(plan *attempt) {
 	// The standby has just reported the outage, so it works, and a late answer means congestion.
 	if plan.standby != nil && s.health.isOutage {
 		plan.standbyTimeout = max(plan.standbyTimeout, outageStandbyTimeout)
-		plan.hedgeDelay += dialHedgeDelay
+		plan.hedgeDelay += outageStandbyTimeout * 3 / 4
 	}
 	// A host that has waited until its last resort dials anyway, and must not lose as much time again to one frontend.
 	isLastResort := plan.reason == reasonSilent && plan.standby == nil && s.isStandbyOffered() && !s.mayDialEarly()

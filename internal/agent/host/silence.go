@@ -45,6 +45,8 @@ type connectionHealth struct {
 	toleratesStall bool
 	// isOutage is true if a hint has said, since that probe, that many frontends are unresponsive.
 	isOutage bool
+	// outageDelay then postpones the move, unless the host needs its session.
+	outageDelay time.Duration
 	// isAwaited is true if a hint has said, since that probe, that a wait needs the host. The probe then has no timeout.
 	isAwaited bool
 	// missedChange is the latest hint that the session was behind, or nil.
@@ -113,7 +115,7 @@ func (s *session) getMoveTime() core.Time {
 	timeoutAt := s.health.probedAt + s.getProbeTimeout()
 	// The probe of the standby takes the same delay, so a frontend that works still answers first.
 	if s.health.isOutage {
-		timeoutAt = s.health.probedAt + probeTimeout
+		timeoutAt = s.health.probedAt + probeTimeout + s.health.outageDelay
 	}
 	if !s.health.toleratesStall {
 		return timeoutAt
@@ -123,7 +125,7 @@ func (s *session) getMoveTime() core.Time {
 
 func (s *session) sendProbe(now core.Time) {
 	s.health.probedAt = now
-	s.health.isOutage, s.health.isAwaited = false, false
+	s.health.isOutage, s.health.isAwaited, s.health.outageDelay = false, false, 0
 	s.health.toleratesStall = s.hasHints() && s.instance.machine.DirectRuleCount() == 0
 	if conn := s.current; s.reportable == conn {
 		// A write that fails leaves the probe unanswered.

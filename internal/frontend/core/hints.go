@@ -33,10 +33,12 @@ const (
 	// It is an outage if at least minOutageFrontendCount frontends, and 1/outageDivisor of all, are unresponsive.
 	minOutageFrontendCount = 2
 	outageDivisor          = 4
-	// The hosts that have not left a frontend are told of an outage outageHintCount times, outageHintInterval apart. A late
-	// tick of the silent frontend cancels a host's probe.
-	outageHintCount    = 5
-	outageHintInterval = 300 * time.Millisecond
+	// A hint that only names a silent frontend goes to thousands of hosts at once, so a late receipt suggests a queue.
+	minSilenceHintRetryDelay = 500 * time.Millisecond
+	// A starved frontend announces an outage only after starvedOutageDelay. The hosts that remain after outageRepeatDelay are
+	// told once more, because a late tick of the silent frontend cancels a host's probe.
+	starvedOutageDelay = 300 * time.Millisecond
+	outageRepeatDelay  = 2 * time.Second
 )
 
 // Standby is the subscription of a host that has its session with another frontend.
@@ -206,7 +208,11 @@ func (h *hintSender) sendDueHint() []Datagram {
 	h.nextNumber++
 	h.byToken[token] = standby
 	standby.pending.tokens = append(standby.pending.tokens, token)
-	h.schedule.setKey(standby, l.scheduler.now+minHintRetryDelay<<attemptCount)
+	retryDelay := minHintRetryDelay
+	if standby.pending.changedIndex == 0 && !standby.pending.isAwaited && l.frontend.silences.isOutage {
+		retryDelay = minSilenceHintRetryDelay
+	}
+	h.schedule.setKey(standby, l.scheduler.now+retryDelay<<attemptCount)
 	h.pacer.charge(l.scheduler.now, hintPacerPeriod*time.Duration(l.scheduler.loopCount))
 	l.counters.HintCount++
 	return []Datagram{{address, data}}
@@ -264,13 +270,14 @@ type peerSilences struct {
 
 type silenceHint struct {
 	sentAt time.Duration
-	// outageCount is the number of announcements of an outage.
+	// outageCount is the number of announcements of an outage. The next one is due at outageDueAt.
 	outageCount int
+	outageDueAt time.Duration
 	isEnded     bool
 }
 
 // hintSilences tells the hosts of each frontend that has become unresponsive. A frontend that is itself starved could hardly
-// serve them, and its peers may only be starved too. So it announces only an outage, and omits the first announcement.
+// serve them, and its peers may only be starved too. So it announces only an outage, and that late.
 func (f *Frontend) hintSilences() {
 	s := &f.silences
 	members := f.membership.latest.GetFrontends()
@@ -292,16 +299,15 @@ func (f *Frontend) hintSilences() {
 	isStarved := f.IsStarved(f.now)
 	for _, address := range s.addresses {
 		last, wasSent := s.hints[address]
-		next := silenceHint{sentAt: f.now}
-		if s.isOutage {
-			next.outageCount = last.outageCount + 1
-		}
-		isRepetitionDue := !last.isEnded && last.outageCount < outageHintCount && f.now-last.sentAt >= outageHintInterval
-		if isDue := s.isOutage && (last.outageCount == 0 || isRepetitionDue) || !wasSent && !isStarved; !isDue {
+		switch isOutageDue := s.isOutage && last.outageCount < 2 && f.now >= last.outageDueAt; {
+		case isOutageDue && isStarved && last.outageDueAt == 0:
+			s.hints[address] = silenceHint{sentAt: f.now, outageDueAt: f.now + starvedOutageDelay}
 			continue
-		}
-		s.hints[address] = next
-		if isStarved && next.outageCount == 1 {
+		case isOutageDue:
+			s.hints[address] = silenceHint{sentAt: f.now, outageCount: last.outageCount + 1, outageDueAt: f.now + outageRepeatDelay}
+		case !wasSent && !isStarved:
+			s.hints[address] = silenceHint{sentAt: f.now}
+		default:
 			continue
 		}
 		for _, loop := range f.loops {

@@ -181,12 +181,12 @@ func TestOutageIsRepeatedToTheHostsThatRemainAlsoByAStarvedStandby(t *testing.T)
 		c.setMembership(&feedv1.Membership{Frontends: frontends})
 		c.advanceTime(TimerInterval)
 		require.Len(t, remaining.hints, expectedFirstCount)
-		c.advanceTime(outageHintInterval)
-		require.Len(t, remaining.hints, expectedFirstCount+1)
+		c.advanceTime(starvedOutageDelay)
+		require.Len(t, remaining.hints, 1)
 		c.loop.CloseStandby(subscription)
-		c.advanceTime(10 * outageHintCount * outageHintInterval)
-		require.Len(t, remaining.hints, expectedFirstCount+outageHintCount-1)
-		require.Len(t, leaving.hints, expectedFirstCount+1)
+		c.advanceTime(10 * outageRepeatDelay)
+		require.Len(t, remaining.hints, 2)
+		require.Len(t, leaving.hints, 1)
 	}
 }
 
@@ -195,7 +195,7 @@ func TestStarvedStandbyHintsPortsOnlyToTheHostsOfAnOutage(t *testing.T) {
 	frontends := newServingMembers("frontend", 6)
 	frontends[1].State, frontends[2].State = feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE, feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE
 	c.setMembership(&feedv1.Membership{Frontends: frontends})
-	c.advanceTime(2 * outageHintCount * outageHintInterval)
+	c.advanceTime(2 * outageRepeatDelay)
 	c.hosts[0].subscribeToHints(frontends[1].Info.Address)
 	c.hosts[1].subscribeToHints(frontends[3].Info.Address)
 	c.frontend.stalls = stallMeter{measuredAt: c.now, shortSum: 10 * starvedStallTime}
@@ -205,4 +205,15 @@ func TestStarvedStandbyHintsPortsOnlyToTheHostsOfAnOutage(t *testing.T) {
 	require.Len(t, c.hosts[0].hints, 1)
 	require.Len(t, c.hosts[0].hints[0].Ports, 1)
 	require.Empty(t, c.hosts[1].hints)
+}
+
+func TestLateReceiptsOfAnOutageCauseFewRepetitions(t *testing.T) {
+	c := newTestCluster(t, 1)
+	frontends := newServingMembers("frontend", 6)
+	frontends[1].State, frontends[2].State = feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE, feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE
+	c.hosts[0].subscribeToHints(frontends[1].Info.Address)
+	c.hosts[0].losesReceipts = true
+	c.setMembership(&feedv1.Membership{Frontends: frontends})
+	c.advanceTime(time.Second)
+	require.Len(t, c.hosts[0].hints, 2)
 }
