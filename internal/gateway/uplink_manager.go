@@ -258,6 +258,9 @@ func (m *uplinkManager) answerQuery(ctx context.Context, request *queryv1.Uplink
 		return nil, err
 	}
 	response.SavedVersion = position.Version
+	for _, w := range m.datapath.workers {
+		response.SavedVersion = w.forwarder.LimitAcknowledgedVersion(response.SavedVersion)
+	}
 	err := m.savePosition(position)
 	m.logError(err)
 	return response, err

@@ -188,8 +188,9 @@ func (e *External) completeWork(ctx context.Context, work pendingWork) {
 	isPending := func(name string) bool { return work.uplinkIDs[name] != 0 }
 	if len(work.uplinkIDs) > 0 {
 		for name, answer := range e.queryUplinks(ctx, work.requiredVersion, isPending) {
-			if answer.GetSavedVersion() >= work.requiredVersion {
-				command.AcknowledgedVersions[work.uplinkIDs[name]] = work.requiredVersion
+			// An uplink with deferred packets answers a lower version, which may cover earlier releases.
+			if version := min(answer.GetSavedVersion(), work.requiredVersion); version != 0 {
+				command.AcknowledgedVersions[work.uplinkIDs[name]] = version
 			}
 		}
 	}

@@ -145,13 +145,15 @@ func (a *poolAllocator) selectPrefix(reservations external.Reservations, quota i
 
 // PreviewReservations returns what Reserve would, and changes nothing.
 func (r *Registry) PreviewReservations(request *commandv1.ReserveAddresses, epoch uint64) ([]*commandv1.ReservedAddress, error) {
-	addresses, _, err := r.planReservations(request, epoch)
+	addresses, _, err := r.planReservations(request, epoch, time.Time{})
 	return addresses, err
 }
 
 // Reserve reserves all addresses of request or none. They have no registry index yet. epoch is the current one.
-func (r *Registry) Reserve(request *commandv1.ReserveAddresses, epoch uint64) ([]*commandv1.ReservedAddress, *statev1.RegistryChange, error) {
-	addresses, mutations, err := r.planReservations(request, epoch)
+func (r *Registry) Reserve(
+	request *commandv1.ReserveAddresses, epoch uint64, now time.Time,
+) ([]*commandv1.ReservedAddress, *statev1.RegistryChange, error) {
+	addresses, mutations, err := r.planReservations(request, epoch, now)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -159,7 +161,7 @@ func (r *Registry) Reserve(request *commandv1.ReserveAddresses, epoch uint64) ([
 }
 
 func (r *Registry) planReservations(
-	request *commandv1.ReserveAddresses, epoch uint64,
+	request *commandv1.ReserveAddresses, epoch uint64, now time.Time,
 ) (addresses []*commandv1.ReservedAddress, mutations []*statev1.Resource, err error) {
 	if r.getReservations().Len()+len(request.GetPools()) > MaxReservationCount {
 		return nil, nil, input.NewError(input.QuotaExceeded, "pool", "", "the cluster has reached the limit of %d public addresses", MaxReservationCount)
@@ -182,7 +184,7 @@ func (r *Registry) planReservations(
 		}
 		id := r.makeResourceID(index)
 		mutations = append(mutations, resource.NewPut(external.ReservationKind, id, &external.Reservation{
-			Prefix: prefix, PoolID: poolID, TenantID: request.GetTenantId(), TenantName: request.GetTenant(),
+			Prefix: prefix, PoolID: poolID, TenantID: request.GetTenantId(), TenantName: request.GetTenant(), ReserveUnixNs: now.UnixNano(),
 		}))
 		addresses = append(addresses, &commandv1.ReservedAddress{
 			ReservationId: id, Prefix: netipcodec.Encode(prefix), Pool: pool.Name, TenantId: request.GetTenantId(),

@@ -48,7 +48,7 @@ func (s *System) applyReservationCommand(entry *raftnode.Entry, command *command
 	if command.GetReserve() == nil {
 		return s.registry.AdvanceReservations(command, entry.Time)
 	}
-	addresses, change, err := s.registry.Reserve(command.GetReserve(), s.position.Epoch)
+	addresses, change, err := s.registry.Reserve(command.GetReserve(), s.position.Epoch, entry.Time)
 	if err != nil {
 		result.Error = NewReservationError(err)
 	}

@@ -2,6 +2,8 @@ package core
 
 import (
 	"net/netip"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -25,6 +27,10 @@ const (
 //
 // Such a packet has no version that could show that the gateway is behind. The age of the state cannot show it either,
 // because a short stall looks like the gap between two heartbeats. So every denied packet waits, and no permitted one does.
+//
+// A packet keeps the tenant in its header. If its address had no tenant in the state, it can go only to a reservation that
+// preceded its arrival. That compares the clocks of two machines, so LimitAcknowledgedVersion also keeps an address from being
+// reused while a packet from before its release is queued.
 type denialQueue struct {
 	queue  packetQueue
 	memory queueMemory
@@ -32,6 +38,19 @@ type denialQueue struct {
 	byteCounts map[uint64]int
 	// isReleasing is true while packets get their last decision.
 	isReleasing bool
+	// registryVersion is that of the state at the start of the batch.
+	registryVersion uint64
+	// oldestVersion is the registryVersion of the oldest packet that awaits its last decision, or 0.
+	oldestVersion atomic.Uint64
+}
+
+// LimitAcknowledgedVersion returns the highest registry version, up to version, that the uplink may acknowledge. The caller has
+// read version from the state before. It is safe for concurrent use.
+func (f *Forwarder) LimitAcknowledgedVersion(version uint64) uint64 {
+	if oldestVersion := f.denials.oldestVersion.Load(); oldestVersion != 0 {
+		return min(version, oldestVersion)
+	}
+	return version
 }
 
 // isDeniedByState reports whether a later state could permit a packet that v drops.
@@ -59,7 +78,10 @@ func (f *Forwarder) deferDenial(now time.Time, quotaKey uint64, sender netip.Add
 		now = config.ReadClock() // A stall may separate the caller's reading of the clock from the packet's arrival.
 	}
 	queued := d.memory.push(&d.queue, sender, datagram)
-	queued.quotaKey, queued.expiresAt = quotaKey, now.Add(HoldTimeout)
+	queued.quotaKey, queued.version, queued.expiresAt = quotaKey, d.registryVersion, now.Add(HoldTimeout)
+	if d.queue.packetCount == 1 {
+		d.oldestVersion.Store(queued.version)
+	}
 	d.byteCounts[quotaKey] += len(datagram) + queuedPacketBytes
 	return true
 }
@@ -102,6 +124,11 @@ func (f *Forwarder) pollDenials(now time.Time) time.Time {
 	}
 	if len(packets) > 0 {
 		f.releaseDenials(now, packets)
+		var oldestVersion uint64
+		if head := d.queue.getHead(); head != nil {
+			oldestVersion = head.version
+		}
+		d.oldestVersion.Store(oldestVersion)
 	}
 	if len(packets) == denialBatchSize {
 		return now
@@ -112,6 +139,7 @@ func (f *Forwarder) pollDenials(now time.Time) time.Time {
 func (f *Forwarder) releaseDenials(now time.Time, packets []*queuedPacket) {
 	var owned []*queuedPacket
 	var unowned []packet.Datagram
+	var arrivalTimes []time.Time
 	for _, queued := range packets {
 		isOwned := queued.quotaKey >= unownedKeyCount
 		switch wasPaused := now.After(queued.expiresAt.Add(maxScanDelay)); {
@@ -123,13 +151,21 @@ func (f *Forwarder) releaseDenials(now time.Time, packets []*queuedPacket) {
 			owned = append(owned, queued)
 		default:
 			unowned = append(unowned, packet.Datagram{Data: queued.data})
+			arrivalTimes = append(arrivalTimes, queued.expiresAt.Add(-HoldTimeout))
 		}
 	}
 	f.updateKeys()
 	f.denials.isReleasing = true
 	f.forwardQueued(now, owned)
 	if len(unowned) > 0 {
-		f.forwardInbound(now, unowned, geneve.FlagForwarded)
+		identified := slices.DeleteFunc(f.identifyTenants(now, unowned), func(current inboundPacket) bool {
+			precedesReservation := arrivalTimes[current.index].UnixNano() < current.reserveUnixNs
+			if precedesReservation {
+				f.drops.add(0, packet.DropNoPublicAddress)
+			}
+			return precedesReservation
+		})
+		f.forwardInbound(now, identified, len(unowned), geneve.FlagForwarded)
 	}
 	f.denials.isReleasing = false
 	for _, queued := range packets {

@@ -109,6 +109,47 @@ func TestDeferredPacketStaysInItsTenant(t *testing.T) {
 	f.requireDrop(packet.DropNoPublicAddress, f.confirmState)
 }
 
+func TestDeferredPacketWithoutATenantReachesNoLaterReservation(t *testing.T) {
+	f := newStaleFixture(t)
+	f.receiveInbound(buildUDP(externalAddress, unownedAddress))
+	f.advance(time.Millisecond)
+	f.giveAddress(otherTenantID, 9<<8, unownedAddress)
+	f.putReservation(9<<8, external.Reservation{
+		Prefix: netip.PrefixFrom(unownedAddress, 32), TenantID: otherTenantID, ReserveUnixNs: f.now.UnixNano(),
+	})
+	f.requireDrop(packet.DropNoPublicAddress, f.confirmState)
+	f.requireOne(f.receiveInbound(buildUDP(externalAddress, unownedAddress)))
+}
+
+func TestReleaseIsNotAcknowledgedWhileAnEarlierPacketIsDeferred(t *testing.T) {
+	f := newStaleFixture(t)
+	registry := f.gateway.config.State.Registry
+	arrivalVersion := registry.Version()
+	f.receiveInbound(buildUDP(externalAddress, unownedAddress))
+	releaseVersion := arrivalVersion + 1
+	f.putReservation(9<<8, external.Reservation{Prefix: netip.PrefixFrom(unownedAddress, 32), TenantID: tenantID, ReleaseVersion: releaseVersion})
+	require.Equal(t, releaseVersion, registry.Version())
+	f.advance(HoldTimeout / 2)
+	f.receiveInbound(buildUDP(externalAddress, unownedAddress))
+	require.Equal(t, arrivalVersion, f.forwarder.LimitAcknowledgedVersion(releaseVersion))
+
+	// Only the first packet has timed out, so steady traffic does not block the acknowledgement.
+	f.requireDrop(packet.DropNoPublicAddress, func() []message { return f.advance(HoldTimeout/2 + 2*denialPollInterval) })
+	require.Equal(t, releaseVersion, f.forwarder.LimitAcknowledgedVersion(releaseVersion+1))
+	f.requireDrop(packet.DropNoPublicAddress, f.confirmState)
+	require.Equal(t, releaseVersion+1, f.forwarder.LimitAcknowledgedVersion(releaseVersion+1))
+}
+
+func TestPassedFragmentStaysInItsTenant(t *testing.T) {
+	f := newOutsideFixture(t, 0)
+	first, _ := buildFragments(t, externalAddress, publicAddress, 1)
+	f.CommitRegistryResources(resource.NewDeletion(external.ReservationKind, reservationID))
+	f.giveAddress(otherTenantID, 9<<8, publicAddress)
+	f.requireOutboundDrop(packet.DropNoPublicAddress, message{
+		address: peerGateways[0], header: geneve.Header{Control: geneve.ControlOutsideFragment, TenantID: tenantID}, payload: first,
+	})
+}
+
 func TestFloodOfDeniedPacketsLeavesCapacityForOtherDestinations(t *testing.T) {
 	f := newStaleFixture(t)
 	f.Commit(tenantID, putServiceRule(tenantID, denyAction))

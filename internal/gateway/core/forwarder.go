@@ -224,6 +224,7 @@ func (f *Forwarder) updateKeys() {
 	f.isInjecting = containment.IsInjecting()
 	f.gateway.config.StateReadLock.Lock()
 	keySet := f.gateway.config.State.Registry.PacketKeys()
+	f.denials.registryVersion = f.gateway.config.State.Registry.Version()
 	f.gateway.config.StateReadLock.Unlock()
 	if keySet == f.keySet {
 		return

@@ -17,6 +17,10 @@ type inboundPacket struct {
 	info     packet.Info
 	// tenantID is 0 if the destination is reserved for no tenant.
 	tenantID uint64
+	// reserveUnixNs is the time at which the tenant reserved the destination.
+	reserveUnixNs int64
+	// index is that of the datagram in the argument of identifyTenants.
+	index int
 }
 
 // ReceiveInbound is Receive for IP packets from the outside. Each follows geneve.HeaderLength unused bytes of its datagram.
@@ -31,12 +35,12 @@ func (f *Forwarder) ReceiveInbound(now time.Time, datagrams []packet.Datagram, h
 	if hasValidChecksums {
 		flags |= geneve.FlagChecksummed
 	}
-	f.forwardInbound(now, datagrams, flags)
+	f.forwardInbound(now, f.identifyTenants(now, datagrams), len(datagrams), flags)
 }
 
-// forwardInbound runs datagrams from the outside through the packet path, with flags in the header of each whole packet.
-func (f *Forwarder) forwardInbound(now time.Time, datagrams []packet.Datagram, flags geneve.Flags) {
-	packets := f.identifyTenants(now, datagrams)
+// forwardInbound runs packets, which remain of a batch of datagramCount, through the packet path, with flags in the header of
+// each whole packet.
+func (f *Forwarder) forwardInbound(now time.Time, packets []inboundPacket, datagramCount int, flags geneve.Flags) {
 	var index int
 	f.runPacketLoop(&index, func() {
 		for ; index < len(packets); index++ {
@@ -44,7 +48,8 @@ func (f *Forwarder) forwardInbound(now time.Time, datagrams []packet.Datagram, f
 			if !current.info.IsFragment() {
 				f.admitInbound(now, current.tenantID, flags, classifyInbound(&current.info), current.datagram)
 			} else if owner := f.gateway.uplinks.selectFragmentOwner(&current.info); owner.IsValid() {
-				f.sendControl(&geneve.Header{Control: geneve.ControlOutsideFragment}, owner, current.datagram[geneve.HeaderLength:])
+				header := geneve.Header{Control: geneve.ControlOutsideFragment, TenantID: current.tenantID}
+				f.sendControl(&header, owner, current.datagram[geneve.HeaderLength:])
 			} else {
 				f.admitFragment(now, current)
 			}
@@ -53,29 +58,48 @@ func (f *Forwarder) forwardInbound(now time.Time, datagrams []packet.Datagram, f
 	f.flush(now)
 	if len(packets) > 0 {
 		sample := &packets[f.sampler.Uint64()%uint64(len(packets))]
-		f.gateway.config.ChargeTenant(sample.tenantID, f.measureCost(now, len(datagrams)), len(packets)*len(sample.datagram))
+		f.gateway.config.ChargeTenant(sample.tenantID, f.measureCost(now, datagramCount), len(packets)*len(sample.datagram))
 	}
 }
 
-// receivePassedFragment handles a geneve.ControlOutsideFragment.
+// receivePassedFragment handles a geneve.ControlOutsideFragment. The fragment keeps the tenant that its sender has selected,
+// because the address may have another one by now.
 func (f *Forwarder) receivePassedFragment(now time.Time, datagram *packet.Datagram) {
-	if packets := f.identifyTenants(now, []packet.Datagram{*datagram}); len(packets) > 0 {
-		f.admitFragment(now, &packets[0])
+	var header geneve.Header
+	_ = header.Decode(datagram.Data) // It succeeded in authenticate.
+	fragment := inboundPacket{datagram: datagram.Data, tenantID: header.TenantID}
+	f.gateway.config.StateReadLock.Lock()
+	reason := f.checkUplink()
+	f.gateway.config.StateReadLock.Unlock()
+	if reason == packet.DropNone && fragment.info.Parse(datagram.Data[geneve.HeaderLength:]) != nil {
+		reason = packet.DropMalformed
 	}
+	if reason != packet.DropNone {
+		f.drops.add(header.TenantID, reason)
+		return
+	}
+	f.admitFragment(now, &fragment)
+}
+
+// checkUplink returns why the gateway takes no packets from the outside, or packet.DropNone. The caller holds the state lock.
+func (f *Forwarder) checkUplink() packet.DropReason {
+	switch {
+	case f.ring == nil || !f.gateway.uplinks.isOpen.Load():
+		return packet.DropNoUplink
+	case f.gateway.config.State.IsUnlisted: // Waits may have ended without this gateway before it became an uplink.
+		return packet.DropNotReady
+	}
+	return packet.DropNone
 }
 
 // identifyTenants returns the packets whose destination a tenant has reserved, and defers or drops the others. The
 // result is valid until the next call. Only a gateway with an open uplink may select a tenant by an address, because the
 // reuse of an address waits for no other.
 func (f *Forwarder) identifyTenants(now time.Time, datagrams []packet.Datagram) []inboundPacket {
-	if f.ring == nil || !f.gateway.uplinks.isOpen.Load() {
-		f.drops.addCount(packet.DropKey{Reason: packet.DropNoUplink}, uint64(len(datagrams)))
-		return nil
-	}
 	f.gateway.config.StateReadLock.Lock()
 	defer f.gateway.config.StateReadLock.Unlock()
-	if f.gateway.config.State.IsUnlisted { // Waits may have ended without this gateway before it became an uplink.
-		f.drops.addCount(packet.DropKey{Reason: packet.DropNotReady}, uint64(len(datagrams)))
+	if reason := f.checkUplink(); reason != packet.DropNone {
+		f.drops.addCount(packet.DropKey{Reason: reason}, uint64(len(datagrams)))
 		return nil
 	}
 	reservations := external.GetReservations(f.gateway.config.State.Registry.GenericTables())
@@ -92,7 +116,10 @@ func (f *Forwarder) identifyTenants(now time.Time, datagrams []packet.Datagram) 
 			}
 			if current.info.Destination != lastDestination {
 				lastDestination = current.info.Destination
-				current.tenantID = reservations.FindOwner(lastDestination)
+				current.tenantID = 0
+				if _, reservation := reservations.FindByAddress(lastDestination); reservation != nil && !reservation.IsReleased() {
+					current.tenantID, current.reserveUnixNs = reservation.TenantID, reservation.ReserveUnixNs
+				}
 			}
 			if current.tenantID == 0 {
 				if !f.deferDenial(now, computeUnownedKey(lastDestination), netip.AddrPort{}, datagram.Data) {
@@ -100,7 +127,7 @@ func (f *Forwarder) identifyTenants(now time.Time, datagrams []packet.Datagram) 
 				}
 				continue
 			}
-			current.datagram = datagram.Data
+			current.datagram, current.index = datagram.Data, index
 			f.inbound = append(f.inbound, current)
 		}
 	}, func() uint64 {

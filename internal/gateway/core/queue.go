@@ -22,7 +22,8 @@ type queuedPacket struct {
 	data   []byte
 	digest geneve.TailDigest
 	sender netip.AddrPort
-	// version and hopCount are set only in the hold, quotaKey only in a denialQueue, and expiresAt in both.
+	// hopCount is set only in the hold, and quotaKey only in a denialQueue. version is the tenant version that a packet in the hold
+	// needs, or the registry version at which a packet entered a denialQueue.
 	version   uint64
 	hopCount  uint8
 	quotaKey  uint64

@@ -43,10 +43,6 @@ type balancerWorkload struct {
 // RunBalancers is Run for a history whose packets go through load balancers.
 func RunBalancers(seed uint64, trace io.Writer) (Statistics, error) {
 	return runHistory(seed, trace, func(s *simulation) {
-		for _, g := range s.gateways {
-			g.knowsStaleness = true
-			g.startCore()
-		}
 		w := &balancerWorkload{
 			outsideWorkload: startOutside(s), judge: &balancerOracle{simulation: s},
 			sockets: map[socketKey]*balancedConnection{}, nextClientPort: clientPort,
@@ -114,7 +110,7 @@ func (w *balancerWorkload) createTenant(name string) {
 	}
 	w.writeAndUpdateVMs(name, operations)
 	reserved, change, err := w.controller.registry.Reserve(
-		&commandv1.ReserveAddresses{Tenant: name, TenantId: w.tenantIDs[name], Pools: []string{""}, Quota: 16}, poolEpoch)
+		&commandv1.ReserveAddresses{Tenant: name, TenantId: w.tenantIDs[name], Pools: []string{""}, Quota: 16}, poolEpoch, clockOrigin.Add(w.now))
 	w.commitRegistryChange(change, err)
 	if w.controller.writeWithAddresses(name, reserved, parseOperations(`{"create_public_address": {"name": "front"}},
 		{"create_load_balancer": {"name": "public", "public_address": "front", "protocol": "tcp", "ports": ["80"], "backend_tag": "web"}}`)) == nil {

@@ -21,8 +21,6 @@ type gateway struct {
 	core      *core.Gateway
 	forwarder *core.Forwarder
 	pollAt    time.Duration
-	// knowsStaleness is false if the core takes its state for current.
-	knowsStaleness bool
 	// heldPackets are those received since the hold was last empty.
 	heldPackets []*sentPacket
 }
@@ -42,15 +40,9 @@ func newGateway(s *simulation, index int) *gateway {
 func (g *gateway) start() {
 	g.state = g.buildSnapshot(maxSnapshotLag)
 	g.observer = model.NopObserver{}
-	g.startCore()
-}
-
-func (g *gateway) startCore() {
-	config := core.Config{State: g.state, NotifyDeferredWork: func() { g.state.RunDeferredWork(model.NopObserver{}) }}
-	if g.knowsStaleness {
-		config.ReadStaleness = g.readStaleness
-	}
-	g.core = core.NewGateway(config)
+	g.core = core.NewGateway(core.Config{
+		State: g.state, ReadStaleness: g.readStaleness, NotifyDeferredWork: func() { g.state.RunDeferredWork(model.NopObserver{}) },
+	})
 	g.forwarder = g.core.NewForwarder(g)
 	var peers []netip.AddrPort
 	for _, peer := range g.gateways {

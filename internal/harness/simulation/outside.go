@@ -165,7 +165,7 @@ func (w *outsideWorkload) changeAccess(tenant string) {
 func (w *outsideWorkload) createAddress(tenant, name string) {
 	tenantID := w.tenantIDs[tenant]
 	reserved, change, err := w.controller.registry.Reserve(
-		&commandv1.ReserveAddresses{Tenant: tenant, TenantId: tenantID, Pools: []string{""}, Quota: 16}, poolEpoch)
+		&commandv1.ReserveAddresses{Tenant: tenant, TenantId: tenantID, Pools: []string{""}, Quota: 16}, poolEpoch, clockOrigin.Add(w.now))
 	if err != nil {
 		return
 	}
@@ -196,7 +196,7 @@ func (w *outsideWorkload) runReleaseProtocol() {
 		if uplink.isRunning() {
 			uplink.updateStatus()
 			if uplink.id != 0 && requiredVersion != 0 {
-				command.AcknowledgedVersions[uplink.id] = uplink.savedVersion
+				command.AcknowledgedVersions[uplink.id] = uplink.forwarder.LimitAcknowledgedVersion(uplink.savedVersion)
 			}
 		}
 	}

@@ -23,6 +23,7 @@ type Reservation struct {
 	TenantName     string
 	ReleaseVersion uint64
 	ReleaseUnixMs  int64
+	ReserveUnixNs  int64
 }
 
 // IsReleased reports whether the tenant has lost the address.
@@ -32,7 +33,7 @@ func decodeReservation(message *statev1.Reservation) (*Reservation, error) {
 	prefix, err := netipcodec.DecodePrefix(message.Prefix)
 	return &Reservation{
 		Prefix: prefix, PoolID: message.PoolId, TenantID: message.TenantId, TenantName: message.Tenant,
-		ReleaseVersion: message.ReleaseVersion, ReleaseUnixMs: message.ReleaseUnixMs,
+		ReleaseVersion: message.ReleaseVersion, ReleaseUnixMs: message.ReleaseUnixMs, ReserveUnixNs: message.ReserveUnixNs,
 	}, err
 }
 
@@ -40,7 +41,7 @@ func decodeReservation(message *statev1.Reservation) (*Reservation, error) {
 func (r *Reservation) Encode() resource.Body {
 	return &statev1.Reservation{
 		Prefix: netipcodec.Encode(r.Prefix), PoolId: r.PoolID, TenantId: r.TenantID, Tenant: r.TenantName,
-		ReleaseVersion: r.ReleaseVersion, ReleaseUnixMs: r.ReleaseUnixMs,
+		ReleaseVersion: r.ReleaseVersion, ReleaseUnixMs: r.ReleaseUnixMs, ReserveUnixNs: r.ReserveUnixNs,
 	}
 }
 

@@ -193,8 +193,10 @@ type Reservation struct {
 	// The registry version and the time at which the tenant lost the address, or 0.
 	ReleaseVersion uint64 `protobuf:"varint,5,opt,name=release_version,json=releaseVersion,proto3" json:"release_version,omitempty"`
 	ReleaseUnixMs  int64  `protobuf:"varint,6,opt,name=release_unix_ms,json=releaseUnixMs,proto3" json:"release_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The time of the command that reserved the address.
+	ReserveUnixNs int64 `protobuf:"varint,7,opt,name=reserve_unix_ns,json=reserveUnixNs,proto3" json:"reserve_unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reservation) Reset() {
@@ -265,6 +267,13 @@ func (x *Reservation) GetReleaseVersion() uint64 {
 func (x *Reservation) GetReleaseUnixMs() int64 {
 	if x != nil {
 		return x.ReleaseUnixMs
+	}
+	return 0
+}
+
+func (x *Reservation) GetReserveUnixNs() int64 {
+	if x != nil {
+		return x.ReserveUnixNs
 	}
 	return 0
 }
@@ -548,14 +557,15 @@ const file_fathom_state_v1_external_proto_rawDesc = "" +
 	"nextOffset\"O\n" +
 	"\x06Uplink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
-	"\x14acknowledged_version\x18\x02 \x01(\x04R\x13acknowledgedVersion\"\xc4\x01\n" +
+	"\x14acknowledged_version\x18\x02 \x01(\x04R\x13acknowledgedVersion\"\xec\x01\n" +
 	"\vReservation\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x17\n" +
 	"\apool_id\x18\x02 \x01(\x04R\x06poolId\x12\x1b\n" +
 	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\x12\x16\n" +
 	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12'\n" +
 	"\x0frelease_version\x18\x05 \x01(\x04R\x0ereleaseVersion\x12&\n" +
-	"\x0frelease_unix_ms\x18\x06 \x01(\x03R\rreleaseUnixMs\"b\n" +
+	"\x0frelease_unix_ms\x18\x06 \x01(\x03R\rreleaseUnixMs\x12&\n" +
+	"\x0freserve_unix_ns\x18\a \x01(\x03R\rreserveUnixNs\"b\n" +
 	"\rPublicAddress\x12%\n" +
 	"\x0ereservation_id\x18\x01 \x01(\x04R\rreservationId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x12\n" +

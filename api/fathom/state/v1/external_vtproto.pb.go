@@ -83,6 +83,7 @@ func (m *Reservation) CloneVT() *Reservation {
 	r.Tenant = m.Tenant
 	r.ReleaseVersion = m.ReleaseVersion
 	r.ReleaseUnixMs = m.ReleaseUnixMs
+	r.ReserveUnixNs = m.ReserveUnixNs
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -289,6 +290,9 @@ func (this *Reservation) EqualVT(that *Reservation) bool {
 		return false
 	}
 	if this.ReleaseUnixMs != that.ReleaseUnixMs {
+		return false
+	}
+	if this.ReserveUnixNs != that.ReserveUnixNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -587,6 +591,11 @@ func (m *Reservation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReserveUnixNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReserveUnixNs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.ReleaseUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseUnixMs))
@@ -938,6 +947,9 @@ func (m *Reservation) SizeVT() (n int) {
 	}
 	if m.ReleaseUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleaseUnixMs))
+	}
+	if m.ReserveUnixNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReserveUnixNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1574,6 +1586,25 @@ func (m *Reservation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReleaseUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReserveUnixNs", wireType)
+			}
+			m.ReserveUnixNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReserveUnixNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
