@@ -82,6 +82,32 @@ One run each. The generator shares the machine and takes up to 8 cores at 300,00
 
 No run had a violation. Why `surge.yaml` saves only five eighths of 80,000 was not isolated.
 
+## The tail is garbage collection
+
+A later build had boots of 104 in its one quiet run, and 220 and infinite where the host withheld 20 and 44 s. With `GODEBUG=gctrace=1`, the quiet run's five slowest boots all lay in or just after a collection: two with a slow write
+in the generator's, and three with a quick write in a frontend's. A collection takes 30 to 70 ms, and each process had one every 1 to 3 s. Snapshots were not examined.
+
+The generator now has headroom for 15 s of its peak rate, on huge pages that it touches before the warm-up. So it does not collect within these runs; a longer one has a sixth of the collections. **That changes the measurement, not the servers.**
+Before each series below, the VM touched 32 GB, which the series with 104 had not. The two were not measured apart. Times are p50 / p99.
+
+| Variant | Write | Boot | Resident MB of a controller; a frontend |
+|---|---|---|---|
+| **The generator's headroom** (kept) | 22 / 56, 20 / 48, 20 / 52 | 29 / **62**, 28 / **60**, 30 / **76** | 1,150; 600 |
+| Alternating with it: the servers also get 9 s, up to 1 GiB | 19 / 42, 19 / 45, 21 / 57 | 25 / 51, 24 / 58, 27 / 64 | 1,750; 1,300 |
+| An earlier series, with 10 s in all roles | 25 / 64, 24 / 60 | 34 / 77, 32 / 79 | 1,800; 1,350 |
+| That, with four clients instead of one | 16 / 39, 17 / 40 | 31 / 95, 34 / 84 | |
+| That, with messages, windows and frames 4 times as large, and response parts 8 times | 19 / 55; 37 / 107 with 25 s withheld | 25 / 89; 59 / 153 | |
+
+- More headroom in the servers gains about 8 ms for twice a frontend's memory, and was not kept. In gateways it saved 0.1 cores each, for 760 MB instead of 90.
+- One write stream costs about 8 ms at this rate. Removing that does not speed up boots, so the frontends are the next limit. Larger buffers would also hide writes from admission, and were not kept.
+- `GOGC=off` refused writes in all three runs, from which the host withheld 30 to 77 s. It touches 20 GB of new memory.
+- Profile-guided optimization gained nothing in `BenchmarkApplyMixedWrites`: 14.2, 19.0 and 15.9 µs against 13.4, 19.9 and 15.5, on shared cores.
+- 95,000/s saved 80,000, in one run with more headroom and 37 s withheld.
+- The marginal cost is **25.1 µs**: 8.71 cores, less 3.07 in one run at 5,000/s from which the host withheld 45 s. The earlier 22 came from 8.4 and 3.5.
+
+`surge.yaml --change-rate 15000` now saves about 64,000/s, and 72,000 with the larger buffers: one run each, from the run's total less 15,000 for each second outside the surge. The generator is still 3 to 4 s late, and drops
+300,000 changes unsent, so the runs are invalid. **Overload thus does not keep the full throughput,** nor does it with [pinned controllers](leader-placement.md#pinned-controllers).
+
 ## What failed
 
 - **Fewer processors for the generator.** From 4 or 8 it used 0.2 to 0.4 cores less, but was 18 to 47 ms late at p99, against 11 to 21 with all 32. A valid run has at most 20.
@@ -89,7 +115,7 @@ No run had a violation. Why `surge.yaml` saves only five eighths of 80,000 was n
 - **Larger messages on a write stream:** 96 KiB instead of 32, a window of 256 KiB, and response parts of 128 KiB. A write spends half of its time outside the controller's pipeline, so I expected another bound per turn.
   Three alternating runs at 60,000/s on six cores had writes of 38 / 111, 34 / 120 and 23 / 101, against 40 / 120, 38 / 104 and 24 / 99. Three pairs on 32 cores had too much stolen time to decide. It was not kept.
 - **Four submitters for any rate** were 6.5 s late at 300,000/s, where one was 1.1 s late. A change that ends at once leaves a thread idle, and the submitter pays for waking it.
-- **Profile-guided optimization** was not tried: it compiles every package once more for each binary, for which CI has no time.
+- **Profile-guided optimization** also compiles every package once more for each binary, for which CI has no time.
 - **Touching 16 GB before a run.** I took the stolen time of a new VM's first runs for page faults of its host. It stayed.
 
 ## What stands in the way of more
