@@ -222,3 +222,35 @@ Commit 960d06f6, seeds 240292149 and 56107857, on machines twice as noisy: the m
 
 The question: does the fleet now keep its promises through the loss of the leader's zone, and are boots, revocations and waits within 100, 60 and 200 ms? One machine shows a failover of
 at most 20,000 hosts with injected stalls; it cannot show 66,000 hosts that move at once over a real network. The 96 machines are the smallest layout that has carried this fleet.
+
+Commit 3d02764b, seeds 474813668 and 796547993. **Both runs failed;** the reference was valid, and the zone's loss was invalid, with a generator that was 25 ms late.
+
+| p50 / p99 | Write | Boot | Revocation | In force | Plain UDP | Lost without an exemption | Host moves |
+|---|---|---|---|---|---|---:|---:|
+| Reference | 31 / 105 | 50 / 266 | 25 / 120 | 86 / 1,073 | 6.8 / 129 | 2 | 360 |
+| The leader's zone silent for 30 s | 45 / refused | 65 / refused | 34 / refused | 143 / never | 7.3 / 190 | 31 | 72,182 |
+
+The reference run's hops:
+
+| Hop | Samples | p50 | p90 | p99 | Max | Processes of the slowest 1% |
+|---|---|---|---|---|---|---|
+| change: queue_and_commit | 24727 | 10.9 | 16.0 | 28.4 | 86.6 | controller-4 100% (1.94 cores, 9% stolen) |
+| change: feed_to_gateway | 358089 | 2.3 | 6.7 | 18.0 | 125.9 | gateway-3 50% (0.39 cores, 34% stolen), gateway-6 24% (0.28 cores, 24% stolen), gateway-13 16% (0.37 cores, 28% stolen) |
+| change: feed_to_frontend | 499111 | 2.4 | 9.1 | 55.1 | 559.7 | frontend-19 75% (0.62 cores, 60% stolen), frontend-18 21% (0.64 cores, 55% stolen), frontend-16 1% (0.58 cores, 8% stolen) |
+| boot: frontend_queue | 10513 | 0.3 | 1.1 | 7.6 | 36.8 | frontend-18 43% (0.64 cores, 55% stolen), frontend-19 35% (0.62 cores, 60% stolen), frontend-11 3% (0.45 cores, 3% stolen) |
+| boot: host_round_trip | 9883 | 12.5 | 44.6 | 164.3 | 3143.4 | frontend-19 16% (0.62 cores, 60% stolen), frontend-11 7% (0.45 cores, 3% stolen), frontend-16 7% (0.58 cores, 8% stolen) |
+| revocation: frontend_queue | 2176 | 0.4 | 1.1 | 6.9 | 61.5 | frontend-18 36% (0.64 cores, 55% stolen), frontend-19 31% (0.62 cores, 60% stolen), frontend-17 9% (0.64 cores, 18% stolen) |
+| revocation: host_round_trip | 2033 | 11.1 | 37.7 | 141.0 | 2253.0 | frontend-15 14% (0.53 cores, 19% stolen), frontend-19 14% (0.62 cores, 60% stolen), frontend-12 9% (0.56 cores, 9% stolen) |
+
+| Median / highest process | Own cores: computing | In the kernel | Waiting for a core | Machine, %: computing | Kernel and network | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|
+| controller | 0.83 / 1.52 | 0.19 / 0.42 | 0.09 / 0.87 | 9.67 / 19.99 | 9.28 / 19.66 | 1.79 / 3.28 | 9.90 / 32.23 | 69.12 / 82.22 |
+| frontend | 0.43 / 0.64 | 0.16 / 0.24 | 0.05 / 0.48 | 6.26 / 9.32 | 15.23 / 17.99 | 0.19 / 0.68 | 9.38 / 59.71 | 66.07 / 79.85 |
+| gateway | 0.19 / 0.21 | 0.16 / 0.21 | 0.17 / 0.34 | 7.86 / 9.05 | 28.35 / 31.34 | 0.26 / 0.43 | 9.98 / 34.48 | 52.52 / 78.12 |
+| simhost | 0.31 / 0.53 | 0.28 / 0.42 | 0.29 / 1.11 | 9.25 / 14.43 | 24.45 / 30.09 | 2.61 / 4.59 | 15.20 / 65.50 | 46.93 / 65.68 |
+
+- **The leader is no longer the tail:** it took 11 / 28 ms, and no election happened. The other 20 ms of a write were outside it. The harness's own machine is the likely cause: its clock error of 12 ms implies a round trip of 23.
+- **One simulator machine set the waits' tail.** Its plain UDP p99 was 1,035 ms. The largest tenant changes about 7 ports a second there, and a wait needs each earlier port change acknowledged. Both lost packets had an end there,
+  and a port that was deleted 1.1 and 1.3 s after the send. They were probably delayed past that deletion, and rightly dropped; the history was not kept, and the checker was not changed.
+- **The failover saturated the surviving frontends' links.** Plain UDP to them rose to 1.5 to 2.5 s at p99 while their cores were idle. The last hosts left after 4.3 s, 3,241 writes were refused as overload, and hosts sent
+  to silent gateways for up to 2.1 s. The election itself took one term.
