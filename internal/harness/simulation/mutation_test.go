@@ -288,7 +288,7 @@ var outsideMutations = []mutation{
 	{"gateway_ignores_release", "model/policy/external.go", "reservation.IsReleased()", makeFalse, "isolation"},
 	{"gateway_ignores_block", "gateway/core/outbound.go", "mapping.ContainsPort(natPort)", makeTrue, "enforcement"},
 	{"source_omits_second_proposal", "agent/core/receive.go", "r.tracker.restoreProposal(now, header, payload, &info)", skip, "delivery"},
-	{"lagging_uplink_passes_back", "gateway/core/hold.go", "hopCount < minLoopHopCount", makeTrue, "delivery"},
+	{"lagging_uplink_passes_back", "gateway/core/hold.go", "!isLooping", makeTrue, "delivery"},
 }
 
 // waitPromises leaves out liveness, so that a mutant is caught only by a false answer.
