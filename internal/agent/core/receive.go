@@ -135,7 +135,7 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 		r.selector.receiveGatewayReply(now, source, &header, output)
 	case geneve.ControlRelay:
 		if !r.tracker.receiveRelayedHandoff(now, source, &header, payload, output) {
-			r.selector.receiveRelayedMessage(now, &header, payload, output)
+			r.selector.receiveRelayedMessage(now, source, &header, payload, output)
 		}
 	case geneve.ControlDetour:
 		if header.HopCount > 0 {

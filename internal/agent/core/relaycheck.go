@@ -1,6 +1,7 @@
 package core
 
 import (
+	"net/netip"
 	"time"
 
 	"fathom.example/fathom/internal/base/backoff"
@@ -18,6 +19,11 @@ const (
 	// relayHashStep takes the two highest bits of a flow hash through their four values, and so a probe and its answer
 	// through all pairs of gateways. It also selects the next subpath.
 	relayHashStep = 1<<30 + 1
+	// After minPoolSearchLossCount losses, a copy of each probe tries the whole pool in turn. A gateway that does not reach a
+	// host passes its packets to one that does, but not its probes.
+	minPoolSearchLossCount = 2
+	// relayAnswersThroughSource is a bit above the flow hash in the Version of such a copy. The answer then takes the same gateway.
+	relayAnswersThroughSource = 1 << 32
 	// Without that evidence a flow falls back after between one and two times maxSilence. Without a frontend the limit
 	// is maxSilenceWithAlternative, because the peer's host may be dead, and only the gateways know where its VM went.
 	// That also applies to a backend of a load balancer, because the gateways can move its flows to another one.
@@ -37,6 +43,7 @@ type relayCheck struct {
 	nextProbeAt   Time
 	probeInterval time.Duration
 	answerCount   int
+	lossCount     int
 	// flowHash selects the routes of a probe and of its answer. It changes only after a loss.
 	flowHash uint32
 }
@@ -79,6 +86,7 @@ func (ps *pathSelector) sendRelayProbe(now Time, p *port, rule *directRule, leng
 	relay := &rule.relay
 	if relay.probedAt != 0 {
 		relay.answerCount = 0
+		relay.lossCount++
 		relay.flowHash += relayHashStep
 	}
 	relay.probedAt = now.Truncate(time.Microsecond)
@@ -91,14 +99,31 @@ func (ps *pathSelector) sendRelayProbe(now Time, p *port, rule *directRule, leng
 	message := pathMessage{flags: pathRequest, key: rule.key, requestToken: makeRequestToken(now, rule.peerAddress)}
 	body := geneve.AppendRelayAddress(nil, rule.peerAddress)
 	body = append(body, message.encode(length-geneve.RelayAddressLength)...)
+	if relay.lossCount >= minPoolSearchLossCount {
+		ps.sendProbeCopy(header, body, relay.lossCount-minPoolSearchLossCount, output)
+	}
 	ps.sendToGateway(now, &header, [][]byte{body}, relay.flowHash, output)
+}
+
+// sendProbeCopy cycles through the gateways that have not failed as attemptIndex rises from 0, the inactive ones first.
+func (ps *pathSelector) sendProbeCopy(header geneve.Header, body []byte, attemptIndex int, output Output) {
+	var addresses []netip.AddrPort
+	for index := range ps.gateways.pool {
+		if candidate := &ps.gateways.pool[index]; candidate.state != gatewayFailed {
+			addresses = append(addresses, candidate.address)
+		}
+	}
+	if len(addresses) > 0 {
+		header.Version |= relayAnswersThroughSource
+		ps.sendDatagram(addresses[(len(ps.gateways.active)+attemptIndex)%len(addresses)], &header, body, output)
+	}
 }
 
 // mixToken returns a flow hash that differs between probes, so that they try each gateway and subpath.
 func mixToken(token uint32) uint32 { return uint32(uint64(token) * 0x9e3779b97f4a7c15 >> 32) }
 
-// receiveRelayedMessage handles a probe or its answer that a gateway has passed on. A probe needs no rule.
-func (ps *pathSelector) receiveRelayedMessage(now Time, header *geneve.Header, body []byte, output Output) {
+// receiveRelayedMessage handles a probe or its answer that source, a gateway, has passed on. A probe needs no rule.
+func (ps *pathSelector) receiveRelayedMessage(now Time, source netip.AddrPort, header *geneve.Header, body []byte, output Output) {
 	peerAddress, content := geneve.CutRelayAddress(body)
 	message, isValid := decodePathMessage(content)
 	if !isValid {
@@ -111,6 +136,10 @@ func (ps *pathSelector) receiveRelayedMessage(now Time, header *geneve.Header, b
 		}
 		confirmation := pathMessage{flags: pathConfirm, key: message.key, confirmedToken: message.requestToken}
 		body := append(geneve.AppendRelayAddress(nil, peerAddress), confirmation.encode(0)...)
+		if header.Version&relayAnswersThroughSource != 0 && ps.gateways.findGateway(source) != nil {
+			ps.sendDatagram(source, &answer, body, output)
+			return
+		}
 		flowHash := uint32(header.Version)
 		ps.sendToGateway(now, &answer, [][]byte{body}, flowHash^flowHash<<1, output)
 		return
