@@ -32,6 +32,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [The cost of a write](decisions/controller-write-path.md)
 - [Terraform, `fathom apply` and CNI beside failures and other writers](decisions/declarative-tools.md)
 - [The default rule's remote addresses](decisions/default-rule.md)
+- [The peers of a detour](decisions/detour-peers.md)
 - [A resumed process overflowed its own device](decisions/device-backpressure.md)
 - [The resolver in the agent](decisions/dns-resolver.md)
 - [Time limits for the checker's exemptions](decisions/exemption-limits.md)

@@ -40,7 +40,7 @@ A host was cut from two of four gateways for 9.6 s, and a third lost its control
 A detour tries only peers in the state `serving` if there is any, so it kept probing the one that was cut too. 618 packets were lost, until the cut ended.
 
 That filter is from a time when `lagging` meant that a gateway lacked versions. A slow gateway now keeps the state for 30 to 100 s. A fix must try the other peers after the current ones,
-and leave such a peer when a current one answers, because it may really lag. `TestKnownIssueDetourNeverTriesASlowPeer` shows the bug.
+and leave such a peer when a current one answers, because it may really lag. [The peers of a detour](../decisions/detour-peers.md) has the fix.
 
 Other detours lost up to 16 packets at a time, as late as 6 s after a second gateway was cut from the controllers. In the two cases that were examined, a probe's steady flow lost packets for at most 0.3 s,
 which the exemption for a cut gateway allows. The cause is unconfirmed.
