@@ -3,6 +3,7 @@ package core
 import (
 	"maps"
 	"slices"
+	"time"
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
@@ -172,9 +173,20 @@ func (t *clearanceTracker) followBaseline() {
 		}
 	}
 	for _, session := range t.loop.sessions.open {
-		if t.needsBaseline(session) && t.getBaseline(session) != 0 {
+		switch {
+		case !t.needsBaseline(session) || t.getBaseline(session) == 0:
+		case f.silences.isOutage && session.clearance.proposedIndex >= t.getBaseline(session):
+			session.times.connectionCheckAt = min(session.times.connectionCheckAt, f.now+t.getSuspensionDelay(session))
+		default:
 			session.times.connectionCheckAt = 0
 			t.loop.scheduler.enqueueMaintenance(session)
 		}
 	}
+}
+
+// getSuspensionDelay spreads the updates for a suspension, and puts them after the moves of an outage. Each suspension costs
+// about as many packets as those moves, and a zone's loss causes several. See journal/decisions/zone-failover.md.
+func (t *clearanceTracker) getSuspensionDelay(session *Session) time.Duration {
+	standbyDelay := t.loop.frontend.standbyDelay
+	return standbyDelay/3 + time.Duration(mixHash(session.hostID, 0)%uint64(standbyDelay/2+1))
 }
