@@ -1,6 +1,6 @@
 # Uplinks that are behind
 
-Status: built. [The manual](../../docs/public-addresses.md#operate) has the behavior.
+Status: built. [The manual](../../docs/uplinks.md) has the behavior.
 
 ## A stalled uplink
 

@@ -39,7 +39,7 @@ When heavy tenants [overload](../decisions/admission-control.md) controllers of 
 
 ## Gateway packet path
 
-`fathom-bench datapath bin/fathom` ([method](../../docs/gateway.md#benchmark)) on a busy Intel Xeon VM: packets per CPU second, as the range of three alternating runs (d024a91).
+`fathom-bench datapath bin/fathom` ([method](../../docs/benchmark.md#gateway-data-path)) on a busy Intel Xeon VM: packets per CPU second, as the range of three alternating runs (d024a91).
 Open vSwitch 3.1.0 has one flow entry, no firewall and no authentication.
 
 | Traffic | Compared with | Ratio | Goal |

@@ -40,7 +40,7 @@ type outside struct {
 	uplinks []namespace
 }
 
-// uplinkSpeakerConfig is that of docs/public-addresses.md, with short timers for the start and a long one for BFD.
+// uplinkSpeakerConfig is that of docs/uplinks.md, with short timers for the start and a long one for BFD.
 const uplinkSpeakerConfig = `router id 192.0.2.%[2]d;
 protocol device {}
 protocol bfd { interface "*" { interval 250 ms; multiplier 12; }; }

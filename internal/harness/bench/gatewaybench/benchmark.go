@@ -1,5 +1,5 @@
 // Package gatewaybench measures gateway processes beside a bare forwarder and Open vSwitch: start time,
-// memory, added latency and packets per second. docs/gateway.md describes the method.
+// memory, added latency and packets per second. docs/benchmark.md describes the method.
 package gatewaybench
 
 import (
