@@ -249,6 +249,13 @@ func runServiceSteps(o *outside, s *serviceSchedule, client *guest, first, secon
 	}
 	fail("fail a check", setStatus(second, 503), second)
 	restore("pass the check", setStatus(second, 200))
+	fail("hang a guest", func() error { first.dropAllPackets(); return nil }, first)
+	restore("resume the guest", func() error { first.run("nft delete table inet hang"); return nil })
+	s.runStep("restart a gateway gracefully", 0, func(*serviceStep) {
+		require.NoError(t, c.Stop("gateway-1"))
+		c.startProcesses("gateway-1")
+		o.waitForNextHops(2)
+	})
 	fail("pause a host", func() error { return c.Pause(third.host.Name) }, third, added)
 	restore("resume the host", func() error { return c.Resume(third.host.Name) })
 	interrupt("move a backend", second, func() { second.moveTo(c.hosts[1]) })
@@ -258,6 +265,11 @@ func runServiceSteps(o *outside, s *serviceSchedule, client *guest, first, secon
 	fail("crash the client's agent", func() error { client.host.crashAndRestart(); return nil })
 	fail("move the client back", func() error { client.moveTo(c.hosts[0]); return nil })
 	fail("kill a host", func() error { return c.Kill(first.host.Name) }, first)
+	s.runStep("dead host: restart all gateways", time.Second, func(*serviceStep) {
+		require.NoError(t, c.Kill(c.ListNames(inventory.Gateway)...))
+		c.startProcesses(c.ListNames(inventory.Gateway)...)
+		o.waitForNextHops(2)
+	})
 	restore("start the host", func() error { return c.Start(first.host.Name) })
 	fail("pause a gateway", func() error { return c.Pause("gateway-1") })
 	fail("paused gateway: kill a host", func() error { return c.Kill(second.host.Name) }, second)
