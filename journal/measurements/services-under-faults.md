@@ -1,0 +1,42 @@
+# Load balancers, public addresses and DNS under faults
+
+A tester who wrote none of the code recorded real guests, with BIRD and two uplinks, on 3 cores of a shared machine. `TestServicesUnderChangesAndFaults` runs 50 changes and faults
+on the gateway path and with offload, which makes 1.5 million exchanges in a run. Its clients open TCP connections, keep others open, and send UDP flows to an internal and a public
+load balancer. They also use a NAT, a public address and DNS. The steps include outages of the control plane, hosts without a session, a stale uplink, and gateways that start while a backend's host is dead.
+
+| Promise | Record of five runs |
+|---|---|
+| A failed backend gets no new connection after 3 s, also without a controller and after a gateway's restart. | Holds. The last took 1.5 s for a failed check, 1.8 s for a dead host and 2.6 s for a hung guest. A gateway that started beside a dead host lost nothing. |
+| Connections survive additions, drains, moves, and the crash of a gateway or an agent. | No TCP connection broke, also through the NAT and the public address. UDP has the first two open bugs below. |
+| Heavy internal flows are offloaded. | Holds. |
+| A removal binds like a revocation. | Holds, also with a stale uplink, and while the client's or the backend's host has no session. |
+| A reused public address never reaches its former tenant; scenarios of NAT, hairpins, fragments and large DNS answers. | Only the authors' tests with real guests were run, and passed. |
+| A DNS answer is that of a version in force or a later one. | Holds in `TestNamesOfALargeTenantDuringChangesAndGatewayRestarts`: 220,000 queries for 20,000 ports, under 11,399 writes and 20 gateway starts. None failed, and the slowest took 154 ms. |
+
+## Bugs
+
+The first run had only UDP flows that were older than the faults, and found nothing. The later ones keep opening flows.
+
+| Finding | Outcome |
+|---|---|
+| A port became a backend while its host had no session. That host held a share of the new UDP flows of a client that had just moved, until it had one. | Fixed: the final attempt of a search avoids starting backends. |
+| A backend was detached for its move. One datagram reached another backend, which answered, and the flow then returned. | Open. It failed 2 of the 3 runs after that fix, and 24 moves with more flows showed it 16 times. The pin's release may arrive after the answer; that is not confirmed. |
+| A host without a session missed its backend's removal, and reconnected while the backend was added again. One reply to the outside was lost. | Open, and seen once. |
+| In `load-balancers-faults`, 199 packets were lost in 0.15 s, also of tenants without a load balancer. A gateway had stalled for over 1 s, 5 s after the controllers' restart. | Open. It logged nothing, the generator was on time, and a second run of that seed (47406572) passed. The machine may be the cause. |
+
+The second run also lost 8 datagrams in the 3 ms after a paused uplink resumed. The guarantees allow 1 s for that, so the test now does too.
+
+## The checks
+
+The pins of the checker, its corrected false reports, the simulation's oracle and the changed unit tests are as strict as the guarantees. Five forged histories passed the checker, and now fail:
+
+| What passed | Now |
+|---|---|
+| A partitioned backend excused lost openings and public segments for the whole partition. | It has failed after 3 s, like a killed one. |
+| A dead backend excused public segments again around the end of its fault. | Only its first 3 s do. |
+| Any backend's deny rule or failure excused the lost datagrams of a public UDP flow. | Only a backend that the flow can take does. |
+
+With that checker, `load-balancers-public` passed twice, and once with partitions of hosts in both directions and in each one.
+
+Release 4 can only meet a pin's release and a connection record of format 4 after `cluster finalize`, so neither affects a rollback. Its agent counts the release as `misdirected`, and its client's flow still failed over.
+It drops a handoff with such a record as `malformed`. A backend's ordinary connections survived that, and a restart of its agent as release 4.
