@@ -254,3 +254,8 @@ The reference run's hops:
   and a port that was deleted 1.1 and 1.3 s after the send. They were probably delayed past that deletion, and rightly dropped; the history was not kept, and the checker was not changed.
 - **The failover saturated the surviving frontends' links.** Plain UDP to them rose to 1.5 to 2.5 s at p99 while their cores were idle. The last hosts left after 4.3 s, 3,241 writes were refused as overload, and hosts sent
   to silent gateways for up to 2.1 s. The election itself took one term.
+
+## The manual's number of frontends, and a quieter failover
+
+The question: with [fewer packets in a failover](../decisions/frontend-failover.md), do the surviving frontends' links stay below saturation, so that the fleet keeps its promises? One machine has no such links.
+The layout has the manual's 45 frontends, of 4 cores, instead of 21 of 8: the same cores, and half of the packets on each link. The harness runs on the quietest of three machines, because its delay adds to every figure.
