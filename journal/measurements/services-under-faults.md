@@ -40,3 +40,20 @@ With that checker, `load-balancers-public` passed twice, and once with partition
 
 Release 4 can only meet a pin's release and a connection record of format 4 after `cluster finalize`, so neither affects a rollback. Its agent counts the release as `misdirected`, and its client's flow still failed over.
 It drops a handoff with such a record as `malformed`. A backend's ordinary connections survived that, and a restart of its agent as release 4.
+
+## On a quiet machine
+
+Six runs with fresh seeds, at the same time on 5 cores each of an otherwise idle 32-core machine. None had the bursts of lost packets of the shared machine.
+
+| Workload | Runs | Result |
+|---|---:|---|
+| `load-balancers-faults` | 2 | Both passed. |
+| `load-balancers-public` | 4 | Two passed. Seed 150902 lost one routed UDP reply, at 23.08 s. Seed 250273 had no violation, but a round trip p99 of 1,515 ms in the 10 s from 18 s. |
+
+Both seeds passed when they were repeated on the shared machine, so neither failure is explained. An earlier run had lost such a reply at 23.04 s, and gateway-3 is partitioned at 23 s. These variants lost no packet:
+
+| Traffic through load balancers | Faults | Runs |
+|---|---|---:|
+| Only routed UDP, 300 flows of 15 packets/s | 8 such partitions, with and without hosts that lack a session | 2 |
+| Only routed UDP, 800 flows | The workload's first five | 2 |
+| The workload's | 16 such partitions | 1 |
