@@ -46,7 +46,7 @@ func TestFullReplicaRefusesWideRulesFirstAndNeverDeletions(t *testing.T) {
 	wideRule := &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}
 	require.NoError(t, runDry(wideRule))
 
-	createPorts(26_000) // A port with its DNS label takes 161 bytes, so these take just under 4 MiB.
+	createPorts(28_000) // A port with an unindexed DNS label takes 146 bytes, so these take just under 4 MiB.
 	waitUntil(t, func(collect *assert.CollectT) { require.ErrorContains(collect, runDry(wideRule), "max-replica-mib") })
 	saved := newWrite("other", newPortCreation("saved", ""))
 	saved.RequestId = client.NewRequestID()
