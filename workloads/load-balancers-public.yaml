@@ -1,5 +1,5 @@
 # The changes and faults of load-balancers-faults.yaml, with clients on the outside and routes whose next hop is a load balancer.
-# It needs a local cluster.
+# It needs a local cluster. Read the violations of delivery.
 extends: load-balancers-faults.yaml
 name: load-balancers-public
 

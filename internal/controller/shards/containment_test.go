@@ -16,11 +16,13 @@ import (
 	"fathom.example/fathom/internal/controller/apitest"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/test/knownissues"
 )
 
-func TestNoReaderSeesAWriteThatHasPanicked(t *testing.T) {
+func startControllerWithTenant(t *testing.T) *shards.Set {
 	set := apitest.StartControllers(t, 1)[0]
 	apitest.CommitFirstEntry(t, set)
 	creation := apitest.NewTenantCreation("acme")
@@ -28,13 +30,41 @@ func TestNoReaderSeesAWriteThatHasPanicked(t *testing.T) {
 		Kind: &fathomv1.Operation_CreateSubnet{CreateSubnet: &fathomv1.Subnet{Name: "default", Prefix: "10.0.0.0/24"}},
 	})
 	apitest.CommitWrite(t, set, creation)
-	tenants := set.Tenants[1]
-	expectedHash := tenants.NewStateReport("").Hash
-	request := &fathomv1.WriteRequest{Tenant: "acme", RequestId: "web", Operations: []*fathomv1.Operation{
-		{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{Name: "web"}}},
+	return set
+}
+
+func newPortWrite(name string) (*fathomv1.WriteRequest, *commandv1.Write) {
+	request := &fathomv1.WriteRequest{Tenant: "acme", RequestId: name, Operations: []*fathomv1.Operation{
+		{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{Name: name}}},
 	}}
 	encoded := apicall.MustMarshal(request)
-	write := &commandv1.Write{Header: machine.NewHeader(request.Tenant, request.RequestId, encoded, token.InitialID), Request: encoded}
+	return request, &commandv1.Write{Header: machine.NewHeader(request.Tenant, request.RequestId, encoded, token.InitialID), Request: encoded}
+}
+
+func injectPanics(failing containment.Site) {
+	containment.SetInjectorForTest(func(site containment.Site, _ uint64) bool { return site == failing })
+}
+
+func TestKnownIssuePanicInARollbackStopsTheController(t *testing.T) {
+	set := startControllerWithTenant(t)
+	saved, _ := newPortWrite("db")
+	apitest.CommitWrite(t, set, saved)
+	dryRun, write := newPortWrite("web")
+	dryRun.DryRun = true
+
+	// The dry run panics, and so does the rollback when it replays the saved port.
+	injectPanics(containment.SitePortTable)
+	defer containment.SetInjectorForTest(nil)
+	knownissues.ExpectFailure(t, func(t require.TestingT) {
+		require.NotPanics(t, func() { set.Tenants[1].DryRun(write, dryRun, feature.Latest) })
+	})
+}
+
+func TestNoReaderSeesAWriteThatHasPanicked(t *testing.T) {
+	set := startControllerWithTenant(t)
+	tenants := set.Tenants[1]
+	expectedHash := tenants.NewStateReport("").Hash
+	request, write := newPortWrite("web")
 	hasPreviousState := func() bool {
 		tenantCount, portCount := tenants.CountResources()
 		return assert.Equal(t, []int{1, 0}, []int{tenantCount, portCount}) && assert.Equal(t, expectedHash, tenants.NewStateReport("").Hash)
@@ -48,9 +78,6 @@ func TestNoReaderSeesAWriteThatHasPanicked(t *testing.T) {
 			time.Sleep(10 * time.Microsecond)
 		}
 	})
-	injectPanics := func(failing containment.Site) {
-		containment.SetInjectorForTest(func(site containment.Site, _ uint64) bool { return site == failing })
-	}
 	defer containment.SetInjectorForTest(nil)
 
 	injectPanics(containment.SitePortTable)
