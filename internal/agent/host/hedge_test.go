@@ -56,7 +56,11 @@ func TestHostLeavesSilentFrontendBeforeItHasAStandby(t *testing.T) {
 func TestSilenceCausesNoEarlyHandshakeOnLaggingOrFullFrontends(t *testing.T) {
 	for stalenessMs, standbyDelay := range map[uint32]time.Duration{400: 8 * time.Second, 0: 0} {
 		cluster := newCluster(t, 2)
-		agent, _ := startHostWithStandbyDelay(cluster, standbyDelay)
+		// The first settings schedule the dial of a standby, which is not the handshake that this test excludes.
+		agent, session := startHostWithStandbyDelay(cluster, 1000*time.Hour)
+		settings := cluster.buildSlice(10).Settings
+		settings.StandbyDelayMs, settings.MaxStalenessMs = uint32(standbyDelay.Milliseconds()), 400
+		session.applyUpdate(&sessionv1.Update{Settings: settings})
 		cluster.sendTick(agent, sessiontick.Header{Number: 1, Interval: time.Millisecond, StalenessMs: stalenessMs}, 1, 11)
 		hasDialed := func() bool { return cluster.frontends[0].greetings.Load()+cluster.frontends[1].greetings.Load() > 1 }
 		require.Never(t, hasDialed, 1200*time.Millisecond, 10*time.Millisecond)
