@@ -149,7 +149,7 @@ func (b *backpressure) waitForCapacity(socket *Socket) int {
 	for isFirst := true; ; isFirst = false {
 		unsentCount := int(b.unsentCount.Load())
 		sample, err := queue.readSample()
-		if err != nil { // The device or its queueing discipline has been removed.
+		if err != nil { // The device or its queueing discipline has been removed, or the request has timed out.
 			return maxCredit
 		}
 		if isFirst {
