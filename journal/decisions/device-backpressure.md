@@ -62,8 +62,20 @@ One run on 174 machines, before TCP writes waited, had no transmit drop in its m
 Six other simulators had waited for 1.0 to 2.3 s in total, which suggests that they reached the bound, although their plain UDP round trip never exceeded 460 ms in the measured time. The handshakes of their start may have kept the queue
 full; that is a guess. A drift of the counters would look the same, but after 672,705 packets of a simulator on one machine they were equal. Reaching the bound is now logged.
 
+## The measurement waited for the RTNL lock
+
+In runs of `load-balancers-faults.yaml` on a shared machine, the third gateway stopped forwarding, once for 9.5 s, and logged nothing. The first guess was a state lock held across an fsync or a log write, with all three
+workers blocked for 3 s. The metrics contradicted that: scrapes, which take the state lock, succeeded throughout, and one tenant was charged the whole time, so one batch of one worker had taken it.
+
+That gateway is the one that the workload partitions, through a TUN device, which it then keeps measuring. A build that dumped its stacks at a stall caught two in six runs, of 0.5 and 1.7 s. Both times the worker
+was in `readSample`, and its thread in the kernel's `rtnetlink_rcv_msg`. `RTM_GETSTATS` and `RTM_GETQDISC` need the RTNL lock, which all network namespaces share, and other tests were creating and deleting devices.
+The neighbor guard of gateways and agents sends its requests the same way.
+
+Each request now runs in another goroutine. The worker waits for at most 50 ms, and then sends without the measurement until that request has ended. A shorter timeout would also end the measurement on a machine that lacks CPU time, where it is needed most.
+
 ## What remains
 
+- The first datagram of a process reads the device's limits without a timeout.
 - TCP handshakes, acknowledgements and retransmissions are not limited, and still overflow the queue of a simulator.
 - A worker that waits for the device does not read either.
 - A TUN device with a virtio header counts a segmented packet once, and its discipline counts the segments, so the difference drifts. With `noqueue` there is no first counter. Neither is measured.
