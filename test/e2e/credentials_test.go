@@ -93,8 +93,11 @@ func TestFencedHostIsExcludedAfterKeyRotation(t *testing.T) {
 		requireNoDelivery(history.Now(), connections...)
 		// A host that reaches a frontend learns of its fence, and stops by itself.
 		l.setHostFault(nil, fencedHost)
-		l.waitUntil(func(t *assert.CollectT) { require.Zero(t, l.getSimulatedHost(t, fencedHost).VmCount) })
-		require.False(t, l.getSimulatedHost(t, fencedHost).Connected)
+		l.waitUntil(func(t *assert.CollectT) {
+			host := l.getSimulatedHost(t, fencedHost)
+			require.Zero(t, host.VmCount)
+			require.False(t, host.Connected)
+		})
 		l.waitUntil(func(t *assert.CollectT) { require.False(t, l.getHost(t, fencedHost).Host.FenceUnconfirmed) })
 
 		for _, n := range tenants {
