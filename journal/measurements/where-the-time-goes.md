@@ -257,5 +257,41 @@ The reference run's hops:
 
 ## The manual's number of frontends, and a quieter failover
 
-The question: with [fewer packets in a failover](../decisions/frontend-failover.md), do the surviving frontends' links stay below saturation, so that the fleet keeps its promises? One machine has no such links.
+The question: with [fewer packets in a failover](../decisions/zone-failover.md), do the surviving frontends' links stay below saturation, so that the fleet keeps its promises? One machine has no such links.
 The layout has the manual's 45 frontends, of 4 cores, instead of 21 of 8: the same cores, and half of the packets on each link. The harness runs on the quietest of three machines, because its delay adds to every figure.
+
+Commit fc0509a8, seeds 785415268 and 864791582. **Both runs failed;** the reference was invalid, with a generator that was 30 ms late, and the zone's loss was valid.
+
+| p50 / p99 | Write | Boot | Revocation | In force | Plain UDP | Lost without an exemption | Host moves |
+|---|---|---|---|---|---|---:|---:|
+| Reference | 25 / 125 | 58 / 923 | 28 / 227 | 92 / 2,726 | 7.5 / 127 | 9,111 | 12,037 |
+| The leader's zone silent for 30 s | 44 / refused | 80 / refused | 44 / refused | 243 / never | 6.8 / 77 | 26 | 116,941 |
+
+The reference run's hops:
+
+| Hop | Samples | p50 | p90 | p99 | Max | Processes of the slowest 1% |
+|---|---|---|---|---|---|---|
+| change: queue_and_commit | 24774 | 15.0 | 22.1 | 32.4 | 52.8 | controller-2 100% (2.05 cores, 14% stolen) |
+| change: feed_to_gateway | 352968 | 3.3 | 10.8 | 34.1 | 126.6 | gateway-13 18% (0.34 cores, 35% stolen), gateway-6 17% (0.36 cores, 29% stolen), gateway-1 16% (0.35 cores, 26% stolen) |
+| change: feed_to_frontend | 1067149 | 2.8 | 9.6 | 49.0 | 714.1 | frontend-44 35% (0.45 cores, 59% stolen), frontend-38 15% (0.43 cores, 15% stolen), frontend-15 6% (0.43 cores, 46% stolen) |
+| boot: frontend_queue | 10642 | 0.3 | 0.9 | 8.4 | 339.1 | frontend-44 21% (0.45 cores, 59% stolen), frontend-19 10% (0.47 cores, 34% stolen), frontend-38 9% (0.43 cores, 15% stolen) |
+| boot: host_round_trip | 9864 | 14.6 | 56.7 | 194.7 | 3534.2 | frontend-38 8% (0.43 cores, 15% stolen), frontend-41 8% (0.56 cores, 31% stolen), frontend-24 5% (0.42 cores, 35% stolen) |
+| revocation: frontend_queue | 2672 | 0.3 | 0.9 | 5.4 | 446.7 | frontend-15 18% (0.43 cores, 46% stolen), frontend-19 14% (0.47 cores, 34% stolen), frontend-41 14% (0.56 cores, 31% stolen) |
+| revocation: host_round_trip | 2531 | 12.3 | 37.3 | 135.8 | 3028.5 | frontend-7 19% (0.37 cores, 13% stolen), frontend-41 11% (0.56 cores, 31% stolen), frontend-42 11% (0.34 cores, 1% stolen) |
+
+| Median / highest process | Own cores: computing | In the kernel | Waiting for a core | Machine, %: computing | Kernel and network | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|
+| controller | 0.89 / 1.62 | 0.29 / 0.42 | 0.23 / 0.70 | 10.54 / 21.89 | 13.70 / 20.36 | 2.70 / 3.96 | 14.24 / 43.17 | 43.92 / 71.12 |
+| frontend | 0.29 / 0.37 | 0.10 / 0.18 | 0.11 / 0.65 | 8.81 / 10.96 | 17.69 / 22.67 | 0.32 / 0.90 | 11.53 / 59.47 | 61.11 / 84.48 |
+| gateway | 0.19 / 0.25 | 0.18 / 0.20 | 0.20 / 0.42 | 7.70 / 9.38 | 27.28 / 31.85 | 0.29 / 0.78 | 18.59 / 44.89 | 47.95 / 57.83 |
+| simhost | 0.33 / 0.61 | 0.31 / 0.44 | 0.36 / 1.33 | 9.98 / 17.63 | 24.74 / 32.75 | 2.95 / 4.09 | 15.67 / 60.26 | 44.53 / 64.71 |
+
+- **The failover no longer saturates the links.** Plain UDP stayed at 100 ms in its worst 10 s, against 1,707, and every host had a session after 2.2 s, against 7.4. Boots' round trip to the host fell from 933 to 130 ms at p99.
+  The run cannot separate the change from the layout.
+- **Refusals are now what fails the zone's loss:** 10,875 writes, 3.6%, all as overload and all but 23 during the pause. The fault removed two of five controllers, so each write needed all three others, and the median
+  controller lost 20% of its time. The write limit starts at a latency of 250 ms or a replica lag of 500, whatever the load, and controllers were half idle. No metric says which of the two started it. The next step is a limit
+  that tells stalls from load. The lost packets that the report lists were sent about 25 s after the fault, by hosts that used gateway-12, which lost 48% of its time.
+- **The reference run had one simulator machine with a plain UDP p99 of 5.6 s,** and a maximum of 11 s. It was an end of every lost packet that the report lists. Whether Fathom's own probes and repeated packets added to that
+  machine's queue is not known: the run had 8,487 duplicates, against 875 in the one before. That would be a regression, and no run has excluded it.
+
+The region was not run on machines, because this fleet does not hold. Its layout of 225 machines and 1,364 cores passed a rehearsal at scale 0.004.
