@@ -157,6 +157,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A review of the checks of load balancers](measurements/review-of-the-balancer-checks.md)
 - [A second check of feature version 5](measurements/second-check-of-version-5.md)
 - [Load balancers, public addresses and DNS under faults](measurements/services-under-faults.md)
+- [A soak of version 5](measurements/soak-of-version-5.md)
 - [Controllers that lack CPU time](measurements/starved-controllers.md)
 - [Independent check after group ticks, standby connections and witnesses](measurements/third-independent-check.md)
 - [Where the time goes](measurements/where-the-time-goes.md)
