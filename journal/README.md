@@ -126,6 +126,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [The baseline](measurements/baseline.md)
 - [Every call on a large tenant and in a large cluster](measurements/calls-at-the-target.md)
 - [Tests that fail by chance on a machine that loses CPU time](measurements/chance-failures.md)
+- [The last independent check and gate of feature version 5](measurements/check-before-release-5.md)
 - [An independent check of the clients at feature version 5](measurements/check-of-clients.md)
 - [Check of confirmed fences and of the upgrade to feature version 5](measurements/check-of-confirmed-fences-and-upgrade.md)
 - [Check of guests and sessions](measurements/check-of-guests-and-sessions.md)
