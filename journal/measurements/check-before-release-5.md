@@ -10,15 +10,16 @@ In the silent zone, a leading controller, one or two frontends and a gateway pau
 | Check | Counts | Verdict |
 |---|---|---|
 | No forbidden packet after `in_force`, and none across tenants | 8 runs, 257 faults, 49 suspensions, 21,619 answers with `in_force`, 388,692 forbidden packets, 16,047 writes. They include panics in shard 0, and an upgrade, rollback and finalization under load. | Held |
-| Permitted packets arrive | 226 of 250,676 were lost, all within 1.5 s of the start of a gateway's pause or cut | Held |
+| Permitted packets arrive | 226 of 250,676 were lost. All but 4 were sent within 1.5 s of the start of a gateway's pause or cut. Those 4 fell within 0.1 s, 6 s into a detour and 4 s after a third gateway lost its controllers. | Held: a gateway's cut from hosts excuses 1.5 s from a flow's first loss |
 | Overload loses no acknowledged write and saves no refused one | 976,455 writes, 270,435 saved, 9 faults | Held |
 | Linearizability, reports, and waits with unreachable hosts | 60,759 calls, 11,825 reports, 721 waits, 12 faults | Held |
 | Data and backups of the four releases open | | Held |
 | A repeat at 9e9ab697: mixed faults, and the silent zone with agents of release 4 | 3,859 answers with `in_force`, 78,829 forbidden packets. 20 permitted ones were lost as a gateway paused. | Held |
 | `TestNamesOfALargeTenantDuringChangesAndGatewayRestarts` | 11,286 writes | Passed |
 | `TestServicesUnderChangesAndFaults` at b1fa6855, beside the other clusters | About 5,700 exchanges were lost or late, 7 TCP exchanges timed out, and 51 datagrams left a healthy backend. | **Failed** |
+| The same soak at 9e9ab697, alone on those cores | One run, both paths | Passed |
 
-That soak judges answer times, which overloaded cores cannot keep. Overload is the probable cause, but is not proven.
+That soak judges answer times, so overload is the probable cause of its failure. That is not proven: the second run also has 3ba9b0c0, which keeps packet workers from waiting for the kernel's RTNL lock.
 
 ## The gate
 
