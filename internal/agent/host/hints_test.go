@@ -53,9 +53,6 @@ func TestHostLeavesASilentFrontendOnEvidence(t *testing.T) {
 		"outage": func(cluster *testCluster, agent *host.Host, session *testSession) {
 			cluster.sendHint(agent, 1, &sessionv1.Hint{UnresponsiveAddress: session.frontend.address, IsOutage: true})
 		},
-		"blocked wait": func(cluster *testCluster, agent *host.Host, session *testSession) {
-			cluster.sendHint(agent, 1, &sessionv1.Hint{AwaitedAddress: session.frontend.address})
-		},
 		"packet for an unknown port": func(cluster *testCluster, agent *host.Host, _ *testSession) {
 			cluster.sendFromGateway(agent, client.BuildDecidedHeader(hintedPort, 11), client.BuildUDP(1000, hintedPort, 53, 10))
 		},
@@ -71,6 +68,13 @@ func TestHostLeavesASilentFrontendOnEvidence(t *testing.T) {
 			require.Same(t, standby, receiveEvent(t, cluster.sessions).frontend)
 		})
 	}
+}
+
+// The host needs no probe timeout here, so it may close the connection before its probe is written.
+func TestHostLeavesASilentFrontendThatBlocksAWait(t *testing.T) {
+	cluster, agent, session, standby := startHostWithHints(t)
+	cluster.sendHint(agent, 1, &sessionv1.Hint{AwaitedAddress: session.frontend.address})
+	require.Same(t, standby, receiveEvent(t, cluster.sessions).frontend)
 }
 
 func TestIdleHostWaitsOutAStallUntilItMissesAChange(t *testing.T) {
