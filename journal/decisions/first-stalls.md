@@ -50,6 +50,9 @@ The bypass has no clear cost on a saturated machine. `saturated-simulator-zone-l
 | These changes, with an outage announced once | 0, 0, 141 |
 | Announced once, without the changes to hosts and gateways | 888, 529, 1,059 |
 
+On 6bda4780, with all later changes, three quiet runs of `gray-machines.yaml --scale 0.1` passed, with boots of 58, 35 and 42, revocations of 34, **64** and 31, waits of 371, 310 and 335, and 584 to 664 moves.
+One revocation figure thus misses the required 60.
+
 ## What remains
 
 - **The revocation's p99 is the third slowest of 290 samples.** About six are due before the handover, and a write that meets the start of a stall of 50 ms takes 60. One more sample per run has both ends on the paused frontend, or
