@@ -2,7 +2,7 @@
 # Prints the directory that has the program fathom of the previous release, against which upgrades are tested.
 # That is FATHOM_PREVIOUS_RELEASE_DIRECTORY if it is set. Otherwise the first call builds it from the git history.
 set -euo pipefail
-commit=563cfc69
+commit=03af52c4
 
 if [[ -n ${FATHOM_PREVIOUS_RELEASE_DIRECTORY:-} ]]; then
   exec realpath --canonicalize-existing "$FATHOM_PREVIOUS_RELEASE_DIRECTORY"

@@ -16,8 +16,10 @@ const (
 	Version3 Version = 3
 	// Version4 has the commands, fields and validation rules that the fourth release added.
 	Version4 Version = 4
-	// Version5 has every field that released_fields.txt does not list, and the rules that need those fields.
+	// Version5 has the kinds, commands and fields that the fifth release added.
 	Version5 Version = 5
+	// Version6 has every field that released_fields.txt does not list, and the validation rules that release 5 lacks.
+	Version6 Version = 6
 	// Latest is the highest version that this build supports. A new cluster starts with it.
-	Latest = Version5
+	Latest = Version6
 )

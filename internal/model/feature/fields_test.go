@@ -54,6 +54,6 @@ func TestReleasedFieldsAreFrozen(t *testing.T) {
 		descriptions = append(descriptions, fmt.Sprintln(key.message, key.number, field.Cardinality(), field.Kind(), version))
 	}
 	slices.Sort(descriptions)
-	const expectedDigest = "142c50eeba5cae07a44107dbb98ae25e37230614d96e0c56c71d05d1a19cd55e"
+	const expectedDigest = "4cfc6876475a7348571035566456c04f59c30a039df169cfea1fc3063cb4bbcd"
 	require.Equal(t, expectedDigest, fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, descriptions))))
 }
