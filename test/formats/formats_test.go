@@ -153,6 +153,9 @@ func checkReplay(_ *testing.T, c storedCluster) {
 	c.start()
 	c.requireRecordedOutputs("*")
 	c.requireOutput("apply -f acme.yaml", `{"changes": []}`)
+	if c.release >= feature.Version5 {
+		c.requireOutput("apply -f services.yaml", `{"changes": []}`)
+	}
 	c.requireEnforcement()
 	c.requireFinalization()
 }
@@ -180,6 +183,13 @@ func checkRestore(t *testing.T, c storedCluster) {
 	for _, noun := range []string{"subnet", "port", "rule", "route", "host", "token"} {
 		c.requireRecordedOutputs(noun+"-list.txt", "version")
 	}
+	if c.release >= feature.Version5 {
+		for _, noun := range []string{"public-address", "nat", "load-balancer"} {
+			c.requireRecordedOutputs(noun+"-list.txt", "version")
+		}
+		// After a restore, any tenant may have a port on a host that has not confirmed its fence.
+		c.runCommand("host fence fenced --stopped")
+	}
 	c.requireEnforcement()
 	c.requireFinalization()
 }
@@ -192,7 +202,7 @@ func TestAgentAddressesLoad(t *testing.T) {
 }
 
 func TestRecordedRunGivesTheSameMeasurements(t *testing.T) {
-	for _, release := range []feature.Version{feature.Version1, feature.Version4} {
+	for _, release := range []feature.Version{feature.Version1, feature.Version4, feature.Version5} {
 		t.Run(fmt.Sprint("release-", release), func(t *testing.T) { checkRecordedRun(t, release) })
 	}
 }

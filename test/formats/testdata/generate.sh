@@ -2,7 +2,8 @@
 # Records the stored formats of a release: generate.sh BIN_DIRECTORY OUTPUT_DIRECTORY
 #
 # cluster.tar.gz is a `fathom dev up` directory whose processes were killed, so that the logs must be replayed. Its
-# keys belong to no real cluster. Each file in expected/ is a command line, followed by that command's output.
+# keys belong to no real cluster. Build the programs with -buildvcs=false, so that they name no release.
+# Each file in expected/ is a command line, followed by that command's output.
 set -euo pipefail
 PATH=$(realpath "$1"):$PATH
 output_directory=$(realpath "$2")
@@ -10,7 +11,7 @@ work_directory=$(mktemp -d)
 cd "$work_directory"
 trap 'fathom dev down --dir cluster >/dev/null; rm -rf "$work_directory"' EXIT
 export FATHOM_CONFIG=cluster/client.yaml
-fathom dev up --dir cluster --controllers 3 --frontends 1 --gateways 1 --hosts 4 --detach
+fathom dev up --dir cluster --controllers 3 --frontends 1 --gateways 3 --hosts 4 --detach
 
 # These writes include every kind whose validation or default a later release changed. Refused ones are logged too.
 while read -r arguments; do
@@ -48,8 +49,30 @@ host cordon host-4
 host enroll fenced --underlay-address 127.0.0.2:6081 --credentials cluster/fenced
 host fence fenced
 key rotate
+address-pool create default --prefix 203.0.113.0/24 --between-tenants
+address-pool create ipv6 --prefix 2001:db8::/56
+tenant create services --subnet 10.0.0.0/24,fd00::/64
+public-address create web-ip -t services --pool default
+public-address create web-prefix -t services --pool ipv6
+public-address create egress-ip -t services --pool default
+public-address create front-ip -t services --pool default
+public-address create released -t services --pool default
+public-address delete released -t services
+public-address create web-ip -t services --pool default
+nat create egress -t services --public-address egress-ip --block-size 512
+port create web -t services --host host-1 --tag web --public-address web-ip,web-prefix
+port create worker -t services --host host-2 --tag web --nat egress
+port update worker -t services --new-name renamed --draining
+load-balancer create internal -t services --address 10.0.0.100 --protocol tcp --ports 80 --backend-tag web --health-check tcp:80
+load-balancer create all-ports -t services --public-address front-ip --backend-tag web
+rule create https -t services --direction ingress --action allow --protocol tcp --ports 443 --remote-prefix external
 port create last -t acme --host host-2 --wait
 WRITES
+
+# During the delay, the controllers release the deleted address and react to the silent gateway.
+fathom dev kill --dir cluster gateway-3
+sleep 10
+fathom server list
 
 mkdir -p "$output_directory/expected"
 while read -r arguments; do
@@ -65,10 +88,15 @@ audit list -t acme
 host list
 token list
 key status
+address-pool list
+public-address list -t services
+nat list -t services
+load-balancer list -t services
 READS
 fathom tenant export acme >cluster/acme.yaml
+fathom tenant export services >cluster/services.yaml
 fathom cluster backup cluster/backup
-fathom dev kill --dir cluster controller-{1,2,3} frontend-1 gateway-1 simhost-1
+fathom dev kill --dir cluster controller-{1,2,3} frontend-1 gateway-{1,2} simhost-1
 tar --owner=0 --group=0 --numeric-owner --exclude=logs -czf "$output_directory/cluster.tar.gz" -C cluster .
 
 cat >workload.yaml <<'WORKLOAD'
