@@ -69,10 +69,7 @@ rule create https -t services --direction ingress --action allow --protocol tcp 
 port create last -t acme --host host-2 --wait
 WRITES
 
-# During the delay, the controllers release the deleted address and react to the silent gateway.
-fathom dev kill --dir cluster gateway-3
-sleep 10
-fathom server list
+sleep 10 # The controllers release the deleted address in the background.
 
 mkdir -p "$output_directory/expected"
 while read -r arguments; do
@@ -95,6 +92,10 @@ load-balancer list -t services
 READS
 fathom tenant export acme >cluster/acme.yaml
 fathom tenant export services >cluster/services.yaml
+# The server list records what the release does about a silent gateway.
+fathom dev kill --dir cluster gateway-3
+sleep 10
+fathom server list
 fathom cluster backup cluster/backup
 fathom dev kill --dir cluster controller-{1,2,3} frontend-1 gateway-{1,2} simhost-1
 tar --owner=0 --group=0 --numeric-owner --exclude=logs -czf "$output_directory/cluster.tar.gz" -C cluster .
