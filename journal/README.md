@@ -350,6 +350,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Packets are lost when a move reaches its new host late](bugs/packets/late-move-loses-held-packets.md)
 - [A former host restored closed TCP connections](bugs/packets/move-back-restores-closed-connections.md)
 - [`mtu_too_small` stayed for ten minutes after the repair](bugs/packets/mtu-fault-stays-after-repair.md)
+- [An ICMP error from the outside ended an internal connection](bugs/packets/outside-error-quotes-internal-flow.md)
 - [Hosts sent packets to a gateway that had drained](bugs/packets/packets-lost-to-a-drained-gateway.md)
 - [A resumed gateway delivered packets that were 20 s old](bugs/packets/paused-gateway-delivers-old-packets.md)
 - [Receive offload put a port's packets into another port's queue](bugs/packets/receive-offload-mixes-ports.md)

@@ -110,7 +110,8 @@ func (f *Forwarder) identifyTenants(now time.Time, datagrams []packet.Datagram) 
 	f.runPacketLoop(&index, func() {
 		for ; index < len(datagrams); index++ {
 			datagram := &datagrams[index]
-			if current.info.Parse(datagram.Data[geneve.HeaderLength:]) != nil {
+			// An error that does not quote its own destination could name a connection within the tenant, once that is translated.
+			if payload := datagram.Data[geneve.HeaderLength:]; current.info.Parse(payload) != nil || current.info.HasInvalidQuote(payload) {
 				f.drops.add(0, packet.DropMalformed)
 				continue
 			}

@@ -22,6 +22,9 @@ const (
 )
 
 const (
+	icmpSourceQuench            = 4
+	icmpRedirect                = 5
+	icmpv6Redirect              = 137
 	icmpCodeFragmentationNeeded = 4
 	// Largest ICMP error packets: RFC 1812 section 4.3.2.3 and RFC 4443 section 2.4.
 	maxIPv4ErrorLength = 576
@@ -51,6 +54,19 @@ func (info *Info) IsICMPError() bool {
 		info.hasICMPType(ICMPUnreachable, ICMPv6PacketTooBig) ||
 		info.hasICMPType(ICMPTimeExceeded, ICMPv6TimeExceeded) ||
 		info.hasICMPType(ICMPParameterProblem, ICMPv6ParameterProblem)
+}
+
+// HasInvalidQuote reports whether the packet in data is an ICMP message that its receiver applies to the connection that it
+// quotes, although ParseQuote does not accept it. A receiver does that for every ICMPv6 error type (RFC 4443, section 2.4).
+func (info *Info) HasInvalidQuote(data []byte) bool {
+	if !info.IsICMP() || !info.HasTransportHeader() {
+		return false
+	}
+	isQuoting := info.IsICMPError() || selectByFamily(info.Source,
+		info.ICMPType == icmpSourceQuench || info.ICMPType == icmpRedirect,
+		info.ICMPType < ICMPv6EchoRequest || info.ICMPType == icmpv6Redirect)
+	var quoted Info
+	return isQuoting && !info.ParseQuote(data, &quoted)
 }
 
 func (info *Info) hasICMPType(ipv4Type, ipv6Type uint8) bool {
