@@ -69,6 +69,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Raft's batches are repeated as datagrams](decisions/lossy-controllers.md)
 - [Connections whose entries are lost](decisions/lost-connection-entries.md)
 - [The gateway pool is soft state](decisions/membership.md)
+- [No gateway is suspended](decisions/no-gateway-suspension.md)
 - [The offload policy](decisions/offload-policy.md)
 - [Writing only at feature version 4 or later](decisions/oldest-supported-feature-version.md)
 - [The second packet format](decisions/packet-format-2.md)
@@ -516,4 +517,5 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [`port move --wait` ignored the old host](bugs/waits/port-move-wait-ignores-old-host.md)
 - [A snapshot forgot which addresses a host had released](bugs/waits/snapshot-forgets-address-releases.md)
 - [A gateway with a stalled feed blocked every wait](bugs/waits/stalled-gateway-blocks-waits.md)
+- [Suspensions stopped forwarding beside healthy gateways](bugs/waits/suspension-stops-forwarding.md)
 - [A wait confirmed a version of a tenant that a restore had discarded](bugs/waits/wait-in-force-for-discarded-tenant.md)

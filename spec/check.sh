@@ -230,14 +230,6 @@ if [[ ${1:-} == --full ]]; then
   check_model safe MAX_MOVES=0 SAME_HOST MAX_DROPS=1 REMOVAL
 fi
 
-model=suspension.pml
-check_model safe
-check_model reachable WITNESS_STALLED_GATEWAY
-for mutation in SKIP_FOR_ANY_HOST SKIP_WHILE_RETURNING ACKNOWLEDGE_BEFORE_SAVE SUSPENDED_GATEWAY_ANSWERS IGNORE_SAVED_SUSPENSION \
-  PEER_START_OUTLASTS_SUSPENSION READ_BEFORE_RETURN LIST_BEFORE_COMMIT; do
-  check_model violation "MUTATION_$mutation"
-done
-
 wait
 passed_count=$(find . -name '*.passed' | wc -l)
 echo "$passed_count of $search_count searches had the expected result"

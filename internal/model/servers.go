@@ -59,12 +59,12 @@ func (l *ServerList) GetResetIndex(name string) uint64 {
 	return max(l.GetProcessIndex(), l.Find(RoleFrontend, name).GetResetIndex())
 }
 
-// IsSuspended reports whether hosts must omit the gateway with name from their pools.
+// IsSuspended reports whether hosts must omit the gateway with name from their pools, because a wait of release 5 may have skipped it.
 func (l *ServerList) IsSuspended(name string) bool {
 	return l.Find(RoleGateway, name).GetSuspension() != nil
 }
 
-// IsSkipped reports whether server is a suspended gateway that has not begun to return.
+// IsSkipped reports whether server is a suspended gateway that has not begun to return. Only waits of release 5 skip it.
 func IsSkipped(server *statev1.ListedServer) bool {
 	return server.Suspension != nil && server.Suspension.ReturnIndex == 0
 }

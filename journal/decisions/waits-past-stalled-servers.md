@@ -64,6 +64,8 @@ per rule, in which a stall leaves the frontend unskippable. A frontend that has 
 
 ## Gateways: no rule can skip one
 
+Suspension was [deleted later](no-gateway-suspension.md). Its code and model are at commit 03af52c4.
+
 Let gateway G and the hosts of a flow be silent. The controller cannot tell a pause from a partition in which they forward together, which [autonomy](../../docs/guarantees.md) requires without a time limit and with one gateway.
 So a wait must hear from G or from one of the hosts. But the hosts' answer need not be about the version, and can be given once per stall: they acknowledge a pool without G.
 

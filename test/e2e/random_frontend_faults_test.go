@@ -27,7 +27,7 @@ func TestRandomFrontendFaults(t *testing.T) {
 	for name, scenario := range map[string]faultScenario{
 		"stalls":            {drawFault: (*randomOperations).drawStall, keepsHostsTracked: true},
 		"gateway stalls":    {drawFault: (*randomOperations).drawGatewayStall, keepsHostsTracked: true},
-		"suspensions":       {drawFault: (*randomOperations).drawSuspension, usesGateways: true},
+		"stale gateway":     {drawFault: (*randomOperations).drawStaleGateway, usesGateways: true},
 		"restarts":          {drawFault: (*randomOperations).drawRestart},
 		"starts from peers": {drawFault: (*randomOperations).drawStartFromPeer},
 		"panics":            {drawFault: (*randomOperations).drawPanic},
@@ -41,7 +41,7 @@ type faultScenario struct {
 	drawFault func(*randomOperations)
 	// keepsHostsTracked is true if the faults make no baseline, so that waits must succeed after them without the dead hosts.
 	keepsHostsTracked bool
-	// usesGateways keeps the flows on the gateways, and no host dead, because that would acknowledge no suspension.
+	// usesGateways keeps the flows on the gateways, and no host dead, because that would block every wait while a gateway is stale.
 	usesGateways bool
 }
 
@@ -137,8 +137,8 @@ func (o *randomOperations) drawGatewayStall() {
 	}
 }
 
-// drawSuspension keeps gateway-1 stale for long periods, in which hosts lose their sessions and their other gateways.
-func (o *randomOperations) drawSuspension() {
+// drawStaleGateway keeps gateway-1 stale for long periods, in which hosts lose their sessions and their other gateways.
+func (o *randomOperations) drawStaleGateway() {
 	const staleName, key = "gateway-1", "feed of gateway-1"
 	name := o.ListNames(inventory.Gateway)[1+o.random.IntN(2)]
 	_, isStale := o.faults[key]

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/network/geneve"
-	"fathom.example/fathom/test/knownissues"
 )
 
 func TestCutDirectPathFallsBackSoonWhileAGatewayCannotReachOneOfItsHosts(t *testing.T) {
@@ -39,14 +38,4 @@ func TestCutDirectPathFallsBackSoonWhileBothActiveGatewaysNeedADetour(t *testing
 			require.Less(t, u.measureOutage(1), time.Second, "host %v, round %d", host, round)
 		}
 	}
-}
-
-// Data packets would take a detour through a suspended gateway, which is in no host's pool.
-func TestKnownIssueCutDirectPathStaysWhileOnlyASuspendedGatewayReachesThePeer(t *testing.T) {
-	u := newOffloadedUnderlay(t)
-	u.isLost = func(datagram transit) bool {
-		return datagram.isDirect() || datagram.header.Control == geneve.ControlRelay && datagram.destination == serverHostAddress
-	}
-	outage := u.measureOutage(1)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Less(t, outage, time.Second) })
 }

@@ -1,10 +1,10 @@
 package catalog
 
-// A suspension is a removal that makes no baseline. Hosts omit the gateway from their pools, and a wait does without it for
-// each host that has acknowledged that. The other hosts stay tracked, because the gateway stays listed and reports.
+// Only controllers of release 5 propose a suspension, but every replica must apply it alike, and stored logs have them. It is a
+// removal that makes no baseline: hosts omit the gateway from their pools, and a wait of that release may skip it.
 //
-// It returns in two entries. Waits need it from the first, and hosts use it from the second. A linearizable read in between
-// brings it up to every version for which it was skipped. spec/suspension.pml models this.
+// The gateway returns in two entries. Waits need it from the first, and hosts use it from the second. A linearizable read in
+// between brings it up to every version for which it was skipped.
 
 import (
 	"slices"

@@ -12,10 +12,6 @@ type Query struct {
 	// List is an active list that was read linearizably after Version was committed, or a later one.
 	List    *model.ServerList
 	Version *queryv1.AwaitedVersion
-	// UnconfirmedFrontends have not confirmed the latest suspensions of List.
-	UnconfirmedFrontends []string
-	// SkipsGateways is true unless the suspended gateways have Version. A host that may still use one then counts as untracked.
-	SkipsGateways bool
 	// History has the tenant's latest port changes up to Version. It should start at the result of CheckFrontends.
 	History model.PortHistory
 	// If IsSelective is true, the result has only those untracked hosts that are in HostIDs.
@@ -107,12 +103,10 @@ func (t *Table) Evaluate(query Query) (result *Result, published <-chan struct{}
 	if pendingName != "" {
 		return nil, t.getSignal(pendingName).Next()
 	}
-	if untracked := t.getUntrackedHosts(query.SkipsGateways); query.IsSelective {
-		result.UntrackedHostIDs = slices.DeleteFunc(slices.Clone(query.HostIDs), func(hostID uint64) bool {
-			return len(t.sessions[hostID]) > 0 && untracked.Find(hostID) == nil
-		})
+	if query.IsSelective {
+		result.UntrackedHostIDs = slices.DeleteFunc(slices.Clone(query.HostIDs), t.isTracked)
 	} else {
-		for hostID := range untracked.All() {
+		for hostID := range t.untracked.All() {
 			result.UntrackedHostIDs = append(result.UntrackedHostIDs, hostID)
 		}
 	}

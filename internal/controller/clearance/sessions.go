@@ -60,7 +60,7 @@ func (s *session) isEvictable() bool {
 // hold the rules of each.
 func (t *Table) indexHost(hostID uint64) {
 	sessions := t.sessions[hostID]
-	var hasBaseline, hasSuspension, hasLostRules bool
+	var hasBaseline, hasLostRules bool
 	var rules []*queryv1.ListedRule
 	for index := range sessions {
 		current := &sessions[index]
@@ -75,11 +75,9 @@ func (t *Table) indexHost(hostID uint64) {
 			t.supersededHostIDs[hostID] = true
 		}
 		hasBaseline = hasBaseline || isFollowed
-		hasSuspension = hasSuspension || isFollowed && current.synchronizedIndex >= t.list.SuspensionIndex
 		setMember(&current.frontend.followedHostIDs, hostID, isFollowed)
 	}
 	setMember(&t.untracked, hostID, !hasBaseline || hasLostRules)
-	setMember(&t.stalePools, hostID, !hasSuspension || hasLostRules)
 	t.rules.setRules(hostID, rules)
 }
 

@@ -25,9 +25,7 @@ func (t *Table) isRepresented(source *frontend, query Query) bool {
 	}
 	isMissing := func(name string) bool {
 		registrar := t.frontends[name]
-		// The successor of a registrar that has not saved a suspension may have started from that gateway, unnoticed.
-		return slices.Contains(query.UnconfirmedFrontends, name) || registrar == nil ||
-			registrar.latest.ProcessId != list.Find(model.RoleFrontend, name).GetProcessId() ||
+		return registrar == nil || registrar.latest.ProcessId != list.Find(model.RoleFrontend, name).GetProcessId() ||
 			!registrar.latest.HasReached(version) || slices.ContainsFunc(registrar.latest.Registrations, isLater)
 	}
 	return hasList && len(latest.Registrars) > 0 && !slices.ContainsFunc(latest.Registrars, isMissing)

@@ -74,30 +74,6 @@ func TestFrontendIsSkippedOnlyWhileBothRegistrarsRepresentIt(t *testing.T) {
 	}
 }
 
-func TestRegistrarMustConfirmASuspensionButASkippedFrontendNeedNot(t *testing.T) {
-	table := newStalledTable()
-	const index = testBaseline + 1
-	table.changeList(&statev1.ServerListChange{Index: index, Baseline: testBaseline, SuspensionIndex: index, ProcessIndex: testBaseline})
-	query := Query{List: table.list, Version: testAwaited, UnconfirmedFrontends: []string{formatFrontendName(0)}}
-	require.NotNil(t, table.evaluateQuery(query))
-	query.UnconfirmedFrontends = []string{formatFrontendName(1)}
-	require.Nil(t, table.evaluateQuery(query))
-}
-
-func TestHostThatLacksASuspensionCountsOnlyWhileTheGatewayIsSkipped(t *testing.T) {
-	table := newTestTable(1)
-	const index = testBaseline + 1
-	current := newOpenRecord(2, 1)
-	current.SynchronizedIndex = index
-	table.publishSessions(0, newOpenRecord(1, 1), current)
-	table.changeList(&statev1.ServerListChange{Index: index, Baseline: testBaseline, SuspensionIndex: index})
-	require.Empty(t, table.evaluate().UntrackedHostIDs)
-	for _, isSelective := range []bool{false, true} {
-		query := Query{List: table.list, Version: testAwaited, SkipsGateways: true, IsSelective: isSelective, HostIDs: []uint64{1, 2}}
-		require.Equal(t, []uint64{1}, table.evaluateQuery(query).UntrackedHostIDs)
-	}
-}
-
 func TestPublicationOfARegistrarWakesTheWait(t *testing.T) {
 	table := newStalledTable()
 	table.publish(2, func(clearance *queryv1.Clearance) { clearance.Indexes[1] = stalledIndex })

@@ -51,9 +51,7 @@ type Table struct {
 
 	sessions  map[uint64][]session
 	untracked densemap.Map[uint64, struct{}]
-	// stalePools also has the tracked hosts that may still use a suspended gateway.
-	stalePools densemap.Map[uint64, struct{}]
-	rules      ruleIndex
+	rules     ruleIndex
 	// supersededHostIDs has the hosts with a session that its frontend may evict.
 	supersededHostIDs map[uint64]bool
 }
@@ -130,8 +128,8 @@ func (t *Table) removeSessions(source *frontend) []uint64 {
 	})
 }
 
-// SetServerList makes the index describe list of epoch, unless it describes a later one. A new baseline or
-// suspension takes a pass over all hosts.
+// SetServerList makes the index describe list of epoch, unless it describes a later one. A new baseline takes a pass
+// over all hosts.
 func (t *Table) SetServerList(epoch uint64, list *model.ServerList) {
 	t.passMutex.Lock()
 	defer t.passMutex.Unlock()
@@ -140,7 +138,7 @@ func (t *Table) SetServerList(epoch uint64, list *model.ServerList) {
 	if list == t.list || epoch < t.epoch || epoch == t.epoch && list.Index < t.list.Index {
 		return
 	}
-	needsPass := epoch != t.epoch || list.Baseline != t.list.Baseline || list.SuspensionIndex != t.list.SuspensionIndex
+	needsPass := epoch != t.epoch || list.Baseline != t.list.Baseline
 	t.list, t.epoch = list, epoch
 	for name, source := range t.frontends {
 		isCounted := t.isListed(name, source.latest.ProcessId)
@@ -200,24 +198,15 @@ func (t *Table) RemoveHosts(isDeleted func(hostID uint64) bool) {
 		delete(t.sessions, hostID)
 		delete(t.supersededHostIDs, hostID)
 		t.untracked.Delete(hostID)
-		t.stalePools.Delete(hostID)
 		t.rules.setRules(hostID, nil)
 	}
 }
 
 // CountUntrackedHosts returns the number of enrolled hosts whose own report each wait for their tenants needs.
-// skipsGateways is that of Query.
-func (t *Table) CountUntrackedHosts(skipsGateways bool) int {
+func (t *Table) CountUntrackedHosts() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.getUntrackedHosts(skipsGateways).Len()
-}
-
-func (t *Table) getUntrackedHosts(skipsGateways bool) *densemap.Map[uint64, struct{}] {
-	if skipsGateways {
-		return &t.stalePools
-	}
-	return &t.untracked
+	return t.untracked.Len()
 }
 
 // CountTrackedHosts returns the number of the other hosts.

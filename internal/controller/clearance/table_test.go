@@ -169,7 +169,7 @@ func TestHostIsTrackedOnlyByASessionAtTheBaseline(t *testing.T) {
 	table.changeList(&statev1.ServerListChange{Index: testBaseline + 1, Baseline: testBaseline + 1})
 	require.Equal(t, []uint64{1, 2}, listUntracked())
 	table.RemoveHosts(func(hostID uint64) bool { return hostID == 1 })
-	require.Equal(t, 1, table.CountUntrackedHosts(false))
+	require.Equal(t, 1, table.CountUntrackedHosts())
 }
 
 func TestSessionsOfARemovedFrontendDoNotCount(t *testing.T) {

@@ -20,7 +20,7 @@ func (s *Service) describeServerList(addProblem func(string, ...any)) (described
 		switch {
 		case list.IsStopped(server):
 			state = "stopped"
-		case server.Suspension != nil:
+		case report.IsRunning && server.Suspension != nil:
 			state = "suspended"
 		case report.IsRunning && link.IsConfirmed(report.Listing, epoch, list, server):
 			state = "confirmed"

@@ -58,7 +58,6 @@ func (k ServerListKeeper) proposeChanges(ctx context.Context) {
 		hub := k.Members.Hub
 		observed := serverObservation{isLeader: k.Shards.Node.ShardStatus(model.SystemShard).IsLeader, reports: hub.ListServerReports()}
 		observed.epoch, observed.list = k.Shards.System.GetServerList()
-		observed.uplinkNames = k.Shards.System.ListUplinkNames()
 		if view := hub.GetServerView(); view != nil && view.Epoch == observed.epoch {
 			observed.confirmedIndex = view.List.Index
 		}
@@ -91,9 +90,6 @@ func (k ServerListKeeper) proposeCommand(ctx context.Context, update *commandv1.
 	for _, server := range update.SilentServers {
 		slog.Warn("removed a silent server from the server list", "role", server.Role, "name", server.Name)
 	}
-	if len(update.SuspendedGateways)+len(update.ReturningGateways) > 0 {
-		slog.Info("the suspended gateways change", "suspended", update.SuspendedGateways, "returning", update.ReturningGateways)
-	}
 }
 
 // serverObservation is what one controller knows about the servers.
@@ -106,8 +102,6 @@ type serverObservation struct {
 	isComplete bool
 	// confirmedIndex is that of the list that every awaited server has confirmed, or 0.
 	confirmedIndex uint64
-	// uplinkNames has the gateways that receive packets from the outside, which follows no suspension.
-	uplinkNames []string
 }
 
 // serverListPlanner decides what a controller proposes.
@@ -119,14 +113,12 @@ type serverListPlanner struct {
 	pendingSince time.Time
 	// heardAt holds, by role and name, when each listed server was last running or first seen in the list.
 	heardAt map[[2]string]time.Time
-	// unhealthyAt holds, by name, when each gateway was last silent or slow during a suspension.
-	unhealthyAt map[string]time.Time
 }
 
 // planCommand returns nil if the controller has nothing to propose now.
 func (p *serverListPlanner) planCommand(now time.Time, observed serverObservation) *commandv1.ServerListCommand {
 	if p.heardAt == nil || p.epoch != observed.epoch {
-		*p = serverListPlanner{epoch: observed.epoch, epochObservedAt: now, heardAt: map[[2]string]time.Time{}, unhealthyAt: map[string]time.Time{}}
+		*p = serverListPlanner{epoch: observed.epoch, epochObservedAt: now, heardAt: map[[2]string]time.Time{}}
 	}
 	command := &commandv1.ServerListCommand{Epoch: observed.epoch, ConfirmedIndex: observed.confirmedIndex}
 	var runningCount int
@@ -149,7 +141,7 @@ func (p *serverListPlanner) planCommand(now time.Time, observed serverObservatio
 	// A controller that hears no server is more likely to be cut off than all of them are to be dead.
 	if silent := p.listSilentServers(now, observed.list); observed.isLeader && runningCount > 0 {
 		command.SilentServers = silent
-		p.planSuspensions(now, observed, command)
+		endSuspensions(observed, command)
 	}
 	command.Activate = observed.isLeader && !observed.list.IsActive() &&
 		(observed.isComplete || now.Sub(p.epochObservedAt) >= maxActivationDelay)

@@ -7,8 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
-	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -23,69 +24,24 @@ func newGatewayFixture(gatewayCount int) *plannerFixture {
 	return f
 }
 
-func (f *plannerFixture) listSkippedGateways() (names []string) {
-	for _, server := range f.list.Servers {
-		if model.IsSkipped(server) {
-			names = append(names, server.Name)
-		}
-	}
-	return names
-}
-
-func TestSuspensionsLeaveHostsEnoughGateways(t *testing.T) {
-	for _, test := range []struct {
-		gatewayCount               int
-		silent, slow               []int
-		uplinkNames, expectedNames []string
-	}{
-		{gatewayCount: 2, silent: []int{0}},
-		{gatewayCount: 3, silent: []int{0}, expectedNames: []string{"0"}},
-		{gatewayCount: 3, silent: []int{0}, uplinkNames: []string{"0"}},
-		{gatewayCount: 3, slow: []int{0}},
-		{gatewayCount: 4, slow: []int{0, 1}, expectedNames: []string{"0"}},
-		{gatewayCount: 8, silent: []int{5, 6}, slow: []int{0, 1}, expectedNames: []string{"0", "5", "6"}},
-		{gatewayCount: 8, silent: []int{4, 5, 6, 7}, slow: []int{0}},
-	} {
-		f := newGatewayFixture(test.gatewayCount)
-		baseline := f.list.Baseline
-		f.uplinkNames = test.uplinkNames
-		for _, index := range test.slow {
-			f.reports[index].IsSlow = true
-		}
-		f.runFor(time.Second)
-		for _, index := range test.silent {
-			f.reports[index].IsRunning = false
-		}
-		f.runFor(time.Minute)
-		require.Equal(t, test.expectedNames, f.listSkippedGateways(), "%+v", test)
-		require.Equal(t, baseline, f.list.Baseline)
-		require.Equal(t, baseline, f.list.GetProcessIndex())
-	}
-}
-
-func TestGatewaysOfAZoneShareOneSuspensionAndReturnAfterARead(t *testing.T) {
+func TestSilentGatewayLeavesTheListUnchanged(t *testing.T) {
 	f := newGatewayFixture(6)
-	entryCount := f.entryCount
-	for index := range 2 {
-		f.reports[index].IsRunning = false
-		f.runFor(suspensionDelay / 4)
-	}
-	require.Empty(t, f.listSkippedGateways())
-	f.runFor(suspensionDelay)
-	f.planner = serverListPlanner{} // Another controller leads.
+	list := f.list
+	f.reports[0].IsRunning = false
 	f.runFor(time.Minute)
-	require.Equal(t, []string{"0", "1"}, f.listSkippedGateways())
-	require.Equal(t, entryCount+1, f.entryCount)
+	require.Same(t, list, f.list)
+}
 
-	f.reports[0].IsRunning = true
-	f.runFor(returnDelay / 2)
-	require.Len(t, f.listSkippedGateways(), 2)
-	f.runFor(returnDelay)
-	require.Equal(t, []string{"1"}, f.listSkippedGateways())
+func TestStoredSuspensionEndsAfterAReadWithoutABaseline(t *testing.T) {
+	f := newGatewayFixture(3)
+	baseline := f.list.Baseline
+	f.list = f.list.Apply(catalog.PlanServerListChange(f.list, f.list.Index+1, &commandv1.ServerListCommand{SuspendedGateways: []string{"0"}}))
+	f.runFor(time.Second)
 	f.reports[0].Listing = &feedv1.Listing{ProcessId: 1, ListIndex: f.list.Index}
 	f.runFor(time.Second)
-	require.True(t, f.list.IsSuspended("0"))
+	require.True(t, f.list.IsSuspended("0"), "before the gateway has read every shard")
 	f.reports[0].Listing.ReadReturnIndex = f.list.Index
 	f.runFor(time.Second)
 	require.False(t, f.list.IsSuspended("0"))
+	require.Equal(t, baseline, f.list.Baseline)
 }

@@ -14,14 +14,14 @@ func (s SystemShard) GetServerList() (epoch uint64, list *model.ServerList) {
 	return epoch, list
 }
 
-// GetWaitedServerList is GetServerList, but returns an inactive list while an uplink is not listed, or is skipped. Such a gateway may still
+// GetWaitedServerList is GetServerList, but returns an inactive list while an uplink is not listed. Such a gateway may still
 // run, and no host's pool keeps it from deciding the packets that come from the outside.
 func (s SystemShard) GetWaitedServerList() (epoch uint64, list *model.ServerList, unlistedUplinks []string) {
 	s.Read(func(state machine.SystemState) {
 		registry := state.Registry.Replica()
 		epoch, list = state.Position.Epoch, registry.Servers()
 		for _, uplink := range external.GetUplinks(registry.GenericTables()).All() {
-			if server := list.Find(model.RoleGateway, uplink.Name); list.IsActive() && (server == nil || model.IsSkipped(server)) {
+			if list.IsActive() && list.Find(model.RoleGateway, uplink.Name) == nil {
 				unlistedUplinks = append(unlistedUplinks, uplink.Name)
 			}
 		}
@@ -30,16 +30,6 @@ func (s SystemShard) GetWaitedServerList() (epoch uint64, list *model.ServerList
 		return epoch, inactiveServerList, unlistedUplinks
 	}
 	return epoch, list, nil
-}
-
-// ListUplinkNames returns the names of the enrolled uplinks.
-func (s SystemShard) ListUplinkNames() (names []string) {
-	s.Read(func(state machine.SystemState) {
-		for _, uplink := range external.GetUplinks(state.Registry.Replica().GenericTables()).All() {
-			names = append(names, uplink.Name)
-		}
-	})
-	return names
 }
 
 var inactiveServerList = &model.ServerList{}

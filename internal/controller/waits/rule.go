@@ -150,10 +150,7 @@ func (v *Waiter) checkRule(
 	if !hub.HasResponsiveMember(auth.RoleGateway) {
 		return false, changed // A version that no gateway enforces would revoke, but permit nothing.
 	}
-	query := clearance.Query{
-		List: view.List, Version: awaited, UnconfirmedFrontends: view.UnconfirmedFrontends,
-		SkipsGateways: !view.CoversSkippedGateways(int(awaited.Shard), awaited.Epoch, awaited.Index),
-	}
+	query := clearance.Query{List: view.List, Version: awaited}
 	start, published := v.claims.Clearances.CheckFrontends(query)
 	if published != nil {
 		return false, published
@@ -214,7 +211,7 @@ func (v *Waiter) checkHosts(wait *versionWait, query clearance.Query) (hasPassed
 // selectEvaluatedHosts makes query look up either the tenant's hosts or the untracked ones, whichever are fewer. It returns
 // at least the tenant's fenced hosts.
 func (v *Waiter) selectEvaluatedHosts(wait *versionWait, query *clearance.Query) (fencedIDs []uint64, isBounded bool) {
-	suspectCount := v.claims.Clearances.CountUntrackedHosts(query.SkipsGateways)
+	suspectCount := v.claims.Clearances.CountUntrackedHosts()
 	v.shards.System.Read(func(state machine.SystemState) { suspectCount += state.Registry.Replica().CountFencedHosts() })
 	if min(wait.portCount, suspectCount) > maxEvaluatedHostCount {
 		return nil, false

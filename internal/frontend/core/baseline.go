@@ -3,7 +3,6 @@ package core
 import (
 	"maps"
 	"slices"
-	"time"
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
@@ -31,7 +30,7 @@ func (s *Session) isTrackedWhileClosed() bool {
 	return s.phase == phaseClosed && s.clearance.synchronizedIndex != 0
 }
 
-// getBaseline returns the index of shard 0 that tracks the session's host, or 0 if it cannot be tracked.
+// getBaseline returns the index of shard 0 that the session's host must acknowledge, or 0 if it cannot be tracked.
 func (t *clearanceTracker) getBaseline(session *Session) uint64 {
 	if session.clearance.agentProcessID == 0 {
 		return 0
@@ -39,17 +38,11 @@ func (t *clearanceTracker) getBaseline(session *Session) uint64 {
 	return t.loop.frontend.state.Registry.Servers().Baseline
 }
 
-// getRequiredIndex returns the index of shard 0 that connected hosts acknowledge together with a pool.
-func (t *clearanceTracker) getRequiredIndex() uint64 {
-	servers := t.loop.frontend.state.Registry.Servers()
-	return max(servers.Baseline, servers.SuspensionIndex)
-}
-
 // needsBaseline reports whether the session's next sequenced update must propose its synchronization.
 func (t *clearanceTracker) needsBaseline(session *Session) bool {
 	state := &session.clearance
 	isProposed := state.isSynchronized || state.baselineSequence != 0
-	return session.phase == phaseActive && (!isProposed || t.getBaseline(session) != 0 && state.proposedIndex < t.getRequiredIndex())
+	return session.phase == phaseActive && (!isProposed || state.proposedIndex < t.getBaseline(session))
 }
 
 // prepareUpdate is called before the marked parts are added to a sequenced update.
@@ -158,10 +151,10 @@ func (t *clearanceTracker) addSkippedChanges(session *Session) {
 	}
 }
 
-// followBaseline has every connected host acknowledge a new baseline or suspension.
+// followBaseline has every connected host acknowledge a new baseline.
 func (t *clearanceTracker) followBaseline() {
 	f := t.loop.frontend
-	baseline := t.getRequiredIndex()
+	baseline := f.state.Registry.Servers().Baseline
 	if t.isRequested && t.requestedBaseline == baseline || baseline != 0 && !f.HasGateways() {
 		return
 	}
@@ -173,20 +166,9 @@ func (t *clearanceTracker) followBaseline() {
 		}
 	}
 	for _, session := range t.loop.sessions.open {
-		switch {
-		case !t.needsBaseline(session) || t.getBaseline(session) == 0:
-		case f.silences.isOutage && session.clearance.proposedIndex >= t.getBaseline(session):
-			session.times.connectionCheckAt = min(session.times.connectionCheckAt, f.now+t.getSuspensionDelay(session))
-		default:
+		if t.needsBaseline(session) && t.getBaseline(session) != 0 {
 			session.times.connectionCheckAt = 0
 			t.loop.scheduler.enqueueMaintenance(session)
 		}
 	}
-}
-
-// getSuspensionDelay spreads the updates for a suspension, and puts them after the moves of an outage. Each suspension costs
-// about as many packets as those moves, and a zone's loss causes several. See journal/decisions/zone-failover.md.
-func (t *clearanceTracker) getSuspensionDelay(session *Session) time.Duration {
-	standbyDelay := t.loop.frontend.standbyDelay
-	return standbyDelay/3 + time.Duration(mixHash(session.hostID, 0)%uint64(standbyDelay/2+1))
 }

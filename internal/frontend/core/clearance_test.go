@@ -1,7 +1,6 @@
 package core
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -259,33 +258,4 @@ func TestPortThatCannotBeEncodedCountsAsChangedOnADeadHost(t *testing.T) {
 	_, err := f.tryWrite(testTenant, parseOperation(`create_subnet: {name: "other", prefix: "10.1.0.0/24"}`))
 	require.NoError(t, err)
 	require.Contains(t, f.listPeers(2), 2)
-}
-
-func TestSuspensionIsAcknowledgedLaterOnlyInAnOutage(t *testing.T) {
-	for _, isOutage := range []bool{false, true} {
-		f := newTrackedFlow(t)
-		members := f.frontend.membership.latest.CloneVT()
-		members.Frontends = newServingMembers("frontend", 6)
-		if isOutage {
-			members.Frontends[1].State, members.Frontends[2].State = feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE, feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE
-		}
-		f.setMembership(members)
-		var others []*statev1.ListingRequest
-		for index, name := range []string{"second", "third"} {
-			address := fmt.Sprintf("192.0.2.%d:6081", 240+index)
-			others = append(others, &statev1.ListingRequest{
-				Server:    &statev1.ListedServer{Role: model.RoleGateway, Name: name, Address: address, ProcessId: 1},
-				ListIndex: f.state.Registry.Servers().Index,
-			})
-		}
-		f.updateServers(&commandv1.ServerListCommand{Requests: others})
-		f.advanceTime(time.Second)
-		f.frontend.standbyDelay = 3 * time.Second
-		f.updateServers(&commandv1.ServerListCommand{SuspendedGateways: []string{"third"}})
-		suspensionIndex := f.state.Registry.Servers().SuspensionIndex
-		require.NotZero(t, suspensionIndex)
-		require.Equal(t, isOutage, f.getRecord(2).SynchronizedIndex < suspensionIndex)
-		f.advanceTime(3 * time.Second)
-		require.GreaterOrEqual(t, f.getRecord(2).SynchronizedIndex, suspensionIndex)
-	}
 }

@@ -27,3 +27,13 @@ func TestConnectedHostsBecomeResolversWhenTheClusterIsFinalized(t *testing.T) {
 	}})
 	require.True(t, f.hosts[0].getLastUpdate().Gateways.GetAnswersNames())
 }
+
+// A wait of release 5 may have skipped such a gateway.
+func TestPoolOmitsAGatewayThatRelease5HasSuspended(t *testing.T) {
+	members := []*feedv1.Member{{Name: "a", State: feedv1.MemberState_MEMBER_STATE_SERVING, Info: &feedv1.MemberInfo{Address: "192.0.2.1:6081"}}}
+	entry := &statev1.ListedServer{Role: model.RoleGateway, Name: "a", Address: "192.0.2.1:6081"}
+	m := membership{servers: &model.ServerList{Baseline: 1, Servers: []*statev1.ListedServer{entry}}}
+	require.Len(t, m.selectPoolMembers(members), 1)
+	entry.Suspension = &statev1.Suspension{ReturnIndex: 2}
+	require.Empty(t, m.selectPoolMembers(members))
+}

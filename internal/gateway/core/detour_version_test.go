@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// A wait can skip a suspended peer, whose earlier version may give the packet to another port.
+// The peer may lag, and its earlier version may give the packet to another port.
 func TestPeerOfADetourDecidesAtNoEarlierVersion(t *testing.T) {
 	const packetCount, interval = 5, time.Millisecond
 	p := newGatewayPool(t)

@@ -214,7 +214,7 @@ var serverMutations = []mutation{
 
 	{"barrier_ends_early", "replication/listing/listing.go", "!m.state.Positions.Covers(positions)", makeFalse, waitPromises},
 	{"start_ignores_saved_activation", "replication/listing/listing.go", "m.getAppliedRemoval().Covers(m.config.Saved)", makeTrue, waitPromises},
-	{"removed_server_rejoins_serving", "replication/listing/listing.go", "m.state.IsUnverified = true\n\t\tm.suspensionCount++", skip, waitPromises},
+	{"removed_server_rejoins_serving", "replication/listing/listing.go", "m.state.IsUnverified = true\n\t\tm.removalCount++", skip, waitPromises},
 	{"removed_peer_answers", "replication/listing/listing.go", "|| !m.IsPermitted():", "|| !MUTATED && !m.IsPermitted():", waitPromises},
 	{"peer_lacks_removal", "replication/listing/listing.go", "!m.getAppliedRemoval().Covers(Removal{request.Epoch, request.RemovalIndex})", makeFalse, waitPromises},
 
@@ -265,18 +265,6 @@ var registrarMutations = []mutation{
 	{"skipped_frontend_answers_barrier", "frontend/core/registrars.go", "r.update(); len(r.names) > 0", "r.update(); !MUTATED && len(r.names) > 0", waitPromises},
 }
 
-// suspensionMutations are caught by TestSuspensionHistories. Each removes one condition under which a wait skips a gateway.
-var suspensionMutations = []mutation{
-	{"suspension_needs_no_host", "controller/clearance/sessions.go", "current.synchronizedIndex >= t.list.SuspensionIndex", makeTrue, waitPromises},
-	{"suspension_keeps_pool", "frontend/core/membership.go", "m.servers.IsSuspended(member.Name)", makeFalse, waitPromises},
-	{"suspension_is_no_removal", "controller/catalog/servers.go", "change.SuspensionIndex, change.RemovalIndex = change.Index, change.Index", "change.SuspensionIndex = change.Index; if !MUTATED { change.RemovalIndex = change.Index }", waitPromises},
-	{"suspension_keeps_stops", "controller/catalog/servers.go", "|| e.hasSuspension", "ORIGINAL && !MUTATED", waitPromises},
-	{"suspension_ends_with_process", "controller/catalog/servers.go", "= 0, listed.GetSuspension()", "ORIGINAL; if MUTATED { server.Suspension = nil }", waitPromises},
-	{"suspension_ends_without_read", "replication/link/server_view.go", "listing.ReadReturnIndex == returnIndex", makeTrue, waitPromises},
-	{"suspended_gateway_answers", "replication/listing/listing.go", "m.findEntry().GetSuspension() != nil", makeFalse, waitPromises},
-	{"suspension_spares_peer_start", "replication/listing/listing.go", "index != 0 && !position", "!MUTATED && ORIGINAL", waitPromises},
-}
-
 // outsideMutations are caught by TestOutsideHistories.
 var nameMutations = []mutation{
 	{"name_query_omits_version", "agent/core/dns.go", "r.getSendVersion(p)", "max(1, " + makeZero + ", p.BoundVersion)", "names"},
@@ -301,7 +289,7 @@ const mutationVariable = "SIMULATION_MUTATION"
 func buildMutantBinary(t *testing.T) string {
 	sources := map[string]string{}
 	for _, current := range slices.Concat(
-		mutations, waitMutations, serverMutations, registrarMutations, suspensionMutations, outsideMutations, churnMutations, nameMutations, balancerMutations,
+		mutations, waitMutations, serverMutations, registrarMutations, outsideMutations, churnMutations, nameMutations, balancerMutations,
 	) {
 		path, err := filepath.Abs(filepath.Join("../..", current.file))
 		require.NoError(t, err)
@@ -342,7 +330,6 @@ func TestRemovedCheckIsCaught(t *testing.T) {
 	runMutants(t, binaryPath, churnMutations, "TestChurnHistories", RunChurn)
 	runMutants(t, binaryPath, serverMutations, "TestServerHistories", RunServers)
 	runMutants(t, binaryPath, registrarMutations, "TestRegistrarHistories", RunRegistrars)
-	runMutants(t, binaryPath, suspensionMutations, "TestSuspensionHistories", RunSuspensions)
 	runMutants(t, binaryPath, outsideMutations, "TestOutsideHistories", RunOutside)
 	runMutants(t, binaryPath, nameMutations, "TestNameHistories", RunNames)
 	runMutants(t, binaryPath, balancerMutations, "TestBalancerHistories", RunBalancers)

@@ -52,7 +52,7 @@ func RunRegistrars(seed uint64, trace io.Writer) (statistics Statistics, violati
 		}
 		set := s.startServerHistory()
 		for start := 600 * time.Millisecond; start+episodeDuration/2 < activeDuration; start += episodeDuration {
-			s.scheduleAt(start, func() { set.startRegistrarEpisode(registrarScripts) })
+			s.scheduleAt(start, set.startRegistrarEpisode)
 		}
 	})
 }
@@ -69,8 +69,8 @@ func (s *simulation) addRegistrars() {
 	}
 }
 
-// startRegistrarEpisode runs one of scripts, whose subject is a frontend with all hosts, and whose peer is one of its registrars.
-func (set *serverSet) startRegistrarEpisode(scripts [][]episodeStep) {
+// startRegistrarEpisode runs one of registrarScripts, whose subject is a frontend with all hosts, and whose peer is one of its registrars.
+func (set *serverSet) startRegistrarEpisode() {
 	frontends := set.all[len(set.gateways):]
 	indexes := set.random.Perm(len(frontends))
 	e := &episode{
@@ -82,7 +82,7 @@ func (set *serverSet) startRegistrarEpisode(scripts [][]episodeStep) {
 		e.peer = frontends[index]
 	}
 	set.allowsRemovals = true
-	e.runScript(slices.Concat([]episodeStep{moveHostsToSubject}, set.drawScript(scripts)))
+	e.runScript(slices.Concat([]episodeStep{moveHostsToSubject}, set.drawScript(registrarScripts)))
 	set.scheduleAt(e.end, func() {
 		for _, server := range frontends {
 			server.frontend.isHiddenFromPeers, server.frontend.withholdsClearances = false, false
@@ -201,4 +201,13 @@ func growSubnet(e *episode) {
 	grown := netip.PrefixFrom(subnets[0].Addr(), subnets[0].Bits()-versions[len(versions)-1].subnetGrowthBits-1)
 	update := &fathomv1.UpdateSubnet{Name: "subnet-1", Prefix: grown.String()}
 	e.controller.write(tenantNames[0], &fathomv1.Operation{Kind: &fathomv1.Operation_UpdateSubnet{UpdateSubnet: update}})
+}
+
+// joinSteps returns a step that runs steps at one time.
+func joinSteps(steps ...episodeStep) episodeStep {
+	return func(e *episode) {
+		for _, step := range steps {
+			step(e)
+		}
+	}
 }

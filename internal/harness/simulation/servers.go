@@ -107,25 +107,16 @@ func (set *serverSet) findServer(entry *statev1.ListedServer) *listedServer {
 	return set.all[slices.IndexFunc(set.all, func(server *listedServer) bool { return server.name == entry.Name })]
 }
 
-func (set *serverSet) checkConfirmations(list *model.ServerList) (confirmation replicationlink.Confirmation, isUsable bool) {
+func (set *serverSet) checkConfirmations(list *model.ServerList) bool {
 	return replicationlink.CheckConfirmations(0, list, func(entry *statev1.ListedServer) *feedv1.Listing { return set.findServer(entry).reported })
 }
 
 // checkServers is link.ServerView.
-func (set *serverSet) checkServers(query *clearance.Query) bool {
-	confirmation, isUsable := set.checkConfirmations(query.List)
-	query.UnconfirmedFrontends, query.SkipsGateways = confirmation.UnconfirmedFrontends, confirmation.HasUnconfirmedGateway
-	for _, entry := range query.List.Servers {
-		switch indexes := set.findServer(entry).reportedPositions.Indexes; {
-		case entry.Role != model.RoleGateway || !replicationlink.IsAwaited(query.List, entry):
-		case len(indexes) > 0 && indexes[query.Version.Shard] >= query.Version.Index:
-		case model.IsSkipped(entry):
-			query.SkipsGateways = true
-		default:
-			return false
-		}
-	}
-	return isUsable
+func (set *serverSet) checkServers(query clearance.Query) bool {
+	return set.checkConfirmations(query.List) && !slices.ContainsFunc(query.List.Servers, func(entry *statev1.ListedServer) bool {
+		return entry.Role == model.RoleGateway && replicationlink.IsAwaited(query.List, entry) &&
+			set.findServer(entry).reportedPositions.Indexes[query.Version.Shard] < query.Version.Index
+	})
 }
 
 func (l *listedServer) startMember() {
@@ -199,13 +190,8 @@ func (l *listedServer) sendReport() {
 			set.delayedRequests = append(set.delayedRequests, request)
 			l.scheduleAt(max(l.now+l.drawDuration(l.maxFeedDelay), set.requestsHeldUntil), func() { set.applyRequest(request) })
 		}
-		list := set.getList()
-		if _, isUsable := set.checkConfirmations(list); isUsable && list.UnconfirmedIndex != 0 {
+		if list := set.getList(); list.UnconfirmedIndex != 0 && set.checkConfirmations(list) {
 			set.updateList(&commandv1.ServerListCommand{ConfirmedIndex: list.Index})
-		}
-		if entry := list.Find(l.role, l.name); entry != nil && replicationlink.HasReturned(reported, 0, list, entry) {
-			set.statistics["returned_gateways"]++
-			set.updateList(&commandv1.ServerListCommand{ReturnedGateways: []*statev1.ListedServer{entry}})
 		}
 	})
 }
@@ -269,7 +255,7 @@ func (l *listedServer) completeBarrier(barrier listing.Barrier, positions model.
 // verifyVersions requires that a gateway which hosts may be given decides at no version before one that is in force. The
 // oracle finds the same in packets, but only if a host lacks the version too.
 func (l *listedServer) verifyVersions() {
-	if l.frontend != nil || l.state.IsUnverified || l.servers.getList().Find(l.role, l.name) == nil || l.servers.getList().IsSuspended(l.name) {
+	if l.frontend != nil || l.state.IsUnverified || l.servers.getList().Find(l.role, l.name) == nil {
 		return
 	}
 	for _, name := range tenantNames {

@@ -42,8 +42,6 @@ func TestServerHistories(t *testing.T) { runSeeds(t, RunServers) }
 
 func TestRegistrarHistories(t *testing.T) { runSeeds(t, RunRegistrars) }
 
-func TestSuspensionHistories(t *testing.T) { runSeeds(t, RunSuspensions) }
-
 func TestOutsideHistories(t *testing.T) { runSeeds(t, RunOutside) }
 
 func runSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Statistics, error)) {

@@ -78,7 +78,7 @@ func (w *waitHistory) updateServers(command *commandv1.ServerListCommand) {
 	}
 }
 
-func (w *waitHistory) checkGateways(query *clearance.Query) bool {
+func (w *waitHistory) checkGateways(query clearance.Query) bool {
 	version := query.Version
 	return !slices.ContainsFunc(w.gateways, func(g *gateway) bool { return g.state.Positions.Indexes[version.Shard] < version.Index })
 }

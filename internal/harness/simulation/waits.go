@@ -22,9 +22,9 @@ type waiter struct {
 	table *clearance.Table
 	links []*clearanceLink
 	// getProcessID returns the process ID of a running frontend. checkServers reports whether the gateways have published
-	// the version, and the servers have confirmed the list. It adds to query what they lack nevertheless.
+	// the version, and the servers have confirmed the list.
 	getProcessID func(*frontend) uint64
-	checkServers func(query *clearance.Query) bool
+	checkServers func(query clearance.Query) bool
 	// usesReports lets a host pass by its report, as by a claim. Without, only the rule decides.
 	usesReports bool
 	// evictsSessions is false if no frontend learns which sessions are superseded, so that those stay tracked.
@@ -44,7 +44,7 @@ type clearanceLink struct {
 }
 
 // startWaiter must follow the enrollment of the hosts.
-func (s *simulation) startWaiter(getProcessID func(*frontend) uint64, checkServers func(*clearance.Query) bool) {
+func (s *simulation) startWaiter(getProcessID func(*frontend) uint64, checkServers func(clearance.Query) bool) {
 	w := &waiter{
 		simulation: s, table: clearance.NewTable(), getProcessID: getProcessID, checkServers: checkServers,
 		usesReports: s.drawChance(0.5), evictsSessions: s.drawChance(0.5), versionsInForce: map[uint64][]reportedVersion{},
@@ -150,7 +150,7 @@ func (w *waiter) evaluateWait(list *model.ServerList, tenantID, version uint64) 
 		TenantId: tenantID, Version: version, Shard: uint32(model.ShardOfID(tenantID)), Index: w.oracle.tenants[tenantID][version].logIndex,
 	}
 	query := clearance.Query{List: list, Version: awaited, IsSelective: version%2 == 0}
-	if !w.checkServers(&query) {
+	if !w.checkServers(query) {
 		return false
 	}
 	start, published := w.table.CheckFrontends(query)
@@ -170,9 +170,6 @@ func (w *waiter) evaluateWait(list *model.ServerList, tenantID, version uint64) 
 	if result == nil || slices.ContainsFunc(slices.Concat(result.UntrackedHostIDs, result.UnobservedHostIDs), isPending) ||
 		len(result.ListBlockingPairs(hasReported)) > 0 {
 		return false
-	}
-	if query.SkipsGateways {
-		w.statistics["waits_without_gateway"]++
 	}
 	if start.Index < awaited.Index {
 		w.statistics["waits_without_frontend"]++

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
@@ -14,66 +15,26 @@ type ServerView struct {
 	List *model.ServerList
 	// Epoch is that of List.
 	Epoch uint64
-	Confirmation
-	// gateways holds the awaited gateways that no wait skips, and skippedGateways the other awaited ones if all of those have
-	// confirmed List.
-	gateways, skippedGateways gatewayGroup
+	// gateways holds the awaited gateways, all of which have acknowledged gatewayMinimum.
+	gateways       []*memberRecord
+	gatewayMinimum model.Positions
 }
 
-// gatewayGroup holds what all of records have acknowledged.
-type gatewayGroup struct {
-	records []*memberRecord
-	minimum model.Positions
-}
-
-func (g *gatewayGroup) hasReached(shard int, epoch, index uint64) bool {
-	return len(g.records) == 0 || hasReached(g.minimum, shard, epoch, index)
-}
-
-// advance reports whether the minimum has risen.
-func (g *gatewayGroup) advance() bool {
-	minimum := computeMinAcknowledged(g.records)
-	if g.minimum.Covers(minimum) {
-		return false
-	}
-	g.minimum = minimum
-	return true
-}
-
-// CoversGateways reports whether no listed gateway, except for the suspended ones, will decide a packet before index of shard again.
+// CoversGateways reports whether no listed gateway will decide a packet before index of shard again.
 func (v *ServerView) CoversGateways(shard int, epoch, index uint64) bool {
-	return epoch == v.Epoch && v.gateways.hasReached(shard, epoch, index)
-}
-
-// CoversSkippedGateways is CoversGateways for the suspended ones.
-func (v *ServerView) CoversSkippedGateways(shard int, epoch, index uint64) bool {
-	return !v.HasUnconfirmedGateway && v.skippedGateways.hasReached(shard, epoch, index)
-}
-
-// Confirmation names the servers that have not confirmed a list, although waits can use it.
-type Confirmation struct {
-	// UnconfirmedFrontends have confirmed all but resets and suspensions, which a zone's frontends miss together with its gateways.
-	UnconfirmedFrontends []string
-	// HasUnconfirmedGateway is true if a gateway for which model.IsSkipped is true has not confirmed the list.
-	HasUnconfirmedGateway bool
+	return epoch == v.Epoch && (len(v.gateways) == 0 || hasReached(v.gatewayMinimum, shard, epoch, index))
 }
 
 // CheckConfirmations reports whether waits can use list of epoch. getListing returns nil if a server has reported none.
-func CheckConfirmations(
-	epoch uint64, list *model.ServerList, getListing func(*statev1.ListedServer) *feedv1.Listing,
-) (confirmation Confirmation, isUsable bool) {
-	for _, server := range list.Servers {
-		switch listing := getListing(server); {
-		case !IsAwaited(list, server) || IsConfirmed(listing, epoch, list, server):
-		case model.IsSkipped(server):
-			confirmation.HasUnconfirmedGateway = true
-		case server.Role == model.RoleFrontend && hasConfirmedIndex(listing, epoch, list.GetProcessIndex(), server):
-			confirmation.UnconfirmedFrontends = append(confirmation.UnconfirmedFrontends, server.Name)
-		default:
-			return Confirmation{}, false
+// A frontend need not confirm the resets of others, so that a wait can still skip a stalled one.
+func CheckConfirmations(epoch uint64, list *model.ServerList, getListing func(*statev1.ListedServer) *feedv1.Listing) bool {
+	return !slices.ContainsFunc(list.Servers, func(server *statev1.ListedServer) bool {
+		requiredIndex := list.Index
+		if server.Role == model.RoleFrontend {
+			requiredIndex = list.GetProcessIndex()
 		}
-	}
-	return confirmation, true
+		return IsAwaited(list, server) && !hasConfirmedIndex(getListing(server), epoch, requiredIndex, server)
+	})
 }
 
 // GetServerView returns nil unless the list is active and CheckConfirmations accepts it.
@@ -123,8 +84,6 @@ type ServerReport struct {
 	Listing *feedv1.Listing
 	// IsRunning is set if the server was heard on an open link within maxRunningSilence.
 	IsRunning bool
-	// IsSlow is set for a gateway that hosts avoid because it keeps stalling.
-	IsSlow bool
 	// RequiredResetIndex is that of feedv1.MemberInfo.
 	RequiredResetIndex uint64
 }
@@ -136,7 +95,7 @@ func (h *Hub) ListServerReports() (reports []ServerReport) {
 	for identity, record := range h.members {
 		reports = append(reports, ServerReport{
 			Identity: identity, Listing: record.listing, IsRunning: record.link != nil && time.Since(record.LastContact) < maxRunningSilence,
-			IsSlow: record.isAvoidedAsSlow(), RequiredResetIndex: record.Info.GetRequiredResetIndex(),
+			RequiredResetIndex: record.Info.GetRequiredResetIndex(),
 		})
 	}
 	return reports
@@ -168,7 +127,7 @@ func (h *Hub) buildServerView() *ServerView {
 	if list == nil || !list.IsActive() {
 		return nil
 	}
-	confirmation, isUsable := CheckConfirmations(h.listEpoch, list, func(server *statev1.ListedServer) *feedv1.Listing {
+	isUsable := CheckConfirmations(h.listEpoch, list, func(server *statev1.ListedServer) *feedv1.Listing {
 		if record := h.findRecord(server); record != nil {
 			return record.listing
 		}
@@ -177,18 +136,13 @@ func (h *Hub) buildServerView() *ServerView {
 	if !isUsable {
 		return nil
 	}
-	view := &ServerView{List: list, Epoch: h.listEpoch, Confirmation: confirmation}
+	view := &ServerView{List: list, Epoch: h.listEpoch}
 	for _, server := range list.Servers {
-		switch {
-		case server.Role != model.RoleGateway || !IsAwaited(list, server):
-		case !model.IsSkipped(server):
-			view.gateways.records = append(view.gateways.records, h.findRecord(server))
-		case !confirmation.HasUnconfirmedGateway:
-			view.skippedGateways.records = append(view.skippedGateways.records, h.findRecord(server))
+		if server.Role == model.RoleGateway && IsAwaited(list, server) {
+			view.gateways = append(view.gateways, h.findRecord(server))
 		}
 	}
-	view.gateways.advance()
-	view.skippedGateways.advance()
+	view.gatewayMinimum = computeMinAcknowledged(view.gateways)
 	return view
 }
 
@@ -198,9 +152,8 @@ func (h *Hub) advanceServerView() {
 	if view == nil {
 		return
 	}
-	gateways, skippedGateways := view.gateways, view.skippedGateways
-	if hasAdvanced := gateways.advance(); skippedGateways.advance() || hasAdvanced {
-		h.serverView.Store(&ServerView{view.List, view.Epoch, view.Confirmation, gateways, skippedGateways})
+	if minimum := computeMinAcknowledged(view.gateways); !view.gatewayMinimum.Covers(minimum) {
+		h.serverView.Store(&ServerView{view.List, view.Epoch, view.gateways, minimum})
 		h.ServerViewChanged.Broadcast()
 	}
 }

@@ -10,9 +10,6 @@
 //     withdraws its confirmation of the list until shard 0 has recorded the barrier, and the previous process cannot confirm
 //     that later list. So no wait combines an old publication of the previous process with a new one of the peer.
 //
-// A suspension counts as a removal. A wait can do without a frontend's confirmation of it, so that frontend's next process may
-// start from the suspended gateway. It then serves only hosts that lack the suspension, and is unverified again once it has it.
-//
 // A frontend that a wait may have skipped answers only after it has caught up with a server that the wait has counted.
 //
 // A peer that has been removed, and does not know it, is behind some waits. A server therefore saves each removal before it
@@ -57,8 +54,8 @@ type Member struct {
 	config           Config
 	state            *model.State
 	peerBarrierCount uint64
-	// suspensionCount rises whenever the process finds itself removed. That voids the barriers in progress.
-	suspensionCount uint64
+	// removalCount rises whenever the process finds itself removed. That voids the barriers in progress.
+	removalCount uint64
 	// peerPosition is the position in shard 0 of the peer barrier that has verified the process. It is nil after a read.
 	peerPosition *Removal
 	// readReturn is feedv1.Listing.ReadReturnIndex with its epoch.
@@ -116,23 +113,6 @@ func (m *Member) HandleListChange() {
 	}
 }
 
-// precedesSuspension reports whether a peer at position may have been a gateway that did not know of its suspension.
-func (m *Member) precedesSuspension(position Removal) bool {
-	index := m.getList().SuspensionIndex
-	return index != 0 && !position.Covers(Removal{m.state.Positions.Epoch, index})
-}
-
-// getReturn returns the entry from which this suspended gateway returns. Its index is 0 if there is none.
-func (m *Member) getReturn() Removal {
-	return Removal{m.state.Positions.Epoch, m.findEntry().GetSuspension().GetReturnIndex()}
-}
-
-// NeedsRead reports whether the process needs a linearizable read: to be verified, to stay so, or to end its suspension.
-func (m *Member) NeedsRead() bool {
-	returning := m.getReturn()
-	return m.state.IsUnverified || m.peerPosition != nil || returning.Index != 0 && returning != m.readReturn
-}
-
 // Update returns what the process now reports to the controllers. It is called once the replica has caught up with a
 // source, and then after each change of the list and each call of another method. isCurrent tells whether shard 0 has a
 // quorum that the process can reach: until then, a removed server keeps serving the hosts that do not know of the removal.
@@ -155,7 +135,7 @@ func (m *Member) Update(isCurrent bool) *feedv1.Listing {
 			return listing
 		}
 		m.state.IsUnverified = true
-		m.suspensionCount++
+		m.removalCount++
 	}
 	entry := m.findEntry()
 	if !m.IsListed() || entry.PeerBarrierCount != m.peerBarrierCount || m.isStopped && !list.IsStopped(entry) {
@@ -186,7 +166,7 @@ func (m *Member) IsStopRecorded() bool { return m.IsListed() && m.getList().IsSt
 
 // Barrier identifies the state in which a barrier has started.
 type Barrier struct {
-	epoch, suspensionCount uint64
+	epoch, removalCount uint64
 	// precedesListing is true for a read by a process that was not listed. It counts only if it finds the list inactive.
 	precedesListing bool
 	// isRead is false for a peer barrier. returning is the result of getReturn at the start of a read.
@@ -195,11 +175,11 @@ type Barrier struct {
 }
 
 func (m *Member) newBarrier() Barrier {
-	return Barrier{epoch: m.state.Positions.Epoch, suspensionCount: m.suspensionCount}
+	return Barrier{epoch: m.state.Positions.Epoch, removalCount: m.removalCount}
 }
 
 func (m *Member) isVoid(barrier Barrier) bool {
-	return barrier.epoch != m.state.Positions.Epoch || barrier.suspensionCount != m.suspensionCount ||
+	return barrier.epoch != m.state.Positions.Epoch || barrier.removalCount != m.removalCount ||
 		barrier.precedesListing && m.getList().IsActive()
 }
 
