@@ -330,6 +330,11 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A tunnel test once failed to resolve its peer](bugs/guests/tunnel-test-arp-timeout.md)
 - [A BusyBox guest follows its port only after 12 hours](bugs/guests/udhcpc-ignores-renewal-time.md)
 
+## bugs/outside
+
+- [A deleted uplink opened with a stale peer's state](bugs/outside/deleted-uplink-opened-with-stale-state.md)
+- [A restore returned a reused address to its former tenant](bugs/outside/restore-returned-reused-address.md)
+
 ## bugs/packets
 
 - [255.255.255.255 was accepted as an underlay address](bugs/packets/broadcast-underlay-address.md)

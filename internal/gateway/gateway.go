@@ -104,6 +104,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return s.datapath.Run(serveContext) })
 	group.Go(func() error { return s.acknowledgePositions(serveContext) })
 	group.Go(func() error { return s.datapath.feedWatchdog(serveContext) })
+	group.Go(func() error { return s.uplink.recorder.run(serveContext) })
 	s.reportStatus(ctx, serveContext)
 	stopServing()
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
@@ -139,7 +140,7 @@ func (s *server) reportStatus(ctx, serveContext context.Context) {
 		}
 		// A draining gateway forwards but answers no probe, so that hosts without a frontend leave it too.
 		s.datapath.SetServing(s.checkReadiness() == nil)
-		s.uplink.update(now, s.isReady.Load(), s.isDraining.Load())
+		s.uplink.update(serveContext, now, s.isReady.Load(), s.isDraining.Load())
 		if s.isDraining.Load() && drain.addSample(now, hasPackets) {
 			return
 		}
@@ -197,7 +198,10 @@ func (s *server) handleStateChange() {
 }
 
 // HandleSnapshot implements model.Observer.
-func (s *server) HandleSnapshot([]int) { s.handleStateChange() }
+func (s *server) HandleSnapshot([]int) {
+	s.uplink.recorder.requestSave()
+	s.handleStateChange()
+}
 
 // HandleBatchEnd implements model.Observer.
 func (s *server) HandleBatchEnd(int) { s.handleStateChange() }
@@ -208,7 +212,9 @@ func (s *server) HandleChange(_ int, _ uint64, delta *model.Delta) {
 }
 
 // HandleRegistryChange implements model.Observer.
-func (s *server) HandleRegistryChange(*statev1.RegistryChange) {}
+func (s *server) HandleRegistryChange(change *statev1.RegistryChange) {
+	s.uplink.recorder.handleRegistryChange(change)
+}
 
 // HandleStatus implements model.Observer. Peers in every state are kept, because the membership
 // of a gateway that needs them is out of date, and only one that is serving answers.

@@ -3,13 +3,8 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"fmt"
 	"log/slog"
 	"net/netip"
-	"os"
-	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,18 +12,16 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
-	"fathom.example/fathom/internal/base/durable"
 	"fathom.example/fathom/internal/gateway/core"
 	"fathom.example/fathom/internal/gateway/uplink"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/external"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/replication/follower"
+	"fathom.example/fathom/internal/replication/witness"
 )
 
 const (
-	// uplinkFileName is in the credentials directory.
-	uplinkFileName = "uplink.json"
 	// A gateway whose state is older than maxAnnouncedStaleness lacks new addresses. It stops announcing the pools if a
 	// peer's is younger than maxCurrentStaleness, or if it is isolated. So the last uplinks keep announcing without the controllers.
 	maxAnnouncedStaleness = 3 * time.Second
@@ -38,66 +31,57 @@ const (
 	carrierCheckInterval = 100 * time.Millisecond
 )
 
-// registryPosition is the content of uplinkFileName.
-type registryPosition struct {
-	Epoch   uint64 `json:"epoch"`
-	Version uint64 `json:"registry_version"`
-}
-
-func (p registryPosition) isBefore(other registryPosition) bool {
-	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Version, other.Version)) < 0
-}
-
 // uplinkView is what the registry and the membership say about uplinks.
 type uplinkView struct {
 	position   registryPosition
 	membership *feedv1.Membership
-	isEnrolled bool
-	mtu        int
-	pools      []netip.Prefix
-	peers      []netip.AddrPort
+	// uplinkID is 0 unless this gateway is enrolled.
+	uplinkID uint64
+	mtu      int
+	pools    []netip.Prefix
+	peers    []netip.AddrPort
 }
 
 // uplinkManager opens the uplink, and keeps its routes current.
 //
-// The controllers reuse an address once every uplink has saved a version with its release. A restarted gateway may get its
-// state from a stale peer, so it opens its uplink only with the saved version. Without a file, the state must have been
-// in touch with a quorum since the start.
+// The controllers reuse an address once every enrolled uplink has acknowledged its release. The operator may delete an uplink
+// while it is closed, and neither its disk nor a peer can show that this has not happened. So each opening follows a
+// linearizable read of shard 0 that has started after the uplink had everything else that it needs. An open uplink needs no
+// controller.
 type uplinkManager struct {
 	follower *follower.Follower
 	datapath *Datapath
 	// device is nil without Config.UplinkNamespace. Such a gateway still passes packets to the uplinks.
-	device    *uplink.Device
-	name      string
-	path      string
-	startedAt time.Time
+	device   *uplink.Device
+	recorder *uplinkRecorder
+	name     string
 
 	// These belong to the goroutine that calls update.
 	view           uplinkView
+	read           *openingRead
 	hasLostCarrier bool
 	lacksRoute     [2]bool
 	probedHosts    []netip.AddrPort
 	carrierCheck   rate.Sometimes
 
 	isOpen, isAnnounced atomic.Bool
-	errorLog            rate.Sometimes
+	// closedReason holds a string, which is empty while the uplink is open.
+	closedReason atomic.Value
+	errorLog     rate.Sometimes
+}
 
-	// saveMutex serializes the writes of the file. saved is nil while there is none.
-	saveMutex sync.Mutex
-	saved     atomic.Pointer[registryPosition]
+// openingRead is a linearizable read of shard 0. It holds for as long as the uplink with uplinkID stays open.
+type openingRead struct {
+	uplinkID   uint64
+	cancel     context.CancelFunc
+	isComplete atomic.Bool
 }
 
 func newUplinkManager(config *Config, source *follower.Follower, datapath *Datapath) (_ *uplinkManager, err error) {
 	m := &uplinkManager{
-		follower: source, datapath: datapath, name: config.Credentials.Identity().Name, startedAt: time.Now(),
+		follower: source, datapath: datapath, name: config.Credentials.Identity().Name,
+		recorder: newUplinkRecorder(config.Credentials, source.State, source.RLocker()),
 		errorLog: rate.Sometimes{Interval: time.Minute}, carrierCheck: rate.Sometimes{Interval: carrierCheckInterval},
-	}
-	if directory := config.Credentials.Directory(); directory != "" {
-		m.path = filepath.Join(directory, uplinkFileName)
-	}
-	var saved registryPosition
-	if content, err := os.ReadFile(m.path); err == nil && json.Unmarshal(content, &saved) == nil && saved.Version != 0 {
-		m.saved.Store(&saved)
 	}
 	if config.UplinkNamespace == "" {
 		return m, nil
@@ -114,51 +98,88 @@ func (m *uplinkManager) close() {
 	}
 }
 
-// readPosition needs the follower's read lock.
-func (m *uplinkManager) readPosition() registryPosition {
-	return registryPosition{m.follower.State.Positions.Epoch, m.follower.State.Registry.Version()}
-}
-
 func (m *uplinkManager) refreshView() {
 	m.follower.RLock()
 	defer m.follower.RUnlock()
-	view := uplinkView{position: m.readPosition(), membership: m.follower.GetGatewayMembership()}
+	view := uplinkView{position: readRegistryPosition(m.follower.State), membership: m.follower.GetGatewayMembership()}
 	if view.position == m.view.position && view.membership == m.view.membership {
 		return
 	}
 	registry := m.follower.State.Registry
-	isUplink := func(name string) bool {
-		_, found := external.FindUplink(registry.GenericTables(), name)
-		return found != nil
-	}
-	view.isEnrolled = isUplink(m.name)
+	view.uplinkID, _ = external.FindUplink(registry.GenericTables(), m.name)
 	view.mtu, _ = geneve.ComputeTenantMTU(int(registry.PacketKeys().GetUnderlayMtu())) // The controllers have checked it.
 	for _, pool := range external.GetPools(registry.GenericTables()).All() {
 		view.pools = append(view.pools, pool.Prefix)
 	}
+	// The membership forgets a gateway at its graceful stop, and a gateway without a controller would not learn of its return.
+	addresses := map[string]string{}
 	for _, member := range view.membership.GetGateways() {
-		if address, err := netip.ParseAddrPort(member.GetInfo().GetAddress()); err == nil && member.Name != m.name && isUplink(member.Name) {
+		addresses[member.Name] = member.GetInfo().GetAddress()
+	}
+	for _, peer := range external.GetUplinks(registry.GenericTables()).All() {
+		listedAddress := registry.Servers().Find(model.RoleGateway, peer.Name).GetAddress()
+		if address, err := netip.ParseAddrPort(cmp.Or(addresses[peer.Name], listedAddress)); err == nil && peer.Name != m.name {
 			view.peers = append(view.peers, address)
 		}
 	}
 	m.view = view
 }
 
-// update is called periodically. A draining gateway forwards, but announces nothing.
-func (m *uplinkManager) update(now time.Time, isReady, isDraining bool) {
-	// The staleness is read first, so that it holds for the view.
-	wasCurrent := m.device != nil && m.follower.GetShardStaleness(model.SystemShard) < now.Sub(m.startedAt)
+// findUnmetCondition returns why the uplink is closed whatever a read of shard 0 shows, or "".
+func (m *uplinkManager) findUnmetCondition(isReady bool) string {
+	switch {
+	case m.device == nil:
+		return "its gateway lacks --uplink-netns"
+	case !isReady:
+		return "its gateway has not caught up"
+	case m.view.uplinkID == 0:
+		return "its gateway knows of no enrollment"
+	}
+	if m.carrierCheck.Do(m.checkOutsidePath); m.hasLostCarrier {
+		return "no outside interface has a carrier"
+	}
+	return ""
+}
+
+// findClosedReason refreshes the view, and returns "" if the uplink may be open. It starts the read that an opening needs.
+func (m *uplinkManager) findClosedReason(ctx context.Context, isReady bool) string {
+	// This precedes the view, so that the view has everything that the read has found.
+	isReadComplete := m.read != nil && m.read.isComplete.Load()
 	m.refreshView()
-	view := &m.view
-	isOpen := m.device != nil && view.isEnrolled && isReady
-	if isOpen && m.saved.Load() == nil && wasCurrent {
-		m.logError(m.savePosition(view.position))
+	reason := m.findUnmetCondition(isReady)
+	if m.read != nil && (reason != "" || m.read.uplinkID != m.view.uplinkID) {
+		m.read.cancel()
+		m.read, isReadComplete = nil, false
 	}
-	if isOpen {
-		m.carrierCheck.Do(m.checkOutsidePath)
+	if reason == "" && m.read == nil {
+		m.read = m.startRead(ctx)
 	}
-	saved := m.saved.Load()
-	isOpen = isOpen && !m.hasLostCarrier && saved != nil && (m.isOpen.Load() || !view.position.isBefore(*saved))
+	switch {
+	case reason != "":
+		return reason
+	case !isReadComplete:
+		return "it opens only after it has reached a quorum of shard 0"
+	case !m.isOpen.Load() && m.view.position.isBefore(m.recorder.getSavedPosition()):
+		return "its controllers are behind its " + witness.UplinkFileName
+	}
+	return ""
+}
+
+func (m *uplinkManager) startRead(ctx context.Context) *openingRead {
+	ctx, cancel := context.WithCancel(ctx)
+	read := &openingRead{uplinkID: m.view.uplinkID, cancel: cancel}
+	go func() {
+		_, err := m.follower.ReadBarrier(ctx) // Shard 0 is never among the unread shards.
+		read.isComplete.Store(err == nil)
+	}()
+	return read
+}
+
+// update is called periodically. A draining gateway forwards, but announces nothing.
+func (m *uplinkManager) update(ctx context.Context, now time.Time, isReady, isDraining bool) {
+	closedReason := m.findClosedReason(ctx, isReady)
+	hasReasonChanged := m.closedReason.Swap(closedReason) != closedReason
+	view, isOpen := &m.view, closedReason == ""
 	staleness := m.follower.GetStaleness()
 	status := core.UplinkStatus{
 		IsOpen: isOpen, IsCurrent: staleness < maxCurrentStaleness, LacksRoute: m.lacksRoute, Address: m.datapath.Address(), Peers: view.peers,
@@ -185,8 +206,9 @@ func (m *uplinkManager) update(now time.Time, isReady, isDraining bool) {
 		announced = view.pools
 	}
 	m.logError(m.device.Configure(view.mtu, forwarded, announced))
-	if wasOpen, wasAnnounced := m.isOpen.Swap(isOpen), m.isAnnounced.Swap(isAnnounced); wasOpen != isOpen || wasAnnounced != isAnnounced {
-		slog.Info("uplink changed", "is_open", isOpen, "is_announced", isAnnounced)
+	m.isOpen.Store(isOpen)
+	if m.isAnnounced.Swap(isAnnounced) != isAnnounced || hasReasonChanged {
+		slog.Info("uplink changed", "is_open", isOpen, "is_announced", isAnnounced, "closed_reason", closedReason)
 	}
 }
 
@@ -226,42 +248,26 @@ func (m *uplinkManager) logError(err error) {
 	}
 }
 
-// savePosition never lowers the saved position.
-func (m *uplinkManager) savePosition(position registryPosition) error {
-	m.saveMutex.Lock()
-	defer m.saveMutex.Unlock()
-	if saved := m.saved.Load(); saved != nil && !saved.isBefore(position) {
-		return nil
-	}
-	content, err := json.Marshal(position)
-	if err == nil {
-		err = durable.WriteFile(m.path, content, 0o600)
-	}
-	if err != nil {
-		return fmt.Errorf("save %s: %w", uplinkFileName, err)
-	}
-	m.saved.Store(&position)
-	return nil
-}
-
-// answerQuery saves the registry's position if that has the required version. A lower one might be below an acknowledgement
-// whose file is lost.
+// answerQuery acknowledges the registry's version if that is at least the required one.
 func (m *uplinkManager) answerQuery(ctx context.Context, request *queryv1.UplinkRequest) (*queryv1.UplinkResponse, error) {
-	m.follower.RLock()
-	position := m.readPosition()
-	m.follower.RUnlock()
 	response := &queryv1.UplinkResponse{IsOpen: m.isOpen.Load()}
-	if required := request.GetRequiredVersion(); required == 0 || position.Version < required {
-		return response, nil
+	if required := request.GetRequiredVersion(); required != 0 {
+		response.SavedVersion, response.RevertedReservationIds = m.recorder.recordVersion(required)
 	}
-	if err := m.datapath.WaitForFlush(ctx); err != nil {
-		return nil, err
+	if response.SavedVersion != 0 {
+		if err := m.datapath.WaitForFlush(ctx); err != nil {
+			return nil, err
+		}
+		for _, w := range m.datapath.workers {
+			response.SavedVersion = w.forwarder.LimitAcknowledgedVersion(response.SavedVersion)
+		}
 	}
-	response.SavedVersion = position.Version
-	for _, w := range m.datapath.workers {
-		response.SavedVersion = w.forwarder.LimitAcknowledgedVersion(response.SavedVersion)
+	if reason, _ := m.closedReason.Load().(string); reason != "" && !response.IsOpen {
+		response.Problems = append(response.Problems, "is closed: "+reason)
 	}
-	err := m.savePosition(position)
-	m.logError(err)
-	return response, err
+	if m.recorder.isSaveFailing.Load() {
+		response.Problems = append(response.Problems, "cannot write "+witness.UplinkFileName+
+			" to its credentials directory, so new pools and the reuse of addresses wait for it")
+	}
+	return response, nil
 }

@@ -188,13 +188,17 @@ func (e *External) completeWork(ctx context.Context, work pendingWork) {
 	isPending := func(name string) bool { return work.uplinkIDs[name] != 0 }
 	if len(work.uplinkIDs) > 0 {
 		for name, answer := range e.queryUplinks(ctx, work.requiredVersion, isPending) {
+			// Another tenant may have had these addresses in a discarded history.
+			if ids := answer.GetRevertedReservationIds(); len(ids) > len(command.ReleasedIds) {
+				command.ReleasedIds = ids[:min(len(ids), maxReleasesPerCommand)]
+			}
 			// An uplink with deferred packets answers a lower version, which may cover earlier releases.
 			if version := min(answer.GetSavedVersion(), work.requiredVersion); version != 0 {
 				command.AcknowledgedVersions[work.uplinkIDs[name]] = version
 			}
 		}
 	}
-	if len(command.AcknowledgedVersions) > 0 || work.isCompletionDue {
+	if len(command.AcknowledgedVersions) > 0 || len(command.ReleasedIds) > 0 || work.isCompletionDue {
 		_, _ = e.shards.ChangeReservations(ctx, command) // The next pass tries again.
 	}
 }

@@ -165,7 +165,8 @@ func (e *External) queryUplinks(ctx context.Context, requiredVersion uint64, isS
 	return answers
 }
 
-func (e *External) addUplinkStates(ctx context.Context, uplinks ...*fathomv1.Uplink) {
+// addUplinkStates returns the answers of the uplinks by name.
+func (e *External) addUplinkStates(ctx context.Context, uplinks ...*fathomv1.Uplink) map[string]*queryv1.UplinkResponse {
 	answers := e.queryUplinks(ctx, 0, func(name string) bool {
 		return slices.ContainsFunc(uplinks, func(uplink *fathomv1.Uplink) bool { return uplink.Name == name })
 	})
@@ -179,6 +180,7 @@ func (e *External) addUplinkStates(ctx context.Context, uplinks ...*fathomv1.Upl
 			uplink.State = uplinkClosed
 		}
 	}
+	return answers
 }
 
 // ListExternalProblems describes the uplinks and pools that need the operator. It needs no quorum.
@@ -188,21 +190,22 @@ func (e *External) ListExternalProblems(ctx context.Context) (problems []string)
 	e.shards.System.Read(func(state machine.SystemState) {
 		pools, uplinks = state.Registry.ListPools(state.Position.Epoch), state.Registry.ListUplinks()
 	})
-	e.addUplinkStates(ctx, uplinks...)
-	isUnreachable := map[string]bool{}
+	answers := e.addUplinkStates(ctx, uplinks...)
 	for _, uplink := range uplinks {
-		if isUnreachable[uplink.Name] = uplink.State == uplinkUnreachable; uplink.State == uplinkClosed {
-			problems = append(problems, fmt.Sprintf("uplink %s is closed: its gateway lacks --uplink-netns or a carrier there, or has not caught up", uplink.Name))
-		} else if uplink.State == uplinkUnreachable {
-			problems = append(problems, fmt.Sprintf("uplink %s is unreachable", uplink.Name))
+		predicates := answers[uplink.Name].GetProblems()
+		if len(predicates) == 0 && uplink.State != uplinkOpen {
+			predicates = []string{"is " + uplink.State}
+		}
+		for _, predicate := range predicates {
+			problems = append(problems, fmt.Sprintf("uplink %s %s", uplink.Name, predicate))
 		}
 	}
 	if len(pools) > 0 && len(uplinks) == 0 {
 		problems = append(problems, "no gateway is an uplink, so no public address works: run `fathom uplink create`")
 	}
 	for _, pool := range pools {
-		// A reachable uplink acknowledges within a second.
-		blocking := slices.DeleteFunc(pool.PendingUplinks, func(name string) bool { return !isUnreachable[name] })
+		// A reachable uplink acknowledges within a second, or has named its problem.
+		blocking := slices.DeleteFunc(pool.PendingUplinks, func(name string) bool { return answers[name] != nil })
 		switch {
 		case pool.State == catalog.PoolUnconfirmed:
 			problems = append(problems, fmt.Sprintf("address pool %[1]s carries no packets after the restore or recovery: delete the "+

@@ -21,44 +21,62 @@ func (c *cluster) restoreBackup(backupPath string) {
 
 func TestRestoredAddressWaitsForTheOperatorAndEveryUplink(t *testing.T) {
 	o := startOutside(t, 2)
-	c, former := o.cluster, o.cluster.hosts[0].startGuest(10)
-	const address = "198.18.0.1"
-	o.run("ip route add %s via 192.0.2.2", address) // gateway-1
-	c.runFathom("address-pool create single --prefix %s/32 --quarantine 0s", address)
-	c.runFathom("public-address create ip --tenant acme --pool single")
-	c.runFathom("port update %s --tenant acme --public-address ip --wait", former.name)
+	c, former, keeper := o.cluster, o.cluster.hosts[0].startGuest(10), o.cluster.hosts[0].startGuest(11)
+	o.run("ip route add 198.18.0.0/31 via 192.0.2.2") // gateway-1
+	c.runFathom("address-pool create pair --prefix 198.18.0.0/31 --quarantine 0s")
 	c.allowFromOutside("acme")
-	o.waitForSuccess("ping -c 1 -W 0.2 %s", address)
+	addresses := map[*guest]any{}
+	for _, g := range []*guest{former, keeper} {
+		addresses[g] = c.runFathom("public-address create %s --tenant acme --pool pair", g.name)["address"]
+		c.runFathom("port update %[1]s --tenant acme --public-address %[1]s --wait", g.name)
+		o.waitForSuccess("ping -c 1 -W 0.2 %s", addresses[g])
+	}
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	c.runFathom("cluster backup %s", backupPath)
 
 	c.runFathom("port update %s --tenant acme --clear public-address --wait", former.name)
-	c.runFathom("public-address delete ip --tenant acme")
+	c.runFathom("public-address delete %s --tenant acme", former.name)
 	c.createTenant("other")
 	waitUntil(t, "the other tenant has the address", func() bool {
-		_, err := tryFathom(t.Context(), "public-address create ip --tenant other --pool single --config "+c.GetClientConfigPath())
+		_, err := tryFathom(t.Context(), "public-address create ip --tenant other --pool pair --config "+c.GetClientConfigPath())
 		return err == nil
 	})
 
 	// gateway-2 stays in the earlier epoch, in which the address belongs to the other tenant.
 	require.NoError(t, c.Pause("gateway-2"))
 	c.restoreBackup(backupPath)
+	requireNoPackets := func(g *guest) {
+		t.Helper()
+		requestCounts := []int{g.readKernelCounters()["IcmpInEchos"], o.readKernelCounters()["IcmpInEchos"]}
+		o.requireNoReply(addresses[g])
+		g.requireNoPingReply(outsideIPv4)
+		require.Equal(t, requestCounts, []int{g.readKernelCounters()["IcmpInEchos"], o.readKernelCounters()["IcmpInEchos"]})
+	}
 	requireSuspension := func() {
 		t.Helper()
 		c.runFathom("wait --tenant acme")
-		requestCounts := []int{former.readKernelCounters()["IcmpInEchos"], o.readKernelCounters()["IcmpInEchos"]}
-		o.requireNoReply(address)
-		former.requireNoPingReply(outsideIPv4)
-		require.Equal(t, requestCounts, []int{former.readKernelCounters()["IcmpInEchos"], o.readKernelCounters()["IcmpInEchos"]})
-		require.Equal(t, "pool_unconfirmed", c.runFathom("trace --tenant acme --from %s --to %s", former.name, outsideIPv4)["reason"])
+		requireNoPackets(former)
+		requireNoPackets(keeper)
+		require.Equal(t, "pool_unconfirmed", c.runFathom("trace --tenant acme --from %s --to %s", keeper.name, outsideIPv4)["reason"])
 	}
 	requireSuspension()
-	require.Equal(t, "pending", c.runFathom("address-pool update single --confirm-uplinks")["state"])
+	require.Equal(t, "pending", c.runFathom("address-pool update pair --confirm-uplinks")["state"])
 	requireSuspension()
 
 	require.NoError(t, c.Resume("gateway-2"))
-	o.waitForSuccess("ping -c 1 -W 0.2 %s", address)
+	o.waitForSuccess("ping -c 1 -W 0.2 %s", addresses[keeper])
 	c.waitForDrops("pool_unconfirmed")
+
+	// The uplinks know that the address has had another tenant.
+	require.Equal(t, true, c.runFathom("public-address get %s --tenant acme", former.name)["lost"])
+	requireNoPackets(former)
+	c.runFathom("port update %s --tenant acme --clear public-address", former.name)
+	waitUntil(t, "the address is reserved again", func() bool {
+		_, err := tryFathom(t.Context(), "public-address create new-ip --tenant acme --pool pair --config "+c.GetClientConfigPath())
+		return err == nil
+	})
+	c.runFathom("port update %s --tenant acme --public-address new-ip", former.name)
+	o.waitForSuccess("ping -c 1 -W 0.2 %s", addresses[former])
 }
 
 func TestRecoveredPoolsCarryPacketsAsEachIsConfirmed(t *testing.T) {

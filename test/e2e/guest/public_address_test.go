@@ -1,7 +1,6 @@
 package guest
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/netip"
 	"os"
@@ -9,6 +8,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
 )
 
 func TestPublicAddressesFollowTheFirewall(t *testing.T) {
@@ -192,7 +194,7 @@ func TestOutsideConnectionsSurviveFaults(t *testing.T) {
 	worker.moveTo(c.hosts[2])
 	requireEchoes("moves")
 
-	// Without controllers, the saved version lets a gateway open its uplink with the state of its peers.
+	// An open uplink needs no controller. One that restarts without a controller stays closed, and passes its packets on.
 	c.startProcesses("gateway-2")
 	o.waitForNextHops(2)
 	for _, h := range c.hosts {
@@ -201,10 +203,14 @@ func TestOutsideConnectionsSurviveFaults(t *testing.T) {
 	require.NoError(t, c.Kill("controller-1", "gateway-2"))
 	o.waitForNextHops(1)
 	c.startProcesses("gateway-2")
+	requireEchoes("a restart without controllers")
+	require.Empty(t, o.uplinks[1].run("ip route show table all dev fathom0 %s", ipv4Pool))
+
+	c.startProcesses("controller-1")
 	o.waitForNextHops(2)
 	require.NoError(t, c.Kill("gateway-1"))
 	o.waitForNextHops(1)
-	requireEchoes("a restart without controllers")
+	requireEchoes("the return of the controller")
 }
 
 func TestPathMTUAndFragmentsCrossTheUplinks(t *testing.T) {
@@ -244,16 +250,16 @@ func TestUplinkStaysClosedBelowItsSavedVersion(t *testing.T) {
 	path := filepath.Join(c.Directory, "gateway-1", "uplink.json")
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	var position map[string]uint64
-	require.NoError(t, json.Unmarshal(content, &position))
+	var record witnessv1.UplinkRecord
+	require.NoError(t, protojson.Unmarshal(content, &record))
 	const missingCount = 20
-	position["registry_version"] += missingCount
-	content, err = json.Marshal(position)
+	record.RegistryVersion += missingCount
+	content, err = protojson.Marshal(&record)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 
 	c.startProcesses("gateway-1")
-	waitUntil(t, "the gateway answers", func() bool { return c.runFathom("uplink get gateway-1")["state"] != "unreachable" })
+	c.waitForProblem("uplink gateway-1 is closed: its controllers are behind its uplink.json")
 	require.Equal(t, "closed", c.runFathom("uplink get gateway-1")["state"])
 	require.Empty(t, o.uplinks[0].run("ip route show table all dev fathom0 %s", ipv4Pool))
 	for index := range missingCount {

@@ -2513,7 +2513,11 @@ type UplinkResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	IsOpen bool                   `protobuf:"varint,1,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
 	// The gateway has sent every packet that it decided with an earlier registry, and never opens its uplink with one.
-	SavedVersion  uint64 `protobuf:"varint,2,opt,name=saved_version,json=savedVersion,proto3" json:"saved_version,omitempty"`
+	SavedVersion uint64 `protobuf:"varint,2,opt,name=saved_version,json=savedVersion,proto3" json:"saved_version,omitempty"`
+	// Reservations that had ended in a discarded history. The gateway acknowledges no version until they are released.
+	RevertedReservationIds []uint64 `protobuf:"varint,3,rep,packed,name=reverted_reservation_ids,json=revertedReservationIds,proto3" json:"reverted_reservation_ids,omitempty"`
+	// Why the uplink is closed, or cannot acknowledge a version. Each is a predicate of "uplink NAME".
+	Problems      []string `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2560,6 +2564,20 @@ func (x *UplinkResponse) GetSavedVersion() uint64 {
 		return x.SavedVersion
 	}
 	return 0
+}
+
+func (x *UplinkResponse) GetRevertedReservationIds() []uint64 {
+	if x != nil {
+		return x.RevertedReservationIds
+	}
+	return nil
+}
+
+func (x *UplinkResponse) GetProblems() []string {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
 }
 
 type BackendHealthRequest struct {
@@ -2865,10 +2883,12 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\x14STAGE_PEER_RULE_SENT\x10\f\x12 \n" +
 	"\x1cSTAGE_PEER_RULE_ACKNOWLEDGED\x10\r\":\n" +
 	"\rUplinkRequest\x12)\n" +
-	"\x10required_version\x18\x01 \x01(\x04R\x0frequiredVersion\"N\n" +
+	"\x10required_version\x18\x01 \x01(\x04R\x0frequiredVersion\"\xa4\x01\n" +
 	"\x0eUplinkResponse\x12\x17\n" +
 	"\ais_open\x18\x01 \x01(\bR\x06isOpen\x12#\n" +
-	"\rsaved_version\x18\x02 \x01(\x04R\fsavedVersion\"o\n" +
+	"\rsaved_version\x18\x02 \x01(\x04R\fsavedVersion\x128\n" +
+	"\x18reverted_reservation_ids\x18\x03 \x03(\x04R\x16revertedReservationIds\x12\x1a\n" +
+	"\bproblems\x18\x04 \x03(\tR\bproblems\"o\n" +
 	"\x14BackendHealthRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1f\n" +
 	"\vbalancer_id\x18\x02 \x01(\x04R\n" +

@@ -370,6 +370,85 @@ func (x *Removal) GetIndex() uint64 {
 	return 0
 }
 
+// UplinkRecord is what an uplink knows about the reservations of public addresses. It is stored beside the credentials too.
+type UplinkRecord struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The latest registry that the uplink has recorded.
+	Epoch           uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RegistryVersion uint64 `protobuf:"varint,3,opt,name=registry_version,json=registryVersion,proto3" json:"registry_version,omitempty"`
+	// Every reservation whose ID has a counter below next_counter, and is not in reservation_ids, has ended. The IDs ascend.
+	NextCounter    uint64   `protobuf:"varint,4,opt,name=next_counter,json=nextCounter,proto3" json:"next_counter,omitempty"`
+	ReservationIds []uint64 `protobuf:"varint,5,rep,packed,name=reservation_ids,json=reservationIds,proto3" json:"reservation_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *UplinkRecord) Reset() {
+	*x = UplinkRecord{}
+	mi := &file_fathom_witness_v1_witness_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UplinkRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UplinkRecord) ProtoMessage() {}
+
+func (x *UplinkRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_witness_v1_witness_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UplinkRecord.ProtoReflect.Descriptor instead.
+func (*UplinkRecord) Descriptor() ([]byte, []int) {
+	return file_fathom_witness_v1_witness_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UplinkRecord) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *UplinkRecord) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *UplinkRecord) GetRegistryVersion() uint64 {
+	if x != nil {
+		return x.RegistryVersion
+	}
+	return 0
+}
+
+func (x *UplinkRecord) GetNextCounter() uint64 {
+	if x != nil {
+		return x.NextCounter
+	}
+	return 0
+}
+
+func (x *UplinkRecord) GetReservationIds() []uint64 {
+	if x != nil {
+		return x.ReservationIds
+	}
+	return nil
+}
+
 var File_fathom_witness_v1_witness_proto protoreflect.FileDescriptor
 
 const file_fathom_witness_v1_witness_proto_rawDesc = "" +
@@ -402,7 +481,14 @@ const file_fathom_witness_v1_witness_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05indexB\xc2\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xba\x01\n" +
+	"\fUplinkRecord\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
+	"\x10registry_version\x18\x03 \x01(\x04R\x0fregistryVersion\x12!\n" +
+	"\fnext_counter\x18\x04 \x01(\x04R\vnextCounter\x12'\n" +
+	"\x0freservation_ids\x18\x05 \x03(\x04R\x0ereservationIdsB\xc2\x01\n" +
 	"\x15com.fathom.witness.v1B\fWitnessProtoP\x01Z5fathom.example/fathom/api/fathom/witness/v1;witnessv1\xa2\x02\x03FWX\xaa\x02\x11Fathom.Witness.V1\xca\x02\x11Fathom\\Witness\\V1\xe2\x02\x1dFathom\\Witness\\V1\\GPBMetadata\xea\x02\x13Fathom::Witness::V1b\x06proto3"
 
 var (
@@ -417,13 +503,14 @@ func file_fathom_witness_v1_witness_proto_rawDescGZIP() []byte {
 	return file_fathom_witness_v1_witness_proto_rawDescData
 }
 
-var file_fathom_witness_v1_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_fathom_witness_v1_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_fathom_witness_v1_witness_proto_goTypes = []any{
 	(*Record)(nil),        // 0: fathom.witness.v1.Record
 	(*State)(nil),         // 1: fathom.witness.v1.State
 	(*Progress)(nil),      // 2: fathom.witness.v1.Progress
 	(*ShardProgress)(nil), // 3: fathom.witness.v1.ShardProgress
 	(*Removal)(nil),       // 4: fathom.witness.v1.Removal
+	(*UplinkRecord)(nil),  // 5: fathom.witness.v1.UplinkRecord
 }
 var file_fathom_witness_v1_witness_proto_depIdxs = []int32{
 	0, // 0: fathom.witness.v1.State.record:type_name -> fathom.witness.v1.Record
@@ -446,7 +533,7 @@ func file_fathom_witness_v1_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_witness_v1_witness_proto_rawDesc), len(file_fathom_witness_v1_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,94 @@
+package guest
+
+import (
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// waitForProblem returns when the output of `fathom status` contains text.
+func (c *cluster) waitForProblem(text string) {
+	c.t.Helper()
+	waitUntil(c.t, "the status says: "+text, func() bool {
+		status, _ := namespace{t: c.t}.try("%s status --config %s", c.Command[0], c.GetClientConfigPath())
+		return strings.Contains(status, text)
+	})
+}
+
+// The former tenant's host and the other gateway miss the deletion of the uplink and the reuse of the address.
+func TestDeletedUplinkStaysClosedAfterAStartFromAStalePeer(t *testing.T) {
+	o := startOutside(t, 1)
+	c, former := o.cluster, o.cluster.hosts[0].startGuest(10)
+	address := netip.MustParseAddr("198.18.0.1")
+	o.run("ip route add %s via 192.0.2.2", address)
+	c.runFathom("address-pool create single --prefix %s/32 --quarantine 0s", address)
+	c.runFathom("public-address create ip --tenant acme --pool single")
+	c.runFathom("port update %s --tenant acme --public-address ip --wait", former.name)
+	c.allowFromOutside("acme")
+	c.createTenant("other")
+	stream, receiver := o.startStream(address), former.receiveStream()
+	receiver.waitForNewDatagram(stream)
+
+	require.NoError(t, c.Kill("gateway-1", "frontend-1"))
+	unblock := c.blockTCP("gateway-2")
+	c.runFathom("uplink delete gateway-1")
+	c.runFathom("tenant delete acme --force")
+	waitUntil(t, "the other tenant has the address", func() bool {
+		_, err := tryFathom(t.Context(), "public-address create ip --tenant other --pool single --config "+c.GetClientConfigPath())
+		return err == nil
+	})
+	require.NoError(t, c.Kill("controller-1"))
+	unblock()
+	c.startProcesses("gateway-1")
+	receiver.requireNoNewDatagram(stream)
+	require.Empty(t, o.uplinks[0].run("ip route show table all dev fathom0 %s", address))
+}
+
+// The operator may delete an uplink that is disconnected from the outside, and the gateway may not learn that.
+func TestUplinkReopensOnlyWithAController(t *testing.T) {
+	o := startOutside(t, 1)
+	c, web := o.cluster, o.cluster.hosts[0].startGuest(10)
+	address := web.givePublicAddresses()[0]
+	c.allowFromOutside("acme")
+	stream, receiver := o.startStream(address), web.receiveStream()
+	o.run("ip link set %s down", o.uplinks[0].name)
+	c.waitForProblem("uplink gateway-1 is closed: no outside interface has a carrier")
+
+	unblock := c.blockControlTraffic("gateway-1")
+	o.run("ip link set %s up && ip route add %s via 192.0.2.2", o.uplinks[0].name, address)
+	o.waitForSuccess("ping -c 1 -W 0.2 192.0.2.2")
+	receiver.requireNoNewDatagram(stream)
+	unblock()
+	receiver.waitForNewDatagram(stream)
+}
+
+// The host knows only gateway-2, whose last membership lacks the uplink.
+func TestGatewayWithoutAControllerFindsARestartedUplink(t *testing.T) {
+	o := startOutside(t, 1)
+	c, web := o.cluster, o.cluster.hosts[0].startGuest(10)
+	web.givePublicAddresses()
+	web.requirePing(outsideIPv4)
+	require.NoError(t, c.Stop("gateway-1"))
+	waitUntil(t, "the host knows one gateway", func() bool { return len(web.host.getStatus().GetGateways()) == 1 })
+	web.requireNoPingReply(outsideIPv4)
+	require.NoError(t, c.Kill("frontend-1"))
+	c.blockTCP("gateway-2")
+	c.startProcesses("gateway-1")
+	web.waitForSuccess("ping -c 1 -W 0.2 %s", outsideIPv4)
+}
+
+func TestStatusNamesAnUplinkThatCannotSaveItsRecord(t *testing.T) {
+	o := startOutside(t, 1)
+	c := o.cluster
+	// No file can be renamed to the path of a directory.
+	path := filepath.Join(c.Directory, "gateway-1", "uplink.json")
+	waitUntil(t, "the path is a directory", func() bool { return os.Remove(path) == nil && os.MkdirAll(filepath.Join(path, "entry"), 0o700) == nil })
+	require.Equal(t, "pending", c.runFathom("address-pool create second --prefix 198.18.0.0/24")["state"])
+	c.waitForProblem("uplink gateway-1 cannot write uplink.json")
+	require.NoError(t, os.RemoveAll(path))
+	waitUntil(t, "the pool is ready", func() bool { return c.runFathom("address-pool get second")["state"] == "ready" })
+}
