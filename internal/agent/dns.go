@@ -41,7 +41,10 @@ func (a *hostAgent) newDNSForwarder(upstream netip.AddrPort) func(uint32, *dnsco
 		return nil
 	}
 	failureLog := rate.Sometimes{Interval: time.Minute}
-	forwarder := dnsupstream.NewForwarder(upstream, func(token uint32, response []byte, err error) {
+	requestPermission := func(token uint32, timeout time.Duration) bool {
+		return a.table.host.RequestUpstreamPermission(token, timeout)
+	}
+	forwarder := dnsupstream.NewForwarder(upstream, requestPermission, func(token uint32, response []byte, err error) {
 		if err != nil {
 			failureLog.Do(func() { slog.Warn("the DNS upstream did not answer a query", "dns_upstream", upstream, "error", err) })
 		}

@@ -59,6 +59,8 @@ type dnsClient struct {
 	// respond is nil for UDP, which uses guest and router.
 	respond       func(response []byte)
 	guest, router netip.AddrPort
+	// setPermission replaces the other fields in a query of RequestUpstreamPermission, which has no response.
+	setPermission func(isPermitted bool)
 }
 
 type pendingQuery struct {
@@ -136,17 +138,21 @@ func (r *dnsResolver) startQuery(now Time, p *port, client dnsClient, message []
 		r.dropQuery(now, p, client, packet.DropMalformed)
 	case !isValid:
 		r.sendResponse(query, response, output)
+	default:
+		r.resolveQuery(now, query, output)
+	}
+}
+
+// resolveQuery answers a query that is not pending, or asks a gateway.
+func (r *dnsResolver) resolveQuery(now Time, query *pendingQuery, output Output) {
+	p := query.port
+	switch failure := r.findUpstreamFailure(p); {
 	case query.Responder == dnscodec.ResponderAgent:
 		r.sendResponse(query, query.BuildLocalResponse(), output)
-	case query.Responder == dnscodec.ResponderUpstream:
-		if failure := r.findUpstreamFailure(p); failure != nil {
-			p.counters.events[counterDNSRefusals]++
-			r.sendResponse(query, query.BuildFailure(*failure), output)
-		} else {
-			r.forwardQuery(now, r.allocateToken(now), query)
-		}
+	case query.Responder == dnscodec.ResponderUpstream && failure != nil:
+		r.sendResponse(query, query.buildRefusal(*failure), output)
 	case gatewayQueryLimit.isReached(p.dns.gatewayQueryCount, r.queries.Len()-r.upstreamQueryCount):
-		r.dropQuery(now, p, client, packet.DropDNSLimit)
+		r.dropQuery(now, p, query.client, packet.DropDNSLimit)
 	default:
 		// The pool is not empty, because it turns the resolver on.
 		token := r.allocateToken(now)
@@ -155,6 +161,18 @@ func (r *dnsResolver) startQuery(now Time, p *port, client dnsClient, message []
 		r.queries.Set(token, query)
 		r.askNextGateway(now, token, query, output)
 	}
+}
+
+// buildRefusal counts and answers a query that may not use the upstream. glibc ends its search at a refusal, so a name in one of
+// the port's search domains gets NXDOMAIN, and the client goes on to the internal domain.
+func (query *pendingQuery) buildRefusal(failure dnscodec.Failure) []byte {
+	query.port.counters.events[counterDNSRefusals]++
+	for _, address := range query.port.Message.Addresses {
+		if address.SearchDomain != "" && query.IsBelow(address.SearchDomain) {
+			return query.BuildFailure(failure.AsNameError())
+		}
+	}
+	return query.BuildFailure(failure)
 }
 
 func (l *dnsLimiter) admitQuery(now Time) bool {
@@ -187,12 +205,14 @@ func (r *dnsResolver) findUpstreamFailure(p *port) *dnscodec.Failure {
 	return nil
 }
 
-// forwardQuery passes a new query, or one that a gateway has answered, to the upstream.
+// forwardQuery passes a query that a gateway has permitted to the upstream.
 func (r *dnsResolver) forwardQuery(now Time, token uint32, query *pendingQuery) {
 	p := query.port
-	if query.retryAt != 0 {
-		r.removeQuery(token, query)
-		query.retryAt = 0
+	r.removeQuery(token, query)
+	query.retryAt = 0
+	if query.client.setPermission != nil {
+		query.client.setPermission(true)
+		return
 	}
 	if upstreamQueryLimit.isReached(p.dns.upstreamQueryCount, r.upstreamQueryCount) {
 		r.dropQuery(now, p, query.client, packet.DropDNSLimit)
@@ -205,14 +225,28 @@ func (r *dnsResolver) forwardQuery(now Time, token uint32, query *pendingQuery) 
 	r.config.ForwardDNSQuery(token, &query.Query)
 }
 
+// RequestUpstreamPermission asks a gateway whether the query of a call of Config.ForwardDNSQuery may be sent again.
+// setPermission is called once, during this or a later call of the Machine. It must not block or call the Machine.
+func (r *dnsResolver) RequestUpstreamPermission(now Time, token uint32, setPermission func(isPermitted bool), output Output) {
+	if query := r.queries.Get(token); query != nil && query.retryAt == 0 {
+		r.resolveQuery(now, &pendingQuery{Query: query.Query, port: query.port, client: dnsClient{setPermission: setPermission}}, output)
+	} else {
+		setPermission(false)
+	}
+}
+
 // FinishUpstreamQuery takes the result of a call of Config.ForwardDNSQuery. hasFailed is true if the upstream did not answer.
-func (r *dnsResolver) FinishUpstreamQuery(token uint32, response []byte, hasFailed bool, output Output) {
+func (r *dnsResolver) FinishUpstreamQuery(now Time, token uint32, response []byte, hasFailed bool, output Output) {
 	query := r.queries.Get(token)
 	if query == nil || query.retryAt != 0 {
 		return // An earlier Machine of the host has started it.
 	}
 	if failure := r.findUpstreamFailure(query.port); failure != nil {
 		response = query.BuildFailure(*failure) // The port has lost its outside access meanwhile.
+	} else if query.Alias != nil && r.isBound(query.port) {
+		r.removeQuery(token, query)
+		r.resolveQuery(now, query, output)
+		return
 	}
 	if hasFailed {
 		query.port.counters.events[counterDNSFailures]++
@@ -242,7 +276,9 @@ func (r *dnsResolver) removeQuery(token uint32, query *pendingQuery) {
 
 func (r *dnsResolver) dropQuery(now Time, p *port, client dnsClient, reason packet.DropReason) {
 	r.dropOnPort(now, p, reason)
-	if client.respond != nil {
+	if client.setPermission != nil {
+		client.setPermission(false)
+	} else if client.respond != nil {
 		client.respond(nil)
 	}
 }
@@ -252,7 +288,9 @@ func (r *dnsResolver) sendResponse(query *pendingQuery, response []byte, output 
 	if !r.isBound(query.port) {
 		response = nil
 	}
-	if client := &query.client; client.respond != nil {
+	if client := &query.client; client.setPermission != nil {
+		client.setPermission(false)
+	} else if client.respond != nil {
 		client.respond(response)
 	} else if response != nil {
 		data := make([]byte, 0, packet.IPv6HeaderLength+packet.UDPHeaderLength+len(response))

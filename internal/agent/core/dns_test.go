@@ -27,12 +27,15 @@ type resolverHost struct {
 	*testHost
 	// forwardedTokens has the queries that were passed to the upstream.
 	forwardedTokens []uint32
+	lastForwarded   *dnscodec.Query
 }
 
 func newResolverHost(t testing.TB, ports ...agenttest.Port) *resolverHost {
 	h := &resolverHost{testHost: &testHost{t: t, now: time.Hour}}
 	h.Machine = core.NewMachine(core.Config{
-		ForwardDNSQuery: func(token uint32, _ *dnscodec.Query) { h.forwardedTokens = append(h.forwardedTokens, token) },
+		ForwardDNSQuery: func(token uint32, query *dnscodec.Query) {
+			h.forwardedTokens, h.lastForwarded = append(h.forwardedTokens, token), query
+		},
 	})
 	slice := agenttest.BuildSlice(startVersion, gateways, ports...)
 	slice.Gateways.AnswersNames = true
@@ -275,15 +278,16 @@ func TestOnlyPortsWithOutsideAccessReachTheUpstream(t *testing.T) {
 	require.Empty(t, h.forwardedTokens)
 	sendReverseQuery(namequery.StatusNotInternal)
 	h.sendQuery(client, "www.example.")
+	h.answerQuery(h.takeDatagram(), namequery.StatusNotInternal)
 	require.Len(t, h.forwardedTokens, 2)
 	h.advance(3 * time.Second)
 	require.Empty(t, h.takeDatagrams())
 
 	response := packQuery(t, "www.example.", dns.TypeA)
-	h.FinishUpstreamQuery(h.forwardedTokens[0], response, false, h)
+	h.FinishUpstreamQuery(h.now, h.forwardedTokens[0], response, false, h)
 	require.Equal(t, "NOERROR", h.takeResponse(client))
 	h.applyPort(client.BuildMessage())
-	h.FinishUpstreamQuery(h.forwardedTokens[1], response, false, h)
+	h.FinishUpstreamQuery(h.now, h.forwardedTokens[1], response, false, h)
 	require.Equal(t, "REFUSED", h.takeResponse(client))
 }
 
@@ -316,18 +320,26 @@ func TestPendingQueriesAreBoundedAndEachPortKeepsAShare(t *testing.T) {
 		h.send(port, slices.Repeat([][]byte{buildQueryPacket(t, port, name, dns.TypeA)}, count)...)
 		return len(h.forwardedTokens) - initialCount
 	}
+	sendOutsideQueries := func(port agenttest.Port) (forwardedCount int) {
+		initialCount := len(h.forwardedTokens)
+		sendQueries(port, "www.example.", 300)
+		for _, query := range h.takeDatagrams() {
+			h.answerQuery(query, namequery.StatusNotInternal)
+		}
+		return len(h.forwardedTokens) - initialCount
+	}
 	for index, port := range ports {
 		h.giveOutsideAccess(port)
 		expectedCount := 256
 		if index == 16 {
 			expectedCount = 16
 		}
-		assert.Equal(t, expectedCount, sendQueries(port, "www.example.", 300))
+		assert.Equal(t, expectedCount, sendOutsideQueries(port))
 	}
 	for _, token := range h.forwardedTokens {
-		h.FinishUpstreamQuery(token, nil, true, h)
+		h.FinishUpstreamQuery(h.now, token, nil, true, h)
 	}
-	require.Equal(t, 256, sendQueries(ports[16], "www.example.", 300))
+	require.Equal(t, 256, sendOutsideQueries(ports[16]))
 
 	for range 2 {
 		h.now += time.Second

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// gatewayQueryTimeout is the time after which an internal query fails.
+	// gatewayQueryTimeout is the time after which a query without a gateway's answer fails.
 	gatewayQueryTimeout = 2 * time.Second
 	// promptAttemptCount is the number of attempts that follow a refusal at once, and a silence without a backoff.
 	promptAttemptCount = 3
@@ -120,8 +120,12 @@ func (r *dnsResolver) receiveNameAnswer(now Time, source netip.AddrPort, header 
 		return
 	case answer.Status == namequery.StatusRefused:
 		r.failQuery(token, query, dnscodec.FailureGateways, output)
-	case query.NeedsUpstream(&answer) && r.findUpstreamFailure(query.port) == nil:
+	case query.NeedsUpstream(&answer) && query.Alias != nil:
+		r.finishQuery(token, query, query.Alias.UpstreamResponse, output)
+	case query.NeedsUpstream(&answer) && r.findUpstreamFailure(query.port) == nil && r.isBound(query.port):
 		r.forwardQuery(now, token, query)
+	case query.Responder == dnscodec.ResponderUpstream:
+		r.finishQuery(token, query, query.buildRefusal(dnscodec.FailureNoOutsideAccess), output)
 	default:
 		r.finishQuery(token, query, query.BuildGatewayResponse(&answer), output)
 	}

@@ -206,7 +206,9 @@ func TestUpstreamSeesOnlyTheQuestionAndCannotAnswerInternalNames(t *testing.T) {
 
 	alias := &dns.CNAME{Hdr: dns.RR_Header{Name: "alias.example.", Rrtype: dns.TypeCNAME, Class: dns.ClassINET}, Target: "db.internal."}
 	answer := &dns.Msg{Answer: []dns.RR{alias, buildAddressRecord("DB.Internal.", 1)}}
-	response := unpackMessage(t, query.BuildUpstreamResponse(answer))
+	require.Nil(t, query.BuildUpstreamResponse(answer))
+	require.Equal(t, namequery.Question{Type: namequery.TypeIPv4, Label: "db"}, query.GatewayQuestion)
+	response := unpackMessage(t, query.Alias.UpstreamResponse)
 	require.Equal(t, "NOERROR [alias.example. 0 IN CNAME db.internal.] []", describeResponse(response))
 	require.Equal(t, request.Id, response.Id)
 }
@@ -230,9 +232,14 @@ func FuzzQuery(f *testing.F) {
 				query.BuildLocalResponse(), query.BuildFailure(dnscodec.FailureNoUpstream),
 				query.BuildGatewayResponse(&namequery.Answer{Label: "db", Addresses: []netip.Addr{netip.IPv6Loopback()}}),
 			}
-			if answer := new(dns.Msg); answer.Unpack(upstreamMessage) == nil {
+			if answer := new(dns.Msg); dnscodec.UnpackUpstreamAnswer(answer, upstreamMessage) == nil {
 				// The agent passes on record data that only the client interprets.
-				response := query.BuildUpstreamResponse(answer)
+				forwarded := query
+				response := forwarded.BuildUpstreamResponse(answer)
+				if forwarded.Alias != nil {
+					response = forwarded.Alias.UpstreamResponse
+					responses = append(responses, forwarded.BuildLocalResponse())
+				}
 				require.Equal(t, message[:2], response[:2])
 				require.LessOrEqual(t, len(response), dnscodec.MaxDatagramLength)
 			}

@@ -28,14 +28,14 @@ const (
 	ResponderAgent Responder = iota
 	// ResponderGateway is for a name that may be the tenant's. See Query.BuildGatewayResponse.
 	ResponderGateway
-	// ResponderUpstream is for every other name.
+	// ResponderUpstream is for every other name. A gateway must permit each query, since the host's copy of the port may be stale.
 	ResponderUpstream
 )
 
 // Target is what the name of a query means.
 type Target struct {
 	Responder Responder
-	// GatewayQuestion is valid for ResponderGateway.
+	// GatewayQuestion is valid unless Responder is ResponderAgent.
 	GatewayQuestion namequery.Question
 	// zone is the owner of the SOA record of a negative answer, or empty if that has none.
 	zone string
@@ -43,6 +43,13 @@ type Target struct {
 	hasChildren bool
 	// isPublicReverse is true for a reverse name that the upstream may answer, unless it is the tenant's.
 	isPublicReverse bool
+}
+
+var upstreamTarget = Target{Responder: ResponderUpstream, GatewayQuestion: namequery.UpstreamQuestion}
+
+// isPrivate reports whether the upstream's records of the name are hidden from every tenant.
+func (target Target) isPrivate() bool {
+	return target.Responder != ResponderUpstream && !target.isPublicReverse
 }
 
 // privatePrefixes are the ranges whose reverse zones no query may leave (RFC 6303, RFC 7793). The upstream may have the
@@ -68,7 +75,7 @@ func classifyName(name string, recordType uint16) Target {
 		// A client asks this after its search domain has failed, so the label is a misspelled or deleted internal name.
 		return Target{Responder: ResponderAgent}
 	}
-	return Target{Responder: ResponderUpstream}
+	return upstreamTarget
 }
 
 // classifyInternalName takes the labels below Domain, from right to left.
@@ -99,7 +106,7 @@ func classifyReverseName(labels []string) Target {
 	// The zone is a /24 or a /64, or the name of a shorter prefix.
 	prefix, digitCount := parseReverseLabels(labels[2:], labels[1] == "in-addr")
 	if digitCount == 0 {
-		return Target{Responder: ResponderUpstream}
+		return upstreamTarget
 	}
 	zoneDigitCount := 16
 	if prefix.Addr().Is4() {

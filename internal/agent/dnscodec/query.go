@@ -35,6 +35,8 @@ type Query struct {
 	hasEDNS           bool
 	acceptsDNSSEC     bool
 	maxResponseLength int
+	// Alias is nil unless the upstream has answered with an alias for a name that may be the tenant's. Target then is that name's.
+	Alias *Alias
 }
 
 // Parse overwrites query with message. Unless it returns isValid, response is the error for the client, or nil if the
@@ -78,6 +80,11 @@ func (query *Query) Parse(message []byte, transport Transport) (response []byte,
 
 // AcceptsLongResponse reports whether the client accepts more than the upstream can send over UDP.
 func (query *Query) AcceptsLongResponse() bool { return query.maxResponseLength > MaxDatagramLength }
+
+// IsBelow reports whether the query's name is in domain.
+func (query *Query) IsBelow(domain string) bool {
+	return dns.IsSubDomain(dns.Fqdn(domain), query.question.Name)
+}
 
 // BuildUpstreamQuery returns the question with a random ID. Nothing else of the client's message is passed on, apart from
 // the DNSSEC flags. Recursion is always requested, so that a client cannot list the upstream's cache.

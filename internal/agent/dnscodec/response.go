@@ -38,6 +38,12 @@ var (
 	}}
 )
 
+// AsNameError returns the failure as NXDOMAIN, after which a client goes on to its next search domain. No client caches it,
+// because it has no SOA record.
+func (failure Failure) AsNameError() Failure {
+	return Failure{dns.RcodeNameError, failure.extendedError}
+}
+
 // BuildFailure returns the response to a query that has no answer.
 func (query *Query) BuildFailure(failure Failure) []byte {
 	response := query.newResponse(failure.responseCode)
@@ -64,37 +70,15 @@ func (query *Query) BuildGatewayResponse(answer *namequery.Answer) []byte {
 	return query.buildInternalResponse(exists, records)
 }
 
-// NeedsUpstream reports whether a gateway's answer leaves the query to the upstream.
-func (query *Query) NeedsUpstream(answer *namequery.Answer) bool {
-	return answer.Status == namequery.StatusNotInternal && query.isPublicReverse
-}
-
-// BuildUpstreamResponse returns the response for the upstream's answer, which it modifies. Records of internal names are
-// removed, because the upstream's are the operator's, and a client would take them for its tenant's.
-func (query *Query) BuildUpstreamResponse(answer *dns.Msg) []byte {
-	const maxPlainResponseCode = 15
-	if answer.Rcode > maxPlainResponseCode || answer.Rcode == dns.RcodeFormatError {
-		return query.BuildFailure(FailureUpstream) // Those are about the agent's message, not the client's.
-	}
-	filterRecords := func(records []dns.RR) []dns.RR {
-		return slices.DeleteFunc(records, func(record dns.RR) bool {
-			header := record.Header()
-			return header.Rrtype == dns.TypeOPT || header.Rrtype == dns.TypeTSIG || dns.IsSubDomain(internalZone, header.Name)
-		})
-	}
-	response := query.newResponse(answer.Rcode)
-	response.Truncated, response.AuthenticatedData = answer.Truncated, answer.AuthenticatedData
-	response.Answer, response.Ns, response.Extra = filterRecords(answer.Answer), filterRecords(answer.Ns), filterRecords(answer.Extra)
-	if packed := query.packResponse(response); packed != nil {
-		return packed
-	}
-	return query.BuildFailure(FailureUpstream)
-}
-
 func (query *Query) buildInternalResponse(exists bool, records []dns.RR) []byte {
 	response := query.newResponse(dns.RcodeSuccess)
-	response.Authoritative, response.Answer = true, records
-	if len(records) > 0 {
+	response.Authoritative = query.Alias == nil
+	if query.Alias != nil {
+		response.Answer = slices.Clone(query.Alias.records)
+	}
+	response.Answer = append(response.Answer, records...)
+	// An alias without its target's records is complete as far as the upstream's zones go, and a client may ask for the rest.
+	if len(response.Answer) > 0 {
 		return query.packResponse(response)
 	}
 	if !exists && !query.hasChildren {
@@ -116,7 +100,11 @@ func (query *Query) buildInternalResponse(exists bool, records []dns.RR) []byte 
 }
 
 func (query *Query) buildRecordHeader(recordType uint16) dns.RR_Header {
-	return dns.RR_Header{Name: query.question.Name, Rrtype: recordType, Class: dns.ClassINET, Ttl: recordTTL}
+	name := query.question.Name
+	if query.Alias != nil {
+		name = query.Alias.targetName
+	}
+	return dns.RR_Header{Name: name, Rrtype: recordType, Class: dns.ClassINET, Ttl: recordTTL}
 }
 
 func (query *Query) buildError(responseCode int) []byte {

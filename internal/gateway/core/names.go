@@ -38,6 +38,9 @@ func (f *Forwarder) answerNameQuery(header geneve.Header, sender netip.AddrPort,
 			} else {
 				status, recordData = f.resolveName(state.GetShard(tenant.ID()), tenant, &query, recordBuffer[:0])
 			}
+			if status == namequery.StatusNotInternal && tenant.GetAccess(header.Source.PortID) == nil {
+				status = namequery.StatusNotFound
+			}
 		}
 	})
 	// The destination selects the port's receive queue on its host.

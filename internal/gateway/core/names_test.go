@@ -13,6 +13,8 @@ import (
 	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/gateway/gatewaytest"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/external"
+	"fathom.example/fathom/internal/model/resource"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/namequery"
 	"fathom.example/fathom/internal/network/packet"
@@ -41,7 +43,7 @@ func newNamesFixture(t testing.TB, capacity int) *fixture {
 		gatewaytest.PutRoute(model.Route{ID: tenantID + routeOffset, Prefix: netip.MustParsePrefix("9.0.0.0/8")}),
 		putNamedPort(tenantID+clientOffset, clientHost, "client", clientAddress),
 		putNamedPort(tenantID+serverOffset, serverHost, "db", serverAddress, serverIPv6Address),
-		putNamedPort(tenantID+routerOffset, routerHost, "", routerAddress))
+		putNamedPort(tenantID+routerOffset, routerHost, "", routerAddress), putClientAccess())
 	f.Commit(otherTenantID, putSubnet(otherTenantID+subnetOffset, "10.0.0.0/16"),
 		putNamedPort(otherTenantID+clientOffset, clientHost, "client", clientAddress),
 		putNamedPort(otherTenantID+serverOffset, serverHost, "db", routerAddress),
@@ -113,6 +115,24 @@ func TestNameQueriesSeeOnlyTheirTenant(t *testing.T) {
 	require.Equal(t, []netip.Addr{routerAddress}, f.resolveName(databaseQuestion, func(header *geneve.Header) {
 		header.TenantID, header.Source.PortID = otherTenantID, otherTenantID+clientOffset
 	}).Addresses)
+}
+
+func putClientAccess() *statev1.Mutation {
+	access := &external.Access{Mappings: []external.Mapping{{Public: netip.MustParseAddr("203.0.113.1"), Private: clientAddress}}}
+	return resource.WrapMutation(resource.NewPut(external.AccessKind, tenantID+clientOffset, access))
+}
+
+func TestOnlyAPortWithOutsideAccessIsPermittedToUseTheUpstream(t *testing.T) {
+	for _, question := range []namequery.Question{
+		namequery.UpstreamQuestion, {Type: namequery.TypeReverse, Address: netip.MustParseAddr("198.51.100.1")},
+	} {
+		f := newNamesFixture(t, 0)
+		require.Equal(t, namequery.StatusNotInternal, f.resolveName(question, nil).Status)
+		f.Commit(tenantID, resource.WrapMutation(resource.NewDeletion(external.AccessKind, tenantID+clientOffset)))
+		require.Equal(t, namequery.StatusNotFound, f.resolveName(question, nil).Status)
+		f.DeleteTenant(tenantID)
+		require.Equal(t, namequery.StatusRefused, f.resolveName(question, nil).Status)
+	}
 }
 
 func TestNameQueryNeedsItsVersionAndACurrentBinding(t *testing.T) {

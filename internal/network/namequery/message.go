@@ -20,7 +20,7 @@ const (
 	// TypeReverse asks for the label of an address.
 	TypeReverse
 	// TypeSubnetOverlap asks whether a prefix lies inside a subnet or contains one, for the inner nodes of the reverse zones.
-	// The answer has StatusFound or StatusNotInternal.
+	// The answer has StatusFound if it does.
 	TypeSubnetOverlap
 )
 
@@ -44,7 +44,8 @@ const (
 	StatusFound Status = iota
 	// StatusNotFound says that no resource has the label, or that an address in a subnet of the tenant has no name.
 	StatusNotFound
-	// StatusNotInternal says that the address of a reverse query is in no subnet of the tenant.
+	// StatusNotInternal says that an address or prefix is in no subnet of the tenant, and that the port which asks has a public
+	// address or a NAT. It is the only answer that permits a query at the upstream. A port without either gets StatusNotFound.
 	StatusNotInternal
 	// StatusRefused says that the query's binding is not current, or that its tenant is deleted.
 	StatusRefused
@@ -88,6 +89,10 @@ type Question struct {
 	// Prefix is valid if Type is TypeSubnetOverlap.
 	Prefix netip.Prefix
 }
+
+// UpstreamQuestion asks whether a port may use the upstream. No subnet has its prefix, so the answer depends only on the port.
+// A gateway of release 5 answers it too, but checks only the binding.
+var UpstreamQuestion = Question{Type: TypeSubnetOverlap, Prefix: netip.MustParsePrefix("255.255.255.255/32")}
 
 // Answer is a decoded answer body.
 type Answer struct {
