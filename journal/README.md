@@ -302,6 +302,14 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A revoked token's calls in progress took effect](bugs/credentials/revoked-token-in-progress.md)
 - [A client with a short timeout never retired a key](bugs/credentials/short-timeout-never-retires-key.md)
 
+## bugs/dns
+
+- [An alias passed the upstream's private records](bugs/dns/alias-passed-private-records.md)
+- [A deleted port still reached the DNS upstream](bugs/dns/deleted-port-reached-the-upstream.md)
+- [The resolver altered records with a backslash](bugs/dns/record-data-was-altered.md)
+- [The upstream's refusal was taken for a timeout](bugs/dns/refusal-was-a-timeout.md)
+- [A subnet's search domain broke short names](bugs/dns/search-domain-broke-short-names.md)
+
 ## bugs/guests
 
 - [An attachment took over a guest's default route](bugs/guests/attachment-takes-default-route.md)
