@@ -306,6 +306,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 
 - [An alias passed the upstream's private records](bugs/dns/alias-passed-private-records.md)
 - [A deleted port still reached the DNS upstream](bugs/dns/deleted-port-reached-the-upstream.md)
+- [Internal names needed a controller](bugs/dns/names-needed-a-controller.md)
 - [The resolver altered records with a backslash](bugs/dns/record-data-was-altered.md)
 - [The upstream's refusal was taken for a timeout](bugs/dns/refusal-was-a-timeout.md)
 - [A subnet's search domain broke short names](bugs/dns/search-domain-broke-short-names.md)

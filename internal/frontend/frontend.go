@@ -176,7 +176,9 @@ func newServer(config Config, datagrams []*datagramPort, sessionListener, feedLi
 	s.follower = follower.NewFollower(follower.Config{
 		Credentials: config.Credentials, LocalAddress: netip.MustParseAddrPort(s.feedAddress).Addr(),
 		Controllers: config.Controllers, Peers: config.Peers, IndexHosts: true,
-		Observer: observer{s}, GetInfo: s.getMemberInfo, HandleQuery: queryHandler{s}.handleQuery,
+		// A frontend answers no name query, but may be the only source of a gateway that starts without a controller.
+		IndexLabels: true,
+		Observer:    observer{s}, GetInfo: s.getMemberInfo, HandleQuery: queryHandler{s}.handleQuery,
 		FeedListener: feedListener, Monitor: config.Monitor, PredecessorID: handover.GetProcessId(),
 		AnswerRegistration: s.answerRegistration, HandleAwaitedHosts: s.hintAwaitedHosts,
 		PreparePeerBarrier: func() error { return s.core.PreparePeerBarrier() },

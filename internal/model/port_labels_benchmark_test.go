@@ -77,7 +77,7 @@ func BenchmarkPortLabels(b *testing.B) {
 	for _, variant := range []struct {
 		role   string
 		length int
-	}{{"frontend", 0}, {"frontend", 12}, {"gateway", 12}, {"gateway", 36}, {"indexed", 12}, {"indexed", 36}} {
+	}{{"unnamed", 0}, {"frontend", 12}, {"named", 12}, {"gateway", 36}, {"indexed", 12}, {"indexed", 36}} {
 		b.Run(fmt.Sprintf("%s/length=%d", variant.role, variant.length), func(b *testing.B) {
 			fleets := [2]labeledFleet{baseline, encodeLabeledFleet(b, variant.length)}
 			var loadTimes, applyTimes [2]time.Duration
@@ -87,7 +87,7 @@ func BenchmarkPortLabels(b *testing.B) {
 				for range fleetShardCount {
 					for side := range fleets {
 						startedAt := time.Now()
-						states[side] = append(states[side], fleets[side].loadState(b, side == 1 && variant.role != "frontend"))
+						states[side] = append(states[side], fleets[side].loadState(b, side == 1 && variant.role != "unnamed"))
 						loadTimes[side] += time.Since(startedAt)
 					}
 				}

@@ -1,7 +1,7 @@
 package follower
 
-// A gateway's shard lacks the DNS labels of its ports if it was loaded before the upgrade to feature version 5 was
-// finalized, or from a frontend. The gateway then loads that shard again.
+// A shard lacks the DNS labels of its ports if it was loaded from a frontend of release 5, or before the controllers had raised
+// old data to feature version 5. The follower then loads that shard again.
 
 import (
 	"context"

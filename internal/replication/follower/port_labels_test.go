@@ -15,7 +15,6 @@ import (
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/replication/feed"
 	"fathom.example/fathom/internal/replication/link/linktest"
-	"fathom.example/fathom/test/knownissues"
 )
 
 func (c *testController) publishPort(name string) {
@@ -78,21 +77,7 @@ func (c *testController) startUnlistedFollower(name string, config Config) *Foll
 	return f
 }
 
-func TestKnownIssueGatewayWithOnlyFrontendsHasNoNames(t *testing.T) {
-	c := startController(t)
-	c.publishRecord(1, c.commitTenant(1, "acme"))
-	c.publishPort("db")
-	c.finalizeUpgrade()
-	listener, err := wire.Listen("127.0.0.1:0")
-	require.NoError(t, err)
-	c.startUnlistedFollower("frontend-1", Config{FeedListener: listener})
-	c.Stop()
-
-	f := c.startUnlistedFollower("gateway-1", Config{IndexLabels: true, Peers: []string{listener.Addr().String()}})
-	waitForState(t, f, hasTenantCounts(1, 0))
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, f.CountShardsWithoutLabels()) })
-}
-
+// A frontend of release 5 keeps no labels.
 func TestGatewayThatStartsFromAFrontendLoadsLabelsFromAGateway(t *testing.T) {
 	c := startController(t)
 	c.publishRecord(1, c.commitTenant(1, "acme"))

@@ -200,6 +200,18 @@ func TestNamesFollowChangesAndOutlastFailures(t *testing.T) {
 	require.Regexp(t, `status: SERVFAIL.* EDE: 22`, vm.runDig("@%s db.internal", ipv4Resolver))
 }
 
+func TestNamesResolveAfterAllGatewaysHaveStartedFromFrontends(t *testing.T) {
+	c := startCluster(t, "")
+	vm := c.hosts[0].startGuest(10)
+	c.runFathom("port create db --tenant acme --address 10.0.0.5 --wait")
+	vm.waitForResolver()
+	gateways := c.ListNames(inventory.Gateway)
+	require.NoError(t, c.Kill(c.ListNames(inventory.Controller)...))
+	require.NoError(t, c.Kill(gateways...))
+	require.NoError(t, c.Start(gateways...))
+	waitUntil(t, "db.internal resolves", func() bool { return vm.runDig("@%s +short db.internal", ipv4Resolver) == "10.0.0.5" })
+}
+
 func TestFirstQueryOfALargeTenantIsAnswered(t *testing.T) {
 	c := startCluster(t, "")
 	vm := c.hosts[0].startGuest(10)
