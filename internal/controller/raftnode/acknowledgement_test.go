@@ -52,7 +52,7 @@ func TestRollbackRightAfterAnAcknowledgementIsNoticed(t *testing.T) {
 func newLoneAcknowledger(t *testing.T, saveProgress func(*witnessv1.Progress) error) *acknowledger {
 	a := newAcknowledger(nil)
 	a.saver = &progressSaver{saveProgress: saveProgress}
-	e := &engine{ctx: t.Context(), node: &Node{}}
+	e := &engine{ctx: t.Context(), node: &Node{}, selfID: 1}
 	e.node.cluster.Store(&shardv1.Cluster{Membership: &shardv1.Membership{}})
 	a.saver.engine.Store(e)
 	return a
@@ -62,7 +62,7 @@ func newLoneAcknowledger(t *testing.T, saveProgress func(*witnessv1.Progress) er
 func (a *acknowledger) commitProposal(errs chan<- error, commandSize int) acknowledgement {
 	return acknowledgement{proposal: &proposal{
 		replica: &replica{}, data: newEntryData(kindCommand, 0, 0, make([]byte, commandSize)),
-		done: func(_ Result, err error) { errs <- err }, save: a.addCommitted(0, witness.AcknowledgedEntry{Index: 1}),
+		done: func(_ Result, err error) { errs <- err }, save: a.addCommitted(0, witness.AcknowledgedEntry{Index: 1}, []uint64{1}),
 	}}
 }
 

@@ -35,7 +35,7 @@ func (g *group) dispatchCommitted(entries []*raftpb.Entry, responses []*raftpb.M
 		g.dispatched = getEntryID(entry)
 		if p := committed[i].proposal; p != nil {
 			saved := witness.AcknowledgedEntry{Epoch: g.state.Epoch, Term: entry.GetTerm(), Index: entry.GetIndex()}
-			p.save = g.engine.node.acknowledger.addCommitted(g.index, saved)
+			p.save = g.engine.node.acknowledger.addCommitted(g.index, saved, g.state.Configuration.VoterIds)
 		}
 		g.snapshots.logSize += uint64(len(entry.Data)) + entryOverhead
 	}

@@ -72,7 +72,8 @@ func TestPeerSavesAnAcknowledgementIfTheCredentialsDiskDoesNot(t *testing.T) {
 			a := c.nodes[0].getProcess().acknowledger
 			applied := a.commitProposal(errs, 0)
 			applied.shardIndex = tenantShard
-			applied.proposal.save = a.addCommitted(tenantShard, witness.AcknowledgedEntry{Term: 1 << 40, Index: index})
+			voterIDs := getPlacement(c.nodes[0].getProcess().cluster.Load().Membership, tenantShard).ReplicaIds
+			applied.proposal.save = a.addCommitted(tenantShard, witness.AcknowledgedEntry{Term: 1 << 40, Index: index}, voterIDs)
 			a.acknowledge(applied)
 			a.requestSave()
 			require.NoError(t, <-errs)
@@ -99,6 +100,34 @@ func TestWriteThatNoCredentialsDiskRecordsHasAnUnknownOutcome(t *testing.T) {
 			require.ErrorContains(t, process.CheckCredentialsDirectory(), c.nodes[0].credentials.Directory())
 		})
 	}
+}
+
+func TestRecordOfALearnerDoesNotAcknowledgeAWrite(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, clusterOptions{memberCount: 4})
+	c.bootstrap.ReplicaCount = 3
+	for _, n := range c.nodes {
+		n.saveCredentials()
+	}
+	c.start(c.nodes...)
+	c.waitUntilPlacementsRecorded(c.nodes[0])
+	voterIDs := getPlacement(c.nodes[0].getProcess().cluster.Load().Membership, systemShard).ReplicaIds
+	var learner, voter *testNode
+	for _, n := range c.nodes {
+		c.waitUntilServing(n)
+		c.waitUntil(n.getProcess().CheckCredentialsDirectory)
+		if findReplicaID(voterIDs, n.getProcess().acknowledger.saver.engine.Load().selfID) == 0 {
+			learner = n
+		} else {
+			voter = n
+			n.injectCredentialsFault(t, failAcknowledgedFile)
+		}
+	}
+	err := c.ledger.propose(t.Context(), learner.getProcess(), systemShard)
+	require.ErrorIs(t, err, ErrOutcomeUnknown)
+	require.ErrorContains(t, err, "no controller of shard 0 could record the write")
+	require.NoError(t, os.Remove(voter.getAcknowledgedPath()))
+	require.NoError(t, c.ledger.propose(t.Context(), learner.getProcess(), systemShard))
 }
 
 func TestRepairOfOneCredentialsDirectoryResumesTheWrites(t *testing.T) {
@@ -140,7 +169,7 @@ func TestPeersAreAskedWithoutADelayAfterASlowSave(t *testing.T) {
 		for _, expected := range []time.Duration{peerSaveDelay, 0} {
 			startTime := time.Now()
 			// No shard needs a peer, so the call returns when it would ask them.
-			saver.saveEntries(nil)
+			saver.saveEntries(nil, nil)
 			require.Equal(t, expected, time.Since(startTime))
 			saver.writers.Wait()
 		}
