@@ -192,6 +192,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [`--max-replica-mib` ignored DNS settings and addresses](bugs/api/replica-size-ignores-lists.md)
 - [A new tenant could not use a request ID of its deleted namesake](bugs/api/request-id-of-deleted-tenant.md)
 - [Another spelling of a request ID was another request](bugs/api/request-id-spelling.md)
+- [A write with a new public address bound a port to a deleted host](bugs/api/reservation-hides-cordon.md)
 - [One token's requests used another's share](bugs/api/shared-decoding-account.md)
 - [`staleness_ms` ignored remote shards](bugs/api/staleness-ignores-remote-shards.md)
 - [Writes were refused after a short stall](bugs/api/stall-refuses-writes.md)
@@ -199,6 +200,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A steady reader of a large page was disconnected](bugs/api/steady-reader.md)
 - [One write held its shard for half a second](bugs/api/subnet-write-scans-routes.md)
 - [Tags could not be replaced at their limit](bugs/api/tags-at-their-limit.md)
+- [Any tenant could empty an address pool for a day](bugs/api/tenant-empties-address-pool.md)
 - [A trace called a host with a hung disk unreachable](bugs/api/trace-calls-stalled-host-unreachable.md)
 - [`trace` ignored what the source's agent answers or drops](bugs/api/trace-ignores-the-source-agent.md)
 - [`trace --protocol icmpv6` was refused for dual-stack ports](bugs/api/trace-refuses-icmpv6.md)
@@ -389,6 +391,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [The election alert counted terms](bugs/raft/election-alert-counts-terms.md)
 - [Forwarded calls queued for a leader that accepted no connection](bugs/raft/forwarded-calls-queue-for-undialable-leader.md)
 - [A shard's leader returned to a controller that had just restarted](bugs/raft/leader-returns-to-a-restarted-controller.md)
+- [A learner's record acknowledged a write](bugs/raft/learner-record-acknowledges-write.md)
 - [A removal beside a stalled disk stopped all writes](bugs/raft/removal-beside-stalled-disk-stops-writes.md)
 - [`cluster remove --timeout 10m` gave up after 45 s](bugs/raft/removal-ignores-long-timeout.md)
 - [Removing all controllers before their successor ran made them panic](bugs/raft/removal-without-running-successor-panics.md)

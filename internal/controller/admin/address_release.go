@@ -145,16 +145,16 @@ func (e *External) releaseUnheld(ctx context.Context, shard *shards.TenantShard,
 		return err
 	}
 	removeHeld(shard, sample.epoch, byTenant, map[uint64]uint64{})
-	// A replica that was removed meanwhile is empty.
-	if err := e.shards.CheckServing(shard.Index); err != nil {
-		return err
-	}
 	var unheldIDs []uint64
 	for _, ids := range byTenant {
 		unheldIDs = append(unheldIDs, ids...)
 	}
 	for ids := range slices.Chunk(unheldIDs, maxReleasesPerCommand) {
-		if _, failure := e.shards.ChangeReservations(ctx, &commandv1.ReservationCommand{Epoch: sample.epoch, ReleasedIds: ids}); failure != nil {
+		command, err := e.shards.NewReleaseCommand(shard, sample.epoch, ids)
+		if err != nil {
+			return err
+		}
+		if _, failure := e.shards.ChangeReservations(ctx, command); failure != nil {
 			return apierror.ConvertWriteError(failure)
 		}
 	}

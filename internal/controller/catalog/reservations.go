@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"net/netip"
@@ -19,7 +20,8 @@ import (
 )
 
 // An address is free, reserved or released. A released one becomes free when every uplink has acknowledged its release and
-// the pool's quarantine has passed. See journal/decisions/public-addresses.md.
+// the pool's quarantine has passed. A reservation that its tenant has never held is undone instead.
+// See journal/decisions/public-addresses.md.
 
 const (
 	// MaxReservationCount bounds the reserved and released addresses of the cluster.
@@ -82,18 +84,33 @@ func (r *Registry) selectPool(name string) (uint64, *external.Pool, error) {
 	return 0, nil, input.NewInvalidError("pool", "", "required, since the cluster has several address pools: %v", names)
 }
 
+// ListOwnReservations yields the reserved and released addresses of the tenant of request, in ascending order for each
+// tenant ID. It includes those of a write that creates a tenant of that name, which lack the ID until that write is known to be saved.
+func (r *Registry) ListOwnReservations(request *commandv1.ReserveAddresses) iter.Seq2[uint64, *external.Reservation] {
+	return func(yield func(uint64, *external.Reservation) bool) {
+		for _, tenantID := range slices.Compact([]uint64{0, request.GetTenantId()}) {
+			for _, id := range r.getReservations().ListTenantIDs(tenantID) {
+				reservation, _ := r.getReservations().Get(id)
+				if (tenantID != 0 || reservation.TenantName == request.GetTenant()) && !yield(id, reservation) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // poolAllocator selects the addresses of one request from one pool.
 type poolAllocator struct {
 	pool      external.Pool
 	freeCount uint64
-	// ownCount counts the tenant's reserved and released addresses, and releasedIDs lists the latter.
+	// ownCount counts the tenant's reserved and released addresses in the pool, and releasedIDs lists the latter.
 	ownCount    int
 	releasedIDs []uint64
 	// selected has the free addresses that the request has taken.
 	selected map[netip.Prefix]bool
 }
 
-func (r *Registry) newPoolAllocator(poolID uint64, pool *external.Pool, tenantID, epoch uint64) (*poolAllocator, error) {
+func (r *Registry) newPoolAllocator(poolID uint64, pool *external.Pool, request *commandv1.ReserveAddresses, epoch uint64) (*poolAllocator, error) {
 	switch getPoolState(pool, epoch) {
 	case PoolUnconfirmed:
 		return nil, input.NewError(input.FailedPrecondition, "pool", pool.Name, "after a restore or recovery, an operator must "+
@@ -106,8 +123,9 @@ func (r *Registry) newPoolAllocator(poolID uint64, pool *external.Pool, tenantID
 	allocator := &poolAllocator{
 		pool: *pool, freeCount: capacity - uint64(usage.ReservedCount+usage.ReleasedCount), selected: map[netip.Prefix]bool{},
 	}
-	for _, id := range r.getReservations().ListTenantIDs(tenantID) {
-		if reservation, _ := r.getReservations().Get(id); reservation.PoolID == poolID && tenantID != 0 {
+	for id, reservation := range r.ListOwnReservations(request) {
+		// A released address without a tenant ID may be that of an earlier tenant of the same name.
+		if reservation.PoolID == poolID && reservation.TenantID != 0 {
 			allocator.ownCount++
 			if reservation.IsReleased() {
 				allocator.releasedIDs = append(allocator.releasedIDs, id)
@@ -117,19 +135,19 @@ func (r *Registry) newPoolAllocator(poolID uint64, pool *external.Pool, tenantID
 	return allocator, nil
 }
 
-// selectPrefix prefers a free address. A tenant that has twice its quota, counting those in quarantine, gets one of its own
-// released addresses instead, so it cannot drain the pool by creating and deleting. replacedID is the reservation of that.
-func (a *poolAllocator) selectPrefix(reservations external.Reservations, quota int) (_ netip.Prefix, replacedID uint64, _ error) {
+// selectPrefix prefers a free address while the tenant has fewer than reuseCount in this pool, and otherwise one of the tenant's
+// released addresses, whose reservation is replacedID. If isAtLimit, the tenant gets no free address.
+func (a *poolAllocator) selectPrefix(reservations external.Reservations, reuseCount int, isAtLimit bool) (_ netip.Prefix, replacedID uint64, _ error) {
 	switch {
-	case a.freeCount > 0 && a.ownCount < 2*quota:
-	case len(a.releasedIDs) > 0:
+	case len(a.releasedIDs) > 0 && (a.freeCount == 0 || isAtLimit || a.ownCount >= reuseCount):
 		replacedID, a.releasedIDs = a.releasedIDs[0], a.releasedIDs[1:]
 		replaced, _ := reservations.Get(replacedID)
 		return replaced.Prefix, replacedID, nil
-	case a.freeCount > 0:
-		return netip.Prefix{}, 0, fmt.Errorf("pool %q: the tenant's deleted addresses are being released: %w", a.pool.Name, ErrReservationDelayed)
-	default:
+	case a.freeCount == 0:
 		return netip.Prefix{}, 0, input.NewError(input.QuotaExceeded, "pool", a.pool.Name, "has no free address")
+	case isAtLimit:
+		return netip.Prefix{}, 0, input.NewError(input.QuotaExceeded, "pool", a.pool.Name,
+			"the tenant's public addresses, with those in quarantine and those that this write creates, would exceed twice its quota")
 	}
 	a.freeCount--
 	a.ownCount++
@@ -167,25 +185,47 @@ func (r *Registry) planReservations(
 		return nil, nil, input.NewError(input.QuotaExceeded, "pool", "", "the cluster has reached the limit of %d public addresses", MaxReservationCount)
 	}
 	allocators := map[uint64]*poolAllocator{}
+	// A tenant blocks at most twice its quota, so it cannot drain the pools by creating and deleting.
+	maxCount := 2 * int(request.GetQuota())
+	blockedCount, reuseCount := 0, maxCount
+	for range r.ListOwnReservations(request) {
+		blockedCount++
+	}
+	if request.GetIsTracked() && r.getPools().Len() > 1 {
+		// One pool's quarantine would otherwise use up the limit, and leave the tenant no address of another.
+		reuseCount = int(request.GetQuota())
+	}
 	for index, name := range request.GetPools() {
 		poolID, pool, err := r.selectPool(name)
 		if err == nil && allocators[poolID] == nil {
-			allocators[poolID], err = r.newPoolAllocator(poolID, pool, request.GetTenantId(), epoch)
+			allocators[poolID], err = r.newPoolAllocator(poolID, pool, request, epoch)
 		}
 		if err != nil {
 			return nil, nil, err
 		}
-		prefix, replacedID, err := allocators[poolID].selectPrefix(r.getReservations(), int(request.GetQuota()))
+		if !request.GetIsTracked() {
+			blockedCount = allocators[poolID].ownCount
+		}
+		prefix, replacedID, err := allocators[poolID].selectPrefix(r.getReservations(), reuseCount, blockedCount >= maxCount)
 		if err != nil {
 			return nil, nil, err
 		}
-		if replacedID != 0 {
+		reservation := &external.Reservation{
+			Prefix: prefix, PoolID: poolID, TenantID: request.GetTenantId(), TenantName: request.GetTenant(), ReserveUnixNs: now.UnixNano(),
+		}
+		replaced, isReplacing := r.getReservations().Get(replacedID)
+		if isReplacing {
 			mutations = append(mutations, resource.NewDeletion(external.ReservationKind, replacedID))
+		} else {
+			blockedCount++
+		}
+		if request.GetIsTracked() {
+			if reservation.TrackedEpoch = &epoch; isReplacing {
+				reservation.PreviousReleaseUnixMs = replaced.ReleaseUnixMs
+			}
 		}
 		id := r.makeResourceID(index)
-		mutations = append(mutations, resource.NewPut(external.ReservationKind, id, &external.Reservation{
-			Prefix: prefix, PoolID: poolID, TenantID: request.GetTenantId(), TenantName: request.GetTenant(), ReserveUnixNs: now.UnixNano(),
-		}))
+		mutations = append(mutations, resource.NewPut(external.ReservationKind, id, reservation))
 		addresses = append(addresses, &commandv1.ReservedAddress{
 			ReservationId: id, Prefix: netipcodec.Encode(prefix), Pool: pool.Name, TenantId: request.GetTenantId(),
 		})
@@ -212,13 +252,24 @@ func (r *Registry) AdvanceReservations(command *commandv1.ReservationCommand, no
 			editReserved(id).TenantID = tenantID
 		}
 	}
-	for _, id := range command.GetReleasedIds() {
+	for _, id := range slices.Concat(command.GetReleasedIds(), command.GetUnusedIds()) {
 		if reservation := editReserved(id); reservation != nil {
 			reservation.ReleaseVersion, reservation.ReleaseUnixMs = r.replica.Version()+1, now.UnixMilli()
 		}
 	}
+	for _, id := range command.GetUnusedIds() {
+		// The write that took a reservation of an earlier epoch may have been discarded.
+		if reservation := edited[id]; reservation != nil && reservation.TrackedEpoch != nil && *reservation.TrackedEpoch == command.GetEpoch() {
+			reservation.ReleaseUnixMs = reservation.PreviousReleaseUnixMs
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(edited)) {
-		mutations = append(mutations, resource.NewPut(external.ReservationKind, id, edited[id]))
+		if reservation := edited[id]; reservation.IsReleased() && reservation.ReleaseUnixMs == 0 {
+			// No uplink needs to acknowledge this, because no version of the tenant has the reservation's ID.
+			mutations = append(mutations, resource.NewDeletion(external.ReservationKind, id))
+		} else {
+			mutations = append(mutations, resource.NewPut(external.ReservationKind, id, reservation))
+		}
 	}
 	minVersion := uint64(math.MaxUint64)
 	for id, uplink := range r.getUplinks().All() {

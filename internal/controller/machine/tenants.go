@@ -51,6 +51,8 @@ type TenantState struct {
 	RecentVersions *RecentVersions
 	// EpochCounter is above the counter of each ID from an earlier epoch, and of no other.
 	EpochCounter uint64
+	// TakenReservations is valid for the reservations of writes from feature.Version6 on.
+	TakenReservations TakenReservations
 
 	deletedTenants *deletedTenants
 }
@@ -86,6 +88,7 @@ type Tenants struct {
 	catalog               *catalog.Shard
 	requiredRegistryIndex uint64
 	barriers              barrierList
+	takenReservations     TakenReservations
 	deletedTenants        deletedTenants
 	// epochCounter is that of commandv1.SnapshotHeader.
 	epochCounter uint64
@@ -118,7 +121,7 @@ func (t *Tenants) Read(read func(TenantState)) {
 	defer t.mutex.RUnlock()
 	read(TenantState{
 		Catalog: t.catalog, Position: t.position, RegistryIndex: t.requiredRegistryIndex, RecentVersions: &t.recentVersions,
-		EpochCounter: max(t.epochCounter, t.position.Epoch), deletedTenants: &t.deletedTenants,
+		EpochCounter: max(t.epochCounter, t.position.Epoch), TakenReservations: t.takenReservations, deletedTenants: &t.deletedTenants,
 	})
 }
 
@@ -275,6 +278,9 @@ func (t *Tenants) executeWrite(
 	}
 	containment.InjectPanicAtVersion(containment.SiteWrite, result.TenantID, result.Version)
 	t.requiredRegistryIndex = max(t.requiredRegistryIndex, write.GetRegistryIndex())
+	if len(write.GetReservedAddresses()) > 0 && t.GetFeatureVersion() >= feature.Version6 {
+		t.takenReservations.addHeld(t.catalog.Replica().Tenant(result.TenantID), write.GetReservedAddresses())
+	}
 	t.recentVersions.AddWrite(&result, entry.Index)
 	t.Departures.add(result.TenantID, entry.Index, result.LeftHostIDs...)
 	t.catalog.GetAddressReleases().AssignIndex(entry.Index)
@@ -370,6 +376,7 @@ func (t *Tenants) Snapshot() raftnode.SnapshotFunc {
 		RequiredRegistryIndex: t.requiredRegistryIndex,
 		BarrierRegistryIndex:  t.barriers.minRegistryIndex,
 		RecentBarriers:        slices.Clone(t.barriers.recent),
+		TakenReservationIds:   slices.Clone(t.takenReservations),
 		EpochCounter:          t.epochCounter,
 	}
 	return t.newSnapshotFunc(header, t.catalog.Capture().Chunks(), listChunks)
@@ -405,6 +412,7 @@ func (t *Tenants) restore(position raftnode.Position, snapshot io.Reader, lock s
 	t.replaceDepartures(decodeDepartures(loaded.GetDepartures()), position.Index)
 	t.requiredRegistryIndex = loaded.GetHeader().GetRequiredRegistryIndex()
 	t.barriers = barrierList{loaded.GetHeader().GetBarrierRegistryIndex(), loaded.GetHeader().GetRecentBarriers()}
+	t.takenReservations = loaded.GetHeader().GetTakenReservationIds()
 	t.epochCounter = loaded.GetHeader().GetEpochCounter()
 	t.unlockedCatalog.Store(restored)
 	t.restoreBase(position, loaded, requests)

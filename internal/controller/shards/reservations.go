@@ -10,6 +10,7 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/external"
+	"fathom.example/fathom/internal/model/feature"
 )
 
 // ChangeReservations saves command, and returns the addresses that it has reserved. A command that depends on the state of
@@ -17,7 +18,7 @@ import (
 func (s *Set) ChangeReservations(
 	ctx context.Context, command *commandv1.ReservationCommand,
 ) ([]*commandv1.ReservedAddress, *fathomv1.WriteError) {
-	if len(command.GetReleasedIds())+len(command.GetAcknowledgedVersions()) == 0 {
+	if len(command.GetReleasedIds())+len(command.GetUnusedIds())+len(command.GetAcknowledgedVersions()) == 0 {
 		s.System.Read(func(state machine.SystemState) { command.Epoch = state.Position.Epoch })
 	}
 	entry := &commandv1.SystemCommand{FeatureVersion: uint32(s.System.GetFeatureVersion()), Reservations: command}
@@ -27,6 +28,23 @@ func (s *Set) ChangeReservations(
 	}
 	result, _ := applied.Value.(*commandv1.Result)
 	return result.GetReservedAddresses(), result.GetError()
+}
+
+// NewReleaseCommand returns the release of reservations of epoch that no tenant of shard holds, and that no write can take any more.
+func (s *Set) NewReleaseCommand(shard *TenantShard, epoch uint64, ids []uint64) (*commandv1.ReservationCommand, error) {
+	command := &commandv1.ReservationCommand{Epoch: epoch}
+	isTracked := s.System.GetFeatureVersion() >= feature.Version6
+	shard.Read(func(state machine.TenantState) {
+		for _, id := range ids {
+			if isTracked && state.Position.Epoch == epoch && !state.TakenReservations.MayContain(id) {
+				command.UnusedIds = append(command.UnusedIds, id)
+			} else {
+				command.ReleasedIds = append(command.ReleasedIds, id)
+			}
+		}
+	})
+	// A replica that was removed meanwhile is empty.
+	return command, s.CheckServing(shard.Index)
 }
 
 // ListHeldReservations returns the IDs of the reservations that tenant has. It accepts nil.

@@ -24,6 +24,9 @@ type Reservation struct {
 	ReleaseVersion uint64
 	ReleaseUnixMs  int64
 	ReserveUnixNs  int64
+
+	TrackedEpoch          *uint64
+	PreviousReleaseUnixMs int64
 }
 
 // IsReleased reports whether the tenant has lost the address.
@@ -34,6 +37,7 @@ func decodeReservation(message *statev1.Reservation) (*Reservation, error) {
 	return &Reservation{
 		Prefix: prefix, PoolID: message.PoolId, TenantID: message.TenantId, TenantName: message.Tenant,
 		ReleaseVersion: message.ReleaseVersion, ReleaseUnixMs: message.ReleaseUnixMs, ReserveUnixNs: message.ReserveUnixNs,
+		TrackedEpoch: message.TrackedEpoch, PreviousReleaseUnixMs: message.PreviousReleaseUnixMs,
 	}, err
 }
 
@@ -42,6 +46,7 @@ func (r *Reservation) Encode() resource.Body {
 	return &statev1.Reservation{
 		Prefix: netipcodec.Encode(r.Prefix), PoolId: r.PoolID, TenantId: r.TenantID, Tenant: r.TenantName,
 		ReleaseVersion: r.ReleaseVersion, ReleaseUnixMs: r.ReleaseUnixMs, ReserveUnixNs: r.ReserveUnixNs,
+		TrackedEpoch: r.TrackedEpoch, PreviousReleaseUnixMs: r.PreviousReleaseUnixMs,
 	}
 }
 

@@ -1513,8 +1513,10 @@ type SnapshotHeader struct {
 	EpochCounter uint64 `protobuf:"varint,8,opt,name=epoch_counter,json=epochCounter,proto3" json:"epoch_counter,omitempty"`
 	// Tenant shards, from feature version 4: the latest barriers, which barrier_registry_index does not include.
 	RecentBarriers []*HostBarrier `protobuf:"bytes,60,rep,name=recent_barriers,json=recentBarriers,proto3" json:"recent_barriers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Tenant shards, from feature version 6: the highest IDs of the reservations that tenants have taken, in ascending order.
+	TakenReservationIds []uint64 `protobuf:"varint,61,rep,packed,name=taken_reservation_ids,json=takenReservationIds,proto3" json:"taken_reservation_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
@@ -1627,6 +1629,13 @@ func (x *SnapshotHeader) GetEpochCounter() uint64 {
 func (x *SnapshotHeader) GetRecentBarriers() []*HostBarrier {
 	if x != nil {
 		return x.RecentBarriers
+	}
+	return nil
+}
+
+func (x *SnapshotHeader) GetTakenReservationIds() []uint64 {
+	if x != nil {
+		return x.TakenReservationIds
 	}
 	return nil
 }
@@ -2085,7 +2094,7 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"departures\x18\x05 \x03(\v2\x1c.fathom.command.v1.DepartureR\n" +
 	"departures\x12(\n" +
-	"\x06tokens\x18\x06 \x03(\v2\x10.fathom.v1.TokenR\x06tokens\"\xf8\x04\n" +
+	"\x06tokens\x18\x06 \x03(\v2\x10.fathom.v1.TokenR\x06tokens\"\xac\x05\n" +
 	"\x0eSnapshotHeader\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x12D\n" +
 	"\rrequest_clock\x18\x02 \x01(\v2\x1f.fathom.command.v1.RequestClockR\frequestClock\x126\n" +
@@ -2099,7 +2108,8 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x14previous_epoch_hosts\x18( \x01(\v2\x1d.fathom.command.v1.EpochHostsR\x12previousEpochHosts\x121\n" +
 	"\x15is_newest_key_private\x18\a \x01(\bR\x12isNewestKeyPrivate\x12#\n" +
 	"\repoch_counter\x18\b \x01(\x04R\fepochCounter\x12G\n" +
-	"\x0frecent_barriers\x18< \x03(\v2\x1e.fathom.command.v1.HostBarrierR\x0erecentBarriers\"O\n" +
+	"\x0frecent_barriers\x18< \x03(\v2\x1e.fathom.command.v1.HostBarrierR\x0erecentBarriers\x122\n" +
+	"\x15taken_reservation_ids\x18= \x03(\x04R\x13takenReservationIds\"O\n" +
 	"\fRequestClock\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x01 \x01(\x03R\telapsedMs\x12 \n" +

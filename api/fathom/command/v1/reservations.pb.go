@@ -32,8 +32,10 @@ type ReservationCommand struct {
 	ReleasedIds []uint64 `protobuf:"varint,4,rep,packed,name=released_ids,json=releasedIds,proto3" json:"released_ids,omitempty"`
 	// By uplink ID: the registry version that its gateway has saved.
 	AcknowledgedVersions map[uint64]uint64 `protobuf:"bytes,5,rep,name=acknowledged_versions,json=acknowledgedVersions,proto3" json:"acknowledged_versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Like released_ids, for reservations that the tenant's shard has never had. Their addresses return to their earlier state.
+	UnusedIds     []uint64 `protobuf:"varint,6,rep,packed,name=unused_ids,json=unusedIds,proto3" json:"unused_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReservationCommand) Reset() {
@@ -101,6 +103,13 @@ func (x *ReservationCommand) GetAcknowledgedVersions() map[uint64]uint64 {
 	return nil
 }
 
+func (x *ReservationCommand) GetUnusedIds() []uint64 {
+	if x != nil {
+		return x.UnusedIds
+	}
+	return nil
+}
+
 // ReserveAddresses reserves one address for each create_public_address of one attempt of a write, or none.
 type ReserveAddresses struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -110,7 +119,10 @@ type ReserveAddresses struct {
 	// An empty name selects the default pool.
 	Pools []string `protobuf:"bytes,3,rep,name=pools,proto3" json:"pools,omitempty"`
 	// The tenant's quota of public addresses.
-	Quota         uint32 `protobuf:"varint,4,opt,name=quota,proto3" json:"quota,omitempty"`
+	Quota uint32 `protobuf:"varint,4,opt,name=quota,proto3" json:"quota,omitempty"`
+	// The write has at least feature version 6, so its shard records whether it takes the addresses. The limit of twice the
+	// quota then applies to all pools together.
+	IsTracked     bool `protobuf:"varint,5,opt,name=is_tracked,json=isTracked,proto3" json:"is_tracked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +183,13 @@ func (x *ReserveAddresses) GetQuota() uint32 {
 		return x.Quota
 	}
 	return 0
+}
+
+func (x *ReserveAddresses) GetIsTracked() bool {
+	if x != nil {
+		return x.IsTracked
+	}
+	return false
 }
 
 // ReservedAddress is a result of ReserveAddresses.
@@ -257,25 +276,29 @@ var File_fathom_command_v1_reservations_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_reservations_proto_rawDesc = "" +
 	"\n" +
-	"$fathom/command/v1/reservations.proto\x12\x11fathom.command.v1\"\xde\x03\n" +
+	"$fathom/command/v1/reservations.proto\x12\x11fathom.command.v1\"\xfd\x03\n" +
 	"\x12ReservationCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12=\n" +
 	"\areserve\x18\x02 \x01(\v2#.fathom.command.v1.ReserveAddressesR\areserve\x12S\n" +
 	"\n" +
 	"tenant_ids\x18\x03 \x03(\v24.fathom.command.v1.ReservationCommand.TenantIdsEntryR\ttenantIds\x12!\n" +
 	"\freleased_ids\x18\x04 \x03(\x04R\vreleasedIds\x12t\n" +
-	"\x15acknowledged_versions\x18\x05 \x03(\v2?.fathom.command.v1.ReservationCommand.AcknowledgedVersionsEntryR\x14acknowledgedVersions\x1a<\n" +
+	"\x15acknowledged_versions\x18\x05 \x03(\v2?.fathom.command.v1.ReservationCommand.AcknowledgedVersionsEntryR\x14acknowledgedVersions\x12\x1d\n" +
+	"\n" +
+	"unused_ids\x18\x06 \x03(\x04R\tunusedIds\x1a<\n" +
 	"\x0eTenantIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aG\n" +
 	"\x19AcknowledgedVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"s\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x92\x01\n" +
 	"\x10ReserveAddresses\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
 	"\x05pools\x18\x03 \x03(\tR\x05pools\x12\x14\n" +
-	"\x05quota\x18\x04 \x01(\rR\x05quota\"\xa8\x01\n" +
+	"\x05quota\x18\x04 \x01(\rR\x05quota\x12\x1d\n" +
+	"\n" +
+	"is_tracked\x18\x05 \x01(\bR\tisTracked\"\xa8\x01\n" +
 	"\x0fReservedAddress\x12%\n" +
 	"\x0ereservation_id\x18\x01 \x01(\x04R\rreservationId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x12\n" +

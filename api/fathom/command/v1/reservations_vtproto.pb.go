@@ -45,6 +45,11 @@ func (m *ReservationCommand) CloneVT() *ReservationCommand {
 		}
 		r.AcknowledgedVersions = tmpContainer
 	}
+	if rhs := m.UnusedIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnusedIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -64,6 +69,7 @@ func (m *ReserveAddresses) CloneVT() *ReserveAddresses {
 	r.Tenant = m.Tenant
 	r.TenantId = m.TenantId
 	r.Quota = m.Quota
+	r.IsTracked = m.IsTracked
 	if rhs := m.Pools; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -150,6 +156,15 @@ func (this *ReservationCommand) EqualVT(that *ReservationCommand) bool {
 			return false
 		}
 	}
+	if len(this.UnusedIds) != len(that.UnusedIds) {
+		return false
+	}
+	for i, vx := range this.UnusedIds {
+		vy := that.UnusedIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -182,6 +197,9 @@ func (this *ReserveAddresses) EqualVT(that *ReserveAddresses) bool {
 		}
 	}
 	if this.Quota != that.Quota {
+		return false
+	}
+	if this.IsTracked != that.IsTracked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -255,6 +273,26 @@ func (m *ReservationCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnusedIds) > 0 {
+		var pksize2 int
+		for _, num := range m.UnusedIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.UnusedIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x32
+	}
 	if len(m.AcknowledgedVersions) > 0 {
 		for k := range m.AcknowledgedVersions {
 			v := m.AcknowledgedVersions[k]
@@ -271,22 +309,22 @@ func (m *ReservationCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.ReleasedIds) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.ReleasedIds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.ReleasedIds {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x22
 	}
@@ -352,6 +390,16 @@ func (m *ReserveAddresses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsTracked {
+		i--
+		if m.IsTracked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Quota != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Quota))
@@ -480,6 +528,13 @@ func (m *ReservationCommand) SizeVT() (n int) {
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if len(m.UnusedIds) > 0 {
+		l = 0
+		for _, e := range m.UnusedIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -505,6 +560,9 @@ func (m *ReserveAddresses) SizeVT() (n int) {
 	}
 	if m.Quota != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Quota))
+	}
+	if m.IsTracked {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -903,6 +961,82 @@ func (m *ReservationCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.AcknowledgedVersions[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 6:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.UnusedIds = append(m.UnusedIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.UnusedIds) == 0 {
+					m.UnusedIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.UnusedIds = append(m.UnusedIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusedIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1064,6 +1198,26 @@ func (m *ReserveAddresses) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTracked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTracked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -195,8 +195,12 @@ type Reservation struct {
 	ReleaseUnixMs  int64  `protobuf:"varint,6,opt,name=release_unix_ms,json=releaseUnixMs,proto3" json:"release_unix_ms,omitempty"`
 	// The time of the command that reserved the address.
 	ReserveUnixNs int64 `protobuf:"varint,7,opt,name=reserve_unix_ns,json=reserveUnixNs,proto3" json:"reserve_unix_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set with ReserveAddresses.is_tracked: the epoch of that command.
+	TrackedEpoch *uint64 `protobuf:"varint,8,opt,name=tracked_epoch,json=trackedEpoch,proto3,oneof" json:"tracked_epoch,omitempty"`
+	// With tracked_epoch: the release_unix_ms of the tenant's reservation that this one has replaced, or 0 for a free address.
+	PreviousReleaseUnixMs int64 `protobuf:"varint,9,opt,name=previous_release_unix_ms,json=previousReleaseUnixMs,proto3" json:"previous_release_unix_ms,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Reservation) Reset() {
@@ -274,6 +278,20 @@ func (x *Reservation) GetReleaseUnixMs() int64 {
 func (x *Reservation) GetReserveUnixNs() int64 {
 	if x != nil {
 		return x.ReserveUnixNs
+	}
+	return 0
+}
+
+func (x *Reservation) GetTrackedEpoch() uint64 {
+	if x != nil && x.TrackedEpoch != nil {
+		return *x.TrackedEpoch
+	}
+	return 0
+}
+
+func (x *Reservation) GetPreviousReleaseUnixMs() int64 {
+	if x != nil {
+		return x.PreviousReleaseUnixMs
 	}
 	return 0
 }
@@ -557,7 +575,7 @@ const file_fathom_state_v1_external_proto_rawDesc = "" +
 	"nextOffset\"O\n" +
 	"\x06Uplink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
-	"\x14acknowledged_version\x18\x02 \x01(\x04R\x13acknowledgedVersion\"\xec\x01\n" +
+	"\x14acknowledged_version\x18\x02 \x01(\x04R\x13acknowledgedVersion\"\xe1\x02\n" +
 	"\vReservation\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x17\n" +
 	"\apool_id\x18\x02 \x01(\x04R\x06poolId\x12\x1b\n" +
@@ -565,7 +583,10 @@ const file_fathom_state_v1_external_proto_rawDesc = "" +
 	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12'\n" +
 	"\x0frelease_version\x18\x05 \x01(\x04R\x0ereleaseVersion\x12&\n" +
 	"\x0frelease_unix_ms\x18\x06 \x01(\x03R\rreleaseUnixMs\x12&\n" +
-	"\x0freserve_unix_ns\x18\a \x01(\x03R\rreserveUnixNs\"b\n" +
+	"\x0freserve_unix_ns\x18\a \x01(\x03R\rreserveUnixNs\x12(\n" +
+	"\rtracked_epoch\x18\b \x01(\x04H\x00R\ftrackedEpoch\x88\x01\x01\x127\n" +
+	"\x18previous_release_unix_ms\x18\t \x01(\x03R\x15previousReleaseUnixMsB\x10\n" +
+	"\x0e_tracked_epoch\"b\n" +
 	"\rPublicAddress\x12%\n" +
 	"\x0ereservation_id\x18\x01 \x01(\x04R\rreservationId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x12\n" +
@@ -626,6 +647,7 @@ func file_fathom_state_v1_external_proto_init() {
 	if File_fathom_state_v1_external_proto != nil {
 		return
 	}
+	file_fathom_state_v1_external_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -84,10 +84,15 @@ func (m *Reservation) CloneVT() *Reservation {
 	r.ReleaseVersion = m.ReleaseVersion
 	r.ReleaseUnixMs = m.ReleaseUnixMs
 	r.ReserveUnixNs = m.ReserveUnixNs
+	r.PreviousReleaseUnixMs = m.PreviousReleaseUnixMs
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Prefix = tmpBytes
+	}
+	if rhs := m.TrackedEpoch; rhs != nil {
+		tmpVal := *rhs
+		r.TrackedEpoch = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -293,6 +298,12 @@ func (this *Reservation) EqualVT(that *Reservation) bool {
 		return false
 	}
 	if this.ReserveUnixNs != that.ReserveUnixNs {
+		return false
+	}
+	if p, q := this.TrackedEpoch, that.TrackedEpoch; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.PreviousReleaseUnixMs != that.PreviousReleaseUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -591,6 +602,16 @@ func (m *Reservation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PreviousReleaseUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousReleaseUnixMs))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.TrackedEpoch != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TrackedEpoch))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.ReserveUnixNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReserveUnixNs))
@@ -950,6 +971,12 @@ func (m *Reservation) SizeVT() (n int) {
 	}
 	if m.ReserveUnixNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReserveUnixNs))
+	}
+	if m.TrackedEpoch != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.TrackedEpoch))
+	}
+	if m.PreviousReleaseUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousReleaseUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1605,6 +1632,45 @@ func (m *Reservation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReserveUnixNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrackedEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TrackedEpoch = &v
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousReleaseUnixMs", wireType)
+			}
+			m.PreviousReleaseUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousReleaseUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

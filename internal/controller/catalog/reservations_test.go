@@ -1,0 +1,42 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/external"
+)
+
+func TestUnusedReservationReturnsItsAddressToTheEarlierState(t *testing.T) {
+	const epoch = 7
+	r, startTime := NewRegistry(), time.Unix(1_000_000, 0)
+	_, err := r.CreatePool(&fathomv1.AddressPool{Name: "default", Prefix: "203.0.113.7/32"}, epoch)
+	require.NoError(t, err)
+	reserveAddress := func(isTracked bool) []uint64 {
+		request := &commandv1.ReserveAddresses{Tenant: "acme", TenantId: 1, Pools: []string{""}, Quota: 1, IsTracked: isTracked}
+		addresses, _, err := r.Reserve(request, epoch, startTime)
+		require.NoError(t, err)
+		return []uint64{addresses[0].ReservationId}
+	}
+	returnUnused := func(ids []uint64, currentEpoch uint64, now time.Time) *external.Reservation {
+		r.AdvanceReservations(&commandv1.ReservationCommand{Epoch: currentEpoch, UnusedIds: ids}, now)
+		reservation, _ := r.getReservations().Get(ids[0])
+		return reservation
+	}
+	require.Nil(t, returnUnused(reserveAddress(true), epoch, startTime))
+
+	r.AdvanceReservations(&commandv1.ReservationCommand{Epoch: epoch, ReleasedIds: reserveAddress(true)}, startTime)
+	laterTime := startTime.Add(time.Hour)
+	restored := returnUnused(reserveAddress(true), epoch, laterTime)
+	require.True(t, restored.IsReleased())
+	require.Equal(t, startTime.UnixMilli(), restored.ReleaseUnixMs)
+
+	// The tenant's shard cannot tell whether these were held.
+	require.Equal(t, laterTime.UnixMilli(), returnUnused(reserveAddress(false), epoch, laterTime).ReleaseUnixMs)
+	laterTime = laterTime.Add(time.Hour)
+	require.Equal(t, laterTime.UnixMilli(), returnUnused(reserveAddress(true), epoch+1, laterTime).ReleaseUnixMs)
+}
