@@ -345,6 +345,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 
 - [A deleted uplink opened with a stale peer's state](bugs/outside/deleted-uplink-opened-with-stale-state.md)
 - [A restore returned a reused address to its former tenant](bugs/outside/restore-returned-reused-address.md)
+- [Tenants reached special ranges and the underlay through an uplink](bugs/outside/special-and-underlay-peers.md)
 
 ## bugs/packets
 

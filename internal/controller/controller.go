@@ -132,6 +132,8 @@ func Run(ctx context.Context, config Config) error {
 		Credentials:      config.Credentials,
 		Source:           source,
 		ListControllers:  func() []string { return shards.ListFeedAddresses(node.Members()) },
+
+		ListOtherControllerAddresses: func() []string { return shards.ListAPIAndPeerAddresses(node.Members()) },
 	})
 	api := server.New(server.Config{
 		Claims:        claims,

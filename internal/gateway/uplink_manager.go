@@ -16,6 +16,7 @@ import (
 	"fathom.example/fathom/internal/gateway/uplink"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/external"
+	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/replication/follower"
 	"fathom.example/fathom/internal/replication/witness"
@@ -40,6 +41,9 @@ type uplinkView struct {
 	mtu      int
 	pools    []netip.Prefix
 	peers    []netip.AddrPort
+	// serverAddresses is nil without a pool. hasControllerMembership is true if it has the addresses that a controller has named.
+	serverAddresses         *policy.ServerAddresses
+	hasControllerMembership bool
 }
 
 // uplinkManager opens the uplink, and keeps its routes current.
@@ -111,6 +115,10 @@ func (m *uplinkManager) refreshView() {
 	for _, pool := range external.GetPools(registry.GenericTables()).All() {
 		view.pools = append(view.pools, pool.Prefix)
 	}
+	if len(view.pools) > 0 {
+		view.serverAddresses = policy.CollectServerAddresses(registry.Servers(), view.membership)
+	}
+	view.hasControllerMembership = view.membership != nil && view.membership == m.follower.GetStatus().Membership
 	// The membership forgets a gateway at its graceful stop, and a gateway without a controller would not learn of its return.
 	addresses := map[string]string{}
 	for _, member := range view.membership.GetGateways() {
@@ -157,7 +165,7 @@ func (m *uplinkManager) findClosedReason(ctx context.Context, isReady bool) stri
 	switch {
 	case reason != "":
 		return reason
-	case !isReadComplete:
+	case !isReadComplete || !m.view.hasControllerMembership && !m.isOpen.Load():
 		return "it opens only after it has reached a quorum of shard 0"
 	case !m.isOpen.Load() && m.view.position.isBefore(m.recorder.getSavedPosition()):
 		return "its controllers are behind its " + witness.UplinkFileName
@@ -183,6 +191,7 @@ func (m *uplinkManager) update(ctx context.Context, now time.Time, isReady, isDr
 	staleness := m.follower.GetStaleness()
 	status := core.UplinkStatus{
 		IsOpen: isOpen, IsCurrent: staleness < maxCurrentStaleness, LacksRoute: m.lacksRoute, Address: m.datapath.Address(), Peers: view.peers,
+		ServerAddresses: view.serverAddresses,
 	}
 	if !isOpen || status.IsCurrent || len(view.peers) == 0 {
 		m.probedHosts = nil

@@ -43,11 +43,16 @@ type Registry struct {
 	generic              resource.Tables
 	// fencedHostIDs is derived from hosts. It is small, so a lookup for each packet stays in the CPU cache.
 	fencedHostIDs map[uint64]bool
+	// hostCountsByIP is derived from hosts too. Its keys have no pointer, so the garbage collector skips it.
+	hostCountsByIP map[[16]byte]int32
 }
 
 // NewRegistry returns a registry without hosts or keys.
 func NewRegistry() *Registry {
-	return &Registry{nextCounter: 1, packetKeys: &statev1.PacketKeySet{}, servers: &ServerList{}, fencedHostIDs: map[uint64]bool{}}
+	return &Registry{
+		nextCounter: 1, packetKeys: &statev1.PacketKeySet{}, servers: &ServerList{},
+		fencedHostIDs: map[uint64]bool{}, hostCountsByIP: map[[16]byte]int32{},
+	}
 }
 
 // Version returns the version of the last applied change.
@@ -79,6 +84,17 @@ func (r *Registry) Host(id uint64) (Host, bool) {
 
 // IsFenced reports whether the host with this ID exists and is fenced.
 func (r *Registry) IsFenced(id uint64) bool { return len(r.fencedHostIDs) > 0 && r.fencedHostIDs[id] }
+
+// HasHostAt reports whether address is the IP of a host's underlay address.
+func (r *Registry) HasHostAt(address netip.Addr) bool { return r.hostCountsByIP[address.As16()] != 0 }
+
+// countHostIP adds delta to the number of hosts with the IP of the host in slot.
+func (r *Registry) countHostIP(slot uint32, delta int32) {
+	key := r.hosts.get(slot).UnderlayAddress.Addr().As16()
+	if r.hostCountsByIP[key] += delta; r.hostCountsByIP[key] == 0 {
+		delete(r.hostCountsByIP, key)
+	}
+}
 
 // Hosts iterates over the hosts in no particular order.
 func (r *Registry) Hosts() iter.Seq[Host] { return iterateHosts(r.hosts.pages) }
@@ -124,6 +140,7 @@ func (r *Registry) Apply(change *statev1.RegistryChange) error {
 	r.version = change.Version
 	for _, id := range change.DeleteHostIds {
 		if slot := r.findHost(id); slot != 0 {
+			r.countHostIP(slot, -1)
 			r.hostsByID.remove(hashID(id), slot)
 			r.hosts.release(slot)
 			delete(r.fencedHostIDs, id)
@@ -177,8 +194,11 @@ func (r *Registry) putHosts(messages []*statev1.Host) error {
 		if slot == 0 {
 			slot = r.hosts.allocate()
 			r.hostsByID.insert(hashID(host.ID), slot)
+		} else {
+			r.countHostIP(slot, -1)
 		}
 		*r.hosts.edit(slot) = host
+		r.countHostIP(slot, 1)
 		if host.Fenced {
 			r.fencedHostIDs[host.ID] = true
 		} else {

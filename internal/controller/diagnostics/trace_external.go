@@ -130,8 +130,11 @@ func (s *Service) limitVerdictToRegistry(response *fathomv1.TraceResponse, tenan
 	if response.Verdict == "drop" {
 		return
 	}
+	membership := s.members.Hub.GetMembership()
 	s.shards.System.Read(func(state machine.SystemState) {
-		reason := policy.CheckOutsidePeer(state.Registry.Replica(), state.Position.Epoch, tenantID, outside.mapping, outside.peer)
+		registry := state.Registry.Replica()
+		servers := policy.CollectServerAddresses(registry.Servers(), membership)
+		reason := policy.CheckOutsidePeer(registry, servers, state.Position.Epoch, tenantID, outside.mapping, outside.peer)
 		if reason == packet.DropNone && len(state.Registry.ListUplinks()) == 0 {
 			reason = packet.DropNoUplink
 		}

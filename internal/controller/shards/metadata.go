@@ -40,3 +40,14 @@ func ListFeedAddresses(controllers []raftnode.Member) (addresses []string) {
 	}
 	return addresses
 }
+
+// ListAPIAndPeerAddresses returns the peer address of each controller, and its API address if it has published one.
+func ListAPIAndPeerAddresses(controllers []raftnode.Member) (addresses []string) {
+	for _, controller := range controllers {
+		addresses = append(addresses, controller.PeerAddress)
+		if address := DecodeMetadata(controller).APIAddress; address != "" {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}

@@ -50,7 +50,7 @@ func (g *Gateway) computeInboundBalancedVerdict(state *model.State, tenant *mode
 		return verdict{dropReason: packet.DropNoPublicAddress}
 	}
 	mapping, peer := policy.MakeBalancerMapping(balancers[0]), r.getOutsidePeer()
-	if reason := policy.CheckOutsidePeer(state.Registry, state.Positions.Epoch, r.tenantID, &mapping, peer); reason != packet.DropNone {
+	if reason := g.checkOutsidePeer(state, r.tenantID, &mapping, peer); reason != packet.DropNone {
 		return verdict{dropReason: reason}
 	}
 	selector := current.readSelectorAt(tenant.Version())

@@ -197,7 +197,7 @@ func (g *Gateway) computeInboundVerdict(state *model.State, tenant *model.Tenant
 		return g.computeInboundBalancedVerdict(state, tenant, current)
 	}
 	peer := r.getOutsidePeer()
-	if reason := policy.CheckOutsidePeer(state.Registry, state.Positions.Epoch, r.tenantID, mapping, peer); reason != packet.DropNone {
+	if reason := g.checkOutsidePeer(state, r.tenantID, mapping, peer); reason != packet.DropNone {
 		return verdict{dropReason: reason}
 	}
 	path := policy.ResolveInbound(tenant, portID, mapping, peer)

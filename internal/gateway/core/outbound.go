@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/external"
 	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
@@ -32,7 +33,7 @@ const (
 )
 
 // computeOutboundVerdict completes computeVerdict for a path to the outside, whose judgement has given flags.
-func computeOutboundVerdict(state *model.State, tenant *model.Tenant, r *request, path *policy.Path, flags geneve.Flags) verdict {
+func (g *Gateway) computeOutboundVerdict(state *model.State, tenant *model.Tenant, r *request, path *policy.Path, flags geneve.Flags) verdict {
 	if flags&geneve.FlagDecided == 0 {
 		// The outside has no connection table that could meet a condition.
 		return verdict{dropReason: packet.DropFirewall}
@@ -46,7 +47,7 @@ func computeOutboundVerdict(state *model.State, tenant *model.Tenant, r *request
 	if block != nil && (mapping == nil || r.natPort != 0) {
 		mapping, natPort = block, r.natPort
 	}
-	if reason := policy.CheckOutsidePeer(state.Registry, state.Positions.Epoch, r.tenantID, mapping, r.destinationAddress); reason != packet.DropNone {
+	if reason := g.checkOutsidePeer(state, r.tenantID, mapping, r.destinationAddress); reason != packet.DropNone {
 		return verdict{dropReason: reason}
 	}
 	switch {
@@ -57,6 +58,10 @@ func computeOutboundVerdict(state *model.State, tenant *model.Tenant, r *request
 	}
 	host, _ := state.Registry.Host(path.Source.HostID())
 	return verdict{outbound: requireProposal, nextHop: host.UnderlayAddress}
+}
+
+func (g *Gateway) checkOutsidePeer(state *model.State, tenantID uint64, mapping *external.Mapping, peer netip.Addr) packet.DropReason {
+	return policy.CheckOutsidePeer(state.Registry, g.uplinks.serverAddresses.Load(), state.Positions.Epoch, tenantID, mapping, peer)
 }
 
 // sendOutbound writes a permitted packet to the uplink, or passes it on unchanged.

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"fathom.example/fathom/internal/base/fibonaccihash"
+	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 )
@@ -48,6 +49,8 @@ type UplinkStatus struct {
 	// Address is this gateway's, and Peers has those of the other enrolled uplinks.
 	Address netip.AddrPort
 	Peers   []netip.AddrPort
+	// ServerAddresses are no peers of tenants.
+	ServerAddresses *policy.ServerAddresses
 }
 
 type uplinkPeer struct {
@@ -60,7 +63,8 @@ type uplinkPeer struct {
 
 // uplinkTable follows the uplinks of the other gateways by probes. It is idle in a cluster without uplinks.
 type uplinkTable struct {
-	isOpen atomic.Bool
+	isOpen          atomic.Bool
+	serverAddresses atomic.Pointer[policy.ServerAddresses]
 	// nextProbeAt is in Unix nanoseconds, or 0 while the table is idle.
 	nextProbeAt atomic.Int64
 	selection   atomic.Pointer[uplinkSelection]
@@ -106,6 +110,7 @@ func (g *Gateway) SetUplinkStatus(now time.Time, status UplinkStatus) (needsPoll
 	}
 	t.status = status
 	t.isolation.setHosts(now, status.Hosts)
+	t.serverAddresses.Store(status.ServerAddresses)
 	t.isOpen.Store(status.IsOpen)
 	if !status.IsOpen && len(status.Peers) == 0 {
 		t.nextProbeAt.Store(0)

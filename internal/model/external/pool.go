@@ -7,7 +7,6 @@ package external
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 	"unsafe"
 
@@ -92,37 +91,6 @@ func (p *Pool) Encode() resource.Body {
 // EstimateBytes implements resource.Record.
 func (p *Pool) EstimateBytes() int {
 	return int(unsafe.Sizeof(*p)) + len(p.Name) + len(p.PrivateDestinations)*int(unsafe.Sizeof(p.Prefix))
-}
-
-var (
-	// privateSpaces are the private, shared, unique local and site-local ones.
-	privateSpaces = []netip.Prefix{
-		netip.MustParsePrefix("10.0.0.0/8"), netip.MustParsePrefix("172.16.0.0/12"), netip.MustParsePrefix("192.168.0.0/16"),
-		netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("fc00::/7"), netip.MustParsePrefix("fec0::/10"),
-	}
-	// reservedSpaces hold the addresses that netip takes for global unicast although no router forwards them.
-	reservedSpaces = []netip.Prefix{
-		netip.MustParsePrefix("0.0.0.0/8"), netip.MustParsePrefix("240.0.0.0/4"), netip.MustParsePrefix("::/96"),
-	}
-)
-
-func containsAddress(prefixes []netip.Prefix, address netip.Addr) bool {
-	return slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
-}
-
-// IsRoutable reports whether address is unicast, and neither link-local, loopback nor reserved.
-func IsRoutable(address netip.Addr) bool {
-	return address.IsGlobalUnicast() && !containsAddress(reservedSpaces, address)
-}
-
-// HasPrivateAddress reports whether prefix contains an address that a pool allows only as a private destination.
-func HasPrivateAddress(prefix netip.Prefix) bool {
-	return slices.ContainsFunc(privateSpaces, prefix.Overlaps)
-}
-
-// AllowsPeer reports whether the pool's addresses may exchange packets with address, which is in no pool.
-func (p *Pool) AllowsPeer(address netip.Addr) bool {
-	return IsRoutable(address) && (!containsAddress(privateSpaces, address.Unmap()) || containsAddress(p.PrivateDestinations, address))
 }
 
 // Uplink is a statev1.Uplink.

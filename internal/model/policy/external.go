@@ -29,7 +29,9 @@ func (p *Path) selectOutside() bool {
 
 // CheckOutsidePeer returns the reason why the tenant may not exchange packets with peer through mapping, or DropNone.
 // epoch is that of registry.
-func CheckOutsidePeer(registry *model.Registry, epoch, tenantID uint64, mapping *external.Mapping, peer netip.Addr) packet.DropReason {
+func CheckOutsidePeer(
+	registry *model.Registry, servers *ServerAddresses, epoch, tenantID uint64, mapping *external.Mapping, peer netip.Addr,
+) packet.DropReason {
 	tables := registry.GenericTables()
 	reservations := external.GetReservations(tables)
 	reservation, isReserved := reservations.Get(mapping.ReservationID)
@@ -43,7 +45,7 @@ func CheckOutsidePeer(registry *model.Registry, epoch, tenantID uint64, mapping 
 		// A restore or recovery may have discarded the address's release and its reservation by another tenant. Only the
 		// operator can rule that out, and an uplink of the earlier epoch serves that tenant until it has acknowledged the pool.
 		return packet.DropPoolUnconfirmed
-	case peerPool == nil && !pool.AllowsPeer(peer):
+	case peerPool == nil && (!pool.AllowsPeer(peer) || registry.HasHostAt(peer) || servers.contains(peer)):
 		return packet.DropOutsideAddress
 	case peerPool == nil, pool.AllowsBetweenTenants && peerPool.AllowsBetweenTenants, reservations.FindOwner(peer) == tenantID:
 		return packet.DropNone

@@ -51,6 +51,8 @@ type HubConfig struct {
 	Source      *feed.Source
 	// ListControllers returns the feed addresses of the cluster's controllers.
 	ListControllers func() []string
+	// ListOtherControllerAddresses, if set, returns feedv1.Membership.OtherControllerAddresses.
+	ListOtherControllerAddresses func() []string
 	// RenewCertificate serves the members and their hosts.
 	RenewCertificate renewal.RenewFunc
 	// HandleSettlement receives each frontend's publications in order. It must not call the Hub.

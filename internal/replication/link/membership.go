@@ -32,7 +32,7 @@ func (h *Hub) runUpdates(ctx context.Context) {
 	var wasSkipped bool
 	for notify.Sleep(ctx, updateInterval) == nil {
 		head := h.config.Source.GetHead()
-		controllers := h.config.ListControllers()
+		membership := h.describeControllers()
 		now := time.Now()
 		// After a stall, the members' reports are read before their silence is judged.
 		stallDuration := now.Sub(lastUpdateAt) - stallThreshold
@@ -53,11 +53,28 @@ func (h *Hub) runUpdates(ctx context.Context) {
 		h.flushStable()
 		if h.isWarm && (hasStateChanged || now.Sub(membershipBuiltAt) >= membershipInterval) {
 			membershipBuiltAt = now
-			h.publishMembership(controllers)
+			h.publishMembership(membership)
 		}
 		h.mutex.Unlock()
 		h.statusUpdatedAt.Store(&now)
 	}
+}
+
+// describeControllers returns a membership without members. The caller must not hold h.mutex.
+func (h *Hub) describeControllers() *feedv1.Membership {
+	membership := &feedv1.Membership{ControllerFeedAddresses: h.config.ListControllers()}
+	if h.config.ListOtherControllerAddresses != nil {
+		membership.OtherControllerAddresses = h.config.ListOtherControllerAddresses()
+	}
+	return membership
+}
+
+// GetMembership returns the membership that the members last got, or the controllers alone until there is one.
+func (h *Hub) GetMembership() *feedv1.Membership {
+	if membership := h.status.Load().Membership; membership != nil {
+		return membership
+	}
+	return h.describeControllers()
 }
 
 // excuseSilence keeps a stall of this controller that ended at now from counting as the silence of a frontend. Whatever
@@ -173,12 +190,9 @@ func (h *Hub) requestImmediateAcknowledgements() {
 	}
 }
 
-func (h *Hub) publishMembership(controllers []string) {
-	membership := &feedv1.Membership{
-		ControllerFeedAddresses: controllers,
-		Gateways:                h.describeMembers(auth.RoleGateway),
-		Frontends:               h.describeMembers(auth.RoleFrontend),
-	}
+// publishMembership adds the members to a result of describeControllers.
+func (h *Hub) publishMembership(membership *feedv1.Membership) {
+	membership.Gateways, membership.Frontends = h.describeMembers(auth.RoleGateway), h.describeMembers(auth.RoleFrontend)
 	status := *h.status.Load()
 	if membership.EqualVT(status.Membership) {
 		return

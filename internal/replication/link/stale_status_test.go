@@ -15,7 +15,7 @@ func TestResumedControllerOffersNoMembershipFromBeforeItsStall(t *testing.T) {
 	identity := auth.Identity{Role: auth.RoleGateway, Name: "gateway-1"}
 	hub.members[identity] = &memberRecord{Member: Member{Identity: identity, State: feedv1.MemberState_MEMBER_STATE_SERVING}}
 	updatedAt := time.Now()
-	hub.publishMembership(nil)
+	hub.publishMembership(&feedv1.Membership{})
 	hub.statusUpdatedAt.Store(&updatedAt)
 	require.Len(t, hub.getStatus(updatedAt.Add(stallThreshold)).Membership.GetGateways(), 1)
 

@@ -56,7 +56,7 @@ func TestUplinkReopensOnlyWithAController(t *testing.T) {
 	c.allowFromOutside("acme")
 	stream, receiver := o.startStream(address), web.receiveStream()
 	o.run("ip link set %s down", o.uplinks[0].name)
-	c.waitForProblem("uplink gateway-1 is closed: no outside interface has a carrier")
+	waitUntil(t, "the uplink is closed", func() bool { return c.runFathom("uplink get gateway-1")["state"] == "closed" })
 
 	unblock := c.blockControlTraffic("gateway-1")
 	o.run("ip link set %s up && ip route add %s via 192.0.2.2", o.uplinks[0].name, address)

@@ -378,8 +378,10 @@ type Membership struct {
 	Gateways                []*Member              `protobuf:"bytes,1,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	Frontends               []*Member              `protobuf:"bytes,2,rep,name=frontends,proto3" json:"frontends,omitempty"`
 	ControllerFeedAddresses []string               `protobuf:"bytes,3,rep,name=controller_feed_addresses,json=controllerFeedAddresses,proto3" json:"controller_feed_addresses,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The controllers' API and peer addresses, as IP:PORT. Uplinks keep tenants from them.
+	OtherControllerAddresses []string `protobuf:"bytes,4,rep,name=other_controller_addresses,json=otherControllerAddresses,proto3" json:"other_controller_addresses,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -429,6 +431,13 @@ func (x *Membership) GetFrontends() []*Member {
 func (x *Membership) GetControllerFeedAddresses() []string {
 	if x != nil {
 		return x.ControllerFeedAddresses
+	}
+	return nil
+}
+
+func (x *Membership) GetOtherControllerAddresses() []string {
+	if x != nil {
+		return x.OtherControllerAddresses
 	}
 	return nil
 }
@@ -585,12 +594,13 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x04info\x18\x02 \x01(\v2\x1a.fathom.feed.v1.MemberInfoR\x04info\x121\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x1b.fathom.feed.v1.MemberStateR\x05state\"\xb2\x01\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x1b.fathom.feed.v1.MemberStateR\x05state\"\xf0\x01\n" +
 	"\n" +
 	"Membership\x122\n" +
 	"\bgateways\x18\x01 \x03(\v2\x16.fathom.feed.v1.MemberR\bgateways\x124\n" +
 	"\tfrontends\x18\x02 \x03(\v2\x16.fathom.feed.v1.MemberR\tfrontends\x12:\n" +
-	"\x19controller_feed_addresses\x18\x03 \x03(\tR\x17controllerFeedAddresses\"T\n" +
+	"\x19controller_feed_addresses\x18\x03 \x03(\tR\x17controllerFeedAddresses\x12<\n" +
+	"\x1aother_controller_addresses\x18\x04 \x03(\tR\x18otherControllerAddresses\"T\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12'\n" +

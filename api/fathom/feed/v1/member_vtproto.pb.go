@@ -117,6 +117,11 @@ func (m *Membership) CloneVT() *Membership {
 		copy(tmpContainer, rhs)
 		r.ControllerFeedAddresses = tmpContainer
 	}
+	if rhs := m.OtherControllerAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OtherControllerAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -333,6 +338,15 @@ func (this *Membership) EqualVT(that *Membership) bool {
 	}
 	for i, vx := range this.ControllerFeedAddresses {
 		vy := that.ControllerFeedAddresses[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.OtherControllerAddresses) != len(that.OtherControllerAddresses) {
+		return false
+	}
+	for i, vx := range this.OtherControllerAddresses {
+		vy := that.OtherControllerAddresses[i]
 		if vx != vy {
 			return false
 		}
@@ -683,6 +697,15 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OtherControllerAddresses) > 0 {
+		for iNdEx := len(m.OtherControllerAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OtherControllerAddresses[iNdEx])
+			copy(dAtA[i:], m.OtherControllerAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherControllerAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.ControllerFeedAddresses) > 0 {
 		for iNdEx := len(m.ControllerFeedAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ControllerFeedAddresses[iNdEx])
@@ -946,6 +969,12 @@ func (m *Membership) SizeVT() (n int) {
 	}
 	if len(m.ControllerFeedAddresses) > 0 {
 		for _, s := range m.ControllerFeedAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.OtherControllerAddresses) > 0 {
+		for _, s := range m.OtherControllerAddresses {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1814,6 +1843,38 @@ func (m *Membership) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ControllerFeedAddresses = append(m.ControllerFeedAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherControllerAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherControllerAddresses = append(m.OtherControllerAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,43 @@
+package guest
+
+import (
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// requireRefusedPeer waits until peer is unreachable for g, and requires that no packet passes and that trace agrees.
+func (o *outside) requireRefusedPeer(g *guest, peer netip.Addr) {
+	o.t.Helper()
+	waitUntil(o.t, fmt.Sprint(peer, " is refused"), func() bool {
+		_, err := g.try("ping -c 1 -W 1 %s", peer)
+		return err != nil && o.cluster.runFathom("trace --tenant acme --from %s --to %s", g.name, peer)["reason"] == "outside_address"
+	})
+	requestCount := o.readKernelCounters()["IcmpInEchos"] + o.readKernelCounters()["Icmp6InEchos"]
+	g.requireNoPingReply(peer)
+	require.Equal(o.t, requestCount, o.readKernelCounters()["IcmpInEchos"]+o.readKernelCounters()["Icmp6InEchos"])
+	require.Equal(o.t, "outside_address", o.cluster.runFathom("trace --tenant acme --from external --source-address %s --to %s", peer, g.name)["reason"])
+}
+
+func TestTenantsReachNeitherSpecialAddressesNorTheCluster(t *testing.T) {
+	o := startOutside(t, 1)
+	c, web := o.cluster, o.cluster.hosts[0].startGuest(10)
+	web.givePublicAddresses()
+	c.allowFromOutside("acme")
+	for _, peer := range []string{"198.18.0.1", "64:ff9b::a00:1"} {
+		o.run("ip address add %s dev lo", peer)
+		o.requireRefusedPeer(web, netip.MustParseAddr(peer))
+	}
+
+	web.requirePing(otherOutsideIPv4)
+	c.runFathom("host enroll global --underlay-address %s:6081 --credentials %s", otherOutsideIPv4, filepath.Join(t.TempDir(), "host"))
+	o.requireRefusedPeer(web, otherOutsideIPv4)
+
+	web.requirePing(outsideIPv4)
+	c.runFathom("cluster add global=%s --from %s --credentials %s", outsideIPv4, filepath.Join(c.Directory, "controller-1"), filepath.Join(t.TempDir(), "global"))
+	o.requireRefusedPeer(web, outsideIPv4)
+	web.requirePing(outsideIPv6)
+}
