@@ -118,7 +118,11 @@ func (t *Table) TrackOutbound(now time.Duration, version uint64, info *packet.In
 		if !canOpenConnection(info) {
 			return Marks{Flags: getGuessMark(info)}
 		}
-		tracked = t.insert(now, connection, newEntry(connection))
+		created := newEntry(now, connection)
+		if !isInitialSYN(info) {
+			t.restoreEvictedOpening(now, connection, &created)
+		}
+		tracked = t.insert(now, connection, created)
 	}
 	previous, previouslySentAt := tracked.state, tracked.localSentAt
 	tracked.recordPacket(now, info, sideLocal)
@@ -169,7 +173,7 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 		if info.TCPFlags&packet.TCPRst != 0 || info.IsEchoReply() {
 			return
 		}
-		created := newEntry(connection)
+		created := newEntry(now, connection)
 		if tracked != nil {
 			// The local port's last packets may have reached the new owner of the address.
 			created.ends[sideLocal] = tracked.ends[sideLocal] & endSent
@@ -180,6 +184,9 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 	previous := tracked.state
 	if !isInitialSYN(info) {
 		tracked.applyClaim(claim, func() bool { return t.hasObservedSilence(now, tracked) })
+	}
+	if tracked.flags&^previous.flags&flagYielded != 0 {
+		tracked.openedAt = now
 	}
 	if tracked.mayBeRivalAnswer(info, header) {
 		tracked.recordRivalAnswer(now, info)
@@ -267,17 +274,14 @@ func (t *Table) commitChange(now time.Duration, connection key, tracked *entry, 
 	}
 	t.evictor.addLoad(connection, previous, -1)
 	t.evictor.addLoad(connection, tracked.state, 1)
-	tracked.savedAt = now
-	tracked.slot = t.storage.Write(Saved{
-		Slot: tracked.slot, Owner: t.owner, SavedAt: now, Record: encodeRecord(now, connection, tracked),
-	})
+	t.saveEntry(now, connection, tracked)
 }
 
 // release accounts for the removal of an entry.
 func (t *Table) release(connection key, removed *entry) {
 	t.evictor.addLoad(connection, removed.state, -1)
 	t.unindexNATPort(connection, removed)
-	t.storage.Delete(removed.slot)
+	t.deleteSaved(removed.slots)
 }
 
 func (t *Table) removeAt(index int) {

@@ -148,8 +148,8 @@ func TestRecordsCarryConnectionsToAnotherClock(t *testing.T) {
 	source, target := newTable(t), newTable(t)
 	source.receive(udpIn, peerID)
 	records := source.AppendRecords(nil, source.now+time.Minute, 0, 1)
-	target.now = time.Hour
-	require.ErrorContains(t, target.ImportRecords(target.now, records[1:]), "51 bytes")
+	target.now, target.ObservedSince = time.Hour, time.Hour
+	require.ErrorContains(t, target.ImportRecords(target.now, records[1:]), "103 bytes")
 	require.ErrorContains(t,
 		target.ImportRecords(target.now, append(records, make([]byte, conntrack.RecordLength)...)), "format version 0")
 	require.Zero(t, target.Len())

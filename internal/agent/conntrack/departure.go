@@ -12,8 +12,8 @@ func (t *Table) IsUnused() bool { return t.Len() == 0 && !t.hasImported }
 func (t *Table) MarkTransferred() {
 	t.hasTransferred = true
 	for _, tracked := range t.entries.All() {
-		t.storage.Delete(tracked.slot)
-		tracked.slot, tracked.savedAt, tracked.isTransferred = 0, 0, true
+		t.deleteSaved(tracked.slots)
+		tracked.slots, tracked.savedAt, tracked.isTransferred = entrySlots{}, 0, true
 	}
 }
 

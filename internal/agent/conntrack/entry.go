@@ -64,6 +64,8 @@ type state struct {
 
 type entry struct {
 	state
+	// openedAt is when the first host made the entry, or when the opener last yielded.
+	openedAt    time.Duration
 	activeAt    time.Duration
 	localSentAt time.Duration
 	// peerSentAt is when the peer's last packet was delivered.
@@ -73,9 +75,9 @@ type entry struct {
 	version uint64
 	// otherRouterID is the opener that the peer's last reply named, if that is another forwarding port than the local one.
 	otherRouterID uint64
-	// savedAt and slot are 0 until the entry is in the storage.
+	// savedAt and slots are 0 until the entry is in the storage.
 	savedAt time.Duration
-	slot    Slot
+	slots   entrySlots
 	// hasSeenSYN is true if this table has seen the start of the connection, so any earlier record is of another one.
 	hasSeenSYN bool
 	// isTransferred is true from Table.MarkTransferred until the next packet.

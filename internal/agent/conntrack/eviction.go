@@ -48,6 +48,8 @@ type evictor struct {
 	// loads counts the entries by a hash of the peer port and by class.
 	loads       [1 << peerBucketBits][classCount]int32
 	sampleState uint64
+	// openings is nil until an entry that the outside has opened is evicted. A later one can overwrite an earlier one.
+	openings []evictedOpening
 }
 
 func (v *evictor) getLoad(connection key, s state) *int32 {
@@ -110,5 +112,6 @@ func (t *Table) evictEntry(now time.Duration) {
 		t.evictionCount++
 		t.evictedAt = now
 	}
+	t.recordEvictedOpening(entries[victimIndex].Key, &entries[victimIndex].Value)
 	t.removeAt(victimIndex)
 }

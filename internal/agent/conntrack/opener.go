@@ -47,7 +47,8 @@ func readClaim(info *packet.Info, header *geneve.Header, localPortID uint64) cla
 }
 
 // newEntry returns the entry of a connection before its first packet is recorded.
-func newEntry(connection key) (created entry) {
+func newEntry(now time.Duration, connection key) (created entry) {
+	created.openedAt = now
 	if connection.isTCP() {
 		created.flags = flagGuess
 	}

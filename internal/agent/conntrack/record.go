@@ -21,6 +21,7 @@ const RecordLength = 52
 // An entry with a NAT port has format version 3, and that port in the first two bytes of its IPv4-mapped local address.
 // A backend's half-open TCP connection has format version 4, and the high 15 bits of its sequence number above the idle time.
 // The high half of byte 0 is the PortAlias, which only a backend has.
+// A record may have an extension; see extension.go.
 // Format version 1 has other flags in byte 1, zero in byte 2, and the remaining lifetime instead of the idle time.
 type Record [RecordLength]byte
 
@@ -94,6 +95,7 @@ func (record *Record) decode(encodedAt time.Duration) (connection key, decoded e
 		}
 		decoded.activeAt -= time.Duration(idleField) * time.Millisecond
 	}
+	decoded.openedAt = decoded.activeAt
 	decoded.localSentAt = decoded.activeAt
 	decoded.peerSentAt = decoded.activeAt
 	return connection, decoded
@@ -119,13 +121,14 @@ func convertVersion1Flags(flags byte, connection *key, decoded *entry) {
 	}
 }
 
-// AppendRecords appends the records of at most count entries, from the one at firstIndex. Indexes are below Len, and
+// AppendRecords appends the base and the extension of at most count entries, from the one at firstIndex. Indexes are below Len, and
 // stay valid until an entry is added or removed.
 func (t *Table) AppendRecords(buffer []byte, now time.Duration, firstIndex, count int) []byte {
 	entries := t.entries.Entries()
 	for index := firstIndex; index < min(firstIndex+count, len(entries)); index++ {
 		record := encodeRecord(now, entries[index].Key, &entries[index].Value)
-		buffer = append(buffer, record[:]...)
+		extension := encodeExtension(now, &record, &entries[index].Value)
+		buffer = append(append(buffer, record[:]...), extension[:]...)
 	}
 	return buffer
 }
@@ -141,21 +144,45 @@ func (t *Table) ImportRecords(now time.Duration, records []byte) error {
 		}
 	}
 	t.hasImported = true
-	for record := range slices.Chunk(records, RecordLength) {
-		connection, imported := (*Record)(record).decode(now)
-		if !imported.hasExpired(now, connection) {
-			imported.discardUnconfirmedPin(connection)
-			merged := t.mergeEntry(now, connection, imported)
-			if merged.natPort != 0 && t.isHandoffLate(now) {
-				merged.natPort = t.selectLateNATPort(now, connection, merged.natPort, imported.activeAt)
-			}
-			t.commitChange(now, connection, t.insert(now, connection, merged), merged.state)
+	for ; len(records) > 0; records = records[RecordLength:] {
+		base := (*Record)(records)
+		if base.isExtension() {
+			continue
 		}
+		connection, imported := base.decode(now)
+		if rest := records[RecordLength:]; len(rest) > 0 && (*Record)(rest).isExtension() {
+			imported.applyExtension(now, (*Record)(rest))
+		}
+		// A former host has made the entry, however long its record was in transit.
+		imported.openedAt = min(imported.openedAt, t.ObservedSince-1)
+		t.importEntry(now, connection, imported)
 	}
 	return nil
 }
 
-// mergeEntry returns the unsaved entry that results from imported and the one that the table has.
+func (t *Table) importEntry(now time.Duration, connection key, imported entry) {
+	var merged entry
+	existing := t.findLive(now, connection)
+	switch {
+	case !imported.hasExpired(now, connection):
+		imported.discardUnconfirmedPin(connection)
+		merged = t.mergeEntry(now, connection, imported)
+		if merged.natPort != 0 && t.isHandoffLate(now) {
+			merged.natPort = t.selectLateNATPort(now, connection, merged.natPort, imported.activeAt)
+		}
+	case existing != nil && !imported.hasExpired(existing.openedAt, connection):
+		merged = *existing // The connection has continued on this host, so only its opener is news.
+	default:
+		return
+	}
+	if existing != nil {
+		merged.adoptFirstOpener(connection, existing, &imported)
+	}
+	merged.slots, merged.savedAt = entrySlots{}, 0
+	t.commitChange(now, connection, t.insert(now, connection, merged), merged.state)
+}
+
+// mergeEntry returns the entry that results from imported and the one that the table has.
 func (t *Table) mergeEntry(now time.Duration, connection key, imported entry) entry {
 	if imported.ends[sidePeer]&endSynchronizing != 0 {
 		// The local port may have accepted the SYN on this host already, and a SYN-ACK makes no entry.
@@ -198,8 +225,6 @@ func (t *Table) mergeEntry(now time.Duration, connection key, imported entry) en
 	if existing.hasSeenSYN {
 		merged.natPort, merged.portAlias = existing.natPort, existing.portAlias
 	}
-	merged.slot = 0
-	merged.savedAt = 0
 	return merged
 }
 

@@ -31,17 +31,62 @@ type Storage interface {
 	List() []Saved
 }
 
-// Restore adds a connection that the table's Storage holds from before a restart.
-func (t *Table) Restore(now time.Duration, saved Saved) {
+// entrySlots locate the records of an entry.
+type entrySlots struct{ base, extension Slot }
+
+func (t *Table) saveEntry(now time.Duration, connection key, tracked *entry) {
+	slots := &tracked.slots
+	saved := Saved{Slot: slots.base, Owner: t.owner, SavedAt: now, Record: encodeRecord(now, connection, tracked)}
+	if tracked.needsSavedExtension(connection) {
+		slots.extension = t.storage.Write(Saved{slots.extension, t.owner, now, encodeExtension(now, &saved.Record, tracked)})
+	} else if slots.extension != 0 {
+		t.storage.Delete(slots.extension)
+		slots.extension = 0
+	}
+	tracked.savedAt, slots.base = now, t.storage.Write(saved)
+}
+
+func (t *Table) deleteSaved(slots entrySlots) {
+	t.storage.Delete(slots.base)
+	t.storage.Delete(slots.extension)
+}
+
+// Restore adds the connections in records, which are all that the table's Storage holds of its port from before a restart.
+func (t *Table) Restore(now time.Duration, records ...Saved) {
+	var extensions densemap.Map[uint64, Saved]
+	for _, saved := range records {
+		if saved.Record.isExtension() {
+			t.storage.Delete(extensions.Get(saved.Record.getDigest()).Slot)
+			extensions.Set(saved.Record.getDigest(), saved)
+		}
+	}
+	for _, saved := range records {
+		if !saved.Record.isExtension() {
+			extension := extensions.Get(saved.Record.getDigest())
+			extensions.Delete(saved.Record.getDigest())
+			t.restoreEntry(now, &saved, &extension)
+		}
+	}
+	for _, unused := range extensions.All() {
+		t.storage.Delete(unused.Slot)
+	}
+}
+
+// restoreEntry accepts an extension that is zero.
+func (t *Table) restoreEntry(now time.Duration, base, extension *Saved) {
 	// The clock may have been set back while the agent was stopped.
-	connection, restored := saved.Record.decode(min(saved.SavedAt+saveInterval, now))
+	connection, restored := base.Record.decode(min(base.SavedAt+saveInterval, now))
+	restored.slots = entrySlots{base.Slot, extension.Slot}
 	existing := t.findLive(now, connection)
 	if restored.hasExpired(now, connection) || existing != nil && existing.activeAt >= restored.activeAt {
-		t.storage.Delete(saved.Slot)
+		t.deleteSaved(restored.slots)
 		return
 	}
-	restored.slot = saved.Slot
-	restored.savedAt = min(saved.SavedAt, now)
+	restored.savedAt = min(base.SavedAt, now)
+	restored.openedAt = min(restored.openedAt, restored.savedAt)
+	if extension.Slot != 0 {
+		restored.applyExtension(min(extension.SavedAt, now), &extension.Record)
+	}
 	t.insert(now, connection, restored)
 	if restored.natPort != 0 {
 		t.nat.hasRestoredPort = true

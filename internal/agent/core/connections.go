@@ -123,22 +123,32 @@ func (c *connectionTracker) receiveConnections(
 // restoreConnections loads the storage's connections. Those of a port that is not in the saved slice await a handoff.
 func (c *connectionTracker) restoreConnections(now Time) {
 	c.restoredAt = now
-	var departed densemap.Map[conntrack.Owner, *conntrack.Table]
+	var byOwner densemap.Map[conntrack.Owner, []conntrack.Saved]
 	for _, saved := range c.config.ConnectionStorage.List() {
-		if p := c.ports.Get(saved.Owner.PortID); p != nil {
-			if p.getOwner() == saved.Owner {
-				c.getConnections(now, p).Restore(now, saved)
-			} else {
+		byOwner.Set(saved.Owner, append(byOwner.Get(saved.Owner), saved))
+	}
+	for owner, records := range byOwner.All() {
+		switch p := c.ports.Get(owner.PortID); {
+		case p == nil:
+			departed := c.newConnectionTable(owner)
+			departed.Restore(now, *records...)
+			if !departed.IsUnused() {
+				c.handoffs.retain(now, departed, 0, true)
+			}
+		case p.getOwner() == owner:
+			c.getConnections(now, p).Restore(now, *records...)
+		default:
+			for _, saved := range *records {
 				c.config.ConnectionStorage.Delete(saved.Slot)
 			}
-			continue
 		}
-		if departed.Get(saved.Owner) == nil {
-			departed.Set(saved.Owner, c.newConnectionTable(saved.Owner))
-		}
-		departed.Get(saved.Owner).Restore(now, saved)
 	}
-	for _, entry := range departed.Entries() {
-		c.handoffs.retain(now, entry.Value, 0)
+}
+
+// retainConnections keeps the table of p, which is leaving the host, for a handoff. Even an empty one ends the wait of the next
+// host, so it is sent unless an earlier host's entries may still be on their way.
+func (c *connectionTracker) retainConnections(now Time, p *port) {
+	if p.connections != nil && !p.connections.IsUnused() || p.needsHandoff() && !p.mayBeInTransit(now) {
+		c.handoffs.retain(now, c.getConnections(now, p), p.BoundVersion+1, p.needsHandoff())
 	}
 }

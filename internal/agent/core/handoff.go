@@ -16,8 +16,11 @@ const (
 	// An incomplete handoff is repeated after a quarter of its age, within these bounds.
 	minHandoffInterval = 20 * time.Millisecond
 	maxHandoffInterval = time.Second
-	// recordsPerChunk fills a datagram at the smallest MTU.
-	recordsPerChunk = 1280 / conntrack.RecordLength
+	// maxAwaitedQueryInterval finds a port that is bound again before its packets stop waiting for the handoff.
+	maxAwaitedQueryInterval = handoffTimeout / 2
+	// entriesPerChunk fills a datagram at the smallest MTU. The last chunk of a handoff is shorter than chunkLength.
+	entriesPerChunk = 1280 / conntrack.EntryLength
+	chunkLength     = entriesPerChunk * conntrack.EntryLength
 	// handoffWindow is the number of chunks that are sent before an acknowledgement.
 	handoffWindow = 32
 )
@@ -31,6 +34,8 @@ type handoff struct {
 	departedAt Time
 	dueAt      Time
 	queryCount int
+	// isAwaited is true if the port's next host may hold packets for the handoff.
+	isAwaited bool
 
 	// target and targetAddress are zero while the port's binding is unknown.
 	target        geneve.Binding
@@ -50,11 +55,8 @@ type handoffs struct {
 }
 
 // retain takes the table of a port that has left the host at version or earlier.
-func (s *handoffs) retain(now Time, table *conntrack.Table, version uint64) {
-	if table == nil || table.IsUnused() {
-		return
-	}
-	added := &handoff{table: table, version: version, departedAt: now, dueAt: now + minHandoffInterval}
+func (s *handoffs) retain(now Time, table *conntrack.Table, version uint64, isAwaited bool) {
+	added := &handoff{table: table, version: version, departedAt: now, dueAt: now + minHandoffInterval, isAwaited: isAwaited}
 	s.byPortID.Set(table.Owner().PortID, added)
 	s.dueAt = getEarlier(s.dueAt, added.dueAt)
 }
@@ -88,7 +90,7 @@ func (s *handoffs) setTarget(now Time, target geneve.Binding, address netip.Addr
 	h.version = version
 	h.target = target
 	h.targetAddress = address
-	h.isAcknowledged = make([]bool, max(1, (h.table.Len()+recordsPerChunk-1)/recordsPerChunk))
+	h.isAcknowledged = make([]bool, h.table.Len()/entriesPerChunk+1)
 	h.nextChunkIndex = 0
 	h.sendChunks(now, handoffWindow, link)
 }
@@ -147,7 +149,11 @@ func (h *handoff) isComplete() bool {
 }
 
 func (h *handoff) getInterval(now Time) time.Duration {
-	return min(max((now-h.departedAt)/4, minHandoffInterval), maxHandoffInterval)
+	interval := max((now-h.departedAt)/4, minHandoffInterval)
+	if h.isAwaited && !h.targetAddress.IsValid() {
+		return min(interval, maxAwaitedQueryInterval)
+	}
+	return min(interval, maxHandoffInterval)
 }
 
 // alternateRoute changes between the direct path and each gateway in turn, because any of them may have failed.
@@ -183,7 +189,7 @@ func (h *handoff) sendChunks(now Time, count int, link controlLink) {
 			continue
 		}
 		header.Version = uint64(h.nextChunkIndex)
-		records := h.table.AppendRecords(nil, now, h.nextChunkIndex*recordsPerChunk, recordsPerChunk)
+		records := h.table.AppendRecords(nil, now, h.nextChunkIndex*entriesPerChunk, entriesPerChunk)
 		handoffRoute{h.targetAddress, h.relay}.sendMessage(header, records, link)
 		count--
 	}

@@ -1,8 +1,8 @@
 package core
 
 // A moved port can send and receive before its former host has handed over its connections. Without its entry, a
-// connection through a NAT would get another port number or none, and a backend's reply the wrong source address, so their
-// packets wait for the handoff.
+// connection through a NAT would get another port number or none, a backend's reply the wrong source address, and a connection
+// with the outside the wrong opener, so their packets wait for the handoff.
 
 import (
 	"bytes"
@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// handoffTimeout ends the wait after the port's arrival. A dead host, and one without connections, send no handoff.
+	// handoffTimeout ends the wait after the port's arrival. A dead host sends no handoff.
 	handoffTimeout = conntrack.HandoffTimeout
 	// maxHeldOutbound is the number of packets per port. Further ones are sent without waiting.
 	maxHeldOutbound = 1024
@@ -43,28 +43,36 @@ func (t *arrivalTable) getArrival(p *port) *arrival {
 	return t.byBinding.Set(p.getBinding(), arrival{})
 }
 
-// awaitsHandoff reports whether p has a public address, a NAT block or a load balancer, and connections of it may be in transit.
+// needsHandoff reports whether p has a public address, a NAT block or a load balancer. The peers' hosts restore any other entries.
+func (p *Port) needsHandoff() bool { return p.Message.ExternalAccess != nil || len(p.Balancers) > 0 }
+
+// awaitsHandoff reports whether p needs a handoff, and connections of it may be in transit.
 func (c *connectionTracker) awaitsHandoff(now Time, p *port) bool {
 	return now < p.learnedAt+handoffTimeout && p.Generation > 1 && p.learnedAt > c.restoredAt &&
-		(p.Message.ExternalAccess != nil || len(p.Balancers) > 0) && !c.arrivals.byBinding.Get(p.getBinding()).isComplete
+		p.needsHandoff() && !c.arrivals.byBinding.Get(p.getBinding()).isComplete
 }
 
-// recordChunk is for an imported chunk of a handoff. Only the last chunk is short. If that is full, or the chunks are out of
-// order, the packets that still have no entry wait until handoffTimeout.
+// recordChunk is for an imported chunk of a handoff. Only the last chunk is short. If release 5 sends a full one, or the chunks
+// are out of order, the packets that still have no entry wait until handoffTimeout.
 func (c *connectionTracker) recordChunk(now Time, p *port, chunkIndex uint64, records []byte) {
 	if !c.awaitsHandoff(now, p) {
 		return
 	}
 	if progress := c.arrivals.getArrival(p); chunkIndex == progress.nextChunkIndex {
 		progress.nextChunkIndex++
-		progress.isComplete = len(records) < recordsPerChunk*conntrack.RecordLength
+		progress.isComplete = len(records) < chunkLength
 	}
 	c.arrivals.dueAt = now
 }
 
 // holdForHandoff returns true if it has kept a copy of run, whose first packet has the headers info.
 func (c *connectionTracker) holdForHandoff(now Time, p *port, run [][]byte, info *packet.Info) bool {
-	if !c.awaitsHandoff(now, p) || !p.mayUseNAT(info) && !p.servesPacket(info) || !c.getConnections(now, p).LacksEntry(now, info) {
+	if !c.awaitsHandoff(now, p) {
+		return false
+	}
+	table := c.getConnections(now, p)
+	lacksTranslation := (p.mayUseNAT(info) || p.servesPacket(info)) && table.LacksEntry(now, info)
+	if !lacksTranslation && !table.AssumesOutsideOpener(now, info) {
 		return false
 	}
 	pending := c.arrivals.getArrival(p)
@@ -116,7 +124,8 @@ func (r *receiver) awaitsNATEntry(now Time, p *port, header geneve.Header, paylo
 	case mapping == addressMapping && header.Flags&geneve.ConditionalFlags != 0:
 		translated := bytes.Clone(payload)
 		packet.TranslateDestination(translated, &info, p.findFirstAddress(info.Destination), 0)
-		found = r.tracker.getConnections(now, p).MeetsConditions(now, &info, translated, &header)
+		table := r.tracker.getConnections(now, p)
+		found = table.MeetsConditions(now, &info, translated, &header) && !table.AssumesLocalOpener(now, &info)
 	}
 	if !found {
 		r.tracker.arrivals.getArrival(p) // Its timeout ends the hold.

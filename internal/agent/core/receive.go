@@ -192,7 +192,8 @@ func (r *receiver) receiveFromGateway(now Time, gateway netip.AddrPort, header *
 		}
 		return hasDeparted || header.Balancing != 0 && r.refuseForMissingPort(now, gateway, header, payload, output)
 	}
-	if p.isAboutToAttach(now) || header.NeedsTranslation && (r.awaitsMapping(p, header, payload) || r.awaitsNATEntry(now, p, *header, payload)) {
+	if p.isAboutToAttach(now) || header.NeedsTranslation && r.awaitsMapping(p, header, payload) ||
+		header.Source.PortID == geneve.ExternalPortID && r.awaitsNATEntry(now, p, *header, payload) {
 		return false
 	}
 	if header.Balancing != 0 {

@@ -14,7 +14,7 @@ import (
 // Limits of the records that wait for the address of their host. The next query of a flow replaces a discarded one.
 const (
 	maxRecoveringPeerCount = 1024
-	maxRecoveredBytes      = 8 * recordsPerChunk * conntrack.RecordLength
+	maxRecoveredBytes      = 8 * chunkLength
 	recoveryTimeout        = time.Second
 )
 
@@ -115,7 +115,7 @@ func (c *connectionTracker) sendRecoveredEntries(now Time, answer *geneve.Header
 		return
 	}
 	header := geneve.Header{Control: controlConnections, TenantID: answer.TenantID, Destination: answer.Source, Version: recoveryChunkIndex}
-	for chunk := range slices.Chunk(pending.records, recordsPerChunk*conntrack.RecordLength) {
+	for chunk := range slices.Chunk(pending.records, chunkLength) {
 		c.sendDatagram(host, &header, chunk, output)
 	}
 }

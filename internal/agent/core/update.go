@@ -337,7 +337,7 @@ func (s *synchronizer) removePort(now Time, p *port, output Output) {
 	for _, datagram := range p.fragments.datagrams.All() {
 		s.dropHeldFragments(now, p, datagram, packet.DropPortInactive)
 	}
-	s.tracker.handoffs.retain(now, p.connections, p.BoundVersion+1)
+	s.tracker.retainConnections(now, p)
 	s.counters.Add(&p.counters)
 	s.ports.Delete(p.ID)
 	s.report.attachments.Delete(p.ID)

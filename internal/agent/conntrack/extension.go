@@ -1,0 +1,56 @@
+package conntrack
+
+// An extension is a second Record with the fields of an entry for which its first, the base, has no room. To release 5 it is
+// a connection that has expired long ago, so that release skips it in a handoff and deletes it from its storage.
+// All numbers are big-endian:
+//
+//	 0  format version (2)      4  digest of the base's connection (8)
+//	12  age of the opening in milliseconds (4)
+//	48  extensionIdleTime (4)
+//
+// The other bytes are zero, and a reader ignores them. An entry without an extension only knows less.
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// EntryLength is the length of an entry in a handoff: its base, and then its extension.
+	EntryLength = 2 * RecordLength
+	// extensionIdleTime is 49 days in milliseconds, which exceeds every timeout.
+	extensionIdleTime = math.MaxUint32
+)
+
+func (record *Record) isExtension() bool {
+	return record[0] == recordVersion2 && binary.BigEndian.Uint32(record[48:]) == extensionIdleTime
+}
+
+// getDigest returns a number that a base shares with its extension.
+func (record *Record) getDigest() uint64 {
+	if record.isExtension() {
+		return binary.BigEndian.Uint64(record[4:])
+	}
+	return xxhash.Sum64(record[3:40])
+}
+
+// needsSavedExtension reports whether the extension is worth a second slot in the storage.
+func (e *entry) needsSavedExtension(connection key) bool {
+	return e.isWithOutside() && !connection.isEcho() && e.haveBothEnds(endSent)
+}
+
+func encodeExtension(now time.Duration, base *Record, tracked *entry) (record Record) {
+	record[0] = recordVersion2
+	binary.BigEndian.PutUint64(record[4:], base.getDigest())
+	binary.BigEndian.PutUint32(record[12:], uint32(min(max((now-tracked.openedAt).Milliseconds(), 0), math.MaxUint32)))
+	binary.BigEndian.PutUint32(record[48:], extensionIdleTime)
+	return record
+}
+
+// applyExtension completes the entry of a base with an extension that was encoded at encodedAt.
+func (e *entry) applyExtension(encodedAt time.Duration, record *Record) {
+	e.openedAt = encodedAt - time.Duration(binary.BigEndian.Uint32(record[12:]))*time.Millisecond
+}

@@ -1,0 +1,104 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/agent/agenttest"
+	"fathom.example/fathom/internal/network/geneve"
+)
+
+// outsideMove is a move of client, which has a public address, before its handoff.
+type outsideMove struct {
+	oldHost, newHost *testHost
+	moved            agenttest.Port
+}
+
+// startOutsideMove calls useOldHost before the move.
+func startOutsideMove(t *testing.T, useOldHost func(oldHost *testHost)) *outsideMove {
+	move := &outsideMove{oldHost: newHost(t, clientHostAddress, client)}
+	move.oldHost.setExternalAccess(11, addressAccess)
+	useOldHost(move.oldHost)
+	move.oldHost.takeDatagrams()
+	move.newHost, move.moved = receiveMovedClient(t)
+	port := move.moved.BuildMessage()
+	port.ExternalAccess = addressAccess
+	move.newHost.apply(&sessionv1.Update{Ports: []*sessionv1.Port{port}, Versions: []uint64{tenantID, 13, 0}})
+	return move
+}
+
+func (m *outsideMove) completeHandoff() {
+	handOverClient(m.oldHost, m.newHost, geneve.Binding{PortID: m.moved.ID, Generation: uint64(m.moved.Generation)})
+}
+
+func (h *testHost) sendToOutside(port agenttest.Port) {
+	h.send(port, client.BuildUDP(4000, outsidePeer, 53, 0))
+}
+
+func (h *testHost) receiveFromOutside(port agenttest.Port, verdict geneve.Flags) {
+	header := buildInboundHeader(13, 4000)
+	header.Destination.Generation = uint64(port.Generation)
+	header.Flags = header.Flags&^geneve.FlagDecided | verdict
+	h.receive(header, outsidePeer.BuildUDP(53, publicClient, 4000, 0))
+}
+
+func openFromOutside(oldHost *testHost) { oldHost.receiveFromOutside(client, geneve.FlagDecided) }
+
+func TestRoundTripBeforeTheHandoffDoesNotMakeTheGuestTheOpener(t *testing.T) {
+	for _, handoffDelay := range []time.Duration{0, 5 * time.Second} {
+		move := startOutsideMove(t, openFromOutside)
+		move.newHost.sendToOutside(move.moved)
+		move.newHost.receiveFromOutside(move.moved, geneve.FlagDecided)
+		require.Len(t, move.newHost.takeDeliveries(), 1)
+		move.newHost.advance(handoffDelay)
+		move.completeHandoff()
+		move.newHost.receiveFromOutside(move.moved, geneve.FlagIfDestinationOpened)
+		require.Empty(t, move.newHost.takeDeliveries(), "handoffDelay %v", handoffDelay)
+	}
+}
+
+func TestRevokedFlowDoesNotResumeWhileItsEntryIsInTransit(t *testing.T) {
+	move := startOutsideMove(t, openFromOutside)
+	move.newHost.sendToOutside(move.moved)
+	move.newHost.receiveFromOutside(move.moved, geneve.FlagIfDestinationOpened)
+	move.completeHandoff()
+	move.newHost.advance(time.Second)
+	require.Empty(t, move.newHost.takeDeliveries())
+}
+
+func TestGuestsPacketIsNoReplyWhileItsEntryIsInTransit(t *testing.T) {
+	move := startOutsideMove(t, func(oldHost *testHost) { oldHost.sendToOutside(client) })
+	move.newHost.receiveFromOutside(move.moved, geneve.FlagDecided)
+	move.newHost.sendToOutside(move.moved)
+	require.Empty(t, exchange(move.newHost))
+	move.completeHandoff()
+	sent := exchange(move.newHost)
+	require.Len(t, sent, 1)
+	require.Zero(t, sent[0].header.Flags&geneve.FlagReply)
+}
+
+func TestHostWithoutConnectionsEndsTheWaitForItsHandoff(t *testing.T) {
+	move := startOutsideMove(t, func(*testHost) {})
+	move.newHost.sendToOutside(move.moved)
+	move.newHost.receiveFromOutside(move.moved, geneve.FlagIfDestinationOpened)
+	require.Empty(t, move.newHost.takeDeliveries())
+	move.completeHandoff()
+	require.Len(t, move.newHost.takeDeliveries(), 1)
+}
+
+func TestFormerHostFindsAnUnboundPortWithinTheWaitOfItsNextHost(t *testing.T) {
+	oldHost := startOutsideMove(t, openFromOutside).oldHost
+	oldHost.startSession(agenttest.BuildSlice(12, gateways))
+	oldHost.advance(time.Minute)
+	for range 10 {
+		oldHost.takeDatagrams()
+		oldHost.advance(300 * time.Millisecond)
+		require.True(t, slices.ContainsFunc(oldHost.takeDatagrams(), func(sent sentDatagram) bool {
+			return sent.header.Control == geneve.ControlPortQuery
+		}))
+	}
+}
