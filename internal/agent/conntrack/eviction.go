@@ -1,6 +1,8 @@
 package conntrack
 
 import (
+	"cmp"
+	"encoding/binary"
 	"time"
 
 	"fathom.example/fathom/internal/base/fibonaccihash"
@@ -10,6 +12,9 @@ const (
 	// evictionSampleSize is the number of entries from which a full table selects one to evict.
 	evictionSampleSize = 16
 	peerBucketBits     = 8
+	addressBucketBits  = 10
+	// shareCount is the resolution of an address's share of a load. Among smaller shares, only the idle time decides.
+	shareCount = 64
 )
 
 // evictionClass orders entries by how much their loss would cost.
@@ -28,7 +33,7 @@ const (
 // evictionWeights multiply the number of entries that a peer has in a class. A flood of SYNs therefore displaces only
 // 1 in 256 established connections before it evicts its own entries, and a few handshakes still succeed in a table
 // that is full of established connections.
-var evictionWeights = [classCount]int32{classUnconfirmed: 256, classConfirmed: 16, classEstablished: 1}
+var evictionWeights = [classCount]int64{classUnconfirmed: 256, classConfirmed: 16, classEstablished: 1}
 
 func (s state) getEvictionClass(connection key) evictionClass {
 	isEnding := s.flags&flagReset != 0 || (s.ends[sideLocal]|s.ends[sidePeer])&endFinished != 0
@@ -46,21 +51,41 @@ func (s state) getEvictionClass(connection key) evictionClass {
 // evictor selects the entries that a full table gives up.
 type evictor struct {
 	// loads counts the entries by a hash of the peer port and by class.
-	loads       [1 << peerBucketBits][classCount]int32
-	sampleState uint64
+	loads [1 << peerBucketBits][classCount]int32
+	// addressLoads also has the remote address in its hash, because the outside and a router stand for many peers.
+	addressLoads [1 << addressBucketBits][classCount]int32
+	sampleState  uint64
 	// openings is nil until an entry that the outside has opened is evicted. A later one can overwrite an earlier one.
 	openings []evictedOpening
 }
 
-func (v *evictor) getLoad(connection key, s state) *int32 {
-	return &v.loads[fibonaccihash.GetBucket(s.peerPortID, peerBucketBits)][s.getEvictionClass(connection)]
+// getLoads returns the counters of an entry. The connections that the outside has opened count as one peer, and those
+// that the port has opened to it as another, so a flood from any number of addresses displaces only the former.
+func (v *evictor) getLoads(connection key, s state) (peerLoad, addressLoad *int32) {
+	peer, class := s.peerPortID, s.getEvictionClass(connection)
+	if s.isWithOutside() {
+		peer -= uint64(s.getOpener())
+	}
+	// One IPv6 client has a whole /64, and an IPv4-mapped address starts with zeros.
+	network := cmp.Or(binary.BigEndian.Uint64(connection.remoteAddress[:]), binary.BigEndian.Uint64(connection.remoteAddress[8:]))
+	return &v.loads[fibonaccihash.GetBucket(peer, peerBucketBits)][class],
+		&v.addressLoads[fibonaccihash.GetBucket(peer^network^network>>32, addressBucketBits)][class]
 }
 
 // addLoad does nothing if v is nil.
 func (v *evictor) addLoad(connection key, s state, delta int32) {
 	if v != nil {
-		*v.getLoad(connection, s) += delta
+		peerLoad, addressLoad := v.getLoads(connection, s)
+		*peerLoad += delta
+		*addressLoad += delta
 	}
+}
+
+// scoreEntry orders the entries by the weighted load of their peer port, and then by their address's share of that.
+func (v *evictor) scoreEntry(connection key, s state) int64 {
+	peerLoad, addressLoad := v.getLoads(connection, s)
+	share := min(int64(*addressLoad)*shareCount/int64(*peerLoad), shareCount-1)
+	return int64(*peerLoad)*evictionWeights[s.getEvictionClass(connection)]*shareCount + share
 }
 
 func (v *evictor) drawIndex(length int) int {
@@ -69,7 +94,7 @@ func (v *evictor) drawIndex(length int) int {
 }
 
 // evictEntry samples the entries and removes one that is expired or closed, or else the least recently used among
-// those with the greatest weighted load.
+// those with the highest score.
 func (t *Table) evictEntry(now time.Duration) {
 	entries := t.entries.Entries()
 	if t.evictor == nil {
@@ -81,7 +106,7 @@ func (t *Table) evictEntry(now time.Duration) {
 	// The newest entry is always a candidate, because it belongs to a flood that a sample could miss.
 	index := len(entries) - 1
 	victimIndex := index
-	victimLoad := int32(0)
+	victimScore := int64(0)
 	// A closed entry with a NAT port is the second choice, because it shows which SYN may reuse that port.
 	closedIndex := -1
 	for range evictionSampleSize {
@@ -95,10 +120,10 @@ func (t *Table) evictEntry(now time.Duration) {
 		if class == classClosed && (closedIndex < 0 || candidate.activeAt < entries[closedIndex].Value.activeAt) {
 			closedIndex = index
 		}
-		load := *t.evictor.getLoad(connection, candidate.state) * evictionWeights[class]
-		if load > victimLoad || load == victimLoad && candidate.activeAt < entries[victimIndex].Value.activeAt {
+		score := t.evictor.scoreEntry(connection, candidate.state)
+		if score > victimScore || score == victimScore && candidate.activeAt < entries[victimIndex].Value.activeAt {
 			victimIndex = index
-			victimLoad = load
+			victimScore = score
 		}
 		index = t.evictor.drawIndex(len(entries))
 	}
