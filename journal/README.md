@@ -25,6 +25,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Checking an `in_force` that needs no host's report](decisions/checking-in-force.md)
 - [Checking public addresses, NAT and DNS under faults](decisions/checking-the-outside.md)
 - [The start of all servers at once](decisions/cold-start.md)
+- [An entry is one connection](decisions/connection-identity.md)
 - [Connection tracking](decisions/connection-tracking.md)
 - [Controllers did not level off in the soak](decisions/controller-growth.md)
 - [A controller's memory and the cost of applying a write](decisions/controller-memory.md)
@@ -367,7 +368,9 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A gateway kept using a last hop that dropped long packets](bugs/packets/last-hop-mtu.md)
 - [Packets are lost when a move reaches its new host late](bugs/packets/late-move-loses-held-packets.md)
 - [A former host restored closed TCP connections](bugs/packets/move-back-restores-closed-connections.md)
+- [After a move, a guest became the opener of a flow that the outside had opened](bugs/packets/moved-guest-opens-outside-flow.md)
 - [`mtu_too_small` stayed for ten minutes after the repair](bugs/packets/mtu-fault-stays-after-repair.md)
+- [One outside client evicted a port's other connections](bugs/packets/outside-client-evicts-other-connections.md)
 - [An ICMP error from the outside ended an internal connection](bugs/packets/outside-error-quotes-internal-flow.md)
 - [Hosts sent packets to a gateway that had drained](bugs/packets/packets-lost-to-a-drained-gateway.md)
 - [A resumed gateway delivered packets that were 20 s old](bugs/packets/paused-gateway-delivers-old-packets.md)

@@ -30,8 +30,8 @@ func (t *Table) selectLateNATPort(now time.Duration, connection key, natPort uin
 	return natPort
 }
 
-// LacksEntry reports whether an outbound packet may continue a connection that the table does not have. A SYN continues none.
+// LacksEntry reports whether an outbound packet belongs to a connection that the table does not have.
 func (t *Table) LacksEntry(now time.Duration, info *packet.Info) bool {
 	connection, isTracked := makeKey(info, sideLocal)
-	return isTracked && (!connection.isTCP() || !isInitialSYN(info)) && t.findLive(now, connection) == nil
+	return isTracked && t.findLive(now, connection) == nil
 }

@@ -71,7 +71,8 @@ func (c *connectionTracker) holdForHandoff(now Time, p *port, run [][]byte, info
 		return false
 	}
 	table := c.getConnections(now, p)
-	lacksTranslation := (p.mayUseNAT(info) || p.servesPacket(info)) && table.LacksEntry(now, info)
+	// A SYN continues no connection of a load balancer, but could take the NAT port of one that is in transit.
+	lacksTranslation := (p.mayUseNAT(info) || p.servesPacket(info) && info.TCPFlags&(packet.TCPSyn|packet.TCPAck) != packet.TCPSyn) && table.LacksEntry(now, info)
 	if !lacksTranslation && !table.AssumesOutsideOpener(now, info) {
 		return false
 	}

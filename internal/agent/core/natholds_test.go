@@ -61,6 +61,25 @@ func TestNATPacketsOfAMovedPortWaitForItsHandoff(t *testing.T) {
 	require.Equal(t, [][]byte{outsidePeer.BuildUDP(53, client, 4000, 0)}, newHost.takeDeliveredPackets())
 }
 
+func TestNewConnectionOfAMovedPortTakesNoNATPortThatIsInTransit(t *testing.T) {
+	buildSYN := func(sourcePort uint16) []byte {
+		return packet.AppendTCP(nil, netip.AddrPortFrom(client.Address, sourcePort), netip.AddrPortFrom(outsidePeer.Address, 80), packet.TCPSyn, nil)
+	}
+	oldHost := newHost(t, clientHostAddress, client)
+	oldHost.setExternalAccess(11, blockAccess)
+	var usedPorts []uint16
+	for sourcePort := range uint16(blockAccess.NatPortCount - 4) {
+		oldHost.send(client, buildSYN(1+sourcePort))
+		usedPorts = append(usedPorts, oldHost.takeDatagram().header.NATPort)
+	}
+	newHost, moved := receiveMovedClient(t)
+	oldHost.advance(newHost.now - oldHost.now)
+	newHost.send(moved, buildSYN(4000))
+	require.Empty(t, exchange(newHost))
+	handOverClient(oldHost, newHost, geneve.Binding{PortID: moved.ID, Generation: uint64(moved.Generation)})
+	require.NotContains(t, append(usedPorts, 0), newHost.takeDatagram().header.NATPort)
+}
+
 func TestReplyToAMovedPortsPublicAddressWaitsForItsHandoff(t *testing.T) {
 	oldHost := newHost(t, clientHostAddress, client)
 	oldHost.setExternalAccess(11, addressAccess)

@@ -12,6 +12,7 @@ protocols, for TCP after two quick moves, in the opposite direction, and after a
   gives the opener, in any order of handoffs and restarts. A record that has expired in transit still does, if the flow continued in time.
 - While a handoff is awaited, a packet that passes only as a reply of an entry that the new host has made waits for it, in both directions.
 - A former host looks for an unbound port every 250 ms instead of every second, which is within that wait. It also sends an empty handoff, so that new flows do not wait for nothing.
+- A SYN through a NAT waits too. It could take the port number of a connection in transit, which the server then reset (`TestNewConnectionOfAMovedPortTakesNoNATPortThatIsInTransit`).
 - A full table keeps 8 bytes of each evicted connection that the outside has opened, so the guest's answer restores the entry.
 
 **Tests.** `TestHandoffRestoresTheOpenerOfAConnectionWithTheOutside`, `TestAnswerAfterAnEvictionOpensNoConnection`, and those in internal/agent/core/outside_opener_test.go.
@@ -23,5 +24,5 @@ protocols, for TCP after two quick moves, in the opposite direction, and after a
 - Giving no reply rights to a flow whose entry may have been lost with a dead host. Nothing tells it from a new flow, so an unrelated ingress rule would end permitted flows of every restarted guest.
   That case remains a [limit](../../decisions/lost-connection-entries.md#if-both-entries-are-lost).
 
-**Cost.** A handoff is twice as long. An answered connection with the outside takes a second slot of 88 bytes. After a move from a dead host, the first replies of a public address wait for up to 500 ms.
+**Cost.** A handoff is twice as long. An answered connection with the outside takes a second slot of 88 bytes. After a move from a dead host, the first replies of a public address and the first SYNs through a NAT wait for up to 500 ms.
 An unbound port with outside access or a load balancer causes 4 queries per second instead of 1, for up to 10 minutes. A full table can take 512 KiB more.
