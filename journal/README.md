@@ -182,6 +182,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [The gRPC health service differed from `/readyz`](bugs/api/health-service-differs-from-readyz.md)
 - [The list of known servers depended on wall clocks](bugs/api/known-servers-depend-on-clocks.md)
 - [Lowering a write quota locked the tenant out](bugs/api/lowered-quota-lockout.md)
+- [A public load balancer exposed every port by default](bugs/api/public-load-balancer-exposes-all-ports.md)
 - [Each change of a write quota refilled its burst](bugs/api/quota-change-refills-burst.md)
 - [A refusal showed a host token another host's port](bugs/api/refusal-names-foreign-port.md)
 - [A refused write was saved by its retry](bugs/api/refused-write-saved-by-retry.md)

@@ -12,6 +12,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/model/input"
 )
 
 var loadBalancerKind = &resourceKind{
@@ -22,7 +23,7 @@ var loadBalancerKind = &resourceKind{
 		"subnet":         refuseEmptyString(newAssignedString("The name of the subnet of its address.")),
 		"public_address": refuseEmptyString(schema.StringAttribute{Optional: true, Description: "The name of a public address, for outside clients."}),
 		"protocol":       refuseEmptyString(newAssignedString(`"tcp", "udp" or "any". Default: "tcp", or "any" with passthrough and no ports.`)),
-		"ports":          newMatchSet(`Destination ports such as "80" or "8000-8999".`),
+		"ports":          newMatchSet(`Destination ports such as "80" or "8000-8999". A new public load balancer for TCP or UDP requires them.`),
 		"backend_tag":    newRequiredString("The tag of the ports that are its backends."),
 		"health_check":   refuseEmptyString(schema.StringAttribute{Optional: true, Description: `"tcp:PORT" or "http:PORT/PATH".`}),
 		"passthrough":    newFlag("Backends receive packets with the destination address unchanged."),
@@ -44,18 +45,43 @@ var loadBalancerKind = &resourceKind{
 	buildDeletion: func(name string) *fathomv1.Operation {
 		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteLoadBalancer{DeleteLoadBalancer: &fathomv1.DeleteResource{Name: name}}}
 	},
-	completePlan: planBalancerDefaults,
+	completePlan: planBalancer,
 	planRename:   planReplacement,
 	isInUse:      isReferenced,
 	inUseAdvice: "First apply the change of the routes that have it as their next hop. To replace it in one apply, give it a new name " +
 		"and another address, and set lifecycle { create_before_destroy = true } on it.",
 }
 
-// planBalancerDefaults makes an omitted attribute unknown if the attributes that determine it change.
-func planBalancerDefaults(_ context.Context, _ *client.Client, plan *resourcePlan) error {
-	if plan.isCreation() {
+// planBalancer refuses the lack of ports in the plan, because a replacement would fail only after its deletion.
+func planBalancer(_ context.Context, _ *client.Client, plan *resourcePlan) error {
+	if !plan.isCreation() {
+		planBalancerDefaults(plan)
+	}
+	for _, name := range []string{"protocol", "ports", "passthrough"} {
+		if !plan.configured.isKnown(name) {
+			return nil
+		}
+	}
+	if desired := normalizeBalancer(plan.planned); desired != nil {
+		return input.CheckPublicPorts(normalizeBalancer(plan.prior), desired)
+	}
+	return nil
+}
+
+// normalizeBalancer returns the fields that input.CheckPublicPorts needs, or nil if they are absent or invalid.
+func normalizeBalancer(values attributes) *fathomv1.LoadBalancer {
+	if len(values) == 0 {
 		return nil
 	}
+	message, _ := input.NormalizeBalancer(&fathomv1.LoadBalancer{
+		Name: "unknown", BackendTag: "unknown", PublicAddress: values.getString("public_address"),
+		Protocol: values.getString("protocol"), Ports: values.getStrings("ports"), Passthrough: values.getBool("passthrough"),
+	})
+	return message
+}
+
+// planBalancerDefaults makes an omitted attribute unknown if the attributes that determine it change.
+func planBalancerDefaults(plan *resourcePlan) {
 	hasChanged := func(name string) bool { return !plan.planned[name].Equal(plan.prior[name]) }
 	isRelocated := hasChanged("address") || hasChanged("subnet") || hasChanged("public_address")
 	for _, name := range []string{"address", "subnet"} {
@@ -73,7 +99,6 @@ func planBalancerDefaults(_ context.Context, _ *client.Client, plan *resourcePla
 			plan.planned["protocol"] = types.StringValue("tcp")
 		}
 	}
-	return nil
 }
 
 func buildBalancerUpdate(planned, prior attributes) []*fathomv1.Operation {

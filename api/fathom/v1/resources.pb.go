@@ -1029,7 +1029,8 @@ type LoadBalancer struct {
 	PublicAddress string `protobuf:"bytes,5,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
 	// "tcp", "udp", or with passthrough "any". Default: "any" with passthrough and no ports, and otherwise "tcp".
 	Protocol string `protobuf:"bytes,6,opt,name=protocol,proto3" json:"protocol,omitempty"`
-	// Destination ports such as "80" or "8000-8999"; TCP and UDP only. Empty matches all.
+	// Destination ports such as "80" or "8000-8999"; TCP and UDP only. Empty matches all. A load balancer that becomes
+	// public with TCP or UDP requires them.
 	Ports []string `protobuf:"bytes,7,rep,name=ports,proto3" json:"ports,omitempty"`
 	// The ports with this tag are the backends. At most 256 may have it.
 	BackendTag string `protobuf:"bytes,8,opt,name=backend_tag,json=backendTag,proto3" json:"backend_tag,omitempty"`

@@ -35,7 +35,7 @@ func addBalancerFlags(command Command) *fathomv1.LoadBalancer {
 	flags.StringVar(&message.Subnet, "subnet", "", "`name` of the subnet to allocate its address from")
 	flags.StringVar(&message.PublicAddress, "public-address", "", "`name` of a public address, for clients outside the tenant")
 	flags.StringVar(&message.Protocol, "protocol", "", "`protocol`: tcp, udp or any (default tcp, or any with --passthrough and no --ports)")
-	flags.StringSliceVar(&message.Ports, "ports", nil, "destination `ports` such as 80,8000-8999 (default all)")
+	flags.StringSliceVar(&message.Ports, "ports", nil, "destination `ports` such as 80,8000-8999 (default all, but required with --public-address)")
 	flags.StringVar(&message.BackendTag, "backend-tag", "", "`tag` of the ports that are its backends")
 	flags.StringVar(&message.HealthCheck, "health-check", "", "`check` of each backend: tcp:PORT or http:PORT/PATH (default none)")
 	flags.BoolVar(&message.Passthrough, "passthrough", false, "deliver packets with their destination address unchanged")
@@ -152,14 +152,19 @@ func (b balancerElement) KeepAssignedFields(element Element) Element {
 // canBeNextHop reports whether a route may refer to the normalized element.
 func (b balancerElement) canBeNextHop() bool { return b.Protocol == "any" && b.PublicAddress == "" }
 
+// needsPorts reports whether the normalized element would be refused as a new load balancer.
+func (b balancerElement) needsPorts() bool { return input.CheckPublicPorts(nil, b.toMessage()) != nil }
+
 var balancerFields = []string{"address", "subnet", "public_address", "protocol", "ports", "backend_tag", "health_check", "passthrough"}
 
 // planBalancers recreates a load balancer whose address changes, so that the old one is free before ports, subnets and NATs
-// change. That ends no more connections than an update. A possible next hop is updated, since routes prevent its deletion.
+// change. That ends no more connections than an update. A possible next hop is updated, since routes prevent its deletion,
+// and so is a public one without ports, since only an existing one may lack them.
 func planBalancers(balancers Diff[balancerElement]) (steps Steps) {
 	for _, revision := range balancers.Updated {
 		current, desired := revision.Current, revision.Desired
-		if current.Address == desired.Address && current.PublicAddress == desired.PublicAddress || current.canBeNextHop() && desired.canBeNextHop() {
+		if current.Address == desired.Address && current.PublicAddress == desired.PublicAddress ||
+			current.canBeNextHop() && desired.canBeNextHop() || current.needsPorts() && desired.needsPorts() {
 			steps.addBalancerClaim(desired, buildBalancerUpdate(desired.toMessage(), balancerFields))
 		} else {
 			balancers.Deleted, balancers.Created = append(balancers.Deleted, current), append(balancers.Created, desired)

@@ -15,6 +15,7 @@ import (
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/balancer"
 	"fathom.example/fathom/internal/model/external"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/model/resource"
 )
@@ -79,7 +80,7 @@ func (w *write) createBalancer(operation *fathomv1.Operation_CreateLoadBalancer)
 	if err != nil {
 		return nil, err
 	}
-	return w.putBalancer(entry, operation.CreateLoadBalancer)
+	return w.putBalancer(entry, nil, operation.CreateLoadBalancer)
 }
 
 func (w *write) updateBalancer(operation *fathomv1.Operation_UpdateLoadBalancer) (*fathomv1.OperationResult, error) {
@@ -88,7 +89,8 @@ func (w *write) updateBalancer(operation *fathomv1.Operation_UpdateLoadBalancer)
 	if err != nil {
 		return nil, err
 	}
-	desired := w.describeBalancer(entry)
+	current := w.describeBalancer(entry)
+	desired := current.CloneVT()
 	replacesAddress := false
 	err = kinds.ReplaceFields(update.UpdateFields, []kinds.Field{
 		kinds.NewField("address", update.Address != "", kinds.AssignValue(&replacesAddress, true)),
@@ -109,11 +111,11 @@ func (w *write) updateBalancer(operation *fathomv1.Operation_UpdateLoadBalancer)
 	if replacesAddress && !isAddressKept {
 		desired.Address, desired.Subnet, desired.PublicAddress = update.Address, update.Subnet, update.PublicAddress
 	}
-	return w.putBalancer(entry, desired)
+	return w.putBalancer(entry, current, desired)
 }
 
-// putBalancer creates or replaces the load balancer of entry.
-func (w *write) putBalancer(entry kinds.Entry, message *fathomv1.LoadBalancer) (*fathomv1.OperationResult, error) {
+// putBalancer creates or replaces the load balancer of entry. current describes the one that it replaces, or is nil.
+func (w *write) putBalancer(entry kinds.Entry, current, message *fathomv1.LoadBalancer) (*fathomv1.OperationResult, error) {
 	desired, err := input.NormalizeBalancer(message)
 	if err != nil {
 		return nil, err
@@ -135,6 +137,9 @@ func (w *write) putBalancer(entry kinds.Entry, message *fathomv1.LoadBalancer) (
 		w.releaseBalancer(previous)
 	}
 	if err := w.claimBalancerAddress(record, desired); err != nil {
+		return nil, err
+	}
+	if err := input.CheckPublicPorts(current, desired); err != nil && w.featureVersion >= feature.Version6 {
 		return nil, err
 	}
 	if count := w.usage.referenceCounts.Get(entry.ID); count > 0 && !record.CanBeNextHop() {

@@ -28,9 +28,13 @@ func createsPublicAddress(operation *fathomv1.Operation) bool {
 	return operation.GetCreatePublicAddress() != nil
 }
 
-// reservesAddresses reports whether the write needs reserveAddresses.
-func reservesAddresses(request *fathomv1.WriteRequest) bool {
-	return slices.ContainsFunc(request.GetOperations(), createsPublicAddress)
+// needsPreview reports whether the write needs reserveAddresses. Before finalization, that also applies the validation
+// of load balancers from feature.Version6, which the log cannot apply yet.
+func (w *pendingWrite) needsPreview() bool {
+	return slices.ContainsFunc(w.request.GetOperations(), func(operation *fathomv1.Operation) bool {
+		return createsPublicAddress(operation) ||
+			w.featureVersion < feature.Version6 && (operation.GetCreateLoadBalancer() != nil || operation.GetUpdateLoadBalancer() != nil)
+	})
 }
 
 // reserveAddresses adds the reservations of one attempt to write, or its refusal, which applies unless the write is a retry.
@@ -42,7 +46,7 @@ func (p *Pipeline) reserveAddresses(ctx context.Context, write *pendingWrite, te
 	command := write.command
 	reservation := newReservationRequest(write, tenants)
 	failure := p.previewWrite(write, tenants, reservation)
-	if failure == nil && !write.request.GetDryRun() && write.sizeError == nil {
+	if failure == nil && len(reservation.Pools) > 0 && !write.request.GetDryRun() && write.sizeError == nil {
 		failure = p.saveReservations(ctx, write, tenants, reservation)
 	}
 	if failure.GetOutcome() == fathomv1.Outcome_OUTCOME_REFUSED {
@@ -145,7 +149,7 @@ func (p *Pipeline) previewWrite(write *pendingWrite, tenants *shards.TenantShard
 	write.command.ReservedAddresses = addresses
 	preview := write.request.CloneVT()
 	preview.DryRun = true
-	if failure := p.runDry(write, tenants, preview).GetError(); failure != nil || err == nil {
+	if failure := p.runDry(write, tenants, preview, max(write.featureVersion, feature.Version6)).GetError(); failure != nil || err == nil {
 		return failure
 	}
 	return machine.NewReservationError(err)

@@ -184,7 +184,7 @@ func (p *Pipeline) StartWrite(
 		write.addFormerKey(spelling)
 	}
 	write.submitAfterReadBarrier = func() { p.submitAfterReadBarrier(ctx, write, tenants, request) }
-	if access.HasTokenLease(p.shards) && !reservesAddresses(request) && p.resolveHosts(write.command, request) && !request.GetDryRun() {
+	if access.HasTokenLease(p.shards) && !write.needsPreview() && p.resolveHosts(write.command, request) && !request.GetDryRun() {
 		p.submitWrite(ctx, write, tenants)
 		return
 	}
@@ -199,7 +199,7 @@ func (p *Pipeline) submitAfterReadBarrier(
 	err := p.shards.WaitForShard(ctx, model.SystemShard)
 	if err == nil && request.GetDryRun() {
 		err = p.shards.WaitForShard(ctx, tenants.Index)
-		write.runDry = func() *commandv1.Result { return p.runDry(write, tenants, request) }
+		write.runDry = func() *commandv1.Result { return p.runDry(write, tenants, request, write.featureVersion) }
 	}
 	if err != nil {
 		write.failAttempt(apierror.NewNotSaved(err))
@@ -207,7 +207,7 @@ func (p *Pipeline) submitAfterReadBarrier(
 	}
 	write.command.Header.Refusal = nil
 	p.resolveHosts(write.command, request)
-	if reservesAddresses(request) {
+	if write.needsPreview() {
 		if failure := p.reserveAddresses(ctx, write, tenants); failure != nil {
 			write.failAttempt(failure)
 			return
@@ -241,10 +241,10 @@ func (p *Pipeline) submitWrite(ctx context.Context, write *pendingWrite, tenants
 }
 
 func (p *Pipeline) runDry(
-	write *pendingWrite, tenants *shards.TenantShard, request *fathomv1.WriteRequest,
+	write *pendingWrite, tenants *shards.TenantShard, request *fathomv1.WriteRequest, version feature.Version,
 ) *commandv1.Result {
 	startTime := time.Now()
-	result := tenants.DryRun(write.command, request, write.featureVersion)
+	result := tenants.DryRun(write.command, request, version)
 	write.dryRunDuration = time.Since(startTime)
 	summary, _ := tenants.FindSummary(request.GetTenant())
 	p.usage.Charge(summary.ID, write.dryRunDuration, result.SizeVT())

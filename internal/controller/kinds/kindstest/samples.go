@@ -106,7 +106,7 @@ func ListSamples() []Sample {
 
 		newSample(TenantGrowth, `create_load_balancer {name: "new" address: "10.1.0.9" subnet: "old" protocol: "udp" ports: "53"
 			backend_tag: "web" health_check: "http:8080/ready" passthrough: true}`),
-		newSample(TenantGrowth, `create_load_balancer {name: "new" public_address: "old" backend_tag: "db"}`),
+		newSample(TenantGrowth, `create_load_balancer {name: "new" public_address: "old" ports: "443" backend_tag: "db"}`),
 		newSample(TenantGrowth, `update_load_balancer {name: "old" address: "10.1.0.9" subnet: "old" protocol: "udp" ports: "53"
 			backend_tag: "db" health_check: "tcp:53" passthrough: true}`),
 		newSample(TenantGrowth, `update_load_balancer {name: "old" public_address: "old"}`),
