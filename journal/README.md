@@ -78,6 +78,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Containing a bad record or packet in frontends and gateways](decisions/panic-containment.md)
 - [The names of ports in the gateways](decisions/port-names.md)
 - [A renamed port keeps its position in a list](decisions/port-rename-and-page-tokens.md)
+- [One rule for a port's wait](decisions/port-wait-rule.md)
 - [Public addresses and NAT](decisions/public-addresses.md)
 - [The election timeout](decisions/raft-elections.md)
 - [Packets between controllers](decisions/raft-packets.md)
@@ -535,8 +536,10 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Gateways forwarded for a fenced host](bugs/waits/gateways-forward-for-fenced-host.md)
 - [A wait ignored a running host that had been deleted](bugs/waits/in-force-ignores-deleted-host.md)
 - [A fenced host kept forwarding after `in_force`](bugs/waits/in-force-ignores-fenced-host.md)
+- [A contained panic in a wait kept its locks](bugs/waits/panic-in-a-wait-keeps-locks.md)
 - [`port create --wait` ignored the former owner of its address](bugs/waits/port-create-wait-ignores-former-owner.md)
 - [`port move --wait` ignored the old host](bugs/waits/port-move-wait-ignores-old-host.md)
+- [A port's wait said `in_force` while another host still delivered its packets](bugs/waits/port-wait-says-in-force-too-early.md)
 - [A snapshot forgot which addresses a host had released](bugs/waits/snapshot-forgets-address-releases.md)
 - [A gateway with a stalled feed blocked every wait](bugs/waits/stalled-gateway-blocks-waits.md)
 - [Suspensions stopped forwarding beside healthy gateways](bugs/waits/suspension-stops-forwarding.md)

@@ -200,6 +200,16 @@ if [[ ${1:-} == --full ]]; then
   check_model safe MAX_MOVES=1 MAX_FAULTS=1 RESTARTING=15 REMOVABLE=15
 fi
 
+model=port_wait.pml
+check_model safe
+check_model reachable WITNESS_LAGGING_HOST
+for mutation in NO_FORMER_HOSTS NO_PUBLIC_ADDRESSES NO_NEXT_HOPS NO_SUBNETS SECOND_LOOKUP_BY_NAME; do
+  check_model violation "MUTATION_$mutation"
+done
+if [[ ${1:-} == --full ]]; then
+  check_model safe MAX_VERSION=4
+fi
+
 model=registrars.pml
 check_model safe MAX_MOVES=0
 check_model safe MAX_MOVES=0 SHARED_FRONTEND

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/containernetworking/cni/pkg/types"
@@ -95,19 +96,23 @@ func (p *plugin) findCreatedPort(ctx context.Context, write *fathomv1.WriteRespo
 	return write.Results[len(write.Results)-1].GetPort(), nil
 }
 
-// waitForPort returns when the gateways and this host have the port that write created.
+// waitForPort returns when the gateways and this host have the port that write created. It does not need in_force: allocation
+// reuses the address of a dead host's former port at once, and so would each retry.
 func (p *plugin) waitForPort(ctx context.Context, write *fathomv1.WriteResponse) error {
-	wait, err := p.cluster.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{
-		TenantId:  write.TenantId,
-		Version:   write.Version,
-		Ports:     []string{p.portName},
-		TimeoutMs: uint32(waitTimeout.Milliseconds()),
-	})
-	if err == nil && !wait.InForce {
-		return connect.NewError(connect.CodeUnavailable,
-			fmt.Errorf("host %q or a gateway lacks version %d", p.config.Host, write.Version))
+	// The first call is short, because it lasts until its timeout if only a former receiver's host is pending.
+	const firstWaitTimeout = 250 * time.Millisecond
+	for _, timeout := range []time.Duration{firstWaitTimeout, waitTimeout} {
+		wait, err := p.cluster.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{
+			TenantId:  write.TenantId,
+			Version:   write.Version,
+			Ports:     []string{p.portName},
+			TimeoutMs: uint32(timeout.Milliseconds()),
+		})
+		if err != nil || wait.InForce || wait.PortsReachable {
+			return err
+		}
 	}
-	return err
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("host %q or a gateway lacks version %d", p.config.Host, write.Version))
 }
 
 // attachPort connects the container to port, and adds the interface to result.

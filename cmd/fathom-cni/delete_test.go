@@ -101,6 +101,23 @@ func TestDeletion(t *testing.T) {
 		requirePortCount(t, p, 1)
 	})
 
+	t.Run("AddressOfADeadHostIsReusedAtOnce", func(t *testing.T) {
+		p, _ := startInvocation(t, cluster, "dead-host")
+		host := &fathomv1.HostEnrollment{Name: "dead", UnderlayAddress: "127.0.0.1:9"}
+		_, err := p.cluster.EnrollHosts(t.Context(), &fathomv1.EnrollHostsRequest{Hosts: []*fathomv1.HostEnrollment{host}})
+		require.NoError(t, err)
+		p.config.Host = host.Name
+		recreatePort(t, *p)
+		p.config.Host = "host-1"
+		_, err = p.writeOperations(t.Context(), &fathomv1.Operation{
+			Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: p.portName}},
+		})
+		require.NoError(t, err)
+		write, err := p.createPort(t.Context(), addressRequest{})
+		require.NoError(t, err)
+		require.NoError(t, p.waitForPort(t.Context(), write))
+	})
+
 	t.Run("DelayedWriteKeepsTheNextPort", func(t *testing.T) {
 		p, _ := startInvocation(t, cluster, "delayed-write")
 		recreatePort(t, *p)

@@ -64,7 +64,7 @@ func newPortCreateCommand() *cobra.Command {
 	})
 	command.Long = "Create a port. Without --address and --subnet it gets one address of each family\n" +
 		"that has a subnet. --wait waits only for the gateways, the port's host, and hosts that\n" +
-		"may still deliver its addresses to their former owners."
+		"may still deliver its packets to a former receiver."
 	w.addHostFlag(command, &create.Host, "`name` of the host to bind the port to (not with a tenant token)")
 	w.addPortFlags(&create.Addresses, &create.Tags, &create.Mac, &create.IpForwarding)
 	w.addAccessFlags(command, &create.PublicAddresses, &create.Nat)

@@ -84,10 +84,10 @@ func TestHostWithoutFrontendForwardsForNoDeletedPortAfterItsFence(t *testing.T) 
 }
 
 // requireUnconfirmedFence requires that a wait for written names only hostName, and the reason.
-func (c *testCluster) requireUnconfirmedFence(t *testing.T, written *fathomv1.WriteResponse, hostName string) {
+func (c *testCluster) requireUnconfirmedFence(t *testing.T, written *fathomv1.WriteResponse, hostName string, ports ...string) {
 	t.Helper()
 	response, err := c.client.WaitForVersion(t.Context(), &fathomv1.WaitForVersionRequest{
-		TenantId: written.TenantId, Version: written.Version, WaitForUnreachableHosts: true,
+		TenantId: written.TenantId, Version: written.Version, Ports: ports, WaitForUnreachableHosts: true,
 		// This outlasts the delay that stands for a confirmation before finalization.
 		TimeoutMs: uint32((geneve.FenceNoticeDelay + time.Second).Milliseconds()),
 	})
@@ -142,11 +142,19 @@ func TestUnconfirmedFenceIsPendingAfterARestore(t *testing.T) {
 	c.startAll(t)
 
 	written := c.mustWrite(t, "acme", newPortCreation("web", "host-1"))
-	c.requireInForce(t, written, "web")
+	waitUntil(t, func(collect *assert.CollectT) {
+		response, err := c.client.WaitForVersion(t.Context(), &fathomv1.WaitForVersionRequest{
+			TenantId: written.TenantId, Version: written.Version, Ports: []string{"web"},
+		})
+		require.NoError(collect, err)
+		require.True(collect, response.PortsReachable)
+	})
+	c.requireUnconfirmedFence(t, written, "silent", "web") // A discarded port may have had its address.
 	c.requireUnconfirmedFence(t, written, "silent")
 	requireError(t, getError(c.client.DeleteHost(t.Context(), &fathomv1.DeleteHostRequest{Name: "silent"})),
 		connect.CodeFailedPrecondition, "--stopped")
 	c.mustRunCommand(t, "host", "fence", "silent", "--stopped")
+	c.requireInForce(t, written, "web")
 	c.requireInForce(t, written)
 }
 

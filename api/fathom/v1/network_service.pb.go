@@ -531,7 +531,7 @@ type WaitForVersionRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tenant  string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// If set, the call waits only for the gateways and the hosts of these ports.
+	// If set, the call covers only these ports and their packets.
 	Ports []string `protobuf:"bytes,3,rep,name=ports,proto3" json:"ports,omitempty"`
 	// 0 reports the current state at once. At most 600,000.
 	TimeoutMs uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
@@ -628,8 +628,11 @@ type WaitForVersionResponse struct {
 	PendingGatewayCount uint32   `protobuf:"varint,5,opt,name=pending_gateway_count,json=pendingGatewayCount,proto3" json:"pending_gateway_count,omitempty"`
 	// Those of pending_hosts that have Host.fence_unconfirmed. If one is shut down, UpdateHost with stopped ends that.
 	UnconfirmedFenceHosts []string `protobuf:"bytes,6,rep,name=unconfirmed_fence_hosts,json=unconfirmedFenceHosts,proto3" json:"unconfirmed_fence_hosts,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Set if the request has ports, and the gateways and the hosts of those ports have the version. Unless in_force is set too,
+	// another host may still deliver their packets to a former receiver.
+	PortsReachable bool `protobuf:"varint,7,opt,name=ports_reachable,json=portsReachable,proto3" json:"ports_reachable,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WaitForVersionResponse) Reset() {
@@ -702,6 +705,13 @@ func (x *WaitForVersionResponse) GetUnconfirmedFenceHosts() []string {
 		return x.UnconfirmedFenceHosts
 	}
 	return nil
+}
+
+func (x *WaitForVersionResponse) GetPortsReachable() bool {
+	if x != nil {
+		return x.PortsReachable
+	}
+	return false
 }
 
 type GetTenantRequest struct {
@@ -1655,14 +1665,15 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x1b\n" +
 	"\ttenant_id\x18\x05 \x01(\x04R\btenantId\x12;\n" +
-	"\x1await_for_unreachable_hosts\x18\x06 \x01(\bR\x17waitForUnreachableHosts\"\x9d\x02\n" +
+	"\x1await_for_unreachable_hosts\x18\x06 \x01(\bR\x17waitForUnreachableHosts\"\xc6\x02\n" +
 	"\x16WaitForVersionResponse\x12\x19\n" +
 	"\bin_force\x18\x01 \x01(\bR\ainForce\x12#\n" +
 	"\rpending_hosts\x18\x02 \x03(\tR\fpendingHosts\x12,\n" +
 	"\x12pending_host_count\x18\x03 \x01(\rR\x10pendingHostCount\x12)\n" +
 	"\x10pending_gateways\x18\x04 \x03(\tR\x0fpendingGateways\x122\n" +
 	"\x15pending_gateway_count\x18\x05 \x01(\rR\x13pendingGatewayCount\x126\n" +
-	"\x17unconfirmed_fence_hosts\x18\x06 \x03(\tR\x15unconfirmedFenceHosts\"&\n" +
+	"\x17unconfirmed_fence_hosts\x18\x06 \x03(\tR\x15unconfirmedFenceHosts\x12'\n" +
+	"\x0fports_reachable\x18\a \x01(\bR\x0eportsReachable\"&\n" +
 	"\x10GetTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"P\n" +
 	"\x12ListTenantsRequest\x12\x1b\n" +

@@ -218,6 +218,7 @@ func (m *WaitForVersionResponse) CloneVT() *WaitForVersionResponse {
 	r.InForce = m.InForce
 	r.PendingHostCount = m.PendingHostCount
 	r.PendingGatewayCount = m.PendingGatewayCount
+	r.PortsReachable = m.PortsReachable
 	if rhs := m.PendingHosts; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -895,6 +896,9 @@ func (this *WaitForVersionResponse) EqualVT(that *WaitForVersionResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.PortsReachable != that.PortsReachable {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1918,6 +1922,16 @@ func (m *WaitForVersionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PortsReachable {
+		i--
+		if m.PortsReachable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.UnconfirmedFenceHosts) > 0 {
 		for iNdEx := len(m.UnconfirmedFenceHosts) - 1; iNdEx >= 0; iNdEx-- {
@@ -3018,6 +3032,9 @@ func (m *WaitForVersionResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.PortsReachable {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4748,6 +4765,26 @@ func (m *WaitForVersionResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error 
 			}
 			m.UnconfirmedFenceHosts = append(m.UnconfirmedFenceHosts, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PortsReachable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PortsReachable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,27 +7,34 @@ import (
 	"sync"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
-	"fathom.example/fathom/internal/model"
 )
 
 const (
 	// Beyond maxExactReleaseCount releases in a shard, one tenant keeps maxHostReleaseCount per host and kind. One release of
-	// every address replaces its others.
+	// every destination replaces its others.
 	maxExactReleaseCount = 1 << 17
 	maxHostReleaseCount  = 1024
-	// maxUnprunedReleaseCount bounds the releases between two calls of Prune, for users of a Shard that make none.
+	// Beyond maxUnprunedReleaseCount releases between two calls of Prune, one of NewTenantRelease replaces those of each tenant.
 	maxUnprunedReleaseCount = 1 << 20
 )
 
-// AddressRelease says that a host delivers an address to a port until it applies Version.
+// AnyHostID is the host of a release that any host of its tenant may lack.
+const AnyHostID = 0
+
+// AddressRelease says that a host may deliver a destination's packets by an earlier version until it applies Version.
 type AddressRelease struct {
+	// PortID is the receiver of those packets, or 0 if that is unknown.
 	TenantID, Version, PortID, HostID uint64
 	// Index is a log index that includes Version. It is 0 until AssignIndex sets it.
 	Index uint64
-	// Address is invalid if the release stands for every address.
-	Address netip.Addr
+	Destination
 	// IsDeparture is false if the port stayed on the host.
 	IsDeparture bool
+}
+
+// NewTenantRelease returns the release of every destination on any host.
+func NewTenantRelease(tenantID, version, index uint64) AddressRelease {
+	return AddressRelease{TenantID: tenantID, Version: version, HostID: AnyHostID, Index: index}
 }
 
 // AddressReleases lists the releases that their hosts may not have applied. The list may differ between replicas, and never
@@ -48,9 +55,25 @@ func (s *Shard) GetAddressReleases() *AddressReleases { return &s.addressRelease
 func (r *AddressReleases) add(releases []AddressRelease) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.list)-r.prunedCount < maxUnprunedReleaseCount {
-		r.list = append(r.list, releases...)
+	// A rewrite that is in progress shortens the list by itself.
+	if len(r.list)-r.prunedCount >= maxUnprunedReleaseCount && r.rewriteMutex.TryLock() {
+		defer r.rewriteMutex.Unlock()
+		r.list = mergeTenantReleases(r.list)
+		r.prunedCount = len(r.list)
 	}
+	r.list = append(r.list, releases...)
+}
+
+func mergeTenantReleases(releases []AddressRelease) (merged []AddressRelease) {
+	isMerged := map[uint64]bool{}
+	for _, release := range slices.Backward(releases) {
+		if !isMerged[release.TenantID] {
+			isMerged[release.TenantID] = true
+			merged = append(merged, NewTenantRelease(release.TenantID, release.Version, release.Index))
+		}
+	}
+	slices.Reverse(merged)
+	return merged
 }
 
 // Capture returns the current releases, which the caller must not modify.
@@ -104,7 +127,7 @@ func mergeExcessReleases(releases []AddressRelease) (remaining []AddressRelease)
 			continue
 		}
 		if counts[key]++; counts[key] > maxHostReleaseCount {
-			release.Address = netip.Addr{}
+			release.Destination, release.PortID = Destination{}, 0
 		}
 		remaining = append(remaining, release)
 	}
@@ -133,7 +156,8 @@ func encodeReleases(releases []AddressRelease) (messages []*statev1.AddressRelea
 	for _, release := range releases {
 		messages = append(messages, &statev1.AddressRelease{
 			TenantId: release.TenantID, Version: release.Version, PortId: release.PortID, HostId: release.HostID,
-			Index: release.Index, Address: release.Address.AsSlice(), IsDeparture: release.IsDeparture,
+			Index: release.Index, IsDeparture: release.IsDeparture, Address: release.Prefix.Addr().AsSlice(),
+			PrefixLength: uint32(max(0, release.Prefix.Bits())), FirstPort: uint32(release.FirstPort), PortCount: uint32(release.PortCount),
 		})
 	}
 	return messages
@@ -144,33 +168,9 @@ func decodeReleases(messages []*statev1.AddressRelease) (releases []AddressRelea
 		address, _ := netip.AddrFromSlice(message.Address) // An invalid one stands for every address.
 		releases = append(releases, AddressRelease{
 			TenantID: message.TenantId, Version: message.Version, PortID: message.PortId, HostID: message.HostId,
-			Index: message.Index, Address: address, IsDeparture: message.IsDeparture,
+			Index: message.Index, IsDeparture: message.IsDeparture,
+			Destination: Destination{netip.PrefixFrom(address, int(message.PrefixLength)), uint16(message.FirstPort), uint16(message.PortCount)},
 		})
 	}
 	return releases
-}
-
-// recordReleases notes that port leaves its host, or else that its addresses are replaced.
-func (w *write) recordReleases(port model.Port, isDeparture bool) {
-	var addresses [model.MaxAddressesPerPort]netip.Addr
-	for _, address := range port.AppendAddresses(addresses[:0]) {
-		w.recordRelease(port, address, isDeparture)
-	}
-	w.recordBalancerReleases(port, isDeparture)
-}
-
-// recordBalancerReleases notes that port may cease to be a backend. Its load balancers' addresses can later go to a port.
-func (w *write) recordBalancerReleases(port model.Port, isDeparture bool) {
-	for selector := range w.tenant.BalancersOfPort(port) {
-		w.recordRelease(port, selector.Address, isDeparture)
-	}
-}
-
-func (w *write) recordRelease(port model.Port, address netip.Addr, isDeparture bool) {
-	if port.HostID() != 0 {
-		w.releases = append(w.releases, AddressRelease{
-			TenantID: w.tenant.ID(), Version: w.tenant.Version(), PortID: port.ID(), HostID: port.HostID(),
-			Address: address, IsDeparture: isDeparture,
-		})
-	}
 }

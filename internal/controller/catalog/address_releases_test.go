@@ -1,11 +1,14 @@
 package catalog
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
 )
 
 // exceedExactReleaseCount repeats the last release, and prunes.
@@ -30,14 +33,14 @@ func TestAddressReleaseLastsUntilItsHostHasSettled(t *testing.T) {
 	exceedExactReleaseCount(releases)
 	require.Len(t, releases.Capture(), maxHostReleaseCount+2)
 	require.True(t, slices.ContainsFunc(releases.Capture(), func(release AddressRelease) bool {
-		return release.HostID == testHostIDs["host-2"] && !release.Address.IsValid()
+		return release.HostID == testHostIDs["host-2"] && !release.Prefix.IsValid()
 	}))
 
 	releases.Prune(8, func(release AddressRelease) bool {
 		return release.HostID == testHostIDs["host-2"] && release.Index == 7
 	})
 	require.Len(t, releases.Capture(), 1)
-	require.Equal(t, "10.0.0.2", releases.Capture()[0].Address.String())
+	require.Equal(t, "10.0.0.2/32", releases.Capture()[0].Prefix.String())
 }
 
 func TestSnapshotKeepsAddressReleases(t *testing.T) {
@@ -52,4 +55,33 @@ func TestSnapshotKeepsAddressReleases(t *testing.T) {
 	exceedExactReleaseCount(releases)
 	require.Len(t, releases.Capture(), maxHostReleaseCount+2)
 	require.Equal(t, releases.Capture(), loadChunks(t, shard.Capture().Chunks(), NewLoader(1)).GetAddressReleases().Capture())
+}
+
+func TestSnapshotOfRelease5ReleasesEverything(t *testing.T) {
+	shard := newTestShard(t, "10.0.0.0/24")
+	created := mustWrite(t, shard, `{"create_port": {"name": "web", "host": "host-1"}}`)
+	loader := NewLoader(1)
+	for encoded, err := range shard.Capture().Chunks() {
+		var chunk statev1.CatalogChunk
+		require.NoError(t, errors.Join(err, chunk.UnmarshalVT(encoded)))
+		chunk.HasAllReleases = false
+		encoded, err = chunk.MarshalVT()
+		require.NoError(t, errors.Join(err, loader.Load(encoded)))
+	}
+	loaded, err := loader.Finish()
+	require.NoError(t, err)
+	require.Equal(t, []AddressRelease{NewTenantRelease(created.TenantID, created.Version, math.MaxUint64)}, findReleases(t, loaded, "web"))
+}
+
+func TestReleasesBeyondTheLimitStayPending(t *testing.T) {
+	shard := newTestShard(t, "10.0.0.0/24")
+	mustWrite(t, shard, `{"create_port": {"name": "first", "host": "host-1"}}`, `{"create_port": {"name": "second", "host": "host-2"}}`)
+	mustWrite(t, shard, `{"delete_port": {"name": "first"}}`)
+	releases := shard.GetAddressReleases()
+	releases.add(slices.Repeat(releases.Capture(), maxUnprunedReleaseCount))
+	mustWrite(t, shard, `{"delete_port": {"name": "second"}}`)
+	mustWrite(t, shard, `{"create_port": {"name": "third"}}`, `{"create_port": {"name": "fourth"}}`)
+	require.Len(t, releases.Capture(), 2)
+	require.Equal(t, []string{"any"}, listReleasingHosts(t, shard, "third"))
+	require.Equal(t, []string{"any", "host-2"}, listReleasingHosts(t, shard, "fourth"))
 }

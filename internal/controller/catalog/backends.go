@@ -45,6 +45,9 @@ func (w *write) markBalancerChange(previous, next *model.Balancer) {
 	if changes.previous == nil {
 		changes.wasSelected, changes.previous = map[model.TagID]bool{}, map[uint64]*model.Balancer{}
 	}
+	if previous != nil && changes.previous[previous.ID] == nil {
+		w.recordBalancerReleases(previous)
+	}
 	for _, record := range []*model.Balancer{previous, next} {
 		if record == nil {
 			continue
@@ -74,7 +77,6 @@ func (w *write) updateBackends(results []*fathomv1.OperationResult) error {
 	if err != nil {
 		return err
 	}
-	w.recordFormerAddresses()
 	portIDs := slices.Concat(changes.portIDs, affectedIDs)
 	slices.Sort(portIDs)
 	var addedTags []uint32
@@ -191,20 +193,4 @@ func (w *write) updateBackend(portID uint64) (tags []uint32, err error) {
 		w.Mutate(resource.WrapMutation(resource.NewPut(balancer.BackendKind, portID, &balancer.Backend{TagIDs: tags})))
 	}
 	return tags, nil
-}
-
-// recordFormerAddresses records a release for each earlier backend of a load balancer that has lost its address or its tag.
-// The records of backends must still be those from before the write.
-func (w *write) recordFormerAddresses() {
-	for _, id := range slices.Sorted(maps.Keys(w.backendChanges.previous)) {
-		previous, next := w.backendChanges.previous[id], w.tenant.GetBalancer(id)
-		if previous == nil || next != nil && next.Address == previous.Address && next.BackendTag == previous.BackendTag {
-			continue
-		}
-		for _, portID := range w.tenant.ListBackendIDs(previous) {
-			if port, exists := w.tenant.Port(portID); exists {
-				w.recordRelease(port, previous.Address, false)
-			}
-		}
-	}
 }

@@ -129,7 +129,7 @@ func TestFormerBackendsReleaseTheBalancersAddress(t *testing.T) {
 		shard := newSampleShard(t)
 		mustWrite(t, shard, operation)
 		require.True(t, slices.ContainsFunc(shard.GetAddressReleases().Capture(), func(release AddressRelease) bool {
-			return release.Address == netip.MustParseAddr("10.0.0.100") && release.HostID == testHostIDs["host-1"]
+			return release.Prefix.Addr() == netip.MustParseAddr("10.0.0.100") && release.HostID == testHostIDs["host-1"]
 		}), operation)
 	}
 }

@@ -224,6 +224,7 @@ func (w *write) updatePort(operation *fathomv1.UpdatePort) (*fathomv1.Port, erro
 	if err != nil {
 		return nil, err
 	}
+	w.recordReleases(previous, false)
 	port := previous.Encode()
 	access := public.PortChange{AddressNames: operation.PublicAddresses, NATName: operation.Nat}
 	fields := []kinds.Field{
@@ -231,10 +232,7 @@ func (w *write) updatePort(operation *fathomv1.UpdatePort) (*fathomv1.Port, erro
 			return w.replaceAddresses(previous, port, operation.Addresses)
 		}),
 		kinds.NewField("mac", operation.Mac != "", func() error { return setMAC(port, operation.Mac) }),
-		kinds.NewField("tags", len(operation.Tags) > 0, func() error {
-			w.recordBalancerReleases(previous, false)
-			return w.replacePortTags(port, operation.Tags)
-		}),
+		kinds.NewField("tags", len(operation.Tags) > 0, func() error { return w.replacePortTags(port, operation.Tags) }),
 		kinds.NewField("ip_forwarding", operation.IpForwarding, kinds.AssignValue(&port.IpForwarding, operation.IpForwarding)),
 		kinds.NewField("max_bits_per_second", operation.MaxBitsPerSecond != 0, func() error {
 			return setBitRateLimit(port, operation.MaxBitsPerSecond)
@@ -275,7 +273,6 @@ func (w *write) replaceAddresses(previous model.Port, port *statev1.Port, values
 	if len(values) == 0 {
 		w.clearedPortIDs = append(w.clearedPortIDs, port.Id)
 	}
-	w.recordReleases(previous, false)
 	w.releaseAddresses(previous)
 	addresses, err := w.claimAddresses(port.Id, values)
 	model.SetPortAddresses(port, addresses)
@@ -307,7 +304,7 @@ func (w *write) movePort(operation *fathomv1.MovePort) (*fathomv1.Port, error) {
 		return nil, input.NewInvalidError("host", operation.Host, "must be empty if unbind is set")
 	}
 	port := previous.Encode()
-	w.recordReleases(previous, true)
+	w.recordReleases(previous, hostID != port.HostId)
 	w.leaveHost(port.HostId)
 	w.changeHostUse(hostID, 1)
 	w.bindPort(port, hostID)

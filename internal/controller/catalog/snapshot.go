@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
@@ -109,6 +110,7 @@ func (s *Snapshot) Chunks() iter.Seq2[[]byte, error] {
 		chunk.Last = true
 		chunk.NameCount = nameCount
 		chunk.Epoch = s.epoch
+		chunk.HasAllReleases = true
 		yield(chunk.MarshalVT())
 	}
 }
@@ -119,6 +121,9 @@ type Loader struct {
 	replica    *model.Loader
 	names      *nameLoader
 	isComplete bool
+	// releases count only if hasAllReleases is true.
+	releases       []AddressRelease
+	hasAllReleases bool
 }
 
 // NewLoader returns a Loader for the tenant shard with this index.
@@ -139,7 +144,7 @@ func (l *Loader) Load(encoded []byte) error {
 	for _, settings := range chunk.Settings {
 		l.shard.settings[settings.TenantId] = settings
 	}
-	l.shard.addressReleases.Load(decodeReleases(chunk.AddressReleases))
+	l.releases = append(l.releases, decodeReleases(chunk.AddressReleases)...)
 	for _, name := range chunk.Names {
 		namespace, err := decodeScope(name)
 		if err != nil {
@@ -153,7 +158,7 @@ func (l *Loader) Load(encoded []byte) error {
 	if count := l.shard.names.countNames(); chunk.Last && uint64(count) != chunk.NameCount {
 		return fmt.Errorf("catalog snapshot has %d names, expected %d", count, chunk.NameCount)
 	}
-	l.isComplete = chunk.Last
+	l.isComplete, l.hasAllReleases = chunk.Last, chunk.HasAllReleases
 	l.shard.epoch = chunk.Epoch
 	return nil
 }
@@ -167,9 +172,16 @@ func (l *Loader) Finish() (shard *Shard, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if !l.hasAllReleases {
+		l.releases = nil
+	}
 	for tenant := range l.shard.replica.Tenants() {
 		l.shard.usages[tenant.ID()] = computeUsage(tenant, l.shard.settings[tenant.ID()])
+		if !l.hasAllReleases {
+			l.releases = append(l.releases, NewTenantRelease(tenant.ID(), tenant.Version(), math.MaxUint64))
+		}
 	}
+	l.shard.addressReleases.Load(l.releases)
 	for entry := range l.shard.names.iterate(tenantScope, "") {
 		l.shard.updateDirectory(entry.name, entry.id)
 	}

@@ -82,6 +82,7 @@ func (w *write) createSubnet(subnet *fathomv1.Subnet, field string) (*fathomv1.S
 		return nil, err
 	}
 	w.insertSubnet(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: dns}, addressCounts{})
+	w.recordSubnetAddresses(prefix, netip.Prefix{})
 	return w.describeSubnet(entry.export()), nil
 }
 
@@ -140,6 +141,7 @@ func (w *write) replaceSubnetPrefix(entry nameEntry, value string) error {
 			previous.Prefix, w.describeAddressUsers())
 	}
 	w.insertSubnet(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: previous.DNS}, counts)
+	w.recordSubnetAddresses(prefix, previous.Prefix)
 	if keepsGuests && prefix != previous.Prefix {
 		w.recordFormerBroadcast(previous)
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"time"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
@@ -79,6 +80,10 @@ type write struct {
 	// clearedPortIDs lists ports whose addresses an operation removed.
 	clearedPortIDs []uint64
 	backendChanges backendChanges
+	// addedPrefixes has the addresses that the subnets have gained.
+	addedPrefixes []netip.Prefix
+	// hadRoutedDestinations is the result of hasRoutedDestinations before the write.
+	hadRoutedDestinations bool
 }
 
 // Write applies all operations as the tenant's next version, or returns an
@@ -113,7 +118,7 @@ func (s *Shard) Write(request Request) (Result, error) {
 		result.LeftHostIDs = w.deleteTenant()
 	} else {
 		result.LeftHostIDs = w.leftHostIDs
-		w.addressReleases.add(w.releases)
+		w.commitReleases()
 		w.recordRenames(w.portRenames)
 		w.usage.indexHostsIfLarge(w.tenant)
 		if w.editedSettings != nil || request.Operations[0].GetCreateTenant() != nil {
@@ -183,6 +188,7 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 		}
 		w.tenantEntry, w.tenant, w.usage = nameEntry{tenantScope, entry.summary.ID, name}, entry.tenant, entry.usage
 		version = w.tenant.Version()
+		w.hadRoutedDestinations = w.hasRoutedDestinations()
 	}
 	if err := checkID("expected_tenant_id", request.ExpectedTenantID, w.tenantEntry.id); err != nil {
 		return nil, err

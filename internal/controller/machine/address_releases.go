@@ -1,65 +1,44 @@
 package machine
 
-import (
-	"slices"
+import "fathom.example/fathom/internal/controller/catalog"
 
-	"fathom.example/fathom/internal/controller/catalog"
-)
-
-// replaceDepartures installs those of a snapshot or of the previous epoch, with all indexes lowered to maxIndex. A departure
-// whose addresses are unknown, as in a snapshot of release a2b6ac0, gets a release of every address.
+// replaceDepartures installs those of a snapshot or of the previous epoch. It lowers their indexes, and those of the address
+// releases, to maxIndex.
 func (t *Tenants) replaceDepartures(departures []departure, maxIndex uint64) {
 	t.Departures.replace(departures, maxIndex)
-	releases := t.catalog.GetAddressReleases()
-	hasRelease := map[[2]uint64]bool{}
-	for _, release := range releases.Capture() {
-		if release.IsDeparture {
-			hasRelease[[2]uint64{release.TenantID, release.HostID}] = true
-		}
-	}
-	var missing []catalog.AddressRelease
-	for _, listed := range slices.Backward(departures) {
-		if key := [2]uint64{listed.tenantID, listed.hostID}; !hasRelease[key] && t.catalog.Replica().Tenant(listed.tenantID) != nil {
-			hasRelease[key] = true
-			missing = append(missing, catalog.AddressRelease{
-				TenantID: listed.tenantID, HostID: listed.hostID, Index: listed.index, IsDeparture: true,
-			})
-		}
-	}
-	releases.Load(missing)
-	releases.LimitIndexes(maxIndex)
+	t.catalog.GetAddressReleases().LimitIndexes(maxIndex)
 }
 
-// PruneAddressReleases forgets the releases whose departure has been removed, and those for which isSettled returns true.
-// The releases of a host's last departure stay as long as that does, so that a snapshot has its addresses.
-func (t *Tenants) PruneAddressReleases(isSettled func(hostID, epoch, index uint64) bool) {
+// PruneAddressReleases forgets the releases for which isSettled returns true, and those of a port on a host up to a departure
+// that has been removed. A controller that replays its log may have no other evidence of the latter.
+func (t *Tenants) PruneAddressReleases(isSettled func(release catalog.AddressRelease, epoch uint64) bool) {
 	t.mutex.RLock()
 	releases, position, departures := t.catalog.GetAddressReleases(), t.position, t.Departures.capture()
+	captured := releases.Capture()
 	t.mutex.RUnlock()
 	// A deleted tenant can have 500,000 departures, and has no releases for them.
 	hasReleases := map[uint64]bool{}
-	for _, release := range releases.Capture() {
+	for _, release := range captured {
 		hasReleases[release.TenantID] = true
 	}
-	merged := map[[2]uint64]departure{}
+	firstIndexes := map[[2]uint64]uint64{}
 	for _, listed := range departures {
-		if !hasReleases[listed.tenantID] {
-			continue
-		}
 		key := [2]uint64{listed.tenantID, listed.hostID}
-		if earlier, exists := merged[key]; exists {
-			listed.firstIndex = earlier.firstIndex
+		if _, exists := firstIndexes[key]; !exists && hasReleases[listed.tenantID] {
+			firstIndexes[key] = listed.firstIndex
 		}
-		merged[key] = listed
+	}
+	hasLeft := func(release catalog.AddressRelease) bool {
+		firstIndex, isListed := firstIndexes[[2]uint64{release.TenantID, release.HostID}]
+		return release.IsDeparture && (!isListed || release.Index < firstIndex)
+	}
+	leftVersions := map[[2]uint64]uint64{}
+	for _, release := range captured {
+		if release.PortID != 0 && hasLeft(release) {
+			leftVersions[[2]uint64{release.PortID, release.HostID}] = release.Version
+		}
 	}
 	releases.Prune(position.Index, func(release catalog.AddressRelease) bool {
-		switch unsettled, exists := merged[[2]uint64{release.TenantID, release.HostID}]; {
-		case !release.IsDeparture:
-		case !exists || release.Index < unsettled.firstIndex:
-			return true
-		case release.Index >= unsettled.index:
-			return false
-		}
-		return isSettled(release.HostID, position.Epoch, release.Index)
+		return hasLeft(release) || release.Version <= leftVersions[[2]uint64{release.PortID, release.HostID}] || isSettled(release, position.Epoch)
 	})
 }

@@ -2,7 +2,6 @@ package machine
 
 import (
 	"fmt"
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,9 +11,6 @@ import (
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/raftnode"
 )
-
-// everyAddress is how a release without an address is printed.
-const everyAddress = "invalid IP"
 
 func (m *testTenants) writeOnHost(operations ...*fathomv1.Operation) {
 	write := m.newWrite(fmt.Sprint("write-", m.position.Index), operations...)
@@ -36,17 +32,11 @@ func (m *testTenants) releaseByUpdate() {
 }
 
 func (m *testTenants) pruneAndListReleases(isSettled bool) (addresses []string) {
-	m.PruneAddressReleases(func(_, _, _ uint64) bool { return isSettled })
+	m.PruneAddressReleases(func(catalog.AddressRelease, uint64) bool { return isSettled })
 	for _, release := range m.catalog.GetAddressReleases().Capture() {
-		addresses = append(addresses, release.Address.String())
+		addresses = append(addresses, release.Prefix.Addr().String())
 	}
 	return addresses
-}
-
-// reloadWithoutReleases loads a snapshot as release a2b6ac0 writes it.
-func (m *testTenants) reloadWithoutReleases() {
-	m.catalog.GetAddressReleases().Prune(math.MaxUint64, func(catalog.AddressRelease) bool { return true })
-	m.reload()
 }
 
 func TestSnapshotAndEpochKeepTheReleasedAddresses(t *testing.T) {
@@ -56,9 +46,9 @@ func TestSnapshotAndEpochKeepTheReleasedAddresses(t *testing.T) {
 	m.reload()
 	m.StartEpoch(raftnode.Position{Epoch: 1 << 50, Index: 1})
 	require.Equal(t, []string{"10.0.0.2", "10.0.0.10"}, m.pruneAndListReleases(false))
-	require.Equal(t, []string{"10.0.0.10"}, m.pruneAndListReleases(true), "its departure is still listed")
 	m.Departures.Prune(func(_, _ uint64) bool { return true })
-	require.Empty(t, m.pruneAndListReleases(false))
+	require.Equal(t, []string{"10.0.0.2"}, m.pruneAndListReleases(false))
+	require.Empty(t, m.pruneAndListReleases(true))
 }
 
 // A controller that replays its log has no claim of a host that has died since.
@@ -79,11 +69,11 @@ func TestEveryUnsettledDepartureFromAHostKeepsItsRelease(t *testing.T) {
 	require.Equal(t, []string{"10.0.0.10", "10.0.0.11"}, m.pruneAndListReleases(false))
 }
 
-func TestDepartureInAnOldSnapshotReleasesEveryAddress(t *testing.T) {
+func TestLoggedSettlementEndsTheReleasesOfThePortsEarlierChanges(t *testing.T) {
 	m := newTestTenants(t)
-	m.releaseByDeletion("10.0.0.10")
-	m.reloadWithoutReleases()
-	m.releaseByDeletion("10.0.0.11")
-	m.reload()
-	require.Equal(t, []string{everyAddress, "10.0.0.11"}, m.pruneAndListReleases(false))
+	m.releaseByUpdate()
+	m.writeOnHost(newPortDeletion("updated"))
+	require.Equal(t, []string{"10.0.0.2", "10.0.0.200"}, m.pruneAndListReleases(false))
+	m.applyCommand(&commandv1.TenantCommand{SettledDepartures: &commandv1.SettledDepartures{EndIndex: m.position.Index + 1}})
+	require.Empty(t, m.pruneAndListReleases(false))
 }

@@ -14,6 +14,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/model"
 )
 
@@ -107,7 +108,7 @@ func BenchmarkApplyMixedWrites(b *testing.B) {
 		if len(encodedEntries) == 0 {
 			b.StopTimer()
 			p.Departures.Prune(func(_, _ uint64) bool { return true })
-			p.PruneAddressReleases(func(_, _, _ uint64) bool { return true })
+			p.PruneAddressReleases(func(catalog.AddressRelease, uint64) bool { return true })
 			for range entriesPerBatch {
 				command := new(commandv1.TenantCommand)
 				for range writesPerEntry {

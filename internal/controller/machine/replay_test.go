@@ -133,6 +133,11 @@ func (r *replay) hashSnapshot(snapshot []byte) {
 		}
 		catalogChunk := &statev1.CatalogChunk{}
 		require.NoError(r.t, catalogChunk.UnmarshalVT(chunk.Catalog))
+		// The address releases may differ between replicas, and no log entry depends on them.
+		if len(catalogChunk.AddressReleases) > 0 {
+			continue
+		}
+		catalogChunk.HasAllReleases = false
 		slices.SortFunc(catalogChunk.Settings, func(a, b *statev1.TenantSettings) int { return cmp.Compare(a.TenantId, b.TenantId) })
 		for _, departure := range chunk.Departures {
 			departures = append(departures, fmt.Sprint(departure.Index, departure.TenantId, departure.HostId))

@@ -68,8 +68,8 @@ func (c hostClaim) confirmsTarget(target versionTarget) bool {
 		return false
 	}
 	for index := 0; c.own != nil && index+1 < len(c.own.Exceptions); index += 2 {
-		if c.own.Exceptions[index] == target.tenantID {
-			return c.own.Exceptions[index+1] >= target.version
+		if c.own.Exceptions[index] == target.tenantID && c.own.Exceptions[index+1] < target.version {
+			return false
 		}
 	}
 	return true
@@ -207,8 +207,9 @@ func (t *ClaimTable) listPending(
 	hostIDs []uint64, target versionTarget,
 ) (pendingIDs []uint64, sources []auth.Identity, isConnected bool) {
 	now := time.Now()
-	for batch := range slices.Chunk(hostIDs, claimBatchSize) {
+	addBatch := func(batch []uint64) {
 		t.mutex.Lock()
+		defer t.mutex.Unlock()
 		for _, hostID := range batch {
 			if t.isConfirmed(hostID, target) {
 				continue
@@ -221,7 +222,9 @@ func (t *ClaimTable) listPending(
 				}
 			}
 		}
-		t.mutex.Unlock()
+	}
+	for batch := range slices.Chunk(hostIDs, claimBatchSize) {
+		addBatch(batch)
 	}
 	return pendingIDs, sources, isConnected
 }

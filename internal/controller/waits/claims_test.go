@@ -51,9 +51,20 @@ func TestClaimsOfOtherEpochsAndExceptionsConfirmNothing(t *testing.T) {
 		Others: newOwnClaims(newClaim(30),
 			&queryv1.HostClaim{HostId: 2, Exceptions: []uint64{claimTarget.tenantID, claimTarget.version - 1}},
 			&queryv1.HostClaim{HostId: 3, Exceptions: []uint64{claimTarget.tenantID, claimTarget.version}},
-			&queryv1.HostClaim{HostId: 4, Exceptions: []uint64{claimTarget.tenantID + 256, 0}}),
+			&queryv1.HostClaim{HostId: 4, Exceptions: []uint64{claimTarget.tenantID + 256, 0}},
+			&queryv1.HostClaim{HostId: 5, Exceptions: []uint64{claimTarget.tenantID, claimTarget.version, claimTarget.tenantID, 0}}),
 	})
-	require.Equal(t, []uint64{1, 2}, listPendingIDs(table, 1, 2, 3, 4))
+	require.Equal(t, []uint64{1, 2, 5}, listPendingIDs(table, 1, 2, 3, 4, 5))
+}
+
+// The API server contains the panic of a call, so a lock that stayed held would block every later wait.
+func TestPanicInAWaitReleasesItsLocks(t *testing.T) {
+	table := NewClaimTable()
+	table.byHost[1] = []hostClaim{{}} // A claim without a source makes each lookup panic.
+	watch := &hostWatch{waiter: &Waiter{claims: table}, pendingIDs: []uint64{1}}
+	require.Panics(t, func() { watch.getUnreachableTime() })
+	require.True(t, table.mutex.TryLock())
+	require.True(t, watch.mutex.TryLock())
 }
 
 func TestNewLinkDoesNotExtendTheClaimsOfTheOldOne(t *testing.T) {

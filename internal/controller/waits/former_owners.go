@@ -1,115 +1,164 @@
 package waits
 
+// A wait for ports also needs the releases that catalog.Shard.FindReleases returns. Each is settled by the report of its host,
+// or else by the default wait for its version.
+
 import (
 	"context"
-	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
-	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/fleet"
 	"fathom.example/fathom/internal/controller/machine"
-	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/controller/shards"
 )
 
-// formerOwners describes the hosts on which other ports had the addresses of a wait's named ports.
-type formerOwners struct {
-	// departedHostIDs has the hosts that such a port has left.
-	departedHostIDs fleet.HostSet
-	// updateTargets has the version at which a port that stayed on its host released an address, by host ID.
-	updateTargets map[uint64]versionTarget
+func makeReleaseTarget(release catalog.AddressRelease, epoch uint64) versionTarget {
+	return versionTarget{tenantID: release.TenantID, version: release.Version, epoch: epoch, index: release.Index}
 }
 
-func findFormerOwners(state machine.TenantState, target versionTarget, portNames []string) formerOwners {
-	portIDs := map[netip.Addr]uint64{}
-	for _, name := range portNames {
-		port, _ := state.Catalog.GetPort(state.Catalog.TenantName(target.tenantID), name) // It may have been deleted since.
-		for _, address := range port.GetAddresses() {
-			portIDs[netip.MustParseAddr(address)] = port.GetId()
+// hasConfirmed reports whether a host delivers no packet by a version before target.
+func (v *Waiter) hasConfirmed(hostID uint64, target versionTarget) bool {
+	return hostID != catalog.AnyHostID &&
+		(v.claims.hasClaim(hostID, func(claim hostClaim) bool { return claim.confirmsTarget(target) }) || v.hasHostStopped(hostID))
+}
+
+// findPendingReleases returns the hosts, possibly with catalog.AnyHostID, that have not settled a release of wait, and the
+// highest version that one of them needs. The hosts of the wait's own ports must have reported its version.
+func (v *Waiter) findPendingReleases(wait *versionWait) (pending fleet.HostSet, highest versionTarget) {
+	pending = fleet.HostSet{}
+	for _, release := range wait.releases {
+		target := wait.versionTarget
+		if release.Version < target.version {
+			target = makeReleaseTarget(release, wait.epoch)
 		}
-	}
-	owners := formerOwners{fleet.HostSet{}, map[uint64]versionTarget{}}
-	for _, release := range state.Catalog.GetAddressReleases().Capture() {
-		if release.TenantID != target.tenantID {
+		if release.HostID != catalog.AnyHostID && wait.portHostIDs.Contains(release.HostID) || v.hasConfirmed(release.HostID, target) {
 			continue
 		}
-		portID := portIDs[release.Address]
-		isRelated := (portID != 0 && portID != release.PortID || !release.Address.IsValid()) && release.Version <= target.version
-		switch {
-		case release.IsDeparture && isRelated:
-			owners.departedHostIDs.Add(release.HostID)
-		case isRelated && release.Version > owners.updateTargets[release.HostID].version:
-			released := target
-			released.version = release.Version
-			released.index = release.Index
-			owners.updateTargets[release.HostID] = released
+		if pending.Add(release.HostID); target.version > highest.version {
+			highest = target
 		}
 	}
-	return owners
+	return pending, highest
 }
 
-// pruneAddressReleases forgets the releases that their host has saved or whose host has stopped, until ctx ends.
-func (v *Waiter) pruneAddressReleases(ctx context.Context) {
-	for notify.Sleep(ctx, departurePruneInterval) == nil {
-		for _, tenants := range v.shards.Tenants[1:] {
-			tenants.PruneAddressReleases(func(hostID, epoch, index uint64) bool {
-				return v.claims.hasSaved(hostID, tenants.Index, epoch, index) || v.hasHostStopped(hostID)
-			})
+// waitForReleases completes a wait for ports whose own hosts and gateways have its version.
+func (v *Waiter) waitForReleases(ctx context.Context, wait *versionWait, deadline time.Time, waitsForUnreachable bool) (waitResult, error) {
+	// Any host of a previous epoch may hold a discarded receiver.
+	if _, hostIDs := v.shards.System.ListPreviousEpochHosts(); wait.isTenantOlderThanEpoch && len(hostIDs) > 0 {
+		wait.releases = append(wait.releases, catalog.NewTenantRelease(wait.tenantID, wait.version, wait.index))
+	}
+	for ctx.Err() == nil {
+		pending, target := v.findPendingReleases(wait)
+		if len(pending) == 0 {
+			return waitResult{isInForce: true}, nil
+		}
+		tenantContext, cancel := v.watchReleases(ctx, wait, target)
+		tenantWait := &versionWait{versionTarget: target, isTenantOlderThanEpoch: wait.isTenantOlderThanEpoch, portCount: wait.portCount}
+		result, err := v.waitForServersAndHosts(tenantContext, tenantWait, deadline, waitsForUnreachable)
+		wasCanceled := tenantContext.Err() != nil
+		cancel()
+		if result.isInForce {
+			return result, nil
+		}
+		if pending, highest := v.findPendingReleases(wait); highest == target && !wasCanceled {
+			if !pending.Contains(catalog.AnyHostID) {
+				result.pending, result.omittedHostCount = pending, 0
+			}
+			return result, err
 		}
 	}
+	return waitResult{}, ctx.Err()
 }
 
-// waitForFormerOwners returns the hosts that may, at deadline, still deliver an address of a named port to its former
-// owner. Without wait_for_unreachable_hosts it returns none, so that a dead host does not block the boots that reuse its
-// addresses. It also returns none once the rule has passed for the whole tenant.
-func (v *Waiter) waitForFormerOwners(
-	ctx context.Context, wait *versionWait, request *fathomv1.WaitForVersionRequest, deadline time.Time,
-) []uint64 {
-	if wait.isWholeTenant() || !request.GetWaitForUnreachableHosts() {
-		return nil
-	}
-	var owners formerOwners
-	v.shards.ReadShardOfID(wait.tenantID, func(state machine.TenantState) {
-		owners = findFormerOwners(state, wait.versionTarget, request.GetPorts())
-	})
+// watchReleases returns a context that ends once reports have lowered the highest version that wait needs from target.
+func (v *Waiter) watchReleases(ctx context.Context, wait *versionWait, target versionTarget) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	startRule := sync.OnceValue(func() <-chan struct{} { return v.startRule(ctx, wait) })
-	for {
-		pendingIDs := v.listPendingFormerOwners(wait, owners)
-		remainingTime := time.Until(deadline)
-		if len(pendingIDs) == 0 || remainingTime <= 0 {
-			return pendingIDs
+	go func() {
+		for notify.Sleep(ctx, pendingListLifetime) == nil {
+			if _, highest := v.findPendingReleases(wait); highest != target {
+				cancel()
+			}
 		}
-		select {
-		case <-startRule():
-			return nil
-		case <-ctx.Done():
-			return pendingIDs
-		case <-time.After(min(pendingListLifetime, remainingTime)):
+	}()
+	return ctx, cancel
+}
+
+// versionsInForce holds the highest version of each tenant that a default wait has found in force since the last call of
+// takeVersions. It is safe for concurrent use.
+type versionsInForce struct {
+	mutex    sync.Mutex
+	byTenant map[tenantKey]uint64
+}
+
+func (f *versionsInForce) addVersion(target versionTarget) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.byTenant == nil {
+		f.byTenant = map[tenantKey]uint64{}
+	}
+	f.byTenant[target.getTenantKey()] = max(f.byTenant[target.getTenantKey()], target.version)
+}
+
+func (f *versionsInForce) takeVersions() map[tenantKey]uint64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	byTenant := f.byTenant
+	f.byTenant = nil
+	return byTenant
+}
+
+// pruneAddressReleases forgets the settled releases until ctx ends.
+func (v *Waiter) pruneAddressReleases(ctx context.Context) {
+	laggingHosts := map[tenantKey]laggingHostList{}
+	for notify.Sleep(ctx, departurePruneInterval) == nil {
+		previous := laggingHosts
+		laggingHosts = map[tenantKey]laggingHostList{}
+		inForce := v.versionsInForce.takeVersions()
+		for _, tenants := range v.shards.Tenants[1:] {
+			v.pruneShardReleases(tenants, inForce, previous, laggingHosts)
 		}
 	}
 }
 
-func (v *Waiter) listPendingFormerOwners(wait *versionWait, owners formerOwners) []uint64 {
-	departedIDs := v.shards.Tenants[model.ShardOfID(wait.tenantID)].Departures.ListHosts(wait.tenantID)
-	departedIDs = slices.DeleteFunc(departedIDs, func(hostID uint64) bool { return !owners.departedHostIDs.Contains(hostID) })
-	pendingIDs, _, _ := v.claims.listPending(departedIDs, wait.versionTarget)
-	for hostID, target := range owners.updateTargets {
-		if ids, _, _ := v.claims.listPending([]uint64{hostID}, target); len(ids) > 0 {
-			pendingIDs = append(pendingIDs, hostID)
+// laggingHostList has the hosts of a tenant that have not confirmed target. It spares the pruning of a release with
+// catalog.AnyHostID a pass over all hosts of the tenant in each iteration.
+type laggingHostList struct {
+	target  versionTarget
+	hostIDs []uint64
+}
+
+// pruneShardReleases continues the lists of previous, and adds the unfinished ones to next.
+func (v *Waiter) pruneShardReleases(tenants *shards.TenantShard, inForce map[tenantKey]uint64, previous, next map[tenantKey]laggingHostList) {
+	var releases []catalog.AddressRelease
+	var epoch uint64
+	tenants.Read(func(state machine.TenantState) {
+		releases, epoch = state.Catalog.GetAddressReleases().Capture(), state.Position.Epoch
+	})
+	latestTargets := map[tenantKey]versionTarget{}
+	for _, release := range releases {
+		if target := makeReleaseTarget(release, epoch); release.HostID == catalog.AnyHostID && release.Version > inForce[target.getTenantKey()] {
+			latestTargets[target.getTenantKey()] = target
 		}
 	}
-	if len(pendingIDs) == 0 {
-		return nil
+	confirmedVersions := map[tenantKey]uint64{}
+	for key, target := range latestTargets {
+		list, isListed := previous[key]
+		if !isListed {
+			list = laggingHostList{target, v.listAwaitedHosts(&versionWait{versionTarget: target})}
+		}
+		list.hostIDs, _, _ = v.claims.listPending(list.hostIDs, list.target)
+		if list.hostIDs = v.removeStoppedHosts(key.tenantID, list.hostIDs); len(list.hostIDs) == 0 {
+			confirmedVersions[key] = list.target.version
+		} else {
+			next[key] = list
+		}
 	}
-	// A source host that has the version sends nothing to a former owner.
-	if sourceIDs, _, _ := v.claims.listPending(v.listTenantHosts(wait.tenantID), wait.versionTarget); len(sourceIDs) == 0 {
-		return nil
-	}
-	awaitedIDs := fleet.HostSet{}
-	awaitedIDs.Add(v.listAwaitedHosts(&versionWait{versionTarget: wait.versionTarget})...)
-	return slices.DeleteFunc(pendingIDs, func(hostID uint64) bool { return !awaitedIDs.Contains(hostID) || v.hasHostStopped(hostID) })
+	tenants.PruneAddressReleases(func(release catalog.AddressRelease, epoch uint64) bool {
+		target := makeReleaseTarget(release, epoch)
+		key := target.getTenantKey()
+		return release.Version <= max(inForce[key], confirmedVersions[key]) || v.hasConfirmed(release.HostID, target)
+	})
 }

@@ -25,7 +25,10 @@ func TestClaimPrunesOnlyTheAddressReleasesThatItCovers(t *testing.T) {
 	set.Tenants[1].Read(func(state machine.TenantState) {
 		epoch, index := state.Position.Epoch, state.Position.Index
 		releases = state.Catalog.GetAddressReleases()
-		releases.Load([]catalog.AddressRelease{{HostID: settledHostID, Index: index}, {HostID: laggingHostID, Index: index}})
+		tenantID := releases.Capture()[0].TenantID
+		for _, hostID := range []uint64{settledHostID, laggingHostID, catalog.AnyHostID} {
+			releases.Load([]catalog.AddressRelease{{TenantID: tenantID, Version: 1, HostID: hostID, Index: index}})
+		}
 		waiter.claims.ApplySettlement(firstFrontend, &queryv1.Settlement{
 			Shared: &queryv1.Claim{Epoch: epoch, Indexes: []uint64{0, index}}, CoveredHostIds: []uint64{settledHostID},
 			Others: []*queryv1.HostClaims{{
@@ -36,10 +39,17 @@ func TestClaimPrunesOnlyTheAddressReleasesThatItCovers(t *testing.T) {
 	var pruner sync.WaitGroup
 	t.Cleanup(pruner.Wait)
 	pruner.Go(func() { waiter.pruneAddressReleases(t.Context()) })
-	require.Eventually(t, func() bool { return len(releases.Capture()) < 3 }, apitest.Timeout, time.Millisecond)
+	require.Eventually(t, func() bool { return len(releases.Capture()) < 4 }, apitest.Timeout, time.Millisecond)
 	var hostIDs []uint64
 	for _, release := range releases.Capture() {
 		hostIDs = append(hostIDs, release.HostID)
 	}
-	require.Equal(t, []uint64{silentHostID, laggingHostID}, hostIDs)
+	require.Equal(t, []uint64{silentHostID, laggingHostID, catalog.AnyHostID}, hostIDs)
+
+	t.Log("the tenant's only host reports the version, which settles the release on any host")
+	set.Tenants[1].Read(func(state machine.TenantState) {
+		claim := &queryv1.Claim{Epoch: state.Position.Epoch, Indexes: []uint64{0, state.Position.Index}}
+		waiter.claims.ApplySettlement(secondFrontend, &queryv1.Settlement{Shared: claim, CoveredHostIds: []uint64{silentHostID}})
+	})
+	require.Eventually(t, func() bool { return len(releases.Capture()) == 0 }, apitest.Timeout, time.Millisecond)
 }

@@ -140,21 +140,24 @@ func (w *hostWatch) queryFrontends(ctx context.Context, frontends []link.Member,
 		TenantId: target.tenantID, Version: target.version, HostIds: hostIDs, TimeoutMs: uint32(timeout.Milliseconds()),
 	}}}
 	for answer := range w.waiter.members.QueryListedMembers(ctx, frontends, request) {
-		progress := answer.Response.GetWait()
-		confirmedIDs := fleet.HostSet{}
-		confirmedIDs.Add(progress.GetConfirmedHostIds()...)
-		w.mutex.Lock()
-		w.pendingIDs = slices.DeleteFunc(slices.Clone(w.pendingIDs), confirmedIDs.Contains)
-		if len(progress.GetPendingHostIds()) > 0 {
-			w.connectedAt = time.Now()
-		}
-		isConfirmed := len(w.pendingIDs) == 0
-		w.mutex.Unlock()
-		notify.Wake(w.watcher.wakeUp)
-		if isConfirmed {
+		if w.applyAnswer(answer.Response.GetWait()) {
 			return
 		}
 	}
+}
+
+// applyAnswer takes a frontend's answer, and reports whether no host is pending.
+func (w *hostWatch) applyAnswer(progress *queryv1.WaitResponse) bool {
+	confirmedIDs := fleet.HostSet{}
+	confirmedIDs.Add(progress.GetConfirmedHostIds()...)
+	defer notify.Wake(w.watcher.wakeUp)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.pendingIDs = slices.DeleteFunc(slices.Clone(w.pendingIDs), confirmedIDs.Contains)
+	if len(progress.GetPendingHostIds()) > 0 {
+		w.connectedAt = time.Now()
+	}
+	return len(w.pendingIDs) == 0
 }
 
 // listPending returns the hosts that have not confirmed, and the time since one of them had a session.
@@ -180,17 +183,21 @@ func (w *hostWatch) listPending() (hostIDs []uint64, unreachableTime time.Durati
 
 // getUnreachableTime is that of listPending. While the watched host has a session, it looks up no other.
 func (w *hostWatch) getUnreachableTime() time.Duration {
-	w.mutex.Lock()
-	_, _, isConnected := w.waiter.claims.listPending(w.pendingIDs[max(0, len(w.pendingIDs)-1):], w.watcher.target)
-	if isConnected {
-		w.connectedAt = time.Now()
-	}
-	w.mutex.Unlock()
-	if isConnected {
+	if w.isWatchedHostConnected() {
 		return 0
 	}
 	_, unreachableTime := w.listPending()
 	return unreachableTime
+}
+
+func (w *hostWatch) isWatchedHostConnected() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	_, _, isConnected := w.waiter.claims.listPending(w.pendingIDs[max(0, len(w.pendingIDs)-1):], w.watcher.target)
+	if isConnected {
+		w.connectedAt = time.Now()
+	}
+	return isConnected
 }
 
 // listFinalPending is the answer of a wait that ends. A few hosts are named to all frontends first, because claims lag.

@@ -22,6 +22,7 @@ import (
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/access"
 	"fathom.example/fathom/internal/controller/apierror"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/fleet"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/shards"
@@ -50,6 +51,7 @@ type Waiter struct {
 	settledDepartures settlementQueue
 	skipBudget        skipBudget
 	ruleGroups        ruleGroups
+	versionsInForce   versionsInForce
 
 	mutex sync.Mutex
 	// tenantWatches holds those of whole tenants, by their target without its index.
@@ -78,6 +80,8 @@ type versionWait struct {
 	versionTarget
 	// portHostIDs holds the hosts of the named ports. It is nil for a whole tenant.
 	portHostIDs fleet.HostSet
+	// releases has those that concerned the named ports at the start of the wait.
+	releases []catalog.AddressRelease
 	// isTenantOlderThanEpoch is true if the tenant's ID was issued in a previous epoch.
 	isTenantOlderThanEpoch bool
 	// isIndexExact is true if the log is known to have no later version of the tenant up to index.
@@ -117,19 +121,56 @@ func (v *Waiter) WaitForVersion(
 		return nil, err
 	}
 	wait.early = early
+	result, err := v.waitForServersAndHosts(ctx, wait, deadline, request.GetWaitForUnreachableHosts())
+	arePortsReachable := result.isInForce && !wait.isWholeTenant()
+	if arePortsReachable {
+		pendingGateways := result.pendingGateways
+		result, err = v.waitForReleases(ctx, wait, deadline, request.GetWaitForUnreachableHosts())
+		result.pendingGateways = pendingGateways
+	}
+	if err != nil {
+		return nil, err
+	}
+
+	caller := access.GetCaller(ctx)
+	response := &fathomv1.WaitForVersionResponse{
+		InForce:             result.isInForce,
+		PortsReachable:      arePortsReachable,
+		PendingHosts:        access.ListHostNames(v.shards, caller, result.pending),
+		PendingHostCount:    uint32(len(result.pending) + result.omittedHostCount),
+		PendingGatewayCount: uint32(len(result.pendingGateways)),
+	}
+	if caller.IsOperator() {
+		response.PendingGateways = result.pendingGateways
+		response.UnconfirmedFenceHosts = access.ListHostNames(v.shards, caller, v.selectUnconfirmedFences(result.pending))
+	}
+	return response, nil
+}
+
+// waitResult says what a wait lacked when it ended.
+type waitResult struct {
+	isInForce bool
+	// omittedHostCount counts the pending hosts that are not in pending.
+	pending          fleet.HostSet
+	omittedHostCount int
+	pendingGateways  []string
+}
+
+// waitForServersAndHosts is the whole of a default wait. For named ports it leaves out waitForReleases.
+func (v *Waiter) waitForServersAndHosts(ctx context.Context, wait *versionWait, deadline time.Time, waitsForUnreachable bool) (waitResult, error) {
 	maxIdleTime := reconnectTimeout
-	if request.GetWaitForUnreachableHosts() {
-		maxIdleTime = timeout
+	if waitsForUnreachable {
+		maxIdleTime = time.Until(deadline)
 	}
 	previousEpochHostIDs, err := v.waitForEpoch(ctx, wait, deadline, maxIdleTime)
 	if err != nil {
-		return nil, err
+		return waitResult{}, err
 	}
 	// An answer without in_force names every host that lacks the version, so the rule must not leave any out.
 	wait.omitsRule = len(previousEpochHostIDs) > 0
-	pendingIDs, isUnreachable, err := v.waitForRuleOrHosts(ctx, wait, deadline, request.GetWaitForUnreachableHosts())
+	pendingIDs, isUnreachable, err := v.waitForRuleOrHosts(ctx, wait, deadline, waitsForUnreachable)
 	if err != nil {
-		return nil, err
+		return waitResult{}, err
 	}
 	pending := fleet.HostSet{}
 	pending.Add(pendingIDs...)
@@ -149,29 +190,20 @@ func (v *Waiter) WaitForVersion(
 		gatewayErr = nil // The pending gateways are not listed, or have stopped, and so decide no packet.
 	}
 	if gatewayErr != nil && (wasCutFromServers || v.isCutFromServers()) {
-		return nil, apierror.New(connect.CodeUnavailable, "no frontend answers this controller, nor does a gateway")
+		return waitResult{}, apierror.New(connect.CodeUnavailable, "no frontend answers this controller, nor does a gateway")
 	}
-	pending.Add(v.waitForFormerOwners(ctx, wait, request, deadline)...)
 	if err := v.waitForRepair(ctx, wait.tenantID, deadline); err != nil {
-		return nil, err
+		return waitResult{}, err
 	}
 	if v.shards.Node.ShardStatus(shardIndex).Applied.Epoch != wait.epoch {
 		// The retry finds out whether the new epoch discarded the version.
-		return nil, apierror.New(connect.CodeUnavailable, "the cluster started a new epoch during the wait")
+		return waitResult{}, apierror.New(connect.CodeUnavailable, "the cluster started a new epoch during the wait")
 	}
-
-	caller := access.GetCaller(ctx)
-	response := &fathomv1.WaitForVersionResponse{
-		InForce:             gatewayErr == nil && len(pending)+wait.omittedHostCount == 0,
-		PendingHosts:        access.ListHostNames(v.shards, caller, pending),
-		PendingHostCount:    uint32(len(pending) + wait.omittedHostCount),
-		PendingGatewayCount: uint32(len(pendingGateways)),
+	isInForce := gatewayErr == nil && len(pending)+wait.omittedHostCount == 0
+	if isInForce && wait.isWholeTenant() {
+		v.versionsInForce.addVersion(wait.versionTarget)
 	}
-	if caller.IsOperator() {
-		response.PendingGateways = pendingGateways
-		response.UnconfirmedFenceHosts = access.ListHostNames(v.shards, caller, v.selectUnconfirmedFences(pending))
-	}
-	return response, nil
+	return waitResult{isInForce, pending, wait.omittedHostCount, pendingGateways}, nil
 }
 
 // prepareWait checks that the version exists, and finds its position and the hosts of the named ports.
@@ -192,7 +224,7 @@ func (v *Waiter) prepareWait(ctx context.Context, request *fathomv1.WaitForVersi
 	return wait, err
 }
 
-// resolveTarget sets the position of the version, and the hosts of the named ports.
+// resolveTarget sets the position of the version, and the hosts and releases of the named ports. It is the only use of their names.
 func (w *versionWait) resolveTarget(state machine.TenantState, portNames []string) error {
 	w.epoch = state.Position.Epoch
 	w.isTenantOlderThanEpoch = model.CounterOfID(w.tenantID) < state.EpochCounter
@@ -218,16 +250,20 @@ func (w *versionWait) resolveTarget(state machine.TenantState, portNames []strin
 	w.portCount = tenant.PortCount()
 	w.isIndexExact = w.version == tenant.Version() ||
 		state.RecentVersions.FindIndex(w.tenantID, w.version+1, state.Position.Index) > w.index
-	if len(portNames) > 0 {
-		w.portHostIDs = fleet.HostSet{}
+	if len(portNames) == 0 {
+		return nil
 	}
+	w.portHostIDs = fleet.HostSet{}
+	var portIDs []uint64
 	for _, name := range portNames {
 		port, err := state.Catalog.GetPort(state.Catalog.TenantName(w.tenantID), name)
 		if err != nil {
 			return err
 		}
 		w.portHostIDs.Add(port.GetHostId())
+		portIDs = append(portIDs, port.GetId())
 	}
+	w.releases = state.Catalog.FindReleases(tenant, portIDs)
 	return nil
 }
 

@@ -279,6 +279,15 @@ var outsideMutations = []mutation{
 	{"lagging_uplink_passes_back", "gateway/core/hold.go", "!isLooping", makeTrue, "delivery"},
 }
 
+// portWaitMutations are caught by TestPortWaitHistories.
+var portWaitMutations = []mutation{
+	{"port_wait_ignores_former_host", "controller/catalog/port_waits.go", "release.TenantID == tenant.ID()", "ORIGINAL && !(MUTATED && receiverIDs[release.PortID])", waitPromises},
+	{"port_wait_ignores_former_owner", "controller/catalog/port_waits.go", "release.overlapsAny(destinations)", makeFalse, waitPromises},
+	{"port_wait_ignores_public_address", "controller/catalog/port_waits.go", "access != nil", makeFalse, waitPromises},
+	{"port_wait_ignores_former_next_hop", "controller/catalog/port_waits.go", "receiverIDs[entry.NextHopPortID]", makeFalse, waitPromises},
+	{"port_update_releases_nothing", "controller/catalog/port.go", "w.recordReleases(previous, false)", skip, waitPromises},
+}
+
 // waitPromises leaves out liveness, so that a mutant is caught only by a false answer.
 const waitPromises = "enforcement|waits"
 
@@ -290,6 +299,7 @@ func buildMutantBinary(t *testing.T) string {
 	sources := map[string]string{}
 	for _, current := range slices.Concat(
 		mutations, waitMutations, serverMutations, registrarMutations, outsideMutations, churnMutations, nameMutations, balancerMutations,
+		portWaitMutations,
 	) {
 		path, err := filepath.Abs(filepath.Join("../..", current.file))
 		require.NoError(t, err)
@@ -333,6 +343,7 @@ func TestRemovedCheckIsCaught(t *testing.T) {
 	runMutants(t, binaryPath, outsideMutations, "TestOutsideHistories", RunOutside)
 	runMutants(t, binaryPath, nameMutations, "TestNameHistories", RunNames)
 	runMutants(t, binaryPath, balancerMutations, "TestBalancerHistories", RunBalancers)
+	runMutants(t, binaryPath, portWaitMutations, "TestPortWaitHistories", RunPortWaits)
 	runMutants(t, binaryPath, waitMutations, "TestWaitHistories", RunWaits)
 }
 

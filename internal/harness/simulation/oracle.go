@@ -222,6 +222,9 @@ func (o *oracle) verifyDelivery(p *sentPacket, receiver *vm) {
 		o.getReportedVersion(p.sender.host.id, tenantID, p.sentAt),
 		o.getLowestVersion(receiver.host.id, tenantID, interval{p.sentAt, o.now}),
 		o.waiter.getVersionInForce(tenantID, p.sentAt),
+		o.getPortVersionInForce(p.sentAt, func(wait *portWait) bool {
+			return o.tenants[tenantID][wait.version].findDestination(p.destination) == wait.port
+		}, p.sender, receiver),
 	)
 	key := serverConnection{receiver.portID, p.getAnsweredConnection().reverse()}
 	// If both hosts have lost the entry, such a reply opens the connection when it is sent, even if p crosses it.

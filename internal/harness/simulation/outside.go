@@ -57,22 +57,24 @@ type simulatedUplink struct {
 
 // RunOutside is Run for a history with public addresses and NAT, whose packets are all to or from the outside.
 func RunOutside(seed uint64, trace io.Writer) (Statistics, error) {
-	return runHistory(seed, trace, func(s *simulation) {
-		w := startOutside(s)
-		for _, name := range tenantNames {
-			w.changeAccess(name)
-		}
-		w.runReleaseProtocol()
-		s.scheduleRepeatedly(drawElement(s, 5*time.Millisecond, 20*time.Millisecond, 60*time.Millisecond),
-			func() { w.changeAccess(drawElement(s, tenantNames...)) })
-		s.scheduleRepeatedly(5*time.Millisecond, func() { w.sendOutbound(w.drawVM()) })
-		s.scheduleRepeatedly(10*time.Millisecond, w.sendUnsolicited)
-		if s.drawChance(0.7) {
-			s.scheduleFaults(faultKinds)
-		} else {
-			s.scheduleAt(activeDuration+recoveryDuration/2, w.judge.verifyLosses)
-		}
-	})
+	return runHistory(seed, trace, startOutsideHistory)
+}
+
+func startOutsideHistory(s *simulation) {
+	w := startOutside(s)
+	for _, name := range tenantNames {
+		w.changeAccess(name)
+	}
+	w.runReleaseProtocol()
+	s.scheduleRepeatedly(drawElement(s, 5*time.Millisecond, 20*time.Millisecond, 60*time.Millisecond),
+		func() { w.changeAccess(drawElement(s, tenantNames...)) })
+	s.scheduleRepeatedly(5*time.Millisecond, func() { w.sendOutbound(w.drawVM()) })
+	s.scheduleRepeatedly(10*time.Millisecond, w.sendUnsolicited)
+	if s.drawChance(0.7) {
+		s.scheduleFaults(faultKinds)
+	} else {
+		s.scheduleAt(activeDuration+recoveryDuration/2, w.judge.verifyLosses)
+	}
 }
 
 // startOutside creates the pool and the uplinks.

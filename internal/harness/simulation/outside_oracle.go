@@ -37,10 +37,12 @@ type outsideOracle struct {
 	// ownerIDs has the last tenant that has reserved each address.
 	ownerIDs map[netip.Addr]uint64
 	isOpened map[openedConnection]bool
+	// requiresDelivery is false if the history has faults that startOutsideHistory has not scheduled.
+	requiresDelivery bool
 }
 
 func newOutsideOracle(s *simulation) *outsideOracle {
-	return &outsideOracle{simulation: s, ownerIDs: map[netip.Addr]uint64{}, isOpened: map[openedConnection]bool{}}
+	return &outsideOracle{simulation: s, ownerIDs: map[netip.Addr]uint64{}, isOpened: map[openedConnection]bool{}, requiresDelivery: true}
 }
 
 func (o *outsideOracle) recordReservation(address netip.Addr, tenantID uint64) {
@@ -89,9 +91,12 @@ func (p *referencePort) hasBlock(address netip.AddrPort) bool {
 	return err == nil && first <= address.Port() && address.Port() <= last
 }
 
-// listPermittedVersions returns the versions by which a packet of guest that was sent at sentAt may be decided.
-func (o *outsideOracle) listPermittedVersions(guest *vm, sentAt time.Duration) []*tenantVersion {
-	return o.oracle.tenants[guest.tenantID][o.oracle.getReportedVersion(guest.host.id, guest.tenantID, sentAt):]
+// listPermittedVersions returns the versions by which p, which guest sends or receives, may be decided.
+func (o *outsideOracle) listPermittedVersions(guest *vm, p *outsidePacket) []*tenantVersion {
+	portVersion := o.getPortVersionInForce(p.sentAt, func(wait *portWait) bool {
+		return wait.port.hasPublicAddress(p.address.Addr()) || wait.port.hasBlock(p.address)
+	}, guest)
+	return o.oracle.tenants[guest.tenantID][max(portVersion, o.oracle.getReportedVersion(guest.host.id, guest.tenantID, p.sentAt)):]
 }
 
 // findExternalPort returns the port of guest if it is on that host, and its packets for the outside follow no route.
@@ -110,7 +115,7 @@ func (o *outsideOracle) verifyOutbound(data []byte) netip.AddrPort {
 	if o.ownerIDs[info.Source] != p.sender.tenantID {
 		o.recordViolation("isolation", "%v left as %v, which belongs to tenant %d", p, source, o.ownerIDs[info.Source])
 	}
-	if !slices.ContainsFunc(o.listPermittedVersions(p.sender, p.sentAt), func(version *tenantVersion) bool {
+	if !slices.ContainsFunc(o.listPermittedVersions(p.sender, p), func(version *tenantVersion) bool {
 		port := version.findExternalPort(p.sender)
 		return port.hasBlock(source) || port.hasPublicAddress(info.Source) && info.SourcePort == p.address.Port()
 	}) {
@@ -132,7 +137,7 @@ func (o *outsideOracle) verifyDelivery(receiver *vm, data []byte) {
 	}
 	destination := netip.AddrPortFrom(info.Destination, info.DestinationPort)
 	isReply := o.isOpened[openedConnection{receiver.portID, destination}]
-	if !slices.ContainsFunc(o.listPermittedVersions(receiver, p.sentAt), func(version *tenantVersion) bool {
+	if !slices.ContainsFunc(o.listPermittedVersions(receiver, p), func(version *tenantVersion) bool {
 		port := version.findExternalPort(receiver)
 		if isReply && port.hasBlock(p.address) {
 			o.statistics["replies_through_nat"]++
@@ -149,10 +154,10 @@ func (o *outsideOracle) verifyDelivery(receiver *vm, data []byte) {
 // binding and its access while it was in transit.
 func (o *outsideOracle) verifyLosses() {
 	for _, p := range o.packets {
-		if p.sender == nil {
+		if p.sender == nil || !o.requiresDelivery {
 			continue
 		}
-		versions := o.listPermittedVersions(p.sender, p.sentAt)
+		versions := o.listPermittedVersions(p.sender, p)
 		first := versions[0].ports[p.sender.portID]
 		isRequired := first != nil && first.HostId == p.sender.host.id && (first.NatBlock != "" || len(first.PublicIpAddresses) > 0)
 		for _, version := range versions {

@@ -51,6 +51,8 @@ type simulation struct {
 	frontends  []*frontend
 	// waiter is nil in a history without waits.
 	waiter *waiter
+	// portWaits has the waits for ports that have passed.
+	portWaits []*portWait
 	// outside is nil except in RunOutside, whose packets it judges instead of oracle, and in RunBalancers.
 	outside *outsideWorkload
 	// balancers is nil except in RunBalancers, and then takes the packets from outside.

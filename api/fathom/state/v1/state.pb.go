@@ -1427,8 +1427,10 @@ type CatalogChunk struct {
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Release a2b6ac0 skips them.
 	AddressReleases []*AddressRelease `protobuf:"bytes,7,rep,name=address_releases,json=addressReleases,proto3" json:"address_releases,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In the last chunk. Release 5 does not set it, and omits some kinds of releases.
+	HasAllReleases bool `protobuf:"varint,8,opt,name=has_all_releases,json=hasAllReleases,proto3" json:"has_all_releases,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CatalogChunk) Reset() {
@@ -1510,19 +1512,31 @@ func (x *CatalogChunk) GetAddressReleases() []*AddressRelease {
 	return nil
 }
 
+func (x *CatalogChunk) GetHasAllReleases() bool {
+	if x != nil {
+		return x.HasAllReleases
+	}
+	return false
+}
+
 // AddressRelease says that a host delivers an address to a port until it applies a version.
 type AddressRelease struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	Version  uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	PortId   uint64                 `protobuf:"varint,3,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
-	HostId   uint64                 `protobuf:"varint,4,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	// 0 stands for any host of the tenant.
+	HostId uint64 `protobuf:"varint,4,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
 	// A log index that includes the version.
 	Index uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	// Empty if the release stands for every address.
 	Address []byte `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
 	// False if the port stayed on the host.
-	IsDeparture   bool `protobuf:"varint,7,opt,name=is_departure,json=isDeparture,proto3" json:"is_departure,omitempty"`
+	IsDeparture  bool   `protobuf:"varint,7,opt,name=is_departure,json=isDeparture,proto3" json:"is_departure,omitempty"`
+	PrefixLength uint32 `protobuf:"varint,8,opt,name=prefix_length,json=prefixLength,proto3" json:"prefix_length,omitempty"`
+	// Both are 0 unless the release is that of a NAT block.
+	FirstPort     uint32 `protobuf:"varint,9,opt,name=first_port,json=firstPort,proto3" json:"first_port,omitempty"`
+	PortCount     uint32 `protobuf:"varint,10,opt,name=port_count,json=portCount,proto3" json:"port_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1604,6 +1618,27 @@ func (x *AddressRelease) GetIsDeparture() bool {
 		return x.IsDeparture
 	}
 	return false
+}
+
+func (x *AddressRelease) GetPrefixLength() uint32 {
+	if x != nil {
+		return x.PrefixLength
+	}
+	return 0
+}
+
+func (x *AddressRelease) GetFirstPort() uint32 {
+	if x != nil {
+		return x.FirstPort
+	}
+	return 0
+}
+
+func (x *AddressRelease) GetPortCount() uint32 {
+	if x != nil {
+		return x.PortCount
+	}
+	return 0
 }
 
 // The name of a tenant, a resource or a tag.
@@ -2029,7 +2064,7 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\x05hosts\x18\x03 \x03(\v2\x15.fathom.state.v1.HostR\x05hosts\x127\n" +
 	"\tresources\x18\x04 \x03(\v2\x19.fathom.state.v1.ResourceR\tresources\x12B\n" +
 	"\vserver_list\x18\x05 \x01(\v2!.fathom.state.v1.ServerListChangeR\n" +
-	"serverList\"\xb2\x02\n" +
+	"serverList\"\xdc\x02\n" +
 	"\fCatalogChunk\x12#\n" +
 	"\rreplica_chunk\x18\x01 \x01(\fR\freplicaChunk\x12+\n" +
 	"\x05names\x18\x02 \x03(\v2\x15.fathom.state.v1.NameR\x05names\x12;\n" +
@@ -2038,7 +2073,8 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"name_count\x18\x05 \x01(\x04R\tnameCount\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12J\n" +
-	"\x10address_releases\x18\a \x03(\v2\x1f.fathom.state.v1.AddressReleaseR\x0faddressReleases\"\xcc\x01\n" +
+	"\x10address_releases\x18\a \x03(\v2\x1f.fathom.state.v1.AddressReleaseR\x0faddressReleases\x12(\n" +
+	"\x10has_all_releases\x18\b \x01(\bR\x0ehasAllReleases\"\xaf\x02\n" +
 	"\x0eAddressRelease\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -2046,7 +2082,13 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\ahost_id\x18\x04 \x01(\x04R\x06hostId\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\fR\aaddress\x12!\n" +
-	"\fis_departure\x18\a \x01(\bR\visDeparture\"c\n" +
+	"\fis_departure\x18\a \x01(\bR\visDeparture\x12#\n" +
+	"\rprefix_length\x18\b \x01(\rR\fprefixLength\x12\x1d\n" +
+	"\n" +
+	"first_port\x18\t \x01(\rR\tfirstPort\x12\x1d\n" +
+	"\n" +
+	"port_count\x18\n" +
+	" \x01(\rR\tportCount\"c\n" +
 	"\x04Name\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\x04R\x05scope\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +

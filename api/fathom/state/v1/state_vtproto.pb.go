@@ -566,6 +566,7 @@ func (m *CatalogChunk) CloneVT() *CatalogChunk {
 	r.Last = m.Last
 	r.NameCount = m.NameCount
 	r.Epoch = m.Epoch
+	r.HasAllReleases = m.HasAllReleases
 	if rhs := m.ReplicaChunk; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -614,6 +615,9 @@ func (m *AddressRelease) CloneVT() *AddressRelease {
 	r.HostId = m.HostId
 	r.Index = m.Index
 	r.IsDeparture = m.IsDeparture
+	r.PrefixLength = m.PrefixLength
+	r.FirstPort = m.FirstPort
+	r.PortCount = m.PortCount
 	if rhs := m.Address; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1647,6 +1651,9 @@ func (this *CatalogChunk) EqualVT(that *CatalogChunk) bool {
 			}
 		}
 	}
+	if this.HasAllReleases != that.HasAllReleases {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1682,6 +1689,15 @@ func (this *AddressRelease) EqualVT(that *AddressRelease) bool {
 		return false
 	}
 	if this.IsDeparture != that.IsDeparture {
+		return false
+	}
+	if this.PrefixLength != that.PrefixLength {
+		return false
+	}
+	if this.FirstPort != that.FirstPort {
+		return false
+	}
+	if this.PortCount != that.PortCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3218,6 +3234,16 @@ func (m *CatalogChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasAllReleases {
+		i--
+		if m.HasAllReleases {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.AddressReleases) > 0 {
 		for iNdEx := len(m.AddressReleases) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.AddressReleases[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3313,6 +3339,21 @@ func (m *AddressRelease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PortCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PortCount))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.FirstPort != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstPort))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.PrefixLength != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrefixLength))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsDeparture {
 		i--
@@ -4204,6 +4245,9 @@ func (m *CatalogChunk) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HasAllReleases {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4235,6 +4279,15 @@ func (m *AddressRelease) SizeVT() (n int) {
 	}
 	if m.IsDeparture {
 		n += 2
+	}
+	if m.PrefixLength != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrefixLength))
+	}
+	if m.FirstPort != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstPort))
+	}
+	if m.PortCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PortCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8042,6 +8095,26 @@ func (m *CatalogChunk) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAllReleases", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAllReleases = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8250,6 +8323,63 @@ func (m *AddressRelease) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsDeparture = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrefixLength", wireType)
+			}
+			m.PrefixLength = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PrefixLength |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstPort", wireType)
+			}
+			m.FirstPort = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstPort |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PortCount", wireType)
+			}
+			m.PortCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PortCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
