@@ -347,6 +347,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 ## bugs/outside
 
 - [A deleted uplink opened with a stale peer's state](bugs/outside/deleted-uplink-opened-with-stale-state.md)
+- [A pool's restriction had no wait](bugs/outside/pool-restriction-had-no-wait.md)
 - [A restore returned a reused address to its former tenant](bugs/outside/restore-returned-reused-address.md)
 - [Tenants reached special ranges and the underlay through an uplink](bugs/outside/special-and-underlay-peers.md)
 

@@ -2,7 +2,10 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -109,6 +112,12 @@ func newAddressPoolUpdateCommand() *cobra.Command {
 			update.RequestId, update.Name = w.requestID, name
 			updated, err := w.client.UpdateAddressPool(ctx, update)
 			w.warnOfPendingUplinks(updated)
+			mayRestrict := slices.Contains(update.UpdateFields, "private_destinations") ||
+				slices.Contains(update.UpdateFields, "between_tenants") && !update.BetweenTenants
+			if names := updated.GetPendingUplinks(); mayRestrict && len(names) > 0 {
+				err = exitError{fmt.Errorf("address pool %s is saved, but these uplinks may still permit the earlier peers: %s; "+
+					"repeat the command to wait again, or stop them", updated.GetName(), strings.Join(names, ", ")), ExitHostsPending}
+			}
 			return updated, err
 		})
 	getQuarantine = w.addPoolFlags(&update.BetweenTenants, &update.PrivateDestinations)

@@ -43,7 +43,8 @@ type AddressPool struct {
 	FreeCount     uint64 `protobuf:"varint,8,opt,name=free_count,json=freeCount,proto3" json:"free_count,omitempty"`
 	ReservedCount uint64 `protobuf:"varint,9,opt,name=reserved_count,json=reservedCount,proto3" json:"reserved_count,omitempty"`
 	ReleasedCount uint64 `protobuf:"varint,10,opt,name=released_count,json=releasedCount,proto3" json:"released_count,omitempty"`
-	// Output only. The uplinks for which the pool or a released address waits.
+	// Output only. The uplinks for which the pool or a released address waits. UpdateAddressPool waits up to 2 s for the
+	// uplinks, and returns those that may still forward by the earlier settings.
 	PendingUplinks []string `protobuf:"bytes,11,rep,name=pending_uplinks,json=pendingUplinks,proto3" json:"pending_uplinks,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -61,7 +61,34 @@ func (e *External) UpdateAddressPool(ctx context.Context, request *fathomv1.Upda
 	logged.RequestId = ""
 	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_UpdateAddressPool{UpdateAddressPool: logged}}
 	result, err := e.writes.WriteSystem(ctx, request, request.GetName(), command, nil)
-	return e.waitForPool(ctx, result.GetAddressPool()), err
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	pendingNames := e.waitForUplinks(ctx)
+	pool := e.waitForPool(ctx, result.GetAddressPool()).CloneVT()
+	pool.PendingUplinks = pendingNames
+	return pool, nil
+}
+
+// waitForUplinks returns, in order, the names of the uplinks that have not acknowledged the local registry when ctx ends.
+// The others have sent every packet that an earlier version permitted.
+func (e *External) waitForUplinks(ctx context.Context) (pendingNames []string) {
+	var version uint64
+	e.shards.System.Read(func(state machine.SystemState) {
+		version = state.Registry.Replica().Version()
+		for _, uplink := range state.Registry.ListUplinks() {
+			pendingNames = append(pendingNames, uplink.Name)
+		}
+	})
+	for {
+		answers := e.queryUplinks(ctx, version, func(name string) bool { return slices.Contains(pendingNames, name) })
+		pendingNames = slices.DeleteFunc(pendingNames, func(name string) bool { return answers[name].GetSavedVersion() >= version })
+		if len(pendingNames) == 0 || notify.Sleep(ctx, settleInterval) != nil {
+			return pendingNames
+		}
+	}
 }
 
 // waitForPool returns pool after the uplinks have acknowledged it, or as it is after settleTimeout.
@@ -80,7 +107,12 @@ func (e *External) waitForPool(ctx context.Context, pool *fathomv1.AddressPool) 
 // DeleteAddressPool implements ClusterService.
 func (e *External) DeleteAddressPool(ctx context.Context, request *fathomv1.DeleteAddressPoolRequest) (*fathomv1.AddressPool, error) {
 	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_DeleteAddressPoolName{DeleteAddressPoolName: request.GetName()}}
-	result, err := e.writes.WriteSystem(ctx, request, request.GetName(), command, nil)
+	if err := e.shards.WaitForShard(ctx, model.SystemShard); err != nil {
+		return nil, apierror.ConvertWriteError(apierror.NewNotSaved(err))
+	}
+	var refusal error
+	e.shards.System.Read(func(state machine.SystemState) { refusal = state.Registry.CheckPoolDeletion(request.GetName()) })
+	result, err := e.writes.WriteSystem(ctx, request, request.GetName(), command, refusal)
 	return result.GetAddressPool(), err
 }
 

@@ -172,15 +172,31 @@ func (r *Registry) UpdatePool(request *fathomv1.UpdateAddressPoolRequest, epoch 
 	return r.commitResources(resource.NewPut(external.PoolKind, id, &pool)), nil
 }
 
-// DeletePool deletes a pool of which no tenant holds an address. That ends the quarantine of its released ones.
-func (r *Registry) DeletePool(name string) (*statev1.RegistryChange, error) {
+func (r *Registry) findUnreservedPool(name string) (uint64, *external.Pool, error) {
 	poolID, pool, err := r.findPool("name", name)
+	if count := r.getReservations().GetUsage(poolID).ReservedCount; err == nil && count > 0 {
+		err = input.NewError(input.FailedPrecondition, "name", pool.Name,
+			"%d of its addresses are reserved; delete them first, and allow a few seconds for their release", count)
+	}
+	return poolID, pool, err
+}
+
+// CheckPoolDeletion precedes the proposal of DeletePool. It also refuses to end a quarantine, since a new pool with the same
+// prefix would give the address to another tenant at once.
+func (r *Registry) CheckPoolDeletion(name string) error {
+	poolID, pool, err := r.findUnreservedPool(name)
+	if count := r.getReservations().GetUsage(poolID).ReleasedCount; err == nil && count > 0 && pool.Quarantine > 0 {
+		return input.NewError(input.FailedPrecondition, "name", pool.Name,
+			"%d of its addresses are in quarantine; wait, or end that with `fathom address-pool update %s --quarantine 0s`", count, pool.Name)
+	}
+	return err
+}
+
+// DeletePool deletes a pool of which no tenant holds an address, with its released ones.
+func (r *Registry) DeletePool(name string) (*statev1.RegistryChange, error) {
+	poolID, _, err := r.findUnreservedPool(name)
 	if err != nil {
 		return nil, err
-	}
-	if count := r.getReservations().GetUsage(poolID).ReservedCount; count > 0 {
-		return nil, input.NewError(input.FailedPrecondition, "name", pool.Name,
-			"%d of its addresses are reserved; delete them first, and allow a few seconds for their release", count)
 	}
 	mutations := []*statev1.Resource{resource.NewDeletion(external.PoolKind, poolID)}
 	for id, reservation := range r.getReservations().All() {

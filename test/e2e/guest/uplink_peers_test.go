@@ -41,3 +41,41 @@ func TestTenantsReachNeitherSpecialAddressesNorTheCluster(t *testing.T) {
 	o.requireRefusedPeer(web, outsideIPv4)
 	web.requirePing(outsideIPv6)
 }
+
+func TestRestrictionOfAPoolWaitsForEveryUplink(t *testing.T) {
+	o := startOutside(t, 2)
+	c, web := o.cluster, o.cluster.hosts[0].startGuest(10)
+	web.givePublicAddresses()
+	peer := netip.MustParseAddr("10.9.9.9")
+	o.run("ip address add %s dev lo", peer)
+	updatePool := func(flags string) error {
+		_, err := tryFathom(t.Context(), fmt.Sprintf("address-pool update ipv4 %s --config %s", flags, c.GetClientConfigPath()))
+		return err
+	}
+	waitUntil(t, "the uplinks permit the peer", func() bool { return updatePool("--private-destination 10.0.0.0/8") == nil })
+	stream, receiver := web.startStream(peer), o.receiveStream()
+	receiver.waitForNewDatagram(stream)
+
+	unblock := c.blockControlTraffic("gateway-2")
+	require.NoError(t, updatePool("--between-tenants"))
+	for _, flags := range []string{"--between-tenants=false", "--clear private-destination", "--clear private-destination"} {
+		err := updatePool(flags)
+		require.ErrorContains(t, err, "exit status 5")
+		require.ErrorContains(t, err, "gateway-2; repeat the command")
+	}
+	unblock()
+	waitUntil(t, "the uplinks refuse the peer", func() bool { return updatePool("--clear private-destination") == nil })
+	receiver.requireNoNewDatagram(stream)
+}
+
+func TestPoolWithAnAddressInQuarantineCannotBeDeleted(t *testing.T) {
+	c := startCluster(t, offloadForever)
+	c.runFathom("address-pool create ipv4 --prefix %s", ipv4Pool)
+	c.runFathom("public-address create ip --tenant acme")
+	c.runFathom("public-address delete ip --tenant acme")
+	waitUntil(t, "the address is released", func() bool { return fmt.Sprint(c.runFathom("address-pool get ipv4")["released_count"]) == "1" })
+	_, err := tryFathom(t.Context(), "address-pool delete ipv4 --config "+c.GetClientConfigPath())
+	require.ErrorContains(t, err, "1 of its addresses are in quarantine")
+	c.runFathom("address-pool update ipv4 --quarantine 0s")
+	c.runFathom("address-pool delete ipv4")
+}
