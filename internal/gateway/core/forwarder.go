@@ -279,10 +279,8 @@ func (f *Forwarder) decideBatch(now time.Time) {
 	config := &f.gateway.config
 	config.StateReadLock.Lock()
 	defer config.StateReadLock.Unlock()
-	if config.State.IsUnverified { // No packet is passed on either, because the peers may have left the server list.
-		for index := range f.jobs {
-			f.jobs[index].verdict = verdict{dropReason: packet.DropNotReady}
-		}
+	if config.State.IsUnverified {
+		f.holdUnverifiedBatch(now)
 		return
 	}
 	f.prefetchJobs(config.State)
@@ -299,14 +297,26 @@ func (f *Forwarder) decideBatch(now time.Time) {
 				current.verdict = f.gateway.computeVerdict(config.State, current)
 			}
 			if current.verdict.isStateTooOld {
-				current.verdict.nextHop, current.verdict.dropReason = f.gateway.hold.admit(
-					now, current.request.tenantID, current.request.version, current.sender, current.header.HopCount, current.datagram)
+				current.verdict.nextHop, current.verdict.dropReason = f.gateway.hold.admit(now, config.State, current)
 			}
 		}
 	}, func() uint64 {
 		f.jobs[index].verdict = verdict{dropReason: packet.DropInternalError}
 		return f.jobs[index].request.tenantID
 	})
+}
+
+// holdUnverifiedBatch keeps the hosts' packets until the replica is verified. Frontends give a gateway to hosts once it is listed,
+// which its verification follows, and hosts that are cut off use it whatever its state.
+func (f *Forwarder) holdUnverifiedBatch(now time.Time) {
+	for index := range f.jobs {
+		current := &f.jobs[index]
+		current.verdict = verdict{dropReason: packet.DropNotReady}
+		if current.sender.IsValid() { // One from the outside could not be returned.
+			current.verdict.isStateTooOld = true
+			_, current.verdict.dropReason = f.gateway.hold.admit(now, f.gateway.config.State, current)
+		}
+	}
 }
 
 func (f *Forwarder) sendBatch(now time.Time) {

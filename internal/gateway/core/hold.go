@@ -20,6 +20,8 @@ const (
 	// A packet goes back to its sender after isolatedHoldTimeout if no peer answers, since the gateway may be cut from all
 	// but the hosts.
 	isolatedHoldTimeout = 500 * time.Millisecond
+	// An unverified gateway returns a packet after unverifiedHoldTimeout, which exceeds a verification with a quorum.
+	unverifiedHoldTimeout = 100 * time.Millisecond
 	// HoldLimitBytes bounds the memory of held packets. One tenant can use at most half.
 	HoldLimitBytes = 32 << 20
 
@@ -40,7 +42,7 @@ const (
 	minPoolLoopHopCount = 8
 )
 
-// hold keeps the packets that need a newer tenant version than the gateway has, until the version
+// hold keeps the packets of an unverified gateway, and those that need a newer tenant version than it has, until the version
 // arrives or a peer says that it has the version. All Forwarders share it, because the kernel may
 // deliver a peer's answer to any of them.
 type hold struct {
@@ -100,12 +102,11 @@ func (h *hold) canPassPacket(now time.Time, tenant *heldTenant, version uint64, 
 	return tenant.getPeerVersion(now) >= version && !isLooping
 }
 
-// admit takes a packet that needs version. It returns the peer to pass the packet to, or a reason
+// admit takes a packet that state cannot decide. It returns the peer to pass the packet to, or a reason
 // to drop it, or neither if it kept a copy. The caller holds the state lock, so that the state
 // change that releases the packet cannot be reported before the packet is here.
-func (h *hold) admit(
-	now time.Time, tenantID, version uint64, sender netip.AddrPort, hopCount uint8, datagram []byte,
-) (netip.AddrPort, packet.DropReason) {
+func (h *hold) admit(now time.Time, state *model.State, held *job) (netip.AddrPort, packet.DropReason) {
+	tenantID, version, sender, hopCount := held.request.tenantID, held.request.version, held.sender, held.header.HopCount
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	tenant := h.tenants[tenantID]
@@ -119,7 +120,8 @@ func (h *hold) admit(
 		h.isActive.Store(true)
 	}
 	tenant.lastPacketAt = now
-	if h.canPassPacket(now, tenant, version, sender, hopCount) {
+	// The peers of an unverified gateway may have left the server list.
+	if !state.IsUnverified && h.canPassPacket(now, tenant, version, sender, hopCount) {
 		return tenant.peer, packet.DropNone
 	}
 	if !h.memory.hasCapacity(&tenant.queue, HoldLimitBytes) {
@@ -130,7 +132,7 @@ func (h *hold) admit(
 		tenant.nextQueryAt = now
 		tenant.queryDelay = firstQueryDelay
 	}
-	queued := h.memory.push(&tenant.queue, sender, datagram)
+	queued := h.memory.push(&tenant.queue, sender, held.datagram)
 	queued.version, queued.hopCount = version, hopCount
 	queued.expiresAt = now.Add(HoldTimeout)
 	return netip.AddrPort{}, packet.DropNone
@@ -195,15 +197,19 @@ func (h *hold) scan(now time.Time, state *model.State, result *scanResult, drops
 	defer h.mutex.Unlock()
 	h.lastScanAt = now
 	h.isScanRequested = false
-	isIsolated := len(h.peers) > 0 && now.Sub(h.lastAnswerAt) > isolatedHoldTimeout
+	returnsPackets, returnDelay := len(h.peers) > 0 && now.Sub(h.lastAnswerAt) > isolatedHoldTimeout, isolatedHoldTimeout
+	if state.IsUnverified {
+		returnsPackets, returnDelay = true, unverifiedHoldTimeout
+	}
 	h.scanOrder = slices.DeleteFunc(h.scanOrder, func(tenant *heldTenant) bool {
 		ownVersion := getTenantVersion(state, tenant.id)
 		peerVersion := tenant.getPeerVersion(now)
 		for head := tenant.queue.getHead(); head != nil; head = tenant.queue.getHead() {
 			wasPaused := now.After(head.expiresAt.Add(maxScanDelay))
-			if !wasPaused && (head.version <= ownVersion || h.canPassPacket(now, tenant, head.version, head.sender, head.hopCount)) {
+			canDecide := head.version <= ownVersion || h.canPassPacket(now, tenant, head.version, head.sender, head.hopCount)
+			if !wasPaused && canDecide && !state.IsUnverified {
 				result.released = append(result.released, h.memory.pop(&tenant.queue))
-			} else if !wasPaused && isIsolated && now.After(head.expiresAt.Add(isolatedHoldTimeout-HoldTimeout)) {
+			} else if !wasPaused && returnsPackets && now.After(head.expiresAt.Add(returnDelay-HoldTimeout)) {
 				result.returned = append(result.returned, h.memory.pop(&tenant.queue))
 			} else if now.After(head.expiresAt) {
 				h.memory.pop(&tenant.queue)

@@ -164,3 +164,32 @@ func TestGatewayThatReachesNoPeerReturnsHeldPacketsToTheirSender(t *testing.T) {
 	require.Zero(t, returned.header.Flags)
 	require.Empty(t, pair.stale.getDropCounts())
 }
+
+func TestUnverifiedGatewayHoldsAPacketUntilItsVerification(t *testing.T) {
+	f := newFixture(t, 0)
+	f.State.IsUnverified = true
+	require.Empty(t, f.receive(newRequestAtVersion(1)))
+	require.Empty(t, f.advance(unverifiedHoldTimeout/2))
+	f.State.IsUnverified = false
+	require.NotZero(t, f.requireOne(f.advance(holdScanInterval)).header.Flags&geneve.FlagDecided)
+	require.Empty(t, f.getDropCounts())
+}
+
+func TestGatewayThatStaysUnverifiedReturnsAPacketUndecided(t *testing.T) {
+	f := newFixture(t, 0)
+	f.gateway.hold.setPeers([]netip.AddrPort{peerGatewayAddress})
+	require.Empty(t, f.receive(newRequestAtVersion(2)))
+	f.gateway.hold.recordAnswer(f.now, peerGatewayAddress, tenantID, 2)
+	f.State.IsUnverified = true
+	request := newRequestAtVersion(1)
+	require.Empty(t, f.receive(request))
+	returned := slices.DeleteFunc(f.advance(unverifiedHoldTimeout+holdScanInterval), func(sent message) bool {
+		return sent.header.Control != geneve.ControlNone
+	})
+	require.Len(t, returned, 2)
+	for _, sent := range returned {
+		require.Equal(t, request.address, sent.address)
+		require.Zero(t, sent.header.Flags&geneve.FlagDecided)
+	}
+	require.Empty(t, f.getDropCounts())
+}
