@@ -246,11 +246,7 @@ func (f *Frontend) HandleRegistryChange(change *statev1.RegistryChange) {
 }
 
 func (f *Frontend) followServerList() {
-	answeredNames := f.membership.doGatewaysAnswerNames()
 	f.broadcast(f.membership.updateServerList(f.now, f.state.Registry.Servers()))
-	if f.membership.doGatewaysAnswerNames() != answeredNames {
-		f.broadcast(partGateways)
-	}
 }
 
 // HandleBatchEnd is called after the replica's position in a shard has advanced.

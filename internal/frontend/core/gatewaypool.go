@@ -13,17 +13,14 @@ const maxPreferredRank = 1
 
 // orderGateways returns the pool of one host, or nil if no gateway is known. The order within a rank is a rendezvous
 // hash, so hosts spread evenly, and a gateway that joins or leaves moves only its own share of them. leadingHash covers
-// the addresses, ranks and suspicions of the leading gateways, and answers_names.
+// the addresses, ranks and suspicions of the leading gateways.
 func (m *membership) orderGateways(hostID uint64) (pool *sessionv1.GatewayPool, leadingHash uint64) {
 	if len(m.gateways) == 0 {
 		return nil, 0
 	}
 	pool = &sessionv1.GatewayPool{
 		Addresses: make([][]byte, len(m.gateways)), CheckIntervalMs: encodeMilliseconds(m.monitor.getCheckInterval(hostID)),
-		AnswersNames: m.doGatewaysAnswerNames(),
-	}
-	if pool.AnswersNames {
-		leadingHash = 1
+		AnswersNames: true,
 	}
 	ordered := slices.Clone(m.gateways)
 	slices.SortFunc(ordered, func(a, b gateway) int {
@@ -53,9 +50,6 @@ func (m *membership) orderGateways(hostID uint64) (pool *sessionv1.GatewayPool, 
 	}
 	return pool, leadingHash
 }
-
-// doGatewaysAnswerNames reports whether the cluster has feature version 5, which alone activates the server list.
-func (m *membership) doGatewaysAnswerNames() bool { return m.servers != nil && m.servers.IsActive() }
 
 // spreadOverZones moves the first gateway of another zone to the second position, so that the loss of a zone leaves
 // each host one of the two that it uses. It does nothing if that would give the gateways outside the largest zone more

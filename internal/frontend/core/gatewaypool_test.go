@@ -5,13 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
 )
 
-func TestConnectedHostsBecomeResolversWhenTheClusterIsFinalized(t *testing.T) {
+// A restore empties the server list.
+func TestHostsAreResolversWhileTheServerListIsInactive(t *testing.T) {
 	f := &trackedFlow{offloadedFlow: newOffloadedFlow(t)}
 	f.setMembership(&feedv1.Membership{Gateways: []*feedv1.Member{
 		{Name: "gateway", State: feedv1.MemberState_MEMBER_STATE_SERVING, Info: &feedv1.MemberInfo{Address: trackedGatewayAddress}},
@@ -19,13 +19,8 @@ func TestConnectedHostsBecomeResolversWhenTheClusterIsFinalized(t *testing.T) {
 	f.advanceTime(2 * TimerInterval)
 	pool := f.hosts[0].getLastUpdate().Gateways
 	require.NotEmpty(t, pool.GetAddresses())
-	require.False(t, pool.AnswersNames)
-
-	f.updateServers(&commandv1.ServerListCommand{Activate: true, Requests: []*statev1.ListingRequest{
-		{Server: &statev1.ListedServer{Role: model.RoleGateway, Name: "gateway", Address: trackedGatewayAddress, ProcessId: 1}},
-		{Server: &statev1.ListedServer{Role: model.RoleFrontend, Name: f.frontend.config.Name, ProcessId: 1}},
-	}})
-	require.True(t, f.hosts[0].getLastUpdate().Gateways.GetAnswersNames())
+	require.False(t, f.state.Registry.Servers().IsActive())
+	require.True(t, pool.AnswersNames)
 }
 
 // A wait of release 5 may have skipped such a gateway.
