@@ -46,6 +46,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Forwarding needed an undocumented port](decisions/forwarding-port.md)
 - [Frontend failover](decisions/frontend-failover.md)
 - [Event loops, tenant budgets and narrowed direct rules](decisions/frontend-loops.md)
+- [How a frontend does without silent registrars](decisions/frontend-without-registrars.md)
 - [Losing a zone of frontends that are half full](decisions/full-frontends.md)
 - [Offload time, memory and gateway CPU against release 4](decisions/gate-regressions.md)
 - [Fairness in an overloaded gateway](decisions/gateway-fair-queueing.md)
@@ -379,6 +380,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A resumed gateway delivered packets that were 20 s old](bugs/packets/paused-gateway-delivers-old-packets.md)
 - [Receive offload put a port's packets into another port's queue](bugs/packets/receive-offload-mixes-ports.md)
 - [A gateway that restarted without a controller made no detour](bugs/packets/restarted-gateway-has-no-peers.md)
+- [A removed gateway dropped packets just after its return](bugs/packets/returning-gateway-drops-packets.md)
 - [A revoked UDP flow resumed after a pause of its agent](bugs/packets/revoked-flow-resumes-after-pause.md)
 - [A saturated machine loses packets while its controllers restart](bugs/packets/saturated-machine-loses-packets.md)
 - [Short checks kept a route in use that dropped long packets](bugs/packets/short-checks-hide-small-mtu.md)
@@ -460,6 +462,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Repeating a restore that never started lost its revocations](bugs/restore/restore-retry-loses-revocations.md)
 - [A restore revived a host that an earlier release had deleted](bugs/restore/restore-revives-deleted-host.md)
 - [A second restore brought back a retired packet key](bugs/restore/restore-revives-packet-key.md)
+- [A restore turned off every guest's resolver](bugs/restore/restore-turns-off-dns.md)
 - [A restore under a new name discarded later writes](bugs/restore/restore-under-a-new-name.md)
 - [A restore turned a host's token into an operator's](bugs/restore/restore-widens-host-token.md)
 - [After a restore with a slow clock, a wait confirmed a discarded tenant](bugs/restore/restore-with-a-slow-clock.md)
@@ -534,6 +537,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A fenced host asked about its fence less often than waits assumed](bugs/waits/fence-query-outlasts-wait.md)
 - [A wait that began just after a fence ran to its timeout](bugs/waits/fenced-host-pending-in-wait.md)
 - [A forwarded wait started its timeout again](bugs/waits/forwarded-wait-timeout.md)
+- [A frontend with silent registrars stopped restarts, offload and working flows](bugs/waits/frontend-with-silent-registrars.md)
 - [Gateways forwarded for a fenced host](bugs/waits/gateways-forward-for-fenced-host.md)
 - [A wait ignored a running host that had been deleted](bugs/waits/in-force-ignores-deleted-host.md)
 - [A fenced host kept forwarding after `in_force`](bugs/waits/in-force-ignores-fenced-host.md)

@@ -135,6 +135,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { s.runTimers(serveContext); return nil })
 	group.Go(func() error { s.publishAwaitedClearances(serveContext); return nil })
 	group.Go(func() error { s.runBarriers(serveContext); return nil })
+	group.Go(func() error { s.runGatewayBarriers(serveContext); return nil })
 	for index := range core.RegistrarCount {
 		group.Go(func() error { s.runRegistrarLink(serveContext, index); return nil })
 	}
@@ -188,6 +189,7 @@ func newServer(config Config, datagrams []*datagramPort, sessionListener, feedLi
 	config.Core.ChargeTenant = config.Monitor.Usage.Charge
 	config.Core.HandleRegistration = s.handleRegistration
 	config.Core.RequestClearance = s.follower.RequestUrgentClearance
+	config.Core.GetShardStaleness = s.follower.GetShardStaleness
 	s.core = core.New(config.Core, s.follower.State)
 	s.core.InheritSessions(handover)
 	for index, loop := range s.core.ListLoops() {

@@ -3,14 +3,16 @@ package frontend
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/replication/link"
 )
 
-// registrarRedialDelay separates the connections to a registrar that fails or refuses.
+// registrarRedialDelay separates the connections to a registrar that fails or refuses, and the requests to the gateways.
 const registrarRedialDelay = 100 * time.Millisecond
 
 // handleRegistration is core.Config.HandleRegistration. A wait cannot skip this frontend while a registrar has published a
@@ -81,4 +83,40 @@ func (s *server) sendRegistrations(ctx context.Context, index int, name, feedAdd
 			return ctx.Err()
 		}
 	}
+}
+
+// runGatewayBarriers asks one gateway after another for a peer barrier while the core needs one, until ctx ends.
+func (s *server) runGatewayBarriers(ctx context.Context) {
+	var addresses []string
+	for notify.Sleep(ctx, registrarRedialDelay) == nil {
+		s.follower.RLock()
+		barrier, request := s.core.StartGatewayBarrier()
+		s.follower.RUnlock()
+		if request == nil {
+			addresses = nil
+			continue
+		}
+		if len(addresses) == 0 {
+			addresses = s.listGatewayFeedAddresses()
+		}
+		if len(addresses) == 0 {
+			continue
+		}
+		request.Address = s.sessionAddress
+		if _, err := s.follower.ReachPeerBarrier(ctx, addresses[0], request); err != nil {
+			slog.Debug("a gateway gave no peer barrier", "feed_address", addresses[0], "error", err)
+		} else {
+			slog.Info("a gateway's peer barrier replaces the silent registrars", "feed_address", addresses[0])
+			s.callExclusively(func() { s.core.CompleteGatewayBarrier(barrier) })
+		}
+		addresses = addresses[1:]
+	}
+}
+
+// listGatewayFeedAddresses omits the frontends, which would drop their own registrars on a request for a peer barrier.
+func (s *server) listGatewayFeedAddresses() []string {
+	gateways := s.follower.GetGatewayMembership().GetGateways()
+	return slices.DeleteFunc(s.follower.ListPeers(), func(address string) bool {
+		return !slices.ContainsFunc(gateways, func(gateway *feedv1.Member) bool { return gateway.Info.GetFeedAddress() == address })
+	})
 }

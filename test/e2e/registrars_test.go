@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,5 +72,30 @@ func TestFrontendOffloadsAgainAfterBothRegistrarsHaveFailed(t *testing.T) {
 	frontends := c.ListNames(inventory.Frontend)
 	c.waitForRegistrars(2, frontends[0])
 	c.kill(frontends[1:]...)
+	c.createTenant("alone", c.newPlacement(0, directPath)).openConnection(80)
+}
+
+func TestGatewayStartsFromAFrontendWhoseRegistrarsFailedWithTheControllers(t *testing.T) {
+	s := newServerListTest(startCluster(t, devcluster.Size{Frontends: 3}))
+	frontends := s.ListNames(inventory.Frontend)
+	s.waitForRegistrars(2, frontends...)
+	restart := s.kill(append(s.ListNames(inventory.Controller), frontends[1:]...)...)
+	s.waitUntil(func(t *assert.CollectT) {
+		log, err := os.ReadFile(s.GetLogPath(frontends[0]))
+		require.NoError(t, err)
+		require.Contains(t, string(log), "replaces the silent registrars")
+	})
+	s.kill(s.ListNames(inventory.Gateway)...)()
+	s.startFlow(s.newServerFlow(443)).waitForPath(s.server, history.PathGateway)
+	restart()
+}
+
+func TestFrontendThatIsCutFromItsRegistrarsOffloads(t *testing.T) {
+	c := startCluster(t, devcluster.Size{Frontends: 3})
+	frontends := c.ListNames(inventory.Frontend)
+	c.waitForRegistrars(2, frontends...)
+	for _, name := range frontends {
+		c.separateProcess(name, slices.Clone(frontends)...)
+	}
 	c.createTenant("alone", c.newPlacement(0, directPath)).openConnection(80)
 }

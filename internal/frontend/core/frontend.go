@@ -52,6 +52,8 @@ type Config struct {
 	// HandleRegistration is called when the result of GetRegistration or FindRegistrar has changed, and RequestClearance when a
 	// wait needs the next clearance. The loops call them concurrently. They must neither block nor call the frontend.
 	HandleRegistration, RequestClearance func()
+	// GetShardStaleness returns the time since shard was last known to be current with its quorum. The same applies to it.
+	GetShardStaleness func(shard int) time.Duration
 }
 
 // DefaultConfig returns the default parameters, without a name, for a loop whose steps take no time.
@@ -68,6 +70,7 @@ func DefaultConfig() Config {
 
 		HandleRegistration: func() {},
 		RequestClearance:   func() {},
+		GetShardStaleness:  func(int) time.Duration { return 0 },
 	}
 }
 

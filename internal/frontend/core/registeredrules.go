@@ -68,7 +68,7 @@ func (d *directRules) reviewDeferredRules() {
 		case rule.isRemoved || !rule.isStale:
 		case d.isRegistrationConfirmed(rule):
 			d.invalidator.scheduleRefresh(rule, rule.registration.class, noVersionLimit)
-		case d.scheduler.now-rule.registration.deferredAt >= registrationTimeout:
+		case d.getRegistrationDelay(rule) >= registrationTimeout:
 			d.counters.UnregisteredRuleCount++
 			d.withdrawRule(rule)
 			d.scheduler.enqueueEntry(rule.entry, classRules) // That removes it from the stale rules.
@@ -78,6 +78,18 @@ func (d *directRules) reviewDeferredRules() {
 		rule.registration.isDeferred = false
 		return true
 	})
+}
+
+// getRegistrationDelay returns the time that counts toward the withdrawal of a deferred rule. For one that the host holds, that
+// ends when its tenant could last be changed: a host that is cut off with this frontend may have no other path. The rule stays
+// in the session's record meanwhile, and limits the host's version.
+func (d *directRules) getRegistrationDelay(rule *directRule) time.Duration {
+	delay := d.scheduler.now - rule.registration.deferredAt
+	if rule.isHeld {
+		getStaleness := d.registrars.frontend.config.GetShardStaleness
+		delay -= max(getStaleness(model.SystemShard), getStaleness(model.ShardOfID(rule.entry.tenant.id)))
+	}
+	return delay
 }
 
 func (f *Frontend) releaseRegisteredRules() {

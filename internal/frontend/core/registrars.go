@@ -4,6 +4,9 @@ package core
 // version. Two other frontends, its registrars, attest to that. The frontend numbers the additions to its clearance, and uses
 // one only after a registrar has that number and the replica has reached the registrar's positions. So a registrar that has
 // published the wait's position either shows a number that the wait lacks, or raises the frontend to that position first.
+//
+// A frontend that drops its registrars publishes none, but an earlier clearance may still count at a controller. It is free of
+// them after a registrar's answer, after a reset by shard 0 and a linearizable read, or after a gateway's peer barrier.
 // spec/registrars.pml models this.
 
 import (
@@ -28,8 +31,15 @@ const (
 	outageStaleness = time.Second
 	// maxUnsuitableDuration lets a registrar stall without being replaced. Every wait needs the frontend during a replacement.
 	maxUnsuitableDuration = time.Second
+	// maxRegistrarSilence is how long a frontend keeps its registrars while neither answers.
+	maxRegistrarSilence = time.Second
+	// maxCountedTimerInterval keeps a stall of the frontend itself from counting as its registrars' silence.
+	maxCountedTimerInterval = 2 * TimerInterval
 	// dropTimeout is how long a frontend waits for its registrars to confirm a drop, before it asks shard 0 for a reset.
 	dropTimeout = 500 * time.Millisecond
+	// resetTimeout is how long a frontend that reaches shard 0 leaves to the reset and the read, before it asks a gateway. That
+	// is the second choice, because it ends the benefits of other servers' graceful stops.
+	resetTimeout = 2 * time.Second
 	// peerBarrierRetention is the time without registrars after a peer's request for a barrier, which outlasts its retries.
 	peerBarrierRetention = 10 * time.Second
 	// maxUnreachedAnswerCount bounds the answers whose positions a lagging replica has yet to reach.
@@ -57,6 +67,10 @@ type registrarSet struct {
 	// dropBarrier, unless it is 0, is a linearizable read that replaces that confirmation, because the server list has voided
 	// the earlier clearances. Each wait that uses an earlier list has a version from before the read.
 	dropBarrier uint64
+	// gatewayBarrier is the last one that the replica has reached.
+	gatewayBarrier GatewayBarrier
+	// silence is the time for which the frontend has run without an answer, as of updatedAt.
+	silence, updatedAt time.Duration
 	// No registrars are chosen before suspendedUntil.
 	suspendedUntil time.Duration
 	// suitableAt is the last time at which all registrars were suitable.
@@ -75,7 +89,7 @@ func (r *registrarSet) addRegistration() uint64 {
 }
 
 func (r *registrarSet) isConfirmed(sequence uint64, shard int) bool {
-	return !r.isActive || r.confirmedSequences[shard] >= sequence
+	return !r.isActive || r.hasGatewayBarrier() || r.confirmedSequences[shard] >= sequence
 }
 
 // getPublishedNames returns queryv1.Clearance.registrars.
@@ -91,11 +105,12 @@ func (r *registrarSet) update() {
 	f := r.frontend
 	servers := f.state.Registry.Servers()
 	r.isOutage = r.isOutage && f.staleness >= outageStaleness
+	r.silence, r.updatedAt = r.silence+min(f.now-r.updatedAt, maxCountedTimerInterval), f.now
 	isUseful := servers.IsActive() && !r.isOutage && f.now >= r.suspendedUntil
 	if !slices.ContainsFunc(r.names, func(name string) bool { return !r.isSuitable(f.membership.findFrontend(name)) }) {
 		r.suitableAt = f.now
 	}
-	switch keepsRegistrars := isUseful && f.now-r.suitableAt < maxUnsuitableDuration; {
+	switch keepsRegistrars := isUseful && f.now-r.suitableAt < maxUnsuitableDuration && !r.areSilent(); {
 	case keepsRegistrars || r.dropSequence != 0:
 	case r.isActive:
 		r.dropSequence = r.addRegistration()
@@ -119,6 +134,9 @@ func (r *registrarSet) update() {
 		f.config.HandleRegistration()
 	}
 }
+
+// areSilent reports whether registrations wait in vain, although the controllers may hear both registrars.
+func (r *registrarSet) areSilent() bool { return r.isActive && r.silence >= maxRegistrarSilence }
 
 // isSuitable is false if member is nil.
 func (r *registrarSet) isSuitable(member *feedv1.Member) bool {
@@ -212,7 +230,7 @@ func (f *Frontend) ConfirmRegistration(name string, answer *queryv1.Registration
 	if answer.Sequence > r.sequence.Load() {
 		r.sequence.Store(answer.Sequence) // That of an earlier process would keep every wait from skipping this one.
 	}
-	r.isOutage = answer.IsStale && f.staleness >= outageStaleness
+	r.isOutage, r.silence = answer.IsStale && f.staleness >= outageStaleness, 0
 	if !r.isActive {
 		r.isActive, r.confirmedSequences = true, slices.Repeat([]uint64{r.sequence.Load()}, len(f.state.Positions.Indexes))
 		f.config.RequestClearance()
@@ -243,12 +261,12 @@ func (f *Frontend) AnswerRegistration(registration *queryv1.Registration) (*quer
 }
 
 // PreparePeerBarrier returns nil if the replica covers every wait that has skipped this frontend. Otherwise it drops the
-// registrars, so that a later call succeeds if one of them answers.
+// registrars, so that a later call succeeds if one of them or a gateway answers.
 func (f *Frontend) PreparePeerBarrier() error {
 	r := &f.registrars
 	r.suspendedUntil = f.now + peerBarrierRetention
-	if r.update(); len(r.names) > 0 {
-		return fmt.Errorf("a wait may have skipped the peer, so it first needs an answer from one of its registrars %q", r.names)
+	if r.update(); len(r.names) > 0 && !r.hasGatewayBarrier() {
+		return fmt.Errorf("a wait may have skipped the peer, so it first needs an answer from a gateway or from one of its registrars %q", r.names)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -207,4 +208,91 @@ func TestRestartedFrontendContinuesTheSequenceThatItsRegistrarHas(t *testing.T) 
 	f.frontend.ConfirmRegistration("b-0", answer)
 	require.EqualValues(t, previousSequence, registrar.PublishClearance().Registrations[0].Sequence)
 	require.EqualValues(t, previousSequence, f.publish().RegistrationSequence)
+}
+
+// setShardStaleness makes the shards for which isStale returns true lack a quorum from now on.
+func (f *registeredFlow) setShardStaleness(isStale func(shard int) bool) {
+	currentAt := f.now
+	f.frontend.config.GetShardStaleness = func(shard int) time.Duration {
+		if isStale(shard) {
+			return f.now - currentAt
+		}
+		return 0
+	}
+}
+
+func TestHeldRuleStaysListedWhileItsTenantCannotChange(t *testing.T) {
+	for _, isSystemShardStale := range []bool{false, true} {
+		f := newRegisteredFlow(t, "b", "c")
+		f.setShardStaleness(func(shard int) bool { return shard == model.SystemShard == isSystemShardStale })
+		isRuleSent := f.reconnectFirstHost()
+		f.advanceTime(3 * time.Second)
+		require.Len(t, f.hosts[0].rules, 1)
+		require.False(t, isRuleSent())
+		require.Len(t, f.getRecord(0).RegisteredRules, 1)
+		require.False(t, f.isClear())
+
+		f.setShardStaleness(func(int) bool { return false })
+		f.advanceTime(TimerInterval)
+		require.Empty(t, f.hosts[0].rules)
+	}
+}
+
+func TestRegistrarsAreDroppedIfBothAreSilent(t *testing.T) {
+	f := newRegisteredFlow(t, "b", "c")
+	for range 4 {
+		f.advanceTime(maxRegistrarSilence / 2)
+		f.answerRegistration("c-1", nil)
+	}
+	f.now += time.Minute // The frontend itself stalls.
+	f.advanceTime(TimerInterval)
+	require.NotEmpty(t, f.listRegistrars())
+
+	f.advanceTime(maxRegistrarSilence + dropTimeout)
+	require.Empty(t, f.listRegistrars())
+	require.NotZero(t, f.frontend.GetRequiredResetIndex())
+	_, request := f.frontend.StartGatewayBarrier()
+	require.Nil(t, request, "the reset comes first")
+	f.advanceTime(resetTimeout)
+	_, request = f.frontend.StartGatewayBarrier()
+	require.NotNil(t, request)
+}
+
+// newIsolatedFlow returns a flow whose frontend needs a gateway's peer barrier.
+func newIsolatedFlow(t *testing.T) (*registeredFlow, GatewayBarrier) {
+	f := newRegisteredFlow(t, "b", "c")
+	f.setShardStaleness(func(int) bool { return true })
+	f.advanceTime(maxRegistrarSilence + TimerInterval)
+	barrier, request := f.frontend.StartGatewayBarrier()
+	require.Equal(t, f.state.Registry.Servers().RemovalIndex, request.GetRemovalIndex())
+	require.Error(t, f.frontend.PreparePeerBarrier())
+	return f, barrier
+}
+
+func TestGatewayBarrierReplacesSilentRegistrarsForOneDrop(t *testing.T) {
+	f, barrier := newIsolatedFlow(t)
+	isRuleSent := f.reconnectFirstHost()
+	f.frontend.CompleteGatewayBarrier(barrier)
+	f.deliverMessages()
+	require.True(t, isRuleSent())
+	require.NoError(t, f.frontend.PreparePeerBarrier())
+	require.Empty(t, f.listRegistrars())
+
+	f.answerRegistration("b-0", nil)
+	f.advanceTime(peerBarrierRetention + TimerInterval)
+	require.NotEmpty(t, f.activateRegistrars())
+	f.advanceTime(maxRegistrarSilence + TimerInterval)
+	f.frontend.CompleteGatewayBarrier(barrier)
+	require.Error(t, f.frontend.PreparePeerBarrier())
+}
+
+func TestSuspensionByRelease5VoidsAGatewayBarrier(t *testing.T) {
+	f, barrier := newIsolatedFlow(t)
+	f.frontend.CompleteGatewayBarrier(barrier)
+	gateways := slices.DeleteFunc(slices.Clone(f.state.Registry.Servers().Servers), func(server *statev1.ListedServer) bool {
+		return server.Role != model.RoleGateway
+	})
+	f.updateServers(&commandv1.ServerListCommand{SuspendedGateways: []string{gateways[0].Name}})
+	require.Error(t, f.frontend.PreparePeerBarrier())
+	require.False(t, f.reconnectFirstHost()())
 }

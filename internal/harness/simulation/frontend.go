@@ -58,6 +58,12 @@ func newFrontend(s *simulation, index int, config core.Config) *frontend {
 	config.Name = fmt.Sprintf("frontend-%d", index)
 	f := &frontend{config: config, address: netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(1+index))}
 	f.config.HandleRegistration = func() { s.scheduleAfter(0, f.sendRegistration) }
+	f.config.GetShardStaleness = func(int) time.Duration {
+		if f.isFeedCut {
+			return activeDuration
+		}
+		return 0
+	}
 	f.subscriber = newSubscriber(s, config.Name, f.poll)
 	f.start()
 	f.runTimers()

@@ -52,7 +52,7 @@ func RunRegistrars(seed uint64, trace io.Writer) (statistics Statistics, violati
 		}
 		set := s.startServerHistory()
 		for start := 600 * time.Millisecond; start+episodeDuration/2 < activeDuration; start += episodeDuration {
-			s.scheduleAt(start, set.startRegistrarEpisode)
+			s.scheduleAt(start, func() { set.startRegistrarEpisode(registrarScripts, episodeDuration) })
 		}
 	})
 }
@@ -69,20 +69,20 @@ func (s *simulation) addRegistrars() {
 	}
 }
 
-// startRegistrarEpisode runs one of registrarScripts, whose subject is a frontend with all hosts, and whose peer is one of its registrars.
-func (set *serverSet) startRegistrarEpisode() {
+// startRegistrarEpisode runs one of scripts, whose subject is a frontend with all hosts, and whose peer is one of its registrars.
+func (set *serverSet) startRegistrarEpisode(scripts [][]episodeStep, duration time.Duration) {
 	frontends := set.all[len(set.gateways):]
 	indexes := set.random.Perm(len(frontends))
 	e := &episode{
 		serverSet: set, subject: frontends[indexes[0]], peer: frontends[indexes[1]],
-		end: set.now + episodeDuration*3/4, startPositions: set.controller.getHead(),
+		end: set.now + duration*3/4, startPositions: set.controller.getHead(),
 	}
 	name, _ := e.subject.frontend.core.FindRegistrar(set.random.IntN(core.RegistrarCount))
 	if index := slices.IndexFunc(frontends, func(server *listedServer) bool { return server.name == name }); index >= 0 {
 		e.peer = frontends[index]
 	}
 	set.allowsRemovals = true
-	e.runScript(slices.Concat([]episodeStep{moveHostsToSubject}, set.drawScript(registrarScripts)))
+	e.runScript(slices.Concat([]episodeStep{moveHostsToSubject}, set.drawScript(scripts)))
 	set.scheduleAt(e.end, func() {
 		for _, server := range frontends {
 			server.frontend.isHiddenFromPeers, server.frontend.withholdsClearances = false, false

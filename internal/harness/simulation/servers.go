@@ -169,6 +169,7 @@ func (l *listedServer) runSteps() {
 	} else if l.now-l.unverifiedSince >= peerBarrierDelay {
 		l.askPeer(drawElement(l.simulation, l.servers.all...))
 	}
+	l.askGateway()
 	l.verifyVersions()
 }
 
@@ -209,13 +210,20 @@ func (l *listedServer) startRead() {
 
 func (l *listedServer) askPeer(peer *listedServer) {
 	barrier, request := l.member.StartPeerBarrier()
+	if positions, isAnswered := l.requestPeerBarrier(peer, request); isAnswered {
+		l.completeBarrier(barrier, positions, "verifications_by_peer", &l.isPeerAsked)
+	}
+}
+
+// requestPeerBarrier sends request, unless it is nil, and makes the replica follow the answer. The caller clears isPeerAsked.
+func (l *listedServer) requestPeerBarrier(peer *listedServer, request *feedv1.PeerBarrierRequest) (positions model.Positions, isAnswered bool) {
 	if request == nil || l.isPeerAsked || !peer.isRunning() || l.servers.isPeerHidden(peer) {
-		return
+		return model.Positions{}, false
 	}
 	positions, err := peer.member.AnswerPeerBarrier(l.role, l.name, request)
 	if err != nil {
 		l.statistics["refused_peer_barriers"]++
-		return
+		return model.Positions{}, false
 	}
 	l.tracef("%s has a peer barrier of %s at %v", l.name, peer.name, positions)
 	peer.sendReport()
@@ -224,7 +232,7 @@ func (l *listedServer) askPeer(peer *listedServer) {
 		l.applyPositions(l.state, positions, l.observer)
 		l.handleAdvance()
 	})
-	l.completeBarrier(barrier, positions, "verifications_by_peer", &l.isPeerAsked)
+	return positions, true
 }
 
 // isPeerHidden lets a partitioned server reach only the servers in its partition, if there are others.

@@ -210,21 +210,30 @@ func (l *lister) runPeerBarrier(ctx context.Context, address string) error {
 	if request == nil {
 		return errors.New("not asked: this server is not listed at this address, or lacks " + witness.RemovalFileName)
 	}
+	positions, err := f.ReachPeerBarrier(ctx, address, request)
+	if err == nil {
+		l.update(func() { l.member.CompleteBarrier(barrier, positions) })
+	}
+	return err
+}
+
+// ReachPeerBarrier sends request to the member at address, and returns its positions once the replica has reached them.
+func (f *Follower) ReachPeerBarrier(ctx context.Context, address string, request *feedv1.PeerBarrierRequest) (model.Positions, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	positions, err := f.RequestPeerBarrier(ctx, address, request)
-	if err != nil {
-		return err
-	}
-	for deadline := time.Now().Add(peerCatchUpTimeout); time.Now().Before(deadline); {
-		if l.update(func() { l.member.CompleteBarrier(barrier, positions) }); l.isVerified.Load() {
-			return nil
+	for deadline := time.Now().Add(peerCatchUpTimeout); err == nil; err = notify.Sleep(ctx, listingRetryInterval) {
+		f.RLock()
+		isReached := f.State.Positions.Covers(positions)
+		f.RUnlock()
+		if isReached {
+			return positions, nil
 		}
-		if err := notify.Sleep(ctx, listingRetryInterval); err != nil {
-			return err
+		if time.Now().After(deadline) {
+			return model.Positions{}, errors.New("the replica has not reached its positions")
 		}
 	}
-	return errors.New("the replica has not reached its positions")
+	return model.Positions{}, err
 }
 
 func (f *Follower) answerPeerBarrier(peer auth.Identity, request *feedv1.PeerBarrierRequest) (positions model.Positions, err error) {

@@ -16,8 +16,8 @@ const (
 	// registrationTimeout closes the connection to a registrar that does not answer.
 	registrationTimeout = time.Second
 	// MaxRegistrationInterval is the longest time between two calls of RegistrarLink.Register. They keep the link open, and
-	// tell the frontend whether the registrar is stale.
-	MaxRegistrationInterval = time.Second
+	// tell the frontend whether the registrar is stale or silent.
+	MaxRegistrationInterval = 250 * time.Millisecond
 )
 
 // RegistrarLink is a frontend's connection to one of its registrars.

@@ -1,0 +1,5 @@
+package simulation
+
+import "testing"
+
+func TestGatewayBarrierHistories(t *testing.T) { runSeeds(t, RunGatewayBarriers) }
