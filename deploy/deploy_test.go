@@ -79,6 +79,13 @@ func fetchPage(t require.TestingT, url string) string {
 	return string(body)
 }
 
+// systemd removes a runtime directory whenever its service stops, and this one has files of the CNI plugin.
+func TestAgentsRuntimeDirectoryOutlivesTheAgent(t *testing.T) {
+	unit, err := os.ReadFile("systemd/fathom-agent.service")
+	require.NoError(t, err)
+	require.Contains(t, strings.Split(string(unit), "\n"), "RuntimeDirectoryPreserve=yes")
+}
+
 func TestUnitsStartAClusterThatExportsEveryUsedMetric(t *testing.T) {
 	// The path of t.TempDir is too long for the agent's socket.
 	root, err := os.MkdirTemp("", "deploy")

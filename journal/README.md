@@ -276,6 +276,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [CNI left a port's record file](bugs/cni/cni-leaves-record.md)
 - [CNI could not replace a stale port at the tenant's quota](bugs/cni/cni-stale-port-at-the-quota.md)
 - [CNI `STATUS` missed silent frontends](bugs/cni/cni-status-silent-frontend.md)
+- [CNI lost track of renamed ports](bugs/cni/records-lost-with-the-runtime-directory.md)
 
 ## bugs/credentials
 

@@ -57,7 +57,7 @@ func (p *plugin) addContainer(ctx context.Context) error {
 	return types.PrintResult(result, p.config.CNIVersion)
 }
 
-// createPort replaces a port without an interface, which an interrupted ADD or a failed DEL leaves.
+// createPort replaces a port without an interface, which an interrupted ADD or a failed DEL leaves, even if it was renamed.
 func (p *plugin) createPort(ctx context.Context, requested addressRequest) (*fathomv1.WriteResponse, error) {
 	port := &fathomv1.CreatePort{
 		Name:             p.portName,
@@ -79,13 +79,21 @@ func (p *plugin) createPort(ctx context.Context, requested addressRequest) (*fat
 		port.Subnets = p.listSubnetsOfOtherFamily(port.Addresses)
 	}
 	creation := &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: port}}
-	write, err := p.writeOperations(ctx, creation)
-	if connect.CodeOf(err) == connect.CodeAlreadyExists {
-		if stale, readErr := p.getPort(ctx, p.portName); readErr == nil && !p.hasDevice(stale.Id) {
-			return p.writeOperations(ctx, buildDeletion(stale), creation)
+	if p.loadRecord(p.portName) == 0 {
+		if write, err := p.writeOperations(ctx, creation); connect.CodeOf(err) != connect.CodeAlreadyExists {
+			return write, err
 		}
 	}
-	return write, err
+	switch previous, err := p.findOwnPort(ctx); {
+	case connect.CodeOf(err) == connect.CodeNotFound:
+		return p.writeOperations(ctx, creation)
+	case err != nil:
+		return nil, err
+	case p.hasDevice(previous.Id):
+		return nil, connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("port %q of this container already exists, and has an interface", previous.Name))
+	default:
+		return p.writeOperations(ctx, buildDeletion(previous), creation)
+	}
 }
 
 // findCreatedPort reads the port if write is the response to a retry that omits its results.

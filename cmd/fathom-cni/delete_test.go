@@ -164,6 +164,22 @@ func TestDeletion(t *testing.T) {
 			require.Zero(t, p.loadRecord(p.portName))
 		}
 	})
+	t.Run("ADDReplacesARenamedPortWithoutAnInterface", func(t *testing.T) {
+		p, agent := startInvocation(t, cluster, "lost-interface")
+		p.saveRecord(recreatePort(t, *p))
+		update := &fathomv1.UpdatePort{Name: p.portName, NewName: "web"}
+		_, err := p.writeOperations(t.Context(), &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: update}})
+		require.NoError(t, err)
+		agent.ports = []*agentv1.Port{{PortId: p.loadRecord(p.portName), Device: "fth0"}}
+		p.readAgentStatus(t.Context())
+		_, err = p.createPort(t.Context(), addressRequest{})
+		require.Equal(t, connect.CodeAlreadyExists, connect.CodeOf(err))
+
+		agent.ports = nil
+		p.readAgentStatus(t.Context())
+		recreatePort(t, *p)
+		requirePortCount(t, p, 1)
+	})
 	t.Run("PortThatTookTheNameOfARenamedOneIsKept", func(t *testing.T) {
 		p, _ := startInvocation(t, cluster, "taken")
 		p.saveRecord(recreatePort(t, *p))
@@ -252,4 +268,9 @@ func TestDeletion(t *testing.T) {
 		_, err = p.createPort(t.Context(), addressRequest{IPs: []string{"10.0.0.50"}})
 		require.NoError(t, err)
 	})
+}
+
+func TestRecordsOfTheDefaultSocketOutliveAReboot(t *testing.T) {
+	p := &plugin{config: &networkConfig{Socket: "/run/fathom/agent.sock"}}
+	require.Equal(t, []string{"/var/lib/fathom/cni/", "/run/fathom/agent.sock."}, p.listRecordPrefixes())
 }
