@@ -1,41 +1,33 @@
 package main
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// previousRelease has feature version 4.
-const previousRelease = "563cfc69"
-
-// buildPreviousRelease returns a directory with the programs of previousRelease.
-var buildPreviousRelease = sync.OnceValues(func() (string, error) {
-	directory := filepath.Join(temporaryDirectory, previousRelease)
+// buildRelease returns a directory with the programs of commit.
+func buildRelease(t *testing.T, commit string) string {
+	directory := filepath.Join(temporaryDirectory, commit)
 	archivePath := directory + ".tar"
-	if err := runProgram("..", "git", "archive", "--prefix", previousRelease+"/", "--output", archivePath, previousRelease); err != nil {
-		return "", fmt.Errorf("this test needs the git history; run 'git fetch --unshallow': %w", err)
-	}
-	if err := runProgram(temporaryDirectory, "tar", "--extract", "--file", archivePath); err != nil {
-		return "", err
-	}
+	require.NoError(t, runProgram("..", "git", "archive", "--prefix", commit+"/", "--output", archivePath, commit),
+		"this test needs the git history; run 'git fetch --unshallow'")
+	require.NoError(t, runProgram(temporaryDirectory, "tar", "--extract", "--file", archivePath))
 	// With -trimpath, the build cache does not depend on the directory.
-	return filepath.Join(directory, "bin"), buildPrograms(directory, filepath.Join(directory, "bin"), "-trimpath")
-})
-
-// getPreviousPrograms precedes t.Parallel, so that the build does not starve the other tests' clusters.
-func getPreviousPrograms(t *testing.T) (directory string) {
-	directory, err := buildPreviousRelease()
-	require.NoError(t, err)
-	return directory
+	require.NoError(t, buildPrograms(directory, filepath.Join(directory, "bin"), "-trimpath"))
+	return filepath.Join(directory, "bin")
 }
 
-func TestStateOfThePreviousReleaseHasAnEmptyPlan(t *testing.T) {
-	previousDirectory := getPreviousPrograms(t)
+// The builds precede t.Parallel, so that they do not starve the other tests' clusters.
+func TestStateOfAnEarlierReleaseHasAnEmptyPlan(t *testing.T) {
+	for name, commit := range map[string]string{"release-4": "563cfc69", "release-5": "03af52c4"} {
+		t.Run(name, func(t *testing.T) { checkEarlierState(t, buildRelease(t, commit)) })
+	}
+}
+
+func checkEarlierState(t *testing.T, previousDirectory string) {
 	w := newWorkspace(t)
 	example, err := os.ReadFile("testdata/network.tf")
 	require.NoError(t, err)
@@ -66,40 +58,4 @@ func TestStateOfThePreviousReleaseHasAnEmptyPlan(t *testing.T) {
 	t.Log("the previous release reads the new state")
 	w.selectPrograms(previousDirectory)
 	w.requireEmptyPlan()
-}
-
-func TestRenameReplacesAPortUntilTheClusterIsFinalized(t *testing.T) {
-	previousDirectory := getPreviousPrograms(t)
-	t.Parallel()
-	w := openWorkspace(t, startCluster(t, previousDirectory)).withDualStackTenant()
-	configure := func(name, host, subnet string) string {
-		return editText(dualStackPort, `= "db"`, `= "`+name+`"`, "host-1", host, "subnet-2", subnet) + egressRoute
-	}
-	w.runCommand("fathom subnet create other -t acme --prefix 10.1.0.0/24")
-	w.applyConfiguration(configure("db", "host-1", "subnet-2"))
-	checkUnfinalizedCluster := func(name, newName, host, subnet string) {
-		w.applyInPlace(configure(name, host, subnet))
-		require.Equal(t, host, w.getPort(name).Host)
-		w.requireRefusal(configure(newName, "absent", subnet), "no such host")
-
-		w.writeFile("main.tf", configure(newName, host, subnet))
-		w.useToken("reader-"+name, "--read-only --operator")
-		require.Contains(t, w.runCommand("tofu plan"), "1 to add, 1 to change, 1 to destroy")
-		w.useToken("scheduler-"+name, "--scheduler")
-		require.Contains(t, w.runCommand("tofu plan -target fathom_port.db"), "1 to add, 0 to change, 1 to destroy")
-		w.configureProvider("")
-		output := w.applyConfiguration(configure(newName, host, subnet))
-		require.Contains(t, output, fmt.Sprintf(`%q -> %q # forces replacement`, name, newName))
-		require.Contains(t, output, "fathom cluster finalize")
-	}
-	checkUnfinalizedCluster("db", "sql", "host-2", "other")
-
-	t.Log("the processes are upgraded")
-	require.NoError(t, w.cluster.stop())
-	w.cluster.binaryDirectory = binaryDirectory
-	w.restartHosts()
-	checkUnfinalizedCluster("sql", "postgres", "host-3", "subnet-2")
-
-	w.runCommand("fathom cluster finalize")
-	w.applyInPlace(configure("db", "host-1", "subnet-2"))
 }

@@ -23,8 +23,7 @@ func extendResult(result *current.Result, port *agentv1.Port) error {
 			return fmt.Errorf("address of port %d: %w", port.PortId, err)
 		}
 		result.DNS.Nameservers = appendMissing(result.DNS.Nameservers, configuration.DnsServers...)
-		// An agent of release 563cfc69 sets only SearchDomain.
-		result.DNS.Search = appendMissing(appendMissing(result.DNS.Search, configuration.SearchDomain), configuration.SearchDomains...)
+		result.DNS.Search = appendMissing(result.DNS.Search, configuration.SearchDomains...)
 		router := net.ParseIP(configuration.Router)
 		result.IPs = append(result.IPs, &current.IPConfig{
 			Interface: current.Int(containerInterfaceIndex),

@@ -124,17 +124,13 @@ func (r *tenantReader) readTenant(ctx context.Context, readPorts portReader) (*f
 	return nil, nil, fmt.Errorf("tenant %q changed during each read; %s", r.tenant, ignoreWritesHint)
 }
 
-// listResourcesExceptPorts treats a kind that the controller's release lacks as having no resources. None can be created
-// until every controller has been upgraded.
 func (r *tenantReader) listResourcesExceptPorts(ctx context.Context) (resources []proto.Message, _ error) {
 	for _, kind := range kinds.All {
 		if kind == kinds.Port {
 			continue
 		}
 		response, err := fetchAllPages(ctx, r.makeResourceFetcher(kind))
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			continue
-		} else if err != nil {
+		if err != nil {
 			return nil, err
 		}
 		fields := response.ProtoReflect().Descriptor().Fields()

@@ -286,13 +286,12 @@ func TestAgentOfAnUnsupportedReleaseIsRefused(t *testing.T) {
 	frontend := c.startFrontend("frontend-1")
 	for _, hello := range []*sessionv1.Hello{
 		{},
-		{AcceptsPermissionSets: true},
-		{AcceptsPermissionSets: true, FeatureVersion: uint32(feature.Version3), Release: "third"},
+		{FeatureVersion: uint32(feature.Version4), Release: "fourth"},
 	} {
 		message := c.sendHello(frontend, hello).readUntil(func(message *sessionv1.FrontendMessage) bool {
 			return message.Refusal != nil || hasPorts(message)
 		})
-		require.Contains(t, message.GetRefusal().GetDetail(), "expected at least feature version 4; upgrade it")
+		require.Contains(t, message.GetRefusal().GetDetail(), "expected at least feature version 5; upgrade it")
 	}
 }
 

@@ -34,3 +34,11 @@ Raising to 5 would have been simpler, but would take away the rollback to 563cfc
 
 While an unfinalized cluster has controllers of both releases, one of 563cfc69 still accepts writes at version 3, and an upgraded leader appends them
 without the check of revoked tokens that a 563cfc69 leader makes. That equals the behavior of a leader of a2b6ac0, and ends with the raise.
+
+## Version 5
+
+The same rule now holds for version 5, and the code that served only daemons of 563cfc69 is gone: the abilities of agents with their errors in waits and traces,
+frequent ticks for hosts without hints, uncompressed snapshots, three flags of the hello, Terraform's detection of renames, and the fallbacks for unknown methods and fields.
+A release 5 frontend that still has such an agent keeps excepting its tenants, so a wait there times out instead of failing at once.
+
+The timers that stand for a fence's confirmation remain. An upgraded controller serves waits in a cluster that is still at version 4, whose other controllers can log fences.

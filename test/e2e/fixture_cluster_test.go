@@ -43,8 +43,6 @@ type cluster struct {
 	api        *client.Client
 	simulators map[string]*simclient.Client
 	recording  *recording
-	// hasPreviousController is true while a controller may run the previous release.
-	hasPreviousController bool
 }
 
 // startCluster marks t as parallel and starts a cluster.

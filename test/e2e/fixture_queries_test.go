@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/prometheus/common/expfmt"
 	prometheusmodel "github.com/prometheus/common/model"
@@ -23,18 +22,12 @@ import (
 
 // waitForVersion returns an error unless the version of request comes into force within waitTimeout.
 func (c *cluster) waitForVersion(request *fathomv1.WaitForVersionRequest) error {
-	request.WaitForUnreachableHosts = true
-	for deadline := time.Now().Add(waitTimeout); ; {
-		request.TimeoutMs = uint32(max(0, time.Until(deadline).Milliseconds()))
-		response, err := c.api.WaitForVersion(c.t.Context(), request)
-		if err != nil || response.InForce {
-			return err
-		}
-		// A controller of release 4 may answer before the timeout if it has been paused for 300 ms. No other may.
-		if !c.hasPreviousController || !time.Now().Before(deadline) {
-			return fmt.Errorf("not in force: request %v: response %v", request, response)
-		}
+	request.WaitForUnreachableHosts, request.TimeoutMs = true, uint32(waitTimeout.Milliseconds())
+	response, err := c.api.WaitForVersion(c.t.Context(), request)
+	if err != nil || response.InForce {
+		return err
 	}
+	return fmt.Errorf("not in force: request %v: response %v", request, response)
 }
 
 // waitUntilInForce waits for the gateways, and for the hosts of portNames or else all hosts of the tenant.

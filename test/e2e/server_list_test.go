@@ -309,7 +309,7 @@ func TestHostsAreTrackedAgainAfterAFrontendCrashAndARestore(t *testing.T) {
 	s.cutOffTrackedHosts()
 }
 
-func TestHostsAreTrackedSoonAfterFinalization(t *testing.T) {
+func TestHostsAreTrackedAfterAnUpgrade(t *testing.T) {
 	t.Parallel()
 	processes, err := devcluster.Create(filepath.Join(t.ArtifactDir(), "cluster"), addSizeDefaults(devcluster.Size{}))
 	require.NoError(t, err)
@@ -322,8 +322,6 @@ func TestHostsAreTrackedSoonAfterFinalization(t *testing.T) {
 	}
 	s := newServerListTest(c)
 	startTime := history.Now()
-	require.Empty(t, s.getStatus(t, s.api).ListedServers)
-	require.NoFileExists(t, filepath.Join(s.Directory, "gateway-1", witness.RemovalFileName))
 
 	s.waitUntil(func(t *assert.CollectT) {
 		require.NoError(t, getError(s.api.FinalizeUpgrade(s.t.Context(), &fathomv1.FinalizeUpgradeRequest{})))

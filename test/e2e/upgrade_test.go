@@ -79,15 +79,12 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 		require.NotContains(t, fmt.Sprint(u.getStatus(t, u.api).Problems), "unreachable")
 	})
 
-	u.checkPortRename(func(err error) { require.ErrorContains(t, err, "new_name: requires feature version 5") })
-	require.Positive(t, u.getMetric(t, "gateway-1", shardsWithoutNamesMetric))
 	stopProbes := u.startProbes("finalize")
 	for range 2 {
 		require.EqualValues(t, float64(feature.Latest), u.runCommand(0, "cluster", "finalize")["feature_version"])
 	}
 	u.waitUntilHealthy()
 	u.requireNewVMsAnswer()
-	u.checkPortRename(func(err error) { require.NoError(t, err) })
 	u.waitForPortNames()
 	stopProbes()
 
@@ -112,7 +109,6 @@ func startPreviousRelease(t *testing.T, previous previousrelease.Release) *upgra
 	}
 	processes.Command = u.previousCommand
 	c := startCreatedCluster(t, processes)
-	c.hasPreviousController = true
 	u.load = c.startTraffic()
 	u.steadyTimes = slices.Repeat([]int64{u.waitForPaths()}, len(u.tenants))
 	for _, simulator := range u.ListByRole(inventory.Simhost) {
@@ -127,10 +123,6 @@ func startPreviousRelease(t *testing.T, previous previousrelease.Release) *upgra
 func (u *upgrade) replaceProcesses(role inventory.Role, command []string) {
 	u.Command = command
 	u.t.Logf("restarting each %s as %s", role, command[0])
-	if role == inventory.Controller {
-		u.hasPreviousController = true
-		defer func() { u.hasPreviousController = slices.Equal(command, u.previousCommand) }()
-	}
 	for _, name := range u.ListNames(role) {
 		stopProbes := u.startProbes(name)
 		u.terminate(name)()
@@ -186,16 +178,6 @@ func (n *tenant) measureChange(clock *runningClock) (longestPause time.Duration,
 		longestPause = max(longestPause, clock.getTime()-startTime)
 	}
 	return longestPause, nil
-}
-
-// checkPortRename passes the result of renaming a new port to check. The previous release cannot apply such a write.
-func (u *upgrade) checkPortRename(check func(error)) {
-	n, name := u.tenants[0], "vm-"+client.NewRequestID()
-	_, err := n.tryWrite(n.api, newPortCreation(name, n.spareHost))
-	require.NoError(u.t, err)
-	rename := &fathomv1.UpdatePort{Name: name, NewName: name + "-renamed"}
-	_, err = n.tryWrite(n.api, &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: rename}})
-	check(err)
 }
 
 // runForEachTenant runs check concurrently, so that the calls share their reads of the recording.

@@ -33,7 +33,7 @@ func startUnfinalizedCluster(t *testing.T) unfinalizedCluster {
 	c.Command = previousCommand
 	c.start()
 	c.restartAs(c.currentCommand, "controller-1")
-	c.waitForRefusal("controller-1", "controller-1 accepts no writes, because the cluster has feature version 3: expected at least 4; "+
+	c.waitForRefusal("controller-1", "controller-1 accepts no writes, because the cluster has feature version 4: expected at least 5; "+
 		"to raise it, upgrade controller-2, controller-3, or run 'fathom cluster finalize'")
 	return c
 }
@@ -91,10 +91,9 @@ func TestUnfinalizedClusterCanGoBackToThePreviousRelease(t *testing.T) {
 	c.restartAs(c.previousCommand, "controller-1", "controller-2")
 	c.start()
 	c.requireEnforcement()
-	c.requireFeatureVersion(feature.Version3)
+	c.requireFeatureVersion(feature.Version4)
 }
 
-// Those controllers lack the methods that list the later kinds of resources.
 func TestCurrentCommandAppliesAFileToThePreviousRelease(t *testing.T) {
 	previousCommand := []string{previousrelease.Load(t).Program}
 	c := openStoredCluster(t, previousrelease.FeatureVersion)
@@ -109,7 +108,7 @@ func TestPreviousReleaseSavesWritesAndFinalizesBesideAnUpgradedController(t *tes
 	c := startUnfinalizedCluster(t)
 	c.Command = c.previousCommand
 	c.requireEnforcement()
-	c.requireOutput("cluster finalize", `{"feature_version": 4}`)
+	c.requireOutput("cluster finalize", `{"feature_version": 5}`)
 	c.start()
 	c.requireOutput("port delete added -t acme --wait --timeout 30s", `{"in_force": true}`)
 }

@@ -257,9 +257,9 @@ func (s *synchronizer) StartSession(tickKey []byte) *sessionv1.Hello {
 	hello := &sessionv1.Hello{
 		AgentProcessId: s.config.ProcessID, SessionNumber: s.sessionCount,
 		Epoch: s.epoch, Indexes: slices.Clone(s.indexes),
-		Restarted: s.needsBarrier(), Report: &sessionv1.Report{}, AcceptsPermissionSets: true,
+		Restarted: s.needsBarrier(), Report: &sessionv1.Report{},
 		FeatureVersion: uint32(feature.Latest), Release: feature.GetRelease(),
-		AcceptsTicks: s.ticks.key != nil, AcceptsLargeUpdates: true, AcceptsKeptPorts: true, PortDigests: s.sumPortDigests(),
+		AcceptsTicks: s.ticks.key != nil, PortDigests: s.sumPortDigests(),
 	}
 	s.permissionSets = nil
 	s.isSessionFenced = false

@@ -71,7 +71,6 @@ func (s *session) connect(ctx context.Context, address string, handshakeTimeout 
 			Conn:              conn,
 			address:           address,
 			handshakeTime:     time.Since(startedAt),
-			acceptsStandby:    message.Greeting.AcceptsStandby,
 			sendsHints:        message.Greeting.SendsHints,
 			startTime:         message.Greeting.StartTimeUs,
 			tickKey:           message.Greeting.TickKey,

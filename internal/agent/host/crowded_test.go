@@ -15,7 +15,6 @@ func TestHostAppliesUpdateBeyondTheOrdinaryFrameSize(t *testing.T) {
 	cluster := newCluster(t, 1)
 	crowded := cluster.newHost(host.Observer{})
 	session := cluster.startHost(crowded)
-	require.True(t, session.hello.AcceptsLargeUpdates)
 	slice := cluster.buildSlice(11, client)
 	slice.Ports[0].Addresses[0].SearchDomain = strings.Repeat("a", sessionv1.MaxFrameSize)
 	session.sequence++

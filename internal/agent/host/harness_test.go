@@ -144,7 +144,7 @@ func (c *testCluster) greetHost(ctx context.Context, frontend *testFrontend, con
 	}
 	for {
 		greeting := &sessionv1.Greeting{
-			StalenessMs: frontend.stalenessMs.Load(), TickKey: tickKey, AcceptsStandby: true, StartTimeUs: frontend.startTimeUs.Load(),
+			StalenessMs: frontend.stalenessMs.Load(), TickKey: tickKey, StartTimeUs: frontend.startTimeUs.Load(),
 			SendsHints: frontend.sendsHints.Load(),
 		}
 		var message sessionv1.HostMessage

@@ -28,9 +28,8 @@ type connection struct {
 	// handshakeTime is how long it took from the dial to the Greeting.
 	handshakeTime time.Duration
 	// answerTime is how long the last probe of a standby connection took, or 0.
-	answerTime     time.Duration
-	acceptsStandby bool
-	sendsHints     bool
+	answerTime time.Duration
+	sendsHints bool
 	// primaryAddress is what the probes of a standby connection name, or "".
 	primaryAddress string
 	// startTime identifies the frontend's process, and is 0 if that sent none.

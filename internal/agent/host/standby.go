@@ -193,10 +193,8 @@ func probeStandby(ctx context.Context, conn *connection, timeout time.Duration) 
 	stopTimeout := context.AfterFunc(ctx, func() { conn.Close() })
 	startedAt := time.Now()
 	var message sessionv1.FrontendMessage
-	if conn.acceptsStandby {
-		probe := &sessionv1.HostMessage{IsProbe: true, PrimaryAddress: conn.primaryAddress}
-		err = errors.Join(conn.WriteMessage(probe), conn.ReadMessage(&message))
-	}
+	probe := &sessionv1.HostMessage{IsProbe: true, PrimaryAddress: conn.primaryAddress}
+	err = errors.Join(conn.WriteMessage(probe), conn.ReadMessage(&message))
 	switch {
 	case !stopTimeout():
 		return ctx.Err()

@@ -21,7 +21,6 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/pki"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
 )
@@ -88,7 +87,9 @@ func (s *Hosts) UpdateHost(
 		err := apierror.New(connect.CodeInvalidArgument, "stopped true: needs fence, also for a host that is already fenced")
 		return nil, apierror.ConvertWriteError(apierror.NewRefusal(err))
 	}
-	response, err := s.saveHostUpdate(ctx, request, s.shards.System.GetFeatureVersion())
+	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_UpdateHost{UpdateHost: request}}
+	result, err := s.writes.WriteSystem(ctx, request, request.GetName(), command, nil)
+	response := result.GetHost()
 	if err != nil || !request.GetCordoned() && !request.GetFence() {
 		return response, err
 	}
@@ -102,31 +103,6 @@ func (s *Hosts) UpdateHost(
 	}
 	response.Host.FenceUnconfirmed = s.shards.System.FindHostByID(hostID).IsFenceUnconfirmed
 	return response, nil
-}
-
-// saveHostUpdate takes the feature version that this controller has applied. Below feature.Version5 every fence assumes
-// that the host has stopped, so stopped is accepted, and only kept out of the log that the previous release reads.
-func (s *Hosts) saveHostUpdate(
-	ctx context.Context, request *fathomv1.UpdateHostRequest, version feature.Version,
-) (*fathomv1.HostWriteResponse, error) {
-	logged := request
-	if request.GetStopped() && version < feature.Version5 {
-		logged = request.CloneVT()
-		logged.Stopped = false
-	}
-	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_UpdateHost{UpdateHost: logged}}
-	result, err := s.writes.WriteSystem(ctx, request, request.GetName(), command, nil)
-	if err != nil {
-		return nil, err
-	}
-	if host := result.GetHost().GetHost(); request.GetStopped() && host.GetFenceUnconfirmed() {
-		// The upgrade was finalized before the entry was applied.
-		epoch := s.shards.Node.ShardStatus(model.SystemShard).Applied.Epoch
-		if err := s.waiter.ConfirmFences(ctx, epoch, host.GetId()); err != nil {
-			return nil, apierror.NewIncomplete(err)
-		}
-	}
-	return result.GetHost(), nil
 }
 
 // DeleteHost implements HostService. A bind that was resolved before the cordon

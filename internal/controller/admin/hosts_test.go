@@ -41,17 +41,14 @@ func TestStoppedNeedsFence(t *testing.T) {
 	require.ErrorContains(t, err, "stopped true: needs fence")
 }
 
-func TestStoppedHoldsBeforeFinalizationAndIfThatOvertakesIt(t *testing.T) {
+func TestStoppedHostNeedsNoConfirmation(t *testing.T) {
 	t.Parallel()
-	for _, appliedVersion := range []feature.Version{feature.Version4, feature.Version5} {
-		ctx, service := startWithHost(t, appliedVersion)
-		request := &fathomv1.UpdateHostRequest{RequestId: "2", Name: "host", Fence: true, Stopped: true}
-		apitest.RetryCall(t, func() error {
-			_, err := service.saveHostUpdate(ctx, request, feature.Version4)
-			return err
-		})
-		host, err := service.shards.System.FindHost("host")
-		require.NoError(t, err)
-		require.True(t, host.HasStopped(), "version %d", appliedVersion)
-	}
+	ctx, service := startWithHost(t, feature.OldestSupported)
+	apitest.RetryCall(t, func() error {
+		_, err := service.UpdateHost(ctx, &fathomv1.UpdateHostRequest{RequestId: "2", Name: "host", Fence: true, Stopped: true})
+		return err
+	})
+	host, err := service.shards.System.FindHost("host")
+	require.NoError(t, err)
+	require.True(t, host.HasStopped())
 }

@@ -18,7 +18,6 @@ import (
 	"fathom.example/fathom/internal/controller/fleet"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/model/policy"
 )
@@ -31,8 +30,6 @@ type tracedPacket struct {
 	// These are set by evaluatePolicy; 0 if there is none.
 	sourceHostID, destinationHostID, destinationPortID uint64
 	outside                                            outsideEnd
-	// sourceAbility and destinationAbility are what the packet needs from the agent at that end, or nil.
-	sourceAbility, destinationAbility *feature.Ability
 	// balancer is nil unless a load balancer selects the destination, which is then one that search has not skipped, if it has any.
 	balancer          *model.Balancer
 	search            *backendSearch
@@ -90,13 +87,9 @@ func (s *Service) tracePacket(ctx context.Context, request *fathomv1.TraceReques
 	}
 	if packet.sourcePortID != 0 {
 		limitVerdictToHost(response, "source", packet.sourcePortID, source.Response.GetHost())
-		// An earlier agent needs no translation to send from a public address, but drops the replies.
-		isSent := packet.outside.mapping != nil && !packet.outside.mapping.IsBlock()
-		limitVerdictToAgent(response, "source", packet.sourceAbility, isSent, source.Response.GetHost())
 	}
 	if !isLocal && packet.destinationPortID != 0 {
 		limitVerdictToHost(response, "destination", packet.destinationPortID, destination.Response.GetHost())
-		limitVerdictToAgent(response, "destination", packet.destinationAbility, false, destination.Response.GetHost())
 	}
 	if packet.isPartlyPermitted && (strings.HasSuffix(response.Reason, "gress_denied") || response.Reason == reasonNoIPForwarding) {
 		response.Verdict = "partial"
@@ -282,18 +275,6 @@ func limitVerdictToHost(response *fathomv1.TraceResponse, end string, portID uin
 		// The packet may still arrive if it is short, or has a direct path.
 		response.Verdict = "unknown"
 		response.Reason = end + "_host_" + session.UnderlayFault
-	}
-}
-
-// limitVerdictToAgent replaces the verdict "deliver" if the agent at that end lacks ability, which may be nil. isOneWay is
-// true if that affects only the replies.
-func limitVerdictToAgent(response *fathomv1.TraceResponse, end string, ability *feature.Ability, isOneWay bool, session *queryv1.HostResponse) {
-	if response.Verdict != "deliver" || ability == nil || feature.Version(session.GetAgentFeatureVersion()) >= ability.Version {
-		return
-	}
-	response.Verdict, response.Reason = "drop", end+"_agent_needs_upgrade"
-	if isOneWay {
-		response.Verdict = "one_way"
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/balancer"
-	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/model/ruleset"
@@ -44,7 +43,7 @@ func replaceBalancerName(state *catalog.Shard, tenant *model.Tenant, request *fa
 
 // selectBackend returns the result of resolve for the backend to describe, or for the ID 0 if selector has none that is bound.
 func (p *tracedPacket) selectBackend(tenant *model.Tenant, selector *model.Balancer, resolve func(backendID uint64) policy.Path) policy.Path {
-	p.balancer, p.destinationAbility = selector, feature.Balancing
+	p.balancer = selector
 	var activeIDs, drainingIDs, downIDs []uint64
 	for _, id := range tenant.ListBackendIDs(selector) {
 		switch port, _ := tenant.Port(id); {
@@ -93,7 +92,7 @@ func (b *backendSearch) recordResponse(p *tracedPacket, response *fathomv1.Trace
 		return response
 	case response.Reason == "destination_detached":
 		skippedIDs, id = &b.detachedPortIDs, p.destinationPortID
-	case response.Reason != "destination_agent_needs_upgrade" && !strings.HasPrefix(response.Reason, "destination_host_"):
+	case !strings.HasPrefix(response.Reason, "destination_host_"):
 		return response
 	}
 	if response.Verdict == "unknown" {

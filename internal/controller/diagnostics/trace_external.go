@@ -12,7 +12,6 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/external"
-	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/network/packet"
@@ -37,7 +36,6 @@ func (p *tracedPacket) describeOutbound(tenant *model.Tenant, sourceBalancer *mo
 		p.outside.mapping = new(policy.MakeBalancerMapping(sourceBalancer))
 	}
 	p.destinationPortID = 0
-	p.sourceAbility = feature.OutsideAccess
 	response.Source.PublicAddress = p.outside.mapping.Public.String()
 	response.Destination = &fathomv1.TraceEndpoint{Port: input.ExternalKeyword, Address: p.destinationAddress.String()}
 	protocol := p.service.Protocol
@@ -84,7 +82,7 @@ func (p *tracedPacket) evaluateInbound(
 	var path policy.Path
 	switch selector := tenant.FindPublicBalancer(p.destinationAddress, p.service.Protocol, p.service.Port); {
 	case mapping != nil:
-		path, p.destinationAbility = policy.ResolveInbound(tenant, portID, mapping, p.sourceAddress), feature.OutsideAccess
+		path = policy.ResolveInbound(tenant, portID, mapping, p.sourceAddress)
 	case selector != nil:
 		mapping = new(policy.MakeBalancerMapping(selector))
 		path = p.selectBackend(tenant, selector, func(backendID uint64) policy.Path {

@@ -97,8 +97,6 @@ type ClaimTable struct {
 	byFrontend map[auth.Identity]*frontendClaims
 	byHost     map[uint64][]hostClaim
 	watchers   map[*claimWatcher]struct{}
-	// unsupportedHostIDs has at least the hosts with a claim that lists an unsupported port.
-	unsupportedHostIDs map[uint64]struct{}
 	// linkCount counts the frontends' links. A session that ended before a link's start may have left no claim.
 	linkCount uint64
 	// The hosts with an ID counter from firstObservedCounter on were enrolled after the start of the last link.
@@ -113,7 +111,6 @@ func NewClaimTable() *ClaimTable {
 		byHost:     map[uint64][]hostClaim{},
 		watchers:   map[*claimWatcher]struct{}{},
 
-		unsupportedHostIDs:   map[uint64]struct{}{},
 		firstObservedCounter: math.MaxUint64,
 	}
 }
@@ -143,9 +140,6 @@ func (t *ClaimTable) ApplySettlement(frontend auth.Identity, settlement *queryv1
 	for _, claims := range settlement.Others {
 		for _, host := range claims.Hosts {
 			t.setClaim(host.HostId, hostClaim{source, &ownClaim{claims.Claim, host}})
-			if len(host.UnsupportedPorts) > 0 {
-				t.unsupportedHostIDs[host.HostId] = struct{}{}
-			}
 		}
 	}
 }

@@ -383,9 +383,6 @@ func (v *Waiter) waitForHosts(
 			return nil, false, ctx.Err()
 		case <-timer.C:
 		}
-		if err := v.checkAgentAbilities(ctx, wait); err != nil {
-			return nil, false, err
-		}
 		isUnreachable = watch.getUnreachableTime() >= reconnectTimeout && !waitsForUnreachable
 		hasFrontend = v.members.Hub.HasResponsiveMember(auth.RoleFrontend)
 	}
@@ -403,8 +400,6 @@ func (v *Waiter) waitForHosts(
 		logDepartures()
 	} else if !hasFrontend {
 		err = apierror.New(connect.CodeUnavailable, "no frontend answers this controller, so it knows no host's version")
-	} else {
-		err = v.checkAgentAbilities(ctx, wait)
 	}
 	return pendingIDs, isUnreachable, err
 }

@@ -72,6 +72,6 @@ func TestRetryGetsAResultThatWasStoredUnderItsFormerKey(t *testing.T) {
 	_, hasTenant := set.Tenants[1].FindSummary("acme")
 	require.True(t, hasTenant)
 	set.System.Read(func(state machine.SystemState) { assert.Len(t, state.Tokens.List(0, 3), 2) })
-	apitest.RaiseFeatureVersion(t, set, feature.Version4)
+	apitest.RaiseFeatureVersion(t, set, feature.OldestSupported)
 	newCreationFunc(t, set)("acme", requestID)
 }

@@ -31,7 +31,7 @@ func createOperatorToken(ctx context.Context, pipeline *Pipeline, name, requestI
 }
 
 func TestWriteThatARevocationOvertakesIsNotSaved(t *testing.T) {
-	const previous, latest = feature.Version4, feature.Latest
+	const previous, latest = feature.OldestSupported, feature.Latest
 	for _, versions := range [][2]feature.Version{{latest, latest}, {previous, previous}, {previous, latest}} {
 		result := runOvertakenWrite(t, versions[0], versions[1])
 		assert.EqualValues(t, connect.CodeUnauthenticated, result.GetError().GetCode(), versions)

@@ -201,9 +201,7 @@ type testHost struct {
 	acceptsTicks, losesTicks, losesReceipts, failsAsRelay bool
 	tickKey                                               *sessiontick.Key
 	tickCount                                             int
-	// ignoresHints makes the host an agent of release 4.
-	ignoresHints bool
-	hints        []*sessionv1.Hint
+	hints                                                 []*sessionv1.Hint
 	// suspectedGateways is that of the last tick.
 	suspectedGateways []uint64
 	underlay          testUnderlay
@@ -254,7 +252,7 @@ func (h *testHost) connect() {
 	hello := &sessionv1.Hello{
 		Epoch: h.positions.Epoch, Indexes: h.positions.Indexes, Restarted: h.isRestarted, FeatureVersion: uint32(feature.Latest),
 		RackKey:      1 + (model.CounterOfID(h.id)-1)/sessiontick.MaxMemberCount,
-		AcceptsTicks: h.acceptsTicks, AcceptsHints: !h.ignoresHints, Report: h.buildReport(),
+		AcceptsTicks: h.acceptsTicks, Report: h.buildReport(),
 		AgentProcessId: h.processID, SessionNumber: h.sessionCount,
 	}
 	for _, portID := range sortKeys(h.ports) {

@@ -24,7 +24,8 @@ const (
 
 // groupKey is what the members of a group share.
 type groupKey struct {
-	rackKey      uint64
+	rackKey uint64
+	// acceptsHints is false for sessions without a tick key, which also authenticates hints.
 	acceptsHints bool
 }
 
@@ -107,7 +108,7 @@ func (t *groupTable) addMember(session *Session, hello *sessionv1.Hello, tickKey
 		member.key = sessiontick.NewKey(tickKey)
 	}
 	member.rackKey = cmp.Or(hello.RackKey, session.hostID)
-	member.group = t.ensureGroup(groupKey{hello.RackKey, hello.AcceptsHints && member.key != nil})
+	member.group = t.ensureGroup(groupKey{hello.RackKey, member.key != nil})
 	member.group.members.add((*memberSession)(session))
 }
 

@@ -137,25 +137,20 @@ func TestStandbyHintsOnlyTheHostsOfAnUnresponsiveFrontend(t *testing.T) {
 	require.Empty(t, c.hosts[1].hints)
 }
 
-func TestHostsThatMustDetectAFailureByTicksGetThemOften(t *testing.T) {
-	c := newTickedCluster(t, 2)
-	current, earlier := c.hosts[0], c.hosts[1]
-	earlier.ignoresHints = true
-	earlier.connect()
-	countTicks := func(staleness time.Duration) (currentCount, earlierCount int) {
-		current.tickCount, earlier.tickCount = 0, 0
+func TestHostsOfAStaleFrontendGetTicksOften(t *testing.T) {
+	c := newTickedCluster(t, 1)
+	countTicks := func(staleness time.Duration) int {
+		c.hosts[0].tickCount = 0
 		for end := c.now + 15*c.loop.groups.interval; c.now < end; c.now += tickSlot {
 			c.frontend.RunTimers(c.now, staleness)
 			c.deliverMessages()
 		}
-		return current.tickCount, earlier.tickCount
+		return c.hosts[0].tickCount
 	}
 	frequentCount := int(15 * c.loop.groups.interval / detectionInterval)
 	for staleness, expected := range map[time.Duration]int{0: 15, MaxStaleness: 15, MaxStaleness + time.Millisecond: frequentCount} {
 		countTicks(staleness)
-		currentCount, earlierCount := countTicks(staleness)
-		require.Equal(t, expected, currentCount, "staleness %v", staleness)
-		require.Equal(t, frequentCount, earlierCount, "staleness %v", staleness)
+		require.Equal(t, expected, countTicks(staleness), "staleness %v", staleness)
 	}
 }
 

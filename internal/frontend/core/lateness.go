@@ -62,7 +62,7 @@ func (l *memberLateness) addDelay(now, delay time.Duration) {
 // presumeLateReceipt is called for a missing receipt. It returns false if that is to count as lost.
 func (m *groupMember) presumeLateReceipt(now time.Duration, isFailover bool) bool {
 	l := &m.lateness
-	if !m.group.acceptsHints || m.missedCount > 0 || l.overdueCount == maxOverdueCount || now >= l.rememberedUntil && !isFailover {
+	if m.missedCount > 0 || l.overdueCount == maxOverdueCount || now >= l.rememberedUntil && !isFailover {
 		return false
 	}
 	l.overdueCount++
@@ -73,9 +73,6 @@ func (m *groupMember) presumeLateReceipt(now time.Duration, isFailover bool) boo
 
 // announceDelay returns sessiontick.Part.ReceiptDelay.
 func (m *groupMember) announceDelay() time.Duration {
-	if !m.group.acceptsHints {
-		return 0
-	}
 	return m.lateness.getDelay()
 }
 
@@ -84,7 +81,7 @@ func (m *groupMember) takeTickOmission() bool {
 	l := &m.lateness
 	isOmitted := l.skipsNextTick && l.isLate()
 	isThrottled := min(l.delay, l.previousDelay) >= minThrottledDelay || l.meanDelay >= minMeanDelay
-	l.skipsNextTick = !isOmitted && isThrottled && m.group.acceptsHints
+	l.skipsNextTick = !isOmitted && isThrottled
 	return isOmitted
 }
 

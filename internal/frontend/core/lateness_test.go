@@ -68,20 +68,6 @@ func TestLateHostGetsFewerMessages(t *testing.T) {
 	}
 }
 
-func TestLateHostOfAnEarlierReleaseKeepsItsTicks(t *testing.T) {
-	c := newTickedCluster(t, tickedHostCount)
-	for _, host := range c.hosts[:2] {
-		host.ignoresHints = true
-		host.connect()
-	}
-	c.hosts[1].lateReceipts = &receiptQueue{delay: 130 * time.Millisecond}
-	c.hosts[0].tickCount, c.hosts[1].tickCount = 0, 0
-	c.runWithLateReceipts(20 * detectionInterval)
-	require.True(t, c.hosts[1].session.member.lateness.isLate())
-	require.Equal(t, c.hosts[0].tickCount, c.hosts[1].tickCount)
-	require.Zero(t, c.hosts[1].lateReceipts.reportedDelay)
-}
-
 func TestRelayThatDelaysItsBundleIsReplacedAndMakesNoMemberLate(t *testing.T) {
 	c := newTickedCluster(t, tickedHostCount)
 	members := c.loop.groups.all[0].members

@@ -116,7 +116,7 @@ func (l *Loop) describeHost(now time.Duration, request *queryv1.HostRequest) *qu
 	flows.AddSession(session)
 	response := &queryv1.HostResponse{
 		UnderlayFault:       session.underlayFault,
-		AgentFeatureVersion: uint32(session.getAgentVersion()),
+		AgentFeatureVersion: uint32(session.build.Value().Version),
 		Known:               true,
 		Connected:           session.phase != phaseClosed,
 		HistoryMs:           historyMs,
@@ -198,14 +198,13 @@ func (l *FlowList) AddSession(session *Session) {
 	}
 }
 
-// getPath returns the path of the rule's outbound packets, which is unspecified if the host's agent reports none.
+// getPath returns the path of the rule's outbound packets, which is unspecified if the host's report is too old.
 // reportAge is the time since the host reported the rule's rate.
 func (r *directRule) getPath(reportAge time.Duration) sessionv1.RulePath {
 	if reportAge > maxActiveRuleReportAge && r.reportedPath != sessionv1.RulePath_RULE_PATH_IDLE {
 		return sessionv1.RulePath_RULE_PATH_UNSPECIFIED
 	}
-	reportsPaths := r.entry.session.build.Value().Version >= feature.Version5
-	if !r.isHeld || reportsPaths && r.reportedPath == sessionv1.RulePath_RULE_PATH_UNSPECIFIED {
+	if !r.isHeld || r.reportedPath == sessionv1.RulePath_RULE_PATH_UNSPECIFIED {
 		return sessionv1.RulePath_RULE_PATH_GATEWAY
 	}
 	return r.reportedPath

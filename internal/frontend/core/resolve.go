@@ -6,7 +6,6 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/network/netipcodec"
 )
@@ -97,8 +96,8 @@ func (r *ruleResolver) computeRule(
 		return result, dependency, false
 	}
 	outboundPath := policy.ResolvePinned(tenant, key.PortID, key.Local.Addr(), key.Remote.Addr(), peerPortID)
-	// Without the backend in its key, or on an agent that ignores it, a rule would take the other backends' connections.
-	if key.BackendPortID != getBackendPortID(&outboundPath) || key.BackendPortID != 0 && session.getAgentVersion() < feature.Balancing.Version {
+	// Without the backend in its key, a rule would take the other backends' connections.
+	if key.BackendPortID != getBackendPortID(&outboundPath) {
 		return result, dependency, false
 	}
 	// A key has one peer. A rule for inbound packets alone would keep the outbound flow from being offloaded to another

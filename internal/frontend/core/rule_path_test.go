@@ -8,7 +8,6 @@ import (
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/session/sessioncodec"
 )
@@ -26,12 +25,6 @@ func TestListedPathFollowsTheHostsReports(t *testing.T) {
 		f.hosts[0].sendReport(&sessionv1.Report{PathChanges: []*sessionv1.RulePathChange{{Key: f.key.Encode(), Path: path}}})
 		require.Equal(t, path, f.getListedFlow().Path)
 	}
-}
-
-func TestPathOfAnEarlierAgentIsUnknown(t *testing.T) {
-	f := newOffloadedFlow(t)
-	f.hosts[0].session.build = internBuild(&sessionv1.Hello{FeatureVersion: uint32(feature.Version4)})
-	require.Equal(t, sessionv1.RulePath_RULE_PATH_UNSPECIFIED, f.getListedFlow().Path)
 }
 
 func TestListedCoverageIsThatWhichTheHostHolds(t *testing.T) {

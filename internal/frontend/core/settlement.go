@@ -32,8 +32,6 @@ type positionSnapshot struct {
 type progressReport struct {
 	snapshot   *positionSnapshot
 	exceptions []uint64
-	// unsupportedPorts explains some of the exceptions.
-	unsupportedPorts []*queryv1.UnsupportedPort
 }
 
 // sessionSettlement says how far a host has come.
@@ -59,7 +57,7 @@ func (s *Session) settle(reached *positionSnapshot, targets []versionTarget) {
 	if settled.snapshot != nil && settled.snapshot.number > reached.number {
 		return
 	}
-	*settled = progressReport{snapshot: reached, exceptions: s.listWithheldExceptions(reached), unsupportedPorts: s.listUnsupportedPorts()}
+	*settled = progressReport{snapshot: reached, exceptions: s.listWithheldExceptions(reached)}
 	if reached.number >= s.settlement.requiredPositionNumber {
 		s.settlement.requiredPositionNumber = 0
 	}
@@ -267,6 +265,5 @@ func (e settlementEncoder) addSession(session *Session) {
 	}
 	claims.Hosts = append(claims.Hosts, &queryv1.HostClaim{
 		HostId: session.hostID, IsDisconnected: session.phase == phaseClosed, Exceptions: state.published.exceptions,
-		UnsupportedPorts: state.published.unsupportedPorts,
 	})
 }

@@ -1,35 +1,29 @@
 package core
 
-// A host lacks a port that cannot be encoded, every port of a quarantined tenant, and the parts of a port that its agent does
-// not support, while its positions advance. So each source of a wait's answer excepts the tenant: the claims, the clearance,
-// and the answers to queries.
+// A host lacks a port that cannot be encoded, and every port of a quarantined tenant, while its positions advance. So each
+// source of a wait's answer excepts the tenant: the claims, the clearance, and the answers to queries.
 
 import (
 	"maps"
 	"slices"
 	"time"
 
-	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/feature"
-	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 // portRetryInterval separates the attempts to encode a port that has failed.
 const portRetryInterval = time.Second
 
-// withheldPort is a port that the host does not have in full. It remains until the host acknowledges sequence.
+// withheldPort is a port that the host does not have. It remains until the host acknowledges sequence.
 type withheldPort struct {
 	tenantID uint64
-	// sequence is that of the update that had the whole port or found it unbound, or unsentSequence.
+	// sequence is that of the update that had the port or found it unbound, or unsentSequence.
 	sequence uint64
 	// boundVersion is that of the port, or 0 if isQuarantined is true.
-	boundVersion uint64
-	// missingAbility is nil unless the host has been sent the port, but its agent ignores a part of it.
-	missingAbility *feature.Ability
-	isQuarantined  bool
+	boundVersion  uint64
+	isQuarantined bool
 }
 
 // encodeBoundPort returns nil unless port exists, is bound to the session's host, and can be encoded. The result is for
@@ -39,10 +33,8 @@ func (l *Loop) encodeBoundPort(session *Session, tenantID, portID uint64, port m
 	isWithheld := withheld.isQuarantined
 	if port.Exists() && port.HostID() == session.hostID {
 		withheld.boundVersion = port.BoundVersion()
-		if message = l.frontend.encodePortContained(port); message != nil {
-			withheld.missingAbility = sessioncodec.FindMissingAbility(message, session.getAgentVersion())
-		}
-		isWithheld = message == nil || withheld.missingAbility != nil
+		message = l.frontend.encodePortContained(port)
+		isWithheld = message == nil
 	}
 	if isWithheld {
 		l.withholdPort(session, portID, withheld)
@@ -71,8 +63,6 @@ func (f *Frontend) isQuarantined(tenantID uint64) bool {
 	return isFound
 }
 
-func (s *Session) getAgentVersion() feature.Version { return s.build.Value().Version }
-
 // getCompleteVersion returns the version that the host has reported, or 0 if that includes a port which the host lacks.
 func (h *hostTenant) getCompleteVersion() uint64 {
 	for _, withheld := range h.session.withheldPorts {
@@ -81,21 +71,6 @@ func (h *hostTenant) getCompleteVersion() uint64 {
 		}
 	}
 	return h.reportedVersion
-}
-
-// listUnsupportedPorts returns queryv1.HostClaim.unsupported_ports.
-func (s *Session) listUnsupportedPorts() (ports []*queryv1.UnsupportedPort) {
-	if len(s.withheldPorts) == 0 {
-		return nil
-	}
-	for _, portID := range sortKeys(s.withheldPorts) {
-		withheld := s.withheldPorts[portID]
-		isOfTenant := func(port *queryv1.UnsupportedPort) bool { return port.TenantId == withheld.tenantID }
-		if withheld.missingAbility != nil && withheld.sequence == unsentSequence && !slices.ContainsFunc(ports, isOfTenant) {
-			ports = append(ports, &queryv1.UnsupportedPort{TenantId: withheld.tenantID, PortId: portID, Ability: withheld.missingAbility.Description})
-		}
-	}
-	return ports
 }
 
 // lacksPort reports whether a port of the tenant is still withheld once the host has applied the update with sequence.
@@ -167,9 +142,6 @@ func (f *Frontend) retryWithheldPorts() {
 			}
 			for _, portID := range sortKeys(session.withheldPorts) {
 				withheld := session.withheldPorts[portID]
-				if withheld.missingAbility != nil {
-					continue // An upgraded agent opens a new session.
-				}
 				if !withheld.isQuarantined {
 					tenantIDs[withheld.tenantID] = true
 				}

@@ -160,7 +160,6 @@ func (h *host) reconnect() {
 			tickKey := h.drawTickKey()
 			hello := h.machine.StartSession(tickKey)
 			hello.RackKey = drawElement[uint64](h.simulation, 1, 1, 1, 2)
-			hello.AcceptsHints = h.drawChance(0.8)
 			h.subscribeToHints()
 			h.tracef("%s greets %s: %v", h.name, target.name, hello)
 			h.oracle.verifyReport(h, hello.Report.Versions)

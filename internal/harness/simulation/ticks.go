@@ -15,7 +15,7 @@ import (
 	"fathom.example/fathom/internal/session/sessiontick"
 )
 
-// drawTickKey returns the key of a new session, or nil for one without ticks, as that of the previous release.
+// drawTickKey returns the key of a new session, or nil for one without ticks, as when a frontend sends none.
 func (h *host) drawTickKey() []byte {
 	if h.drawChance(0.2) {
 		return nil

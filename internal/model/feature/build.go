@@ -9,7 +9,7 @@ import (
 
 // OldestSupported is the lowest version of a process that may work beside this build, and of a cluster in which this
 // build accepts writes. Log entries and snapshots of lower versions remain readable.
-const OldestSupported = Version4
+const OldestSupported = Version5
 
 // packageVersion is set by the linker in a package build.
 var packageVersion string

@@ -112,9 +112,9 @@ func TestSlowSnapshotsAreEncodedOnceAndOnFewCores(t *testing.T) {
 		for shard := range shardCount {
 			source.Reset(shard, shardCount, 0, 0)
 		}
-		receiveSnapshots(source, true)
+		receiveSnapshots(source)
 		time.Sleep(2 * snapshotRetention)
-		receiveSnapshots(source, true)
+		receiveSnapshots(source)
 		time.Sleep(time.Hour)
 		require.EqualValues(t, shardCount, captureCount.Load())
 	})

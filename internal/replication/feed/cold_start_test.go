@@ -3,6 +3,7 @@ package feed
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 
@@ -42,13 +43,13 @@ func TestFirstSnapshotsComeFromThePreferredControllerAlthoughAnotherOffersThemFi
 }
 
 // receiveSnapshots returns the frames that carry the snapshots of all shards of source.
-func receiveSnapshots(source *Source, acceptsCompression bool) (frames []*feedv1.Frame) {
+func receiveSnapshots(source *Source) (frames []*feedv1.Frame) {
 	stream := source.OpenStream(func() {})
 	defer stream.Close()
 	request := &feedv1.Request{}
 	for shard := range uint32(len(source.logs)) {
 		request.Subscriptions = append(request.Subscriptions,
-			&feedv1.Subscription{Kind: feedv1.Subscription_KIND_SNAPSHOT, Shard: shard, AcceptsCompression: acceptsCompression})
+			&feedv1.Subscription{Kind: feedv1.Subscription_KIND_SNAPSHOT, Shard: shard})
 	}
 	stream.HandleRequest(context.Background(), request)
 	synctest.Wait()
@@ -89,13 +90,17 @@ func TestSnapshotsAreCompressedAndShareTheSizeOfAFrame(t *testing.T) {
 			}
 			require.Equal(t, chunkCount, chunkCounts[shardCount-1])
 		}
-		compressed := receiveSnapshots(source, true)
+		compressed := receiveSnapshots(source)
 		require.Len(t, compressed, 1)
 		decompressChunks(compressed)
 		requireAllChunks(compressed)
 
-		// A subscriber of the previous release must not get the snapshot that the source has just compressed.
-		plain := receiveSnapshots(source, false)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(chunk) // It never fails. Random bytes do not shrink.
+		for shard := range shardCount {
+			source.Reset(shard, shardCount, 0, 0)
+		}
+		plain := receiveSnapshots(source)
+		decompressChunks(plain)
 		requireAllChunks(plain)
 		require.Len(t, plain, shardCount*chunkCount)
 		require.EqualValues(t, 1, plain[1].SnapshotChunks[0].Shard, "the shards take turns")

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"bytes"
 	"fmt"
 	"iter"
 	"time"
@@ -52,8 +51,6 @@ type storedChunk struct {
 type encodedSnapshot struct {
 	// minIndex is the head of the log before the capture.
 	minIndex uint64
-	// acceptsCompression is that of its subscriptions.
-	acceptsCompression bool
 	// start is nil until the shard has been captured.
 	start      *feedv1.SnapshotStart
 	chunks     []storedChunk
@@ -71,12 +68,10 @@ func (s *Source) getSnapshot(subscription *feedv1.Subscription) *encodedSnapshot
 	if log == nil {
 		return nil
 	}
-	// A subscriber of the previous release needs a snapshot without compression, which the others can share.
-	if latest := log.snapshot; latest != nil && latest.err == nil && latest.minIndex >= max(minIndex, log.baseIndex) &&
-		(subscription.AcceptsCompression || !latest.acceptsCompression) {
+	if latest := log.snapshot; latest != nil && latest.err == nil && latest.minIndex >= max(minIndex, log.baseIndex) {
 		return latest
 	}
-	snapshot := &encodedSnapshot{minIndex: log.headIndex, acceptsCompression: subscription.AcceptsCompression}
+	snapshot := &encodedSnapshot{minIndex: log.headIndex}
 	log.snapshot = snapshot
 	go func() {
 		err := s.encodeSnapshot(shard, log.epoch, snapshot)
@@ -121,12 +116,7 @@ func (s *Source) encodeSnapshot(shard int, epoch uint64, snapshot *encodedSnapsh
 	s.encoderSlots <- struct{}{}
 	defer func() { <-s.encoderSlots }()
 	return captured.Encode(func(data []byte) error {
-		var chunk storedChunk
-		if snapshot.acceptsCompression {
-			chunk = compressor.compressChunk(data)
-		} else {
-			chunk.data = bytes.Clone(data)
-		}
+		chunk := compressor.compressChunk(data)
 		s.updateSnapshot(func() { snapshot.chunks = append(snapshot.chunks, chunk) })
 		// The shards take turns, because a subscriber leaves a source that sends no chunk of a shard.
 		<-s.encoderSlots

@@ -237,9 +237,6 @@ func (f *Follower) runDeferredWork(ctx context.Context) error {
 func (f *Follower) captureShard(shard int) (feed.ShardSnapshot, error) {
 	f.RLock()
 	defer f.RUnlock()
-	if err := f.checkSnapshotIsReadable(shard); err != nil {
-		return feed.ShardSnapshot{}, err
-	}
 	var chunks iter.Seq2[[]byte, error]
 	if shard == model.SystemShard {
 		chunks = f.State.Registry.Capture().Chunks()

@@ -2,7 +2,6 @@ package follower
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -11,7 +10,6 @@ import (
 	"fathom.example/fathom/internal/base/backoff"
 	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/base/notify"
-	"fathom.example/fathom/internal/model"
 )
 
 const repairCheckInterval = 250 * time.Millisecond
@@ -65,15 +63,6 @@ func (f *Follower) listShardsToRepair() (shards []int) {
 // reportQuarantinedTenants requires the lock.
 func (f *Follower) reportQuarantinedTenants() {
 	f.State.Failures.SetUnrepaired(containment.StageReplica, f.State.ListQuarantinedTenants())
-}
-
-// checkSnapshotIsReadable requires the lock. A release that does not know quarantine would take such a tenant for an empty
-// one. It cannot load a registry that has a server list.
-func (f *Follower) checkSnapshotIsReadable(shard int) error {
-	if shard != model.SystemShard && f.State.Shards[shard].HasQuarantinedTenant() && !f.State.Registry.Servers().IsActive() {
-		return errors.New("the shard has a quarantined tenant, and the subscriber may be of an earlier release")
-	}
-	return nil
 }
 
 // containEncoder makes a panic of encode fail that snapshot alone. Its subscriber then turns to another source.

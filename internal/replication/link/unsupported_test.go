@@ -21,14 +21,14 @@ func TestMemberOfAnUnsupportedReleaseIsRefusedUntilItsUpgrade(t *testing.T) {
 	require.NoError(t, err)
 	defer conn.Close()
 	require.NoError(t, conn.WriteMessage(&feedv1.Hello{}))
-	info := &feedv1.MemberInfo{IsReady: true, Release: "third", FeatureVersion: uint32(feature.Version3)}
+	info := &feedv1.MemberInfo{IsReady: true, Release: "fourth", FeatureVersion: uint32(feature.Version4)}
 	require.NoError(t, conn.WriteMessage(&feedv1.Request{Info: info}))
 	for err == nil {
 		err = conn.ReadMessageWithTimeout(new(feedv1.Frame), testTimeout)
 	}
 	require.Empty(t, controller.ListMembers(auth.RoleGateway))
-	require.Equal(t, []string{"gateway gateway-1 is refused, because it runs release third with feature version 3: " +
-		"expected at least feature version 4; upgrade it"}, controller.DescribeRefusedReleases())
+	require.Equal(t, []string{"gateway gateway-1 is refused, because it runs release fourth with feature version 4: " +
+		"expected at least feature version 5; upgrade it"}, controller.DescribeRefusedReleases())
 
 	linktest.StartTask(t, link.NewClient(config).Run)
 	require.Eventually(t, func() bool { return controller.HasResponsiveMember(auth.RoleGateway) }, testTimeout, time.Millisecond)

@@ -4,32 +4,21 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"fathom.example/fathom/test/previousrelease"
 )
 
-func TestAgentOfThePreviousReleaseIsAClientButNoBackend(t *testing.T) {
+func TestBalancedConnectionsOutlastTheRollbackAndUpgradeOfAgents(t *testing.T) {
 	c := startCluster(t, offloadForever)
 	previousProgram, currentProgram := previousrelease.Load(t).Program, c.Command[0]
-	client, unsupported := c.hosts[0].startGuest(10), c.hosts[0].startGuest(11).startServers()
-	first, second := c.hosts[1].startBackend(12), c.hosts[2].startGuest(13).startServers()
-	client.host.restartAs(previousProgram)
-	c.Command = []string{currentProgram}
+	client, first, second := c.hosts[0].startGuest(10), c.hosts[1].startBackend(12), c.hosts[2].startBackend(13)
 	c.createBalancer("front", balancerIPv4, "--protocol tcp --ports 7000")
+	client.waitForBackends(balancerIPv4, first, second)
 	connections := client.openConnections(balancerIPv4, 20)
-	second.setTags("web")
-	client.waitForBackends(balancerIPv4, first, second)
-	requireEchoes(t, "a backend was added", connections)
-
-	_, err := tryFathom(t.Context(), fmt.Sprintf("port update %s --tenant acme --tag web --wait --config %s", unsupported.name, c.GetClientConfigPath()))
-	require.ErrorContains(t, err, "port "+unsupported.name+" needs an agent that supports load balancers")
-	c.waitForHealth("front", "unhealthy", unsupported)
-	client.waitForBackends(balancerIPv4, first, second)
-	requireEchoes(t, "an unsupported backend was added", connections)
-	require.Equal(t, "deliver", c.runFathom("trace --tenant acme --from %s --to front", second.name)["verdict"])
-
-	client.host.restartAs(currentProgram)
-	client.waitForBackends(balancerIPv4, first, second, unsupported)
-	requireEchoes(t, "the client's upgrade", connections)
+	for _, program := range []string{previousProgram, currentProgram} {
+		for _, h := range c.hosts[:2] {
+			h.restartAs(program)
+			requireEchoes(t, fmt.Sprintf("the restart of %s as %s", h.Name, program), connections)
+			client.waitForBackends(balancerIPv4, first, second)
+		}
+	}
 }

@@ -177,74 +177,22 @@ func TestAddressIsNotReusedWhileAStaleUplinkServesIt(t *testing.T) {
 	formerReceiver.requireNoNewDatagram(stream)
 }
 
-func TestPortThatItsAgentDoesNotSupportIsNeitherInForceNorDeliverable(t *testing.T) {
+func TestOutsideConnectionsOutlastTheRollbackAndUpgradeOfAnAgent(t *testing.T) {
 	o := startOutside(t, 1)
 	c := o.cluster
 	previousProgram, currentProgram := previousrelease.Load(t).Program, c.Command[0]
-	web, worker, peer := c.hosts[0].startGuest(10), c.hosts[0].startGuest(11), c.hosts[1].startGuest(12)
-	web.host.restartAs(previousProgram)
-	c.Command = []string{currentProgram}
-	c.allowFromOutside("acme")
-	c.createNAT(1024)
-	c.runFathom("port update %s --tenant acme --nat egress", worker.name)
-	c.requireUnsupportedPort(worker, "port update %s --tenant acme --tag changed --wait", worker.name)
-	traceOutbound := func(source *guest) string {
-		trace := c.runFathom("trace --tenant acme --from %s --to %s", source.name, outsideIPv4)
-		return fmt.Sprint(trace["verdict"], " ", trace["reason"])
-	}
-	require.Equal(t, "drop source_agent_needs_upgrade", traceOutbound(worker))
-	c.runFathom("port update %s --tenant acme --clear nat --wait", worker.name)
-
-	public := web.giveNewIPv4Address()
-	c.requireUnsupportedPort(web, "port update %s --tenant acme --tag changed --wait", web.name)
-	o.requireNoReply(public)
-	const traceInbound = "trace --tenant acme --from external --source-address %s --to %s"
-	trace := c.runFathom(traceInbound, outsideIPv4, web.name)
-	require.Equal(t, []any{"drop", "destination_agent_needs_upgrade"}, []any{trace["verdict"], trace["reason"]})
-	require.Equal(t, "one_way source_agent_needs_upgrade", traceOutbound(web))
-	require.Equal(t, "deliver", c.runFathom("trace --tenant acme --from %s --to %s", peer.name, web.name)["verdict"])
-	peer.requirePing(web.ipv4)
-	c.runFathom("port create elsewhere --tenant acme --host %s --wait", peer.host.Name)
-
-	web.host.restartAs(currentProgram)
-	c.runFathom("port update %s --tenant acme --tag upgraded --wait", web.name)
-	o.waitForSuccess("ping -c 1 -W 0.2 %s", public)
-	require.Equal(t, "deliver", c.runFathom(traceInbound, outsideIPv4, web.name)["verdict"])
-}
-
-// requireUnsupportedPort runs a command whose wait must name the port and host of g, and the remedy.
-func (c *cluster) requireUnsupportedPort(g *guest, format string, arguments ...any) {
-	c.t.Helper()
-	_, err := tryFathom(c.t.Context(), fmt.Sprintf(format, arguments...)+" --config "+c.GetClientConfigPath())
-	require.ErrorContains(c.t, err, fmt.Sprintf(
-		"port %s needs an agent that supports public addresses and NAT, and the agent of host %s is too old; upgrade", g.name, g.host.Name))
-}
-
-func TestAgentOfThePreviousReleaseDeliversNoOutsidePacket(t *testing.T) {
-	o := startOutside(t, 1)
-	c := o.cluster
-	previousProgram, currentProgram := previousrelease.Load(t).Program, c.Command[0]
-	web, worker, peer := c.hosts[0].startGuest(10), c.hosts[0].startGuest(11), c.hosts[1].startGuest(12)
+	web, worker := c.hosts[0].startGuest(10), c.hosts[0].startGuest(11)
 	public := web.givePublicAddresses()
 	c.createNAT(1024, worker)
 	c.allowFromOutside("acme")
 	o.startEchoServer()
-	worker.connect("tcp", outsideIPv4).requireEcho(100) // The previous release loads this entry.
-
-	c.hosts[0].restartAs(previousProgram)
-	c.Command = []string{currentProgram}
-	c.requireUnsupportedPort(web,
-		"rule create echo --tenant acme --direction ingress --action allow --protocol tcp --ports 1 --remote-prefix external --wait")
-	web.requirePing(peer.ipv4)
-	peer.requirePing(worker.ipv4)
-	for _, address := range public {
-		o.requireNoReply(address)
+	connection := worker.connect("tcp", outsideIPv4)
+	connection.requireEcho(100)
+	for _, program := range []string{previousProgram, currentProgram} {
+		c.hosts[0].restartAs(program)
+		connection.requireEcho(100)
+		o.waitForSuccess("ping -c 1 -W 0.2 %s", public[0])
 	}
-	require.Zero(t, web.readKernelCounters()["IpInAddrErrors"]+web.readKernelCounters()["IcmpInEchos"]+web.readKernelCounters()["Icmp6InEchos"])
-
-	c.hosts[0].restartAs(currentProgram)
-	o.waitForSuccess("ping -c 1 -W 0.2 %s", public[0])
-	worker.connect("tcp", outsideIPv4).requireEcho(100)
 }
 
 func TestPublicAddressTakesAnOffloadedFlowFromARoute(t *testing.T) {

@@ -536,7 +536,7 @@ type Subscription struct {
 	Index uint64                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	// The last record that the subscriber received. A source with a different record has forked.
 	LastRecord *RecordDigest `protobuf:"bytes,6,opt,name=last_record,json=lastRecord,proto3" json:"last_record,omitempty"`
-	// With KIND_SNAPSHOT: the subscriber reads SnapshotChunk.is_compressed.
+	// With KIND_SNAPSHOT: always true. Only sources of release 5 read it.
 	AcceptsCompression bool `protobuf:"varint,7,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

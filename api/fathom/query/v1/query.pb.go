@@ -107,7 +107,7 @@ func (x HopEvent_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HopEvent_Stage.Descriptor instead.
 func (HopEvent_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{31, 0}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // Request is one query. A gateway answers only drop_counters, tenant_usage, hop_events, uplink and backend_health.
@@ -954,11 +954,9 @@ type HostClaim struct {
 	HostId         uint64                 `protobuf:"varint,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
 	IsDisconnected bool                   `protobuf:"varint,2,opt,name=is_disconnected,json=isDisconnected,proto3" json:"is_disconnected,omitempty"`
 	// Pairs (tenant ID, version) of the tenants of which the host has reported less than the claim says.
-	Exceptions []uint64 `protobuf:"varint,3,rep,packed,name=exceptions,proto3" json:"exceptions,omitempty"`
-	// At most one for each tenant. exceptions has those tenants at version 0.
-	UnsupportedPorts []*UnsupportedPort `protobuf:"bytes,10,rep,name=unsupported_ports,json=unsupportedPorts,proto3" json:"unsupported_ports,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Exceptions    []uint64 `protobuf:"varint,3,rep,packed,name=exceptions,proto3" json:"exceptions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostClaim) Reset() {
@@ -1012,75 +1010,6 @@ func (x *HostClaim) GetExceptions() []uint64 {
 	return nil
 }
 
-func (x *HostClaim) GetUnsupportedPorts() []*UnsupportedPort {
-	if x != nil {
-		return x.UnsupportedPorts
-	}
-	return nil
-}
-
-// UnsupportedPort is a port that needs an ability which the agent of its host lacks.
-type UnsupportedPort struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
-	PortId   uint64                 `protobuf:"varint,2,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
-	// The Description of a feature.Ability.
-	Ability       string `protobuf:"bytes,3,opt,name=ability,proto3" json:"ability,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *UnsupportedPort) Reset() {
-	*x = UnsupportedPort{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UnsupportedPort) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UnsupportedPort) ProtoMessage() {}
-
-func (x *UnsupportedPort) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UnsupportedPort.ProtoReflect.Descriptor instead.
-func (*UnsupportedPort) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *UnsupportedPort) GetTenantId() uint64 {
-	if x != nil {
-		return x.TenantId
-	}
-	return 0
-}
-
-func (x *UnsupportedPort) GetPortId() uint64 {
-	if x != nil {
-		return x.PortId
-	}
-	return 0
-}
-
-func (x *UnsupportedPort) GetAbility() string {
-	if x != nil {
-		return x.Ability
-	}
-	return ""
-}
-
 // SettledHostsRequest asks which hosts hold no tenant that has left them. It is for a peer of feature version 2, which
 // has no Settlement.
 type SettledHostsRequest struct {
@@ -1091,7 +1020,7 @@ type SettledHostsRequest struct {
 
 func (x *SettledHostsRequest) Reset() {
 	*x = SettledHostsRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1032,7 @@ func (x *SettledHostsRequest) String() string {
 func (*SettledHostsRequest) ProtoMessage() {}
 
 func (x *SettledHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1045,7 @@ func (x *SettledHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettledHostsRequest.ProtoReflect.Descriptor instead.
 func (*SettledHostsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{10}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{9}
 }
 
 // SettledHostsResponse lists the connected hosts that have acknowledged the removal
@@ -1132,7 +1061,7 @@ type SettledHostsResponse struct {
 
 func (x *SettledHostsResponse) Reset() {
 	*x = SettledHostsResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1073,7 @@ func (x *SettledHostsResponse) String() string {
 func (*SettledHostsResponse) ProtoMessage() {}
 
 func (x *SettledHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1086,7 @@ func (x *SettledHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettledHostsResponse.ProtoReflect.Descriptor instead.
 func (*SettledHostsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{11}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SettledHostsResponse) GetEpoch() uint64 {
@@ -1194,7 +1123,7 @@ type HostRequest struct {
 
 func (x *HostRequest) Reset() {
 	*x = HostRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1135,7 @@ func (x *HostRequest) String() string {
 func (*HostRequest) ProtoMessage() {}
 
 func (x *HostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1148,7 @@ func (x *HostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRequest.ProtoReflect.Descriptor instead.
 func (*HostRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{12}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HostRequest) GetHostId() uint64 {
@@ -1266,7 +1195,7 @@ type HostResponse struct {
 	HistoryMs uint64 `protobuf:"varint,11,opt,name=history_ms,json=historyMs,proto3" json:"history_ms,omitempty"`
 	// As fathom.session.v1.Report.underlay_fault.
 	UnderlayFault string `protobuf:"bytes,20,opt,name=underlay_fault,json=underlayFault,proto3" json:"underlay_fault,omitempty"`
-	// As fathom.session.v1.Hello.feature_version. 0 from a frontend before feature version 5.
+	// As fathom.session.v1.Hello.feature_version. Only controllers of release 5 read it.
 	AgentFeatureVersion uint32 `protobuf:"varint,25,opt,name=agent_feature_version,json=agentFeatureVersion,proto3" json:"agent_feature_version,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -1274,7 +1203,7 @@ type HostResponse struct {
 
 func (x *HostResponse) Reset() {
 	*x = HostResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1215,7 @@ func (x *HostResponse) String() string {
 func (*HostResponse) ProtoMessage() {}
 
 func (x *HostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1228,7 @@ func (x *HostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostResponse.ProtoReflect.Descriptor instead.
 func (*HostResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{13}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostResponse) GetKnown() bool {
@@ -1407,7 +1336,7 @@ type TenantVersions struct {
 
 func (x *TenantVersions) Reset() {
 	*x = TenantVersions{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1348,7 @@ func (x *TenantVersions) String() string {
 func (*TenantVersions) ProtoMessage() {}
 
 func (x *TenantVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1361,7 @@ func (x *TenantVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantVersions.ProtoReflect.Descriptor instead.
 func (*TenantVersions) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{14}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TenantVersions) GetTenantId() uint64 {
@@ -1471,7 +1400,7 @@ type Flow struct {
 	Initiator      bool   `protobuf:"varint,8,opt,name=initiator,proto3" json:"initiator,omitempty"`
 	BytesPerSecond uint64 `protobuf:"varint,9,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	AgeMs          uint64 `protobuf:"varint,10,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	// Of the packets from port_id. Unspecified if the frontend or the agent is before feature version 5.
+	// Of the packets from port_id.
 	Path v1.RulePath `protobuf:"varint,11,opt,name=path,proto3,enum=fathom.session.v1.RulePath" json:"path,omitempty"`
 	// As in the session's DirectRule: empty unless the rule is narrowed to some services.
 	Coverage      []uint32 `protobuf:"varint,12,rep,packed,name=coverage,proto3" json:"coverage,omitempty"`
@@ -1481,7 +1410,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1422,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1435,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{15}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Flow) GetTenantId() uint64 {
@@ -1610,7 +1539,7 @@ type FlowsRequest struct {
 
 func (x *FlowsRequest) Reset() {
 	*x = FlowsRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1551,7 @@ func (x *FlowsRequest) String() string {
 func (*FlowsRequest) ProtoMessage() {}
 
 func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1564,7 @@ func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsRequest.ProtoReflect.Descriptor instead.
 func (*FlowsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{16}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FlowsRequest) GetTenantId() uint64 {
@@ -1685,7 +1614,7 @@ type FlowsResponse struct {
 
 func (x *FlowsResponse) Reset() {
 	*x = FlowsResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1626,7 @@ func (x *FlowsResponse) String() string {
 func (*FlowsResponse) ProtoMessage() {}
 
 func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1639,7 @@ func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsResponse.ProtoReflect.Descriptor instead.
 func (*FlowsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{17}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FlowsResponse) GetFlows() []*Flow {
@@ -1738,7 +1667,7 @@ type PacketKeyRequest struct {
 
 func (x *PacketKeyRequest) Reset() {
 	*x = PacketKeyRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1679,7 @@ func (x *PacketKeyRequest) String() string {
 func (*PacketKeyRequest) ProtoMessage() {}
 
 func (x *PacketKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1692,7 @@ func (x *PacketKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeyRequest.ProtoReflect.Descriptor instead.
 func (*PacketKeyRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{18}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PacketKeyRequest) GetKeySetVersion() uint64 {
@@ -1784,7 +1713,7 @@ type PacketKeyResponse struct {
 
 func (x *PacketKeyResponse) Reset() {
 	*x = PacketKeyResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1725,7 @@ func (x *PacketKeyResponse) String() string {
 func (*PacketKeyResponse) ProtoMessage() {}
 
 func (x *PacketKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1738,7 @@ func (x *PacketKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeyResponse.ProtoReflect.Descriptor instead.
 func (*PacketKeyResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{19}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PacketKeyResponse) GetAcknowledgedHostIds() []uint64 {
@@ -1830,7 +1759,7 @@ type DropCountersRequest struct {
 
 func (x *DropCountersRequest) Reset() {
 	*x = DropCountersRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1771,7 @@ func (x *DropCountersRequest) String() string {
 func (*DropCountersRequest) ProtoMessage() {}
 
 func (x *DropCountersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1784,7 @@ func (x *DropCountersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCountersRequest.ProtoReflect.Descriptor instead.
 func (*DropCountersRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{20}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DropCountersRequest) GetTenantId() uint64 {
@@ -1877,7 +1806,7 @@ type DropCountersResponse struct {
 
 func (x *DropCountersResponse) Reset() {
 	*x = DropCountersResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1818,7 @@ func (x *DropCountersResponse) String() string {
 func (*DropCountersResponse) ProtoMessage() {}
 
 func (x *DropCountersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1831,7 @@ func (x *DropCountersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCountersResponse.ProtoReflect.Descriptor instead.
 func (*DropCountersResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{21}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DropCountersResponse) GetCounters() []*DropCounter {
@@ -1930,7 +1859,7 @@ type DropCounter struct {
 
 func (x *DropCounter) Reset() {
 	*x = DropCounter{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +1871,7 @@ func (x *DropCounter) String() string {
 func (*DropCounter) ProtoMessage() {}
 
 func (x *DropCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +1884,7 @@ func (x *DropCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCounter.ProtoReflect.Descriptor instead.
 func (*DropCounter) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{22}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DropCounter) GetTenantId() uint64 {
@@ -2001,7 +1930,7 @@ type TenantUsageRequest struct {
 
 func (x *TenantUsageRequest) Reset() {
 	*x = TenantUsageRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +1942,7 @@ func (x *TenantUsageRequest) String() string {
 func (*TenantUsageRequest) ProtoMessage() {}
 
 func (x *TenantUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +1955,7 @@ func (x *TenantUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsageRequest.ProtoReflect.Descriptor instead.
 func (*TenantUsageRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{23}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{22}
 }
 
 // TenantUsageResponse has the 100 tenants that have recently cost the responder the most CPU time.
@@ -2039,7 +1968,7 @@ type TenantUsageResponse struct {
 
 func (x *TenantUsageResponse) Reset() {
 	*x = TenantUsageResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +1980,7 @@ func (x *TenantUsageResponse) String() string {
 func (*TenantUsageResponse) ProtoMessage() {}
 
 func (x *TenantUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +1993,7 @@ func (x *TenantUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsageResponse.ProtoReflect.Descriptor instead.
 func (*TenantUsageResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{24}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TenantUsageResponse) GetTenants() []*TenantUsage {
@@ -2085,7 +2014,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2026,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2039,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{25}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TenantUsage) GetTenantId() uint64 {
@@ -2144,7 +2073,7 @@ type HostHealthRequest struct {
 
 func (x *HostHealthRequest) Reset() {
 	*x = HostHealthRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[26]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2085,7 @@ func (x *HostHealthRequest) String() string {
 func (*HostHealthRequest) ProtoMessage() {}
 
 func (x *HostHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[26]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2098,7 @@ func (x *HostHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHealthRequest.ProtoReflect.Descriptor instead.
 func (*HostHealthRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{26}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HostHealthRequest) GetHostIds() []uint64 {
@@ -2194,7 +2123,7 @@ type HostHealthResponse struct {
 
 func (x *HostHealthResponse) Reset() {
 	*x = HostHealthResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[27]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2135,7 @@ func (x *HostHealthResponse) String() string {
 func (*HostHealthResponse) ProtoMessage() {}
 
 func (x *HostHealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[27]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2148,7 @@ func (x *HostHealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHealthResponse.ProtoReflect.Descriptor instead.
 func (*HostHealthResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{27}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HostHealthResponse) GetConnectedHostIds() []uint64 {
@@ -2262,7 +2191,7 @@ type HostBuild struct {
 
 func (x *HostBuild) Reset() {
 	*x = HostBuild{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[28]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2203,7 @@ func (x *HostBuild) String() string {
 func (*HostBuild) ProtoMessage() {}
 
 func (x *HostBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[28]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2216,7 @@ func (x *HostBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostBuild.ProtoReflect.Descriptor instead.
 func (*HostBuild) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{28}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HostBuild) GetFeatureVersion() uint32 {
@@ -2320,7 +2249,7 @@ type HopEventsRequest struct {
 
 func (x *HopEventsRequest) Reset() {
 	*x = HopEventsRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[29]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2261,7 @@ func (x *HopEventsRequest) String() string {
 func (*HopEventsRequest) ProtoMessage() {}
 
 func (x *HopEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[29]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2274,7 @@ func (x *HopEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEventsRequest.ProtoReflect.Descriptor instead.
 func (*HopEventsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{29}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{28}
 }
 
 // HopEventsResponse has them in no particular order.
@@ -2358,7 +2287,7 @@ type HopEventsResponse struct {
 
 func (x *HopEventsResponse) Reset() {
 	*x = HopEventsResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[30]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2299,7 @@ func (x *HopEventsResponse) String() string {
 func (*HopEventsResponse) ProtoMessage() {}
 
 func (x *HopEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[30]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2312,7 @@ func (x *HopEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEventsResponse.ProtoReflect.Descriptor instead.
 func (*HopEventsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{30}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HopEventsResponse) GetEvents() []*HopEvent {
@@ -2407,7 +2336,7 @@ type HopEvent struct {
 
 func (x *HopEvent) Reset() {
 	*x = HopEvent{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[31]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2348,7 @@ func (x *HopEvent) String() string {
 func (*HopEvent) ProtoMessage() {}
 
 func (x *HopEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[31]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2361,7 @@ func (x *HopEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEvent.ProtoReflect.Descriptor instead.
 func (*HopEvent) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{31}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HopEvent) GetTenantId() uint64 {
@@ -2474,7 +2403,7 @@ type UplinkRequest struct {
 
 func (x *UplinkRequest) Reset() {
 	*x = UplinkRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[32]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2415,7 @@ func (x *UplinkRequest) String() string {
 func (*UplinkRequest) ProtoMessage() {}
 
 func (x *UplinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[32]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2428,7 @@ func (x *UplinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UplinkRequest.ProtoReflect.Descriptor instead.
 func (*UplinkRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{32}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UplinkRequest) GetRequiredVersion() uint64 {
@@ -2524,7 +2453,7 @@ type UplinkResponse struct {
 
 func (x *UplinkResponse) Reset() {
 	*x = UplinkResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[33]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2465,7 @@ func (x *UplinkResponse) String() string {
 func (*UplinkResponse) ProtoMessage() {}
 
 func (x *UplinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[33]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2478,7 @@ func (x *UplinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UplinkResponse.ProtoReflect.Descriptor instead.
 func (*UplinkResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{33}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UplinkResponse) GetIsOpen() bool {
@@ -2591,7 +2520,7 @@ type BackendHealthRequest struct {
 
 func (x *BackendHealthRequest) Reset() {
 	*x = BackendHealthRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[34]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2532,7 @@ func (x *BackendHealthRequest) String() string {
 func (*BackendHealthRequest) ProtoMessage() {}
 
 func (x *BackendHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[34]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2545,7 @@ func (x *BackendHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackendHealthRequest.ProtoReflect.Descriptor instead.
 func (*BackendHealthRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{34}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BackendHealthRequest) GetTenantId() uint64 {
@@ -2650,7 +2579,7 @@ type BackendHealthResponse struct {
 
 func (x *BackendHealthResponse) Reset() {
 	*x = BackendHealthResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[35]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2591,7 @@ func (x *BackendHealthResponse) String() string {
 func (*BackendHealthResponse) ProtoMessage() {}
 
 func (x *BackendHealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[35]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2604,7 @@ func (x *BackendHealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackendHealthResponse.ProtoReflect.Descriptor instead.
 func (*BackendHealthResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{35}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BackendHealthResponse) GetStatuses() [][]byte {
@@ -2749,19 +2678,14 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"HostClaims\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.fathom.query.v1.ClaimR\x05claim\x120\n" +
-	"\x05hosts\x18\x02 \x03(\v2\x1a.fathom.query.v1.HostClaimR\x05hosts\"\xbc\x01\n" +
+	"\x05hosts\x18\x02 \x03(\v2\x1a.fathom.query.v1.HostClaimR\x05hosts\"s\n" +
 	"\tHostClaim\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12'\n" +
 	"\x0fis_disconnected\x18\x02 \x01(\bR\x0eisDisconnected\x12\x1e\n" +
 	"\n" +
 	"exceptions\x18\x03 \x03(\x04R\n" +
-	"exceptions\x12M\n" +
-	"\x11unsupported_ports\x18\n" +
-	" \x03(\v2 .fathom.query.v1.UnsupportedPortR\x10unsupportedPorts\"a\n" +
-	"\x0fUnsupportedPort\x12\x1b\n" +
-	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
-	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x18\n" +
-	"\aability\x18\x03 \x01(\tR\aability\"\x15\n" +
+	"exceptionsJ\x04\b\n" +
+	"\x10\v\"\x15\n" +
 	"\x13SettledHostsRequest\"a\n" +
 	"\x14SettledHostsResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2912,7 +2836,7 @@ func file_fathom_query_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_query_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_fathom_query_v1_query_proto_goTypes = []any{
 	(HopEvent_Stage)(0),           // 0: fathom.query.v1.HopEvent.Stage
 	(*Request)(nil),               // 1: fathom.query.v1.Request
@@ -2924,83 +2848,81 @@ var file_fathom_query_v1_query_proto_goTypes = []any{
 	(*Claim)(nil),                 // 7: fathom.query.v1.Claim
 	(*HostClaims)(nil),            // 8: fathom.query.v1.HostClaims
 	(*HostClaim)(nil),             // 9: fathom.query.v1.HostClaim
-	(*UnsupportedPort)(nil),       // 10: fathom.query.v1.UnsupportedPort
-	(*SettledHostsRequest)(nil),   // 11: fathom.query.v1.SettledHostsRequest
-	(*SettledHostsResponse)(nil),  // 12: fathom.query.v1.SettledHostsResponse
-	(*HostRequest)(nil),           // 13: fathom.query.v1.HostRequest
-	(*HostResponse)(nil),          // 14: fathom.query.v1.HostResponse
-	(*TenantVersions)(nil),        // 15: fathom.query.v1.TenantVersions
-	(*Flow)(nil),                  // 16: fathom.query.v1.Flow
-	(*FlowsRequest)(nil),          // 17: fathom.query.v1.FlowsRequest
-	(*FlowsResponse)(nil),         // 18: fathom.query.v1.FlowsResponse
-	(*PacketKeyRequest)(nil),      // 19: fathom.query.v1.PacketKeyRequest
-	(*PacketKeyResponse)(nil),     // 20: fathom.query.v1.PacketKeyResponse
-	(*DropCountersRequest)(nil),   // 21: fathom.query.v1.DropCountersRequest
-	(*DropCountersResponse)(nil),  // 22: fathom.query.v1.DropCountersResponse
-	(*DropCounter)(nil),           // 23: fathom.query.v1.DropCounter
-	(*TenantUsageRequest)(nil),    // 24: fathom.query.v1.TenantUsageRequest
-	(*TenantUsageResponse)(nil),   // 25: fathom.query.v1.TenantUsageResponse
-	(*TenantUsage)(nil),           // 26: fathom.query.v1.TenantUsage
-	(*HostHealthRequest)(nil),     // 27: fathom.query.v1.HostHealthRequest
-	(*HostHealthResponse)(nil),    // 28: fathom.query.v1.HostHealthResponse
-	(*HostBuild)(nil),             // 29: fathom.query.v1.HostBuild
-	(*HopEventsRequest)(nil),      // 30: fathom.query.v1.HopEventsRequest
-	(*HopEventsResponse)(nil),     // 31: fathom.query.v1.HopEventsResponse
-	(*HopEvent)(nil),              // 32: fathom.query.v1.HopEvent
-	(*UplinkRequest)(nil),         // 33: fathom.query.v1.UplinkRequest
-	(*UplinkResponse)(nil),        // 34: fathom.query.v1.UplinkResponse
-	(*BackendHealthRequest)(nil),  // 35: fathom.query.v1.BackendHealthRequest
-	(*BackendHealthResponse)(nil), // 36: fathom.query.v1.BackendHealthResponse
-	nil,                           // 37: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
-	nil,                           // 38: fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
-	(v1.RulePath)(0),              // 39: fathom.session.v1.RulePath
+	(*SettledHostsRequest)(nil),   // 10: fathom.query.v1.SettledHostsRequest
+	(*SettledHostsResponse)(nil),  // 11: fathom.query.v1.SettledHostsResponse
+	(*HostRequest)(nil),           // 12: fathom.query.v1.HostRequest
+	(*HostResponse)(nil),          // 13: fathom.query.v1.HostResponse
+	(*TenantVersions)(nil),        // 14: fathom.query.v1.TenantVersions
+	(*Flow)(nil),                  // 15: fathom.query.v1.Flow
+	(*FlowsRequest)(nil),          // 16: fathom.query.v1.FlowsRequest
+	(*FlowsResponse)(nil),         // 17: fathom.query.v1.FlowsResponse
+	(*PacketKeyRequest)(nil),      // 18: fathom.query.v1.PacketKeyRequest
+	(*PacketKeyResponse)(nil),     // 19: fathom.query.v1.PacketKeyResponse
+	(*DropCountersRequest)(nil),   // 20: fathom.query.v1.DropCountersRequest
+	(*DropCountersResponse)(nil),  // 21: fathom.query.v1.DropCountersResponse
+	(*DropCounter)(nil),           // 22: fathom.query.v1.DropCounter
+	(*TenantUsageRequest)(nil),    // 23: fathom.query.v1.TenantUsageRequest
+	(*TenantUsageResponse)(nil),   // 24: fathom.query.v1.TenantUsageResponse
+	(*TenantUsage)(nil),           // 25: fathom.query.v1.TenantUsage
+	(*HostHealthRequest)(nil),     // 26: fathom.query.v1.HostHealthRequest
+	(*HostHealthResponse)(nil),    // 27: fathom.query.v1.HostHealthResponse
+	(*HostBuild)(nil),             // 28: fathom.query.v1.HostBuild
+	(*HopEventsRequest)(nil),      // 29: fathom.query.v1.HopEventsRequest
+	(*HopEventsResponse)(nil),     // 30: fathom.query.v1.HopEventsResponse
+	(*HopEvent)(nil),              // 31: fathom.query.v1.HopEvent
+	(*UplinkRequest)(nil),         // 32: fathom.query.v1.UplinkRequest
+	(*UplinkResponse)(nil),        // 33: fathom.query.v1.UplinkResponse
+	(*BackendHealthRequest)(nil),  // 34: fathom.query.v1.BackendHealthRequest
+	(*BackendHealthResponse)(nil), // 35: fathom.query.v1.BackendHealthResponse
+	nil,                           // 36: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	nil,                           // 37: fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
+	(v1.RulePath)(0),              // 38: fathom.session.v1.RulePath
 }
 var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	3,  // 0: fathom.query.v1.Request.wait:type_name -> fathom.query.v1.WaitRequest
-	13, // 1: fathom.query.v1.Request.host:type_name -> fathom.query.v1.HostRequest
-	17, // 2: fathom.query.v1.Request.flows:type_name -> fathom.query.v1.FlowsRequest
-	19, // 3: fathom.query.v1.Request.packet_key:type_name -> fathom.query.v1.PacketKeyRequest
-	21, // 4: fathom.query.v1.Request.drop_counters:type_name -> fathom.query.v1.DropCountersRequest
-	11, // 5: fathom.query.v1.Request.settled_hosts:type_name -> fathom.query.v1.SettledHostsRequest
-	24, // 6: fathom.query.v1.Request.tenant_usage:type_name -> fathom.query.v1.TenantUsageRequest
-	30, // 7: fathom.query.v1.Request.hop_events:type_name -> fathom.query.v1.HopEventsRequest
-	27, // 8: fathom.query.v1.Request.host_health:type_name -> fathom.query.v1.HostHealthRequest
-	33, // 9: fathom.query.v1.Request.uplink:type_name -> fathom.query.v1.UplinkRequest
-	35, // 10: fathom.query.v1.Request.backend_health:type_name -> fathom.query.v1.BackendHealthRequest
+	12, // 1: fathom.query.v1.Request.host:type_name -> fathom.query.v1.HostRequest
+	16, // 2: fathom.query.v1.Request.flows:type_name -> fathom.query.v1.FlowsRequest
+	18, // 3: fathom.query.v1.Request.packet_key:type_name -> fathom.query.v1.PacketKeyRequest
+	20, // 4: fathom.query.v1.Request.drop_counters:type_name -> fathom.query.v1.DropCountersRequest
+	10, // 5: fathom.query.v1.Request.settled_hosts:type_name -> fathom.query.v1.SettledHostsRequest
+	23, // 6: fathom.query.v1.Request.tenant_usage:type_name -> fathom.query.v1.TenantUsageRequest
+	29, // 7: fathom.query.v1.Request.hop_events:type_name -> fathom.query.v1.HopEventsRequest
+	26, // 8: fathom.query.v1.Request.host_health:type_name -> fathom.query.v1.HostHealthRequest
+	32, // 9: fathom.query.v1.Request.uplink:type_name -> fathom.query.v1.UplinkRequest
+	34, // 10: fathom.query.v1.Request.backend_health:type_name -> fathom.query.v1.BackendHealthRequest
 	4,  // 11: fathom.query.v1.Response.wait:type_name -> fathom.query.v1.WaitResponse
-	14, // 12: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
-	18, // 13: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
-	20, // 14: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
-	22, // 15: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
-	12, // 16: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
-	25, // 17: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
-	31, // 18: fathom.query.v1.Response.hop_events:type_name -> fathom.query.v1.HopEventsResponse
-	28, // 19: fathom.query.v1.Response.host_health:type_name -> fathom.query.v1.HostHealthResponse
-	34, // 20: fathom.query.v1.Response.uplink:type_name -> fathom.query.v1.UplinkResponse
-	36, // 21: fathom.query.v1.Response.backend_health:type_name -> fathom.query.v1.BackendHealthResponse
+	13, // 12: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
+	17, // 13: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
+	19, // 14: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
+	21, // 15: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
+	11, // 16: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
+	24, // 17: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
+	30, // 18: fathom.query.v1.Response.hop_events:type_name -> fathom.query.v1.HopEventsResponse
+	27, // 19: fathom.query.v1.Response.host_health:type_name -> fathom.query.v1.HostHealthResponse
+	33, // 20: fathom.query.v1.Response.uplink:type_name -> fathom.query.v1.UplinkResponse
+	35, // 21: fathom.query.v1.Response.backend_health:type_name -> fathom.query.v1.BackendHealthResponse
 	7,  // 22: fathom.query.v1.Settlement.shared:type_name -> fathom.query.v1.Claim
 	8,  // 23: fathom.query.v1.Settlement.others:type_name -> fathom.query.v1.HostClaims
 	6,  // 24: fathom.query.v1.Settlement.fence_confirmations:type_name -> fathom.query.v1.FenceConfirmation
 	7,  // 25: fathom.query.v1.HostClaims.claim:type_name -> fathom.query.v1.Claim
 	9,  // 26: fathom.query.v1.HostClaims.hosts:type_name -> fathom.query.v1.HostClaim
-	10, // 27: fathom.query.v1.HostClaim.unsupported_ports:type_name -> fathom.query.v1.UnsupportedPort
-	15, // 28: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
-	16, // 29: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
-	23, // 30: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
-	39, // 31: fathom.query.v1.Flow.path:type_name -> fathom.session.v1.RulePath
-	16, // 32: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
-	23, // 33: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
-	26, // 34: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
-	37, // 35: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
-	29, // 36: fathom.query.v1.HostHealthResponse.builds:type_name -> fathom.query.v1.HostBuild
-	38, // 37: fathom.query.v1.HostHealthResponse.underlay_faults:type_name -> fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
-	32, // 38: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
-	0,  // 39: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	14, // 27: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
+	15, // 28: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
+	22, // 29: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
+	38, // 30: fathom.query.v1.Flow.path:type_name -> fathom.session.v1.RulePath
+	15, // 31: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
+	22, // 32: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
+	25, // 33: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
+	36, // 34: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	28, // 35: fathom.query.v1.HostHealthResponse.builds:type_name -> fathom.query.v1.HostBuild
+	37, // 36: fathom.query.v1.HostHealthResponse.underlay_faults:type_name -> fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
+	31, // 37: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
+	0,  // 38: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_fathom_query_v1_query_proto_init() }
@@ -3040,7 +2962,7 @@ func file_fathom_query_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_query_v1_query_proto_rawDesc), len(file_fathom_query_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -422,13 +422,6 @@ func (m *HostClaim) CloneVT() *HostClaim {
 		copy(tmpContainer, rhs)
 		r.Exceptions = tmpContainer
 	}
-	if rhs := m.UnsupportedPorts; rhs != nil {
-		tmpContainer := make([]*UnsupportedPort, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.UnsupportedPorts = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -437,25 +430,6 @@ func (m *HostClaim) CloneVT() *HostClaim {
 }
 
 func (m *HostClaim) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *UnsupportedPort) CloneVT() *UnsupportedPort {
-	if m == nil {
-		return (*UnsupportedPort)(nil)
-	}
-	r := new(UnsupportedPort)
-	r.TenantId = m.TenantId
-	r.PortId = m.PortId
-	r.Ability = m.Ability
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *UnsupportedPort) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1916,53 +1890,11 @@ func (this *HostClaim) EqualVT(that *HostClaim) bool {
 			return false
 		}
 	}
-	if len(this.UnsupportedPorts) != len(that.UnsupportedPorts) {
-		return false
-	}
-	for i, vx := range this.UnsupportedPorts {
-		vy := that.UnsupportedPorts[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &UnsupportedPort{}
-			}
-			if q == nil {
-				q = &UnsupportedPort{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *HostClaim) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*HostClaim)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *UnsupportedPort) EqualVT(that *UnsupportedPort) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.TenantId != that.TenantId {
-		return false
-	}
-	if this.PortId != that.PortId {
-		return false
-	}
-	if this.Ability != that.Ability {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *UnsupportedPort) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*UnsupportedPort)
 	if !ok {
 		return false
 	}
@@ -3865,18 +3797,6 @@ func (m *HostClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.UnsupportedPorts) > 0 {
-		for iNdEx := len(m.UnsupportedPorts) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.UnsupportedPorts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x52
-		}
-	}
 	if len(m.Exceptions) > 0 {
 		var pksize2 int
 		for _, num := range m.Exceptions {
@@ -3909,56 +3829,6 @@ func (m *HostClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.HostId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostId))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *UnsupportedPort) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *UnsupportedPort) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *UnsupportedPort) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Ability) > 0 {
-		i -= len(m.Ability)
-		copy(dAtA[i:], m.Ability)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Ability)))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if m.PortId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PortId))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.TenantId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantId))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -5984,32 +5854,6 @@ func (m *HostClaim) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if len(m.UnsupportedPorts) > 0 {
-		for _, e := range m.UnsupportedPorts {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *UnsupportedPort) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.TenantId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantId))
-	}
-	if m.PortId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PortId))
-	}
-	l = len(m.Ability)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8821,169 +8665,6 @@ func (m *HostClaim) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Exceptions", wireType)
 			}
-		case 10:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnsupportedPorts", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UnsupportedPorts = append(m.UnsupportedPorts, &UnsupportedPort{})
-			if err := m.UnsupportedPorts[len(m.UnsupportedPorts)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *UnsupportedPort) UnmarshalVT(dAtA []byte) error {
-	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
-}
-
-func (m *UnsupportedPort) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
-	dEpTh--
-	if dEpTh < 0 {
-		return protohelpers.ErrRecursionDepth
-	}
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: UnsupportedPort: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: UnsupportedPort: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TenantId", wireType)
-			}
-			m.TenantId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TenantId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PortId", wireType)
-			}
-			m.PortId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PortId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ability", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Ability = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -66,7 +66,6 @@ const (
 type RulePath int32
 
 const (
-	// Agents before feature version 5 report no path.
 	RulePath_RULE_PATH_UNSPECIFIED RulePath = 0
 	// The peer has not confirmed the direct path, or that has failed. A new rule has this path without a report.
 	RulePath_RULE_PATH_GATEWAY RulePath = 1
@@ -411,7 +410,7 @@ type Greeting struct {
 	StalenessMs uint32 `protobuf:"varint,1,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	// The key of this session's ticks; empty if the frontend sends none.
 	TickKey []byte `protobuf:"bytes,3,opt,name=tick_key,json=tickKey,proto3" json:"tick_key,omitempty"`
-	// True if the frontend knows standby connections.
+	// Always true. Only agents of release 5 read it.
 	AcceptsStandby bool `protobuf:"varint,4,opt,name=accepts_standby,json=acceptsStandby,proto3" json:"accepts_standby,omitempty"`
 	// The Unix time at which the frontend's process started, so that a host can recognize a restart. 0 if unknown.
 	StartTimeUs int64 `protobuf:"varint,5,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
@@ -803,21 +802,15 @@ type Hello struct {
 	AcceptsTicks bool `protobuf:"varint,40,opt,name=accepts_ticks,json=acceptsTicks,proto3" json:"accepts_ticks,omitempty"`
 	// A hash that the host shares with its neighbors in the underlay.
 	RackKey uint64 `protobuf:"fixed64,41,opt,name=rack_key,json=rackKey,proto3" json:"rack_key,omitempty"`
-	// True if the host knows Hint, and so needs no frequent ticks to detect the failure of its frontend.
+	// Always true. Only frontends of release 5 read it.
 	AcceptsHints bool `protobuf:"varint,42,opt,name=accepts_hints,json=acceptsHints,proto3" json:"accepts_hints,omitempty"`
-	// Always true. Only frontends of the previous release read this field, accepts_large_updates and accepts_kept_ports.
-	AcceptsPermissionSets bool `protobuf:"varint,8,opt,name=accepts_permission_sets,json=acceptsPermissionSets,proto3" json:"accepts_permission_sets,omitempty"`
-	// The highest cluster feature version that the agent supports. An agent below version 4 is refused.
+	// The highest cluster feature version that the agent supports. An agent below version 5 is refused.
 	FeatureVersion uint32 `protobuf:"varint,20,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// As `fathom --version` prints it.
 	Release string `protobuf:"bytes,21,opt,name=release,proto3" json:"release,omitempty"`
-	// True if the host knows PortAddress.repeats_dns, and reads frames of up to MaxUpdateSize.
-	AcceptsLargeUpdates bool `protobuf:"varint,22,opt,name=accepts_large_updates,json=acceptsLargeUpdates,proto3" json:"accepts_large_updates,omitempty"`
-	// True if the host knows Update.kept_port_buckets.
-	AcceptsKeptPorts bool `protobuf:"varint,23,opt,name=accepts_kept_ports,json=acceptsKeptPorts,proto3" json:"accepts_kept_ports,omitempty"`
 	// Set by a crowded host: two digests of the ports in each bucket, as package sessioncodec computes them.
 	PortDigests []uint64 `protobuf:"fixed64,24,rep,packed,name=port_digests,json=portDigests,proto3" json:"port_digests,omitempty"`
-	// Random for each start of the agent, and 0 for an agent before feature version 5.
+	// Random for each start of the agent.
 	AgentProcessId uint64 `protobuf:"fixed64,50,opt,name=agent_process_id,json=agentProcessId,proto3" json:"agent_process_id,omitempty"`
 	// 1, 2, 3, ... within that process. A frontend refuses a Hello that a later one has overtaken.
 	SessionNumber uint64 `protobuf:"varint,51,opt,name=session_number,json=sessionNumber,proto3" json:"session_number,omitempty"`
@@ -918,13 +911,6 @@ func (x *Hello) GetAcceptsHints() bool {
 	return false
 }
 
-func (x *Hello) GetAcceptsPermissionSets() bool {
-	if x != nil {
-		return x.AcceptsPermissionSets
-	}
-	return false
-}
-
 func (x *Hello) GetFeatureVersion() uint32 {
 	if x != nil {
 		return x.FeatureVersion
@@ -937,20 +923,6 @@ func (x *Hello) GetRelease() string {
 		return x.Release
 	}
 	return ""
-}
-
-func (x *Hello) GetAcceptsLargeUpdates() bool {
-	if x != nil {
-		return x.AcceptsLargeUpdates
-	}
-	return false
-}
-
-func (x *Hello) GetAcceptsKeptPorts() bool {
-	if x != nil {
-		return x.AcceptsKeptPorts
-	}
-	return false
 }
 
 func (x *Hello) GetPortDigests() []uint64 {
@@ -1040,11 +1012,10 @@ type HeldFlow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   *FlowKey               `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// As in DirectRule.
-	Initiator  bool     `protobuf:"varint,2,opt,name=initiator,proto3" json:"initiator,omitempty"`
-	PeerPortId uint64   `protobuf:"varint,3,opt,name=peer_port_id,json=peerPortId,proto3" json:"peer_port_id,omitempty"`
-	Path       RulePath `protobuf:"varint,4,opt,name=path,proto3,enum=fathom.session.v1.RulePath" json:"path,omitempty"`
-	// 0 from an agent before feature version 5.
-	PeerHostId    uint64 `protobuf:"varint,5,opt,name=peer_host_id,json=peerHostId,proto3" json:"peer_host_id,omitempty"`
+	Initiator     bool     `protobuf:"varint,2,opt,name=initiator,proto3" json:"initiator,omitempty"`
+	PeerPortId    uint64   `protobuf:"varint,3,opt,name=peer_port_id,json=peerPortId,proto3" json:"peer_port_id,omitempty"`
+	Path          RulePath `protobuf:"varint,4,opt,name=path,proto3,enum=fathom.session.v1.RulePath" json:"path,omitempty"`
+	PeerHostId    uint64   `protobuf:"varint,5,opt,name=peer_host_id,json=peerHostId,proto3" json:"peer_host_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1933,7 +1904,7 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x0fREASON_PROTOCOL\x10\x05\x12\x14\n" +
 	"\x10REASON_OVERSIZED\x10\x06\")\n" +
 	"\x11FenceConfirmation\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xaa\x05\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xa2\x04\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1c\n" +
@@ -1943,15 +1914,12 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x06report\x18\x06 \x01(\v2\x19.fathom.session.v1.ReportR\x06report\x12#\n" +
 	"\raccepts_ticks\x18( \x01(\bR\facceptsTicks\x12\x19\n" +
 	"\brack_key\x18) \x01(\x06R\arackKey\x12#\n" +
-	"\raccepts_hints\x18* \x01(\bR\facceptsHints\x126\n" +
-	"\x17accepts_permission_sets\x18\b \x01(\bR\x15acceptsPermissionSets\x12'\n" +
+	"\raccepts_hints\x18* \x01(\bR\facceptsHints\x12'\n" +
 	"\x0ffeature_version\x18\x14 \x01(\rR\x0efeatureVersion\x12\x18\n" +
-	"\arelease\x18\x15 \x01(\tR\arelease\x122\n" +
-	"\x15accepts_large_updates\x18\x16 \x01(\bR\x13acceptsLargeUpdates\x12,\n" +
-	"\x12accepts_kept_ports\x18\x17 \x01(\bR\x10acceptsKeptPorts\x12!\n" +
+	"\arelease\x18\x15 \x01(\tR\arelease\x12!\n" +
 	"\fport_digests\x18\x18 \x03(\x06R\vportDigests\x12(\n" +
 	"\x10agent_process_id\x182 \x01(\x06R\x0eagentProcessId\x12%\n" +
-	"\x0esession_number\x183 \x01(\x04R\rsessionNumberJ\x04\b\a\x10\b\"`\n" +
+	"\x0esession_number\x183 \x01(\x04R\rsessionNumberJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\x16\x10\x17J\x04\b\x17\x10\x18\"`\n" +
 	"\bHeldPort\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +

@@ -191,11 +191,8 @@ func (m *Hello) CloneVT() *Hello {
 	r.AcceptsTicks = m.AcceptsTicks
 	r.RackKey = m.RackKey
 	r.AcceptsHints = m.AcceptsHints
-	r.AcceptsPermissionSets = m.AcceptsPermissionSets
 	r.FeatureVersion = m.FeatureVersion
 	r.Release = m.Release
-	r.AcceptsLargeUpdates = m.AcceptsLargeUpdates
-	r.AcceptsKeptPorts = m.AcceptsKeptPorts
 	r.AgentProcessId = m.AgentProcessId
 	r.SessionNumber = m.SessionNumber
 	if rhs := m.Indexes; rhs != nil {
@@ -824,19 +821,10 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if !this.Report.EqualVT(that.Report) {
 		return false
 	}
-	if this.AcceptsPermissionSets != that.AcceptsPermissionSets {
-		return false
-	}
 	if this.FeatureVersion != that.FeatureVersion {
 		return false
 	}
 	if this.Release != that.Release {
-		return false
-	}
-	if this.AcceptsLargeUpdates != that.AcceptsLargeUpdates {
-		return false
-	}
-	if this.AcceptsKeptPorts != that.AcceptsKeptPorts {
 		return false
 	}
 	if len(this.PortDigests) != len(that.PortDigests) {
@@ -1944,30 +1932,6 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
-	if m.AcceptsKeptPorts {
-		i--
-		if m.AcceptsKeptPorts {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb8
-	}
-	if m.AcceptsLargeUpdates {
-		i--
-		if m.AcceptsLargeUpdates {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb0
-	}
 	if len(m.Release) > 0 {
 		i -= len(m.Release)
 		copy(dAtA[i:], m.Release)
@@ -1983,16 +1947,6 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
-	}
-	if m.AcceptsPermissionSets {
-		i--
-		if m.AcceptsPermissionSets {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
 	}
 	if m.Report != nil {
 		size, err := m.Report.MarshalToSizedBufferVT(dAtA[:i])
@@ -3143,21 +3097,12 @@ func (m *Hello) SizeVT() (n int) {
 		l = m.Report.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.AcceptsPermissionSets {
-		n += 2
-	}
 	if m.FeatureVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeatureVersion))
 	}
 	l = len(m.Release)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.AcceptsLargeUpdates {
-		n += 3
-	}
-	if m.AcceptsKeptPorts {
-		n += 3
 	}
 	if len(m.PortDigests) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.PortDigests)*8)) + len(m.PortDigests)*8
@@ -5056,26 +5001,6 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPermissionSets", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AcceptsPermissionSets = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FeatureVersion", wireType)
@@ -5127,46 +5052,6 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Release = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsLargeUpdates", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AcceptsLargeUpdates = bool(v != 0)
-		case 23:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsKeptPorts", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AcceptsKeptPorts = bool(v != 0)
 		case 24:
 			if wireType == 1 {
 				var v uint64

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"fathom.example/fathom/internal/network/packet"
-	"fathom.example/fathom/test/knownissues"
 )
 
 const (
@@ -217,20 +216,5 @@ func TestReleasedDeviceIsNotIsolatedAgain(t *testing.T) {
 	_, err := device.Isolate()
 	require.NoError(t, err)
 	f.runCommand("ip link set tap0 up")
-	require.True(t, f.isHostReachable())
-}
-
-// The earlier release does not know the tcx program. See journal/decisions/host-isolation.md.
-func TestKnownIssueTAPStaysIsolatedAfterAnEarlierReleaseDetachesIt(t *testing.T) {
-	f := newIsolationFixture(t)
-	f.attachDevice()
-	f.runCommand("ip link set tap0 down alias ''") // This and the deletion of the qdisc are how 563cfc69 detaches a device.
-	require.NoError(t, deleteIngressQdisc(f.index))
-	f.runCommand("ip link set tap0 up")
-	if hasTCX() {
-		knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, f.isHostReachable()) })
-		require.NoError(t, f.attachDevice().Remove()) // This is the remedy.
-		f.runCommand("ip link set tap0 up")
-	}
 	require.True(t, f.isHostReachable())
 }
