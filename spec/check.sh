@@ -230,6 +230,14 @@ for mutation in OMIT_HELD_RULE REGISTRATION_OF_ANY_SESSION; do
   check_model violation MAX_MOVES=2 SAME_HOST "MUTATION_$mutation"
 done
 check_model violation MAX_MOVES=0 SAME_HOST CHANGED_PORT MUTATION_IGNORE_PORT_HISTORY
+peer_barrier=(MAX_MOVES=0 SAME_HOST MAX_DROPS=1 PEER_BARRIER)
+check_model safe "${peer_barrier[@]}"
+check_model safe "${peer_barrier[@]}" SUSPENSION
+check_model reachable "${peer_barrier[@]}" WITNESS_PEER_BARRIER
+for mutation in BARRIER_BEFORE_DROP REMOVED_GATEWAY_ANSWERS NO_GATEWAY_POSITIONS GATEWAY_STAYS_CONFIRMED; do
+  check_model violation "${peer_barrier[@]}" "MUTATION_$mutation"
+done
+check_model violation "${peer_barrier[@]}" SUSPENSION MUTATION_BARRIER_OUTLASTS_SUSPENSION
 if [[ ${1:-} == --full ]]; then
   check_model safe MAX_MOVES=1
   check_model safe MAX_MOVES=1 SHARED_FRONTEND

@@ -265,6 +265,13 @@ var registrarMutations = []mutation{
 	{"skipped_frontend_answers_barrier", "frontend/core/registrars.go", "r.update(); len(r.names) > 0", "r.update(); !MUTATED && len(r.names) > 0", waitPromises},
 }
 
+// gatewayBarrierMutations are caught by TestGatewayBarrierHistories.
+var gatewayBarrierMutations = []mutation{
+	{"drop_needs_no_gateway", "frontend/core/gatewaybarrier.go", "r.gatewayBarrier == r.describeDrop()", makeTrue, waitPromises},
+	{"gateway_request_omits_removal", "frontend/core/gatewaybarrier.go", "f.state.Registry.Servers().RemovalIndex", makeZero, waitPromises},
+	{"gateway_barrier_is_uncounted", "replication/listing/listing.go", "m.peerBarrierCount++", skip, waitPromises},
+}
+
 // outsideMutations are caught by TestOutsideHistories.
 var nameMutations = []mutation{
 	{"name_query_omits_version", "agent/core/dns.go", "r.getSendVersion(p)", "max(1, " + makeZero + ", p.BoundVersion)", "names"},
@@ -298,7 +305,8 @@ const mutationVariable = "SIMULATION_MUTATION"
 func buildMutantBinary(t *testing.T) string {
 	sources := map[string]string{}
 	for _, current := range slices.Concat(
-		mutations, waitMutations, serverMutations, registrarMutations, outsideMutations, churnMutations, nameMutations, balancerMutations,
+		mutations, waitMutations, serverMutations, registrarMutations, gatewayBarrierMutations,
+		outsideMutations, churnMutations, nameMutations, balancerMutations,
 		portWaitMutations,
 	) {
 		path, err := filepath.Abs(filepath.Join("../..", current.file))
@@ -340,6 +348,7 @@ func TestRemovedCheckIsCaught(t *testing.T) {
 	runMutants(t, binaryPath, churnMutations, "TestChurnHistories", RunChurn)
 	runMutants(t, binaryPath, serverMutations, "TestServerHistories", RunServers)
 	runMutants(t, binaryPath, registrarMutations, "TestRegistrarHistories", RunRegistrars)
+	runMutants(t, binaryPath, gatewayBarrierMutations, "TestGatewayBarrierHistories", RunGatewayBarriers)
 	runMutants(t, binaryPath, outsideMutations, "TestOutsideHistories", RunOutside)
 	runMutants(t, binaryPath, nameMutations, "TestNameHistories", RunNames)
 	runMutants(t, binaryPath, balancerMutations, "TestBalancerHistories", RunBalancers)

@@ -42,6 +42,8 @@ func TestServerHistories(t *testing.T) { runSeeds(t, RunServers) }
 
 func TestRegistrarHistories(t *testing.T) { runSeeds(t, RunRegistrars) }
 
+func TestGatewayBarrierHistories(t *testing.T) { runSeeds(t, RunGatewayBarriers) }
+
 func TestOutsideHistories(t *testing.T) { runSeeds(t, RunOutside) }
 
 func runSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Statistics, error)) {

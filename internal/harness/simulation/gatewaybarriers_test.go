@@ -1,5 +1,0 @@
-package simulation
-
-import "testing"
-
-func TestGatewayBarrierHistories(t *testing.T) { runSeeds(t, RunGatewayBarriers) }
