@@ -230,7 +230,7 @@ for mutation in OMIT_HELD_RULE REGISTRATION_OF_ANY_SESSION; do
   check_model violation MAX_MOVES=2 SAME_HOST "MUTATION_$mutation"
 done
 check_model violation MAX_MOVES=0 SAME_HOST CHANGED_PORT MUTATION_IGNORE_PORT_HISTORY
-peer_barrier=(MAX_MOVES=0 SAME_HOST MAX_DROPS=1 PEER_BARRIER)
+peer_barrier=(MAX_MOVES=0 SAME_HOST MAX_DROPS=1 PEER_BARRIER SILENT_REGISTRARS)
 check_model safe "${peer_barrier[@]}"
 check_model safe "${peer_barrier[@]}" SUSPENSION
 check_model reachable "${peer_barrier[@]}" WITNESS_PEER_BARRIER
@@ -246,6 +246,9 @@ if [[ ${1:-} == --full ]]; then
   check_model safe MAX_MOVES=2 SAME_HOST DELAYED_HELLO
   check_model safe MAX_MOVES=0 SAME_HOST MAX_DROPS=1 RESTART
   check_model safe MAX_MOVES=0 SAME_HOST MAX_DROPS=1 REMOVAL
+  check_model safe MAX_MOVES=0 SAME_HOST MAX_DROPS=1 PEER_BARRIER
+  check_model safe MAX_MOVES=0 SAME_HOST MAX_DROPS=1 PEER_BARRIER SUSPENSION
+  check_model safe MAX_MOVES=1 SAME_HOST MAX_DROPS=1 PEER_BARRIER SUSPENSION SILENT_REGISTRARS
 fi
 
 wait

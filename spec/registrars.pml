@@ -13,6 +13,7 @@
  * With PEER_BARRIER, frontend 0 may also do without its registrars after a gateway's peer barrier. A wait needs that gateway under
  * list 0 only. List 1 records the barrier, the gateway's restart or its removal. With SUSPENSION, it is instead that gateway's
  * suspension by release 5, which voids no clearance, and which each host must acknowledge.
+ * SILENT_REGISTRARS has far fewer states: no registration is answered, and only frontend 0 is skipped.
  * Each MUTATION_* removes one condition. Each WITNESS_* asserts that a useful in_force is unreachable.
  */
 #ifndef MAX_DROPS
@@ -205,7 +206,14 @@ proctype RunSession(byte f; byte h) {
   od
 }
 
-#ifdef MUTATION_UNVERIFIED_REGISTRAR
+#ifdef SILENT_REGISTRARS
+#define MAY_SAMPLE(f) (f == 0 || frontends[f].version)
+#else
+#define MAY_SAMPLE(f) 1
+#endif
+#if defined(SILENT_REGISTRARS)
+#define MAY_ANSWER(r) 0
+#elif defined(MUTATION_UNVERIFIED_REGISTRAR)
 #define MAY_ANSWER(r) 1
 #else
 #define MAY_ANSWER(r) (r < 2 || !isUnverified)
@@ -265,7 +273,7 @@ proctype RunFrontend(byte f) {
   do
   :: d_step { isCommitted && !frontends[f].version -> frontends[f].version = 1 }
   :: d_step { f < 2 && frontends[f].listIndex < listIndex -> frontends[f].listIndex = 1 }
-  :: d_step { !SAMPLE(f).isSampled -> sampleFrontend(f) }
+  :: d_step { !SAMPLE(f).isSampled && MAY_SAMPLE(f) -> sampleFrontend(f) }
   REGISTER(1 - f % 2)
   REGISTER(2)
   :: d_step { f == 0 && dropCount < MAX_DROPS && frontends[0].hasRegistrars ->

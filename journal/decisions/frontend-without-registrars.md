@@ -23,7 +23,7 @@ A gateway that was removed before the clearance refuses, because the request nam
 A wait of release 5 can also skip a suspended gateway, but only for hosts that have acknowledged the suspension. The frontend serves those only once it has the suspension itself, which ends the exemption.
 So the change needs neither a feature version nor a new message, and works with gateways of release 5.
 
-`spec/registrars.pml` has this as `PEER_BARRIER`, also with `SUSPENSION`, and five mutations. A search with `SUSPENSION` and a move of the host was stopped at 10 GB without a violation.
+`spec/registrars.pml` has this as `PEER_BARRIER`, also with `SUSPENSION`, and five mutations. A move of the host fits in memory only with `SILENT_REGISTRARS`.
 
 ## Cost
 
