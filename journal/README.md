@@ -111,6 +111,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A leader that works stays](decisions/stable-leaders.md)
 - [Uplinks that are behind](decisions/stale-uplinks.md)
 - [Hints from the standby frontend, and rarer ticks](decisions/standby-hints.md)
+- [TCP windows](decisions/tcp-windows.md)
 - [Terraform updates ports in place, and validates no whole plan](decisions/terraform-updates-in-place.md)
 - [Token revocation](decisions/token-revocation.md)
 - [Naming underlay faults](decisions/underlay-faults.md)
@@ -387,6 +388,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Short checks kept a route in use that dropped long packets](bugs/packets/short-checks-hide-small-mtu.md)
 - [A cut direct path stayed in use for seconds while one gateway could not reach its host](bugs/packets/slow-fallback-beside-cut-gateway.md)
 - [A sparse flow never took its detour](bugs/packets/sparse-flow-detour.md)
+- [Spoofed segments ended connections, and ordinary closes did not](bugs/packets/tcp-state-without-windows.md)
 - [A gateway never checked the last hop of a sparse flow](bugs/packets/unchecked-last-hop.md)
 - [Revoked UDP flows resumed whenever their host missed the opener's packets](bugs/packets/unobserved-silence.md)
 - [An AF_XDP gateway could not restart at once](bugs/packets/xdp-restart.md)

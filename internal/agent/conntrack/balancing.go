@@ -78,13 +78,13 @@ func (t *Table) OwnsPacket(now time.Duration, connection Connection, info *packe
 	isError := info.ParseQuote(data, &quoted)
 	switch {
 	case tracked.isClosed():
-		return !isError && peer&endHasSequence != 0 && areSequencesClose(info.TCPSequence, tracked.nextSequences[sidePeer])
+		return !isError && tracked.sequences.hasNext[sidePeer] && areSequencesClose(info.TCPSequence, tracked.sequences.next[sidePeer])
 	case peer&endAcknowledged != 0 || !isError && info.TCPFlags&packet.TCPAck == 0:
 		return true
 	case isError:
-		return areSequencesClose(tcpipheader.TCP(data[info.PayloadOffset+quoted.TransportOffset:]).SequenceNumber(), tracked.nextSequences[sideLocal])
+		return areSequencesClose(tcpipheader.TCP(data[info.PayloadOffset+quoted.TransportOffset:]).SequenceNumber(), tracked.sequences.next[sideLocal])
 	}
-	return areSequencesClose(tcpipheader.TCP(data[info.TransportOffset:]).AckNumber(), tracked.nextSequences[sideLocal])
+	return areSequencesClose(info.TCPAcknowledgement, tracked.sequences.next[sideLocal])
 }
 
 func areSequencesClose(first, second uint32) bool {

@@ -180,6 +180,9 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 			created.localSentAt = tracked.localSentAt
 		}
 		tracked = t.insert(now, connection, created)
+	} else if connection.isTCP() && !tracked.isInWindow(info) {
+		tracked.peerSentAt = now
+		return
 	}
 	previous := tracked.state
 	if !isInitialSYN(info) {
@@ -269,7 +272,7 @@ func (t *Table) insert(now time.Duration, connection key, created entry) *entry 
 
 // commitChange accounts for a packet or a record that may have changed tracked from the previous state.
 func (t *Table) commitChange(now time.Duration, connection key, tracked *entry, previous state) {
-	if tracked.state == previous && tracked.activeAt-tracked.savedAt < saveInterval && tracked.savedAt != 0 {
+	if tracked.state == previous && tracked.activeAt-tracked.savedAt < saveInterval && tracked.savedAt != 0 && !tracked.sequences.needsSave() {
 		return
 	}
 	t.evictor.addLoad(connection, previous, -1)
@@ -301,16 +304,27 @@ func (t *Table) removeMatching(matches func(key, *entry) bool) {
 	})
 }
 
+// sweepEntry returns true if an entry has expired. Otherwise it saves the last sequence numbers, for a connection that stays idle.
+func (t *Table) sweepEntry(now time.Duration, connection key, tracked *entry) bool {
+	if tracked.hasExpired(now, connection) {
+		return true
+	}
+	if tracked.slots.extension != 0 && tracked.sequences.savedSum != tracked.sequences.getSum() {
+		t.saveEntry(tracked.activeAt, connection, tracked)
+	}
+	return false
+}
+
 // RemoveExpired frees entries that have been idle for longer than their timeout. It examines a bounded number of
 // entries, and continues with the next ones in the next call.
 func (t *Table) RemoveExpired(now time.Duration) {
 	if t.entries.Len() <= maxSweptEntries {
-		t.removeMatching(func(connection key, tracked *entry) bool { return tracked.hasExpired(now, connection) })
+		t.removeMatching(func(connection key, tracked *entry) bool { return t.sweepEntry(now, connection, tracked) })
 		return
 	}
 	for range maxSweptEntries {
 		t.sweepIndex %= t.entries.Len()
-		if swept := &t.entries.Entries()[t.sweepIndex]; swept.Value.hasExpired(now, swept.Key) {
+		if swept := &t.entries.Entries()[t.sweepIndex]; t.sweepEntry(now, swept.Key, &swept.Value) {
 			t.removeAt(t.sweepIndex)
 		} else {
 			t.sweepIndex++

@@ -12,8 +12,10 @@ const (
 	establishedTCPTimeout = 5 * 24 * time.Hour
 	// transientTCPTimeout applies during the handshake, after a FIN from both ends, and after a valid RST.
 	transientTCPTimeout = 2 * time.Minute
+	// abandonedTCPTimeout applies while a guest would repeat a segment at least every 2 minutes, if it still had its socket.
+	abandonedTCPTimeout = 4 * time.Minute
 	udpTimeout          = 2 * time.Minute
-	echoTimeout         = 30 * time.Second
+	echoTimeout         = time.Minute // RFC 5508, REQ-2
 	defaultTimeout      = 10 * time.Minute
 )
 
@@ -28,14 +30,14 @@ const (
 	flagYielded
 	// flagPeerReplies says that the peer's host marked its last packet as a reply.
 	flagPeerReplies
-	// flagReset says that the last segment was a RST. flagValidReset adds that it had the expected sequence number.
+	// flagReset says that a RST may have ended the connection. flagValidReset adds that its sequence number was checked.
 	flagReset
 	flagValidReset
 	// flagPeerForwards says that the peer's last packet was not from its own address, so it may be a load balancer's backend.
 	flagPeerForwards
 )
 
-// endFlags describe what one end has sent. The first four are part of the record format.
+// endFlags describe what one end has sent. Their values are part of the record format.
 type endFlags uint8
 
 const (
@@ -45,9 +47,6 @@ const (
 	endFinished
 	// endSynchronizing is set by a SYN until the other end accepts it.
 	endSynchronizing
-	endHasSequence
-
-	savedEndFlags = endHasSequence - 1
 )
 
 // state is the part of an entry that changes rarely.
@@ -86,9 +85,8 @@ type entry struct {
 	isBalanced bool
 	portAlias  PortAlias
 	// natPort is the source port that the connection has on the outside, or 0.
-	natPort uint16
-	// nextSequences holds the TCP sequence number after the last one that each side has sent.
-	nextSequences [2]uint32
+	natPort   uint16
+	sequences sequences
 }
 
 func (s state) getOpener() side {
@@ -130,7 +128,10 @@ func (s state) getTimeout(connection key) time.Duration {
 }
 
 func (e *entry) hasExpired(now time.Duration, connection key) bool {
-	return now-e.activeAt >= e.getTimeout(connection)
+	idleTime := now - e.activeAt
+	// Within a tenant, the acknowledgement may have passed another router.
+	isAbandoned := idleTime >= abandonedTCPTimeout && e.sequences.awaitsAcknowledgement && e.isWithOutside()
+	return isAbandoned || idleTime >= e.getTimeout(connection)
 }
 
 func isInitialSYN(info *packet.Info) bool {
@@ -146,8 +147,8 @@ func canOpenConnection(info *packet.Info) bool {
 	return info.TCPFlags&packet.TCPRst == 0 && !isSYNACK(info) && !info.IsEchoReply()
 }
 
+// recordPacket does not accept a TCP segment of the peer outside the window.
 func (e *entry) recordPacket(now time.Duration, info *packet.Info, sender side) {
-	e.activeAt = now
 	e.isTransferred = false
 	if sender == sideLocal {
 		e.localSentAt = now
@@ -155,60 +156,10 @@ func (e *entry) recordPacket(now time.Duration, info *packet.Info, sender side) 
 	} else {
 		e.peerSentAt = now
 	}
-	switch {
-	case info.Protocol != packet.ProtocolTCP:
+	if info.Protocol == packet.ProtocolTCP {
+		e.recordSegment(now, info, sender)
+	} else {
+		e.activeAt = now
 		e.ends[sender] |= endSent
-	case info.TCPFlags&packet.TCPRst != 0:
-		e.recordReset(info, sender)
-	case isInitialSYN(info):
-		e.recordSYN(sender)
-	default:
-		e.recordSegment(info, sender)
 	}
-}
-
-// recordReset closes the connection only if the receiver will accept the RST (RFC 5961, section 3.2).
-func (e *entry) recordReset(info *packet.Info, sender side) {
-	e.flags |= flagReset
-	if e.ends[sender]&endHasSequence != 0 && info.TCPSequence == e.nextSequences[sender] {
-		e.flags |= flagValidReset
-	}
-}
-
-// recordSYN starts a new connection, unless that would discard one that may still be in use. An established end
-// ignores a SYN, and the rules may deny a local one, so such a SYN takes effect only when the other end accepts it.
-func (e *entry) recordSYN(sender side) {
-	isPeerConnecting := e.getOpener() == sidePeer && !e.isClosed()
-	if !e.isEstablished() && (sender == sidePeer || !isPeerConnecting) {
-		e.state = state{peerPortID: e.peerPortID}
-		e.setOpener(sender)
-		e.hasSeenSYN = true
-	}
-	e.ends[sender] |= endSent | endSynchronizing
-}
-
-func (e *entry) recordSegment(info *packet.Info, sender side) {
-	if receiver := sender.getOpposite(); isSYNACK(info) && e.ends[receiver]&endSynchronizing != 0 {
-		e.state = state{peerPortID: e.peerPortID, flags: e.flags & flagPeerReplies}
-		e.setOpener(receiver)
-		e.ends[receiver] = endSent
-	}
-	// A segment after a RST shows that an end has ignored it. If not, another RST follows.
-	e.flags &^= flagReset | flagValidReset
-	end := e.ends[sender] | endSent
-	if info.TCPFlags&packet.TCPAck != 0 {
-		end |= endAcknowledged
-	}
-	nextSequence := info.TCPSequence + uint32(info.Length-info.PayloadOffset)
-	if info.TCPFlags&(packet.TCPSyn|packet.TCPFin) != 0 {
-		nextSequence++
-	}
-	if end&endHasSequence == 0 || int32(nextSequence-e.nextSequences[sender]) > 0 {
-		e.nextSequences[sender] = nextSequence
-		end |= endHasSequence
-	}
-	if info.TCPFlags&packet.TCPFin != 0 && nextSequence == e.nextSequences[sender] {
-		end |= endFinished
-	}
-	e.ends[sender] = end
 }

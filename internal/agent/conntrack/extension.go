@@ -4,9 +4,9 @@ package conntrack
 // a connection that has expired long ago, so that release skips it in a handoff and deletes it from its storage.
 // All numbers are big-endian:
 //
-//	 0  format version (2)      4  digest of the base's connection (8)
-//	12  age of the opening in milliseconds (4)
-//	48  extensionIdleTime (4)
+//	 0  format version (2)      1  one bit for each of listSavedFlags    2  sequences.synLength (2)
+//	 4  digest of the base's connection (8)                             12  age of the opening in milliseconds (4)
+//	16  listSavedNumbers (4 each)                                       48  extensionIdleTime (4)
 //
 // The other bytes are zero, and a reader ignores them. An entry without an extension only knows less.
 
@@ -39,13 +39,33 @@ func (record *Record) getDigest() uint64 {
 
 // needsSavedExtension reports whether the extension is worth a second slot in the storage.
 func (e *entry) needsSavedExtension(connection key) bool {
+	if connection.isTCP() {
+		return e.isEstablished()
+	}
 	return e.isWithOutside() && !connection.isEcho() && e.haveBothEnds(endSent)
+}
+
+func (s *sequences) listSavedFlags() [5]*bool {
+	return [...]*bool{&s.hasNext[sideLocal], &s.hasNext[sidePeer], &s.hasAcknowledged[sideLocal], &s.hasAcknowledged[sidePeer], &s.hasFIN}
+}
+
+func (s *sequences) listSavedNumbers() [6]*uint32 {
+	return [...]*uint32{&s.next[sideLocal], &s.next[sidePeer], &s.acknowledged[sideLocal], &s.acknowledged[sidePeer], &s.afterFIN, &s.afterSYN}
 }
 
 func encodeExtension(now time.Duration, base *Record, tracked *entry) (record Record) {
 	record[0] = recordVersion2
 	binary.BigEndian.PutUint64(record[4:], base.getDigest())
 	binary.BigEndian.PutUint32(record[12:], uint32(min(max((now-tracked.openedAt).Milliseconds(), 0), math.MaxUint32)))
+	binary.BigEndian.PutUint16(record[2:], tracked.sequences.synLength)
+	for index, isSet := range tracked.sequences.listSavedFlags() {
+		if *isSet {
+			record[1] |= 1 << index
+		}
+	}
+	for index, number := range tracked.sequences.listSavedNumbers() {
+		binary.BigEndian.PutUint32(record[16+4*index:], *number)
+	}
 	binary.BigEndian.PutUint32(record[48:], extensionIdleTime)
 	return record
 }
@@ -53,4 +73,13 @@ func encodeExtension(now time.Duration, base *Record, tracked *entry) (record Re
 // applyExtension completes the entry of a base with an extension that was encoded at encodedAt.
 func (e *entry) applyExtension(encodedAt time.Duration, record *Record) {
 	e.openedAt = encodedAt - time.Duration(binary.BigEndian.Uint32(record[12:]))*time.Millisecond
+	s := &e.sequences
+	s.synLength, s.isStale = binary.BigEndian.Uint16(record[2:]), true
+	for index, isSet := range s.listSavedFlags() {
+		*isSet = record[1]&(1<<index) != 0
+	}
+	for index, number := range s.listSavedNumbers() {
+		*number = binary.BigEndian.Uint32(record[16+4*index:])
+	}
+	s.savedSum = s.getSum()
 }

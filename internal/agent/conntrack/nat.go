@@ -8,8 +8,12 @@ import (
 )
 
 const (
-	// minReusableIdleTime is the idle time after which a full block takes the port of an open connection.
-	minReusableIdleTime = 2 * time.Hour
+	// minReusableIdleTime is the idle time after which a full block takes the port of an open connection. It exceeds
+	// the usual interval of keepalives (RFC 5382, REQ-5).
+	minReusableIdleTime = 2*time.Hour + 4*time.Minute
+	// A guest repeats a SYN after synTimeout, and a resolver its query after answerTimeout. Each repetition can get a new port.
+	synTimeout    = time.Second
+	answerTimeout = 5 * time.Second
 	// handoffTime is how long after a moved port's arrival only a SYN gets a NAT port. Any other segment may belong to a
 	// connection whose entry is in transit, and a new port would make the server reset it.
 	handoffTime = 10 * time.Second
@@ -18,7 +22,7 @@ const (
 	maxProbeCount = 1024
 	minProbeCount = 16
 	searchPause   = time.Millisecond
-	// A search ends after acceptedSampleSize ports if one has rankAccepted, and after closedSampleSize if one is closed. A
+	// A search ends after acceptedSampleSize ports if one has rankAccepted, and after closedSampleSize if one is closed or abandoned. A
 	// client with many short connections to one server always has a full block.
 	acceptedSampleSize = 32
 	closedSampleSize   = 128
@@ -100,8 +104,8 @@ func (t *Table) TakeOverOpening(now time.Duration, info *packet.Info) {
 	}
 }
 
-// findFreePort returns a random free port. Otherwise it takes the port of a closed connection, or else of one that has been
-// idle for minReusableIdleTime: the one of the highest reuseRank, and then the oldest, that it has examined. Otherwise it returns 0.
+// findFreePort returns a random free port. Otherwise it takes the port of a closed connection, or else of one that may be abandoned
+// or has been idle for minReusableIdleTime: the one of the highest reuseRank, and then the oldest, that it has examined. Otherwise it returns 0.
 func (t *Table) findFreePort(now time.Duration, connection key, block Block, first opening) uint16 {
 	index := t.getNATIndex()
 	index.randomState = (index.randomState+uint64(now))*6364136223846793005 + t.owner.PortID
@@ -115,7 +119,7 @@ func (t *Table) findFreePort(now time.Duration, connection key, block Block, fir
 	var victimKey key
 	victimRank := rankInUse
 	for probeIndex := range min(probeCount, int(block.PortCount)) {
-		if victimRank == rankAccepted && probeIndex >= acceptedSampleSize || victimRank >= rankClosed && probeIndex >= closedSampleSize {
+		if victimRank == rankAccepted && probeIndex >= acceptedSampleSize || victimRank >= rankAbandoned && probeIndex >= closedSampleSize {
 			break
 		}
 		offset += stride
@@ -128,6 +132,8 @@ func (t *Table) findFreePort(now time.Duration, connection key, block Block, fir
 		rank := rankInUse
 		if user.isClosed() || user.isAnsweredQuery(mapping.connection) {
 			rank = first.rankClosedConnection(user, mapping.timestamp)
+		} else if user.mayBeAbandoned(now, mapping.connection) {
+			rank = rankAbandoned
 		} else if now-user.activeAt >= minReusableIdleTime {
 			rank = rankIdle
 		}
@@ -144,6 +150,19 @@ func (t *Table) findFreePort(now time.Duration, connection key, block Block, fir
 	port := victim.natPort
 	t.setNATPort(now, victimKey, victim, 0)
 	return port
+}
+
+// mayBeAbandoned reports whether the guest has probably given up a connection without a segment that shows it. The host does not
+// know the rules, so an attempt that they deny is one without an answer.
+func (e *entry) mayBeAbandoned(now time.Duration, connection key) bool {
+	idleTime := now - e.activeAt
+	switch {
+	case !connection.isTCP():
+		return e.isUnanswered() && idleTime >= answerTimeout
+	case e.isUnanswered() || e.flags&flagReset != 0:
+		return idleTime >= synTimeout
+	}
+	return e.ends[sideLocal]&endFinished != 0 && idleTime >= abandonedTCPTimeout
 }
 
 // isAnsweredQuery reports whether the entry is a DNS query whose answer was its last packet. A resolver uses each source

@@ -38,6 +38,7 @@ type reuseRank uint8
 const (
 	rankInUse reuseRank = iota
 	rankIdle
+	rankAbandoned
 	// The remaining ranks are of closed connections, by which of the SYN's values a server would accept.
 	rankClosed
 	rankSequenceAccepted
@@ -47,7 +48,7 @@ const (
 
 // rankClosedConnection ranks a closed connection, whose own SYN had timestamp.
 func (o opening) rankClosedConnection(closed *entry, timestamp synTimestamp) reuseRank {
-	hasHigherSequence := closed.ends[sideLocal]&endHasSequence != 0 && int32(o.sequence-closed.nextSequences[sideLocal]) > 0
+	hasHigherSequence := closed.sequences.hasNext[sideLocal] && isAfter(o.sequence, closed.sequences.next[sideLocal])
 	hasTimestamps := o.timestamp.isKnown && timestamp.isKnown
 	switch hasLaterTimestamp := hasTimestamps && int32(o.timestamp.value-timestamp.value) > 0; {
 	case !o.isSYN, hasHigherSequence && (hasLaterTimestamp || !hasTimestamps):

@@ -79,7 +79,7 @@ func TestEachDestinationCanUseTheWholeBlock(t *testing.T) {
 func TestFullBlockReusesClosedAndThenIdleConnections(t *testing.T) {
 	table := newTable(t)
 	natPorts := table.fillBlock(webServer)
-	table.now += 2*time.Hour - time.Minute
+	table.now += 2*time.Hour + 3*time.Minute
 	require.Zero(t, table.connectThroughNAT(100, webServer))
 	table.now += 2 * time.Minute
 	for _, localPort := range []uint16{9, 5} {
@@ -116,8 +116,8 @@ func TestReusedPortsSuitAServerInTimeWait(t *testing.T) {
 			refusedSequenceCount += int((sequence - last[0]) >> 31)
 			refusedTimestampCount += int((timestamp - last[1]) >> 31)
 		}
-		table.receiveReply(packet.AppendTCP(nil, webServer, getLocal(1+localPort), packet.TCPSyn|packet.TCPAck, nil))
-		table.receiveReply(packet.AppendTCP(nil, webServer, getLocal(1+localPort), packet.TCPFin|packet.TCPAck, nil))
+		table.receiveReply(setNumbers(packet.AppendTCP(nil, webServer, getLocal(1+localPort), packet.TCPSyn|packet.TCPAck, nil), 0, sequence+1))
+		table.receiveReply(setNumbers(packet.AppendTCP(nil, webServer, getLocal(1+localPort), packet.TCPFin|packet.TCPAck, nil), 1, sequence+1))
 		table.sendThroughNAT(buildSegment(packet.TCPFin|packet.TCPAck, sequence+1))
 		timeWait[natPort] = [2]uint32{sequence + 2, timestamp}
 	}

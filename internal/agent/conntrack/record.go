@@ -43,7 +43,7 @@ func encodeRecord(now time.Duration, connection key, tracked *entry) (record Rec
 	if tracked.isYieldPending {
 		record[1] &^= byte(flagPeerOpened | flagYielded)
 	}
-	record[2] = byte(tracked.ends[sidePeer]&savedEndFlags<<4 | tracked.ends[sideLocal]&savedEndFlags)
+	record[2] = byte(tracked.ends[sidePeer]<<4 | tracked.ends[sideLocal])
 	record[3] = byte(connection.protocol)
 	copy(record[4:], connection.localAddress[:])
 	copy(record[20:], connection.remoteAddress[:])
@@ -53,7 +53,7 @@ func encodeRecord(now time.Duration, connection key, tracked *entry) (record Rec
 	idleField := uint32((now - tracked.activeAt).Milliseconds())
 	if tracked.isBalanced && connection.isTCP() && tracked.ends[sidePeer]&endAcknowledged == 0 && tracked.natPort == 0 {
 		record[0] = recordVersion4
-		idleField = min(idleField, version4IdleMask) | tracked.nextSequences[sideLocal]&^version4IdleMask
+		idleField = min(idleField, version4IdleMask) | tracked.sequences.next[sideLocal]&^version4IdleMask
 	}
 	binary.BigEndian.PutUint32(record[48:], idleField)
 	if tracked.natPort != 0 {
@@ -86,11 +86,11 @@ func (record *Record) decode(encodedAt time.Duration) (connection key, decoded e
 		convertVersion1Flags(record[1], &connection, &decoded)
 	} else {
 		decoded.flags = entryFlags(record[1])
-		decoded.ends[sideLocal] = endFlags(record[2]) & savedEndFlags
+		decoded.ends[sideLocal] = endFlags(record[2] & 0x0f)
 		decoded.ends[sidePeer] = endFlags(record[2] >> 4)
 		idleField := binary.BigEndian.Uint32(record[48:])
 		if record.getVersion() == recordVersion4 {
-			decoded.isBalanced, decoded.nextSequences[sideLocal] = true, idleField&^version4IdleMask
+			decoded.isBalanced, decoded.sequences.next[sideLocal] = true, idleField&^version4IdleMask
 			idleField &= version4IdleMask
 		}
 		decoded.activeAt -= time.Duration(idleField) * time.Millisecond
@@ -193,7 +193,7 @@ func (t *Table) mergeEntry(now time.Duration, connection key, imported entry) en
 	isYieldRefuted := existing != nil && imported.flags&flagYielded != 0 && existing.flags&flagPeerReplies != 0 &&
 		now-existing.localSentAt < openerSilence
 	if existing != nil {
-		imported.nextSequences[sideLocal] = cmp.Or(existing.nextSequences[sideLocal], imported.nextSequences[sideLocal])
+		imported.sequences = selectSequences(existing, &imported)
 	}
 	if existing == nil || existing.activeAt < imported.activeAt && !isYieldRefuted {
 		return imported
@@ -218,7 +218,7 @@ func (t *Table) mergeEntry(now time.Duration, connection key, imported entry) en
 			merged.peerPortID, merged.flags = imported.peerPortID, merged.flags|flagPeerForwards
 		}
 	}
-	merged.nextSequences[sideLocal] = imported.nextSequences[sideLocal]
+	merged.sequences = imported.sequences
 	// The peer knows the connection by its earlier NAT port.
 	merged.natPort = cmp.Or(imported.natPort, existing.natPort)
 	merged.portAlias = imported.portAlias // The guest knows it by its earlier alias.
@@ -226,6 +226,17 @@ func (t *Table) mergeEntry(now time.Duration, connection key, imported entry) en
 		merged.natPort, merged.portAlias = existing.natPort, existing.portAlias
 	}
 	return merged
+}
+
+// selectSequences prefers the numbers that this host has had from the guest, which are current.
+func selectSequences(existing, imported *entry) sequences {
+	own, other := &existing.sequences, &imported.sequences
+	// With two handoffs, both sets of numbers are from former hosts.
+	isSuperseded := own.isStale && other.hasAcknowledged[sideLocal] && isAfter(other.getSum(), own.getSum())
+	if own.hasNext[sideLocal] && !isSuperseded {
+		return *own
+	}
+	return *other
 }
 
 // isOpenerAssumed reports whether imported knows more about the opener than the later entry existing.

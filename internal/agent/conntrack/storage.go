@@ -6,7 +6,7 @@ import (
 	"fathom.example/fathom/internal/base/densemap"
 )
 
-// saveInterval is how far an entry's saved time of activity may lag. Every other change is saved at once.
+// saveInterval is how far an entry's saved time of activity may lag. Every change but that of a sequence number is saved at once.
 const saveInterval = time.Second
 
 // Slot identifies a connection in a Storage. 0 is no slot.
@@ -44,6 +44,7 @@ func (t *Table) saveEntry(now time.Duration, connection key, tracked *entry) {
 		slots.extension = 0
 	}
 	tracked.savedAt, slots.base = now, t.storage.Write(saved)
+	tracked.sequences.savedSum = tracked.sequences.getSum()
 }
 
 func (t *Table) deleteSaved(slots entrySlots) {

@@ -103,7 +103,7 @@ func (r *receiver) deliverRestOfRun(now Time, header *geneve.Header, datagrams [
 	if count == 1 {
 		return 1
 	}
-	lastInfo := describeLastPacket(&info, delivery.Packet)
+	lastInfo := describeRun(&info, delivery.Packet, count, info.Length+byteCount)
 	lastInfo.Destination = cmp.Or(r.lastDelivered.balancerAddress, lastInfo.Destination)
 	r.tracker.trackInbound(now, p, delivery.Packet, &lastInfo, header)
 	p.counters.addDeliveries(delivery.Path, count-1, byteCount)

@@ -66,12 +66,19 @@ func measureRun(packets [][]byte, info *packet.Info, mtu int) [][]byte {
 	return packets[:count]
 }
 
-// describeLastPacket returns the headers of the last packet of a run whose first has the headers first.
-func describeLastPacket(first *packet.Info, last []byte) packet.Info {
+// describeRun returns the headers of the last packet of a run of packetCount packets with byteCount bytes, whose first has
+// the headers first. Consecutive TCP segments are described as one, so that connection tracking sees no gap.
+func describeRun(first *packet.Info, last []byte, packetCount, byteCount int) packet.Info {
 	info := *first
 	info.Length = len(last)
 	if info.Protocol == packet.ProtocolTCP {
-		info.TCPSequence = binary.BigEndian.Uint32(last[info.TransportOffset+4:])
+		info.TCPAcknowledgement = binary.BigEndian.Uint32(last[info.TransportOffset+8:])
+		precedingLength := byteCount - len(last) - (packetCount-1)*info.PayloadOffset
+		if sequence := binary.BigEndian.Uint32(last[info.TransportOffset+4:]); sequence-info.TCPSequence == uint32(precedingLength) {
+			info.Length += precedingLength
+		} else {
+			info.TCPSequence = sequence
+		}
 	}
 	return info
 }

@@ -93,7 +93,7 @@ func (s *sender) sendRun(now Time, p *port, run [][]byte, info *packet.Info, out
 // trackAndTransmit is for a run whose packets have their transport headers. It sets traffic.
 func (s *sender) trackAndTransmit(now Time, p *port, run [][]byte, info *packet.Info, traffic *classification, output Output) packet.DropReason {
 	last := run[len(run)-1]
-	lastInfo := describeLastPacket(info, last)
+	lastInfo := describeRun(info, last, len(run), countBytes(run))
 	s.tracker.trackOutbound(now, p, last, &lastInfo, traffic)
 	return s.fragmentAndTransmit(now, p, run, info, traffic, output)
 }

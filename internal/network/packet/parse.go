@@ -85,9 +85,11 @@ type Info struct {
 	SourcePort      uint16
 	DestinationPort uint16
 	TCPSequence     uint32
-	TCPFlags        uint8
-	ICMPType        uint8
-	ICMPCode        uint8
+	// TCPAcknowledgement is meaningful only with TCPAck.
+	TCPAcknowledgement uint32
+	TCPFlags           uint8
+	ICMPType           uint8
+	ICMPCode           uint8
 	// EchoID and EchoSequence are set in ICMP echo requests and replies.
 	EchoID       uint16
 	EchoSequence uint16
@@ -127,6 +129,7 @@ func (info *Info) Parse(data []byte) error {
 	}
 	if info.Protocol == ProtocolTCP {
 		info.TCPSequence = binary.BigEndian.Uint32(segment[4:])
+		info.TCPAcknowledgement = binary.BigEndian.Uint32(segment[8:])
 		info.TCPFlags = segment[13]
 		headerLength = int(segment[12]>>4) * 4
 		if headerLength < TCPHeaderLength || headerLength > len(segment) {
@@ -140,7 +143,7 @@ func (info *Info) Parse(data []byte) error {
 
 // ParseEmbedded overwrites info with the headers that an ICMP error quotes. The argument quoted is
 // data[outer.PayloadOffset:outer.Length] of a packet for which outer.IsICMPError returns true.
-// Offsets are relative to quoted; TCPSequence and TCPFlags are not set, and Length can exceed len(quoted).
+// Offsets are relative to quoted; the TCP fields are not set, and Length can exceed len(quoted).
 func (info *Info) ParseEmbedded(quoted []byte) error {
 	quoted, err := info.parseNetwork(quoted)
 	if err != nil || !info.HasTransportHeader() {

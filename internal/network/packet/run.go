@@ -17,7 +17,7 @@ func (info *Info) StartsRun() bool {
 }
 
 // ContinuesRun reports whether next belongs to the run of the packet in first, for whose headers StartsRun is true.
-// Parse then accepts next, and gives the same Info apart from TCPSequence, FragmentID, PSH and a shorter Length.
+// Parse then accepts next, and gives the same Info apart from the TCP numbers, FragmentID, PSH and a shorter Length.
 func (info *Info) ContinuesRun(first, next []byte) bool {
 	if len(next) < info.PayloadOffset || len(next) > info.Length || first[0] != next[0] || first[1] != next[1] {
 		return false

@@ -1,0 +1,45 @@
+# TCP windows
+
+Entries had one sequence number per side, which any higher one replaced, and which no record kept. That was both too strict and too lax: ordinary closes were missed, and
+[two spoofed segments](../bugs/packets/tcp-state-without-windows.md) closed an entry.
+
+## What a segment may change
+
+| Option | Consequence |
+|---|---|
+| Advertised windows for both sides, as in Linux | It needs the scale from both SYNs, which an entry that was picked up or saved by release 5 lacks. A segment in the window but after a gap still moves the number that a RST must match. Not built. |
+| Dropping segments outside the window | Any error of the entry, after a move or through a second router, would stall the connection. Not built. |
+| **The entry follows the guest's socket** | Chosen. The guest can harm only its own connections, so its segments set the numbers. The host mirrors its `RCV.NXT`, and needs no scale. |
+
+- A peer's segment counts if it acknowledges what the guest has recently sent, and lies within 32 MiB of what the guest expects. Otherwise it is delivered, and changes nothing, not even the timeout or the pin.
+- Its FIN counts when no gap precedes it. Its RST counts between the guest's last acknowledgement and the end of the data that was delivered without a gap. That is one number for an idle connection.
+- A guest's segment after a RST shows that it has kept its socket, and reopens the entry. The exception is the first second after an exact RST, because a downloading guest has acknowledgements in flight.
+- A run of segments is tracked as one. Tracking only its last packet would look like a gap.
+
+## Saved numbers
+
+Writing the numbers for each packet would double the cost of tracking it. They are saved after 64 KiB, and by the sweep once they have changed. A restored entry therefore closes only for a RST that matches its number.
+A RST up to 64 KiB beyond, or any RST for a record of release 5, only offers the NAT port to a full block. The first version closed the entry for these too, although a guest ignores such a RST silently if it is below its window.
+
+## Ends that no segment shows
+
+| Case | Rule |
+|---|---|
+| The rules deny an attempt, or the server is silent | A full block takes its port after 1 s, or 5 s for UDP and echo. The next repetition gets another one. |
+| The guest gives up on unacknowledged data | An entry with the outside expires after 4 idle minutes, twice the longest interval of repetitions. Within a tenant it stays, because a router may not see the acknowledgements. |
+| The guest has closed, and the server never does | A full block takes the port after 4 idle minutes (RFC 5382, REQ-5). |
+
+## Cost
+
+Three alternating runs of `BenchmarkTrackInbound` and `BenchmarkMachine`, on 4 cores of a loaded machine. The figures include the opening time and the evictor's counts by address.
+
+| | Release 5 | Now |
+|---|---:|---:|
+| ns per packet, 4 connections | 93 to 100 | 87 to 104 |
+| 65,536 connections | 264 to 473 | 302 to 442 |
+| Each packet evicts | 3,158 to 3,414 | 3,227 to 3,857 |
+| The whole path of 128 bytes from a gateway | 334 to 402 | 297 to 357 |
+| Bytes of memory per entry | 241 | 297 |
+| Bytes in `/dev/shm` for established TCP | 88 | 176 |
+
+The differences in time are below the noise of these runs.
