@@ -23,6 +23,7 @@ import (
 	"fathom.example/fathom/internal/controller/reads"
 	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/controller/token"
+	"fathom.example/fathom/internal/controller/waits"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/apicodec"
@@ -32,14 +33,15 @@ import (
 type callForwarder struct {
 	shards         *shards.Set
 	reader         *reads.Reader
+	waiter         *waits.Waiter
 	tokenKey       token.Key
 	httpClient     connect.HTTPClient
 	streamedWrites forwardingQueue
 }
 
-func newCallForwarder(config Config, reader *reads.Reader) *callForwarder {
+func newCallForwarder(config Config, reader *reads.Reader, waiter *waits.Waiter) *callForwarder {
 	return &callForwarder{
-		shards: config.Shards, reader: reader, tokenKey: config.TokenKey, httpClient: newForwarderTransport(config.Credentials),
+		shards: config.Shards, reader: reader, waiter: waiter, tokenKey: config.TokenKey, httpClient: newForwarderTransport(config.Credentials),
 	}
 }
 
@@ -81,8 +83,11 @@ func (f *callForwarder) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc
 		isRemoved := func() bool { return f.shards.Node.ShardStatus(shardIndex).Placement == raftnode.NotPlaced }
 		localContext := ctx
 		if request.Spec().Procedure == fathomv1connect.NetworkServiceWaitForVersionProcedure {
+			if localContext, err = f.prepareWait(ctx, request); err != nil {
+				return nil, err
+			}
 			var stopPolling func()
-			localContext, stopPolling = apicall.CancelOnCondition(ctx, shards.MaxStaleness, isRemoved)
+			localContext, stopPolling = apicall.CancelOnCondition(localContext, shards.MaxStaleness, isRemoved)
 			defer stopPolling()
 		}
 		response, err := next(localContext, request)
@@ -188,6 +193,9 @@ func (f *callForwarder) callReplica(
 	request.Header().Set("Authorization", "Bearer "+f.tokenKey.Sign(access.GetCaller(ctx).GetId()))
 	if ctx.Value(streamedWriteKey{}) != nil {
 		request.Header().Set(streamedWriteHeader, "1")
+	}
+	if ctx.Value(peerWaitKey{}) != nil {
+		request.Header().Set(peerWaitHeader, "1")
 	}
 	url := "http://" + replica.PeerAddress + procedure
 	client := connect.NewClient[encodedMessage, encodedMessage](f.httpClient, url, connect.WithCodec(apicodec.Binary{}))

@@ -95,12 +95,12 @@ func New(config Config) *Server {
 	members := fleet.NewQuerier(config.Hub, set.Node)
 	authenticator := access.NewAuthenticator(set, config.TokenKey, config.Issuer.Authority.Trust, config.Credentials.GetMinPolicyVersion())
 	reader := reads.NewReader(set, members)
-	forwarder := newCallForwarder(config, reader)
 	pipeline := writes.NewPipeline(writes.Config{
 		Shards: set, Hub: config.Hub, Usage: set.Usage, Hops: config.Hops, Registerer: registerer,
 		MaxReplicaMiB: config.MaxReplicaMiB,
 	})
 	waiter := waits.NewWaiter(set, members, config.Claims)
+	forwarder := newCallForwarder(config, reader, waiter)
 	certificates := pki.NewManager(config.Issuer, members, pipeline, config.InitialUnderlayMTU)
 	administration := admin.Config{
 		Shards: set, Members: members, Writes: pipeline, Waiter: waiter, Issuer: config.Issuer,

@@ -104,6 +104,7 @@ func (v *Waiter) waitForRule(ctx context.Context, wait *versionWait) bool {
 	var readList *model.ServerList
 	var member *ruleMember
 	defer func() { member.leaveGroup() }()
+	var peerPassed <-chan struct{}
 	for {
 		if readErr != nil {
 			readErr = v.shards.WaitForShard(ctx, model.SystemShard)
@@ -121,6 +122,9 @@ func (v *Waiter) waitForRule(ctx context.Context, wait *versionWait) bool {
 				return true
 			}
 		}
+		if peerPassed == nil && time.Since(startedAt) >= minRuleRetryInterval {
+			peerPassed = v.startPeerWait(ctx, wait.versionTarget)
+		}
 		interval := min(max(time.Since(startedAt)/ruleRetryDivisor, minRuleRetryInterval), maxRuleRetryInterval)
 		if interval == maxRuleRetryInterval {
 			changed = nil
@@ -130,6 +134,8 @@ func (v *Waiter) waitForRule(ctx context.Context, wait *versionWait) bool {
 		case <-changed:
 		case <-timer.C:
 		case <-member.getPassed():
+			return true
+		case <-peerPassed:
 			return true
 		case <-ctx.Done():
 			return false

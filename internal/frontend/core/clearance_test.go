@@ -153,6 +153,29 @@ func TestClosedSessionListsItselfOnlyForAChangeOfItsOwnSubnet(t *testing.T) {
 	require.Equal(t, map[int]uint64{2: f.getVersion() - 1}, f.listPeers(2))
 }
 
+func TestSilentHostListsItselfOnlyForAChangeThatAltersItsPorts(t *testing.T) {
+	for _, isClosed := range []bool{false, true} {
+		f := newTrackedFlow(t)
+		f.createPort("idle", 2, "10.0.0.20")
+		f.hosts[2].isSilent = true
+		writeAndList := func(operation string) map[int]uint64 {
+			f.write(testTenant, parseOperation("%s", operation))
+			f.advanceTime(listingTimeout)
+			return f.listPeers(2)
+		}
+		require.Empty(t, writeAndList(`create_subnet: {name: "other", prefix: "10.1.0.0/24"}`))
+		require.Empty(t, writeAndList(`update_subnet: {name: "other", search_domain: "example.test"}`))
+		require.Empty(t, writeAndList(`update_port: {name: "idle", new_name: "renamed", tags: "db"}`))
+		if isClosed {
+			f.hosts[2].disconnect()
+			require.Empty(t, f.listPeers(2))
+		}
+		expected := map[int]uint64{2: f.getVersion()}
+		require.Equal(t, expected, writeAndList(`update_subnet: {name: "subnet-1", search_domain: "example.test"}`))
+		require.Equal(t, expected, writeAndList(`create_subnet: {name: "last", prefix: "10.2.0.0/24"}`))
+	}
+}
+
 func TestOnlyAnAcknowledgementOfTheBaselineWithAPoolTracksAHost(t *testing.T) {
 	f := newTrackedFlow(t)
 	f.hosts[0].isSilent = true

@@ -1,10 +1,6 @@
 package core
 
-import (
-	"slices"
-
-	"fathom.example/fathom/internal/session/sessioncodec"
-)
+import "slices"
 
 // maxRefreshedPortCount is the number of ports that one update repeats for a change to their subnets.
 const maxRefreshedPortCount = 8192
@@ -46,7 +42,7 @@ func (l *Loop) continueRefresh(entry *hostTenant) {
 	portCount := min(len(refresh.portIDs), maxRefreshedPortCount)
 	for _, portID := range refresh.portIDs[:portCount] {
 		if port := ports.Find(portID); port != nil {
-			port.digest = sessioncodec.PortDigest{} // omitHeldPorts must not defer it again.
+			port.digest.Own = 0 // omitHeldPorts must not defer it again.
 			entry.markPort(portID, 0)
 		}
 	}

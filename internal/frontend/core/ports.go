@@ -19,6 +19,8 @@ type slicePort struct {
 	tenantID uint64
 	// digest is that of the port as it was last sent in this session, or zero.
 	digest sessioncodec.PortDigest
+	// digestSequence is that of the update that first had digest.
+	digestSequence uint64
 	// departureVersion is the version that ended the held binding, or 0 if no change was seen to.
 	departureVersion uint64
 	generation       uint32
@@ -130,8 +132,12 @@ func (l *Loop) appendPorts(session *Session, update *sessionv1.Update, heldDiges
 			entry.portCount++
 		}
 		digest := sessioncodec.HashPort(message)
+		if digest.Complete != held.digest.Complete {
+			held.digestSequence = session.sentSequence + 1
+		}
 		session.ports.Set(portID, slicePort{
-			tenantID: held.tenantID, digest: digest, generation: port.Generation(), isHeld: true, isAttached: held.isAttached,
+			tenantID: held.tenantID, digest: digest, digestSequence: held.digestSequence,
+			generation: port.Generation(), isHeld: true, isAttached: held.isAttached,
 		})
 		update.Ports = append(update.Ports, message)
 		if comparesPorts {

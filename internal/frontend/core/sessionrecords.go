@@ -133,7 +133,7 @@ func (t *clearanceTracker) describeSession(session *Session) *queryv1.SessionRec
 	return record
 }
 
-// compactChanges leaves a listed session one pending change per key, and none for ports that have left its host.
+// compactChanges leaves a listed session one pending change per key, and none that its host does not lack.
 func (t *clearanceTracker) compactChanges(session *Session) {
 	changes := session.clearance.changes
 	slices.SortFunc(changes, func(a, b pendingChange) int {
@@ -147,11 +147,7 @@ func (t *clearanceTracker) compactChanges(session *Session) {
 		case lastIndex >= 0 && remaining[lastIndex].changeKey == change.changeKey:
 			last := &remaining[lastIndex]
 			last.exactVersion = min(last.exactVersion, change.exactVersion)
-			if session.phase == phaseClosed {
-				last.sequence = min(last.sequence, change.sequence) // It only matters whether a part was sent.
-			} else {
-				last.sequence = max(last.sequence, change.sequence)
-			}
+			last.sequence = max(last.sequence, change.sequence)
 		default:
 			remaining = append(remaining, change)
 		}
@@ -159,8 +155,9 @@ func (t *clearanceTracker) compactChanges(session *Session) {
 	session.clearance.changes = remaining
 }
 
-// isChangeRelevant is false for a change of ports that are no longer bound to the host. Gateways name the binding in each
-// packet, so a host that keeps such a port delivers to it only under a direct rule, and those are listed by themselves.
+// isChangeRelevant is false for a change that leaves the host's ports as it has saved them, and for one of ports that are no
+// longer bound to it. Gateways name the binding in each packet, so a host that keeps such a port delivers to it only under a
+// direct rule, and those are listed by themselves.
 func (t *clearanceTracker) isChangeRelevant(session *Session, change pendingChange) bool {
 	if t.loop.frontend.isQuarantined(change.tenantID) {
 		return true // Its ports may return.
@@ -169,22 +166,26 @@ func (t *clearanceTracker) isChangeRelevant(session *Session, change pendingChan
 	switch change.kind {
 	case changeOfPort:
 		port, exists := findPort(state, change.subjectID)
-		return exists && port.HostID() == session.hostID
+		return exists && port.HostID() == session.hostID && !t.hasSavedPort(session, port)
 	case changeOfTenant:
-		// A closed session's digests are those of the host's ports, unless an update of all of them is unacknowledged.
-		comparesDigests := session.phase == phaseClosed && change.sequence == unsentSequence
 		for port := range state.Shards[model.ShardOfID(change.tenantID)].PortsOnHost(session.hostID) {
-			if port.TenantID() == change.tenantID &&
-				(!comparesDigests || !t.hasDigest(port, session.ports.Get(port.ID()).digest.Complete)) {
+			if port.TenantID() == change.tenantID && !t.hasSavedPort(session, port) {
 				return true
 			}
 		}
-		if entry := session.tenants.Get(change.tenantID); entry != nil && session.phase == phaseClosed {
+		if entry := session.tenants.Get(change.tenantID); entry != nil {
 			entry.tenant.recordSentPorts(entry) // The next change of a subnet must visit the entry again.
 		}
 		return false
 	}
 	return true
+}
+
+// hasSavedPort reports whether the host has acknowledged port as it is now, and has been sent no other form of it since.
+func (t *clearanceTracker) hasSavedPort(session *Session, port model.Port) bool {
+	held := session.ports.Get(port.ID())
+	_, isWithheld := session.withheldPorts[port.ID()]
+	return !isWithheld && held.digestSequence <= session.acknowledgedSequence && t.hasDigest(port, held.digest.Complete)
 }
 
 // computeDigest returns the complete digest of port as its host should hold it. isEncoded is false if encoding panics.
