@@ -9,6 +9,8 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model/external"
+	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/model/input"
 )
 
 func TestUnusedReservationReturnsItsAddressToTheEarlierState(t *testing.T) {
@@ -39,4 +41,27 @@ func TestUnusedReservationReturnsItsAddressToTheEarlierState(t *testing.T) {
 	require.Equal(t, laterTime.UnixMilli(), returnUnused(reserveAddress(false), epoch, laterTime).ReleaseUnixMs)
 	laterTime = laterTime.Add(time.Hour)
 	require.Equal(t, laterTime.UnixMilli(), returnUnused(reserveAddress(true), epoch+1, laterTime).ReleaseUnixMs)
+}
+
+func TestTenantCannotHaveAnIPAddressTwice(t *testing.T) {
+	shard := newTestShard(t, "10.0.0.0/24")
+	createAddress := func(name string, id uint64, version feature.Version) error {
+		_, err := shard.Write(Request{
+			Tenant: "acme", Operations: parseOperations(t, `{"create_public_address": {"name": "`+name+`"}}`), FeatureVersion: version,
+			ReservedAddresses: []*commandv1.ReservedAddress{{ReservationId: id, Prefix: []byte{203, 0, 113, 1, 32}}},
+		})
+		return err
+	}
+	require.NoError(t, createAddress("lost", 1, feature.Latest))
+	requireRefusal(t, createAddress("new", 2, feature.Latest), input.FailedPrecondition, "lost public address lost")
+
+	// Release 5 has saved such a duplicate, and its NATs then had more blocks in use than the second one has.
+	require.NoError(t, createAddress("new", 2, feature.Version5))
+	mustWrite(t, shard, `{"create_nat": {"name": "old", "public_addresses": ["lost"], "block_size": 16384}}`,
+		`{"create_nat": {"name": "new", "public_addresses": ["new"], "block_size": 32768}}`)
+	for _, name := range []string{"a", "b", "c"} {
+		mustWrite(t, shard, `{"create_port": {"name": "`+name+`", "nat": "old"}}`)
+	}
+	_, err := tryWrite(t, shard, `{"create_port": {"name": "d", "nat": "new"}}`)
+	requireRefusal(t, err, input.QuotaExceeded, "blocks are in use")
 }

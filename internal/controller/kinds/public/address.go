@@ -11,6 +11,7 @@ import (
 	"fathom.example/fathom/internal/controller/kinds"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/external"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/model/resource"
 	"fathom.example/fathom/internal/network/netipcodec"
@@ -83,6 +84,13 @@ func createAddress(w kinds.Write, operation *fathomv1.Operation_CreatePublicAddr
 	prefix, err := netipcodec.DecodePrefix(reserved.GetPrefix())
 	if err != nil || reserved.GetTenantId() != 0 && reserved.GetTenantId() != w.GetReplica().ID() {
 		return nil, input.NewError(input.Conflict, "name", entry.Name, "the tenant was replaced during the write; send a new request")
+	}
+	// Mappings and blocks are indexed by IP address, so a tenant must not have one twice. A pool gives out only a lost one again.
+	for id, other := range external.GetPublicAddresses(getTables(w)).All() {
+		if other.Prefix == prefix && w.GetFeatureVersion() >= feature.Version6 {
+			return nil, input.NewError(input.FailedPrecondition, "name", entry.Name,
+				"would get %s, which the tenant has as the lost public address %s; delete that first", prefix, w.GetName(external.PublicAddressKind, id))
+		}
 	}
 	putRecord(w, external.PublicAddressKind, entry.ID, &external.PublicAddress{
 		ReservationID: reserved.GetReservationId(), Prefix: prefix, PoolName: reserved.GetPool(),

@@ -225,11 +225,12 @@ func allocateBlock(w kinds.Write, natID uint64) (external.Mapping, error) {
 	nat := *getNAT(w, natID)
 	perAddressCount := countBlocksPerAddress(&nat)
 	blockCount := perAddressCount * len(nat.PublicAddressIDs)
+	// In a state of release 5, the count can include the blocks of another NAT with a lost duplicate of an address.
+	candidateCount := blockCount
 	if countUsedBlocks(w, &nat) == blockCount {
-		return external.Mapping{}, input.NewError(input.QuotaExceeded, "nat", w.GetName(external.NATKind, natID),
-			"all its %d blocks are in use; add a public address to it", blockCount)
+		candidateCount = 0
 	}
-	for {
+	for range candidateCount {
 		index := nat.NextBlockIndex % blockCount
 		nat.NextBlockIndex = index + 1
 		addressID := nat.PublicAddressIDs[index/perAddressCount]
@@ -243,4 +244,6 @@ func allocateBlock(w kinds.Write, natID uint64) (external.Mapping, error) {
 			}, nil
 		}
 	}
+	return external.Mapping{}, input.NewError(input.QuotaExceeded, "nat", w.GetName(external.NATKind, natID),
+		"all its %d blocks are in use; add a public address to it", blockCount)
 }
