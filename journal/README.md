@@ -233,6 +233,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [`--log-level warn` suppressed audit records](bugs/audit/log-level-suppresses-audit-records.md)
 - [The restore of a backup of c72763b hid the loss of audit records](bugs/audit/old-backup-hides-audit-loss.md)
 - [Heavy tenants could delete everybody's audit records](bugs/audit/one-tenant-fills-audit-store.md)
+- [A discarded record looked saved after a restore by release 4](bugs/audit/record-before-the-lineage-looks-saved.md)
 - [A recovery reported no loss of audit records](bugs/audit/recovery-hides-audit-loss.md)
 - [A restore after a crash lost the last second of audit records](bugs/audit/restore-after-crash-loses-audit-records.md)
 - [A restore added audit records of refused writes](bugs/audit/restore-audits-refused-writes.md)
@@ -252,6 +253,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [`apply` of an export recreated a deleted tenant](bugs/clients/apply-recreates-deleted-tenant.md)
 - [`apply` refused a prefix that another subnet was leaving](bugs/clients/apply-refuses-freed-prefix.md)
 - [`apply` refused a rename to a used name](bugs/clients/apply-refuses-subnet-rename.md)
+- [`apply` without a difference reported an unrecorded write, or another writer's version](bugs/clients/apply-reports-unconfirmed-or-foreign-version.md)
 - [A retried `apply` called a saved write not saved](bugs/clients/apply-retry-reports-not-saved.md)
 - [`apply --wait` confirmed an older version](bugs/clients/apply-wait-confirms-older-version.md)
 - [A byte order mark was refused in two values](bugs/clients/byte-order-mark-in-values.md)
@@ -432,6 +434,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A damaged log made `cluster restore` crash](bugs/restore/damaged-log-panics-restore.md)
 - [A restore misjudged IDs that were ahead of the clock](bugs/restore/epoch-behind-id-counter.md)
 - [A restored tenant's first packets could be lost](bugs/restore/gateway-drops-packets-of-restored-tenant.md)
+- [A duplicate of a lost public address hung a shard](bugs/restore/lost-address-duplicate-hangs-shard.md)
 - [A tenant shard served from a majority of old disks](bugs/restore/majority-on-old-disks-loses-writes.md)
 - [Merged certificate revocations took effect late](bugs/restore/merged-revocations-take-effect-late.md)
 - [No token could run `status` while a restore waited](bugs/restore/no-token-during-restore.md)

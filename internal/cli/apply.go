@@ -201,11 +201,14 @@ var changesTable = output.Table{List: "changes", Columns: "action kind name deta
 func (r *applier) applyManifest(ctx context.Context, desired *manifest.Manifest, record applyRecord) error {
 	desired.Exported = record.loadBaseline()
 	plan, response, requestID, err := r.saveManifest(ctx, desired)
-	if r.requestID != "" && !r.isDryRun && (err != nil || len(plan.Operations) == 0) {
+	isRetry := r.requestID != ""
+	if !r.isDryRun && (err != nil && isRetry || err == nil && len(plan.Operations) == 0) {
 		// This command has saved nothing, so only reads show the outcome of an earlier one.
 		requestID = r.requestID
 		if err != nil {
 			plan, response, err = r.resolveRetry(ctx, desired, err)
+		} else if isRetry {
+			response.Version = cmp.Or(r.findEarlierVersion(ctx, plan, desired), response.Version)
 		}
 		if err == nil {
 			err = r.confirmEarlierWrites(ctx)

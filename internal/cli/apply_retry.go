@@ -44,7 +44,7 @@ func (r *applier) resolveRetry(
 	if err != nil {
 		return nil, nil, newOutcomeUnknownError(err)
 	}
-	records, err := r.listRecordsSince(ctx, func(record *fathomv1.AuditRecord) bool { return record.RequestId == input.Trim(r.requestID) })
+	records, err := r.listRecordsSince(ctx, r.hasRequestID)
 	_, wasSent := errors.AsType[*client.WriteError](failure)
 	switch {
 	case err != nil:
@@ -66,6 +66,27 @@ func (r *applier) resolveRetry(
 	return plan, &fathomv1.WriteResponse{TenantId: records[0].TenantId, Version: records[0].Version}, err
 }
 
+func (r *applier) hasRequestID(record *fathomv1.AuditRecord) bool {
+	return record.RequestId == input.Trim(r.requestID)
+}
+
+// findEarlierVersion returns the version at which an earlier command with --request-id saved desired, or 0 if none is known.
+// plan has no operations.
+func (r *applier) findEarlierVersion(ctx context.Context, plan *manifest.Plan, desired *manifest.Manifest) uint64 {
+	records, err := r.listRecordsSince(ctx, r.hasRequestID)
+	if records == nil {
+		if err != nil {
+			r.printWarning("the version may be later than that of an earlier attempt: %v", err)
+		}
+		return 0
+	}
+	// The tenant matches the file, so the write counts as its apply unless it is known to differ.
+	if _, err := r.recoverPlan(plan.GetCurrent(), desired, records); errors.Is(err, manifest.ErrOtherContent) {
+		return 0
+	}
+	return records[0].Version
+}
+
 // confirmEarlierWrites returns nil once the tenant's writes are as safe as acknowledged ones. Reads also show a write that
 // no controller has recorded beside its credentials, and whose loss in a rollback would go unnoticed. A refusal by the
 // shard is recorded like any other result, and covers the log before it, so this sends a write that no version permits.
@@ -80,14 +101,17 @@ func (r *applier) confirmEarlierWrites(ctx context.Context) error {
 	case connect.CodeAborted, connect.CodeNotFound:
 		return nil
 	case connect.CodePermissionDenied:
-		return nil // A token that may only read has made no earlier attempt.
+		return nil // A token that may only read can confirm nothing, and has made no earlier attempt.
 	}
 	// The failure would advise a retry with the request ID of this write, instead of the command's.
 	if failure, ok := errors.AsType[*client.WriteError](err); ok {
 		err = errors.New(failure.Cause.Message())
 	}
-	return newOutcomeUnknownError(fmt.Errorf("the tenant has the file's changes, but they are not confirmed; "+
-		"repeat the command with --request-id %q: %s", r.requestID, fmt.Sprint(err)))
+	advice := "repeat the command"
+	if r.requestID != "" {
+		advice += fmt.Sprintf(" with --request-id %q", r.requestID)
+	}
+	return newOutcomeUnknownError(fmt.Errorf("the tenant has the file's changes, but they are not confirmed; %s: %s", advice, fmt.Sprint(err)))
 }
 
 func decodeOperations(records []*fathomv1.AuditRecord) (operations []*fathomv1.Operation, _ error) {

@@ -48,6 +48,7 @@ func TestRetriedApplyDoesNotReportAnUnrecordedWriteAsSaved(t *testing.T) {
 		requireFailure(t, command+" --timeout 2s", ExitOutcomeUnknown, "outcome unknown")
 		requireSuccess(t, "tenant get acme", `{"version": 1}`)
 	}
+	requireFailure(t, "apply -f acme.yaml --timeout 2s", ExitOutcomeUnknown, "not confirmed")
 	// The write that confirms the earlier attempt has a request ID of its own, with which no retry finds that attempt.
 	stderr := runCommand(t, command+" --timeout 2s", "").stderr
 	require.Contains(t, stderr, `repeat the command with --request-id "first"`)
@@ -55,6 +56,11 @@ func TestRetriedApplyDoesNotReportAnUnrecordedWriteAsSaved(t *testing.T) {
 	repairDirectory()
 	requireSuccess(t, command, `{"version": 1}`)
 	requireSuccess(t, "tenant get acme", `{"version": 1}`)
+
+	t.Log("a retry that finds no difference returns its own version")
+	requireSuccess(t, "port create web --tenant acme", `{"version": 2}`)
+	requireSuccess(t, command, `{"version": 1}`)
+	requireSuccess(t, "apply -f acme.yaml --request-id second", `{"version": 2}`)
 }
 
 func TestStatusNamesAControllerThatCannotRecordWrites(t *testing.T) {

@@ -35,6 +35,9 @@ type Plan struct {
 	isPortOutdated map[string]bool
 }
 
+// GetCurrent returns the state that the plan starts from.
+func (p *Plan) GetCurrent() *Manifest { return p.current }
+
 // ComputePlan returns the write that turns current, which is nil if the tenant
 // does not exist, into desired. current needs the sections that desired has.
 func ComputePlan(current, desired *Manifest) (*Plan, error) {

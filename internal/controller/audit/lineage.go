@@ -41,6 +41,29 @@ func isBetterLineage(a, b *commandv1.ShardLineage) bool {
 // markDiscarded sets IsDiscarded in each of entries by the best lineage in pages. The controller that holds an entry
 // may have no current replica of its shard.
 func markDiscarded(entries []*commandv1.AuditEntry, pages ...*commandv1.AuditPage) {
+	lineages := selectBestLineages(pages)
+	for _, entry := range entries {
+		entry.IsDiscarded = isDiscarded(entry, lineages[uint32(model.ShardOfID(entry.TenantId))])
+	}
+}
+
+// MarkUnconfirmed sets IsUnconfirmed in each of entries that precedes the best lineage in pages, unless isDecided. A cluster
+// begins with epoch 0, so that lineage has lost its start in a restore or a snapshot of release 4 or earlier.
+func MarkUnconfirmed(entries []*commandv1.AuditEntry, pages []*commandv1.AuditPage, isDecided func(*commandv1.AuditEntry) bool) {
+	lineages := selectBestLineages(pages)
+	for _, entry := range entries {
+		lineage := lineages[uint32(model.ShardOfID(entry.TenantId))]
+		firstEpoch := lineage.GetEpoch()
+		if len(lineage.GetEnds()) > 0 {
+			firstEpoch = lineage.Ends[0].Epoch
+		}
+		if entry.Epoch < firstEpoch && (entry.LogIndex != 0 || entry.UnixMs <= int64(firstEpoch/1000)) && !isDecided(entry) {
+			entry.IsUnconfirmed = true
+		}
+	}
+}
+
+func selectBestLineages(pages []*commandv1.AuditPage) map[uint32]*commandv1.ShardLineage {
 	lineages := map[uint32]*commandv1.ShardLineage{}
 	for _, page := range pages {
 		for shardIndex, lineage := range page.GetLineages() {
@@ -49,9 +72,7 @@ func markDiscarded(entries []*commandv1.AuditEntry, pages ...*commandv1.AuditPag
 			}
 		}
 	}
-	for _, entry := range entries {
-		entry.IsDiscarded = isDiscarded(entry, lineages[uint32(model.ShardOfID(entry.TenantId))])
-	}
+	return lineages
 }
 
 // isDiscarded reports whether entry lies between the end of one of the lineage's epochs and the start of the next.

@@ -78,3 +78,31 @@ func TestMergePrefersTheCopyThatHasAPosition(t *testing.T) {
 		require.True(t, merged.Entries[0].IsDiscarded, "log indexes %v", logIndexes)
 	}
 }
+
+func TestEntryBeforeTheLineageIsUnconfirmed(t *testing.T) {
+	for _, test := range []struct {
+		ends     []*commandv1.AuditPosition
+		expected []bool
+	}{
+		{nil, []bool{true, true, false}},
+		{[]*commandv1.AuditPosition{{Epoch: 10_000, Index: 9, UnixMs: 19}}, []bool{true, false, false}},
+		{[]*commandv1.AuditPosition{{Index: 9, UnixMs: 9}, {Epoch: 10_000, Index: 9, UnixMs: 19}}, []bool{false, false, false}},
+	} {
+		for _, logIndex := range []uint64{0, 1} {
+			page := &commandv1.AuditPage{Lineages: map[uint32]*commandv1.ShardLineage{testShard: {Epoch: 20_000, Ends: test.ends}}}
+			for index := range uint64(3) {
+				page.Entries = append(page.Entries, &commandv1.AuditEntry{
+					TenantId: testTenantID, Version: index + 1, UnixMs: int64(10*index + 5), Epoch: 10_000 * index * logIndex, LogIndex: logIndex,
+				})
+			}
+			MarkUnconfirmed(page.Entries, []*commandv1.AuditPage{page}, func(*commandv1.AuditEntry) bool { return true })
+			require.False(t, page.Entries[0].IsUnconfirmed)
+			MarkUnconfirmed(page.Entries, []*commandv1.AuditPage{page}, func(*commandv1.AuditEntry) bool { return false })
+			var flags []bool
+			for _, entry := range page.Entries {
+				flags = append(flags, entry.IsUnconfirmed)
+			}
+			require.Equal(t, test.expected, flags, "ends %v, log index %d", test.ends, logIndex)
+		}
+	}
+}

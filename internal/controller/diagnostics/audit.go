@@ -77,7 +77,9 @@ func (s *Service) ListAllAuditRecords(
 		query.Cursor = audit.NewStartCursor(startTime)
 	}
 	pages := s.shards.Audit.FetchPages(ctx, query)
-	response, err := s.describeAuditPage(ctx, audit.MergePages(query, pages), startTime)
+	page := audit.MergePages(query, pages)
+	audit.MarkUnconfirmed(page.Entries, pages, s.checkVersionGaps)
+	response, err := s.describeAuditPage(ctx, page, startTime)
 	if err != nil {
 		return nil, err
 	}
@@ -149,15 +151,16 @@ func (s *Service) describeAuditPage(
 
 // checkVersionGaps corrects entry.IsDiscarded by the versions that epochs have skipped in its tenant, if a local replica
 // has that. They cover the entries and the restores of earlier releases, of which the shard's lineage knows too little.
-func (s *Service) checkVersionGaps(entry *commandv1.AuditEntry) {
+func (s *Service) checkVersionGaps(entry *commandv1.AuditEntry) (hasTenant bool) {
 	shardIndex := model.ShardOfID(entry.GetTenantId())
 	if shardIndex == model.SystemShard || s.shards.CheckServing(shardIndex) != nil {
-		return
+		return false
 	}
 	s.shards.Tenants[shardIndex].Read(func(state machine.TenantState) {
-		if state.Catalog.Replica().Tenant(entry.GetTenantId()) != nil {
+		if hasTenant = state.Catalog.Replica().Tenant(entry.GetTenantId()) != nil; hasTenant {
 			hasPosition := entry.GetLogIndex() != 0
 			entry.IsDiscarded = hasPosition && entry.IsDiscarded || state.Catalog.IsVersionDiscarded(entry.TenantId, entry.Version)
 		}
 	})
+	return hasTenant
 }
