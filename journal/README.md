@@ -355,6 +355,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A pool's restriction had no wait](bugs/outside/pool-restriction-had-no-wait.md)
 - [A restore returned a reused address to its former tenant](bugs/outside/restore-returned-reused-address.md)
 - [Tenants reached special ranges and the underlay through an uplink](bugs/outside/special-and-underlay-peers.md)
+- [Stale or dead uplinks got packets beside a current one](bugs/outside/stale-uplinks-got-packets.md)
 
 ## bugs/packets
 

@@ -30,6 +30,8 @@ const (
 	// maxProbedHostCount is the size of the sample of hosts by which a stale uplink finds out whether it is isolated.
 	maxProbedHostCount   = 128
 	carrierCheckInterval = 100 * time.Millisecond
+	// repairInterval is how long the routes and rules of the device can be missing.
+	repairInterval = time.Second
 )
 
 // uplinkView is what the registry and the membership say about uplinks.
@@ -61,17 +63,18 @@ type uplinkManager struct {
 	name     string
 
 	// These belong to the goroutine that calls update.
-	view           uplinkView
-	read           *openingRead
-	hasLostCarrier bool
-	lacksRoute     [2]bool
-	probedHosts    []netip.AddrPort
-	carrierCheck   rate.Sometimes
+	view                 uplinkView
+	read                 *openingRead
+	hasLostCarrier       bool
+	lacksRoute           [2]bool
+	probedHosts          []netip.AddrPort
+	carrierCheck, repair rate.Sometimes
 
-	isOpen, isAnnounced atomic.Bool
+	isOpen, isAnnounced, lacksAllRoutes atomic.Bool
 	// closedReason holds a string, which is empty while the uplink is open.
-	closedReason atomic.Value
-	errorLog     rate.Sometimes
+	closedReason   atomic.Value
+	configureError atomic.Pointer[error]
+	errorLog       rate.Sometimes
 }
 
 // openingRead is a linearizable read of shard 0. It holds for as long as the uplink with uplinkID stays open.
@@ -86,6 +89,7 @@ func newUplinkManager(config *Config, source *follower.Follower, datapath *Datap
 		follower: source, datapath: datapath, name: config.Credentials.Identity().Name,
 		recorder: newUplinkRecorder(config.Credentials, source.State, source.RLocker()),
 		errorLog: rate.Sometimes{Interval: time.Minute}, carrierCheck: rate.Sometimes{Interval: carrierCheckInterval},
+		repair: rate.Sometimes{Interval: repairInterval},
 	}
 	if config.UplinkNamespace == "" {
 		return m, nil
@@ -207,14 +211,17 @@ func (m *uplinkManager) update(ctx context.Context, now time.Time, isReady, isDr
 	}
 	isAnnounced := isOpen && !isDraining &&
 		(staleness < maxAnnouncedStaleness || !m.datapath.HasCurrentUplinkPeer() && !m.datapath.IsUplinkIsolated(now))
-	var forwarded, announced []netip.Prefix
+	config := uplink.Config{MTU: view.mtu, IsStale: staleness >= maxAnnouncedStaleness}
 	if isOpen {
-		forwarded = view.pools
+		config.Forwarded = view.pools
 	}
 	if isAnnounced {
-		announced = view.pools
+		config.Announced = view.pools
 	}
-	m.logError(m.device.Configure(view.mtu, forwarded, announced))
+	m.repair.Do(m.device.Invalidate)
+	err := m.device.Configure(config)
+	m.logError(err)
+	m.configureError.Store(&err)
 	m.isOpen.Store(isOpen)
 	if m.isAnnounced.Swap(isAnnounced) != isAnnounced || hasReasonChanged {
 		slog.Info("uplink changed", "is_open", isOpen, "is_announced", isAnnounced, "closed_reason", closedReason)
@@ -243,6 +250,7 @@ func (m *uplinkManager) checkOutsidePath() {
 		slog.Info("default routes of the uplink changed", "has_ipv4", !lacksRoute[0], "has_ipv6", !lacksRoute[1])
 	}
 	m.lacksRoute = lacksRoute
+	m.lacksAllRoutes.Store(lacksRoute[0] && lacksRoute[1])
 	hasLostCarrier, err := m.device.HasLostCarrier()
 	m.logError(err)
 	if hasLostCarrier && !m.hasLostCarrier {
@@ -273,6 +281,12 @@ func (m *uplinkManager) answerQuery(ctx context.Context, request *queryv1.Uplink
 	}
 	if reason, _ := m.closedReason.Load().(string); reason != "" && !response.IsOpen {
 		response.Problems = append(response.Problems, "is closed: "+reason)
+	}
+	if err := m.configureError.Load(); err != nil && *err != nil {
+		response.Problems = append(response.Problems, "announces nothing: "+(*err).Error())
+	}
+	if response.IsOpen && m.lacksAllRoutes.Load() {
+		response.Problems = append(response.Problems, "has no default route in its namespace")
 	}
 	if m.recorder.isSaveFailing.Load() {
 		response.Problems = append(response.Problems, "cannot write "+witness.UplinkFileName+

@@ -58,7 +58,8 @@ Each is one run of 6 to 20 s. "Stale" means that an uplink and a third of the ho
 | A gateway that is behind answers no name, and the host checks the answer's version. | `public-addresses-stale` | 1,135 of enforcement. None until the current gateway stalled, because no host with a later version asked the stale one. |
 
 The barrier against a delayed attachment was not removed: the harness cannot delay one write inside a controller.
-The run of the second row is not in `workloads/`, because it destroys every current copy of the state, and the checker then reports losses that no design can avoid.
+The run of the second row destroyed every current copy of the state, so the checker also reported losses that no design can avoid: 5,555 once uplinks needed a quorum, none of isolation.
+`public-addresses-stale-restart` therefore keeps the second uplink running, and only cuts its feed from the other gateways. The checker must then find no loss either. It has no violation, and 255 of isolation if an uplink opens without its conditions.
 
 ## Figures
 

@@ -29,7 +29,7 @@ An address is unique in the cluster, so shard 0 allocates it. Its name, quota an
 | **Two commits, and one reconciler that releases every reservation that no tenant holds** | Chosen. It first saves a barrier in the tenant's shard, so a delayed write has either taken its reservation or fails. A dry run precedes the reservation, so invalid writes and retries use no address. |
 
 A packet passes only if the tenant's mapping and shard 0's reservation have the same ID. A released address becomes free when every enrolled uplink has saved a registry version with the release, and has
-flushed its packets. A restarted uplink opens only with that version, whichever peer gave it the state. Quarantine is for the outside's caches and logs; isolation does not depend on it.
+flushed its packets. A restarted uplink opens only [after a read of shard 0](../bugs/outside/deleted-uplink-opened-with-stale-state.md). Quarantine is for the outside's caches and logs; isolation does not depend on it.
 
 ## Holes that were closed
 
@@ -97,4 +97,3 @@ Terraform deletes a resource before it updates those that referred to it, so the
 - A reused port can still need a second SYN after an agent's restart or a move, which forget the timestamps, or if few connections are closed.
 - nftables is 5.5 times as fast for a stream, and 2.4 times for connections. Both gaps are those of the gateway path between guests.
 - [The benchmark's checker](checking-the-outside.md) lists its own gaps. `TestOutsideHistories` has UDP only, and models the reconciler and the uplink's file instead of running them.
-- An uplink whose disk is rolled back, and which starts from a stale peer, is covered only by the quarantine.

@@ -45,3 +45,4 @@ It could not tell a partition from the failure of every other server, and stayed
 | **Hosts relay the uplink's probe of each silent peer** | Chosen. The evidence is the same as on the direct path, and hosts keep no state. |
 
 An uplink whose reachable hosts are cut off with it receives exactly the messages that it would receive if everything else had failed. In that second case it must stay, so no design of the gateway can withdraw in the first.
+The router can tell them apart, so a stale uplink announces with a higher metric, which BIRD exports as the MED.

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/external"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 )
@@ -136,6 +138,15 @@ func (f *Forwarder) pollDenials(now time.Time) time.Time {
 	return now.Add(denialPollInterval)
 }
 
+// getMinArrivalUnixNs returns the time from which deferred packets may go to the tenant of reservation. No packet outlasts a
+// longer quarantine than the hold, so the clocks, of which this gateway's may be behind, are then not compared.
+func getMinArrivalUnixNs(registry *model.Registry, reservation *external.Reservation) int64 {
+	if pool, _ := external.GetPools(registry.GenericTables()).Get(reservation.PoolID); pool.Quarantine >= HoldTimeout+maxScanDelay {
+		return 0
+	}
+	return reservation.ReserveUnixNs
+}
+
 func (f *Forwarder) releaseDenials(now time.Time, packets []*queuedPacket) {
 	var owned []*queuedPacket
 	var unowned []packet.Datagram
@@ -159,7 +170,7 @@ func (f *Forwarder) releaseDenials(now time.Time, packets []*queuedPacket) {
 	f.forwardQueued(now, owned)
 	if len(unowned) > 0 {
 		identified := slices.DeleteFunc(f.identifyTenants(now, unowned), func(current inboundPacket) bool {
-			precedesReservation := arrivalTimes[current.index].UnixNano() < current.reserveUnixNs
+			precedesReservation := arrivalTimes[current.index].UnixNano() < current.minArrivalUnixNs
 			if precedesReservation {
 				f.drops.add(0, packet.DropNoPublicAddress)
 			}

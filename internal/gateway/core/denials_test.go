@@ -121,6 +121,19 @@ func TestDeferredPacketWithoutATenantReachesNoLaterReservation(t *testing.T) {
 	f.requireOne(f.receiveInbound(buildUDP(externalAddress, unownedAddress)))
 }
 
+func TestSlowClockDropsNoPacketOfANewAddressInAPoolWithAQuarantine(t *testing.T) {
+	f := newStaleFixture(t)
+	f.CommitRegistryResources(resource.NewPut(external.PoolKind, poolID, &external.Pool{
+		Prefix: netip.MustParsePrefix("203.0.113.0/24"), Quarantine: HoldTimeout + maxScanDelay,
+	}))
+	f.receiveInbound(buildUDP(externalAddress, unownedAddress))
+	f.giveAddress(otherTenantID, 9<<8, unownedAddress)
+	f.putReservation(9<<8, external.Reservation{
+		Prefix: netip.PrefixFrom(unownedAddress, 32), TenantID: otherTenantID, ReserveUnixNs: f.now.Add(time.Minute).UnixNano(),
+	})
+	f.requireOne(f.confirmState())
+}
+
 func TestReleaseIsNotAcknowledgedWhileAnEarlierPacketIsDeferred(t *testing.T) {
 	f := newStaleFixture(t)
 	registry := f.gateway.config.State.Registry

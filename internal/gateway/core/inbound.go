@@ -17,8 +17,8 @@ type inboundPacket struct {
 	info     packet.Info
 	// tenantID is 0 if the destination is reserved for no tenant.
 	tenantID uint64
-	// reserveUnixNs is the time at which the tenant reserved the destination.
-	reserveUnixNs int64
+	// minArrivalUnixNs is set for a deferred packet. One that has arrived earlier may be meant for a former tenant.
+	minArrivalUnixNs int64
 	// index is that of the datagram in the argument of identifyTenants.
 	index int
 }
@@ -119,7 +119,10 @@ func (f *Forwarder) identifyTenants(now time.Time, datagrams []packet.Datagram) 
 				lastDestination = current.info.Destination
 				current.tenantID = 0
 				if _, reservation := reservations.FindByAddress(lastDestination); reservation != nil && !reservation.IsReleased() {
-					current.tenantID, current.reserveUnixNs = reservation.TenantID, reservation.ReserveUnixNs
+					current.tenantID = reservation.TenantID
+					if f.denials.isReleasing {
+						current.minArrivalUnixNs = getMinArrivalUnixNs(f.gateway.config.State.Registry, reservation)
+					}
 				}
 			}
 			if current.tenantID == 0 {

@@ -79,7 +79,7 @@ func (f *Forwarder) sendOutbound(current *job) packet.DropReason {
 		// An earlier decision has overwritten the proposal with a destination. The source host makes it again.
 		header.Flags &^= geneve.FlagReturned
 		header.Destination, header.Token, header.Balancing = geneve.Binding{}, 0, 0
-	case f.uplink != nil && f.gateway.uplinks.canSend(family):
+	case f.uplink != nil && f.gateway.uplinks.canSend(header, family):
 		if nextHop != netip.AddrPortFrom(info.Source, 0) {
 			packet.TranslateSource(payload, &info, nextHop.Addr(), nextHop.Port())
 		}

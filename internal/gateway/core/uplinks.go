@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -21,6 +22,10 @@ const (
 	uplinkSilence = 350 * time.Millisecond
 	// relayedAnswerLifetime exceeds the time in which each of UplinkStatus.Hosts is asked once to relay a probe.
 	relayedAnswerLifetime = time.Second
+	// An answer counts only if fewer than maxProbeAgeCount probes have followed its own.
+	maxProbeAgeCount = 30
+	// probeTokenShift is the position of the token in the Version of a geneve.ControlUplinkProbe, and of its answer.
+	probeTokenShift = 8
 )
 
 // Bits of the Version of an answer to a geneve.ControlUplinkProbe.
@@ -59,6 +64,31 @@ type uplinkPeer struct {
 	statusBits uint64
 	// relayedCurrentAt is the time of the last answer through a host, if that had uplinkCanTakeOver.
 	relayedCurrentAt time.Time
+	// sentToken is that of the last probe. It starts at a random value, so an answer to another peer or process does not match.
+	sentToken uint64
+	// The tokens of the last answers that have come directly and through a host.
+	directToken, relayedToken uint64
+}
+
+func newUplinkPeer(address netip.AddrPort) uplinkPeer {
+	token := rand.Uint64() >> (probeTokenShift + 1)
+	// A new peer is a fallback until its first answer.
+	return uplinkPeer{address: address, statusBits: uplinkIsOpen, sentToken: token, directToken: token, relayedToken: token}
+}
+
+// acceptToken raises lastToken to that of answer, unless the answer is a replay or too old. A peer of release 5 repeats no token.
+func (p *uplinkPeer) acceptToken(answer *geneve.Header, lastToken *uint64) bool {
+	token := answer.Version >> probeTokenShift
+	if token <= *lastToken || p.sentToken-token >= maxProbeAgeCount {
+		return token == 0
+	}
+	*lastToken = token
+	return true
+}
+
+// getProbe returns the header of the probes of the current round.
+func (p *uplinkPeer) getProbe() *geneve.Header {
+	return &geneve.Header{Control: geneve.ControlUplinkProbe, Version: p.sentToken << probeTokenShift}
 }
 
 // uplinkTable follows the uplinks of the other gateways by probes. It is idle in a cluster without uplinks.
@@ -81,14 +111,19 @@ type uplinkTable struct {
 // uplinkSelection is immutable.
 type uplinkSelection struct {
 	ownAddress netip.AddrPort
-	// working has the peers that answer and serve. If there is none, fallback has those that are not known to be closed.
+	// working has the peers that answer and serve, without the stale ones if one is current. If there is none, fallback has
+	// those that are not known to be closed.
 	working, fallback []netip.AddrPort
 	hasCurrentPeer    bool
 	// arePeersSilent is true if there are peers, and none that is open has answered for uplinkSilence.
 	arePeersSilent bool
-	// routed has the working peers with a default route, for IPv4 and IPv6. lacksRoute is this gateway's.
+	// routed is working for the peers with a default route, for IPv4 and IPv6. lacksRoute is this gateway's.
 	routed     [2][]netip.AddrPort
 	lacksRoute [2]bool
+	// defersToRouted is true if this gateway is stale, and the peers in routed are current.
+	defersToRouted [2]bool
+	// fragmentOwners has the uplinks that serve, with this one, and without the stale ones if one is current.
+	fragmentOwners []netip.AddrPort
 }
 
 // SetUplinkStatus retains status. If it returns true, the caller should call Poll on some Forwarder.
@@ -99,14 +134,13 @@ func (g *Gateway) SetUplinkStatus(now time.Time, status UplinkStatus) (needsPoll
 	if t.status.Address != status.Address || !slices.Equal(t.status.Peers, status.Peers) {
 		peers := make([]uplinkPeer, len(status.Peers))
 		for index, address := range status.Peers {
-			// A new peer is a fallback until its first answer.
-			peers[index] = uplinkPeer{address: address, statusBits: uplinkIsOpen}
+			peers[index] = newUplinkPeer(address)
 			if known := t.findPeer(address); known != nil {
 				peers[index] = *known
 			}
 		}
 		t.peers, t.status, t.peersChangedAt = peers, status, now
-		t.updateSelection(now)
+		t.updateSelection(now, g.getUplinkBits())
 	}
 	t.status = status
 	t.isolation.setHosts(now, status.Hosts)
@@ -133,8 +167,34 @@ func (t *uplinkTable) findPeer(address netip.AddrPort) *uplinkPeer {
 	return nil
 }
 
-func (t *uplinkTable) updateSelection(now time.Time) {
+// getUplinkBits returns the status bits of this gateway's answers. It requires the mutex of the table.
+func (g *Gateway) getUplinkBits() (statusBits uint64) {
+	status := &g.uplinks.status
+	for index, isSet := range [...]bool{status.IsOpen, g.isServing.Load(), status.IsCurrent, status.LacksRoute[0], status.LacksRoute[1]} {
+		if isSet {
+			statusBits |= 1 << index
+		}
+	}
+	return statusBits
+}
+
+// selectCurrent returns the addresses of the candidates that have none of excludedBits. If some of those are current, it omits
+// the others, which would drop the packets that only a later change permits.
+func selectCurrent(candidates []uplinkPeer, excludedBits uint64) (addresses []netip.AddrPort, isCurrent bool) {
+	isCurrent = slices.ContainsFunc(candidates, func(peer uplinkPeer) bool {
+		return peer.statusBits&(excludedBits|uplinkIsCurrent) == uplinkIsCurrent
+	})
+	for _, peer := range candidates {
+		if peer.statusBits&excludedBits == 0 && (!isCurrent || peer.statusBits&uplinkIsCurrent != 0) {
+			addresses = append(addresses, peer.address)
+		}
+	}
+	return addresses, isCurrent
+}
+
+func (t *uplinkTable) updateSelection(now time.Time, ownBits uint64) {
 	selection := &uplinkSelection{ownAddress: t.status.Address, lacksRoute: t.status.LacksRoute}
+	var serving []uplinkPeer
 	var lastAnswerAt time.Time
 	for _, peer := range t.peers {
 		if peer.statusBits&uplinkIsOpen != 0 && peer.answeredAt.After(lastAnswerAt) {
@@ -149,17 +209,22 @@ func (t *uplinkTable) updateSelection(now time.Time) {
 		switch {
 		case peer.statusBits&uplinkIsOpen == 0:
 		case peer.statusBits&uplinkIsServing != 0 && now.Sub(peer.answeredAt) < uplinkSilence:
-			selection.working = append(selection.working, peer.address)
-			selection.hasCurrentPeer = selection.hasCurrentPeer || peer.statusBits&uplinkIsCurrent != 0
-			for family := range selection.routed {
-				if peer.statusBits&(uplinkLacksRoute<<family) == 0 {
-					selection.routed[family] = append(selection.routed[family], peer.address)
-				}
-			}
+			serving = append(serving, peer)
 		case lastAnswerAt.Sub(peer.answeredAt) < uplinkSilence:
 			selection.fallback = append(selection.fallback, peer.address)
 		}
 	}
+	var isCurrent bool
+	selection.working, isCurrent = selectCurrent(serving, 0)
+	selection.hasCurrentPeer = selection.hasCurrentPeer || isCurrent
+	for family := range selection.routed {
+		selection.routed[family], isCurrent = selectCurrent(serving, uplinkLacksRoute<<family)
+		selection.defersToRouted[family] = isCurrent && ownBits&uplinkIsCurrent == 0
+	}
+	if ownBits&uplinkIsServing != 0 {
+		serving = append(serving, uplinkPeer{address: t.status.Address, statusBits: ownBits})
+	}
+	selection.fragmentOwners, _ = selectCurrent(serving, 0)
 	t.selection.Store(selection)
 }
 
@@ -176,24 +241,23 @@ func (f *Forwarder) pollUplinks(now time.Time) time.Time {
 		return now.Add(min(max(time.Duration(dueAt-now.UnixNano()), time.Millisecond), uplinkProbeInterval))
 	}
 	t.mutex.Lock()
-	t.updateSelection(now)
-	peers, hosts := t.status.Peers, t.isolation.selectHosts()
-	var silentPeers []netip.AddrPort
-	for _, peer := range t.peers {
-		if len(hosts) > 0 && now.Sub(peer.answeredAt) >= uplinkSilence {
-			silentPeers = append(silentPeers, peer.address)
-		}
+	t.updateSelection(now, f.gateway.getUplinkBits())
+	for index := range t.peers {
+		t.peers[index].sentToken++
 	}
+	peers, hosts := slices.Clone(t.peers), t.isolation.selectHosts()
 	t.mutex.Unlock()
 	f.gateway.fragments.removeExpired(now, &f.drops)
 	if f.updateKeys(); f.ring != nil {
 		for _, peer := range peers {
-			f.sendControl(&geneve.Header{Control: geneve.ControlUplinkProbe}, peer, nil)
+			f.sendControl(peer.getProbe(), peer.address, nil)
 		}
 		for _, host := range hosts {
 			f.sendControl(&geneve.Header{Control: geneve.ControlDetour, Flags: geneve.FlagConfirm}, host, nil)
-			for _, peer := range silentPeers {
-				f.sendControl(&geneve.Header{Control: geneve.ControlUplinkProbe}, host, geneve.AppendRelayAddress(nil, peer))
+			for _, peer := range peers {
+				if now.Sub(peer.answeredAt) >= uplinkSilence {
+					f.sendControl(peer.getProbe(), host, geneve.AppendRelayAddress(nil, peer.address))
+				}
 			}
 		}
 		f.flush(now)
@@ -208,28 +272,24 @@ func (f *Forwarder) handleUplinkProbe(now time.Time, header *geneve.Header, sour
 	t := &f.gateway.uplinks
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	statusBits := header.Version & (1<<probeTokenShift - 1)
 	if header.Flags&geneve.FlagReply == 0 {
-		answer := geneve.Header{Control: geneve.ControlUplinkProbe, Flags: geneve.FlagReply}
-		for index, isSet := range [...]bool{
-			t.status.IsOpen, f.gateway.isServing.Load(), t.status.IsCurrent, t.status.LacksRoute[0], t.status.LacksRoute[1],
-		} {
-			if isSet {
-				answer.Version |= 1 << index
-			}
-		}
-		f.sendControl(&answer, source, body)
+		version := header.Version - statusBits + f.gateway.getUplinkBits()
+		f.sendControl(&geneve.Header{Control: geneve.ControlUplinkProbe, Flags: geneve.FlagReply, Version: version}, source, body)
 	} else if peer := t.findPeer(relayedFrom); peer != nil {
 		// The next poll updates the selection. The peer stays out of use, because it cannot receive this gateway's packets.
-		peer.relayedCurrentAt = time.Time{}
-		if header.Version&uplinkCanTakeOver == uplinkCanTakeOver {
-			peer.relayedCurrentAt = now
+		if peer.acceptToken(header, &peer.relayedToken) {
+			peer.relayedCurrentAt = time.Time{}
+			if statusBits&uplinkCanTakeOver == uplinkCanTakeOver {
+				peer.relayedCurrentAt = now
+			}
 		}
-	} else if peer := t.findPeer(source); peer != nil {
+	} else if peer := t.findPeer(source); peer != nil && peer.acceptToken(header, &peer.directToken) {
 		t.isolation.recordAnswer(now)
-		isChanged := peer.statusBits != header.Version || now.Sub(peer.answeredAt) >= uplinkSilence
-		peer.statusBits, peer.answeredAt = header.Version, now
+		isChanged := peer.statusBits != statusBits || now.Sub(peer.answeredAt) >= uplinkSilence
+		peer.statusBits, peer.answeredAt = statusBits, now
 		if isChanged {
-			t.updateSelection(now)
+			t.updateSelection(now, f.gateway.getUplinkBits())
 		}
 	}
 }
@@ -243,10 +303,14 @@ func getFamily(address netip.Addr) int {
 }
 
 // canSend reports whether this gateway's uplink is to take a packet of family. Without a default route it does so only if no
-// peer has one, because it may have other routes.
-func (t *uplinkTable) canSend(family int) bool {
-	selection := t.selection.Load()
-	return t.isOpen.Load() && (selection == nil || !selection.lacksRoute[family] || len(selection.routed[family]) == 0)
+// peer has one, because it may have other routes. A stale uplink leaves a host's packet to a current one, because the packet's
+// version covers neither the pools nor the tenant of its destination. It keeps a packet with hops, so that none circles.
+func (t *uplinkTable) canSend(header *geneve.Header, family int) bool {
+	if selection := t.selection.Load(); selection != nil && len(selection.routed[family]) > 0 &&
+		(selection.lacksRoute[family] || selection.defersToRouted[family] && header.HopCount == 0) {
+		return false
+	}
+	return t.isOpen.Load()
 }
 
 func (t *uplinkTable) arePeersSilent() bool {
@@ -291,11 +355,14 @@ func (t *uplinkTable) selectFragmentOwner(info *packet.Info) (owner netip.AddrPo
 		*(*[geneve.LocationLength]byte)(content[32:]) = geneve.EncodeLocation(gateway)
 		return xxhash.Sum64(content[:])
 	}
-	highestScore := computeScore(selection.ownAddress)
-	for _, peer := range selection.working {
-		if score := computeScore(peer); score > highestScore {
-			owner, highestScore = peer, score
+	var highestScore uint64
+	for _, candidate := range selection.fragmentOwners {
+		if score := computeScore(candidate); score > highestScore {
+			owner, highestScore = candidate, score
 		}
+	}
+	if owner == selection.ownAddress {
+		return netip.AddrPort{}
 	}
 	return owner
 }

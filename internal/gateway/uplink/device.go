@@ -21,9 +21,41 @@ const (
 	DeviceName = "fathom0"
 	// ExportTable is the routing table that the routing daemon announces.
 	ExportTable = 200
+	// The routes in ExportTable have staleMetric while the gateway may lack new addresses, and otherwise currentMetric. Neither is 0,
+	// which would match any metric in a deletion.
+	currentMetric, staleMetric = 1024, 2048
 	// transmitQueueLength is the number of packets that wait for one worker.
 	transmitQueueLength = 4096
 )
+
+// route leads to the device.
+type route struct {
+	table, metric int
+	prefix        netip.Prefix
+}
+
+// Config is the state that the gateway requires of the device.
+type Config struct {
+	MTU int
+	// Forwarded has the prefixes that lead to the device, and Announced those of them in ExportTable.
+	Forwarded, Announced []netip.Prefix
+	// IsStale selects staleMetric.
+	IsStale bool
+}
+
+func (c *Config) listRoutes() (routes []route) {
+	for _, prefix := range c.Forwarded {
+		routes = append(routes, route{table: unix.RT_TABLE_MAIN, prefix: prefix})
+	}
+	exported := route{table: ExportTable, metric: currentMetric}
+	if c.IsStale {
+		exported.metric = staleMetric
+	}
+	for _, exported.prefix = range c.Announced {
+		routes = append(routes, exported)
+	}
+	return routes
+}
 
 // Device is the TUN device. Its methods are not safe for concurrent use.
 type Device struct {
@@ -31,8 +63,10 @@ type Device struct {
 	handle *netlink.Handle
 	link   netlink.Link
 	mtu    int
-	// routesByTable has the prefixes that lead to the device.
-	routesByTable map[int][]netip.Prefix
+	// routes has the routes to the device. After a failure, the kernel may lack some.
+	routes []route
+	// isComplete is true if the last Configure has succeeded.
+	isComplete bool
 	// filteredSources has the prefixes that only packets from the device may have as their source.
 	filteredSources []netip.Prefix
 }
@@ -44,7 +78,7 @@ func Open(namespaceName string, queueCount int) (_ *Device, err error) {
 		return nil, fmt.Errorf("open network namespace %q: %w", namespaceName, err)
 	}
 	defer namespace.Close()
-	d := &Device{routesByTable: map[int][]netip.Prefix{}}
+	d := &Device{}
 	if err = runInNamespace(namespace, func() error { return d.create(queueCount) }); err != nil {
 		return nil, errors.Join(fmt.Errorf("network namespace %q: %w", namespaceName, err), d.Close())
 	}
@@ -96,56 +130,67 @@ func (d *Device) create(queueCount int) (err error) {
 			return err
 		}
 	}
-	return errors.Join(
-		d.hideLocalAddresses(unix.AF_INET), d.hideLocalAddresses(unix.AF_INET6),
-		d.resetSourceFilter(unix.AF_INET), d.resetSourceFilter(unix.AF_INET6),
-		d.handle.LinkSetTxQLen(d.link, transmitQueueLength), d.handle.LinkSetUp(d.link),
-	)
+	d.removeLeftoverRules()
+	return errors.Join(d.addFixedRules(), d.handle.LinkSetTxQLen(d.link, transmitQueueLength), d.handle.LinkSetUp(d.link))
 }
 
-// Configure sets the MTU, routes the prefixes of forwarded to the device, and puts those of announced into ExportTable.
-// It makes system calls only for what has changed, or has failed before.
-func (d *Device) Configure(mtu int, forwarded, announced []netip.Prefix) error {
-	if mtu != d.mtu {
-		if err := d.handle.LinkSetMTU(d.link, mtu); err != nil {
-			return fmt.Errorf("set the MTU of %s to %d: %w", DeviceName, mtu, err)
-		}
-		d.mtu = mtu
-	}
-	if err := d.filterSources(forwarded); err != nil {
-		return errors.Join(err, d.replaceRoutes(ExportTable, nil))
-	}
-	if err := d.replaceRoutes(unix.RT_TABLE_MAIN, forwarded); err != nil {
-		return errors.Join(err, d.replaceRoutes(ExportTable, nil))
-	}
-	return d.replaceRoutes(ExportTable, announced)
-}
+// Invalidate makes the next Configure restore whatever is missing. The kernel deletes the routes of a device that goes down,
+// and a network manager may delete the routes and rules that it does not know.
+func (d *Device) Invalidate() { d.isComplete = false }
 
-func (d *Device) replaceRoutes(table int, prefixes []netip.Prefix) error {
-	current := d.routesByTable[table]
-	if slices.Equal(current, prefixes) {
+// Configure makes system calls only after a change of config, a failure or Invalidate. After a failure, nothing is announced.
+func (d *Device) Configure(config Config) error {
+	routes := config.listRoutes()
+	if d.isComplete && config.MTU == d.mtu && slices.Equal(routes, d.routes) {
 		return nil
 	}
-	makeRoute := func(prefix netip.Prefix) *netlink.Route {
-		return &netlink.Route{LinkIndex: d.link.Attrs().Index, Dst: convertPrefix(prefix), Table: table}
+	err := errors.Join(d.handle.LinkSetMTU(d.link, config.MTU), d.handle.LinkSetUp(d.link))
+	if err != nil {
+		err = fmt.Errorf("bring %s up with the MTU %d: %w", DeviceName, config.MTU, err)
+	} else if err = errors.Join(d.addFixedRules(), d.filterSources(config.Forwarded)); err == nil {
+		err = d.replaceRoutes(routes)
 	}
-	for _, prefix := range current {
-		if slices.Contains(prefixes, prefix) {
-			continue
-		}
-		if err := d.handle.RouteDel(makeRoute(prefix)); err != nil && !errors.Is(err, unix.ESRCH) {
-			return fmt.Errorf("delete route %s from table %d: %w", prefix, table, err)
-		}
+	if d.mtu, d.isComplete = config.MTU, err == nil; err != nil {
+		return errors.Join(err, d.deleteRoutes(func(added route) bool { return added.table == ExportTable }))
 	}
-	// After a failure the table may have any of them.
-	d.routesByTable[table] = slices.Concat(prefixes, []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 32)})
-	for _, prefix := range prefixes {
-		if err := d.handle.RouteReplace(makeRoute(prefix)); err != nil {
-			return fmt.Errorf("add route %s to table %d: %w", prefix, table, err)
-		}
-	}
-	d.routesByTable[table] = prefixes
 	return nil
+}
+
+func (d *Device) convertRoute(r route) *netlink.Route {
+	return &netlink.Route{LinkIndex: d.link.Attrs().Index, Dst: convertPrefix(r.prefix), Table: r.table, Priority: r.metric}
+}
+
+// replaceRoutes adds before it deletes, so that a change of the metric withdraws nothing. It does not rewrite an earlier route.
+func (d *Device) replaceRoutes(routes []route) error {
+	for _, added := range routes {
+		addRoute := d.handle.RouteAdd
+		if !slices.Contains(d.routes, added) {
+			addRoute, d.routes = d.handle.RouteReplace, append(d.routes, added)
+		}
+		if err := addRoute(d.convertRoute(added)); err != nil && !errors.Is(err, unix.EEXIST) {
+			return fmt.Errorf("add route %s to table %d: %w", added.prefix, added.table, err)
+		}
+	}
+	if err := d.deleteRoutes(func(added route) bool { return !slices.Contains(routes, added) }); err != nil {
+		return err
+	}
+	d.routes = routes
+	return nil
+}
+
+func (d *Device) deleteRoutes(isSelected func(route) bool) (failure error) {
+	d.routes = slices.DeleteFunc(d.routes, func(added route) bool {
+		if !isSelected(added) {
+			return false
+		}
+		err := d.handle.RouteDel(d.convertRoute(added))
+		if err != nil && !errors.Is(err, unix.ESRCH) {
+			failure = fmt.Errorf("delete route %s from table %d: %w", added.prefix, added.table, err)
+			return false
+		}
+		return true
+	})
+	return failure
 }
 
 // HasLostCarrier reports whether the namespace has outside interfaces, and all of them are down.

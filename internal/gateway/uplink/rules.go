@@ -44,16 +44,28 @@ func (d *Device) addRule(rule *netlink.Rule) error {
 	return nil
 }
 
-// resetSourceFilter exempts the device from filterSources, and removes the rules that an earlier process has left.
-func (d *Device) resetSourceFilter(family int) error {
-	skip, resume, leftover := netlink.NewRule(), netlink.NewRule(), netlink.NewRule()
-	skip.Family, skip.Priority, skip.IifName, skip.Goto = family, skipRulePriority, DeviceName, resumeRulePriority
-	resume.Family, resume.Priority, resume.Type = family, resumeRulePriority, unix.FR_ACT_NOP
-	leftover.Family, leftover.Priority, leftover.Type = family, sourceRulePriority, unix.FR_ACT_BLACKHOLE
-	for hasLeftover := true; hasLeftover; {
-		hasLeftover = d.handle.RuleDel(leftover) == nil
+var families = [...]int{unix.AF_INET, unix.AF_INET6}
+
+// addFixedRules adds the missing ones of the rules that depend on no pool. They include the device's exemption from filterSources.
+func (d *Device) addFixedRules() (err error) {
+	for _, family := range families {
+		skip, resume := netlink.NewRule(), netlink.NewRule()
+		skip.Family, skip.Priority, skip.IifName, skip.Goto = family, skipRulePriority, DeviceName, resumeRulePriority
+		resume.Family, resume.Priority, resume.Type = family, resumeRulePriority, unix.FR_ACT_NOP
+		err = errors.Join(err, d.hideLocalAddresses(family), d.addRule(resume), d.addRule(skip))
 	}
-	return errors.Join(d.addRule(resume), d.addRule(skip))
+	return err
+}
+
+// removeLeftoverRules removes those that filterSources has added in an earlier process.
+func (d *Device) removeLeftoverRules() {
+	for _, family := range families {
+		leftover := netlink.NewRule()
+		leftover.Family, leftover.Priority, leftover.Type = family, sourceRulePriority, unix.FR_ACT_BLACKHOLE
+		for hasLeftover := true; hasLeftover; {
+			hasLeftover = d.handle.RuleDel(leftover) == nil
+		}
+	}
 }
 
 // filterSources drops the packets from the outside whose source is in one of pools. A packet between two public addresses
@@ -63,9 +75,6 @@ func (d *Device) filterSources(pools []netip.Prefix) error {
 		rule := netlink.NewRule()
 		rule.Priority, rule.Src, rule.Type = sourceRulePriority, convertPrefix(pool), unix.FR_ACT_BLACKHOLE
 		return rule
-	}
-	if slices.Equal(d.filteredSources, pools) {
-		return nil
 	}
 	for _, pool := range pools {
 		if err := d.addRule(makeRule(pool)); err != nil {

@@ -52,9 +52,10 @@ protocol pipe { table master4; peer table pools4; import all; export none; }
 protocol pipe { table master6; peer table pools6; import all; export none; }
 protocol kernel { ipv4 { import none; export where source = RTS_BGP; }; }
 protocol kernel { ipv6 { import none; export where source = RTS_BGP; }; }
+filter pools { if source != RTS_INHERIT then reject; bgp_med = krt_metric; accept; }
 template bgp upstream { local as 65001; bfd on; connect delay time 1; connect retry time 1; error wait time 1, 1; }
-protocol bgp from upstream { neighbor 192.0.2.%[1]d as 65000; ipv4 { import where net.len = 0; export where source = RTS_INHERIT; }; }
-protocol bgp from upstream { neighbor 2001:db8:%[1]d::1 as 65000; ipv6 { import where net.len = 0; export where source = RTS_INHERIT; }; }
+protocol bgp from upstream { neighbor 192.0.2.%[1]d as 65000; ipv4 { import where net.len = 0; export filter pools; }; }
+protocol bgp from upstream { neighbor 2001:db8:%[1]d::1 as 65000; ipv6 { import where net.len = 0; export filter pools; }; }
 `
 
 // routerConfig has BFD and the default routes disabled. The uplinks start with static ones.

@@ -104,3 +104,51 @@ func TestUplinkThatReachesOnlyHostsWithdrawsWhileAnotherIsCurrent(t *testing.T) 
 		return strings.Contains(o.run("ip route show %s", ipv4Pool), o.uplinks[0].name)
 	})
 }
+
+// The first uplink sees the same as if everything but its host had failed, so only the router can prefer the other.
+func TestRouterAvoidsAnUplinkThatIsCutOffWithItsHosts(t *testing.T) {
+	o := startOutside(t, 2)
+	c := o.cluster
+	side := []string{"gateway-1", c.hosts[0].Name}
+	var addresses []string
+	for _, name := range side {
+		process, err := c.GetProcess(name)
+		require.NoError(t, err)
+		addresses = append(addresses, process.IP.String())
+	}
+	table, underlay := generateName("block"), namespace{t: t}
+	underlay.run("nft 'add table ip %[1]s; add chain ip %[1]s input { type filter hook input priority 0; }; "+
+		"add rule ip %[1]s input ip saddr {%[2]s} ip daddr != {%[2]s} drop; add rule ip %[1]s input ip saddr != {%[2]s} ip daddr {%[2]s} drop'",
+		table, strings.Join(addresses, ","))
+	waitUntil(t, "the router uses only the second uplink", func() bool {
+		routes := o.run("ip route show %s; ip -6 route show %s", ipv4Pool, ipv6Pool)
+		return strings.Count(routes, "via") == 2 && strings.Count(routes, o.uplinks[1].name) == 2
+	})
+	o.uplinks[0].waitForSuccess("ip route show table 200 | grep -F %s", ipv4Pool)
+	underlay.run("nft delete table ip %s", table)
+	o.waitForNextHops(2)
+}
+
+func TestUplinkRestoresItsRoutesAndRules(t *testing.T) {
+	o := startOutside(t, 1)
+	web, uplink := o.cluster.hosts[0].startGuest(10), o.uplinks[0]
+	web.givePublicAddresses()
+	const showState = "for family in -4 -6; do ip $family rule; ip $family route show table all dev fathom0 proto boot; done | sed s/2048/1024/ | sort; " +
+		"ip link show fathom0 | grep -o 'UP.* mtu [0-9]*'"
+	expected := uplink.run(showState)
+	for _, fault := range []string{
+		"ip link set fathom0 down; ip link set fathom0 up", "ip link set fathom0 down", "ip link set fathom0 mtu 1280",
+		"ip route flush table 200", "for priority in 1 2 3 4; do ip rule delete priority $priority; ip -6 rule delete priority $priority; done",
+	} {
+		uplink.run("%s", fault)
+		waitUntil(t, "the uplink has undone "+fault, func() bool {
+			state, _ := uplink.try(showState)
+			return state == expected
+		})
+	}
+	for _, server := range []netip.Addr{outsideIPv4, outsideIPv6} {
+		web.waitForSuccess("ping -c 1 -W 0.2 %s", server)
+	}
+	uplink.run("ip route delete default && ip -6 route delete default")
+	o.cluster.waitForProblem("uplink gateway-1 has no default route")
+}
