@@ -337,6 +337,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A namespace kept its old address after an agent's restart](bugs/guests/namespace-keeps-old-address.md)
 - [A namespace kept an outdated MAC and MTU](bugs/guests/namespace-mac-and-mtu.md)
 - [A namespace missed an address change](bugs/guests/namespace-misses-changes.md)
+- [Without tcx, deleting one qdisc exposed the host](bugs/guests/one-deletion-exposed-a-host-without-tcx.md)
 - [A restart applied an outdated saved port to its namespace](bugs/guests/outdated-saved-port-reverts-addresses.md)
 - [A re-enrolled host could neither attach nor detach its guests](bugs/guests/re-enrolled-host-devices.md)
 - [`port attach` succeeded without creating an interface](bugs/guests/recreated-namespace.md)

@@ -209,7 +209,10 @@ func (d *Device) Remove() (err error) {
 	} else if err = netlink.LinkSetDown(d.link); err == nil {
 		err = errors.Join(discardQueuedFrames(d.link), netlink.LinkSetAlias(d.link, ""), d.releaseIsolation())
 	}
-	if err != nil && !errors.Is(err, unix.ENODEV) {
+	if err == nil || errors.Is(err, unix.ENODEV) {
+		err = removeDropChain(d.link)
+	}
+	if err != nil {
 		return fmt.Errorf("remove device %q: %w", d.Name(), err)
 	}
 	return nil

@@ -16,8 +16,9 @@ import (
 // device, and therefore stays while no agent runs.
 //
 // The hook is a tcx program, which runs before all tc filters and is independent of the device's qdiscs. Where the
-// kernel or the agent's capabilities rule that out, it is a tc filter. journal/decisions/host-isolation.md has the
-// alternatives.
+// kernel or the agent's capabilities rule that out, there are two hooks, a tc filter and an nftables chain. Other tools
+// routinely delete a qdisc or flush the ruleset, and each hook covers the loss of the other. journal/decisions/host-isolation.md
+// has the alternatives.
 type isolation struct {
 	// mutex keeps a periodic check from isolating an adopted device again after its release.
 	mutex      sync.Mutex
@@ -37,12 +38,21 @@ func (d *Device) Isolate() (wasMissing bool, err error) {
 	case canAttachPrograms():
 		wasMissing, err = d.isolation.ensureDropProgram(index)
 	default:
-		wasMissing, err = ensureDropFilter(index)
+		wasMissing, err = ensureFilterAndChain(d.link)
 	}
 	if err != nil && !errors.Is(err, unix.ENODEV) {
 		return wasMissing, fmt.Errorf("isolate device %q from the host: %w", d.Name(), err)
 	}
 	return wasMissing && err == nil, nil
+}
+
+func ensureFilterAndChain(link netlink.Link) (wasMissing bool, err error) {
+	wasMissing, err = ensureDropFilter(link.Attrs().Index)
+	if err != nil {
+		return wasMissing, err
+	}
+	wasChainMissing, err := ensureDropChain(link)
+	return wasMissing || wasChainMissing, err
 }
 
 // ensureDropProgram also takes over a device that has the drop filter. The program is in effect before the filter is

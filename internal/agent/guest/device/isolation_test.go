@@ -1,6 +1,7 @@
 package device
 
 import (
+	"maps"
 	"net"
 	"net/netip"
 	"os"
@@ -109,6 +110,33 @@ func TestQdiscsAndFiltersOfOtherToolsDoNotExposeTheHost(t *testing.T) {
 				f.runCommand(command)
 				f.requireIsolation(device, true)
 			}
+		})
+	}
+}
+
+func TestNoSingleChangeExposesAHostWithoutTCX(t *testing.T) {
+	commands := maps.Clone(interferingCommands)
+	commands["flushed ruleset"], commands["flushed table"] = "nft flush ruleset", "nft flush table netdev fathom"
+	for name, command := range commands {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newIsolationFixture(t)
+			tap, err := netlink.LinkByIndex(f.index)
+			require.NoError(t, err)
+			requireHooks := func(expectedMissing bool) {
+				wasMissing, err := ensureFilterAndChain(tap)
+				require.NoError(t, err)
+				require.Equal(t, expectedMissing, wasMissing)
+			}
+			requireHooks(true)
+			f.runCommand(command)
+			require.False(t, f.isHostReachable())
+			requireHooks(true)
+			requireHooks(false)
+
+			require.NoError(t, f.attachDevice().Remove())
+			f.runCommand("ip link set tap0 up; ! nft list ruleset | grep chain")
+			require.True(t, f.isHostReachable())
 		})
 	}
 }
