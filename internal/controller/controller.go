@@ -89,10 +89,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 
-	shardSet := &shards.Set{Usage: config.Monitor.Usage}
+	var hub *link.Hub
+	shardSet := &shards.Set{Usage: config.Monitor.Usage, ListRunningServers: func() []string { return fleet.ListRunningServers(hub) }}
 	source := feed.NewSource(shards.NewSourceConfig(shardSet))
 	issuer := &pki.Issuer{Shards: shardSet, Authority: config.Authority, Credentials: config.Credentials}
-	var hub *link.Hub
 	witnesses := &raftnode.WitnessConfig{
 		Key:           config.Bootstrap.TokenKey,
 		Store:         witness.OpenStore(config.Credentials),

@@ -207,6 +207,20 @@ func TestRemovalOfAPausedServerNeedsEveryHostOnce(t *testing.T) {
 	}
 }
 
+func TestServerThatOnlyAnotherControllerHearsIsNotRemoved(t *testing.T) {
+	c := startCluster(t, devcluster.Size{})
+	c.api = c.newPinnedClient("controller-1", waitTimeout)
+	c.waitForListedState("gateway-1", "confirmed")
+	// Other servers would relay its link.
+	c.separateProcess("gateway-1", c.listServersExcept("controller-2", "controller-3")...)
+	c.waitForListedState("gateway-1", "absent")
+	// A busy machine can make the gateway appear silent to all. It then lists itself again.
+	c.waitUntil(func(t *assert.CollectT) {
+		_, err := c.api.RemoveServer(c.t.Context(), &fathomv1.RemoveServerRequest{Role: "gateway", Name: "gateway-1"})
+		require.ErrorContains(t, err, "is a running gateway")
+	})
+}
+
 func TestRemovedGatewayGetsNoPacketAndStartsNoPeer(t *testing.T) {
 	s := startServerListTest(t)
 	s.cutOffTrackedHosts()

@@ -64,7 +64,15 @@ func (k ServerListKeeper) proposeChanges(ctx context.Context) {
 		if !observed.list.IsActive() {
 			observed.isComplete = hub.IsWarm() && k.areKnownServersListed(observed.list)
 		}
-		if update := planner.planCommand(time.Now(), observed); update != nil {
+		update := planner.planCommand(time.Now(), observed)
+		if len(update.GetSilentServers()) > 0 {
+			isRunning, err := QueryRunningServers(ctx, k.Shards, hub)
+			if err != nil {
+				return
+			}
+			planner.keepRunningServers(time.Now(), update, isRunning)
+		}
+		if update != nil {
 			k.proposeCommand(ctx, update)
 		}
 	}
@@ -157,6 +165,17 @@ func (p *serverListPlanner) planCommand(now time.Time, observed serverObservatio
 	}
 	p.pendingSince = time.Time{}
 	return command
+}
+
+// keepRunningServers takes from command the removals of servers that only this controller has missed, and restarts their timeout.
+func (p *serverListPlanner) keepRunningServers(now time.Time, command *commandv1.ServerListCommand, isRunning func(role, name string) bool) {
+	command.SilentServers = slices.DeleteFunc(command.SilentServers, func(server *statev1.ListedServer) bool {
+		isHeard := isRunning(server.Role, server.Name)
+		if isHeard {
+			p.heardAt[[2]string{server.Role, server.Name}] = now
+		}
+		return isHeard
+	})
 }
 
 func (p *serverListPlanner) listSilentServers(now time.Time, list *model.ServerList) (silent []*statev1.ListedServer) {

@@ -105,3 +105,16 @@ func TestSilentServerIsRemovedAfterItsTimeout(t *testing.T) {
 	f.runFor(2 * SilentServerTimeout)
 	require.Len(t, f.list.Servers, 1, "a controller that hears no server removes none")
 }
+
+func TestSilentServerThatAnotherControllerHearsGetsANewTimeout(t *testing.T) {
+	f := newGatewayFixture(3)
+	f.reports[0].IsRunning, f.reports[1].IsRunning = false, false
+	f.now = f.now.Add(SilentServerTimeout)
+	command := f.planner.planCommand(f.now, f.serverObservation)
+	require.Len(t, command.GetSilentServers(), 2)
+	f.planner.keepRunningServers(f.now, command, func(_, name string) bool { return name == "0" })
+	require.Len(t, command.SilentServers, 1)
+	f.runFor(SilentServerTimeout / 2)
+	require.NotNil(t, f.list.Find(model.RoleGateway, "0"))
+	require.Nil(t, f.list.Find(model.RoleGateway, "1"))
+}

@@ -88,6 +88,9 @@ func (q Querier) handleCall(ctx context.Context, shardIndex int, request []byte)
 func (q Querier) answerQuery(
 	ctx context.Context, shardIndex int, query *commandv1.ShardQuery,
 ) (*commandv1.ShardAnswer, error) {
+	if query.RunningServers {
+		return &commandv1.ShardAnswer{RunningServers: q.shards.ListRunningServers()}, nil
+	}
 	if query.TenantUsage {
 		return &commandv1.ShardAnswer{TenantUsage: apicall.MustMarshal(q.shards.Usage.EncodeReport())}, nil
 	}

@@ -23,6 +23,8 @@ import (
 type Set struct {
 	// Usage is the meter whose report other controllers may ask for. It must be set before Open.
 	Usage *usage.Meter
+	// ListRunningServers returns commandv1.ShardAnswer.RunningServers. The same applies to it.
+	ListRunningServers func() []string
 
 	// Open sets the remaining fields.
 	ControllerName string

@@ -43,9 +43,11 @@ type ShardQuery struct {
 	// Asks for tenant_usage alone, which does not depend on the shard.
 	TenantUsage bool `protobuf:"varint,11,opt,name=tenant_usage,json=tenantUsage,proto3" json:"tenant_usage,omitempty"`
 	// If set, the ports of host_id are listed in pages, and this page starts after this ID.
-	AfterPortId   *uint64 `protobuf:"varint,20,opt,name=after_port_id,json=afterPortId,proto3,oneof" json:"after_port_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterPortId *uint64 `protobuf:"varint,20,opt,name=after_port_id,json=afterPortId,proto3,oneof" json:"after_port_id,omitempty"`
+	// Asks for running_servers alone, which does not depend on the shard. Release 5 ignores it.
+	RunningServers bool `protobuf:"varint,30,opt,name=running_servers,json=runningServers,proto3" json:"running_servers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardQuery) Reset() {
@@ -148,6 +150,13 @@ func (x *ShardQuery) GetAfterPortId() uint64 {
 	return 0
 }
 
+func (x *ShardQuery) GetRunningServers() bool {
+	if x != nil {
+		return x.RunningServers
+	}
+	return false
+}
+
 type ShardAnswer struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Tenants        []*v1.Tenant           `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
@@ -164,9 +173,11 @@ type ShardAnswer struct {
 	TenantUsage  []byte `protobuf:"bytes,11,opt,name=tenant_usage,json=tenantUsage,proto3" json:"tenant_usage,omitempty"`
 	HasMorePorts bool   `protobuf:"varint,20,opt,name=has_more_ports,json=hasMorePorts,proto3" json:"has_more_ports,omitempty"`
 	// The time since the answering replica was known to be current.
-	StalenessMs   uint64 `protobuf:"varint,21,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StalenessMs uint64 `protobuf:"varint,21,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
+	// The frontends and gateways that the answering controller hears, as ROLE/NAME.
+	RunningServers []string `protobuf:"bytes,30,rep,name=running_servers,json=runningServers,proto3" json:"running_servers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardAnswer) Reset() {
@@ -276,11 +287,18 @@ func (x *ShardAnswer) GetStalenessMs() uint64 {
 	return 0
 }
 
+func (x *ShardAnswer) GetRunningServers() []string {
+	if x != nil {
+		return x.RunningServers
+	}
+	return nil
+}
+
 var File_fathom_command_v1_shard_query_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_shard_query_proto_rawDesc = "" +
 	"\n" +
-	"#fathom/command/v1/shard_query.proto\x12\x11fathom.command.v1\x1a\x1dfathom/command/v1/audit.proto\x1a\x1ffathom/command/v1/command.proto\x1a\x1ffathom/v1/network_service.proto\x1a\x19fathom/v1/resources.proto\"\x9c\x04\n" +
+	"#fathom/command/v1/shard_query.proto\x12\x11fathom.command.v1\x1a\x1dfathom/command/v1/audit.proto\x1a\x1ffathom/command/v1/command.proto\x1a\x1ffathom/v1/network_service.proto\x1a\x19fathom/v1/resources.proto\"\xc5\x04\n" +
 	"\n" +
 	"ShardQuery\x12'\n" +
 	"\x0frequires_quorum\x18\x01 \x01(\bR\x0erequiresQuorum\x12@\n" +
@@ -294,11 +312,12 @@ const file_fathom_command_v1_shard_query_proto_rawDesc = "" +
 	"\x0frule_tenant_ids\x18\n" +
 	" \x03(\v20.fathom.command.v1.ShardQuery.RuleTenantIdsEntryR\rruleTenantIds\x12!\n" +
 	"\ftenant_usage\x18\v \x01(\bR\vtenantUsage\x12'\n" +
-	"\rafter_port_id\x18\x14 \x01(\x04H\x00R\vafterPortId\x88\x01\x01\x1a@\n" +
+	"\rafter_port_id\x18\x14 \x01(\x04H\x00R\vafterPortId\x88\x01\x01\x12'\n" +
+	"\x0frunning_servers\x18\x1e \x01(\bR\x0erunningServers\x1a@\n" +
 	"\x12RuleTenantIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
-	"\x0e_after_port_id\"\xb2\x04\n" +
+	"\x0e_after_port_id\"\xdb\x04\n" +
 	"\vShardAnswer\x12+\n" +
 	"\atenants\x18\x01 \x03(\v2\x11.fathom.v1.TenantR\atenants\x12(\n" +
 	"\x10has_more_tenants\x18\x02 \x01(\bR\x0ehasMoreTenants\x12%\n" +
@@ -313,7 +332,8 @@ const file_fathom_command_v1_shard_query_proto_rawDesc = "" +
 	" \x03(\v2-.fathom.command.v1.ShardAnswer.RuleNamesEntryR\truleNames\x12!\n" +
 	"\ftenant_usage\x18\v \x01(\fR\vtenantUsage\x12$\n" +
 	"\x0ehas_more_ports\x18\x14 \x01(\bR\fhasMorePorts\x12!\n" +
-	"\fstaleness_ms\x18\x15 \x01(\x04R\vstalenessMs\x1a<\n" +
+	"\fstaleness_ms\x18\x15 \x01(\x04R\vstalenessMs\x12'\n" +
+	"\x0frunning_servers\x18\x1e \x03(\tR\x0erunningServers\x1a<\n" +
 	"\x0eRuleNamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\xc5\x01\n" +

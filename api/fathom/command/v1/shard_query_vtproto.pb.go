@@ -29,6 +29,7 @@ func (m *ShardQuery) CloneVT() *ShardQuery {
 	r.HostId = m.HostId
 	r.Audit = m.Audit.CloneVT()
 	r.TenantUsage = m.TenantUsage
+	r.RunningServers = m.RunningServers
 	if rhs := m.ListTenants; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ListTenantsRequest }); ok {
 			r.ListTenants = vtpb.CloneVT()
@@ -119,6 +120,11 @@ func (m *ShardAnswer) CloneVT() *ShardAnswer {
 		copy(tmpBytes, rhs)
 		r.TenantUsage = tmpBytes
 	}
+	if rhs := m.RunningServers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RunningServers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -191,6 +197,9 @@ func (this *ShardQuery) EqualVT(that *ShardQuery) bool {
 		return false
 	}
 	if p, q := this.AfterPortId, that.AfterPortId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.RunningServers != that.RunningServers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -287,6 +296,15 @@ func (this *ShardAnswer) EqualVT(that *ShardAnswer) bool {
 	if !this.LastDeparture.EqualVT(that.LastDeparture) {
 		return false
 	}
+	if len(this.RunningServers) != len(that.RunningServers) {
+		return false
+	}
+	for i, vx := range this.RunningServers {
+		vy := that.RunningServers[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -326,6 +344,18 @@ func (m *ShardQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RunningServers {
+		i--
+		if m.RunningServers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.AfterPortId != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AfterPortId))
@@ -485,6 +515,17 @@ func (m *ShardAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RunningServers) > 0 {
+		for iNdEx := len(m.RunningServers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RunningServers[iNdEx])
+			copy(dAtA[i:], m.RunningServers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RunningServers[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.LastDeparture != nil {
 		size, err := m.LastDeparture.MarshalToSizedBufferVT(dAtA[:i])
@@ -675,6 +716,9 @@ func (m *ShardQuery) SizeVT() (n int) {
 	if m.AfterPortId != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AfterPortId))
 	}
+	if m.RunningServers {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -742,6 +786,12 @@ func (m *ShardAnswer) SizeVT() (n int) {
 	if m.LastDeparture != nil {
 		l = m.LastDeparture.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.RunningServers) > 0 {
+		for _, s := range m.RunningServers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1228,6 +1278,26 @@ func (m *ShardQuery) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.AfterPortId = &v
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningServers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RunningServers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1669,6 +1739,38 @@ func (m *ShardAnswer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if err := m.LastDeparture.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningServers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RunningServers = append(m.RunningServers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
