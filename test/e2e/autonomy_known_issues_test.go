@@ -34,7 +34,7 @@ func TestKnownIssueGatewayCannotRestartFromALoneController(t *testing.T) {
 // The gateway cannot tell whether the version that it has missed denies the flow.
 func TestKnownIssueRemainingGatewayLacksTheHostsVersion(t *testing.T) {
 	s := startServerListTest(t)
-	heal := s.separateProcess("gateway-2", s.listServersExcept()...)
+	s.separateProcess("gateway-2", s.listServersExcept()...)
 	s.reconnectHosts(s.writeUnrelatedRule())
 	s.kill(s.ListNames(inventory.Controller)...)
 	s.kill(s.ListNames(inventory.Frontend)...)
@@ -49,5 +49,4 @@ func TestKnownIssueRemainingGatewayLacksTheHostsVersion(t *testing.T) {
 		}
 	})
 	s.startServers(s.listServersExcept("gateway-2")...)
-	heal()
 }
