@@ -151,7 +151,7 @@ func (ps *pathSelector) receivePathMessage(now Time, header *geneve.Header, body
 	if p == nil {
 		return
 	}
-	rule := p.rules.findClosest(message.key, header.Source.PortID)
+	rule := p.rules.findCovering(message.key, header.Source.PortID)
 	if rule == nil {
 		if message.flags&pathSolicit != 0 {
 			ps.report.addPeerRequest(peerRequest{

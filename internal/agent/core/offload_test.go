@@ -226,3 +226,26 @@ func TestRoutedDirectRuleCoversPrefixAndDecrementsTTL(t *testing.T) {
 	clientHost.send(client, routed, client.BuildUDP(1, agenttest.Port{Address: netip.MustParseAddr("172.32.0.1")}, 53, 0))
 	require.Len(t, exchange(clientHost, applianceHost), 2)
 }
+
+func TestProbeForAWiderPrefixIsNotConfirmedByANarrowerRule(t *testing.T) {
+	clientHost, applianceHost := newHost(t, clientHostAddress, client), newHost(t, serverHostAddress, server)
+	buildRules := func(prefix string) (outbound, inbound *sessionv1.DirectRule) {
+		outbound, inbound = client.BuildRule(server, serverHostAddress, true), server.BuildRule(client, clientHostAddress, false)
+		outbound.Key.RemotePrefix = netipcodec.Encode(netip.MustParsePrefix(prefix))
+		outbound.OutboundRouted, inbound.Key.LocalPrefix = true, outbound.Key.RemotePrefix
+		return outbound, inbound
+	}
+	_, narrow := buildRules("172.16.0.0/24")
+	outbound, inbound := buildRules("172.16.0.0/16")
+	applianceHost.applyRules(narrow)
+	clientHost.applyRules(outbound)
+	exchange(clientHost, applianceHost)
+	require.Empty(t, clientHost.pathChanges, "the appliance's host would reject most of the prefix")
+	require.Len(t, applianceHost.takeReport().Flows, 1, "it asks its frontend for the wider rule")
+
+	applianceHost.applyRules(inbound)
+	exchange(clientHost, applianceHost)
+	clientHost.send(client, client.BuildUDP(1, agenttest.Port{Address: netip.MustParseAddr("172.16.7.5")}, 53, 0))
+	require.Empty(t, exchange(clientHost, applianceHost))
+	require.Len(t, applianceHost.takeDeliveries(), 1)
+}

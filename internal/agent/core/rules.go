@@ -37,6 +37,10 @@ type pinnedPair struct {
 
 func (k flowKey) getPinnedPair() pinnedPair { return pinnedPair{k.getAddressPair(), k.backendPortID} }
 
+func (k flowKey) containsAddresses(local, remote netip.Addr, peerPortID uint64) bool {
+	return k.remote.Contains(remote) && k.local.Contains(local) && (k.backendPortID == 0 || k.backendPortID == peerPortID)
+}
+
 func (k flowKey) getSpecificity() int { return k.local.Bits() + k.remote.Bits() }
 
 // ruleSpec is the frontend's part of a direct rule.
@@ -100,7 +104,7 @@ func (t *ruleTable) findByAddress(local, remote netip.Addr, peerPortID uint64) *
 		}
 	}
 	for _, rule := range t.ranged {
-		if rule.key.remote.Contains(remote) && rule.key.local.Contains(local) && (rule.key.backendPortID == 0 || rule.key.backendPortID == peerPortID) {
+		if rule.key.containsAddresses(local, remote, peerPortID) {
 			return rule
 		}
 	}
@@ -126,13 +130,19 @@ func (t *ruleTable) findByMessage(key flowKey, peerPortID uint64) *directRule {
 	return cmp.Or(t.findByKey(flowKey{key.local, key.remote, peerPortID}), t.findByKey(key))
 }
 
-// findClosest returns the rule with this key, or else one that covers its first addresses, or nil. The two hosts of a
-// flow can hold different prefixes while one of them lags.
-func (t *ruleTable) findClosest(key flowKey, peerPortID uint64) *directRule {
+// findCovering returns the rule with this key, or else the most specific one that covers all of it, or nil. The two hosts of a
+// flow can hold different prefixes while one of them lags, and a rule keeps its prefix when its route is widened.
+func (t *ruleTable) findCovering(key flowKey, peerPortID uint64) *directRule {
 	if rule := t.findByMessage(key, peerPortID); rule != nil {
 		return rule
 	}
-	return t.findByAddress(key.local.Addr(), key.remote.Addr(), peerPortID)
+	for _, rule := range t.ranged {
+		if rule.key.containsAddresses(key.local.Addr(), key.remote.Addr(), peerPortID) &&
+			rule.key.local.Bits() <= key.local.Bits() && rule.key.remote.Bits() <= key.remote.Bits() {
+			return rule
+		}
+	}
+	return nil
 }
 
 func (t *ruleTable) insert(rule *directRule) {
