@@ -395,11 +395,13 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Spoofed segments ended connections, and ordinary closes did not](bugs/packets/tcp-state-without-windows.md)
 - [A gateway never checked the last hop of a sparse flow](bugs/packets/unchecked-last-hop.md)
 - [Revoked UDP flows resumed whenever their host missed the opener's packets](bugs/packets/unobserved-silence.md)
+- [A flow into a widened route never stayed direct](bugs/packets/widened-route-never-stayed-direct.md)
 - [An AF_XDP gateway could not restart at once](bugs/packets/xdp-restart.md)
 
 ## bugs/raft
 
 - [An added controller was ready without replicas](bugs/raft/added-controller-is-ready-without-replicas.md)
+- [UDP copies kept a connection that could deliver nothing](bugs/raft/copies-kept-a-blocked-connection.md)
 - [A delayed removal removed the controller's successor](bugs/raft/delayed-removal-removes-new-controller.md)
 - [A large list timed out with 400 ms round trips](bugs/raft/distant-controller-lists.md)
 - [Streamed writes timed out with 400 ms round trips](bugs/raft/distant-controller-streams.md)

@@ -193,7 +193,8 @@ func (s *copySender) setEnabled(isEnabled bool) {
 // takeAnswered reports whether an answer has arrived since the last call.
 func (s *copySender) takeAnswered() bool { return s.isAnswered.Swap(false) }
 
-// handleAnswer returns false for a datagram that is not authentic, or not expected.
+// handleAnswer reports whether datagram shows that the peer gets the connection's batches: it has advanced, or lacks none.
+// A peer that only answers may be waiting for a batch that is too large or too old to copy, which needs a new connection.
 func (s *copySender) handleAnswer(datagram []byte) bool {
 	answer := s.channel.openCopy(datagram)
 	s.mutex.Lock()
@@ -201,9 +202,10 @@ func (s *copySender) handleAnswer(datagram []byte) bool {
 	if answer == nil || answer.Number < s.missingNumber || !s.isEnabled.Load() {
 		return false
 	}
+	isDelivering := answer.Number > s.missingNumber || answer.Number >= s.firstNumber+uint64(len(s.retained))
 	s.missingNumber, s.unansweredCount = answer.Number, 0
 	s.isAnswered.Store(true)
-	return true
+	return isDelivering
 }
 
 func (e *engine) runCopySender(ctx context.Context, memberID uint64, s *copySender) error {

@@ -14,9 +14,11 @@ import (
 
 // copyLink joins a copySender and a batchMerger through datagrams that the test delivers.
 type copyLink struct {
-	sender    *copySender
-	merger    *batchMerger
-	datagrams [][]byte
+	// keepsConnection is the result for the last answer.
+	keepsConnection bool
+	sender          *copySender
+	merger          *batchMerger
+	datagrams       [][]byte
 	// sent and posted have all batches in order.
 	sent, posted []*shardv1.Batch
 }
@@ -45,7 +47,7 @@ func (l *copyLink) sendBatch(size int) {
 
 func (l *copyLink) deliverDatagram(t *testing.T, datagram []byte) {
 	if datagram[0] == kindCopyAnswer {
-		l.sender.handleAnswer(datagram)
+		l.keepsConnection = l.sender.handleAnswer(datagram)
 	} else {
 		require.NoError(t, l.merger.handleDatagram(datagram))
 	}
@@ -207,4 +209,17 @@ func TestOnlyRepeatedLossMakesAConnectionLossy(t *testing.T) {
 		meter.noteTimeout(true, now)
 		require.False(t, meter.needsCopies(now), name)
 	}
+}
+
+func TestAnswersKeepAConnectionOnlyWhileCopiesDeliverItsBatches(t *testing.T) {
+	link := newCopyLink()
+	link.sendBatch(100)
+	link.exchangeCopies(t)
+	require.True(t, link.keepsConnection)
+
+	link.sendBatch(2 * maxCopiesPerInterval * copyPartSize)
+	link.sendBatch(100)
+	link.exchangeCopies(t)
+	require.Len(t, link.posted, 1)
+	require.False(t, link.keepsConnection, "only a new connection can deliver the large batch")
 }
