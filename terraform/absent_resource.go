@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"reflect"
 
 	"connectrpc.com/connect"
 	"github.com/hashicorp/terraform-plugin-framework/types"
@@ -61,16 +62,13 @@ func (r *managedResource) refreshAbsentResource(ctx context.Context, values attr
 	result.saveState(ctx, values)
 }
 
-// assignedAttributes are those that an update keeps, and that the cluster assigns in a creation unless they are configured.
-var assignedAttributes = []string{
-	idAttribute, "router_address", "host", "addresses", allocatedAttribute, "mac", "max_bits_per_second", "max_packets_per_second",
-}
-
 // planRecreation turns the update of an absent resource into a creation. prevent_destroy would refuse a replacement.
-func planRecreation(ctx context.Context, plan *resourcePlan) {
+// As in any creation, the cluster assigns each computed attribute that has neither a configured value nor a default.
+func (r *managedResource) planRecreation(ctx context.Context, plan *resourcePlan) {
 	plan.prior = nil
-	for _, name := range assignedAttributes {
-		if value := plan.configured[name]; value != nil && value.IsNull() {
+	plan.planned[idAttribute] = types.StringUnknown()
+	for name, definition := range r.kind.definitions {
+		if value := plan.configured[name]; value.IsNull() && definition.IsComputed() && reflect.ValueOf(definition).FieldByName("Default").IsNil() {
 			// Every type has an unknown value.
 			unknown := tftypes.NewValue(value.Type(ctx).TerraformType(ctx), tftypes.UnknownValue)
 			plan.planned[name], _ = value.Type(ctx).ValueFromTerraform(ctx, unknown)

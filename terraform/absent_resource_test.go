@@ -60,3 +60,29 @@ func TestAbsentPortGetsANewNameWhileItsDeletionIsPending(t *testing.T) {
 	w.runCommand("fathom port delete db -t acme && tofu apply -auto-approve")
 	require.Contains(t, w.runCommand("tofu state show fathom_port.db"), fmt.Sprint("acme/sql/", w.getPort("sql").Id))
 }
+
+func TestAbsentPublicAddressAndBalancerGetTheirNewAddress(t *testing.T) {
+	w := newExclusiveWorkspace(t).withDualStackTenant()
+	w.runCommand("fathom address-pool create default --prefix 203.0.113.0/24 && fathom port create web -t acme --host host-2 --tag web --wait")
+	w.applyConfiguration(`
+	resource "fathom_public_address" "web" {
+		tenant = "acme"
+		name   = "web"
+	}
+	resource "fathom_load_balancer" "front" {
+		tenant         = "acme"
+		name           = "front"
+		backend_tag    = "web"
+		ports          = ["80"]
+		public_address = fathom_public_address.web.name
+	}
+	output "addresses" { value = "${fathom_public_address.web.address} ${fathom_load_balancer.front.address}" }`)
+	w.killHosts()
+	w.runCommand("fathom load-balancer delete front -t acme && fathom public-address delete web -t acme")
+	require.Contains(t, w.runCommand("tofu apply -auto-approve"), "0 added, 2 changed, 0 destroyed")
+	require.Equal(t, "203.0.113.2 203.0.113.2", w.runCommand("tofu output -raw addresses"))
+
+	t.Log("a refresh corrects the state that the previous release has left")
+	w.runCommand("sed -i s/203.0.113.2/203.0.113.1/g terraform.tfstate && tofu apply -refresh-only -auto-approve")
+	require.Contains(t, w.runCommand("tofu state show fathom_public_address.web"), "203.0.113.2")
+}

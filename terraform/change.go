@@ -186,7 +186,8 @@ func (r *managedResource) Delete(
 		err = r.kind.checkDeletion(ctx, r.provider.client, deletion, result)
 	}
 	if err == nil {
-		err = r.provider.retryConflict(ctx, r.isInUse, func() (err error) {
+		isTransient := func(err error) bool { return r.isInUse(err) || errors.Is(err, errReferrerChanged) }
+		err = r.provider.retryConflict(ctx, isTransient, func() (err error) {
 			write, err = r.sendDeletion(ctx, deletion, values, result)
 			return err
 		})

@@ -45,6 +45,47 @@ func TestLoadBalancerChangesInPlace(t *testing.T) {
 	w.applyConfiguration("")
 }
 
+func TestPublicBalancerOfRelease5KeepsAllPorts(t *testing.T) {
+	previousDirectory := buildRelease(t, "03af52c4")
+	t.Parallel()
+	w := openWorkspace(t, startCluster(t, previousDirectory)).withDualStackTenant()
+	w.runCommand("fathom address-pool create default --prefix 203.0.113.0/24")
+	w.runCommand("fathom public-address create first -t acme && fathom public-address create second -t acme")
+	configuration := `
+	resource "fathom_load_balancer" "front" {
+		tenant         = "acme"
+		name           = "front"
+		backend_tag    = "web"
+		public_address = "first"
+	}`
+	w.selectPrograms(previousDirectory)
+	w.applyConfiguration(configuration)
+	require.NoError(t, w.cluster.stop())
+	w.cluster.binaryDirectory = binaryDirectory
+	w.selectPrograms(binaryDirectory)
+	w.restartHosts()
+
+	const refusal = "required for a public load balancer"
+	checkRules := func(tag string) {
+		w.requireEmptyPlan()
+		configuration = editText(configuration, `"web"`, `"`+tag+`"`)
+		w.applyConfiguration(configuration)
+		configuration = editText(configuration, `"`+tag+`"`, `"web"`)
+		w.applyConfiguration(configuration)
+		require.Contains(t, w.runCommand("! fathom load-balancer create new -t acme --public-address second --backend-tag web"), refusal)
+		require.Contains(t, w.runCommand("! tofu apply -auto-approve -replace fathom_load_balancer.front"), refusal)
+		w.requireEmptyPlan()
+
+		w.runCommand("fathom tenant export acme > acme.yaml")
+		for _, edit := range []string{"s/public_address: first/public_address: second/", "s/public_address: second/public_address: first/"} {
+			require.Contains(t, w.runCommand("sed -i '"+edit+"' acme.yaml && XDG_CACHE_HOME=$PWD fathom apply -f acme.yaml"), "public_address:")
+		}
+	}
+	checkRules("unfinalized")
+	w.runCommand("fathom cluster finalize")
+	checkRules("finalized")
+}
+
 func TestOmittedDrainingIsFalse(t *testing.T) {
 	w := newWorkspace(t).withDualStackTenant()
 	w.applyConfiguration(formatBlueAndGreenPorts("draining = true", ""))

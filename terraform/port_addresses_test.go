@@ -63,6 +63,36 @@ func TestEditOfAddressesAndSubnetsKeepsThePort(t *testing.T) {
 	}
 }
 
+func TestRenameOfASubnetKeepsThePortsOtherAddresses(t *testing.T) {
+	w := newWorkspace(t)
+	w.runCommand("fathom tenant create acme --subnet fd00::/64")
+	configure := func(name, subnets string) string {
+		return `
+		resource "fathom_subnet" "main" {
+			tenant = "acme"
+			name   = "` + name + `"
+			prefix = "10.0.0.0/24"
+		}
+		resource "fathom_port" "db" {
+			tenant     = "acme"
+			name       = "db"
+			subnets    = ` + subnets + `
+			depends_on = [fathom_subnet.main]
+		}`
+	}
+	const reference = "[fathom_subnet.main.name]"
+	w.applyConfiguration(configure("main", "null"))
+	w.applyInPlace(configure("main", reference))
+	w.applyInPlace(configure("prod", reference))
+	w.runCommand("fathom subnet update prod -t acme --new-name renamed")
+	w.applyInPlace(configure("renamed", reference))
+	require.Equal(t, []string{"10.0.0.2", "fd00::2"}, w.getPort("db").Addresses)
+
+	t.Log("another subnet is still a change, also together with a rename")
+	w.applyInPlace(configure("last", `["subnet-1"]`))
+	require.Equal(t, []string{"fd00::2"}, w.getPort("db").Addresses)
+}
+
 func TestImportedPortKeepsItsAddresses(t *testing.T) {
 	t.Parallel()
 	for name, addresses := range map[string]string{"requested": `["10.0.0.10"]`, "omitted": "null"} {

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -31,6 +32,8 @@ const (
 	natAttribute             = "nat"
 )
 
+var errReferrerChanged = errors.New("a resource that refers to it was renamed or deleted during the deletion")
+
 // referrer is a port or a NAT.
 type referrer struct {
 	IsNAT bool
@@ -45,6 +48,9 @@ type target struct{ attribute, name string }
 type referenceTracker struct {
 	// plans maps the ID of each existing resource that has been planned to its planned attributes, or nil for a deletion.
 	plans sync.Map
+	// pendingMutex guards pendingByID, which has the referrers that the plans of deletions have not waited for.
+	pendingMutex sync.Mutex
+	pendingByID  map[uint64][]pendingReferrer
 	// indexes maps a tenant's name to a function that returns the result of its one listReferrers.
 	indexes sync.Map
 	// hasTimedOut is set once a wait has reached referrerPlanTimeout. Later ones end at once, so that they do not add up.
@@ -114,19 +120,21 @@ func (r *managedResource) planReferenceRemoval(ctx context.Context, values attri
 	}
 	var removed []referrer
 	var keptNames []string
+	late := newLateReferrers(values.getNumericID(), deleted)
 	for _, user := range index[deleted] {
-		switch planned, isPlanned := tracker.plans.Load(user.ID); {
-		case isPlanned && planned.(attributes) == nil: // Terraform deletes the referrer first.
-		case isPlanned && !deleted.isKeptBy(planned.(attributes)):
+		switch planned, isPlanned := tracker.findPlanOrDefer(user, late); {
+		case isPlanned && planned == nil: // Terraform deletes the referrer first.
+		case isPlanned && !deleted.isKeptBy(planned):
 			removed = append(removed, user)
 		default:
 			keptNames = append(keptNames, user.Name)
 		}
 	}
 	result.savePrivate(ctx, referrersKey, removed)
+	result.savePrivate(ctx, lateReferrersKey, late.PlanID)
 	if len(keptNames) > 0 {
 		result.diagnostics.AddWarning("The "+r.kind.name+" is in use", fmt.Sprintf("%d resources refer to %q, such as %s; unless "+
-			"this plan deletes them, the apply fails after wait_timeout", len(keptNames), deleted.name,
+			"this plan deletes them or their references, the apply fails after wait_timeout", len(keptNames), deleted.name,
 			strings.Join(keptNames[:min(len(keptNames), 3)], ", ")))
 	}
 }
@@ -140,7 +148,11 @@ func (r *managedResource) sendDeletion(
 	ctx context.Context, deletion *fathomv1.WriteRequest, values attributes, result outcome,
 ) (*fathomv1.WriteResponse, error) {
 	var referrers []referrer
+	var planID string
 	result.loadPrivate(ctx, referrersKey, &referrers)
+	if result.loadPrivate(ctx, lateReferrersKey, &planID); planID != "" {
+		referrers = append(referrers, loadLateReferrers(values.getNumericID(), planID)...)
+	}
 	if len(referrers) == 0 {
 		return retryThrottledWrite(ctx, r.provider.client, deletion)
 	}
@@ -162,6 +174,12 @@ func (r *managedResource) sendDeletion(
 		if write, err = retryThrottledWrite(ctx, r.provider.client, r.newWriteRequest(values, part...)); err != nil {
 			break
 		}
+	}
+	if err == nil {
+		_ = os.Remove(getLateReferrersPath(values.getNumericID()))
+	} else if connect.CodeOf(err) == connect.CodeNotFound && len(operations) > 0 {
+		// The caller takes this code for the absence of the deleted resource. The next attempt omits an absent referrer.
+		err = fmt.Errorf("%w: %s", errReferrerChanged, err.Error())
 	}
 	return write, err
 }

@@ -43,7 +43,9 @@ func (r *managedResource) Read(ctx context.Context, request resource.ReadRequest
 	canonical := canonicalForm{}
 	result.loadPrivate(ctx, canonicalKey, &canonical)
 	for name, value := range readMessage(current.ProtoReflect(), r.kind.definitions) {
-		if value.String() != canonical[name] {
+		// Only an attribute that can be configured may have another spelling than the cluster's.
+		definition := r.kind.definitions[name]
+		if value.String() != canonical[name] || !definition.IsOptional() && !definition.IsRequired() {
 			values[name] = value
 			canonical[name] = value.String()
 		}

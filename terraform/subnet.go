@@ -2,7 +2,7 @@ package main
 
 import (
 	"context"
-	"regexp"
+	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
@@ -64,16 +64,15 @@ var subnetKind = &resourceKind{
 		return nil
 	},
 	isInUse: func(err error) bool {
-		return getRefusedField(err) != "" && connect.CodeOf(err) == connect.CodeFailedPrecondition &&
-			subnetInUsePattern.MatchString(err.Error())
+		// A deletion has no other precondition, whereas a new prefix may also contain a route.
+		field := getRefusedField(err)
+		return connect.CodeOf(err) == connect.CodeFailedPrecondition &&
+			(field == "name" || field == "prefix" && strings.Contains(err.Error(), "can only grow"))
 	},
 	inUseAdvice: "To renumber a subnet and keep its ports, give it a new name and a prefix that does not overlap the " +
 		"former one, and set lifecycle { create_before_destroy = true } on it. To delete a subnet, first move or delete " +
 		"its ports; if this plan does that, apply those ports first with -target.",
 }
-
-// subnetInUsePattern matches the refusals of a deletion and of a new prefix that are due to a subnet's ports.
-var subnetInUsePattern = regexp.MustCompile(`ports still use|has ports`)
 
 // planSubnetRename replaces a subnet that also loses its addresses, so that create_before_destroy can renumber it. It
 // also replaces an empty subnet whose new name is in use, because no order of updates lets two subnets exchange names.

@@ -133,6 +133,8 @@ func TestSubnetChangeOutlastsAConcurrentPortUpdate(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorkspace(t).withDualStackTenant()
+			// The refusals have another text in a tenant with a load balancer.
+			w.runCommand("fathom load-balancer create unrelated -t acme --backend-tag web")
 			w.applyConfiguration(formatSubnet("old", "10.1.0.0/24"))
 			w.applyConfiguration(formatSubnet("old", "10.1.0.0/24") + fmt.Sprintf(delayedPort, "10.1.0.99", "true"))
 			require.Contains(t, w.applyInPlace(test.subnet+fmt.Sprintf(delayedPort, "10.0.0.10", test.delay)), test.expectedSummary)

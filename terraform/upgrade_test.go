@@ -11,6 +11,9 @@ import (
 // buildRelease returns a directory with the programs of commit.
 func buildRelease(t *testing.T, commit string) string {
 	directory := filepath.Join(temporaryDirectory, commit)
+	if _, err := os.Stat(filepath.Join(directory, "bin")); err == nil {
+		return filepath.Join(directory, "bin")
+	}
 	archivePath := directory + ".tar"
 	require.NoError(t, runProgram("..", "git", "archive", "--prefix", commit+"/", "--output", archivePath, commit),
 		"this test needs the git history; run 'git fetch --unshallow'")

@@ -14,5 +14,5 @@ becomes public, the removal of `ports`, and a switch between TCP and UDP. `input
 
 The protocol `any` cannot name ports and stays allowed. It needs `passthrough`, and so a backend that is configured for the public address.
 
-The tests are `TestOnlyAnExistingPublicBalancerMayLackPorts` and `TestPublicBalancerOfThePreviousReleaseKeepsAllPorts`. Programs that create such load balancers must add
+The tests are `TestOnlyAnExistingPublicBalancerMayLackPorts` and `TestPublicBalancerOfRelease5KeepsAllPorts`. Programs that create such load balancers must add
 `ports`. Until finalization, a write of a load balancer costs two read barriers and a dry run more.
