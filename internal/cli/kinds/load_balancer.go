@@ -149,6 +149,14 @@ func (b balancerElement) KeepAssignedFields(element Element) Element {
 	return b
 }
 
+// FollowRenames implements FollowingElement.
+func (b balancerElement) FollowRenames(kind *Kind, newNames map[string]string) Element {
+	if kind == Subnet {
+		b.Subnet = cmp.Or(NonEmptyString(newNames[string(b.Subnet)]), b.Subnet)
+	}
+	return b
+}
+
 // canBeNextHop reports whether a route may refer to the normalized element.
 func (b balancerElement) canBeNextHop() bool { return b.Protocol == "any" && b.PublicAddress == "" }
 
@@ -157,14 +165,36 @@ func (b balancerElement) needsPorts() bool { return input.CheckPublicPorts(nil, 
 
 var balancerFields = []string{"address", "subnet", "public_address", "protocol", "ports", "backend_tag", "health_check", "passthrough"}
 
+// hasSameAddress compares normalized elements.
+func (b balancerElement) hasSameAddress(other balancerElement) bool {
+	return b.Address == other.Address && b.PublicAddress == other.PublicAddress
+}
+
+// selectKeptPorts returns b with only the ports that desired has too. ok is false if that is no valid load balancer.
+func (b balancerElement) selectKeptPorts(desired balancerElement) (_ balancerElement, ok bool) {
+	b.Ports, ok = input.IntersectPorts(b.Ports, desired.Ports)
+	return b, ok && b.Protocol == desired.Protocol
+}
+
 // planBalancers recreates a load balancer whose address changes, so that the old one is free before ports, subnets and NATs
-// change. That ends no more connections than an update. A possible next hop is updated, since routes prevent its deletion,
+// change. That ends no more connections than an update. A next hop is updated, since routes prevent its deletion,
 // and so is a public one without ports, since only an existing one may lack them.
+// One that shares its address with another updated one first releases its former ports, or is recreated if it keeps none.
 func planBalancers(balancers Diff[balancerElement]) (steps Steps) {
 	for _, revision := range balancers.Updated {
 		current, desired := revision.Current, revision.Desired
-		if current.Address == desired.Address && current.PublicAddress == desired.PublicAddress ||
-			current.canBeNextHop() && desired.canBeNextHop() || current.needsPorts() && desired.needsPorts() {
+		isUpdated := current.hasSameAddress(desired) || current.needsPorts() && desired.needsPorts() ||
+			balancers.IsReferenced[current.Name] && desired.canBeNextHop()
+		sharesAddress := slices.ContainsFunc(balancers.Updated, func(other Revision[balancerElement]) bool {
+			return other.Desired.Name != current.Name && other.Desired.hasSameAddress(current)
+		})
+		if sharesAddress && current.hasSameAddress(desired) && (current.Protocol != desired.Protocol || !slices.Equal(current.Ports, desired.Ports)) {
+			var kept balancerElement
+			if kept, isUpdated = current.selectKeptPorts(desired); isUpdated {
+				steps.BeforePorts = append(steps.BeforePorts, buildBalancerUpdate(&fathomv1.LoadBalancer{Name: kept.Name, Ports: kept.Ports}, nil))
+			}
+		}
+		if isUpdated {
 			steps.addBalancerClaim(desired, buildBalancerUpdate(desired.toMessage(), balancerFields))
 		} else {
 			balancers.Deleted, balancers.Created = append(balancers.Deleted, current), append(balancers.Created, desired)

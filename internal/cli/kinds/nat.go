@@ -2,6 +2,7 @@ package kinds
 
 import (
 	"cmp"
+	"slices"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
@@ -90,11 +91,29 @@ func (n natElement) buildUpdate() *fathomv1.Operation {
 }
 
 // planNATs runs after the ports have left their former NATs, and before they claim addresses that a NAT has had.
+// A NAT first releases the addresses that another one claims. If that leaves it none, no port can stay on it, so it is recreated.
 func planNATs(nats Diff[natElement]) (steps Steps) {
+	claimed := slices.Clone(nats.Created)
+	for _, nat := range nats.Updated {
+		claimed = append(claimed, nat.Desired)
+	}
 	for _, nat := range nats.Deleted {
-		steps.AfterSubnets = append(steps.AfterSubnets, buildNATDeletion(nat.Name))
+		steps.BeforeSubnets = append(steps.BeforeSubnets, buildNATDeletion(nat.Name))
 	}
 	for _, nat := range nats.Updated {
+		kept := nat.Current
+		kept.PublicAddresses = slices.DeleteFunc(slices.Clone(kept.PublicAddresses), func(address string) bool {
+			return slices.ContainsFunc(claimed, func(other natElement) bool {
+				return other.Name != kept.Name && slices.Contains(other.PublicAddresses, address)
+			})
+		})
+		if len(kept.PublicAddresses) == 0 {
+			steps.BeforeSubnets, nats.Created = append(steps.BeforeSubnets, buildNATDeletion(kept.Name)), append(nats.Created, nat.Desired)
+			continue
+		}
+		if len(kept.PublicAddresses) < len(nat.Current.PublicAddresses) {
+			steps.BeforeSubnets = append(steps.BeforeSubnets, kept.buildUpdate())
+		}
 		steps.AfterSubnets = append(steps.AfterSubnets, nat.Desired.buildUpdate())
 	}
 	for _, nat := range nats.Created {

@@ -78,7 +78,11 @@ func planPublicAddresses(addresses Diff[publicAddressElement]) (steps Steps) {
 		steps.AfterSubnets = append(steps.AfterSubnets, address.buildCreation())
 	}
 	for _, address := range addresses.Deleted {
-		steps.AfterRules = append(steps.AfterRules, buildPublicAddressDeletion(address.Name))
+		if addresses.IsReferenced[address.Name] {
+			steps.AfterRules = append(steps.AfterRules, buildPublicAddressDeletion(address.Name))
+		} else { // That frees the quota for the creations.
+			steps.BeforeSubnets = append(steps.BeforeSubnets, buildPublicAddressDeletion(address.Name))
+		}
 	}
 	return steps
 }

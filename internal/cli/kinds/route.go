@@ -107,6 +107,14 @@ func (r routeElement) ListReferences() []Reference {
 	return []Reference{{"next_hop", Port, r.NextHop}}
 }
 
+// FollowRenames implements FollowingElement.
+func (r routeElement) FollowRenames(kind *Kind, newNames map[string]string) Element {
+	if kind == Port {
+		r.NextHop = cmp.Or(newNames[r.NextHop], r.NextHop)
+	}
+	return r
+}
+
 func (r routeElement) buildCreation() *fathomv1.Operation {
 	route := &fathomv1.Route{Name: r.Name, Prefix: r.Prefix, NextHop: r.NextHop, NextHopLoadBalancer: r.NextHopLoadBalancer}
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRoute{CreateRoute: route}}

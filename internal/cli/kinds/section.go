@@ -18,6 +18,13 @@ type Element interface {
 	ListReferences() []Reference
 }
 
+// FollowingElement is an Element that refers to a subnet or a port, which can be renamed.
+type FollowingElement interface {
+	Element
+	// FollowRenames returns the element with the names that newNames has for the resources of kind.
+	FollowRenames(kind *Kind, newNames map[string]string) Element
+}
+
 // Reference is a field that has the name of another resource.
 type Reference struct {
 	Field string
@@ -29,6 +36,8 @@ type Reference struct {
 type Diff[T any] struct {
 	Created, Deleted []T
 	Updated          []Revision[T]
+	// IsReferenced has the names that are in the current references of a section's element that the write does not delete.
+	IsReferenced map[string]bool
 }
 
 // Revision is a resource before and after an update.
@@ -39,6 +48,8 @@ type Revision[T any] struct{ Current, Desired T }
 type Steps struct {
 	// BeforePorts releases what refers to ports or conflicts with subnets. Sections take turns in the reverse order of All.
 	BeforePorts []*fathomv1.Operation
+	// BeforeSubnets releases what ports have left. Sections take turns in the reverse order of All.
+	BeforeSubnets []*fathomv1.Operation
 	// AfterSubnets claims what ports refer to. Deleted ports are gone by then.
 	AfterSubnets []*fathomv1.Operation
 	// AfterPorts claims what refers to ports, and what rules refer to.
@@ -63,7 +74,7 @@ func NewSection[M proto.Message, E Element](convert func(M) E, plan func(Diff[E]
 		MessageType: reflect.TypeFor[M](),
 		Convert:     func(message proto.Message) Element { return convert(message.(M)) },
 		Plan: func(diff Diff[Element]) Steps {
-			var typed Diff[E]
+			typed := Diff[E]{IsReferenced: diff.IsReferenced}
 			for _, element := range diff.Created {
 				typed.Created = append(typed.Created, element.(E))
 			}

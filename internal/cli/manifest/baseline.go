@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/cli/kinds"
 )
@@ -152,7 +154,7 @@ func (p *Plan) Advance(file *Manifest, tenantID uint64, results []*fathomv1.Oper
 	}
 	baseline := *file.Exported
 	baseline.Sections = maps.Clone(baseline.Sections)
-	for kindName, fingerprint := range file.fingerprintSections() {
+	for kindName, fingerprint := range p.completeSections(file, results).fingerprintSections() {
 		baseline.setFingerprint(kindName, fingerprint)
 	}
 	if file.Ports == nil {
@@ -177,10 +179,53 @@ func (p *Plan) Advance(file *Manifest, tenantID uint64, results []*fathomv1.Oper
 		})
 	}
 	workers.Wait()
+	lastPortID := baseline.getLastPortID()
 	for index, port := range ports {
 		baseline.EachPort[port.Name] = fingerprints[index]
+		if !p.isPortKept[port.Name] {
+			lastPortID = max(lastPortID, cmp.Or(written[port.Name], p.current.portMessages[port.Name]).GetId())
+		}
+	}
+	if lastPortID != 0 {
+		baseline.setFingerprint(lastPortIDKey, fmt.Sprint(lastPortID))
 	}
 	return &baseline
+}
+
+// lastPortIDKey is the key in Baseline.Sections of the highest ID of a port in EachPort. Release 5 ignores it there.
+const lastPortIDKey = "last_port_id"
+
+// getLastPortID returns 0 if the baseline has none.
+func (b *Baseline) getLastPortID() uint64 {
+	id, _ := strconv.ParseUint(b.Sections[lastPortIDKey], 10, 64)
+	return id
+}
+
+// completeSections returns file with the values that the cluster has assigned to omitted fields once the plan is saved with results.
+func (p *Plan) completeSections(file *Manifest, results []*fathomv1.OperationResult) *Manifest {
+	saved := p.current.followRenames(kinds.Subnet, p.subnetNames)
+	completed := *file
+	completed.sections = map[*kinds.Kind]*[]kinds.Element{}
+	for kind, elements := range file.sections {
+		savedByName := indexByName(saved.getElements(kind))
+		for _, result := range results {
+			result.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+				if string(field.Name()) == kind.Name {
+					element := kind.Section.Convert(value.Message().Interface())
+					savedByName[element.GetName()] = element
+				}
+				return true
+			})
+		}
+		section := slices.Clone(*elements)
+		for index, element := range section {
+			if current := savedByName[element.GetName()]; current != nil {
+				section[index] = completeElement(current, element)
+			}
+		}
+		completed.sections[kind] = &section
+	}
+	return &completed
 }
 
 const portsPerFingerprintWorker = 10_000

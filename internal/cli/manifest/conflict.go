@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/cli/kinds"
 	"fathom.example/fathom/internal/model/identifier"
 )
 
@@ -21,10 +22,15 @@ func ComputeSafePlan(current, file *Manifest) (*Plan, error) {
 		return ComputePlan(nil, file)
 	}
 	desired, kept := keepPortsOfOthers(current, file)
-	plan, err := ComputePlan(current, desired)
+	newNames, exportedNames := findRenamedPorts(current, file, kept)
+	if err := checkRemovedPorts(current, file, kept, exportedNames); err != nil {
+		return nil, err
+	}
+	plan, err := ComputePlan(current, desired.followRenames(kinds.Port, newNames))
 	if err != nil {
 		return nil, err
 	}
+	plan.exportedPortNames = exportedNames
 	if err := plan.checkConflicts(file); err != nil {
 		return nil, err
 	}
@@ -76,7 +82,7 @@ func (p *Plan) checkConflicts(file *Manifest) error {
 	var outdated, disruptive []string
 	baseline := cmp.Or(file.Exported, &Baseline{})
 	isSectionOutdated := map[string]bool{"port": baseline.Ports != "" && baseline.Ports != p.current.fingerprintVersion1Ports()}
-	for kindName, current := range p.current.fingerprintSections() {
+	for kindName, current := range p.current.followRenames(kinds.Port, p.exportedPortNames).fingerprintSections() {
 		isSectionOutdated[kindName] = cmp.Or(baseline.getFingerprint(kindName), current) != current
 	}
 	// A tenant's token sees no hosts, so for it every port that was ever bound counts as bound.
@@ -101,14 +107,18 @@ func (p *Plan) checkConflicts(file *Manifest) error {
 		}
 	}
 	if len(outdated) > 0 {
-		return fmt.Errorf("the tenant has changed since the file was exported or last applied from this path, and "+
-			"applying it would %s; export it again, or remove the outdated section from the file", joinChanges(outdated))
+		return newOutdatedError(outdated)
 	}
 	if len(disruptive) > 0 {
 		return fmt.Errorf("the file would disconnect bound ports: %s; correct or remove the ports section, or use --force",
 			joinChanges(disruptive))
 	}
 	return nil
+}
+
+func newOutdatedError(changes []string) error {
+	return fmt.Errorf("the tenant has changed since the file was exported or last applied from this path, and "+
+		"applying it would %s; export it again, or remove the outdated section from the file", joinChanges(changes))
 }
 
 // hasDefaultMAC reports whether the port's MAC stands for its ID, which a fingerprint of format version 1 lacks. Any

@@ -31,6 +31,10 @@ type Plan struct {
 	// current is the state that Operations start from.
 	current    *Manifest
 	isPortKept map[string]bool
+	// subnetNames has the new names of the subnets that Operations rename, by their current names.
+	subnetNames map[string]string
+	// exportedPortNames has the names in the file's baseline of the ports that others have renamed, by their current names.
+	exportedPortNames map[string]string
 	// isPortOutdated has the ports that others have changed between the write of a recovered plan and current.
 	isPortOutdated map[string]bool
 }
@@ -83,7 +87,8 @@ func (p *Plan) addOperations(diff manifestDiff) {
 	steps := planSections(diff.sections)
 	p.add(steps.BeforePorts...)
 	p.releasePorts(diff.ports)
-	p.changeSubnets(diff.subnets)
+	p.add(steps.BeforeSubnets...)
+	p.changeSubnets(matchSubnets(diff.subnets))
 	p.add(steps.AfterSubnets...)
 	p.claimPorts(diff.ports)
 	p.add(steps.AfterPorts...)
@@ -102,15 +107,13 @@ func (p *Plan) compareManifests(desired *Manifest) manifestDiff {
 		rules:    compareSections(p, kinds.Rule.Name, p.current.Rules, desired.Rules, nil),
 		sections: map[*kinds.Kind]kinds.Diff[kinds.Element]{},
 	}
-	completeElement := func(current, element kinds.Element) kinds.Element {
-		if assigned, hasAssignedFields := element.(kinds.AssignedElement); hasAssignedFields {
-			return assigned.KeepAssignedFields(current)
-		}
-		return element
-	}
+	// A reference to a renamed subnet is no difference, so its element keeps what the cluster has assigned.
+	p.subnetNames = matchSubnets(diff.subnets).listNewNames()
+	current := p.current.followRenames(kinds.Subnet, p.subnetNames)
 	for kind := range iterateSectionKinds() {
-		diff.sections[kind] = compareSections(p, kind.Name, p.current.sections[kind], desired.sections[kind], completeElement)
+		diff.sections[kind] = compareSections(p, kind.Name, current.sections[kind], desired.sections[kind], completeElement)
 	}
+	current.markReferences(diff.sections)
 	return diff
 }
 
@@ -199,7 +202,7 @@ func (p *Plan) releasePorts(ports kinds.Diff[Port]) {
 		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: port.Name}}})
 	}
 	for _, port := range ports.Updated {
-		if fields := port.Desired.listReleasedFields(port.Current); len(fields) > 0 {
+		for _, fields := range port.Desired.listReleases(port.Current) {
 			p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{
 				UpdatePort: &fathomv1.UpdatePort{Name: port.Current.Name, UpdateFields: fields},
 			}})

@@ -179,18 +179,25 @@ func (p Port) buildUpdate(current Port) *fathomv1.Operation {
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: update}}
 }
 
-// listReleasedFields returns the fields of current that are emptied before any port claims its new values. A public IPv6
-// address follows from the port's own.
-func (p Port) listReleasedFields(current Port) (fields []string) {
+// listReleases returns, for each operation, the fields of current that it empties before any port claims its new values.
+// A public IPv6 address follows from the port's own.
+func (p Port) listReleases(current Port) [][]string {
+	var fields []string
 	changesAddresses := !slices.Equal(current.Addresses, p.Addresses)
-	if changesAddresses {
-		fields = append(fields, "addresses")
-	}
 	if len(current.PublicAddresses) > 0 && (changesAddresses || !slices.Equal(current.PublicAddresses, p.PublicAddresses)) {
 		fields = append(fields, "public_addresses")
 	}
 	if current.NAT != "" && current.NAT != p.NAT {
 		fields = append(fields, "nat")
 	}
-	return fields
+	switch {
+	case changesAddresses && len(fields) > 0 && current.NAT != "" && current.NAT == p.NAT:
+		// A port without addresses keeps its NAT's block only if that operation changes no other field.
+		return [][]string{fields, {"addresses"}}
+	case changesAddresses:
+		return [][]string{append([]string{"addresses"}, fields...)}
+	case len(fields) > 0:
+		return [][]string{fields}
+	}
+	return nil
 }

@@ -110,11 +110,54 @@ func (m *Manifest) checkReferences() error {
 	return nil
 }
 
+// followRenames returns m with the references to resources of kind replaced according to newNames.
+func (m *Manifest) followRenames(kind *kinds.Kind, newNames map[string]string) *Manifest {
+	renamed := *m
+	renamed.sections = map[*kinds.Kind]*[]kinds.Element{}
+	for sectionKind, elements := range m.sections {
+		followed := slices.Clone(*elements)
+		for index, element := range followed {
+			if following, ok := element.(kinds.FollowingElement); ok {
+				followed[index] = following.FollowRenames(kind, newNames)
+			}
+		}
+		renamed.sections[sectionKind] = &followed
+	}
+	return &renamed
+}
+
+// completeElement returns element with the values of current in the fields that it leaves to the cluster.
+func completeElement(current, element kinds.Element) kinds.Element {
+	if assigned, hasAssignedFields := element.(kinds.AssignedElement); hasAssignedFields {
+		return assigned.KeepAssignedFields(current)
+	}
+	return element
+}
+
+// markReferences sets IsReferenced in diffs, which start from m.
+func (m *Manifest) markReferences(diffs map[*kinds.Kind]kinds.Diff[kinds.Element]) {
+	for kind, diff := range diffs {
+		diff.IsReferenced = map[string]bool{}
+		diffs[kind] = diff
+	}
+	for kind := range iterateSectionKinds() {
+		deleted := indexByName(diffs[kind].Deleted)
+		for _, element := range m.getElements(kind) {
+			for _, target := range element.ListReferences() {
+				if names := diffs[target.Kind].IsReferenced; names != nil && deleted[element.GetName()] == nil {
+					names[target.Name] = true
+				}
+			}
+		}
+	}
+}
+
 // planSections merges the steps of all sections.
 func planSections(diffs map[*kinds.Kind]kinds.Diff[kinds.Element]) (merged kinds.Steps) {
 	for kind := range iterateSectionKinds() {
 		steps := kind.Section.Plan(diffs[kind])
 		merged.BeforePorts = slices.Concat(steps.BeforePorts, merged.BeforePorts)
+		merged.BeforeSubnets = slices.Concat(steps.BeforeSubnets, merged.BeforeSubnets)
 		merged.AfterSubnets = append(merged.AfterSubnets, steps.AfterSubnets...)
 		merged.AfterPorts = append(merged.AfterPorts, steps.AfterPorts...)
 		merged.AfterRules = slices.Concat(steps.AfterRules, merged.AfterRules)

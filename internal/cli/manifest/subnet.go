@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
+	"reflect"
 	"slices"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -76,19 +77,55 @@ func pairSubnets(previous, next *[]Subnet, getKey func(Subnet) string) (pairs []
 	return pairs
 }
 
-// changeSubnets identifies a subnet by its prefix before its name, because ports may be using the prefix.
-func (p *Plan) changeSubnets(subnets kinds.Diff[Subnet]) {
-	deleted, created := subnets.Deleted, subnets.Created
+// subnetMatch tells which subnet of a tenant becomes which of a file.
+type subnetMatch struct {
+	deleted, created []Subnet
+	// withSameAddress has the pairs with the same network address, and withSameName the remaining ones.
+	withSameAddress, withSameName []kinds.Revision[Subnet]
+}
+
+// matchSubnets identifies a subnet by its network address before its name, because ports may be using its addresses.
+func matchSubnets(subnets kinds.Diff[Subnet]) subnetMatch {
+	match := subnetMatch{deleted: slices.Clone(subnets.Deleted), created: slices.Clone(subnets.Created)}
 	for _, subnet := range subnets.Updated {
-		deleted, created = append(deleted, subnet.Current), append(created, subnet.Desired)
+		match.deleted, match.created = append(match.deleted, subnet.Current), append(match.created, subnet.Desired)
 	}
-	withSamePrefix := pairSubnets(&deleted, &created, func(subnet Subnet) string { return subnet.Prefix })
-	withSameName := pairSubnets(&deleted, &created, Subnet.GetName)
-	for _, subnet := range deleted {
+	match.withSameAddress = pairSubnets(&match.deleted, &match.created, func(subnet Subnet) string {
+		return netip.MustParsePrefix(subnet.Prefix).Addr().String()
+	})
+	match.withSameName = pairSubnets(&match.deleted, &match.created, Subnet.GetName)
+	return match
+}
+
+// listNewNames returns the names after the write by the current ones.
+func (m subnetMatch) listNewNames() map[string]string {
+	newNames := map[string]string{}
+	for _, subnet := range m.withSameAddress {
+		newNames[subnet.Current.Name] = subnet.Desired.Name
+	}
+	return newNames
+}
+
+// changeSubnets frees names first, and then prefixes.
+func (p *Plan) changeSubnets(match subnetMatch) {
+	for _, subnet := range match.deleted {
 		p.add(kinds.BuildSubnetDeletion(subnet.Name))
 	}
-	p.renameSubnets(withSamePrefix)
-	for _, subnet := range slices.Concat(p.changePrefixes(withSameName), created) {
+	var renamed []kinds.Revision[Subnet]
+	resized := match.withSameName
+	for _, subnet := range match.withSameAddress {
+		intermediate := subnet.Desired
+		if subnet.Desired.Prefix != subnet.Current.Prefix {
+			intermediate = subnet.Current
+			intermediate.Name = subnet.Desired.Name
+			resized = append(resized, kinds.Revision[Subnet]{Current: intermediate, Desired: subnet.Desired})
+		}
+		if !reflect.DeepEqual(intermediate, subnet.Current) {
+			renamed = append(renamed, kinds.Revision[Subnet]{Current: subnet.Current, Desired: intermediate})
+		}
+	}
+	p.renameSubnets(renamed)
+	for _, subnet := range slices.Concat(p.changePrefixes(resized), match.created) {
 		p.add(subnet.buildCreation())
 	}
 }

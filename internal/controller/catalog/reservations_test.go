@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"fathom.example/fathom/internal/model/external"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/network/netipcodec"
 )
 
 func TestUnusedReservationReturnsItsAddressToTheEarlierState(t *testing.T) {
@@ -64,4 +66,20 @@ func TestTenantCannotHaveAnIPAddressTwice(t *testing.T) {
 	}
 	_, err := tryWrite(t, shard, `{"create_port": {"name": "d", "nat": "new"}}`)
 	requireRefusal(t, err, input.QuotaExceeded, "blocks are in use")
+}
+
+func TestPortsThatShareAPublicPrefixExchangeAddresses(t *testing.T) {
+	shard := newTestShard(t, "fd00::/64")
+	_, err := shard.Write(Request{
+		Tenant: "acme", Operations: parseOperations(t, `{"create_public_address": {"name": "shared"}}`,
+			`{"create_port": {"name": "a", "addresses": ["fd00::2"], "public_addresses": ["shared"]}}`,
+			`{"create_port": {"name": "b", "addresses": ["fd00::3"], "public_addresses": ["shared"]}}`),
+		ReservedAddresses: []*commandv1.ReservedAddress{{ReservationId: 1, Prefix: netipcodec.Encode(netip.MustParsePrefix("2001:db8::/64"))}},
+	})
+	require.NoError(t, err)
+	results := mustWrite(t, shard,
+		`{"update_port": {"name": "a", "update_fields": ["addresses"]}}`, `{"update_port": {"name": "b", "update_fields": ["addresses"]}}`,
+		`{"update_port": {"name": "b", "addresses": ["fd00::2"]}}`, `{"update_port": {"name": "a", "addresses": ["fd00::3"]}}`).Results
+	require.Equal(t, []string{"2001:db8::2"}, results[2].GetPort().PublicIpAddresses)
+	require.Equal(t, []string{"2001:db8::3"}, results[3].GetPort().PublicIpAddresses)
 }

@@ -58,6 +58,25 @@ func mergePortRanges(ranges []uint32) (merged []uint32) {
 	return merged
 }
 
+// IntersectPorts returns the ports in both of two normalized lists, of which an empty one has all.
+// ok is false if there are none, or more ranges than a load balancer can have.
+func IntersectPorts(first, second []string) (ports []string, ok bool) {
+	if len(first) == 0 || len(second) == 0 {
+		return slices.Concat(first, second), true
+	}
+	var common []uint32
+	for _, firstText := range first {
+		for _, secondText := range second {
+			a, _ := parsePortRange("ports", firstText)
+			b, _ := parsePortRange("ports", secondText)
+			if low, high := max(a>>16, b>>16), min(a&0xffff, b&0xffff); low <= high {
+				common = append(common, low<<16|high)
+			}
+		}
+	}
+	return appendEach(common, appendPortRange), len(common) > 0 && len(common) <= MaxPortRangesPerBalancer
+}
+
 func (s *BalancerSettings) parseProtocol(value string) (uint8, error) {
 	allowsAny := s.IsPassthrough && len(s.PortRanges) == 0
 	if Trim(value) == "" && !allowsAny {

@@ -2,6 +2,7 @@ package public
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/kinds"
 	"fathom.example/fathom/internal/model/external"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/model/resource"
 )
@@ -44,11 +46,16 @@ func ChangePort(w kinds.Write, portID uint64, change PortChange) error {
 	port, _ := w.GetReplica().Port(portID)
 	addresses := port.AppendAddresses(nil)
 	if len(addresses) == 0 && previous != nil && !change.ReplacesAddresses && !change.ReplacesNAT {
-		return nil // A later operation of the write must give the port addresses, which maps them.
-	}
-	for index := range mappings {
-		if err := mapAddress(w, portID, addresses, &mappings[index]); err != nil {
-			return err
+		// A later operation of the write must give the port addresses, which maps them.
+		if w.GetFeatureVersion() < feature.Version6 {
+			return nil
+		}
+		mappings = releaseInterfaceID(w, portID, previous.Mappings)
+	} else {
+		for index := range mappings {
+			if err := mapAddress(w, portID, addresses, &mappings[index]); err != nil {
+				return err
+			}
 		}
 	}
 	if previous != nil && slices.Equal(previous.Mappings, mappings) {
@@ -62,6 +69,22 @@ func ChangePort(w kinds.Write, portID uint64, change PortChange) error {
 		w.CountReference(getReferenceID(&mappings[index]), 1)
 	}
 	return nil
+}
+
+// releaseInterfaceID returns mappings with another interface identifier in a public IPv6 address, so that another port can
+// take the former one. No version has the result.
+func releaseInterfaceID(view kinds.View, portID uint64, mappings []external.Mapping) []external.Mapping {
+	mappings = slices.Clone(mappings)
+	for index, mapping := range mappings {
+		if octets := mapping.Public.As16(); mapping.Public.Is6() {
+			binary.BigEndian.PutUint64(octets[8:], portID)
+			// The index of mappings cannot have an address twice.
+			if _, user := external.FindMapping(getTables(view), netip.AddrFrom16(octets), 0); user == nil {
+				mappings[index].Public = netip.AddrFrom16(octets)
+			}
+		}
+	}
+	return mappings
 }
 
 // selectMappings returns the port's public addresses and then its block, without their private addresses.
