@@ -248,11 +248,13 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A reused request ID confirmed an unsaved file](bugs/clients/apply-confirms-reused-request-id.md)
 - [`apply` ignored the edit after a retry](bugs/clients/apply-ignores-edit-after-retry.md)
 - [`apply` ignored `--expected-version` without a difference](bugs/clients/apply-ignores-expected-version.md)
+- [`apply` mistook renames for other changes](bugs/clients/apply-mistakes-renames.md)
 - [`apply` moved a recreated port back](bugs/clients/apply-moves-recreated-port.md)
 - [`apply` ignored an edit after a step of the CA's replacement](bugs/clients/apply-record-after-new-ca.md)
 - [`apply` of an export recreated a deleted tenant](bugs/clients/apply-recreates-deleted-tenant.md)
 - [`apply` refused a prefix that another subnet was leaving](bugs/clients/apply-refuses-freed-prefix.md)
 - [`apply` refused a rename to a used name](bugs/clients/apply-refuses-subnet-rename.md)
+- [`apply` refused valid edits of the newer kinds](bugs/clients/apply-refuses-valid-edits.md)
 - [`apply` without a difference reported an unrecorded write, or another writer's version](bugs/clients/apply-reports-unconfirmed-or-foreign-version.md)
 - [A retried `apply` called a saved write not saved](bugs/clients/apply-retry-reports-not-saved.md)
 - [`apply --wait` confirmed an older version](bugs/clients/apply-wait-confirms-older-version.md)
@@ -504,6 +506,8 @@ today's product. `go test ./test/manual -update` writes this index from the page
 
 ## bugs/terraform
 
+- [Terraform kept a released public address, and released a port's address](bugs/terraform/addresses-change-silently.md)
+- [Deletions of public addresses, NATs and subnets failed, or only seemed to succeed](bugs/terraform/deletions-with-references.md)
 - [A Terraform port that gains `subnets` keeps its former address](bugs/terraform/terraform-added-subnets-keep-a-former-address.md)
 - [Terraform deleted a port and then refused its replacement](bugs/terraform/terraform-deletes-before-refusal.md)
 - [Terraform's dry runs used up a write quota between a deletion and a creation](bugs/terraform/terraform-dry-runs-use-the-write-quota.md)
