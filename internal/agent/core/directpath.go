@@ -190,7 +190,9 @@ func (ps *pathSelector) answerProbe(
 		answer.flags |= pathConfirm
 	}
 	length := 0
-	if rule.outbound != nil && !rule.isConfirmed && request.flags&pathConfirm == 0 {
+	// The peer would confirm only the prefixes of its probe, so a wider rule sends its own.
+	isSameScope := request.key.local == rule.key.local && request.key.remote == rule.key.remote
+	if rule.outbound != nil && !rule.isConfirmed && request.flags&pathConfirm == 0 && isSameScope {
 		answer.flags |= pathRequest
 		answer.requestToken = makeRequestToken(now, rule.peerAddress)
 		length = p.MTU
