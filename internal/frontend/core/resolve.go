@@ -107,6 +107,10 @@ func (r *ruleResolver) computeRule(
 		return result, dependency, false
 	}
 	inboundPath := policy.ResolvePinned(tenant, peerPortID, key.Remote.Addr(), key.Local.Addr(), key.PortID)
+	// The peer gets no rule in that case. This one would depend on the third port, whose deletion ends the replies.
+	if inboundPath.Destination.Exists() && inboundPath.Destination.ID() != key.PortID {
+		return result, dependency, false
+	}
 	result = ruleResult{
 		generation:     port.Generation(),
 		peerGeneration: peer.Generation(),

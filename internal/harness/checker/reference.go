@@ -214,11 +214,20 @@ func (t *tenant) decide(q *question, version uint64) verdict {
 	to := party{receiver, q.destination, t.isInternal(q.destination, version, until)}
 	permitted, rule := t.applyFirewall(from, to, q.service, version, until)
 	isFinal := permitted || q.isGuess && rule != nil
-	if !isFinal && q.isReply && (q.openerPortID == 0 || q.openerPortID == receiver.id) {
+	if !isFinal && q.isReply && (q.openerPortID == 0 || q.openerPortID == receiver.id) && t.hasReturnRoute(q, from, receiver, version, until) {
 		permitted, rule = t.applyFirewall(to, from, q.opening, version, until)
 	}
 	result.complete(permitted, rule, receiver)
 	return result
+}
+
+// hasReturnRoute reports whether routing lets receiver send to the source address of q, from which the packet comes.
+func (t *tenant) hasReturnRoute(q *question, from party, receiver *portState, version uint64, until *uint64) bool {
+	if from.isInternal || receiver.access != nil && t.isOutbound(receiver, q.destination, q.source, version, until) {
+		return true
+	}
+	nextHop, balancer := t.findDestination(q.source, q.opening, version, until)
+	return nextHop != nil || balancer != nil
 }
 
 // isInternal reports whether a subnet contains address at version.

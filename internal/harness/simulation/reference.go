@@ -190,7 +190,8 @@ func (v *tenantVersion) findReceiver(p *sentPacket, openerPortIDs []uint64) *ref
 		if (opener == nil || !opener.IpForwarding) && !isInSubnet(p.destination) && ingress.Allowed && !answered.isGuess() {
 			opener = destination
 		}
-		if (opener == destination || isOtherNextHop) &&
+		hasReturnRoute := isInSubnet(p.source) || v.findDestination(p.source) != nil
+		if (opener == destination || isOtherNextHop) && hasReturnRoute &&
 			v.allowsFlow(opener, p.destination, source, p.source, answered.getService()) {
 			return destination
 		}

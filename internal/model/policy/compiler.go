@@ -60,6 +60,9 @@ func (c *Compiler) Compile(path *Path) *Permissions {
 		c.pairs[pair] = permissions
 		c.cacheBytes += cacheEntryBytes + permissions.Size()
 	}
+	if path.lacksReturnRoute() {
+		permissions = c.deduplicate(&Permissions{Forward: own.allowed, Denied: own.denied})
+	}
 	if path.Balancer != nil || path.SourceBalancer != nil {
 		return c.deduplicate(path.restrictToServices(*permissions))
 	}

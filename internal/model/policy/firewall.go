@@ -94,6 +94,9 @@ func (p *Path) decideSide(direction direction, side side, service Service) Decis
 
 // decideDirection returns the sender's denial, or else the receiver's verdict.
 func (p *Path) decideDirection(direction direction, service Service) Decision {
+	if direction == reversedDirection && p.lacksReturnRoute() {
+		return Decision{}
+	}
 	if egress := p.decideSide(direction, egressSide, service); !egress.Allowed {
 		return egress
 	}

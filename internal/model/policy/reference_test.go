@@ -70,7 +70,8 @@ func (n *referenceNetwork) evaluate(
 		Egress:  n.decide(policytest.Egress, source, destination, destinationAddress, traffic.Service),
 		Ingress: n.decide(policytest.Ingress, destination, source, sourceAddress, traffic.Service),
 	}
-	isPermittedReply := traffic.Reply && traffic.OpenerPortID == destination.id &&
+	isSourceInternal := slices.ContainsFunc(n.routes, func(route referenceRoute) bool { return route.isSubnet && route.prefix.Contains(sourceAddress) })
+	isPermittedReply := traffic.Reply && traffic.OpenerPortID == destination.id && (isSourceInternal || n.findDestination(sourceAddress) != nil) &&
 		n.decide(policytest.Egress, destination, source, sourceAddress, traffic.Opening).Allowed &&
 		n.decide(policytest.Ingress, source, destination, destinationAddress, traffic.Opening).Allowed
 	if traffic.Guessed && (!result.Egress.Allowed || !result.Ingress.Allowed && result.Ingress.RuleID != 0) {

@@ -63,6 +63,8 @@ type Path struct {
 	sourceAddress, destinationAddress netip.Addr
 	// isSourceInternal is set if sourceAddress is in a subnet of the tenant.
 	isSourceInternal bool
+	// isSourceRouted is set if the source port forwards for a sourceAddress beyond the subnets.
+	isSourceRouted bool
 	// These are set if that end is model.ExternalPort.
 	isSourceExternal, isDestinationExternal bool
 }
@@ -94,7 +96,19 @@ func (p *Path) resolveForeignSource() Outcome {
 		return SpoofedSource
 	}
 	_, p.isSourceInternal = p.tenant.SubnetOf(p.sourceAddress)
+	p.isSourceRouted = !p.isSourceInternal
 	return p.findDestination()
+}
+
+// lacksReturnRoute reports whether routing drops the destination's packets for the source address. The destination can then
+// have no connection to that address, so a former next hop sends it no replies.
+func (p *Path) lacksReturnRoute() bool {
+	if !p.isSourceRouted {
+		return false
+	}
+	reversed := Path{Source: p.Destination, tenant: p.tenant, sourceAddress: p.destinationAddress, destinationAddress: p.sourceAddress}
+	outcome := reversed.findDestination()
+	return outcome == NoRoute || outcome == RouteDrop
 }
 
 func (p *Path) findDestination() Outcome {

@@ -131,7 +131,7 @@ func (r *Result) findMissedPromises(run *record.Run, groups map[string]figureSer
 					fmt.Sprintf("%s has a p99 of %s in the 10 s from %s (%d samples); the promise is %s",
 						subject, worst.P99, worst.Start, worst.Count, limit))
 			} else if name == FigureInForce && group == scope.Group && series.GetMax() == stats.Infinite {
-				missed = append(missed, subject+" has waits that never succeeded, and that no fault explains")
+				missed = append(missed, subject+" has waits that never succeeded, and that no host's fault explains")
 			}
 		}
 	}

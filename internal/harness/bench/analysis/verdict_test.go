@@ -226,10 +226,11 @@ func TestSlowRoundTripsFailARunUnlessTheirHostsOrAllGatewaysHaveAFault(t *testin
 	}
 }
 
-func TestOneBlockedWaitFailsARunUnlessAFaultExplainsIt(t *testing.T) {
+func TestOneBlockedWaitFailsARunUnlessAHostsFaultExplainsIt(t *testing.T) {
+	const missed = "in_force_ms has waits that never succeeded, and that no host's fault explains"
 	for cause, expected := range map[checker.WaitCause][]string{
-		checker.CauseUnjustified: {"in_force_ms has waits that never succeeded, and that no fault explains"},
-		checker.CauseServerFault: {},
+		checker.CauseUnjustified: {missed},
+		checker.CauseServerFault: {missed},
 		checker.CauseStalePair:   {},
 	} {
 		run := newRun()

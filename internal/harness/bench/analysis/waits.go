@@ -44,7 +44,8 @@ func (c *collector) addWaitSamples() WaitCounts {
 		}
 		// The promise counts from the wait's call, and write_ms covers the time before it.
 		sample.Allowance = wait.WriteLatency
-		if cause == checker.CauseServerFault || wait.Version == 0 {
+		// A server's fault can delay a wait, but the hosts' reports must still end it.
+		if cause == checker.CauseServerFault && wait.InForceTime != 0 || wait.Version == 0 {
 			sample.Allowance = stats.Infinite
 		}
 		if cause.InvolvesHostFault() {
