@@ -65,12 +65,17 @@ func iterateDestinations(tenant *model.Tenant, port model.Port) iter.Seq[Destina
 // settled once its host has the lower of its version and the wait's, or once that version is in force for the whole tenant.
 func (s *Shard) FindReleases(tenant *model.Tenant, portIDs []uint64) (releases []AddressRelease) {
 	receiverIDs := map[uint64]bool{}
+	isTagListed := map[model.TagID]bool{}
 	destinations := map[netip.Addr][]Destination{}
 	for _, portID := range portIDs {
 		port, _ := tenant.Port(portID)
 		receiverIDs[portID] = true
 		for selector := range tenant.BalancersOfPort(port) {
 			receiverIDs[selector.ID] = true
+			if !isTagListed[selector.BackendTag] {
+				isTagListed[selector.BackendTag] = true
+				releases = appendBackendReleases(releases, tenant, selector)
+			}
 		}
 		for destination := range iterateDestinations(tenant, port) {
 			if address := destination.Prefix.Addr(); !slices.Contains(destinations[address], destination) {
@@ -86,6 +91,19 @@ func (s *Shard) FindReleases(tenant *model.Tenant, portIDs []uint64) (releases [
 	}
 	for _, release := range s.addressReleases.Capture() {
 		if release.TenantID == tenant.ID() && (receiverIDs[release.PortID] || release.overlapsAny(destinations)) {
+			releases = append(releases, release)
+		}
+	}
+	return releases
+}
+
+// appendBackendReleases appends a release of the current version for each host of a backend. A load balancer's address has
+// several receivers at once, and any change of the rules may concern its packets.
+func appendBackendReleases(releases []AddressRelease, tenant *model.Tenant, selector *model.Balancer) []AddressRelease {
+	for _, portID := range tenant.ListBackendIDs(selector) {
+		if port, _ := tenant.Port(portID); port.HostID() != 0 {
+			release := NewTenantRelease(tenant.ID(), tenant.Version(), math.MaxUint64)
+			release.PortID, release.HostID, release.Destination = portID, port.HostID(), makeDestination(selector.Address)
 			releases = append(releases, release)
 		}
 	}

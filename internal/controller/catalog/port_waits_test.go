@@ -56,7 +56,7 @@ func TestPortWaitNeedsEveryHostThatMayDeliverItsPackets(t *testing.T) {
 		"unused address":  {nil, []string{publicAddress, deletion, routeDeletion, create(unusedAddress)}, nil},
 		"private address": {nil, []string{deletion, create(`"addresses": ["10.0.0.6"]`)}, []string{"host-1"}},
 		"moves and a rename": {
-			[]string{`{"update_port": {"name": "old", "new_name": "new"}}`},
+			[]string{`{"update_port": {"name": "old", "new_name": "new", "tags": ["db"]}}`},
 			[]string{`{"move_port": {"name": "new", "host": "host-2"}}`, `{"move_port": {"name": "new", "host": "host-3"}}`},
 			[]string{"host-1", "host-2"},
 		},
@@ -64,7 +64,7 @@ func TestPortWaitNeedsEveryHostThatMayDeliverItsPackets(t *testing.T) {
 		"same NAT block":  {[]string{nat}, []string{deletion, `{"delete_nat": {"name": "old"}}`, newNAT, create(unusedAddress + `, "nat": "new"`)}, []string{"host-1"}},
 		"other NAT block": {[]string{nat}, []string{create(unusedAddress + `, "nat": "old"`), deletion}, nil},
 		"former backend":  {nil, []string{deletion, create(unusedAddress + `, "tags": ["web"]`)}, []string{"host-1"}},
-		"current backend": {nil, []string{create(unusedAddress + `, "tags": ["web"]`)}, nil},
+		"current backend": {nil, []string{create(unusedAddress + `, "tags": ["web"]`)}, []string{"host-1"}},
 		"address of a load balancer": {
 			nil, []string{`{"delete_load_balancer": {"name": "old"}}`, create(`"addresses": ["10.0.0.100"]`)}, []string{"host-1"},
 		},
