@@ -370,6 +370,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A flow was offloaded to a path that dropped its packets](bugs/packets/direct-path-mtu.md)
 - [Direct server return reversed the opener of a UDP flow](bugs/packets/direct-server-return-reverses-opener.md)
 - [A flooded port lost another tenant's packets](bugs/packets/flooded-port-shares-messages.md)
+- [A former next hop's replies arrived after its route was deleted](bugs/packets/former-next-hop-replies-without-a-route.md)
 - [A flow through a forwarding port had two openers](bugs/packets/forwarded-flow-has-two-openers.md)
 - [A malformed fragment passed the firewall as a whole packet](bugs/packets/fragment-offset-wraps-around.md)
 - [Fragments that the agent made did not count towards a port's rate limit](bugs/packets/fragments-exceed-packet-rate.md)
@@ -533,6 +534,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [`TestAPI/RequestBudget` failed on loaded cores](bugs/tests/request-budget-test.md)
 - [A paused host made a revocation of 5 ms count as timed out](bugs/tests/revocation-probe-of-a-paused-host.md)
 - [A test read a namespace in the middle of its configuration](bugs/tests/test-reads-a-partial-configuration.md)
+- [The benchmark's verdict ignored waits that never succeeded](bugs/tests/verdict-ignores-blocked-waits.md)
 
 ## bugs/upgrade
 
