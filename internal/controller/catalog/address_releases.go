@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
 	"slices"
@@ -166,10 +167,12 @@ func encodeReleases(releases []AddressRelease) (messages []*statev1.AddressRelea
 func decodeReleases(messages []*statev1.AddressRelease) (releases []AddressRelease) {
 	for _, message := range messages {
 		address, _ := netip.AddrFromSlice(message.Address) // An invalid one stands for every address.
+		// Release 5 saves single addresses without a length.
+		prefix := netip.PrefixFrom(address, cmp.Or(int(message.PrefixLength), address.BitLen()))
 		releases = append(releases, AddressRelease{
 			TenantID: message.TenantId, Version: message.Version, PortID: message.PortId, HostID: message.HostId,
 			Index: message.Index, IsDeparture: message.IsDeparture,
-			Destination: Destination{netip.PrefixFrom(address, int(message.PrefixLength)), uint16(message.FirstPort), uint16(message.PortCount)},
+			Destination: Destination{prefix, uint16(message.FirstPort), uint16(message.PortCount)},
 		})
 	}
 	return releases

@@ -59,18 +59,23 @@ func TestSnapshotKeepsAddressReleases(t *testing.T) {
 
 func TestSnapshotOfRelease5ReleasesEverything(t *testing.T) {
 	shard := newTestShard(t, "10.0.0.0/24")
+	mustWrite(t, shard, `{"create_port": {"name": "old", "host": "host-2"}}`, `{"delete_port": {"name": "old"}}`)
 	created := mustWrite(t, shard, `{"create_port": {"name": "web", "host": "host-1"}}`)
 	loader := NewLoader(1)
 	for encoded, err := range shard.Capture().Chunks() {
 		var chunk statev1.CatalogChunk
 		require.NoError(t, errors.Join(err, chunk.UnmarshalVT(encoded)))
 		chunk.HasAllReleases = false
+		for _, release := range chunk.AddressReleases {
+			release.PrefixLength = 0
+		}
 		encoded, err = chunk.MarshalVT()
 		require.NoError(t, errors.Join(err, loader.Load(encoded)))
 	}
 	loaded, err := loader.Finish()
 	require.NoError(t, err)
-	require.Equal(t, []AddressRelease{NewTenantRelease(created.TenantID, created.Version, math.MaxUint64)}, findReleases(t, loaded, "web"))
+	expected := append(shard.GetAddressReleases().Capture(), NewTenantRelease(created.TenantID, created.Version, math.MaxUint64))
+	require.Equal(t, expected, findReleases(t, loaded, "web"), "after a rollback, release 5 needs its own releases")
 }
 
 func TestReleasesBeyondTheLimitStayPending(t *testing.T) {

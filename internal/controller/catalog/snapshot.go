@@ -121,7 +121,7 @@ type Loader struct {
 	replica    *model.Loader
 	names      *nameLoader
 	isComplete bool
-	// releases count only if hasAllReleases is true.
+	// Unless hasAllReleases is true, Finish adds a release of everything. It keeps the others, which release 5 needs after a rollback.
 	releases       []AddressRelease
 	hasAllReleases bool
 }
@@ -171,9 +171,6 @@ func (l *Loader) Finish() (shard *Shard, err error) {
 	l.shard.replica, err = l.replica.Finish()
 	if err != nil {
 		return nil, err
-	}
-	if !l.hasAllReleases {
-		l.releases = nil
 	}
 	for tenant := range l.shard.replica.Tenants() {
 		l.shard.usages[tenant.ID()] = computeUsage(tenant, l.shard.settings[tenant.ID()])
