@@ -134,7 +134,7 @@ func newUplinkCommand() *cobra.Command {
 			return deleter.client.DeleteUplink(ctx, &fathomv1.DeleteUplinkRequest{RequestId: deleter.requestID, Name: name})
 		})
 	deletion.Long = deletion.Short + ".\n\n" +
-		"A gateway that has a link to a controller closes its uplink. Disconnect any other from the outside first: released\n" +
+		"A gateway that reaches a quorum of the controllers closes its uplink. Stop any other first: released\n" +
 		"addresses no longer wait for it, and it would deliver them to their former tenants."
 	return newGroupCommand("uplink", "Manage the gateways that connect tenants to the outside; only operators see them",
 		creator.newCallCommand("create", "Let the gateway with this name open its uplink", uplinkColumns,

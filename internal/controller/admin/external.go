@@ -240,8 +240,8 @@ func (e *External) ListExternalProblems(ctx context.Context) (problems []string)
 		blocking := slices.DeleteFunc(pool.PendingUplinks, func(name string) bool { return answers[name] != nil })
 		switch {
 		case pool.State == catalog.PoolUnconfirmed:
-			problems = append(problems, fmt.Sprintf("address pool %[1]s carries no packets after the restore or recovery: delete the "+
-				"addresses that have changed their tenant, check `fathom uplink list`, then run `fathom address-pool update %[1]s --confirm-uplinks`", pool.Name))
+			problems = append(problems, fmt.Sprintf("address pool %[1]s carries no packets after the restore or recovery: "+
+				"check `fathom uplink list`, then run `fathom address-pool update %[1]s --confirm-uplinks`", pool.Name))
 		case len(blocking) > 0:
 			problems = append(problems, fmt.Sprintf("address pool %s has addresses that wait for uplink %s: start it, or disconnect "+
 				"it and run `fathom uplink delete`", pool.Name, apierror.JoinExamples(blocking)))
