@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli/kinds"
 	"fathom.example/fathom/internal/cli/output"
 )
@@ -109,22 +111,35 @@ func newAddressPoolUpdateCommand() *cobra.Command {
 			if update.UpdateFields, err = w.listUpdateFields(fields); err != nil {
 				return nil, err
 			}
-			update.RequestId, update.Name = w.requestID, name
-			updated, err := w.client.UpdateAddressPool(ctx, update)
-			w.warnOfPendingUplinks(updated)
-			mayRestrict := slices.Contains(update.UpdateFields, "private_destinations") ||
-				slices.Contains(update.UpdateFields, "between_tenants") && !update.BetweenTenants
-			if names := updated.GetPendingUplinks(); mayRestrict && len(names) > 0 {
-				err = exitError{fmt.Errorf("address pool %s is saved, but these uplinks may still permit the earlier peers: %s; "+
-					"repeat the command to wait again, or stop them", updated.GetName(), strings.Join(names, ", ")), ExitHostsPending}
-			}
-			return updated, err
+			update.RequestId, update.Name = cmp.Or(w.requestID, client.NewRequestID()), name
+			return w.updatePool(ctx, update)
 		})
 	getQuarantine = w.addPoolFlags(&update.BetweenTenants, &update.PrivateDestinations)
 	w.flags.BoolVar(&update.ConfirmUplinks, "confirm-uplinks", false,
 		"after a restore or recovery, state that 'uplink list' has every gateway that may announce the pool, and that no tenant holds an address that it had lost")
 	w.addClearFlag(command, fields)
 	return command
+}
+
+// updatePool waits up to the timeout for the uplinks if update may take a peer away. The controllers recognize the repeated
+// request, and only wait again.
+func (s *session) updatePool(ctx context.Context, update *fathomv1.UpdateAddressPoolRequest) (*fathomv1.AddressPool, error) {
+	deadline := time.Now().Add(min(s.timeout, client.MaxTimeout))
+	pool, err := s.client.UpdateAddressPool(ctx, update)
+	s.warnOfPendingUplinks(pool)
+	mayRestrict := slices.Contains(update.UpdateFields, "private_destinations") ||
+		slices.Contains(update.UpdateFields, "between_tenants") && !update.BetweenTenants
+	for mayRestrict && len(pool.GetPendingUplinks()) > 0 {
+		names := strings.Join(pool.GetPendingUplinks(), ", ")
+		if pool = nil; time.Now().Before(deadline) {
+			pool, _ = s.client.UpdateAddressPool(ctx, update) // The update is saved, whatever the outcome of this call.
+		}
+		if pool == nil {
+			return nil, exitError{fmt.Errorf("address pool %s is saved, but these uplinks may still permit the earlier peers: %s; "+
+				"repeat the command to wait again, or stop them", update.Name, names), ExitHostsPending}
+		}
+	}
+	return pool, err
 }
 
 func newUplinkCommand() *cobra.Command {

@@ -3,10 +3,13 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
@@ -38,7 +41,7 @@ func (p registryPosition) isBefore(other registryPosition) bool {
 // become free, and had gone to another tenant. The record outlives the discarded history, so it shows such a reservation, and the
 // uplink acknowledges no confirmed pool until the controllers have released that again.
 //
-// An address in quarantine has had no other tenant, so a restore still undoes its deletion.
+// A restore still undoes the deletion of an address that is in quarantine, or that the same tenant has again.
 type uplinkRecorder struct {
 	name          string
 	state         *model.State
@@ -47,15 +50,18 @@ type uplinkRecorder struct {
 	saveRequested                  notify.Signal
 	isSaveRequested, isSaveFailing atomic.Bool
 
-	// mutex serializes the saves. saved holds nil while there is no record.
-	mutex sync.Mutex
-	store *witness.UplinkStore
+	// saved holds nil while there is no record on disk.
 	saved atomic.Pointer[witnessv1.UplinkRecord]
+
+	// mutex serializes the saves. latest is ahead of saved after a failed one, because a quarantine ends without an acknowledgement.
+	mutex  sync.Mutex
+	store  *witness.UplinkStore
+	latest *witnessv1.UplinkRecord
 }
 
 func newUplinkRecorder(credentials *auth.Credentials, state *model.State, stateReadLock sync.Locker) *uplinkRecorder {
 	store, saved := witness.OpenUplinkStore(credentials)
-	r := &uplinkRecorder{name: credentials.Identity().Name, state: state, stateReadLock: stateReadLock, store: store}
+	r := &uplinkRecorder{name: credentials.Identity().Name, state: state, stateReadLock: stateReadLock, store: store, latest: saved}
 	r.saved.Store(saved)
 	return r
 }
@@ -100,7 +106,7 @@ func (r *uplinkRecorder) recordVersion(requiredVersion uint64) (savedVersion uin
 	position := readRegistryPosition(r.state)
 	_, enrollment := external.FindUplink(r.state.Registry.GenericTables(), r.name)
 	var record *witnessv1.UplinkRecord
-	var heldIDs []uint64
+	var reservations []identifiedReservation
 	switch {
 	case enrollment == nil || position.version < requiredVersion:
 	case !savedPosition.isBefore(position):
@@ -108,13 +114,16 @@ func (r *uplinkRecorder) recordVersion(requiredVersion uint64) (savedVersion uin
 	case requiredVersion != 0 && !savedPosition.isBefore(registryPosition{position.epoch, requiredVersion}):
 		savedVersion = savedPosition.version
 	default:
-		record, heldIDs = buildUplinkRecord(r.state, r.saved.Load())
+		record, reservations = startUplinkRecord(r.state, r.latest)
 	}
 	r.stateReadLock.Unlock()
-	if revertedIDs = selectEndedIDs(r.saved.Load(), heldIDs); record == nil || len(revertedIDs) > 0 {
-		return savedVersion, revertedIDs
+	if record == nil {
+		return savedVersion, nil
 	}
-	slices.Sort(record.ReservationIds)
+	if revertedIDs = completeUplinkRecord(record, r.latest, reservations); len(revertedIDs) > 0 {
+		return 0, revertedIDs
+	}
+	r.latest = record
 	isSaved := r.store.SaveRecord(record)
 	if r.isSaveFailing.Store(!isSaved); !isSaved {
 		return 0, nil
@@ -123,8 +132,28 @@ func (r *uplinkRecorder) recordVersion(requiredVersion uint64) (savedVersion uin
 	return position.version, nil
 }
 
-// buildUplinkRecord returns the successor of saved with unsorted IDs, and those of them that tenants may hold.
-func buildUplinkRecord(state *model.State, saved *witnessv1.UplinkRecord) (_ *witnessv1.UplinkRecord, heldIDs []uint64) {
+// identifiedReservation needs no lock, because the records of a replica are immutable.
+type identifiedReservation struct {
+	id uint64
+	*external.Reservation
+}
+
+// computeHolderHash returns an element of witnessv1.UplinkRecord.HolderHashes.
+func (r identifiedReservation) computeHolderHash() uint64 {
+	address := r.Prefix.Addr().As16()
+	return xxhash.Sum64(binary.BigEndian.AppendUint64(append(make([]byte, 0, 24), address[:]...), r.TenantID))
+}
+
+func (r identifiedReservation) hasEnded(previous *witnessv1.UplinkRecord) bool {
+	if _, found := slices.BinarySearch(previous.GetReservationIds(), r.id); found || model.CounterOfID(r.id) >= previous.GetNextCounter() {
+		return false
+	}
+	_, found := slices.BinarySearch(previous.GetHolderHashes(), r.computeHolderHash())
+	return !found || r.TenantID == 0
+}
+
+// startUplinkRecord returns the successor of previous, and the reservations that completeUplinkRecord must add to it.
+func startUplinkRecord(state *model.State, previous *witnessv1.UplinkRecord) (_ *witnessv1.UplinkRecord, reservations []identifiedReservation) {
 	position, tables := readRegistryPosition(state), state.Registry.GenericTables()
 	record := &witnessv1.UplinkRecord{Epoch: position.epoch, RegistryVersion: position.version}
 	hasConfirmedPool := false
@@ -133,22 +162,29 @@ func buildUplinkRecord(state *model.State, saved *witnessv1.UplinkRecord) (_ *wi
 	}
 	if !hasConfirmedPool {
 		// No address has a new tenant in this epoch, and the operator may yet restore a later backup.
-		record.NextCounter, record.ReservationIds = saved.GetNextCounter(), slices.Clone(saved.GetReservationIds())
+		record.NextCounter = previous.GetNextCounter()
+		record.ReservationIds, record.HolderHashes = slices.Clone(previous.GetReservationIds()), slices.Clone(previous.GetHolderHashes())
 		return record, nil
 	}
 	record.NextCounter = state.Registry.NextCounter()
 	for id, reservation := range external.GetReservations(tables).All() {
-		if record.ReservationIds = append(record.ReservationIds, id); !reservation.IsReleased() {
-			heldIDs = append(heldIDs, id)
-		}
+		reservations = append(reservations, identifiedReservation{id, reservation})
 	}
-	return record, heldIDs
+	return record, reservations
 }
 
-// selectEndedIDs returns the elements of ids whose reservations have ended by saved. It overwrites ids.
-func selectEndedIDs(saved *witnessv1.UplinkRecord, ids []uint64) []uint64 {
-	return slices.DeleteFunc(ids, func(id uint64) bool {
-		_, found := slices.BinarySearch(saved.GetReservationIds(), id)
-		return found || model.CounterOfID(id) >= saved.GetNextCounter()
-	})
+// completeUplinkRecord adds the reservations that have not ended by previous, so an ended one stays so through any number of
+// restores. It returns the IDs of the ended ones that tenants may hold.
+func completeUplinkRecord(record, previous *witnessv1.UplinkRecord, reservations []identifiedReservation) (revertedIDs []uint64) {
+	for _, reservation := range reservations {
+		if !reservation.hasEnded(previous) {
+			record.ReservationIds = append(record.ReservationIds, reservation.id)
+			record.HolderHashes = append(record.HolderHashes, reservation.computeHolderHash())
+		} else if !reservation.IsReleased() {
+			revertedIDs = append(revertedIDs, reservation.id)
+		}
+	}
+	slices.Sort(record.ReservationIds)
+	slices.Sort(record.HolderHashes)
+	return revertedIDs
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/netip"
+	"os"
 	"sync"
 	"testing"
 
@@ -111,6 +112,42 @@ func TestRestoreRevertsOnlyTheReleasesOfAddressesInQuarantine(t *testing.T) {
 	f.requireAnswer(freedID)
 	f.putReservation(freedID, 1)
 	f.requireAnswer()
+
+	// The reservation is in quarantine again when the operator repeats the restore.
+	f.restoreBackup(3000, keptID, quarantinedID, freedID, laterID)
+	f.confirmPool()
+	f.requireAnswer(freedID)
+}
+
+func TestRestoreKeepsAnAddressThatOnlyItsOwnTenantHasReservedAgain(t *testing.T) {
+	f := newRecorderFixture(t)
+	f.requireAnswer()
+	for index, id := range []uint64{keptID, freedID} {
+		replaced, _ := external.GetReservations(f.state.Registry.GenericTables()).Get(id)
+		f.commit(resource.NewDeletion(external.ReservationKind, id))
+		f.commit(resource.NewPut(external.ReservationKind, laterID+uint64(index)<<8, &external.Reservation{
+			Prefix: replaced.Prefix, PoolID: recordedPoolID, TenantID: keptID,
+		}))
+	}
+	f.requireAnswer()
+	f.restoreBackup(1000, keptID, quarantinedID, freedID)
+	f.confirmPool()
+	f.requireAnswer(freedID)
+}
+
+func TestUplinkWithAFailedDiskStillReportsARevertedReservation(t *testing.T) {
+	f := newRecorderFixture(t)
+	f.requireAnswer()
+	require.NoError(t, os.RemoveAll(f.directory))
+	f.commit(resource.NewDeletion(external.ReservationKind, freedID))
+	savedVersion, _ := f.recorder.recordVersion(f.state.Registry.Version())
+	require.Zero(t, savedVersion)
+
+	running := f.recorder
+	f.restoreBackup(1000, keptID, freedID)
+	f.recorder, running.state = running, f.state
+	f.confirmPool()
+	f.requireAnswer(freedID)
 }
 
 func TestRecordOfAnotherClusterIsIgnored(t *testing.T) {

@@ -193,14 +193,14 @@ func (d *Device) deleteRoutes(isSelected func(route) bool) (failure error) {
 	return failure
 }
 
-// HasLostCarrier reports whether the namespace has outside interfaces, and all of them are down.
+// HasLostCarrier reports whether no outside interface has a carrier. That includes a namespace without any.
 func (d *Device) HasLostCarrier() (bool, error) {
 	links, err := d.handle.LinkList()
 	links = slices.DeleteFunc(links, func(link netlink.Link) bool {
 		return link.Attrs().Name == DeviceName || link.Attrs().Flags&net.FlagLoopback != 0
 	})
 	hasCarrier := slices.ContainsFunc(links, func(link netlink.Link) bool { return link.Attrs().RawFlags&unix.IFF_LOWER_UP != 0 })
-	return err == nil && len(links) > 0 && !hasCarrier, err
+	return err == nil && !hasCarrier, err
 }
 
 // defaultRouteDestinations are unallocated addresses of IPv4 and IPv6, so only a default route matches them.

@@ -10,6 +10,8 @@ Gateways also took the uplinks' addresses only from the membership, which forget
 
 **Tests.** `TestDeletedUplinkStaysClosedAfterAStartFromAStalePeer`, `TestUplinkReopensOnlyWithAController` and `TestGatewayWithoutAControllerFindsARestartedUplink`. `TestOutsideConnectionsSurviveFaults` expected the opening without a controller, and now expects that the connections survive through the other uplink.
 
+**Correction.** A tester of this fix deleted the outside interface instead of setting it down. A namespace without any counted as having a carrier, so the uplink never closed (`TestUplinkWithoutAnOutsideInterfaceStaysClosed`).
+
 **Cost.** An uplink that restarts, or regains its carrier, during an outage of shard 0 stays closed until that ends. If all do, the outside is unreachable. Isolation outranks that.
 
 **What remains.** An uplink that is deleted while it is open and cut off sees an outage of the controllers, in which it must forward.

@@ -4,7 +4,7 @@ Known from the manual's limits. `address-pool update` reported success after it 
 
 **Cause.** Nothing asked the uplinks.
 
-**Fix.** The call asks every uplink to acknowledge the registry's version, as the reuse of an address does, and returns the others after 2 s. The command then exits with 5 if the update may restrict. Only an uplink sends to the outside or first admits a packet from there, so no other server matters.
+**Fix.** The call asks every uplink to acknowledge the registry's version, as the reuse of an address does, and returns the others after 2 s. If the update may restrict, the command repeats the request until its timeout, and then exits with 5. Only an uplink sends to the outside or first admits a packet from there, so no other server matters.
 
 The command judges the flags, not the difference from the stored pool, so a repetition waits again. That needs no new stored field, and works before finalization. Making the pool `pending` was rejected, because that drops all of its packets.
 

@@ -16,6 +16,8 @@ The file now names its cluster. A tester had found that one from an earlier clus
 
 **Tests.** `TestRestoredAddressWaitsForTheOperatorAndEveryUplink`, which used to expect that the former tenant gets the address; `TestRestoreRevertsOnlyTheReleasesOfAddressesInQuarantine`, `TestRecordOfAnotherClusterIsIgnored` and `TestStatusNamesAnUplinkThatCannotSaveItsRecord`.
 
-**Cost.** `uplink.json` has a new format, with 22 bytes per address. Each release ignores the other's file, and then opens only with a quorum. A save of 65,536 addresses takes 19 ms (`BenchmarkRecordReservations`), off the packet path.
+**Corrections.** A tester of this fix found three errors. A record that could not be saved was dropped, although a quarantine ends without an acknowledgement; it now stays in memory (`TestUplinkWithAFailedDiskStillReportsARevertedReservation`). The released reservation entered the next record, so a second restore returned the address; an ended one is now never added. And a tenant that had got its own address again from the quarantine lost it, because its first reservation had ended. The record now also has a hash of each address with its tenant (`TestRestoreKeepsAnAddressThatOnlyItsOwnTenantHasReservedAgain`).
 
-**What remains.** An uplink that the restored cluster neither lists nor reaches sees an outage. An uplink that crashes within about 100 ms of an address becoming free may lack that in its record.
+**Cost.** `uplink.json` has a new format, with 45 bytes per address. Each release ignores the other's file, and then opens only with a quorum. A save of 65,536 addresses takes 47 ms (`BenchmarkRecordReservations`), off the packet path.
+
+**What remains.** An uplink that the restored cluster neither lists nor reaches sees an outage. An uplink that crashes within about 100 ms of an address becoming free may lack that in its record, and so may one that restarts with a disk that has failed since the release.

@@ -71,6 +71,7 @@ func TestRestoredAddressWaitsForTheOperatorAndEveryUplink(t *testing.T) {
 	require.Equal(t, true, c.runFathom("public-address get %s --tenant acme", former.name)["lost"])
 	requireNoPackets(former)
 	c.runFathom("port update %s --tenant acme --clear public-address", former.name)
+	c.runFathom("public-address delete %s --tenant acme", former.name)
 	waitUntil(t, "the address is reserved again", func() bool {
 		_, err := tryFathom(t.Context(), "public-address create new-ip --tenant acme --pool pair --config "+c.GetClientConfigPath())
 		return err == nil

@@ -59,7 +59,7 @@ func TestRestrictionOfAPoolWaitsForEveryUplink(t *testing.T) {
 	unblock := c.blockControlTraffic("gateway-2")
 	require.NoError(t, updatePool("--between-tenants"))
 	for _, flags := range []string{"--between-tenants=false", "--clear private-destination", "--clear private-destination"} {
-		err := updatePool(flags)
+		err := updatePool(flags + " --timeout 5s")
 		require.ErrorContains(t, err, "exit status 5")
 		require.ErrorContains(t, err, "gateway-2; repeat the command")
 	}

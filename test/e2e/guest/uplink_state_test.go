@@ -66,6 +66,14 @@ func TestUplinkReopensOnlyWithAController(t *testing.T) {
 	receiver.waitForNewDatagram(stream)
 }
 
+func TestUplinkWithoutAnOutsideInterfaceStaysClosed(t *testing.T) {
+	c := startCluster(t, offloadForever)
+	require.NoError(t, c.SetUplinkNamespace("gateway-1", createNamespace(t).name))
+	c.startProcesses("gateway-1")
+	c.runFathom("uplink create gateway-1")
+	c.waitForProblem("uplink gateway-1 is closed: no outside interface has a carrier")
+}
+
 // The host knows only gateway-2, whose last membership lacks the uplink.
 func TestGatewayWithoutAControllerFindsARestartedUplink(t *testing.T) {
 	o := startOutside(t, 1)

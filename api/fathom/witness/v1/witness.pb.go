@@ -377,11 +377,14 @@ type UplinkRecord struct {
 	// The latest registry that the uplink has recorded.
 	Epoch           uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RegistryVersion uint64 `protobuf:"varint,3,opt,name=registry_version,json=registryVersion,proto3" json:"registry_version,omitempty"`
-	// Every reservation whose ID has a counter below next_counter, and is not in reservation_ids, has ended. The IDs ascend.
+	// A reservation whose ID has a counter below next_counter has ended, unless one of the following lists has it. Both ascend.
 	NextCounter    uint64   `protobuf:"varint,4,opt,name=next_counter,json=nextCounter,proto3" json:"next_counter,omitempty"`
 	ReservationIds []uint64 `protobuf:"varint,5,rep,packed,name=reservation_ids,json=reservationIds,proto3" json:"reservation_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The XXH64 of each address, as 16 bytes, followed by its tenant's ID in big-endian order. A tenant that gets its own address
+	// again has a new reservation.
+	HolderHashes  []uint64 `protobuf:"fixed64,6,rep,packed,name=holder_hashes,json=holderHashes,proto3" json:"holder_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UplinkRecord) Reset() {
@@ -449,6 +452,13 @@ func (x *UplinkRecord) GetReservationIds() []uint64 {
 	return nil
 }
 
+func (x *UplinkRecord) GetHolderHashes() []uint64 {
+	if x != nil {
+		return x.HolderHashes
+	}
+	return nil
+}
+
 var File_fathom_witness_v1_witness_proto protoreflect.FileDescriptor
 
 const file_fathom_witness_v1_witness_proto_rawDesc = "" +
@@ -481,14 +491,15 @@ const file_fathom_witness_v1_witness_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xba\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xdf\x01\n" +
 	"\fUplinkRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
 	"\x10registry_version\x18\x03 \x01(\x04R\x0fregistryVersion\x12!\n" +
 	"\fnext_counter\x18\x04 \x01(\x04R\vnextCounter\x12'\n" +
-	"\x0freservation_ids\x18\x05 \x03(\x04R\x0ereservationIdsB\xc2\x01\n" +
+	"\x0freservation_ids\x18\x05 \x03(\x04R\x0ereservationIds\x12#\n" +
+	"\rholder_hashes\x18\x06 \x03(\x06R\fholderHashesB\xc2\x01\n" +
 	"\x15com.fathom.witness.v1B\fWitnessProtoP\x01Z5fathom.example/fathom/api/fathom/witness/v1;witnessv1\xa2\x02\x03FWX\xaa\x02\x11Fathom.Witness.V1\xca\x02\x11Fathom\\Witness\\V1\xe2\x02\x1dFathom\\Witness\\V1\\GPBMetadata\xea\x02\x13Fathom::Witness::V1b\x06proto3"
 
 var (

@@ -151,6 +151,11 @@ func (m *UplinkRecord) CloneVT() *UplinkRecord {
 		copy(tmpContainer, rhs)
 		r.ReservationIds = tmpContainer
 	}
+	if rhs := m.HolderHashes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HolderHashes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -348,6 +353,15 @@ func (this *UplinkRecord) EqualVT(that *UplinkRecord) bool {
 	}
 	for i, vx := range this.ReservationIds {
 		vy := that.ReservationIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.HolderHashes) != len(that.HolderHashes) {
+		return false
+	}
+	for i, vx := range this.HolderHashes {
+		vy := that.HolderHashes[i]
 		if vx != vy {
 			return false
 		}
@@ -692,6 +706,15 @@ func (m *UplinkRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HolderHashes) > 0 {
+		for iNdEx := len(m.HolderHashes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HolderHashes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HolderHashes)*8))
+		i--
+		dAtA[i] = 0x32
+	}
 	if len(m.ReservationIds) > 0 {
 		var pksize2 int
 		for _, num := range m.ReservationIds {
@@ -884,6 +907,9 @@ func (m *UplinkRecord) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.HolderHashes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.HolderHashes)*8)) + len(m.HolderHashes)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1893,6 +1919,58 @@ func (m *UplinkRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReservationIds", wireType)
+			}
+		case 6:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.HolderHashes = append(m.HolderHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.HolderHashes) == 0 {
+					m.HolderHashes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.HolderHashes = append(m.HolderHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderHashes", wireType)
 			}
 		default:
 			iNdEx = preIndex
