@@ -12,6 +12,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/gateway/core"
 	"fathom.example/fathom/internal/gateway/uplink"
 	"fathom.example/fathom/internal/model"
@@ -79,9 +80,10 @@ type uplinkManager struct {
 
 // openingRead is a linearizable read of shard 0. It holds for as long as the uplink with uplinkID stays open.
 type openingRead struct {
-	uplinkID   uint64
-	cancel     context.CancelFunc
-	isComplete atomic.Bool
+	uplinkID uint64
+	cancel   context.CancelFunc
+	// The read is not complete while the state has reverted reservations.
+	isComplete, hasRevertedReservations atomic.Bool
 }
 
 func newUplinkManager(config *Config, source *follower.Follower, datapath *Datapath) (_ *uplinkManager, err error) {
@@ -169,6 +171,8 @@ func (m *uplinkManager) findClosedReason(ctx context.Context, isReady bool) stri
 	switch {
 	case reason != "":
 		return reason
+	case m.read.hasRevertedReservations.Load():
+		return "a restore or recovery has returned reused addresses to their former tenants, which the controllers have yet to release"
 	case !isReadComplete || !m.view.hasControllerMembership && !m.isOpen.Load():
 		return "it opens only after it has reached a quorum of shard 0"
 	case !m.isOpen.Load() && m.view.position.isBefore(m.recorder.getSavedPosition()):
@@ -182,7 +186,14 @@ func (m *uplinkManager) startRead(ctx context.Context) *openingRead {
 	read := &openingRead{uplinkID: m.view.uplinkID, cancel: cancel}
 	go func() {
 		_, err := m.follower.ReadBarrier(ctx) // Shard 0 is never among the unread shards.
-		read.isComplete.Store(err == nil)
+		for ; err == nil; err = notify.Sleep(ctx, minRecordInterval) {
+			// The pools may have been confirmed before this uplink was enrolled. The controllers ask each new one for these IDs.
+			_, revertedIDs := m.recorder.recordVersion(0)
+			if read.hasRevertedReservations.Store(len(revertedIDs) > 0); len(revertedIDs) == 0 {
+				read.isComplete.Store(true)
+				return
+			}
+		}
 	}()
 	return read
 }

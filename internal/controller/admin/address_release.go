@@ -173,10 +173,16 @@ func (e *External) findPendingWork() (work pendingWork) {
 	e.shards.System.Read(func(state machine.SystemState) {
 		work.epoch, work.uplinkIDs = state.Position.Epoch, map[string]uint64{}
 		work.requiredVersion, work.isCompletionDue = state.Registry.FindPendingWork(time.Now())
+		hasNewUplink := false
 		for _, uplink := range state.Registry.ListUplinks() {
-			if uplink.AcknowledgedVersion < work.requiredVersion {
+			// An uplink that is enrolled after a restore may know of reverted reservations, and stays closed until their release.
+			isNew := uplink.AcknowledgedVersion == 0 && work.epoch != 0
+			if hasNewUplink = hasNewUplink || isNew; isNew || uplink.AcknowledgedVersion < work.requiredVersion {
 				work.uplinkIDs[uplink.Name] = uplink.Id
 			}
+		}
+		if hasNewUplink {
+			work.requiredVersion = state.Registry.Replica().Version()
 		}
 	})
 	return work

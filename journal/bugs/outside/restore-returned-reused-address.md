@@ -16,7 +16,7 @@ The file now names its cluster. A tester had found that one from an earlier clus
 
 **Tests.** `TestRestoredAddressWaitsForTheOperatorAndEveryUplink`, which used to expect that the former tenant gets the address; `TestRestoreRevertsOnlyTheReleasesOfAddressesInQuarantine`, `TestRecordOfAnotherClusterIsIgnored` and `TestStatusNamesAnUplinkThatCannotSaveItsRecord`.
 
-**Corrections.** A tester of this fix found three errors. A record that could not be saved was dropped, although a quarantine ends without an acknowledgement; it now stays in memory (`TestUplinkWithAFailedDiskStillReportsARevertedReservation`). The released reservation entered the next record, so a second restore returned the address; an ended one is now never added. And a tenant that had got its own address again from the quarantine lost it, because its first reservation had ended. The record now also has a hash of each address with its tenant (`TestRestoreKeepsAnAddressThatOnlyItsOwnTenantHasReservedAgain`).
+**Corrections.** A tester of this fix found four errors. An uplink that was enrolled after the confirmation was never asked, and opened; it now stays closed until the release, and the controllers ask each new uplink (`TestUplinkThatIsEnrolledAfterTheConfirmationReleasesAReusedAddress`). A record that could not be saved was dropped, although a quarantine ends without an acknowledgement; it now stays in memory (`TestUplinkWithAFailedDiskStillReportsARevertedReservation`). The released reservation entered the next record, so a second restore returned the address; an ended one is now never added. And a tenant that had got its own address again from the quarantine lost it, because its first reservation had ended. The record now also has a hash of each address with its tenant (`TestRestoreKeepsAnAddressThatOnlyItsOwnTenantHasReservedAgain`).
 
 **Cost.** `uplink.json` has a new format, with 45 bytes per address. Each release ignores the other's file, and then opens only with a quorum. A save of 65,536 addresses takes 47 ms (`BenchmarkRecordReservations`), off the packet path.
 

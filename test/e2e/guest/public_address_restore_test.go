@@ -1,6 +1,8 @@
 package guest
 
 import (
+	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -78,6 +80,38 @@ func TestRestoredAddressWaitsForTheOperatorAndEveryUplink(t *testing.T) {
 	})
 	c.runFathom("port update %s --tenant acme --public-address new-ip", former.name)
 	o.waitForSuccess("ping -c 1 -W 0.2 %s", addresses[former])
+}
+
+func TestUplinkThatIsEnrolledAfterTheConfirmationReleasesAReusedAddress(t *testing.T) {
+	o := startOutside(t, 1)
+	c, former := o.cluster, o.cluster.hosts[0].startGuest(10)
+	address := netip.MustParseAddr("198.18.0.1")
+	o.run("ip route add %s via 192.0.2.2", address)
+	c.runFathom("address-pool create single --prefix %s/32 --quarantine 0s", address)
+	c.runFathom("public-address create ip --tenant acme --pool single")
+	c.runFathom("port update %s --tenant acme --public-address ip --wait", former.name)
+	c.allowFromOutside("acme")
+	c.runFathom("uplink delete gateway-1")
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	c.runFathom("cluster backup %s", backupPath)
+
+	c.runFathom("uplink create gateway-1")
+	c.runFathom("tenant delete acme --force")
+	waitUntil(t, "the address is free", func() bool { return fmt.Sprint(c.runFathom("address-pool get single")["free_count"]) == "1" })
+	waitUntil(t, "the uplink has recorded that", func() bool {
+		_, err := tryFathom(t.Context(), "address-pool update single --between-tenants=false --config "+c.GetClientConfigPath())
+		return err == nil
+	})
+	c.restoreBackup(backupPath)
+	c.runFathom("wait --tenant acme")
+	o.waitForNextHops(0)
+	require.Equal(t, "ready", c.runFathom("address-pool update single --confirm-uplinks")["state"])
+	stream, receiver := o.startStream(address), former.receiveStream()
+	c.runFathom("uplink create gateway-1")
+	o.waitForNextHops(1)
+	require.Equal(t, true, c.runFathom("public-address get ip --tenant acme")["lost"])
+	receiver.requireNoNewDatagram(stream)
+	require.Zero(t, receiver.highestNumber.Load())
 }
 
 func TestRecoveredPoolsCarryPacketsAsEachIsConfirmed(t *testing.T) {

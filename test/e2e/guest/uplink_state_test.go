@@ -42,6 +42,7 @@ func TestDeletedUplinkStaysClosedAfterAStartFromAStalePeer(t *testing.T) {
 		return err == nil
 	})
 	require.NoError(t, c.Kill("controller-1"))
+	c.blockTCP("controller-1") // The kernel would still send the changes in its sockets.
 	unblock()
 	c.startProcesses("gateway-1")
 	receiver.requireNoNewDatagram(stream)
