@@ -77,13 +77,16 @@ func ReplaceCACertificate(path, certificatePEM string) error {
 }
 
 // LoadConfig reads the file at path, or at $FATHOM_CONFIG if path is empty.
-func LoadConfig(path string) (Config, error) {
+func LoadConfig(path string) (Config, error) { return LoadConfigWithToken(path, "") }
+
+// LoadConfigWithToken is LoadConfig with a token that, unless it is empty, replaces those of the file and the environment.
+func LoadConfigWithToken(path, token string) (Config, error) {
 	file, path, err := readConfigFile(path)
 	if err != nil {
 		return Config{}, err
 	}
 	config := file.Config
-	config.Token = strings.TrimSpace(cmp.Or(os.Getenv(TokenVariable), config.Token))
+	config.Token = strings.TrimSpace(cmp.Or(token, os.Getenv(TokenVariable), config.Token))
 	if err := config.validate(); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}

@@ -20,7 +20,7 @@ var loadBalancerKind = &resourceKind{
 	definitions: map[string]schema.Attribute{
 		"tenant":         tenantAttribute,
 		"address":        refuseEmptyString(newAssignedString("Its address. It is allocated if this and public_address are omitted.")),
-		"subnet":         refuseEmptyString(newAssignedString("The name of the subnet of its address.")),
+		"subnet":         newAssignedString(`The name of the subnet of its address, or "" with public_address.`),
 		"public_address": refuseEmptyString(schema.StringAttribute{Optional: true, Description: "The name of a public address, for outside clients."}),
 		"protocol":       refuseEmptyString(newAssignedString(`"tcp", "udp" or "any". Default: "tcp", or "any" with passthrough and no ports.`)),
 		"ports":          newMatchSet(`Destination ports such as "80" or "8000-8999". A new public load balancer for TCP or UDP requires them.`),
@@ -54,6 +54,9 @@ var loadBalancerKind = &resourceKind{
 
 // planBalancer refuses the lack of ports in the plan, because a replacement would fail only after its deletion.
 func planBalancer(_ context.Context, _ *client.Client, plan *resourcePlan) error {
+	if plan.configured["subnet"].Equal(types.StringValue("")) && plan.configured["public_address"].IsNull() {
+		return input.NewInvalidError("subnet", "", "may be empty only with public_address; omit it to allocate from any subnet")
+	}
 	if !plan.isCreation() {
 		planBalancerDefaults(plan)
 	}

@@ -86,6 +86,16 @@ func TestPublicBalancerOfRelease5KeepsAllPorts(t *testing.T) {
 	checkRules("finalized")
 }
 
+func TestGeneratedConfigurationOfAPublicBalancerIsValid(t *testing.T) {
+	w := newExclusiveWorkspace(t).withDualStackTenant()
+	w.runCommand("fathom address-pool create default --prefix 203.0.113.0/24 && fathom public-address create web -t acme")
+	w.runCommand("fathom load-balancer create front -t acme --public-address web --ports 443 --backend-tag web")
+	w.writeFile("main.tf", "import {\n to = fathom_load_balancer.front\n id = \"acme/front\"\n}")
+	w.runCommand("tofu plan -generate-config-out generated.tf && tofu apply -auto-approve")
+	w.requireEmptyPlan()
+	require.Contains(t, w.runCommand("sed -i /public_address/d generated.tf && ! tofu plan"), "may be empty only with public_address")
+}
+
 func TestOmittedDrainingIsFalse(t *testing.T) {
 	w := newWorkspace(t).withDualStackTenant()
 	w.applyConfiguration(formatBlueAndGreenPorts("draining = true", ""))

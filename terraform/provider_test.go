@@ -183,3 +183,10 @@ func BenchmarkPorts(b *testing.B) {
 		})
 	}
 }
+
+func TestTokenAttributeCompletesAConfigWithoutAToken(t *testing.T) {
+	w := newWorkspace(t).withDualStackTenant()
+	w.runCommand("grep -v '^token:' $FATHOM_CONFIG > public.yaml")
+	w.configureProvider(`config = "public.yaml"` + "\n" + `token = "` + w.client.Config().Token + `"`)
+	w.applyConfiguration(denyRule)
+}

@@ -46,7 +46,7 @@ var publicAddressKind = &resourceKind{
 }
 
 const referenceAdvice = "A deletion removes only the references that its plan removes, so first apply the removal of the " +
-	"references. To replace the resource in one apply, give it a new name, and set lifecycle { create_before_destroy = true } on it."
+	"references. To replace the resource in one apply, give it a new name, and a NAT another address, and set lifecycle { create_before_destroy = true } on it."
 
 // planReplacement is the planRename of a kind that has no rename, and that other resources refer to by name.
 func planReplacement(context.Context, *fathomProvider, *resourcePlan) (isReplacement bool, _ error) {
