@@ -57,7 +57,6 @@ func (p *plugin) addContainer(ctx context.Context) error {
 	return types.PrintResult(result, p.config.CNIVersion)
 }
 
-// createPort replaces a port without an interface, which an interrupted ADD or a failed DEL leaves, even if it was renamed.
 func (p *plugin) createPort(ctx context.Context, requested addressRequest) (*fathomv1.WriteResponse, error) {
 	port := &fathomv1.CreatePort{
 		Name:             p.portName,
@@ -72,12 +71,20 @@ func (p *plugin) createPort(ctx context.Context, requested addressRequest) (*fat
 		address, _, _ := strings.Cut(ip, "/")
 		port.Addresses = append(port.Addresses, address)
 	}
+	if len(port.Addresses) > 0 && len(port.Subnets) == 0 {
+		return p.writePortWithBothFamilies(ctx, port)
+	}
 	if len(port.Addresses) > 0 {
 		if err := p.probeSubnets(ctx); err != nil {
 			return nil, err
 		}
 		port.Subnets = p.listSubnetsOfOtherFamily(port.Addresses)
 	}
+	return p.writePort(ctx, port)
+}
+
+// writePort replaces a port without an interface, which an interrupted ADD or a failed DEL leaves, even if it was renamed.
+func (p *plugin) writePort(ctx context.Context, port *fathomv1.CreatePort) (*fathomv1.WriteResponse, error) {
 	creation := &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: port}}
 	if p.loadRecord(p.portName) == 0 {
 		if write, err := p.writeOperations(ctx, creation); connect.CodeOf(err) != connect.CodeAlreadyExists {

@@ -230,6 +230,20 @@ func TestDeletion(t *testing.T) {
 		require.ErrorContains(t, p.collectGarbage(ctx), lockedName)
 		requirePortCount(t, p, 1)
 	})
+	t.Run("RequestedAddressKeepsTheOtherFamily", func(t *testing.T) {
+		p, _ := startInvocation(t, cluster, "families")
+		_, err := p.writeOperations(t.Context(), &fathomv1.Operation{
+			Kind: &fathomv1.Operation_CreateSubnet{CreateSubnet: &fathomv1.Subnet{Name: "ipv6", Prefix: "fd00::/64"}},
+		})
+		require.NoError(t, err)
+		write, err := p.createPort(t.Context(), addressRequest{IPs: []string{"10.0.0.50/24"}})
+		require.NoError(t, err)
+		require.Equal(t, []string{"10.0.0.50", "fd00::2"}, write.Results[0].GetPort().Addresses)
+
+		p.portName = p.config.getPortName("second", "eth0")
+		_, err = p.createPort(t.Context(), addressRequest{IPs: []string{"10.0.0.50/24"}})
+		require.Equal(t, connect.CodeAlreadyExists, connect.CodeOf(err))
+	})
 	t.Run("DeniedDELFails", func(t *testing.T) {
 		startInvocation(t, cluster, "permitted")
 		p, agent := startInvocation(t, cluster, "denied")

@@ -51,14 +51,41 @@ func (p *plugin) sendProbe(ctx context.Context, probe *fathomv1.CreatePort) (*fa
 	return p.cluster.Write(ctx, request)
 }
 
+func hasFamilyOf(addresses []string, address netip.Addr) bool {
+	return slices.ContainsFunc(addresses, func(text string) bool { return strings.Contains(text, ":") == address.Is6() })
+}
+
 // listSubnetsOfOtherFamily returns the configured subnets whose address family none of requested has.
 func (p *plugin) listSubnetsOfOtherFamily(requested []string) (subnets []string) {
 	for index, address := range p.subnetAddresses {
-		if !slices.ContainsFunc(requested, func(text string) bool { return strings.Contains(text, ":") == address.Is6() }) {
+		if !hasFamilyOf(requested, address) {
 			subnets = append(subnets, p.config.Subnets[index])
 		}
 	}
 	return subnets
+}
+
+// writePortWithBothFamilies adds the default allocation of a family in which port requests no address. A port with requested
+// addresses gets none by itself, so this requests the address of a dry run, and again if another port takes that first.
+func (p *plugin) writePortWithBothFamilies(ctx context.Context, port *fathomv1.CreatePort) (write *fathomv1.WriteResponse, err error) {
+	for requested := port.Addresses; write == nil; {
+		response, probeErr := p.sendProbe(ctx, &fathomv1.CreatePort{Name: p.portName + "-probe", Host: p.config.Host})
+		if probeErr != nil {
+			return nil, probeErr
+		}
+		allocated := slices.DeleteFunc(response.Results[len(response.Results)-1].GetPort().Addresses, func(address string) bool {
+			return hasFamilyOf(requested, netip.MustParseAddr(address))
+		})
+		addresses := slices.Concat(requested, allocated)
+		if err != nil && slices.Equal(addresses, port.Addresses) {
+			break
+		}
+		port.Addresses = addresses
+		if write, err = p.writePort(ctx, port); connect.CodeOf(err) != connect.CodeAlreadyExists {
+			break
+		}
+	}
+	return write, err
 }
 
 // checkSubnets refuses port, which is bound to this host, if one of its addresses is outside the configured subnets.
