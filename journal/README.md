@@ -282,6 +282,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [CNI could not replace a stale port at the tenant's quota](bugs/cni/cni-stale-port-at-the-quota.md)
 - [CNI `STATUS` missed silent frontends](bugs/cni/cni-status-silent-frontend.md)
 - [CNI lost track of renamed ports](bugs/cni/records-lost-with-the-runtime-directory.md)
+- [A requested address left a container without the other family](bugs/cni/requested-address-omits-other-family.md)
 
 ## bugs/credentials
 
@@ -509,6 +510,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 
 - [Terraform kept a released public address, and released a port's address](bugs/terraform/addresses-change-silently.md)
 - [Deletions of public addresses, NATs and subnets failed, or only seemed to succeed](bugs/terraform/deletions-with-references.md)
+- [Renumbering changed a port's first address, and three refusals of valid input](bugs/terraform/renumbering-changes-first-address.md)
 - [A Terraform port that gains `subnets` keeps its former address](bugs/terraform/terraform-added-subnets-keep-a-former-address.md)
 - [Terraform deleted a port and then refused its replacement](bugs/terraform/terraform-deletes-before-refusal.md)
 - [Terraform's dry runs used up a write quota between a deletion and a creation](bugs/terraform/terraform-dry-runs-use-the-write-quota.md)

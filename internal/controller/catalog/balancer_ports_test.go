@@ -20,7 +20,7 @@ func TestOnlyAnExistingPublicBalancerMayLackPorts(t *testing.T) {
 		{public, `"public_address": "spare"`, false},
 		{public, `"protocol": "udp"`, true},
 		{public + `, "ports": ["80"]`, `"update_fields": ["ports"]`, true},
-		{public + `, "passthrough": true`, `"protocol": "tcp"`, false},
+		{public + `, "passthrough": true`, `"protocol": "tcp"`, true},
 		{`"backend_tag": "web"`, `"public_address": "old"`, true},
 		{`"backend_tag": "web"`, `"public_address": "old", "ports": ["1-65535"]`, false},
 	} {

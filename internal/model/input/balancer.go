@@ -161,16 +161,14 @@ func NormalizeBalancer(message *fathomv1.LoadBalancer) (*fathomv1.LoadBalancer, 
 	return normalized, nil
 }
 
-// CheckPublicPorts refuses a public load balancer for TCP or UDP without ports, unless it has had all of those before.
+// CheckPublicPorts refuses a public load balancer for TCP or UDP without ports, unless it was such a one before.
 // Both messages are normalized, and previous is nil for a creation. A rule without a remote admits the outside, so such a
 // load balancer would expose ports that its backends have opened only for the tenant.
 func CheckPublicPorts(previous, desired *fathomv1.LoadBalancer) error {
 	hasAllPublicPorts := func(message *fathomv1.LoadBalancer) bool {
 		return message.GetPublicAddress() != "" && len(message.GetPorts()) == 0
 	}
-	anyProtocol := FormatProtocol(protocolAny)
-	if !hasAllPublicPorts(desired) || desired.Protocol == anyProtocol ||
-		hasAllPublicPorts(previous) && (previous.Protocol == desired.Protocol || previous.Protocol == anyProtocol) {
+	if !hasAllPublicPorts(desired) || desired.Protocol == FormatProtocol(protocolAny) || hasAllPublicPorts(previous) && previous.Protocol == desired.Protocol {
 		return nil
 	}
 	return NewInvalidError("ports", "", "required for a public load balancer with the protocol %s; 1-65535 exposes all ports", desired.Protocol)

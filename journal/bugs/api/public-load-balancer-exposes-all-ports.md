@@ -3,8 +3,8 @@
 An independent review found it by reading. A rule without a remote admits the outside, and a load balancer without `ports` took all of them. So an old rule
 "allow tcp 22" made the SSH servers of a new public load balancer's backends reachable from the internet.
 
-A public load balancer for TCP or UDP now needs `ports`, unless it had all ports of that protocol publicly before the operation. That covers a creation, an internal one that
-becomes public, the removal of `ports`, and a switch between TCP and UDP. `input.CheckPublicPorts` has the rule for all three users:
+A public load balancer for TCP or UDP now needs `ports`, unless it was public with that protocol and no ports before the operation. That covers a creation, an internal one that
+becomes public, the removal of `ports`, and a change of the protocol. `input.CheckPublicPorts` has the rule for all three users:
 
 | User | Why |
 |---|---|
