@@ -115,8 +115,8 @@ func (s *server) runGatewayBarriers(ctx context.Context) {
 
 // listGatewayFeedAddresses omits the frontends, which would drop their own registrars on a request for a peer barrier.
 func (s *server) listGatewayFeedAddresses() []string {
-	gateways := s.follower.GetGatewayMembership().GetGateways()
+	frontends := s.follower.GetGatewayMembership().GetFrontends()
 	return slices.DeleteFunc(s.follower.ListPeers(), func(address string) bool {
-		return !slices.ContainsFunc(gateways, func(gateway *feedv1.Member) bool { return gateway.Info.GetFeedAddress() == address })
+		return slices.ContainsFunc(frontends, func(frontend *feedv1.Member) bool { return frontend.Info.GetFeedAddress() == address })
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/harness/devcluster"
@@ -21,6 +22,18 @@ func TestCutOffHostsUseAGatewayThatWasSilentBefore(t *testing.T) {
 	resume()
 	s.waitForListedState("gateway-1", "confirmed")
 	s.kill("gateway-2", "gateway-3")
+	s.startFlow(s.newServerFlow(443)).waitForPath(s.server, history.PathGateway)
+}
+
+func TestCutOffHostsUseAGatewayThatWasStoppedBefore(t *testing.T) {
+	s := startServerListTest(t)
+	restart := s.terminate("gateway-1")
+	s.waitUntil(func(t *assert.CollectT) { require.Len(t, s.getStatus(t, s.api).Gateways, 1) })
+	s.reconnectHosts(s.writeUnrelatedRule())
+	time.Sleep(blockedWaitTimeout)
+	s.setHostFault(controlPartition, s.clientHost, s.serverHost)
+	restart()
+	s.kill("gateway-2")
 	s.startFlow(s.newServerFlow(443)).waitForPath(s.server, history.PathGateway)
 }
 

@@ -249,7 +249,7 @@ func (f *Frontend) HandleRegistryChange(change *statev1.RegistryChange) {
 }
 
 func (f *Frontend) followServerList() {
-	f.broadcast(f.membership.updateServerList(f.now, f.state.Registry.Servers()))
+	f.broadcast(f.membership.updateServerList(f.now, f.state.Registry.Servers(), f.state.Registry.PacketKeys().GetCertificatePolicy()))
 }
 
 // HandleBatchEnd is called after the replica's position in a shard has advanced.

@@ -32,6 +32,10 @@ func (m *membership) orderGateways(hostID uint64) (pool *sessionv1.GatewayPool, 
 		}
 	}
 	spreadOverZones(ordered[:pool.PreferredCount])
+	// Without a preference, hosts would send to a reserve gateway before it has answered.
+	if index := slices.IndexFunc(ordered, func(candidate gateway) bool { return candidate.rank == reserveRank }); index > 0 {
+		pool.PreferredCount = cmp.Or(pool.PreferredCount, uint32(index))
+	}
 	for index, candidate := range ordered {
 		pool.Addresses[index] = candidate.address
 		suspectedAt := m.monitor.suspicions[candidate.hash].announcedAt

@@ -1,10 +1,12 @@
 package core
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
@@ -31,4 +33,33 @@ func TestPoolOmitsAGatewayThatRelease5HasSuspended(t *testing.T) {
 	require.Len(t, m.selectPoolMembers(members), 1)
 	entry.Suspension = &statev1.Suspension{ReturnIndex: 2}
 	require.Empty(t, m.selectPoolMembers(members))
+}
+
+func TestPoolEndsWithEveryOtherListedGatewayUnlessItIsRevoked(t *testing.T) {
+	servers := &model.ServerList{Baseline: 1}
+	for index, name := range []string{"absent", "serving", "starting"} {
+		servers.Servers = append(servers.Servers, &statev1.ListedServer{Role: model.RoleGateway, Name: name, Address: fmt.Sprintf("192.0.2.%d:6081", index)})
+	}
+	var m membership
+	m.updateServerList(0, servers, nil)
+	require.Empty(t, m.gateways, "without a membership, hosts keep their pools")
+	m.update(0, &feedv1.Membership{Gateways: []*feedv1.Member{
+		{Name: "serving", State: feedv1.MemberState_MEMBER_STATE_SERVING, Info: &feedv1.MemberInfo{Address: "192.0.2.1:6081"}},
+		{Name: "starting", State: feedv1.MemberState_MEMBER_STATE_STARTING, Info: &feedv1.MemberInfo{Address: "192.0.2.2:6081"}},
+	}}, "frontend", 1)
+	pool, _ := m.orderGateways(1)
+	require.Len(t, pool.Addresses, 3)
+	require.EqualValues(t, 1, pool.PreferredCount)
+	require.Equal(t, m.gateways[0].address, pool.Addresses[0])
+
+	m.update(0, &feedv1.Membership{Gateways: []*feedv1.Member{
+		{Name: "serving", State: feedv1.MemberState_MEMBER_STATE_DRAINING, Info: &feedv1.MemberInfo{Address: "192.0.2.1:6081"}},
+	}}, "frontend", 1)
+	drainingPool, _ := m.orderGateways(1)
+	require.Equal(t, pool.Addresses, drainingPool.Addresses)
+	require.EqualValues(t, 1, drainingPool.PreferredCount)
+
+	policy := &certificatev1.Policy{Revocations: []*certificatev1.Revocation{{Identity: "gateway/absent", Version: 1}}}
+	require.Equal(t, partGateways, m.updateServerList(0, servers, policy))
+	require.Len(t, m.gateways, 2)
 }

@@ -7,10 +7,12 @@ import (
 	"slices"
 	"time"
 
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/session/sessioncodec"
 	"fathom.example/fathom/internal/session/sessionorder"
@@ -23,6 +25,9 @@ var gatewayRanks = map[feedv1.MemberState]int{
 	feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE: 2,
 	feedv1.MemberState_MEMBER_STATE_DRAINING:     3,
 }
+
+// reserveRank is that of a listed gateway that the membership does not offer.
+const reserveRank = 4
 
 // departureAnnouncementTime is how long ticks name a gateway that has left. A late host gets few of them.
 const departureAnnouncementTime = 4 * time.Second
@@ -47,8 +52,9 @@ type peer struct {
 type membership struct {
 	latest  *feedv1.Membership
 	ownZone string
-	// servers is the replica's list. gateways is derived from poolMembers, all of which it permits.
+	// servers and policy are the replica's. gateways has poolMembers, all of which servers permits, and the reserve gateways.
 	servers     *model.ServerList
+	policy      *certificatev1.Policy
 	poolMembers []*feedv1.Member
 	gateways    []gateway
 	monitor     gatewayMonitor
@@ -87,11 +93,11 @@ func (m *membership) hasGatewayCapacity() bool { return m.gatewayLoad < offload.
 
 // updateServerList returns the parts that hosts must be sent again. It is called as soon as the replica has servers, so that
 // no update names a gateway together with an index at or after its removal.
-func (m *membership) updateServerList(now time.Duration, servers *model.ServerList) partSet {
-	if servers == m.servers {
+func (m *membership) updateServerList(now time.Duration, servers *model.ServerList, policy *certificatev1.Policy) partSet {
+	if servers == m.servers && policy == m.policy {
 		return 0
 	}
-	m.servers = servers
+	m.servers, m.policy = servers, policy
 	if m.updateGateways(now, m.latest.GetGateways()) {
 		return partGateways
 	}
@@ -108,6 +114,27 @@ func (m *membership) selectPoolMembers(members []*feedv1.Member) []*feedv1.Membe
 	})
 }
 
+// listReserveGateways returns the listed gateways that selected lacks. One that is stopped, starting or unknown to a restarted
+// controller may serve later, when no controller or frontend can tell the hosts. It omits a gateway whose certificate may be
+// revoked, and returns none if selected is empty, because the hosts' own pools are then better.
+func (m *membership) listReserveGateways(selected []*feedv1.Member) []*feedv1.Member {
+	if len(selected) == 0 || m.servers == nil {
+		return nil
+	}
+	var reserves []*feedv1.Member
+	for _, server := range m.servers.Servers {
+		identity := auth.Identity{Role: auth.RoleGateway, Name: server.Name}.String()
+		isSelected := func(member *feedv1.Member) bool { return member.Name == server.Name }
+		isRevocation := func(revocation *certificatev1.Revocation) bool { return revocation.Identity == identity }
+		if server.Role == model.RoleGateway && !slices.ContainsFunc(selected, isSelected) && !slices.ContainsFunc(m.policy.GetRevocations(), isRevocation) {
+			// Another zone would make hosts suspect all other gateways of a cluster with one zone when their frontend fails.
+			info := &feedv1.MemberInfo{Address: server.Address, Zone: m.ownZone}
+			reserves = append(reserves, &feedv1.Member{Name: server.Name, State: feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE, Info: info})
+		}
+	}
+	return m.selectPoolMembers(reserves)
+}
+
 // updateGateways reports whether the hosts' pools change. Only removals from the server list can empty the pool. Hosts then
 // keep the one that they have.
 func (m *membership) updateGateways(now time.Duration, members []*feedv1.Member) bool {
@@ -119,12 +146,15 @@ func (m *membership) updateGateways(now time.Duration, members []*feedv1.Member)
 		selected = m.selectPoolMembers(m.poolMembers)
 	}
 	m.poolMembers = selected
-	for _, member := range selected {
+	for index, member := range slices.Concat(selected, m.listReserveGateways(selected)) {
 		encoded := netipcodec.Encode(netip.MustParseAddrPort(member.Info.GetAddress()))
 		gateways = append(gateways, gateway{
 			address: encoded, hash: sessioncodec.HashGateway(encoded), rank: gatewayRanks[member.State],
 			zone: member.Info.GetZone(),
 		})
+		if index >= len(selected) {
+			gateways[index].rank = reserveRank
+		}
 		if isCurrent && member.State == feedv1.MemberState_MEMBER_STATE_SERVING {
 			totalLoad += float64(member.Info.Load)
 			servingCount++

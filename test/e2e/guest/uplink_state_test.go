@@ -75,14 +75,14 @@ func TestUplinkWithoutAnOutsideInterfaceStaysClosed(t *testing.T) {
 	c.waitForProblem("uplink gateway-1 is closed: no outside interface has a carrier")
 }
 
-// The host knows only gateway-2, whose last membership lacks the uplink.
+// The host uses only gateway-2, whose last membership lacks the uplink.
 func TestGatewayWithoutAControllerFindsARestartedUplink(t *testing.T) {
 	o := startOutside(t, 1)
 	c, web := o.cluster, o.cluster.hosts[0].startGuest(10)
 	web.givePublicAddresses()
 	web.requirePing(outsideIPv4)
 	require.NoError(t, c.Stop("gateway-1"))
-	waitUntil(t, "the host knows one gateway", func() bool { return len(web.host.getStatus().GetGateways()) == 1 })
+	waitUntil(t, "the membership has one gateway", func() bool { return len(c.runFathom("status")["gateways"].([]any)) == 1 })
 	web.requireNoPingReply(outsideIPv4)
 	require.NoError(t, c.Kill("frontend-1"))
 	c.blockTCP("gateway-2")
