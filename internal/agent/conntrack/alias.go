@@ -30,31 +30,14 @@ func (c Connection) ApplyAlias(alias PortAlias) Connection {
 // GetRemotePort is valid for TCP and UDP.
 func (c Connection) GetRemotePort() uint16 { return c.key.remotePort }
 
-// FindPortAlias returns the alias of the live entry of connection.
-func (t *Table) FindPortAlias(now time.Duration, connection Connection) (alias PortAlias, exists bool) {
-	if tracked := t.findLive(now, connection.key); tracked != nil {
-		return tracked.portAlias, true
-	}
-	return 0, false
-}
-
-// SetPortAlias saves the alias of connection. It returns false if that has no entry.
-func (t *Table) SetPortAlias(now time.Duration, connection Connection, alias PortAlias) bool {
-	tracked := t.findLive(now, connection.key)
-	if tracked != nil && tracked.portAlias != alias {
-		tracked.portAlias, tracked.savedAt = alias, 0
-		t.highestPortAlias = max(t.highestPortAlias, alias)
-		t.commitChange(now, connection.key, tracked, tracked.state)
-	}
-	return tracked != nil
-}
-
 // FindByGuestView returns the connection with the local address local that has the ports and the remote address of seen in
 // the guest.
 func (t *Table) FindByGuestView(now time.Duration, seen Connection, local netip.Addr) (connection Connection, exists bool) {
-	for alias := range t.highestPortAlias + 1 {
+	// A packet that precedes a handoff can make an entry with the alias as its real port, so that comes last.
+	for offset := range t.highestPortAlias + 1 {
+		alias := t.highestPortAlias - offset
 		connection = seen.ReplaceLocalAddress(local).ApplyAlias(alias)
-		if actual, exists := t.FindPortAlias(now, connection); exists && actual == alias {
+		if actual, exists := t.FindTranslation(now, connection); exists && actual.Alias == alias {
 			return connection, true
 		}
 	}

@@ -67,24 +67,28 @@ func (t *Table) Contains(now time.Duration, connection Connection) bool {
 }
 
 // OwnsPacket reports whether the inbound packet in data belongs to the entry of connection. Another backend may have a
-// connection with the same ports: the successor of a closed one, or the one whose answer to a retransmitted SYN came first.
+// connection with the same ports: the successor of one that has ended, perhaps unseen, or the one whose answer to a retransmitted SYN came first.
 func (t *Table) OwnsPacket(now time.Duration, connection Connection, info *packet.Info, data []byte) bool {
 	tracked := t.findLive(now, connection.key)
 	if tracked == nil || !connection.key.isTCP() || !info.HasTransportHeader() {
 		return tracked != nil
 	}
-	peer := tracked.ends[sidePeer]
-	var quoted packet.Info
-	isError := info.ParseQuote(data, &quoted)
+	// A client's next connection can start near its last sequence number, so only the backend's own numbers tell the two apart.
+	s := &tracked.sequences
+	guestsNumber, hasGuestsNumber := info.TCPAcknowledgement, info.TCPFlags&packet.TCPAck != 0
+	if quoted := (packet.Info{}); info.ParseQuote(data, &quoted) {
+		guestsNumber, hasGuestsNumber = tcpipheader.TCP(data[info.PayloadOffset+quoted.TransportOffset:]).SequenceNumber(), true
+	}
+	isNearPeersNumber := info.IsICMPError() || s.hasNext[sidePeer] && isInRange(info.TCPSequence, s.next[sidePeer]-maxWindow, s.next[sidePeer]+maxWindow)
 	switch {
 	case tracked.isClosed():
-		return !isError && tracked.sequences.hasNext[sidePeer] && areSequencesClose(info.TCPSequence, tracked.sequences.next[sidePeer])
-	case peer&endAcknowledged != 0 || !isError && info.TCPFlags&packet.TCPAck == 0:
-		return true
-	case isError:
-		return areSequencesClose(tcpipheader.TCP(data[info.PayloadOffset+quoted.TransportOffset:]).SequenceNumber(), tracked.sequences.next[sideLocal])
+		return hasGuestsNumber && s.hasNext[sideLocal] && isNearPeersNumber && s.isGuestsNumber(guestsNumber)
+	case !hasGuestsNumber:
+		return !s.hasAcknowledged[sideLocal] || areSequencesClose(info.TCPSequence, s.next[sidePeer]) || isInitialSYN(info)
+	case tracked.ends[sidePeer]&endAcknowledged != 0:
+		return s.isGuestsNumber(guestsNumber)
 	}
-	return areSequencesClose(info.TCPAcknowledgement, tracked.sequences.next[sideLocal])
+	return areSequencesClose(guestsNumber, s.next[sideLocal])
 }
 
 func areSequencesClose(first, second uint32) bool {

@@ -21,6 +21,21 @@ func readLiveHeapBytes() float64 {
 	return float64(statistics.HeapAlloc)
 }
 
+// BenchmarkTrackStream delivers single segments with new data, each of which changes the saved numbers.
+func BenchmarkTrackStream(b *testing.B) {
+	file := store.OpenConnectionFile(b.TempDir(), slog.Default())
+	defer file.Close()
+	table := conntrack.NewTable(owner, conntrack.DefaultLimit, file.GetHost(1))
+	var info packet.Info
+	require.NoError(b, info.Parse(buildTCPOut(packet.TCPAck)))
+	table.TrackOutbound(time.Second, 1, &info, nil)
+	require.NoError(b, info.Parse(packet.AppendTCP(nil, remote, local, packet.TCPAck, make([]byte, 100))))
+	header := geneve.Header{Source: geneve.Binding{PortID: peerID}}
+	for ; b.Loop(); info.TCPSequence += 100 {
+		table.TrackInbound(time.Second, &info, &header)
+	}
+}
+
 // BenchmarkTrackInbound delivers packets of a number of connections in scattered order. In "flood" nearly every packet evicts an entry.
 func BenchmarkTrackInbound(b *testing.B) {
 	for name, connectionCount := range map[string]uint32{"few": 4, "full": conntrack.DefaultLimit, "flood": 1 << 30} {

@@ -59,6 +59,8 @@ func (m *Marks) MarkForwarded(info *packet.Info) {
 type Table struct {
 	// ObservedSince is the time from which the host has had the port.
 	ObservedSince time.Duration
+	// ResumedAt is the end of the last stall of the host that may have delayed packets from the outside.
+	ResumedAt time.Duration
 	// IsFirstBinding is true if no other host has had the port, so that no entry can be in transit.
 	IsFirstBinding bool
 	// Observer is nil if each packet of the port reaches the table at once.
@@ -83,6 +85,9 @@ type Table struct {
 	hasTransferred   bool
 	// highestPortAlias is at least the alias of every entry.
 	highestPortAlias PortAlias
+	// translatedCount is the number of entries with a Translation.
+	translatedCount    int
+	rewrittenAddresses densemap.Map[localService, []RewrittenAddress]
 }
 
 // NewTable returns an empty table for at most limit connections, which it mirrors in storage.
@@ -111,10 +116,10 @@ func (t *Table) TrackOutbound(now time.Duration, version uint64, info *packet.In
 		return t.markError(now, info, data)
 	}
 	tracked := t.findLive(now, connection)
+	if info.TCPFlags&packet.TCPRst != 0 && (tracked == nil || tracked.isStrayReset(info)) {
+		return Marks{Flags: geneve.FlagGuess, OpenerService: getReversedService(info), QueryPriority: repeatedQuery}
+	}
 	if tracked == nil {
-		if info.TCPFlags&packet.TCPRst != 0 {
-			return Marks{Flags: geneve.FlagGuess, OpenerService: getReversedService(info), QueryPriority: repeatedQuery}
-		}
 		if !canOpenConnection(info) {
 			return Marks{Flags: getGuessMark(info)}
 		}
@@ -125,7 +130,9 @@ func (t *Table) TrackOutbound(now time.Duration, version uint64, info *packet.In
 		tracked = t.insert(now, connection, created)
 	}
 	previous, previouslySentAt := tracked.state, tracked.localSentAt
+	t.recordReopening(now, version, connection, tracked)
 	tracked.recordPacket(now, info, sideLocal)
+	tracked.countQueries(connection, 1)
 	if tracked.peerPortID == 0 {
 		tracked.version = version
 	}
@@ -203,11 +210,12 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 	if tracked.peerPortID != previous.peerPortID || info.TCPFlags&packet.TCPSyn != 0 || tracked.version == 0 {
 		tracked.version = header.Version
 	}
-	tracked.otherRouterID = 0
+	tracked.otherRouterID, tracked.reopenedVersion, tracked.isPeerDenied = 0, 0, false
 	if claim.isReply && header.Flags&geneve.FlagReply != 0 && header.OpenerPortID != t.owner.PortID {
 		tracked.otherRouterID = header.OpenerPortID
 	}
 	tracked.recordPacket(now, info, sidePeer)
+	tracked.countQueries(connection, -1)
 	tracked.recordForwarding(header)
 	tracked.isBalanced = header.Balancing != 0
 	t.commitChange(now, connection, tracked, previous)
@@ -266,13 +274,17 @@ func (t *Table) insert(now time.Duration, connection key, created entry) *entry 
 	}
 	t.evictor.addLoad(connection, created.state, 1)
 	t.indexNATPort(now, connection, &created)
-	t.highestPortAlias = max(t.highestPortAlias, created.portAlias)
+	t.indexTranslation(connection, created.translation, 1)
 	return t.entries.Set(connection, created)
 }
 
 // commitChange accounts for a packet or a record that may have changed tracked from the previous state.
 func (t *Table) commitChange(now time.Duration, connection key, tracked *entry, previous state) {
-	if tracked.state == previous && tracked.activeAt-tracked.savedAt < saveInterval && tracked.savedAt != 0 && !tracked.sequences.needsSave() {
+	if tracked.state == previous && tracked.activeAt-tracked.savedAt < saveInterval && tracked.savedAt != 0 {
+		if tracked.slots.extension != 0 && tracked.sequences.needsSave() {
+			base := encodeRecord(now, connection, tracked)
+			t.saveExtension(now, &base, tracked)
+		}
 		return
 	}
 	t.evictor.addLoad(connection, previous, -1)
@@ -284,6 +296,7 @@ func (t *Table) commitChange(now time.Duration, connection key, tracked *entry, 
 func (t *Table) release(connection key, removed *entry) {
 	t.evictor.addLoad(connection, removed.state, -1)
 	t.unindexNATPort(connection, removed)
+	t.indexTranslation(connection, removed.translation, -1)
 	t.deleteSaved(removed.slots)
 }
 
@@ -304,27 +317,16 @@ func (t *Table) removeMatching(matches func(key, *entry) bool) {
 	})
 }
 
-// sweepEntry returns true if an entry has expired. Otherwise it saves the last sequence numbers, for a connection that stays idle.
-func (t *Table) sweepEntry(now time.Duration, connection key, tracked *entry) bool {
-	if tracked.hasExpired(now, connection) {
-		return true
-	}
-	if tracked.slots.extension != 0 && tracked.sequences.savedSum != tracked.sequences.getSum() {
-		t.saveEntry(tracked.activeAt, connection, tracked)
-	}
-	return false
-}
-
 // RemoveExpired frees entries that have been idle for longer than their timeout. It examines a bounded number of
 // entries, and continues with the next ones in the next call.
 func (t *Table) RemoveExpired(now time.Duration) {
 	if t.entries.Len() <= maxSweptEntries {
-		t.removeMatching(func(connection key, tracked *entry) bool { return t.sweepEntry(now, connection, tracked) })
+		t.removeMatching(func(connection key, tracked *entry) bool { return tracked.hasExpired(now, connection) })
 		return
 	}
 	for range maxSweptEntries {
 		t.sweepIndex %= t.entries.Len()
-		if swept := &t.entries.Entries()[t.sweepIndex]; t.sweepEntry(now, swept.Key, &swept.Value) {
+		if swept := &t.entries.Entries()[t.sweepIndex]; swept.Value.hasExpired(now, swept.Key) {
 			t.removeAt(t.sweepIndex)
 		} else {
 			t.sweepIndex++

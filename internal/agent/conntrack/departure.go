@@ -20,9 +20,15 @@ func (t *Table) MarkTransferred() {
 // SaveEntries writes to the storage the entries that MarkTransferred has deleted from it.
 func (t *Table) SaveEntries() {
 	for connection, tracked := range t.entries.All() {
+		if tracked.isTransferred {
+			tracked.sequences = sequences{} // The connection has continued on another host.
+		}
 		t.commitChange(tracked.activeAt, connection, tracked, tracked.state)
 	}
 }
+
+// HasTransferred reports whether the table has fallback entries, which the next handoff replaces. It accepts nil.
+func (t *Table) HasTransferred() bool { return t != nil && t.hasTransferred }
 
 // RemoveTransferred removes the entries that have had no packet since MarkTransferred.
 func (t *Table) RemoveTransferred() {

@@ -26,7 +26,7 @@ const (
 	flagPeerOpened entryFlags = 1 << iota
 	// flagGuess marks a TCP connection whose opener no host has learned from a SYN.
 	flagGuess
-	// flagYielded says that the peer became the opener because the rules denied the local port's opening.
+	// flagYielded says that one end became the opener because the rules denied the other's opening.
 	flagYielded
 	// flagPeerReplies says that the peer's host marked its last packet as a reply.
 	flagPeerReplies
@@ -74,19 +74,25 @@ type entry struct {
 	version uint64
 	// otherRouterID is the opener that the peer's last reply named, if that is another forwarding port than the local one.
 	otherRouterID uint64
+	// reopenedVersion is 0, unless the local port may be opening anew a flow that the outside has opened. See recordReopening.
+	reopenedVersion uint64
 	// savedAt and slots are 0 until the entry is in the storage.
 	savedAt time.Duration
 	slots   entrySlots
 	// hasSeenSYN is true if this table has seen the start of the connection, so any earlier record is of another one.
 	hasSeenSYN bool
+	// isPeerDenied is true if the rules denied the last packet of the outside, which is the opener.
+	isPeerDenied bool
 	// isTransferred is true from Table.MarkTransferred until the next packet.
 	isTransferred bool
 	// isBalanced is true if the local port is a backend of the connection. Only a record of format version 4 keeps it.
-	isBalanced bool
-	portAlias  PortAlias
+	isBalanced  bool
+	translation Translation
 	// natPort is the source port that the connection has on the outside, or 0.
-	natPort   uint16
-	sequences sequences
+	natPort uint16
+	// pendingQueryCount is the number of the guest's DNS queries without an answer.
+	pendingQueryCount uint8
+	sequences         sequences
 }
 
 func (s state) getOpener() side {

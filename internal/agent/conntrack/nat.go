@@ -1,6 +1,7 @@
 package conntrack
 
 import (
+	"math"
 	"net/netip"
 	"time"
 
@@ -74,12 +75,16 @@ func (t *Table) GetNATPort(now time.Duration, info *packet.Info, data []byte, bl
 		mayAllocate = false
 	}
 	tracked := t.findLive(now, connection)
+	// A new connection must not inherit the NAT from an earlier one with its ports.
+	if tracked != nil && info.TCPFlags&packet.TCPSyn != 0 && (tracked.getOpener() == sidePeer && isSYNACK(info) || isInitialSYN(info) && !mayAllocate) {
+		t.setNATPort(now, connection, tracked, 0)
+	}
 	switch {
 	case !isTracked || tracked == nil:
 		return 0
 	case block.contains(tracked.natPort):
 		return tracked.natPort
-	case !mayAllocate || tracked.getOpener() != sideLocal || !canOpenConnection(info):
+	case !mayAllocate || tracked.getOpener() != sideLocal && !tracked.mayHaveLeftRouter(connection) || !canOpenConnection(info):
 		return 0
 	case connection.isTCP() && (isInitialSYN(info) || t.IsFirstBinding || now-t.ObservedSince >= handoffTime),
 		info.Protocol == packet.ProtocolUDP, connection.isEcho():
@@ -93,15 +98,25 @@ func (t *Table) GetNATPort(now time.Duration, info *packet.Info, data []byte, bl
 	return 0
 }
 
+// mayHaveLeftRouter reports whether a peer has opened a UDP flow through a router, which the NAT may have replaced since. Only
+// a gateway knows that, so the flow gets a NAT port in any case, and keeps its opener until an answer uses that port.
+func (s state) mayHaveLeftRouter(connection key) bool {
+	return uint8(connection.protocol) == packet.ProtocolUDP && s.flags&flagPeerForwards != 0
+}
+
 // TakeOverOpening makes the local port the opener of the UDP flow of an outbound packet that TrackOutbound has recorded.
 func (t *Table) TakeOverOpening(now time.Duration, info *packet.Info) {
 	connection, _ := makeKey(info, sideLocal)
 	if tracked := t.findLive(now, connection); tracked != nil {
-		previous := tracked.state
-		tracked.state = state{}
-		tracked.ends[sideLocal] = endSent
-		t.commitChange(now, connection, tracked, previous)
+		t.restartAsOpener(now, connection, tracked)
 	}
+}
+
+func (t *Table) restartAsOpener(now time.Duration, connection key, tracked *entry) {
+	previous := tracked.state
+	tracked.state = state{}
+	tracked.ends[sideLocal] = endSent
+	t.commitChange(now, connection, tracked, previous)
 }
 
 // findFreePort returns a random free port. Otherwise it takes the port of a closed connection, or else of one that may be abandoned
@@ -158,17 +173,41 @@ func (e *entry) mayBeAbandoned(now time.Duration, connection key) bool {
 	idleTime := now - e.activeAt
 	switch {
 	case !connection.isTCP():
-		return e.isUnanswered() && idleTime >= answerTimeout
-	case e.isUnanswered() || e.flags&flagReset != 0:
+		return (e.isUnanswered() || connection.isDNSFlow()) && idleTime >= answerTimeout
+	case e.isUnanswered() || e.flags&flagReset != 0 && !e.sequences.hasAcknowledged[sideLocal]:
 		return idleTime >= synTimeout
 	}
-	return e.ends[sideLocal]&endFinished != 0 && idleTime >= abandonedTCPTimeout
+	return (e.ends[sideLocal]&endFinished != 0 || e.flags&flagReset != 0) && idleTime >= abandonedTCPTimeout
 }
 
-// isAnsweredQuery reports whether the entry is a DNS query whose answer was its last packet. A resolver uses each source
+func (k key) isDNSFlow() bool {
+	return uint8(k.protocol) == packet.ProtocolUDP && k.remotePort == dnsPort
+}
+
+// isAnsweredQuery reports whether the entry is of DNS queries that all have an answer. A resolver uses each source
 // port once, so with udpTimeout alone a block of 1,024 ports would allow 8 queries per second.
 func (e *entry) isAnsweredQuery(connection key) bool {
-	return uint8(connection.protocol) == packet.ProtocolUDP && connection.remotePort == dnsPort && e.peerSentAt > e.localSentAt
+	return connection.isDNSFlow() && e.pendingQueryCount == 0 && e.haveBothEnds(endSent)
+}
+
+// countQueries adds delta to the pending queries of a DNS flow. The caller must call commitChange.
+func (e *entry) countQueries(connection key, delta int) {
+	if connection.isDNSFlow() {
+		previousCount := e.pendingQueryCount
+		e.pendingQueryCount = uint8(min(max(int(previousCount)+delta, 0), math.MaxUint8))
+		if e.natPort != 0 && (previousCount == 0) != (e.pendingQueryCount == 0) {
+			e.savedAt = 0
+		}
+	}
+}
+
+// AddQueries is for count further packets in the run of an outbound one that TrackOutbound has recorded.
+func (t *Table) AddQueries(now time.Duration, info *packet.Info, count int) {
+	if connection, _ := makeKey(info, sideLocal); connection.isDNSFlow() {
+		if tracked := t.findLive(now, connection); tracked != nil {
+			tracked.countQueries(connection, count)
+		}
+	}
 }
 
 func (t *Table) getNATIndex() *natIndex {
@@ -209,15 +248,22 @@ func (t *Table) unindexNATPort(connection key, tracked *entry) {
 }
 
 // FindPrivatePort returns the local port number, or the echo identifier, of the connection to remote that has natPort.
-// The port of remote is 0 for echo.
+// The port of remote is 0 for echo. A packet for that port shows that the local port has opened the connection through the NAT.
 func (t *Table) FindPrivatePort(now time.Duration, protocol uint8, remote netip.AddrPort, natPort uint16) (port uint16, found bool) {
 	if t.nat == nil {
 		return 0, false
 	}
 	mapping, found := t.nat.connections[natKey{remote.Addr().As4(), remote.Port(), natPort, uint16(protocol)}]
 	connection := mapping.connection
-	if connection.isEcho() {
-		return connection.remotePort, t.findLive(now, connection) != nil
+	tracked := t.findLive(now, connection)
+	if !found || tracked == nil {
+		return 0, false
 	}
-	return connection.localPort, found && t.findLive(now, connection) != nil
+	if tracked.getOpener() == sidePeer && tracked.mayHaveLeftRouter(connection) {
+		t.restartAsOpener(now, connection, tracked)
+	}
+	if connection.isEcho() {
+		return connection.remotePort, true
+	}
+	return connection.localPort, true
 }

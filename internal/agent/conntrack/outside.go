@@ -4,6 +4,7 @@ package conntrack
 // connection with it. See journal/bugs/packets/moved-guest-opens-outside-flow.md.
 
 import (
+	"math"
 	"time"
 
 	"fathom.example/fathom/internal/network/geneve"
@@ -55,6 +56,41 @@ func (t *Table) AssumesLocalOpener(now time.Duration, info *packet.Info) bool {
 // AssumesOutsideOpener reports whether a handoff may still show that an outbound packet is no reply to the outside.
 func (t *Table) AssumesOutsideOpener(now time.Duration, info *packet.Info) bool {
 	return t.assumesOpener(now, info, sideLocal)
+}
+
+// mayReplaceOutside reports whether the local port can become the opener of a flow that the outside has opened.
+func (e *entry) mayReplaceOutside(connection key) bool {
+	return e.isWithOutside() && e.getOpener() == sidePeer && !connection.isTCP() && !connection.isEcho() && !e.translation.IsRewritten
+}
+
+// recordReopening precedes the recording of an outbound packet at version. After a silence of both ends, the packet is a new
+// opening if the rules deny the former one at that version. A failed uplink also silences the outside, so that alone is not enough.
+func (t *Table) recordReopening(now time.Duration, version uint64, connection key, tracked *entry) {
+	if !tracked.mayReplaceOutside(connection) || tracked.reopenedVersion == 0 && !t.haveBothEndsPaused(now, tracked) {
+		return
+	}
+	tracked.reopenedVersion = version
+	if tracked.isPeerDenied {
+		tracked.reopenedVersion = math.MaxUint64
+	}
+}
+
+// RecordOutsideDenial is for a packet from the outside that the rules at version permit only as a reply. It makes the local port
+// the opener if the packet answers its reopening.
+func (t *Table) RecordOutsideDenial(now time.Duration, info *packet.Info, version uint64) {
+	connection, isTracked := makeKey(info, sidePeer)
+	tracked := t.findLive(now, connection)
+	if !isTracked || tracked == nil || !tracked.mayReplaceOutside(connection) {
+		return
+	}
+	if tracked.reopenedVersion < version {
+		tracked.reopenedVersion, tracked.isPeerDenied, tracked.peerSentAt = 0, true, now
+		return
+	}
+	previous := tracked.state
+	tracked.setOpener(sideLocal)
+	tracked.flags, tracked.openedAt = tracked.flags|flagYielded, now
+	t.commitChange(now, connection, tracked, previous)
 }
 
 // evictedOpening remembers, in 8 bytes, that the outside has opened a connection whose entry was evicted.

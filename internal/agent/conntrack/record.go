@@ -33,6 +33,9 @@ const (
 	// version4IdleMask exceeds transientTCPTimeout, and is below maxSequenceDistance.
 	version4IdleMask = 1<<17 - 1
 
+	// rewrittenBit is Translation.IsRewritten, beside the entry flags. Release 5 ignores it.
+	rewrittenBit = 1 << 7
+
 	version1Replied = 1 << 1
 	version1Closing = 1 << 2
 )
@@ -60,7 +63,10 @@ func encodeRecord(now time.Duration, connection key, tracked *entry) (record Rec
 		record[0] = recordVersion3
 		binary.BigEndian.PutUint16(record[4:], tracked.natPort)
 	}
-	record[0] |= byte(tracked.portAlias) << 4
+	record[0] |= byte(tracked.translation.Alias) << 4
+	if tracked.translation.IsRewritten {
+		record[1] |= rewrittenBit
+	}
 	return record
 }
 
@@ -77,7 +83,7 @@ func (record *Record) decode(encodedAt time.Duration) (connection key, decoded e
 	}
 	decoded.peerPortID = binary.BigEndian.Uint64(record[40:])
 	decoded.activeAt = encodedAt
-	decoded.portAlias = PortAlias(record[0] >> 4)
+	decoded.translation.Alias = PortAlias(record[0] >> 4)
 	if record.getVersion() == recordVersion3 {
 		decoded.natPort = binary.BigEndian.Uint16(record[4:])
 		clear(connection.localAddress[:2])
@@ -85,7 +91,7 @@ func (record *Record) decode(encodedAt time.Duration) (connection key, decoded e
 	if record.getVersion() == recordVersion1 {
 		convertVersion1Flags(record[1], &connection, &decoded)
 	} else {
-		decoded.flags = entryFlags(record[1])
+		decoded.flags, decoded.translation.IsRewritten = entryFlags(record[1]&^rewrittenBit), record[1]&rewrittenBit != 0
 		decoded.ends[sideLocal] = endFlags(record[2] & 0x0f)
 		decoded.ends[sidePeer] = endFlags(record[2] >> 4)
 		idleField := binary.BigEndian.Uint32(record[48:])
@@ -221,9 +227,10 @@ func (t *Table) mergeEntry(now time.Duration, connection key, imported entry) en
 	merged.sequences = imported.sequences
 	// The peer knows the connection by its earlier NAT port.
 	merged.natPort = cmp.Or(imported.natPort, existing.natPort)
-	merged.portAlias = imported.portAlias // The guest knows it by its earlier alias.
+	// The guest knows it by its earlier alias.
+	merged.translation = Translation{existing.translation.IsRewritten || imported.translation.IsRewritten, imported.translation.Alias}
 	if existing.hasSeenSYN {
-		merged.natPort, merged.portAlias = existing.natPort, existing.portAlias
+		merged.natPort, merged.translation = existing.natPort, existing.translation
 	}
 	return merged
 }

@@ -6,7 +6,7 @@ import (
 	"fathom.example/fathom/internal/base/densemap"
 )
 
-// saveInterval is how far an entry's saved time of activity may lag. Every change but that of a sequence number is saved at once.
+// saveInterval is how far an entry's saved time of activity may lag. Every change but that of the guest's numbers is saved at once.
 const saveInterval = time.Second
 
 // Slot identifies a connection in a Storage. 0 is no slot.
@@ -38,13 +38,17 @@ func (t *Table) saveEntry(now time.Duration, connection key, tracked *entry) {
 	slots := &tracked.slots
 	saved := Saved{Slot: slots.base, Owner: t.owner, SavedAt: now, Record: encodeRecord(now, connection, tracked)}
 	if tracked.needsSavedExtension(connection) {
-		slots.extension = t.storage.Write(Saved{slots.extension, t.owner, now, encodeExtension(now, &saved.Record, tracked)})
+		t.saveExtension(now, &saved.Record, tracked)
 	} else if slots.extension != 0 {
 		t.storage.Delete(slots.extension)
 		slots.extension = 0
 	}
 	tracked.savedAt, slots.base = now, t.storage.Write(saved)
-	tracked.sequences.savedSum = tracked.sequences.getSum()
+}
+
+func (t *Table) saveExtension(now time.Duration, base *Record, tracked *entry) {
+	tracked.slots.extension = t.storage.Write(Saved{tracked.slots.extension, t.owner, now, encodeExtension(now, base, tracked)})
+	tracked.sequences.savedNext = tracked.sequences.next
 }
 
 func (t *Table) deleteSaved(slots entrySlots) {

@@ -13,7 +13,7 @@ import (
 const (
 	// maxWindow is how far beyond a gap a segment is still taken for one of its connection.
 	maxWindow = 1 << 25
-	// sequenceSlack is how far a number may lag because of reordering. Saved numbers lag by at most as much.
+	// sequenceSlack is how far a number may lag because of reordering. The guest's saved number lags by at most as much.
 	sequenceSlack = 1 << 16
 	// resetTransitTime bounds the time in which a guest still sends segments that it has queued before a RST.
 	resetTransitTime = time.Second
@@ -29,8 +29,8 @@ type sequences struct {
 	afterFIN uint32
 	// afterSYN follows the synLength numbers of the guest's last SYN. synLength is 0 if that is unknown.
 	afterSYN uint32
-	// savedSum is the sum of next when the entry was saved.
-	savedSum  uint32
+	// savedNext is next when the entry was saved.
+	savedNext [2]uint32
 	synLength uint16
 
 	hasNext, hasAcknowledged [2]bool
@@ -59,8 +59,15 @@ func getSequenceEnd(info *packet.Info) uint32 {
 
 func (s *sequences) getSum() uint32 { return s.next[sideLocal] + s.next[sidePeer] }
 
-// needsSave reports whether the saved numbers lag by more than sequenceSlack.
-func (s *sequences) needsSave() bool { return s.getSum()-s.savedSum > sequenceSlack }
+// needsSave reports whether the saved numbers lag too much. That of the peer must be exact, because a RST must match it.
+func (s *sequences) needsSave() bool {
+	return s.next[sidePeer] != s.savedNext[sidePeer] || s.next[sideLocal]-s.savedNext[sideLocal] > sequenceSlack
+}
+
+// isStrayReset reports whether a segment of the guest is a RST that answers a segment of another connection with these ports.
+func (e *entry) isStrayReset(info *packet.Info) bool {
+	return info.TCPFlags&packet.TCPRst != 0 && e.ends[sideLocal]&endAcknowledged != 0 && !e.sequences.isGuestsNumber(info.TCPSequence)
+}
 
 // isGuestsNumber reports whether number may be among those that the guest has sent last.
 func (s *sequences) isGuestsNumber(number uint32) bool {
@@ -87,20 +94,17 @@ func (e *entry) isInWindow(info *packet.Info) bool {
 	case !s.hasAcknowledged[sideLocal]:
 		return s.synLength == 0 || e.ends[sideLocal]&endSynchronizing == 0 || e.haveBothEnds(endAcknowledged) || e.answersSYN(info)
 	case info.TCPFlags&packet.TCPRst != 0:
-		lowest, highest := s.acknowledged[sideLocal], s.next[sidePeer]
+		lowest := s.acknowledged[sideLocal]
 		if e.ends[sidePeer]&endFinished != 0 {
 			lowest-- // The RST of a closed socket can have the number of its FIN.
 		}
-		if s.isStale {
-			highest += sequenceSlack
-		}
-		return isInRange(info.TCPSequence, lowest, highest)
+		return isInRange(info.TCPSequence, lowest, s.next[sidePeer]+sequenceSlack)
 	}
 	return info.TCPFlags&packet.TCPAck != 0 && s.isGuestsNumber(info.TCPAcknowledgement) &&
 		isInRange(info.TCPSequence, s.acknowledged[sideLocal]-sequenceSlack, s.next[sidePeer]+maxWindow)
 }
 
-// recordSegment records a segment of the guest, or one of the peer that isInWindow.
+// recordSegment records a segment of the guest that is no stray RST, or one of the peer that isInWindow.
 func (e *entry) recordSegment(now time.Duration, info *packet.Info, sender side) {
 	switch {
 	case info.TCPFlags&packet.TCPRst != 0:
@@ -112,6 +116,9 @@ func (e *entry) recordSegment(now time.Duration, info *packet.Info, sender side)
 	default:
 		if isSYNACK(info) && e.ends[sender.getOpposite()]&endSynchronizing != 0 {
 			e.recordAcceptance(info, sender)
+		}
+		if sender == sideLocal && e.contradictsPeer(info) {
+			e.ends[sidePeer] &^= endAcknowledged
 		}
 		e.ends[sender] |= endSent
 		if info.TCPFlags&packet.TCPAck != 0 {
@@ -129,26 +136,32 @@ func (e *entry) recordSegment(now time.Duration, info *packet.Info, sender side)
 	e.activeAt = now
 }
 
-// recordReset closes the connection if the guest's socket is gone, or will accept the RST. If the entry's numbers are unknown or may lag,
-// the peer's RST only sets flagReset, unless it matches them.
+// contradictsPeer reports whether the guest's first segment shows that the peer's unchecked ones were of another connection.
+func (e *entry) contradictsPeer(info *packet.Info) bool {
+	s := &e.sequences
+	return e.ends[sideLocal]&endAcknowledged == 0 && !s.hasAcknowledged[sideLocal] && s.hasNext[sidePeer] &&
+		!isInRange(info.TCPAcknowledgement, s.next[sidePeer]-maxWindow, s.next[sidePeer]+maxWindow)
+}
+
+// recordReset closes the connection if the guest's socket is gone, or will accept the RST. Any other RST of the peer only sets
+// flagReset: the entry's numbers may be unknown, and a guest without RFC 5961 accepts each RST in its window.
 func (e *entry) recordReset(info *packet.Info, sender side) {
 	s := &e.sequences
 	switch {
-	case sender == sideLocal && (e.ends[sideLocal]&endAcknowledged == 0 || s.isGuestsNumber(info.TCPSequence)):
+	case sender == sideLocal:
 		e.flags |= flagReset | flagValidReset
 		s.isResetExact = false
-	case sender == sideLocal:
-	case s.hasAcknowledged[sideLocal] && (!s.isStale || s.matchesReset(info.TCPSequence)) || s.synLength != 0 && e.answersSYN(info):
+	case s.hasAcknowledged[sideLocal] && s.matchesReset(info.TCPSequence) || s.synLength != 0 && e.answersSYN(info):
 		e.flags |= flagReset | flagValidReset
-		s.isResetExact = !s.isStale && info.TCPSequence == s.next[sidePeer]
+		s.isResetExact = info.TCPSequence == s.next[sidePeer]
 	default:
 		e.flags |= flagReset
 	}
 }
 
-// matchesReset reports whether sequence is the peer's next number, or that of its FIN.
+// matchesReset reports whether a RST in the window has a number that the guest may expect next, or that of the peer's FIN.
 func (s *sequences) matchesReset(sequence uint32) bool {
-	return sequence == s.next[sidePeer] || s.hasFIN && sequence+1 == s.afterFIN
+	return sequence == s.next[sidePeer] || s.hasFIN && sequence+1 == s.afterFIN || !s.isStale && isAfter(s.next[sidePeer], sequence)
 }
 
 // precedesReset reports whether the guest may have sent a segment before it received the RST that has closed the connection.

@@ -76,7 +76,7 @@ func (c *natConnection) hasEntry() bool {
 // interruptions keep a connection's entry, but may lose some of its numbers.
 var interruptions = map[string]func(c *natConnection){
 	"none":    func(*natConnection) {},
-	"restart": func(c *natConnection) { c.RemoveExpired(c.now); c.testTable = c.restartFrom(c.storage) },
+	"restart": func(c *natConnection) { c.testTable = c.restartFrom(c.storage) },
 	"move": func(c *natConnection) {
 		former := c.testTable
 		c.testTable = former.createSuccessor(new(conntrack.MemoryStorage))
@@ -150,7 +150,7 @@ func TestResetAfterALongTransferAndACrashFreesTheNATPort(t *testing.T) {
 		}
 		c.testTable = c.restartFrom(c.storage)
 		c.receiveSegment(rst, segmentCount*length, 0, 0)
-		require.True(t, c.isPortReusedAfter(time.Second), "segmentCount %d", segmentCount)
+		require.True(t, c.isPortReusedAfter(0), "segmentCount %d", segmentCount)
 	}
 }
 

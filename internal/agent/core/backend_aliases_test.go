@@ -51,3 +51,14 @@ func TestFlowsFromOneSourcePortToManyBalancersStayDistinct(t *testing.T) {
 	require.Empty(t, h.takeDeliveries())
 	require.Equal(t, uint64(1), h.getCounter("dropped_connection_collision"))
 }
+
+func TestNewFlowOfARestartedClientGetsAnAlias(t *testing.T) {
+	h, message := newHost(t, serverHostAddress, server), server.BuildMessage()
+	message.Balancers = []*sessionv1.Balancer{{Id: 1, Address: balancerSocket.Addr().AsSlice()}}
+	h.apply(&sessionv1.Update{Ports: []*sessionv1.Port{message}, Versions: []uint64{tenantID, 11, 0}})
+	h.receive(client.BuildDecidedHeader(server, 11), packet.AppendUDP(nil, clientSocket, serverSocket, nil))
+	header := buildBalancedHeader(server, 11, geneve.Final)
+	header.Service.Protocol, header.OpenerPortID = packet.ProtocolUDP, geneve.UnknownOpener
+	h.receive(header, packet.AppendUDP(nil, clientSocket, balancerSocket, nil))
+	require.Len(t, h.takeDeliveries(), 2)
+}

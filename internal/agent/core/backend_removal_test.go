@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,8 +11,12 @@ import (
 	"fathom.example/fathom/internal/network/packet"
 )
 
+func (h *testHost) removeBackend() {
+	h.apply(&sessionv1.Update{Ports: []*sessionv1.Port{server.BuildMessage()}, Versions: []uint64{tenantID, 12, 0}})
+}
+
 // A host that catches up can deliver a held request at one version, and apply the backend's removal before the guest replies.
-func TestReplyAfterABackendsRemovalHasThePortsOwnAddress(t *testing.T) {
+func TestReplyAfterABackendsRemovalResetsTheGuestsSocket(t *testing.T) {
 	h := newHost(t, serverHostAddress)
 	h.receive(buildBalancedHeader(server, 11, geneve.Pinned), buildSegment(clientSocket, balancerSocket, packet.TCPAck))
 	h.setBackend(server, false)
@@ -22,10 +27,36 @@ func TestReplyAfterABackendsRemovalHasThePortsOwnAddress(t *testing.T) {
 	h.send(server, reply)
 	require.Equal(t, buildSegment(balancerSocket, clientSocket, packet.TCPAck), h.takeDatagram().getPayload())
 
-	h.apply(&sessionv1.Update{Ports: []*sessionv1.Port{server.BuildMessage()}, Versions: []uint64{tenantID, 12, 0}})
+	h.removeBackend()
 	h.send(server, reply)
-	sent := h.takeDatagram()
-	require.Equal(t, reply, sent.getPayload())
-	require.Equal(t, uint64(12), sent.header.Version)
-	require.Zero(t, sent.header.Flags&geneve.FlagDirect, "a gateway must decide the packet")
+	require.Empty(t, exchange(h))
+	require.Equal(t, [][]byte{packet.AppendTCP(nil, clientSocket, serverSocket, packet.TCPRst, nil)}, h.takeDeliveredPackets())
+	require.EqualValues(t, 1, h.getCounter("dropped_no_backend"))
+	h.advance(3 * time.Minute)
+	require.Empty(t, h.connections.List())
+}
+
+func TestRestartWithoutTheSavedLoadBalancerResetsNoSocket(t *testing.T) {
+	h := newHost(t, serverHostAddress, server)
+	h.save()
+	h.setBackend(server, false)
+	h.receive(buildBalancedHeader(server, 11, geneve.Pinned), buildSegment(clientSocket, balancerSocket, packet.TCPAck))
+	h.takeDeliveries()
+	h.restart()
+	h.send(server, buildSegment(serverSocket, clientSocket, packet.TCPAck))
+	require.Equal(t, buildSegment(balancerSocket, clientSocket, packet.TCPAck), h.takeDatagram().getPayload())
+	require.Empty(t, h.takeDeliveries())
+}
+
+func TestEntryOfRelease5IsRewrittenByThePortsLoadBalancers(t *testing.T) {
+	h := newBackendHost(t)
+	h.save()
+	h.receive(buildBalancedHeader(server, 11, geneve.Pinned), buildSegment(clientSocket, balancerSocket, packet.TCPAck))
+	for _, saved := range h.connections.List() {
+		saved.Record[1] &^= 0x80
+		h.connections.Write(saved)
+	}
+	h.restart()
+	h.send(server, buildSegment(serverSocket, clientSocket, packet.TCPAck))
+	require.Equal(t, buildSegment(balancerSocket, clientSocket, packet.TCPAck), h.takeDatagram().getPayload())
 }

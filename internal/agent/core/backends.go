@@ -64,6 +64,9 @@ func (p *Port) mayUseBalancerAddress(info *packet.Info, data []byte) bool {
 	})
 }
 
+// mayTranslate reports whether p is a backend, or still has connections from that time.
+func (p *port) mayTranslate() bool { return len(p.Balancers) > 0 || p.connections.HasTranslations() }
+
 // mayBeInTransit reports whether p may have just come from another host, which may still have entries of it. A restarted
 // agent does not know when that was.
 func (p *port) mayBeInTransit(now Time) bool {
@@ -81,6 +84,8 @@ const (
 	// admissionReturn is for a packet whose load balancer a later version has taken from the port.
 	admissionReturn
 	admissionDrop
+	// admissionReopen is for a datagram that has looked for its flow in vain, and that p would not take as a new one.
+	admissionReopen
 )
 
 // admitToBackend decides on a balanced packet for p, and changes nothing.
@@ -99,6 +104,8 @@ func (r *receiver) admitToBackend(now Time, p *port, header *geneve.Header, info
 		return admissionRefuse
 	case isFinal && (isTCP && !isOpening || info.IsICMPError()) && !isOwned && header.Flags&geneve.FlagHeld != 0:
 		return admissionDrop
+	case isFinal && !isTCP && !isOwned && header.OpenerPortID == geneve.UnknownOpener && (!isHealthy || p.Message.Draining):
+		return admissionReopen
 	case isFinal:
 		return admissionAccept
 	case hasFailed && !isTCP && !info.IsICMPError():
@@ -158,6 +165,9 @@ func (r *receiver) receiveBalanced(
 	case admissionReturn:
 		header.Version = r.tenants.Find(p.TenantID).sliceVersion
 		r.returnPacket(now, header, payload, output)
+	case admissionReopen:
+		header.Balancing = 0
+		r.rejectUnknownOpener(now, header, payload, output)
 	case admissionDrop:
 		r.dropOnPort(now, p, packet.DropBackendMoved)
 	case admissionRefuse:
@@ -271,46 +281,54 @@ func (s *sender) translateOutput(replacement *translation, info *packet.Info, ou
 	return &s.translator
 }
 
-// prepareBackendDelivery returns the translation of a packet of connection for the backend p. It returns false if the guest
-// could not tell that connection from another one.
-func (c *connectionTracker) prepareBackendDelivery(
+// selectTranslation returns how the guest of p sees the connection of an inbound packet: as its entry says, or else by the port's
+// current load balancers. It returns false if the guest could not tell that connection from another one.
+func (c *connectionTracker) selectTranslation(
 	now Time, p *port, header *geneve.Header, info *packet.Info, connection conntrack.Connection, isTracked bool,
-) (result translation, alias conntrack.PortAlias, isDistinct bool) {
+) (selected conntrack.Translation, isDistinct bool) {
+	if isTracked {
+		selected, isDistinct = c.getConnections(now, p).FindTranslation(now, connection)
+	}
+	addressed := p.findBalancer(info.Destination, selectLocalService(header, info, connection))
+	selected.IsRewritten = addressed != nil && (!addressed.IsPassthrough || selected.IsRewritten && info.TCPFlags&packet.TCPSyn == 0)
 	own := p.findFirstAddress(info.Destination)
-	if addressed := p.findBalancer(info.Destination, selectLocalService(header, info, connection)); addressed != nil && !addressed.IsPassthrough {
-		result.destination = own
-	} else if info.Destination != own {
-		return result, 0, true
+	switch {
+	case !selected.IsRewritten && info.Destination != own, selected.IsRewritten && slices.Contains(p.Addresses, info.Source):
+		return conntrack.Translation{IsRewritten: selected.IsRewritten}, true
+	case isDistinct || !isTracked || info.IsICMPError():
+		return selected, true
 	}
-	if result.destination.IsValid() && slices.Contains(p.Addresses, info.Source) {
-		result.source = info.Destination // The guest would drop a packet from its own address.
-		return result, 0, true
-	}
-	if !isTracked {
-		return result, 0, true
-	}
-	alias, isDistinct = c.getConnections(now, p).FindPortAlias(now, connection)
-	if !isDistinct && !info.IsICMPError() {
-		alias, isDistinct = conntrack.SelectPortAlias(connection, func(seen conntrack.Connection) bool {
-			// A segment without an entry may have had any alias, so only an opening can choose one.
-			return (seen == connection || policy.IsOpening(header, info)) && c.claimGuestView(now, p, seen, own)
-		})
-	}
-	if alias != 0 {
-		result.source, result.sourcePort = info.Source, connection.ApplyAlias(alias).GetRemotePort()
-	}
-	return result, alias, isDistinct || info.IsICMPError()
+	selected.Alias, isDistinct = conntrack.SelectPortAlias(connection, func(seen conntrack.Connection) bool {
+		// A segment without an entry may have had any alias. A datagram can always start a new flow.
+		mayChoose := policy.IsOpening(header, info) || header.Service.Protocol == packet.ProtocolUDP
+		return (seen == connection || mayChoose) && c.claimGuestView(now, p, seen, own)
+	})
+	return selected, isDistinct
 }
 
-// deliverToBackend is the rest of deliverPacket for a port with a load balancer, through which the packet need not have come.
+// makeInboundTranslation returns the changes to a packet of connection that give the guest of p the selected view.
+func (p *port) makeInboundTranslation(info *packet.Info, connection conntrack.Connection, selected conntrack.Translation) (result translation) {
+	if selected.IsRewritten {
+		result.destination = p.findFirstAddress(info.Destination)
+	}
+	if selected.IsRewritten && slices.Contains(p.Addresses, info.Source) {
+		result.source = info.Destination // The guest would drop a packet from its own address.
+	} else if selected.Alias != 0 {
+		result.source, result.sourcePort = info.Source, connection.ApplyAlias(selected.Alias).GetRemotePort()
+	}
+	return result
+}
+
+// deliverToBackend is the rest of deliverPacket for a port that mayTranslate. The packet need not have come through a load balancer.
 func (r *receiver) deliverToBackend(now Time, p *port, header *geneve.Header, info *packet.Info, delivery Delivery, output Output) {
 	connection, isTracked := conntrack.IdentifyInbound(info, delivery.Packet, header)
-	replacement, alias, isDistinct := r.tracker.prepareBackendDelivery(now, p, header, info, connection, isTracked)
+	selected, isDistinct := r.tracker.selectTranslation(now, p, header, info, connection, isTracked)
+	replacement := p.makeInboundTranslation(info, connection, selected)
 	switch {
 	case isDistinct && !r.tracker.trackInbound(now, p, delivery.Packet, info, header):
 		r.dropOnPort(now, p, packet.DropFirewall)
 		return
-	case !isDistinct || alias != 0 && !p.connections.SetPortAlias(now, connection, alias):
+	case !isDistinct || isTracked && !p.connections.SetTranslation(now, connection, selected) && selected.Alias != 0:
 		r.dropOnPort(now, p, packet.DropConnectionCollision)
 		return
 	case replacement.destination.IsValid():
@@ -326,14 +344,30 @@ func (r *receiver) deliverToBackend(now Time, p *port, header *geneve.Header, in
 
 // claimGuestView returns false if the guest has a connection at its first address own with the peer and the ports of seen.
 func (c *connectionTracker) claimGuestView(now Time, p *port, seen conntrack.Connection, own netip.Addr) bool {
-	table, service := c.getConnections(now, p), seen.GetLocalService()
+	table := c.getConnections(now, p)
 	isTaken := func(local netip.Addr) bool {
 		other, exists := table.FindByGuestView(now, seen, local)
 		return exists && !table.Displace(now, other)
 	}
-	return !isTaken(own) && !slices.ContainsFunc(p.Balancers, func(other *model.Balancer) bool {
-		return isTranslating(other, own, service) && isTaken(other.Address)
-	})
+	return !isTaken(own) && !slices.ContainsFunc(c.listRewrittenAddresses(p, seen, own), isTaken)
+}
+
+// listRewrittenAddresses returns each address that an entry of p may have if the guest sees it as seen, at its first address own.
+// The result is valid until the next call.
+func (c *connectionTracker) listRewrittenAddresses(p *port, seen conntrack.Connection, own netip.Addr) []netip.Addr {
+	addresses := c.rewrittenAddresses[:0]
+	for _, rewritten := range p.connections.ListRewrittenAddresses(seen) {
+		if rewritten.Address.Is4() == own.Is4() {
+			addresses = append(addresses, rewritten.Address)
+		}
+	}
+	for _, candidate := range p.Balancers { // An entry of release 5 does not say whether it is rewritten.
+		if isTranslating(candidate, own, seen.GetLocalService()) && !slices.Contains(addresses, candidate.Address) {
+			addresses = append(addresses, candidate.Address)
+		}
+	}
+	c.rewrittenAddresses = addresses
+	return addresses
 }
 
 // isTranslating reports whether the packets of candidate can reach the guest at service of its first address own.
@@ -342,7 +376,7 @@ func isTranslating(candidate *model.Balancer, own netip.Addr, service geneve.Ser
 }
 
 // findReplyTranslation returns the translation of a packet from the guest of the backend p, or nil. The packet has its
-// transport header.
+// transport header. With packet.DropNoBackend, the translation is that of a load balancer which p has left.
 func (c *connectionTracker) findReplyTranslation(now Time, p *port, info *packet.Info, data []byte) (*translation, packet.DropReason) {
 	connection, isTracked := conntrack.IdentifyOutbound(info, data)
 	if !isTracked || info.Source != p.findFirstAddress(info.Source) {
@@ -350,8 +384,8 @@ func (c *connectionTracker) findReplyTranslation(now Time, p *port, info *packet
 	}
 	table, service := c.getConnections(now, p), connection.GetLocalService()
 	if info.TCPFlags&(packet.TCPSyn|packet.TCPAck) == packet.TCPSyn {
-		alias, exists := table.FindPortAlias(now, connection)
-		if alias != 0 && !table.Displace(now, connection) || (!exists || alias != 0) && !c.claimGuestView(now, p, connection, info.Source) {
+		existing, exists := table.FindTranslation(now, connection)
+		if existing.Alias != 0 && !table.Displace(now, connection) || (!exists || existing.Alias != 0) && !c.claimGuestView(now, p, connection, info.Source) {
 			return nil, packet.DropConnectionCollision
 		}
 		return nil, packet.DropNone
@@ -365,26 +399,25 @@ func (c *connectionTracker) findReplyTranslation(now Time, p *port, info *packet
 		}
 		return nil
 	}
-	isServed := false
-	for _, candidate := range p.Balancers {
-		if !isTranslating(candidate, info.Source, service) {
-			continue
-		}
-		isServed = true
-		if restored := restoreConnection(candidate.Address); restored != nil {
-			return restored, packet.DropNone
-		}
-		balanced := connection.ReplaceLocalAddress(candidate.Address)
+	for _, address := range c.listRewrittenAddresses(p, connection, info.Source) {
+		restored := restoreConnection(address)
 		for _, client := range p.Addresses {
-			if info.Destination == candidate.Address && table.Contains(now, balanced.ReplaceRemoteAddress(client)) {
-				return &translation{source: candidate.Address, destination: client}, packet.DropNone
+			if restored == nil && info.Destination == address && table.Contains(now, connection.ReplaceLocalAddress(address).ReplaceRemoteAddress(client)) {
+				restored = &translation{source: address, destination: client}
 			}
+		}
+		// A restarted host may have saved the entry, but not yet the load balancer.
+		if restored != nil && p.findBalancer(address, service) == nil && c.hasCurrentSlice {
+			return restored, packet.DropNoBackend
+		} else if restored != nil {
+			return restored, packet.DropNone
 		}
 	}
 	if restored := restoreConnection(info.Source); restored != nil {
 		return restored, packet.DropNone
 	}
 	// The client would answer a segment from the port's own address with a reset.
+	isServed := slices.ContainsFunc(p.Balancers, func(candidate *model.Balancer) bool { return isTranslating(candidate, info.Source, service) })
 	if isServed && info.Protocol == packet.ProtocolTCP && p.mayBeInTransit(now) && !table.Contains(now, connection) {
 		return nil, packet.DropBackendMoved
 	}
@@ -396,12 +429,28 @@ func (p *Port) servesPacket(info *packet.Info) bool {
 	return slices.ContainsFunc(p.Balancers, func(candidate *model.Balancer) bool { return candidate.MatchesService(info.Protocol, info.SourcePort) })
 }
 
+// resetFormerConnection tells the guest of p that a TCP connection has ended with the port's removal from its load balancer.
+func (s *sender) resetFormerConnection(now Time, p *port, info packet.Info, replacement *translation, output Output) {
+	if info.Protocol != packet.ProtocolTCP {
+		return
+	}
+	if info.TCPFlags&(packet.TCPAck|packet.TCPRst) == packet.TCPAck {
+		output.DeliverPacket(p.ID, Delivery{Packet: packet.AppendTCPReset(nil, &info), Path: PathLocal})
+	}
+	s.translateOutput(replacement, &info, output)
+	connection, _ := conntrack.IdentifyOutbound(&info, nil)
+	p.connections.MarkReset(now, connection)
+}
+
 // sendBackendRun is the rest of sendRun for a backend's packets that have their transport headers.
 func (s *sender) sendBackendRun(now Time, p *port, run [][]byte, info *packet.Info, output Output) packet.DropReason {
 	replacement, reason := s.tracker.findReplyTranslation(now, p, info, run[0])
 	switch {
-	case replacement == nil && s.tracker.holdForHandoff(now, p, run, info):
+	case (replacement == nil || p.connections.HasTransferred()) && s.tracker.holdForHandoff(now, p, run, info):
 		return packet.DropNone
+	case reason == packet.DropNoBackend:
+		s.resetFormerConnection(now, p, *info, replacement, output)
+		return reason
 	case reason != packet.DropNone:
 		return reason
 	}

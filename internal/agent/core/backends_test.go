@@ -110,6 +110,22 @@ func TestClosedConnectionDoesNotTakeTheSegmentsOfItsSuccessor(t *testing.T) {
 	h.requireRefusal(1)
 }
 
+func TestEntryTakesOnlyTheSegmentsThatAcknowledgeItsBackend(t *testing.T) {
+	for _, lastFlags := range []uint8{packet.TCPAck, packet.TCPAck | packet.TCPFin} {
+		h := newBackendHost(t)
+		for _, flags := range []uint8{packet.TCPSyn, lastFlags} {
+			h.receive(buildBalancedHeader(server, 11, 0), buildSegment(clientSocket, balancerSocket, flags))
+			h.send(server, buildSegment(serverSocket, clientSocket, flags|packet.TCPAck))
+		}
+		require.Len(t, h.takeDeliveries(), 2)
+		h.takeDatagrams()
+		successor := buildSegment(clientSocket, balancerSocket, packet.TCPAck)
+		successor[packet.IPv4HeaderLength+8] = 0x40 // The high byte of the acknowledgement number.
+		h.receive(buildBalancedHeader(server, 11, 0), successor)
+		h.requireRefusal(1)
+	}
+}
+
 func TestHostWithoutTheLoadBalancerHoldsOnlyWhatNoOtherBackendCanTake(t *testing.T) {
 	h := newHost(t, serverHostAddress, server)
 	syn := buildSegment(clientSocket, balancerSocket, packet.TCPSyn)
@@ -158,6 +174,18 @@ func TestUnhealthyBackendGivesUpItsFlowsButNotItsTCPConnections(t *testing.T) {
 	h.requireRefusal(1)
 	h.receive(buildBalancedHeader(server, version, 0), buildSegment(clientSocket, balancerSocket, packet.TCPAck))
 	require.Len(t, h.takeDeliveries(), 1)
+}
+
+func TestUnhealthyBackendSendsAFlowThatNobodyKnowsBackAsAnOpening(t *testing.T) {
+	h := newProbedHost(t, backendhealth.ConnectionRefused)
+	h.advance(0)
+	header := buildBalancedHeader(server, startVersion+h.sequence, geneve.Final)
+	header.Service.Protocol, header.OpenerPortID = packet.ProtocolUDP, geneve.UnknownOpener
+	h.receive(header, packet.AppendUDP(nil, clientSocket, balancerSocket, nil))
+	require.Empty(t, h.takeDeliveries())
+	resent := h.takeDatagram().header
+	require.Zero(t, resent.OpenerPortID)
+	require.Zero(t, resent.Balancing)
 }
 
 func TestSegmentCausesNoResetWhileItsEntryMayBeInTransit(t *testing.T) {

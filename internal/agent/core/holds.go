@@ -40,8 +40,6 @@ type holdQueue struct {
 	byTenant   densemap.Map[uint64, []heldPayload]
 	totalCount int
 	expiresAt  Time
-	// knowsReports is false while the host may have reported versions, before its restart, that it no longer has.
-	knowsReports bool
 }
 
 func (r *receiver) holdPayload(now Time, source netip.AddrPort, header *geneve.Header, payload []byte) {
@@ -51,7 +49,7 @@ func (r *receiver) holdPayload(now Time, source netip.AddrPort, header *geneve.H
 		return
 	}
 	held := heldPayload{source: source, header: *header, payload: bytes.Clone(payload), expiresAt: now + holdTimeout}
-	if t := r.tenants.Find(header.TenantID); r.holds.knowsReports && header.Control == geneve.ControlNone {
+	if t := r.tenants.Find(header.TenantID); r.hasCurrentSlice && header.Control == geneve.ControlNone {
 		held.keepsVerdict = t == nil || header.Version >= max(t.version.applied, t.minReportedVersion)
 	}
 	if header.Flags&geneve.FlagHeld != 0 {

@@ -52,6 +52,16 @@ func (c *connectionTracker) awaitsHandoff(now Time, p *port) bool {
 		p.needsHandoff() && !c.arrivals.byBinding.Get(p.getBinding()).isComplete
 }
 
+// holdsAllPackets reports whether p has returned to the host, whose former entries of it may be of earlier connections with the
+// same ports.
+func (c *connectionTracker) holdsAllPackets(now Time, p *port) bool {
+	isHolding := p.connections.HasTransferred() && c.awaitsHandoff(now, p)
+	if isHolding {
+		c.arrivals.getArrival(p) // Its timeout ends the hold.
+	}
+	return isHolding
+}
+
 // recordChunk is for an imported chunk of a handoff. Only the last chunk is short. If release 5 sends a full one, or the chunks
 // are out of order, the packets that still have no entry wait until handoffTimeout.
 func (c *connectionTracker) recordChunk(now Time, p *port, chunkIndex uint64, records []byte) {
@@ -73,7 +83,7 @@ func (c *connectionTracker) holdForHandoff(now Time, p *port, run [][]byte, info
 	table := c.getConnections(now, p)
 	// A SYN continues no connection of a load balancer, but could take the NAT port of one that is in transit.
 	lacksTranslation := (p.mayUseNAT(info) || p.servesPacket(info) && info.TCPFlags&(packet.TCPSyn|packet.TCPAck) != packet.TCPSyn) && table.LacksEntry(now, info)
-	if !lacksTranslation && !table.AssumesOutsideOpener(now, info) {
+	if !lacksTranslation && !table.AssumesOutsideOpener(now, info) && !table.HasTransferred() {
 		return false
 	}
 	pending := c.arrivals.getArrival(p)

@@ -139,3 +139,23 @@ func TestHandoffRightAfterTheTimeoutChangesNoNATPort(t *testing.T) {
 	newHost.send(moved, query)
 	require.Equal(t, natPort, newHost.takeDatagram().header.NATPort)
 }
+
+func TestPortThatReturnsUsesNoFormerEntryBeforeItsHandoff(t *testing.T) {
+	firstHost := newHost(t, clientHostAddress, client)
+	firstHost.setExternalAccess(11, blockAccess)
+	query := client.BuildUDP(4000, outsidePeer, 53, 0)
+	firstHost.send(client, query)
+	firstHost.takeDatagrams()
+	secondHost, moved := receiveMovedClient(t)
+	handOverClient(firstHost, secondHost, moved.Binding())
+
+	moved.Generation++
+	port := moved.BuildMessage()
+	port.ExternalAccess = blockAccess
+	firstHost.advance(time.Second)
+	firstHost.apply(&sessionv1.Update{Ports: []*sessionv1.Port{port}, Versions: []uint64{tenantID, 13, 0}})
+	firstHost.send(moved, query)
+	require.Empty(t, exchange(firstHost))
+	firstHost.advance(500 * time.Millisecond)
+	require.NotZero(t, exchange(firstHost)[0].header.NATPort, "without a handoff, the former entry serves")
+}

@@ -102,3 +102,43 @@ func TestFormerHostFindsAnUnboundPortWithinTheWaitOfItsNextHost(t *testing.T) {
 		}))
 	}
 }
+
+func TestGuestReplacesARevokedOutsideOpenerOnlyAfterAPause(t *testing.T) {
+	// The rules deny the outside from version 13, or from a later one that the host has not applied.
+	for name, test := range map[string]struct {
+		run        func(h *testHost)
+		isAnswered bool
+	}{
+		"pause":                       {func(h *testHost) { h.applyVersion(13, 0); h.advance(time.Second); h.sendToOutside(client) }, true},
+		"pause after a denied packet": {func(h *testHost) { denyOutside(h); h.advance(time.Second); h.sendToOutside(client) }, true},
+		"no pause":                    {func(h *testHost) { denyOutside(h); h.advance(900 * time.Millisecond); h.sendToOutside(client) }, false},
+		"no packet of the guest":      {func(h *testHost) { denyOutside(h); h.advance(time.Second) }, false},
+		"packet before the denial":    {func(h *testHost) { h.advance(time.Second); h.sendToOutside(client) }, false},
+		"stall as the pause":          {func(h *testHost) { denyOutside(h); h.now += 2 * time.Second; h.sendToOutside(client) }, false},
+		"restart as the pause": {func(h *testHost) {
+			h.applyVersion(13, 0)
+			h.save()
+			h.now += 5 * time.Second
+			h.restart()
+			h.sendToOutside(client)
+		}, false},
+		"failed uplink as the pause": {func(h *testHost) {
+			denyOutside(h)
+			for range 20 {
+				h.advance(100 * time.Millisecond)
+				h.sendToOutside(client)
+			}
+		}, false},
+	} {
+		h := newHost(t, clientHostAddress, client)
+		h.setExternalAccess(11, addressAccess)
+		openFromOutside(h)
+		h.sendToOutside(client)
+		h.takeDeliveries()
+		test.run(h)
+		denyOutside(h)
+		require.Equal(t, test.isAnswered, len(h.takeDeliveries()) == 1, name)
+	}
+}
+
+func denyOutside(h *testHost) { h.receiveFromOutside(client, geneve.FlagIfDestinationOpened) }

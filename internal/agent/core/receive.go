@@ -192,7 +192,7 @@ func (r *receiver) receiveFromGateway(now Time, gateway netip.AddrPort, header *
 		}
 		return hasDeparted || header.Balancing != 0 && r.refuseForMissingPort(now, gateway, header, payload, output)
 	}
-	if p.isAboutToAttach(now) || header.NeedsTranslation && r.awaitsMapping(p, header, payload) ||
+	if p.isAboutToAttach(now) || r.tracker.holdsAllPackets(now, p) || header.NeedsTranslation && r.awaitsMapping(p, header, payload) ||
 		header.Source.PortID == geneve.ExternalPortID && r.awaitsNATEntry(now, p, *header, payload) {
 		return false
 	}
@@ -300,7 +300,7 @@ func (r *receiver) deliverPacket(now Time, p *port, header *geneve.Header, info 
 		r.dropOnPort(now, p, packet.DropPortInactive)
 		return
 	}
-	if len(p.Balancers) > 0 {
+	if p.mayTranslate() {
 		r.deliverToBackend(now, p, header, info, delivery, output)
 	} else if r.tracker.trackInbound(now, p, delivery.Packet, info, header) {
 		r.passToGuest(p, header, delivery, output)

@@ -76,7 +76,7 @@ func (s *sender) sendRun(now Time, p *port, run [][]byte, info *packet.Info, out
 	if !info.HasTransportHeader() {
 		return s.sendLaterFragment(now, p, run, info, output)
 	}
-	if len(p.Balancers) > 0 {
+	if p.mayTranslate() {
 		return s.sendBackendRun(now, p, run, info, output)
 	}
 	if p.Message.ExternalAccess != nil && s.tracker.holdForHandoff(now, p, run, info) {
@@ -95,6 +95,9 @@ func (s *sender) trackAndTransmit(now Time, p *port, run [][]byte, info *packet.
 	last := run[len(run)-1]
 	lastInfo := describeRun(info, last, len(run), countBytes(run))
 	s.tracker.trackOutbound(now, p, last, &lastInfo, traffic)
+	if traffic.natPort != 0 && len(run) > 1 {
+		p.connections.AddQueries(now, info, len(run)-1)
+	}
 	return s.fragmentAndTransmit(now, p, run, info, traffic, output)
 }
 

@@ -23,6 +23,8 @@ type hostTables struct {
 	hasResolver bool
 	// epoch is that of the slice.
 	epoch uint64
+	// hasCurrentSlice is false while the host may have applied and reported versions, before its restart, that it no longer has.
+	hasCurrentSlice bool
 	// isReportedFenced is true from a gateway's ControlFenceAnswer until a current frontend is heard, or a gateway of a
 	// later epoch knows no fence.
 	isReportedFenced bool

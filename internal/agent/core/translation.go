@@ -115,7 +115,8 @@ func (r *receiver) awaitsMapping(p *port, header *geneve.Header, payload []byte)
 // drops the packet, and returns false.
 func (r *receiver) translateInbound(now Time, p *port, header *geneve.Header, info *packet.Info, payload []byte, output Output) bool {
 	var privatePort uint16
-	switch p.findMapping(info.Destination) {
+	mapping := p.findMapping(info.Destination)
+	switch mapping {
 	case noMapping:
 		// The slice is newer than the decision, or awaitsMapping would have held the packet.
 		header.Version = max(header.Version, r.tenants.Find(p.TenantID).sliceVersion)
@@ -129,7 +130,11 @@ func (r *receiver) translateInbound(now Time, p *port, header *geneve.Header, in
 		}
 	}
 	r.untranslatedHeaders = append(r.untranslatedHeaders[:0], payload[:info.PayloadOffset]...)
-	packet.TranslateDestination(payload, info, p.findFirstAddress(info.Destination), privatePort)
+	if own := p.findFirstAddress(info.Destination); mapping == blockMapping {
+		packet.ReplaceDestination(payload, info, netip.AddrPortFrom(own, privatePort))
+	} else {
+		packet.TranslateDestination(payload, info, own, 0)
+	}
 	return true
 }
 
@@ -157,6 +162,6 @@ func (r *receiver) continueTranslatedRun(info *packet.Info, next []byte) bool {
 	}
 	nextInfo := *info
 	nextInfo.Length = len(next)
-	packet.TranslateDestination(next, &nextInfo, info.Destination, info.DestinationPort)
+	packet.ReplaceDestination(next, &nextInfo, netip.AddrPortFrom(info.Destination, info.DestinationPort))
 	return true
 }

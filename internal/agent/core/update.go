@@ -119,7 +119,7 @@ func (s *synchronizer) ApplyDecodedUpdate(
 		s.report.largeSequence = update.Sequence
 	}
 	s.isSynchronized = s.isSynchronized || update.Replace
-	s.receiver.holds.knowsReports = !s.needsBarrier()
+	s.hasCurrentSlice = !s.needsBarrier()
 	s.recordChange()
 	s.hasUnsavedSlice = s.hasUnsavedSlice || havePortsChanged
 	if havePortsChanged && s.receiver.holds.totalCount > 0 {

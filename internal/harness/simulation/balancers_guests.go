@@ -227,6 +227,10 @@ func (w *balancerWorkload) sendRequest(c *balancedConnection) {
 
 // receivePacket is the guest of receiver, or the outside if that is nil.
 func (w *balancerWorkload) receivePacket(receiver *vm, data []byte) {
+	if reset := (packet.Info{}); reset.Parse(data) == nil && reset.TCPFlags == packet.TCPRst && reset.Length == reset.PayloadOffset {
+		w.receiveHostsReset(receiver, &reset)
+		return
+	}
 	p, info := w.judge.verifyDelivery(receiver, data)
 	switch {
 	case w.violation != nil, p.isError, receiver != nil && receiver != w.findGuest(receiver.tenantID, receiver.portID):
@@ -236,6 +240,16 @@ func (w *balancerWorkload) receivePacket(receiver *vm, data []byte) {
 		seen := connectionKey{p.protocol, netip.AddrPortFrom(info.Source, info.SourcePort), netip.AddrPortFrom(info.Destination, info.DestinationPort)}
 		w.receiveRequest(socketKey{receiver.portID, seen}, p)
 	}
+}
+
+// receiveHostsReset handles the RST of a removed backend's host, which unlike those of the guests has no payload.
+func (w *balancerWorkload) receiveHostsReset(receiver *vm, info *packet.Info) {
+	seen := connectionKey{"tcp", netip.AddrPortFrom(info.Source, info.SourcePort), netip.AddrPortFrom(info.Destination, info.DestinationPort)}
+	key := socketKey{receiver.portID, seen}
+	if c := w.sockets[key]; c != nil && c.backendID == receiver.portID && w.judge.mustKeepBackend(c) {
+		w.judge.recordViolation("connection", "the host of %v reset %v", receiver, c)
+	}
+	delete(w.sockets, key)
 }
 
 func (w *balancerWorkload) receiveRequest(key socketKey, request *balancedPacket) {

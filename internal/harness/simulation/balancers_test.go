@@ -14,7 +14,7 @@ var balancerMutations = []mutation{
 	{"rival_answer_moves_pin", "agent/conntrack/conntrack.go", "tracked.mayBeRivalAnswer(info, header)", makeFalse, "connection"},
 	{"pin_outlives_backend", "model/policy/balancer.go", "pinned.CanServe(p.Balancer)", makeTrue, "enforcement|connection|delivery"},
 	{"backend_never_refuses", "agent/core/backends.go", "isPinned || isTracked", "MUTATED || ORIGINAL", "connection"},
-	{"rival_takes_acknowledgement", "agent/conntrack/balancing.go", "peer&endAcknowledged != 0", makeTrue, "connection"},
+	{"rival_takes_acknowledgement", "agent/conntrack/balancing.go", "areSequencesClose(guestsNumber, s.next[sideLocal])", makeTrue, "connection"},
 	{"segment_skips_draining_backend", "model/policy/balancer.go", "index < lists[class].length", "ORIGINAL && (!MUTATED || class == classAvailable)", "connection|delivery"},
 	// Either check alone keeps most new connections away, so both have one name.
 	{"draining_ignored", "model/policy/balancer.go", "backend.IsDraining()", makeFalse, "draining"},

@@ -52,6 +52,16 @@ func AppendTCP(buffer []byte, source, destination netip.AddrPort, flags uint8, p
 	return appendPacket(buffer, source.Addr(), destination.Addr(), ProtocolTCP, header[:], payload)
 }
 
+// AppendTCPReset appends the RST with which a host without the connection answers a segment that has the headers info and TCPAck.
+func AppendTCPReset(buffer []byte, info *Info) []byte {
+	source, destination := netip.AddrPortFrom(info.Destination, info.DestinationPort), netip.AddrPortFrom(info.Source, info.SourcePort)
+	buffer = AppendTCP(buffer, source, destination, TCPRst, nil)
+	segment := buffer[len(buffer)-TCPHeaderLength:]
+	binary.BigEndian.PutUint32(segment[4:], info.TCPAcknowledgement)
+	SetTransportChecksum(segment, info.Destination, info.Source, ProtocolTCP)
+	return buffer
+}
+
 func appendPacket(buffer []byte, source, destination netip.Addr, protocol uint8, header, payload []byte) []byte {
 	buffer = AppendIPHeader(buffer, source, destination, protocol, DefaultTTL, len(header)+len(payload))
 	segmentOffset := len(buffer)

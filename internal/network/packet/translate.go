@@ -1,6 +1,7 @@
 package packet
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net/netip"
 )
@@ -13,19 +14,26 @@ const (
 	destinationEnd
 )
 
+const unchangedPort = -1
+
 // TranslateSource replaces the source address of the packet in data, whose parsed headers are info, with address of the
 // same family. Unless port is 0, it also replaces the TCP or UDP source port, or the echo identifier. In an ICMP error it
 // replaces the quoted destination too. It updates info and every checksum; an incorrect one stays incorrect.
 func TranslateSource(data []byte, info *Info, address netip.Addr, port uint16) {
-	translatePacket(data, info, sourceEnd, address, port)
+	translatePacket(data, info, sourceEnd, address, cmp.Or(int(port), unchangedPort))
 }
 
 // TranslateDestination is TranslateSource for the other end.
 func TranslateDestination(data []byte, info *Info, address netip.Addr, port uint16) {
-	translatePacket(data, info, destinationEnd, address, port)
+	translatePacket(data, info, destinationEnd, address, cmp.Or(int(port), unchangedPort))
 }
 
-func translatePacket(data []byte, info *Info, selected end, address netip.Addr, port uint16) {
+// ReplaceDestination is TranslateDestination for a port that may be 0, which is a valid echo identifier and UDP port.
+func ReplaceDestination(data []byte, info *Info, destination netip.AddrPort) {
+	translatePacket(data, info, destinationEnd, destination.Addr(), int(destination.Port()))
+}
+
+func translatePacket(data []byte, info *Info, selected end, address netip.Addr, port int) {
 	var quoted Info
 	if info.ParseQuote(data, &quoted) && info.getAddress(selected) == quoted.getAddress(1-selected) {
 		quote := data[info.PayloadOffset:info.Length]
@@ -41,7 +49,7 @@ func (info *Info) getAddress(selected end) netip.Addr {
 }
 
 // translateHeaders also accepts a quoted packet, which may end before its transport checksum.
-func translateHeaders(data []byte, info *Info, selected end, address netip.Addr, port uint16) {
+func translateHeaders(data []byte, info *Info, selected end, address netip.Addr, port int) {
 	octets := address.As16()
 	replacement := octets[selectByFamily(address, 12, 0):]
 	field := data[selectByFamily(address, 12, 8)+int(selected)*len(replacement):][:len(replacement)]
@@ -67,16 +75,16 @@ func translateHeaders(data []byte, info *Info, selected end, address netip.Addr,
 	case info.IsEchoRequest() || info.IsEchoReply():
 		portOffset, portField = 4, &info.EchoID
 	default:
-		port = 0
+		port = unchangedPort
 	}
 	if info.Protocol == ProtocolICMP {
 		previousSum, newSum = 0, 0 // Its checksum covers no pseudo-header.
 	}
-	if port != 0 {
+	if port != unchangedPort {
 		previousSum = Sum(segment[portOffset:][:2], previousSum)
-		binary.BigEndian.PutUint16(segment[portOffset:], port)
+		binary.BigEndian.PutUint16(segment[portOffset:], uint16(port))
 		newSum = Sum(segment[portOffset:][:2], newSum)
-		*portField = port
+		*portField = uint16(port)
 	}
 	if len(segment) < checksumOffset+2 {
 		return
