@@ -378,6 +378,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [An agent on a full disk restored old connections at each start](bugs/packets/full-disk-restores-old-connections.md)
 - [A restart of all gateways lifted `--max-replica-mib`](bugs/packets/gateway-restart-lifts-replica-limit.md)
 - [A gateway with AF_XDP on a bridge dropped most packets of a burst](bugs/packets/generic-xdp-drops-packets.md)
+- [A guest never took over a UDP flow that the outside had opened](bugs/packets/guest-never-replaces-outside-opener.md)
 - [Moves shortened the idle timeout of TCP connections](bugs/packets/handoff-merges-connections.md)
 - [A gateway kept using a last hop that dropped long packets](bugs/packets/last-hop-mtu.md)
 - [Packets are lost when a move reaches its new host late](bugs/packets/late-move-loses-held-packets.md)
@@ -389,6 +390,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Hosts sent packets to a gateway that had drained](bugs/packets/packets-lost-to-a-drained-gateway.md)
 - [A resumed gateway delivered packets that were 20 s old](bugs/packets/paused-gateway-delivers-old-packets.md)
 - [Receive offload put a port's packets into another port's queue](bugs/packets/receive-offload-mixes-ports.md)
+- [UDP flows failed after a restart or a move](bugs/packets/restart-changes-udp-flows.md)
 - [A gateway that restarted without a controller made no detour](bugs/packets/restarted-gateway-has-no-peers.md)
 - [A removed gateway dropped packets just after its return](bugs/packets/returning-gateway-drops-packets.md)
 - [A revoked UDP flow resumed after a pause of its agent](bugs/packets/revoked-flow-resumes-after-pause.md)
@@ -396,7 +398,9 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Short checks kept a route in use that dropped long packets](bugs/packets/short-checks-hide-small-mtu.md)
 - [A cut direct path stayed in use for seconds while one gateway could not reach its host](bugs/packets/slow-fallback-beside-cut-gateway.md)
 - [A sparse flow never took its detour](bugs/packets/sparse-flow-detour.md)
+- [A stale entry claimed the next connection with its ports](bugs/packets/stale-entry-claims-next-connection.md)
 - [Spoofed segments ended connections, and ordinary closes did not](bugs/packets/tcp-state-without-windows.md)
+- [A backend's removal broke its direct connections](bugs/packets/translation-follows-settings.md)
 - [A gateway never checked the last hop of a sparse flow](bugs/packets/unchecked-last-hop.md)
 - [Revoked UDP flows resumed whenever their host missed the opener's packets](bugs/packets/unobserved-silence.md)
 - [A flow into a widened route never stayed direct](bugs/packets/widened-route-never-stayed-direct.md)

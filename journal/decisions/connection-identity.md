@@ -1,8 +1,38 @@
 # An entry is one connection
 
-## Records
+Independent testers broke connections with about thirty scripts, most of them by plain use. The soaks had missed all of it, because their clients seldom reuse a port or abort.
+The scripts had four causes, so connection tracking now keeps four invariants. [TCP windows](tcp-windows.md) has the third.
+
+## 1. An entry stands for one connection, not for its ports
+
+A backend that had missed a connection's end claimed the next one with the same ports, for 5 days.
+
+| Test of ownership | Result |
+|---|---|
+| The client's sequence number | Linux starts a reused connection 65,537 above the last one, and otherwise follows a clock. It failed for closed entries in release 5. |
+| Removing the entries with the backend's tag | It does not cover a crash, a lost RST or a vanished client. Not built. |
+| **The acknowledgement number**, within 64 KiB of the backend's unacknowledged data | Chosen. Backends draw their numbers independently, so an idle entry claims 1 in 30,000 successors. A reordered segment that it refuses causes a RST with an old number, which the client ignores. |
+
+- A segment outside the window moves no pin, and a guest's RST that answers such a segment follows no pin.
+- A SYN inherits no NAT port once the port has a public address.
+- A port that returns to a host holds its packets until the handoff, because the entries that the host has kept may be of earlier connections. The seeded test found that.
+
+## 2. A connection's translation is fixed in its entry
+
+An entry now says whether the guest sees it rewritten, in a spare bit of its record. The table indexes those entries' addresses by local port, so a reply finds its entry without the port's load balancers.
+Aliases apply for as long as any entry has a translation. An entry of release 5 lacks the bit until its next inbound packet, so the current load balancers stay candidates.
+
+| A reply after the backend's removal | Result |
+|---|---|
+| Leaves with the port's own address (release 5) | The rules may permit it, and the client's RST frees the socket only by chance. |
+| Leaves with the load balancer's address, and a gateway drops it | The socket hangs for 15 minutes, and a UDP entry renews itself for good. It remains for a restarted host, whose saved slice may lack the load balancer. |
+| **The host drops it, and resets the guest's socket** | Chosen. |
+
+## 4. An entry means the same after a restart, a crash or a move
 
 A record has 52 bytes and no spare field. Release 5 refuses a whole chunk of a handoff for one unknown format version, and a slot of `connections.1` has a fixed length.
+
+### Records
 
 | Option | Consequence |
 |---|---|
@@ -10,4 +40,22 @@ A record has 52 bytes and no spare field. Release 5 refuses a whole chunk of a h
 | The unused bytes of IPv4-mapped addresses | Release 5 takes them for part of the address, and IPv6 has none. Not built. |
 | **A second record, which release 5 takes for an expired connection** | Chosen. It needs no feature version. Release 5 skips it in a handoff and deletes it at its start, so no stale one survives a rollback. A digest ties it to its base. |
 
-An entry without its extension must stay usable, because every record of release 5 is one.
+It has the time of the opening, the TCP numbers and the count of unanswered DNS queries, and 7 spare bytes. An entry without it must stay usable, because every record of release 5 is one.
+
+## The seeded test
+
+`TestConnectionsSurviveChangesAndLeaveNoEntries` in test/connections runs gVisor's TCP and UDP stacks through the state machines of five hosts and an uplink. Kernel stacks would need real time for their
+retransmissions, and no seed would repeat. A run of 2 busy minutes takes under a second. On release 5, each of the four scenarios that isolate an invariant fails.
+
+Its first version demanded that no entry remains after packet loss too. About 5% of the runs kept one, and in each case that was traced the host could not have seen the end: a RST was lost while the agent was down,
+or gVisor accepted a RST after a gap, against RFC 5961. So only the runs without loss check the entries, apart from connections that a change has ended. All runs check that a block of 32 ports suffices.
+
+## What remains
+
+| Case | Design |
+|---|---|
+| A guest's socket ends unseen, as after a reboot. Its entry stays for 5 days, and its NAT port for 2 hours. | The sweep sends the guest a keepalive for an idle entry that is half-closed, restored or has had an unchecked RST. The guest's RST then closes it. Its ACK must not renew the entry. |
+| A former backend moves while it has a connection with an alias, and sends before the handoff. The client resets that connection. | The new host cannot know that it should wait. A frontend could tell it that the port has recently been a backend. |
+| A load balancer changes from passthrough to rewriting. Its open connections break, because an entry without the bit may be of release 5. | Trust the bit once release 5 is no longer supported. |
+| The guest's first address changes. A translation still uses the current one. | Save the index of the address in the extension. |
+| The test has no IPv6, direct paths, health checks or lagging hosts, and does not compare closes with Linux's conntrack. | Replay its packets at the guest's edge through test/firewall's namespace, and compare which entries are closed. |

@@ -18,8 +18,10 @@ Entries had one sequence number per side, which any higher one replaced, and whi
 
 ## Saved numbers
 
-Writing the numbers for each packet would double the cost of tracking it. They are saved after 64 KiB, and by the sweep once they have changed. A restored entry therefore closes only for a RST that matches its number.
-A RST up to 64 KiB beyond, or any RST for a record of release 5, only offers the NAT port to a full block. The first version closed the entry for these too, although a guest ignores such a RST silently if it is below its window.
+The peer's number is saved whenever it advances, and the guest's after 64 KiB. The first version saved both after 64 KiB and in the sweep, which cost nothing per packet. But the seeded test showed that a
+crash within the sweep's 15 s then left entries that no RST closed. Accepting a RST anywhere in those 64 KiB would close connections that the guest keeps, since it ignores a RST below its window silently.
+
+A RST that cannot be checked keeps the entry, and only offers its NAT port to a full block: after 1 s for a record of release 5, and after 4 minutes if it is up to 64 KiB ahead, since a guest without RFC 5961 accepts that.
 
 ## Ends that no segment shows
 
@@ -39,7 +41,8 @@ Three alternating runs of `BenchmarkTrackInbound` and `BenchmarkMachine`, on 4 c
 | 65,536 connections | 264 to 473 | 302 to 442 |
 | Each packet evicts | 3,158 to 3,414 | 3,227 to 3,857 |
 | The whole path of 128 bytes from a gateway | 334 to 402 | 297 to 357 |
-| Bytes of memory per entry | 241 | 297 |
+| Each packet has new data, and is a run of its own (`BenchmarkTrackStream`) | 78 to 82 | 179 to 216 |
+| Bytes of memory per entry | 241 | 312 |
 | Bytes in `/dev/shm` for established TCP | 88 | 176 |
 
-The differences in time are below the noise of these runs.
+The other differences in time are below the noise of these runs.
