@@ -403,6 +403,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A backend's removal broke its direct connections](bugs/packets/translation-follows-settings.md)
 - [A gateway never checked the last hop of a sparse flow](bugs/packets/unchecked-last-hop.md)
 - [Revoked UDP flows resumed whenever their host missed the opener's packets](bugs/packets/unobserved-silence.md)
+- [An upgrade during an upload ended the connection 4 idle minutes later](bugs/packets/upgrade-during-upload-expires-connection.md)
 - [A flow into a widened route never stayed direct](bugs/packets/widened-route-never-stayed-direct.md)
 - [An AF_XDP gateway could not restart at once](bugs/packets/xdp-restart.md)
 

@@ -28,7 +28,7 @@ A RST that cannot be checked keeps the entry, and only offers its NAT port to a 
 | Case | Rule |
 |---|---|
 | The rules deny an attempt, or the server is silent | A full block takes its port after 1 s, or 5 s for UDP and echo. The next repetition gets another one. |
-| The guest gives up on unacknowledged data | An entry with the outside expires after 4 idle minutes, twice the longest interval of repetitions. Within a tenant it stays, because a router may not see the acknowledgements. |
+| The guest gives up after repetitions without an answer | An entry with the outside expires after 4 idle minutes, twice the longest interval of repetitions. Within a tenant it stays, because a router may not see the acknowledgements. |
 | The guest has closed, and the server never does | A full block takes the port after 4 idle minutes (RFC 5382, REQ-5). |
 
 ## Cost

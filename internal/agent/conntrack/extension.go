@@ -45,8 +45,10 @@ func (e *entry) needsSavedExtension(connection key) bool {
 	return e.isWithOutside() && !connection.isEcho() && e.haveBothEnds(endSent)
 }
 
-func (s *sequences) listSavedFlags() [5]*bool {
-	return [...]*bool{&s.hasNext[sideLocal], &s.hasNext[sidePeer], &s.hasAcknowledged[sideLocal], &s.hasAcknowledged[sidePeer], &s.hasFIN}
+func (s *sequences) listSavedFlags() [6]*bool {
+	return [...]*bool{
+		&s.hasNext[sideLocal], &s.hasNext[sidePeer], &s.hasAcknowledged[sideLocal], &s.hasAcknowledged[sidePeer], &s.hasFIN, &s.mayLackSegments,
+	}
 }
 
 func (s *sequences) listSavedNumbers() [6]*uint32 {
@@ -83,5 +85,5 @@ func (e *entry) applyExtension(encodedAt time.Duration, record *Record) {
 	for index, number := range s.listSavedNumbers() {
 		*number = binary.BigEndian.Uint32(record[16+4*index:])
 	}
-	s.savedNext = s.next
+	s.markSaved()
 }

@@ -48,7 +48,7 @@ func (t *Table) saveEntry(now time.Duration, connection key, tracked *entry) {
 
 func (t *Table) saveExtension(now time.Duration, base *Record, tracked *entry) {
 	tracked.slots.extension = t.storage.Write(Saved{tracked.slots.extension, t.owner, now, encodeExtension(now, base, tracked)})
-	tracked.sequences.savedNext = tracked.sequences.next
+	tracked.sequences.markSaved()
 }
 
 func (t *Table) deleteSaved(slots entrySlots) {

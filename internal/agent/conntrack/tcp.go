@@ -37,7 +37,9 @@ type sequences struct {
 	hasFIN                   bool
 	// isStale is true from a restart or a move until the guest's next acknowledgement.
 	isStale bool
-	// awaitsAcknowledgement is true while the guest repeats data or a FIN. It is not saved.
+	// mayLackSegments is true if next of the guest may be from a retransmission, because the host has not seen all its segments.
+	mayLackSegments, savedMayLackSegments bool
+	// awaitsAcknowledgement is true from the guest's repetition of data or a FIN until the peer's next segment. It is not saved.
 	awaitsAcknowledgement bool
 	// isResetExact is true if the peer's last RST had the one number with which a guest must accept it.
 	isResetExact bool
@@ -61,8 +63,11 @@ func (s *sequences) getSum() uint32 { return s.next[sideLocal] + s.next[sidePeer
 
 // needsSave reports whether the saved numbers lag too much. That of the peer must be exact, because a RST must match it.
 func (s *sequences) needsSave() bool {
-	return s.next[sidePeer] != s.savedNext[sidePeer] || s.next[sideLocal]-s.savedNext[sideLocal] > sequenceSlack
+	return s.next[sidePeer] != s.savedNext[sidePeer] || s.mayLackSegments != s.savedMayLackSegments ||
+		s.next[sideLocal]-s.savedNext[sideLocal] > sequenceSlack
 }
+
+func (s *sequences) markSaved() { s.savedNext, s.savedMayLackSegments = s.next, s.mayLackSegments }
 
 // isStrayReset reports whether a segment of the guest is a RST that answers a segment of another connection with these ports.
 func (e *entry) isStrayReset(info *packet.Info) bool {
@@ -71,11 +76,14 @@ func (e *entry) isStrayReset(info *packet.Info) bool {
 
 // isGuestsNumber reports whether number may be among those that the guest has sent last.
 func (s *sequences) isGuestsNumber(number uint32) bool {
-	lowest := s.next[sideLocal] - maxWindow
+	lowest, highest := s.next[sideLocal]-maxWindow, s.next[sideLocal]+sequenceSlack
+	if s.mayLackSegments {
+		highest += maxWindow
+	}
 	if s.hasAcknowledged[sidePeer] {
 		lowest = s.acknowledged[sidePeer] - sequenceSlack
 	}
-	return !s.hasNext[sideLocal] || isInRange(number, lowest, s.next[sideLocal]+sequenceSlack)
+	return !s.hasNext[sideLocal] || isInRange(number, lowest, highest)
 }
 
 // answersSYN reports whether a segment of the peer acknowledges the guest's pending SYN.
@@ -216,10 +224,13 @@ func (e *entry) recordGuestsNumbers(info *packet.Info) {
 	}
 	end := getSequenceEnd(info)
 	if !s.hasNext[sideLocal] || isAfter(end, s.next[sideLocal]) {
+		s.mayLackSegments = s.mayLackSegments || !s.hasNext[sideLocal] || isAfter(info.TCPSequence, s.next[sideLocal])
 		s.next[sideLocal], s.hasNext[sideLocal] = end, true
-	}
-	if end != info.TCPSequence && (!s.hasAcknowledged[sidePeer] || isAfter(end, s.acknowledged[sidePeer])) {
+	} else if end != info.TCPSequence && (!s.hasAcknowledged[sidePeer] || isAfter(end, s.acknowledged[sidePeer])) {
 		s.awaitsAcknowledgement = true
+	}
+	if end == s.next[sideLocal] && (end == info.TCPSequence || info.TCPFlags&(packet.TCPSyn|packet.TCPFin) != 0) {
+		s.mayLackSegments = false // Unlike data, these segments have the guest's highest number.
 	}
 	if info.TCPFlags&packet.TCPFin != 0 && end == s.next[sideLocal] {
 		e.ends[sideLocal] |= endFinished
@@ -228,6 +239,7 @@ func (e *entry) recordGuestsNumbers(info *packet.Info) {
 
 func (e *entry) recordPeersNumbers(info *packet.Info) {
 	s := &e.sequences
+	s.awaitsAcknowledgement = false
 	end := getSequenceEnd(info)
 	isNew := !s.hasNext[sidePeer] || isAfter(end, s.next[sidePeer]) && !isAfter(info.TCPSequence, s.next[sidePeer])
 	if isNew {
@@ -244,8 +256,8 @@ func (e *entry) recordPeersNumbers(info *packet.Info) {
 		return // Nothing has checked the acknowledgement.
 	}
 	acknowledged := info.TCPAcknowledgement
-	if !isAfter(s.next[sideLocal], acknowledged) {
-		acknowledged, s.awaitsAcknowledgement = s.next[sideLocal], false
+	if isAfter(acknowledged, s.next[sideLocal]) {
+		acknowledged = s.next[sideLocal]
 	}
 	if !s.hasAcknowledged[sidePeer] || isAfter(acknowledged, s.acknowledged[sidePeer]) {
 		s.acknowledged[sidePeer], s.hasAcknowledged[sidePeer] = acknowledged, true

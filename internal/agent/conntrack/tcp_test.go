@@ -228,13 +228,51 @@ func TestOnlyAnAnswerToTheSYNChangesAHandshake(t *testing.T) {
 	require.True(t, c.isPortReusedAfter(0))
 }
 
+// discardExtensions leaves the entries as release 5 hands them over.
+func (c *natConnection) discardExtensions() {
+	records := c.exportRecords(c.now)
+	c.storage = new(conntrack.MemoryStorage)
+	c.testTable = c.createSuccessor(c.storage)
+	for ; len(records) > 0; records = records[conntrack.EntryLength:] {
+		require.NoError(c.t, c.ImportRecords(c.now, records[:conntrack.RecordLength]))
+	}
+}
+
+func TestRetransmissionDoesNotBoundWhatTheGuestHasSent(t *testing.T) {
+	const sentLength = 1 << 20
+	for name, interrupt := range interruptions {
+		c := establishNATConnection(t)
+		c.discardExtensions()
+		c.sendSegment(ack, 0, 0, 1000)
+		c.sendSegment(ack, 0, 0, 1000)
+		interrupt(c)
+		data := setNumbers(packet.AppendTCP(nil, webServer, getLocal(1), ack, nil), serverStart, guestStart-(1<<32-sentLength))
+		connection, _ := conntrack.IdentifyInbound(c.parse(data), data, nil)
+		require.True(t, c.OwnsPacket(c.now, connection, c.parse(data), data), name)
+		c.receiveFromOutside(data)
+		c.now += time.Hour
+		require.True(t, c.hasEntry(), name)
+	}
+}
+
+// A host tracks only the first and the last segment of a run, so it can miss the highest acknowledgement.
+func TestConnectionIsAbandonedOnlyAfterAnUnansweredRepetition(t *testing.T) {
+	for _, sendCount := range []int{1, 2} {
+		c := establishNATConnection(t)
+		for range sendCount {
+			c.sendSegment(ack, 0, 0, 1000)
+		}
+		if sendCount > 1 {
+			c.receiveSegment(ack, 0, 500, 0)
+		}
+		c.now += time.Hour
+		require.True(t, c.hasEntry(), "sendCount %d", sendCount)
+	}
+}
+
 func TestResetOfAnEntryOfRelease5FreesOnlyItsNATPort(t *testing.T) {
 	c := establishNATConnection(t)
-	records := c.exportRecords(c.now)
-	c.testTable = c.createSuccessor(new(conntrack.MemoryStorage))
-	for ; len(records) > 0; records = records[conntrack.EntryLength:] {
-		require.NoError(t, c.ImportRecords(c.now, records[:conntrack.RecordLength]))
-	}
+	c.discardExtensions()
 	c.receiveSegment(ack, farOffset, 0, 0)
 	c.receiveSegment(rst, farOffset, 0, 0)
 	require.True(t, c.isPortReusedAfter(time.Hour))
@@ -247,6 +285,7 @@ func TestFullBlockReusesThePortsOfAbandonedConnections(t *testing.T) {
 	require.True(t, c.isPortReusedAfter(100*time.Millisecond), "an unanswered SYN")
 
 	c = establishNATConnection(t)
+	c.sendSegment(ack, 0, 0, 100)
 	c.sendSegment(ack, 0, 0, 100)
 	require.False(t, c.isPortReusedAfter(3*time.Minute))
 	require.True(t, c.isPortReusedAfter(time.Minute), "unacknowledged data")
