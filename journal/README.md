@@ -207,6 +207,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Tags could not be replaced at their limit](bugs/api/tags-at-their-limit.md)
 - [Any tenant could empty an address pool for a day](bugs/api/tenant-empties-address-pool.md)
 - [A trace called a host with a hung disk unreachable](bugs/api/trace-calls-stalled-host-unreachable.md)
+- [`trace` had its own copy of the verdicts for load balancers and the outside](bugs/api/trace-has-its-own-verdicts.md)
 - [`trace` ignored what the source's agent answers or drops](bugs/api/trace-ignores-the-source-agent.md)
 - [`trace --protocol icmpv6` was refused for dual-stack ports](bugs/api/trace-refuses-icmpv6.md)
 - [An undecodable call had no outcome, or a wrong one](bugs/api/undecodable-call-outcome.md)

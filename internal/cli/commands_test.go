@@ -84,7 +84,7 @@ func checkResourceCommands(t *testing.T) {
 	requireFailure(t, "port update db -t acme", ExitUsage, "no flag selects")
 	requireFailure(t, "port get missing -t acme", ExitFailure, `name "missing"`)
 
-	requireTable(t, "port list -t acme", `^NAME .*\ndb .*host-2 +2 +- +- +db\.internal\nweb .*10\.0\.0\.10 .*\n$`)
+	requireTable(t, "port list -t acme", `^NAME .*\ndb .*host-2 +2 +- +- +db\.internal +- +false\nweb .*10\.0\.0\.10 .*\n$`)
 	token := requireSuccess(t, "port list -t acme --page-size 1", `{"version": 12}`)["next_page_token"].(string)
 	requireTable(t, "port list -t acme --page-token "+token, `^NAME .*\nweb .*\n$`)
 	requireTable(t, "port list --host host-2", `acme +db `)

@@ -27,6 +27,8 @@ func TestTraceThroughLoadBalancers(t *testing.T) {
 	requireSuccess(t, trace+"--to front", `{"verdict": "deliver", "load_balancer": "front", "protocol": "tcp", "port": 80}`)
 	requireReason(trace+"--to 10.0.0.100 --protocol tcp --port 80", "deliver", "", "web-2")
 	requireReason(trace+"--to 10.0.0.100 --protocol tcp --port 81", "drop", "no_port", "")
+	requireSuccess(t, "load-balancer create all --tenant acme --protocol udp --backend-tag web --wait", "{}")
+	requireSuccess(t, trace+"--to all", `{"verdict": "deliver", "protocol": "udp", "port": 80}`)
 
 	requireSuccess(t, "rule create closed --tenant acme --direction ingress --action deny --target-tag closed", "{}")
 	requireReason(trace+"--to front", "partial", "ingress_denied", "web-3")

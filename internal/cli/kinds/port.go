@@ -10,7 +10,7 @@ var Port = &Kind{
 	Name:             "port",
 	Plural:           "ports",
 	Description:      "ports",
-	Columns:          "name id addresses mac tags ip_forwarding host generation public_ip_addresses nat dns_name",
+	Columns:          "name id addresses mac tags ip_forwarding host generation public_ip_addresses nat dns_name nat_block draining",
 	Get:              adaptGet((*client.Client).GetPort),
 	List:             adaptList((*client.Client).ListPorts),
 	SelectQuotaField: func(quota *fathomv1.Quota) *uint32 { return &quota.MaxPorts },

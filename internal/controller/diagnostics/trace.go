@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sys/unix"
@@ -20,6 +21,7 @@ import (
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/model/policy"
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 // tracedPacket is a TraceRequest with its names resolved.
@@ -29,11 +31,15 @@ type tracedPacket struct {
 	service                           policy.Service
 	// These are set by evaluatePolicy; 0 if there is none.
 	sourceHostID, destinationHostID, destinationPortID uint64
-	outside                                            outsideEnd
+	// outsideEnds has an element for each passage through an uplink.
+	outsideEnds []outsideEnd
 	// balancer is nil unless a load balancer selects the destination, which is then one that search has not skipped, if it has any.
-	balancer          *model.Balancer
-	search            *backendSearch
-	isPartlyPermitted bool
+	balancer *model.Balancer
+	search   *backendSearch
+	// backendClass is that of the destination.
+	backendClass backendClass
+	// destinationState has the verdict and the reason that only the destination's host would give the packet.
+	destinationState *fathomv1.TraceResponse
 }
 
 // Trace implements DiagnosticService.
@@ -41,47 +47,54 @@ func (s *Service) Trace(ctx context.Context, request *fathomv1.TraceRequest) (*f
 	if err := s.shards.AcceptStale(ctx, model.SystemShard); err != nil {
 		return nil, err
 	}
-	var search backendSearch
-	for {
-		packet := tracedPacket{search: &search}
-		response, err := s.tracePacket(ctx, request, &packet)
-		if err != nil {
-			return nil, err
+	countUplinks := sync.OnceValues(func() (int, int) { return s.cluster.CountUplinks(ctx) })
+	return searchBackends(func(packet *tracedPacket) (response *fathomv1.TraceResponse, err error) {
+		err = access.ReadTenant(ctx, s.shards, s.shards.AcceptStale, request.GetTenant(), func(state machine.TenantState, tenant *model.Tenant) error {
+			response, err = packet.evaluateRequest(state.Catalog, tenant, request)
+			return err
+		})
+		if err == nil {
+			s.limitVerdictToCluster(ctx, packet, response, countUplinks)
 		}
-		if final := search.recordResponse(&packet, response); final != nil {
-			return final, nil
-		}
-	}
+		return response, err
+	})
 }
 
-func (s *Service) tracePacket(ctx context.Context, request *fathomv1.TraceRequest, packet *tracedPacket) (*fathomv1.TraceResponse, error) {
-	var response *fathomv1.TraceResponse
-	evaluatePacket := func(state machine.TenantState, tenant *model.Tenant) (err error) {
-		request := replaceBalancerName(state.Catalog, tenant, request)
-		if isFromOutside(state.Catalog, request) {
-			response, err = packet.evaluateInbound(state.Catalog, tenant, request)
-			return err
+// TracePolicy is Trace for a cluster whose hosts, guests and uplinks all work, so that a simulation can compare it with packets.
+func TracePolicy(state *catalog.Shard, tenant *model.Tenant, checkPeer PeerCheck, request *fathomv1.TraceRequest) (*fathomv1.TraceResponse, error) {
+	return searchBackends(func(packet *tracedPacket) (*fathomv1.TraceResponse, error) {
+		response, err := packet.evaluateRequest(state, tenant, request)
+		if err == nil {
+			packet.limitVerdictToPeers(response, checkPeer)
 		}
-		if err := packet.resolveAddresses(state.Catalog, tenant, request); err != nil {
-			return err
-		}
-		if err := packet.parseService(request); err != nil {
-			return err
-		}
-		response = packet.evaluatePolicy(state.Catalog, tenant)
-		return nil
+		return response, err
+	})
+}
+
+func (p *tracedPacket) evaluateRequest(state *catalog.Shard, tenant *model.Tenant, request *fathomv1.TraceRequest) (*fathomv1.TraceResponse, error) {
+	request = replaceBalancerName(state, tenant, request)
+	if isFromOutside(state, request) {
+		return p.evaluateInboundRequest(state, tenant, request)
 	}
-	if err := access.ReadTenant(ctx, s.shards, s.shards.AcceptStale, request.GetTenant(), evaluatePacket); err != nil {
+	if err := p.resolveAddresses(state, tenant, request); err != nil {
 		return nil, err
 	}
+	if err := p.parseService(request); err != nil {
+		return nil, err
+	}
+	return p.evaluatePolicy(state, tenant), nil
+}
+
+// limitVerdictToCluster adds to response what the registry, the uplinks and the hosts of packet say.
+func (s *Service) limitVerdictToCluster(ctx context.Context, packet *tracedPacket, response *fathomv1.TraceResponse, countUplinks func() (int, int)) {
 	source := s.describeTraceHost(ctx, packet.tenantID, packet.sourceHostID, packet.sourcePortID, response.GetSource())
 	destination := s.describeTraceHost(ctx, packet.tenantID, packet.destinationHostID, packet.destinationPortID,
 		response.GetDestination())
 	isLocal := response.Path == localPath
 	s.limitVerdictToFence(response, "source", packet.sourceHostID)
 	s.limitVerdictToFence(response, "destination", packet.destinationHostID)
-	if packet.outside.mapping != nil {
-		s.limitVerdictToRegistry(response, packet.tenantID, packet.outside)
+	if len(packet.outsideEnds) > 0 {
+		s.limitVerdictToRegistry(packet, response)
 	} else if !isLocal && response.GetVerdict() != "drop" {
 		response.Path = packet.findPath(source.Response.GetHost())
 	}
@@ -90,12 +103,14 @@ func (s *Service) tracePacket(ctx context.Context, request *fathomv1.TraceReques
 	}
 	if !isLocal && packet.destinationPortID != 0 {
 		limitVerdictToHost(response, "destination", packet.destinationPortID, destination.Response.GetHost())
+		packet.destinationState = &fathomv1.TraceResponse{Verdict: "deliver"}
+		s.limitVerdictToFence(packet.destinationState, "destination", packet.destinationHostID)
+		limitVerdictToHost(packet.destinationState, "destination", packet.destinationPortID, destination.Response.GetHost())
 	}
-	if packet.isPartlyPermitted && (strings.HasSuffix(response.Reason, "gress_denied") || response.Reason == reasonNoIPForwarding) {
-		response.Verdict = "partial"
+	if len(packet.outsideEnds) > 0 {
+		limitVerdictToUplinks(response, countUplinks)
 	}
 	response.StalenessMs = s.getStalenessMs(source, destination)
-	return response, nil
 }
 
 func (p *tracedPacket) resolveAddresses(
@@ -183,10 +198,10 @@ func (p *tracedPacket) parseService(request *fathomv1.TraceRequest) error {
 func (p *tracedPacket) evaluatePolicy(state *catalog.Shard, tenant *model.Tenant) *fathomv1.TraceResponse {
 	path := policy.Resolve(tenant, p.sourcePortID, p.sourceAddress, p.destinationAddress)
 	if path.Outcome == policy.NeedsBackend && path.SelectBalancer(p.service) {
-		path = p.selectBackend(tenant, path.Balancer, func(backendID uint64) policy.Path {
+		path = p.selectBackend(tenant, path.Balancer, func(backendID uint64) (policy.Path, bool) {
 			completed := path
 			completed.UseBackend(backendID)
-			return completed
+			return completed, p.isPermitted(tenant, &completed)
 		})
 	}
 	explanation := path.Explain(policy.Traffic{Service: p.service})
@@ -225,25 +240,38 @@ func (p *tracedPacket) evaluatePolicy(state *catalog.Shard, tenant *model.Tenant
 		describeDecision(response.Source, explanation.Egress)
 		describeDecision(response.Destination, explanation.Ingress)
 	}
-	switch {
+	switch isPermitted := p.isPermitted(tenant, &path); {
 	case p.sourceHostID == 0:
 		response.Reason = "source_unbound"
 	case path.Outcome != policy.Resolved:
 		response.Reason = path.Outcome.String()
-	case explanation.Permitted && lacksIPForwarding(&path):
+	case isPermitted && lacksIPForwarding(&path):
 		response.Verdict = "one_way"
 		response.Reason = reasonNoIPForwarding
-	case explanation.Permitted:
+	case isPermitted:
 		response.Verdict = "deliver"
+	case explanation.Permitted: // The source address is that of a load balancer that may not send this packet.
+		response.Reason = policy.SpoofedSource.String()
 	case !explanation.Egress.Allowed:
 		response.Reason = "egress_denied"
 	default:
 		response.Reason = "ingress_denied"
 	}
 	if path.IsOutbound() {
-		p.describeOutbound(tenant, path.SourceBalancer, response)
+		p.describeOutbound(state, tenant, &path, response)
 	}
 	return response
+}
+
+// isPermitted is the verdict of a gateway on path. A packet from a load balancer's address has the source port of its service.
+// A traced TCP packet is a SYN, whose host names no source port.
+func (p *tracedPacket) isPermitted(tenant *model.Tenant, path *policy.Path) bool {
+	traffic := policy.Traffic{Service: p.service}
+	if selector := p.findSourceBalancer(tenant, path.Source); selector != nil && p.service.Protocol != unix.IPPROTO_TCP {
+		traffic.Opening = policy.Service{Protocol: p.service.Protocol, Port: getFirstPort(selector)}
+	}
+	_, flags := path.JudgeConnection(traffic, &policy.Connection{})
+	return flags&geneve.FlagDecided != 0
 }
 
 const reasonNoIPForwarding = "next_hop_without_ip_forwarding"

@@ -1,12 +1,11 @@
 package diagnostics
 
 // A flow's hash and the backends' health select its backend, and a trace knows neither. It therefore describes the backend
-// that says most: one whose rules deny the packet or that may not reply if there is one, and otherwise one that is up.
+// that says most among those that are up: one whose rules deny the packet, or else one that may not reply, or else any.
 
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/catalog"
@@ -17,8 +16,11 @@ import (
 	"fathom.example/fathom/internal/model/ruleset"
 )
 
-// maxSkippedBackendCount bounds the hosts that one trace queries in search of a backend that is up.
-const maxSkippedBackendCount = 8
+const (
+	// maxSkippedBackendCount bounds the hosts that one trace queries in search of a backend that is up.
+	maxSkippedBackendCount = 8
+	defaultBalancerPort    = 80
+)
 
 // replaceBalancerName returns request with the address of the load balancer that its field "to" names. A port or an address
 // with that name takes precedence.
@@ -34,15 +36,34 @@ func replaceBalancerName(state *catalog.Shard, tenant *model.Tenant, request *fa
 	if input.Trim(request.Protocol) == "" && record.Protocol != 0 {
 		replaced.Protocol = described.Protocol
 	}
-	if protocol, _ := input.ParseProtocol("protocol", replaced.Protocol); protocol == record.Protocol && len(record.PortRanges) > 0 {
-		firstPort, _ := ruleset.UnpackPortRange(record.PortRanges[0])
-		replaced.Port = cmp.Or(replaced.Port, uint32(firstPort))
+	if protocol, _ := input.ParseProtocol("protocol", replaced.Protocol); protocol == record.Protocol && protocol != 0 {
+		replaced.Port = cmp.Or(replaced.Port, uint32(getFirstPort(record)))
 	}
 	return replaced
 }
 
-// selectBackend returns the result of resolve for the backend to describe, or for the ID 0 if selector has none that is bound.
-func (p *tracedPacket) selectBackend(tenant *model.Tenant, selector *model.Balancer, resolve func(backendID uint64) policy.Path) policy.Path {
+// getFirstPort returns the lowest port of selector, or defaultBalancerPort if it has all.
+func getFirstPort(selector *model.Balancer) uint16 {
+	if len(selector.PortRanges) == 0 {
+		return defaultBalancerPort
+	}
+	firstPort, _ := ruleset.UnpackPortRange(selector.PortRanges[0])
+	return firstPort
+}
+
+// backendClass is the verdict of the policy on one backend. A search visits the classes in ascending order.
+type backendClass uint8
+
+const (
+	backendDenied backendClass = iota + 1
+	backendOneWay
+	backendPermitted
+)
+
+// selectBackend returns the path of the backend to describe, or that of the ID 0 if selector has none that is bound.
+func (p *tracedPacket) selectBackend(
+	tenant *model.Tenant, selector *model.Balancer, resolve func(backendID uint64) (path policy.Path, isPermitted bool),
+) policy.Path {
 	p.balancer = selector
 	var activeIDs, drainingIDs, downIDs []uint64
 	for _, id := range tenant.ListBackendIDs(selector) {
@@ -63,50 +84,85 @@ func (p *tracedPacket) selectBackend(tenant *model.Tenant, selector *model.Balan
 	if len(activeIDs) == 0 {
 		activeIDs = downIDs
 	}
-	var deniedID, oneWayID, unskippedID, permittedID uint64
-	for _, id := range slices.Backward(activeIDs) {
-		if path := resolve(id); !path.Explain(policy.Traffic{Service: p.service}).Permitted {
-			deniedID = id
+	var selectedID uint64
+	for _, id := range activeIDs {
+		class := backendPermitted
+		if path, isPermitted := resolve(id); !isPermitted {
+			class = backendDenied
 		} else if lacksIPForwarding(&path) {
-			oneWayID = id
-		} else if permittedID = id; !slices.Contains(p.search.detachedPortIDs, id) {
-			unskippedID = id
+			class = backendOneWay
+		}
+		isCandidate := class > p.search.refusalClass && !slices.Contains(p.search.detachedPortIDs, id)
+		if isCandidate && (selectedID == 0 || class < p.backendClass) {
+			selectedID, p.backendClass = id, class
 		}
 	}
-	p.isPartlyPermitted = deniedID != 0 && oneWayID != 0 || cmp.Or(deniedID, oneWayID) != 0 && permittedID != 0
-	return resolve(cmp.Or(deniedID, oneWayID, unskippedID, permittedID))
+	path, _ := resolve(selectedID)
+	return path
 }
 
-// backendSearch holds what the earlier passes of one trace have learned about backends that gateways would pass over.
+// backendSearch holds what the earlier passes of one trace have learned about the backends.
 type backendSearch struct {
+	// Gateways would pass over these.
 	detachedPortIDs, downHostIDs []uint64
-	// uncertain is the first response with the verdict "unknown", or nil.
-	uncertain *fathomv1.TraceResponse
+	// refusal describes a backend that is up, and whose class is refusalClass. It is nil while that is 0.
+	refusal      *fathomv1.TraceResponse
+	refusalClass backendClass
+	// uncertain is the first response with the verdict "unknown", and skipped the last for a backend that is not up.
+	uncertain, skipped *fathomv1.TraceResponse
+}
+
+// searchBackends calls tracePacket until its responses decide the trace.
+func searchBackends(tracePacket func(*tracedPacket) (*fathomv1.TraceResponse, error)) (*fathomv1.TraceResponse, error) {
+	var search backendSearch
+	for {
+		packet := tracedPacket{search: &search}
+		response, err := tracePacket(&packet)
+		if err != nil {
+			return nil, err
+		}
+		if final := search.recordResponse(&packet, response); final != nil {
+			return final, nil
+		}
+	}
 }
 
 // recordResponse returns the response of the trace, or nil if it needs a pass for another backend.
 func (b *backendSearch) recordResponse(p *tracedPacket, response *fathomv1.TraceResponse) *fathomv1.TraceResponse {
-	skippedIDs, id := &b.downHostIDs, p.destinationHostID
 	switch {
-	case p.balancer == nil:
-		return response
-	case response.Reason == "destination_detached":
-		skippedIDs, id = &b.detachedPortIDs, p.destinationPortID
-	case !strings.HasPrefix(response.Reason, "destination_host_"):
+	case p.backendClass == 0: // There is no load balancer, or no further backend.
+		return cmp.Or(b.refusal, b.uncertain, b.skipped, response)
+	case p.destinationState.GetReason() != "":
+		return b.skipBackend(p, response)
+	case b.refusal == nil && p.backendClass != backendPermitted:
+		b.refusal, b.refusalClass = response, p.backendClass
+		return nil
+	case b.refusal == nil || response.Verdict == "drop": // Such a drop does not depend on the backend.
 		return response
 	}
-	if response.Verdict == "unknown" {
+	b.refusal.Verdict = "partial"
+	return b.refusal
+}
+
+// skipBackend is recordResponse for a backend that is not up.
+func (b *backendSearch) skipBackend(p *tracedPacket, response *fathomv1.TraceResponse) *fathomv1.TraceResponse {
+	skippedIDs, id := &b.downHostIDs, p.destinationHostID
+	if p.destinationState.Reason == "destination_detached" {
+		skippedIDs, id = &b.detachedPortIDs, p.destinationPortID
+	}
+	if b.skipped = response; response.Verdict == "unknown" {
 		b.uncertain = cmp.Or(b.uncertain, response)
 	}
 	switch {
-	case slices.Contains(*skippedIDs, id): // No other backend is left.
+	case slices.Contains(*skippedIDs, id): // Only backends on failed hosts are left.
+		return cmp.Or(b.refusal, b.uncertain, response)
 	case len(b.detachedPortIDs)+len(b.downHostIDs) == maxSkippedBackendCount:
+		response = cmp.Or(b.refusal, b.uncertain, response)
 		response.Verdict = "unknown"
-	default:
-		*skippedIDs = append(*skippedIDs, id)
-		return nil
+		return response
 	}
-	return cmp.Or(b.uncertain, response)
+	*skippedIDs = append(*skippedIDs, id)
+	return nil
 }
 
 func (p *tracedPacket) getBalancerName(state *catalog.Shard) string {

@@ -1,7 +1,6 @@
 package diagnostics
 
 import (
-	"cmp"
 	"net/netip"
 
 	"connectrpc.com/connect"
@@ -14,10 +13,11 @@ import (
 	"fathom.example/fathom/internal/model/external"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/model/policy"
+	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 )
 
-// outsideEnd describes the end of a traced packet that is beyond an uplink. mapping is nil if no end is.
+// outsideEnd describes the end of a traced packet that is beyond an uplink.
 type outsideEnd struct {
 	mapping *external.Mapping
 	peer    netip.Addr
@@ -29,24 +29,29 @@ func isFromOutside(state *catalog.Shard, request *fathomv1.TraceRequest) bool {
 	return err != nil && input.NormalizeKeyword(request.GetFrom()) == input.ExternalKeyword
 }
 
-// describeOutbound completes the response for a packet whose path leads to the outside.
-func (p *tracedPacket) describeOutbound(tenant *model.Tenant, sourceBalancer *model.Balancer, response *fathomv1.TraceResponse) {
-	p.outside = outsideEnd{cmp.Or(tenant.GetAccess(p.sourcePortID).FindMappings(p.sourceAddress)), p.destinationAddress}
-	if sourceBalancer != nil {
-		p.outside.mapping = new(policy.MakeBalancerMapping(sourceBalancer))
-	}
+// describeOutbound completes the response for a packet whose path leads to the outside. The outside returns a packet for one
+// of the tenant's own public addresses.
+func (p *tracedPacket) describeOutbound(state *catalog.Shard, tenant *model.Tenant, path *policy.Path, response *fathomv1.TraceResponse) {
+	mapping := path.SelectMapping(false)
+	p.outsideEnds = append(p.outsideEnds, outsideEnd{mapping, p.destinationAddress})
 	p.destinationPortID = 0
-	response.Source.PublicAddress = p.outside.mapping.Public.String()
+	response.Source.PublicAddress = mapping.Public.String()
 	response.Destination = &fathomv1.TraceEndpoint{Port: input.ExternalKeyword, Address: p.destinationAddress.String()}
 	protocol := p.service.Protocol
 	isCovered := protocol == packet.ProtocolTCP || protocol == packet.ProtocolUDP || protocol == packet.ProtocolICMP
-	if response.Verdict == "deliver" && p.outside.mapping.IsBlock() && !isCovered {
+	if response.Verdict == "deliver" && mapping.IsBlock() && !isCovered {
 		response.Verdict, response.Reason = "drop", packet.DropNoTranslation.String()
+	}
+	for _, address := range external.GetPublicAddresses(tenant.GenericTables()).All() {
+		if response.Verdict == "deliver" && address.Prefix.Contains(p.destinationAddress) {
+			p.evaluateInbound(state, tenant, mapping.Public, response)
+			return
+		}
 	}
 }
 
-// evaluateInbound describes what a gateway does with a packet that opens a connection from the outside.
-func (p *tracedPacket) evaluateInbound(
+// evaluateInboundRequest is evaluatePolicy for a request that starts in the outside.
+func (p *tracedPacket) evaluateInboundRequest(
 	state *catalog.Shard, tenant *model.Tenant, request *fathomv1.TraceRequest,
 ) (_ *fathomv1.TraceResponse, err error) {
 	p.tenantID = tenant.ID()
@@ -73,71 +78,97 @@ func (p *tracedPacket) evaluateInbound(
 		return nil, err
 	}
 	response := &fathomv1.TraceResponse{
-		Verdict: "drop", Reason: packet.DropNoPublicAddress.String(), Path: gatewayPath, Version: tenant.Version(),
-		Source:      &fathomv1.TraceEndpoint{Port: input.ExternalKeyword, Address: p.sourceAddress.String()},
-		Destination: &fathomv1.TraceEndpoint{PublicAddress: p.destinationAddress.String()},
-		Protocol:    input.FormatProtocol(p.service.Protocol), Port: uint32(p.service.Port),
+		Path: gatewayPath, Version: tenant.Version(),
+		Source:   &fathomv1.TraceEndpoint{Port: input.ExternalKeyword, Address: p.sourceAddress.String()},
+		Protocol: input.FormatProtocol(p.service.Protocol), Port: uint32(p.service.Port),
 	}
+	p.evaluateInbound(state, tenant, p.sourceAddress, response)
+	return response, nil
+}
+
+// evaluateInbound sets the destination and the verdict of response for a packet that opens a connection from the outside address peer.
+func (p *tracedPacket) evaluateInbound(state *catalog.Shard, tenant *model.Tenant, peer netip.Addr, response *fathomv1.TraceResponse) {
+	destination := &fathomv1.TraceEndpoint{PublicAddress: p.destinationAddress.String()}
+	response.Verdict, response.Reason, response.Destination = "drop", packet.DropNoPublicAddress.String(), destination
 	portID, mapping := external.FindMapping(tenant.GenericTables(), p.destinationAddress, p.service.Port)
-	var path policy.Path
-	switch selector := tenant.FindPublicBalancer(p.destinationAddress, p.service.Protocol, p.service.Port); {
-	case mapping != nil:
-		path = policy.ResolveInbound(tenant, portID, mapping, p.sourceAddress)
-	case selector != nil:
+	traffic := policy.Traffic{Service: p.service}
+	resolve := func(portID uint64) (policy.Path, bool) {
+		if portID == 0 {
+			return policy.Path{Outcome: policy.NoBackend}, false
+		}
+		path := policy.ResolveInbound(tenant, portID, mapping, peer)
+		_, flags := path.JudgeInbound(mapping, traffic, &policy.Connection{})
+		return path, flags&geneve.FlagDecided != 0
+	}
+	if selector := tenant.FindPublicBalancer(p.destinationAddress, p.service.Protocol, p.service.Port); mapping == nil && selector != nil {
 		mapping = new(policy.MakeBalancerMapping(selector))
-		path = p.selectBackend(tenant, selector, func(backendID uint64) policy.Path {
-			if backendID == 0 {
-				return policy.Path{Outcome: policy.NoBackend}
-			}
-			return policy.ResolveInbound(tenant, backendID, mapping, p.sourceAddress)
-		})
+		path := p.selectBackend(tenant, selector, resolve)
 		if response.LoadBalancer = p.getBalancerName(state); !path.Destination.Exists() {
 			response.Reason = path.Outcome.String()
-			return response, nil
+			return
 		}
 		portID = path.Destination.ID()
-	default:
-		return response, nil
 	}
-	p.outside = outsideEnd{mapping, p.sourceAddress}
+	if mapping == nil {
+		return
+	}
+	path, isPermitted := resolve(portID)
+	p.outsideEnds = append(p.outsideEnds, outsideEnd{mapping, peer})
 	p.destinationPortID, p.destinationHostID = portID, path.Destination.HostID()
-	destination := response.Destination
 	destination.Port, destination.Address = state.PortName(portID), mapping.Private.String()
-	ingress := path.Explain(policy.Traffic{Service: p.service}).Ingress
+	ingress := path.Explain(traffic).Ingress
 	destination.Rule, destination.Action = state.RuleName(p.tenantID, ingress.RuleID), "deny"
 	if ingress.Allowed {
 		destination.Action = "allow"
 	}
 	switch {
+	case isPermitted:
+		response.Verdict, response.Reason = "deliver", ""
 	case mapping.IsBlock():
 		destination.Rule, destination.Action, response.Reason = "", "deny", packet.DropNoTranslation.String()
 	case path.Outcome == policy.SpoofedSource:
 		destination.Rule, destination.Action, response.Reason = "", "", path.Outcome.String()
 	case path.Outcome != policy.Resolved:
 		response.Reason = path.Outcome.String()
-	case ingress.Allowed:
-		response.Verdict, response.Reason = "deliver", ""
 	default:
 		response.Reason = "ingress_denied"
 	}
-	return response, nil
 }
 
-// limitVerdictToRegistry drops a permitted packet to or from the outside if the reservations, pools or uplinks do.
-func (s *Service) limitVerdictToRegistry(response *fathomv1.TraceResponse, tenantID uint64, outside outsideEnd) {
-	if response.Verdict == "drop" {
-		return
+// PeerCheck is policy.CheckOutsidePeer for the traced tenant.
+type PeerCheck func(mapping *external.Mapping, peer netip.Addr) packet.DropReason
+
+// limitVerdictToPeers drops a permitted packet to or from the outside if checkPeer does.
+func (p *tracedPacket) limitVerdictToPeers(response *fathomv1.TraceResponse, checkPeer PeerCheck) {
+	for _, end := range p.outsideEnds {
+		if reason := checkPeer(end.mapping, end.peer); response.Verdict != "drop" && reason != packet.DropNone {
+			response.Verdict, response.Reason = "drop", reason.String()
+		}
 	}
+}
+
+// limitVerdictToRegistry is limitVerdictToPeers with the cluster's reservations and pools.
+func (s *Service) limitVerdictToRegistry(p *tracedPacket, response *fathomv1.TraceResponse) {
 	membership := s.members.Hub.GetMembership()
 	s.shards.System.Read(func(state machine.SystemState) {
 		registry := state.Registry.Replica()
 		servers := policy.CollectServerAddresses(registry.Servers(), membership)
-		reason := policy.CheckOutsidePeer(registry, servers, state.Position.Epoch, tenantID, outside.mapping, outside.peer)
-		if reason == packet.DropNone && len(state.Registry.ListUplinks()) == 0 {
-			reason = packet.DropNoUplink
-		}
-		if reason != packet.DropNone {
-			response.Verdict, response.Reason = "drop", reason.String()
-		}
+		p.limitVerdictToPeers(response, func(mapping *external.Mapping, peer netip.Addr) packet.DropReason {
+			return policy.CheckOutsidePeer(registry, servers, state.Position.Epoch, p.tenantID, mapping, peer)
+		})
 	})
+}
+
+// limitVerdictToUplinks keeps the verdict "deliver" only if an uplink is open.
+func limitVerdictToUplinks(response *fathomv1.TraceResponse, countUplinks func() (openCount, unreachableCount int)) {
+	if response.Verdict == "drop" {
+		return
+	}
+	switch openCount, unreachableCount := countUplinks(); {
+	case openCount > 0:
+	case unreachableCount == 0:
+		response.Verdict, response.Reason = "drop", packet.DropNoUplink.String()
+	case response.Verdict == "deliver": // An uplink that is only cut off from the controllers still forwards.
+		response.Verdict, response.Reason = "unknown", "uplink_unreachable"
+	}
 }

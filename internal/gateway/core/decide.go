@@ -95,7 +95,7 @@ func (g *Gateway) computeVerdict(state *model.State, current *job) verdict {
 		return verdict{dropReason: packet.DropFirewall, ruleID: decision.RuleID}
 	}
 	if path.IsOutbound() {
-		return g.computeOutboundVerdict(state, tenant, r, &path, flags)
+		return g.computeOutboundVerdict(state, r, &path, flags)
 	}
 	return makeHostVerdict(state, tenant, &path, flags)
 }

@@ -33,19 +33,14 @@ const (
 )
 
 // computeOutboundVerdict completes computeVerdict for a path to the outside, whose judgement has given flags.
-func (g *Gateway) computeOutboundVerdict(state *model.State, tenant *model.Tenant, r *request, path *policy.Path, flags geneve.Flags) verdict {
+func (g *Gateway) computeOutboundVerdict(state *model.State, r *request, path *policy.Path, flags geneve.Flags) verdict {
 	if flags&geneve.FlagDecided == 0 {
 		// The outside has no connection table that could meet a condition.
 		return verdict{dropReason: packet.DropFirewall}
 	}
-	// A proposal wins, so the NAT connections of a port continue when it gets a public address.
-	mapping, block := tenant.GetAccess(r.source.PortID).FindMappings(r.sourceAddress)
-	if path.SourceBalancer != nil {
-		mapping = new(policy.MakeBalancerMapping(path.SourceBalancer))
-	}
-	natPort := uint16(0)
-	if block != nil && (mapping == nil || r.natPort != 0) {
-		mapping, natPort = block, r.natPort
+	mapping, natPort := path.SelectMapping(r.natPort != 0), uint16(0)
+	if mapping.IsBlock() {
+		natPort = r.natPort
 	}
 	if reason := g.checkOutsidePeer(state, r.tenantID, mapping, r.destinationAddress); reason != packet.DropNone {
 		return verdict{dropReason: reason}

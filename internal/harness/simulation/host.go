@@ -302,6 +302,10 @@ func (h *host) AllocateDatagram(destination netip.AddrPort, length int) []byte {
 func (h *host) DeliverPacket(portID uint64, delivery core.Delivery) {
 	h.statistics["deliveries_"+delivery.Path.String()]++
 	receiver := h.findVM(portID)
+	if h.traces != nil {
+		h.traces.recordArrival(receiver, delivery.Packet)
+		return
+	}
 	if h.balancers != nil {
 		h.balancers.receivePacket(receiver, delivery.Packet)
 		return

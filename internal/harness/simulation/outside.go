@@ -224,6 +224,10 @@ func (u *simulatedUplink) updateStatus() {
 
 // Send implements core.Uplink. The server answers each packet, sometimes late.
 func (u *simulatedUplink) Send(data []byte, _ bool) {
+	if u.traces != nil {
+		u.traces.routeOutbound(data)
+		return
+	}
 	if u.balancers != nil {
 		u.balancers.receivePacket(nil, data)
 		return

@@ -116,8 +116,11 @@ func convertRule(message *fathomv1.FirewallRule) referenceRule {
 }
 
 func expandPrefix(text string) []netip.Prefix {
-	if text == "internal" {
+	switch text {
+	case "internal":
 		return subnets
+	case "external":
+		return []netip.Prefix{{}} // It contains no address, since findReceiver judges no packet of the outside.
 	}
 	return []netip.Prefix{netip.MustParsePrefix(text)}
 }

@@ -57,6 +57,8 @@ type simulation struct {
 	outside *outsideWorkload
 	// balancers is nil except in RunBalancers, and then takes the packets from outside.
 	balancers *balancerWorkload
+	// traces is nil except in RunTraces, and then takes all packets.
+	traces *traceWorkload
 }
 
 // Run simulates the history of seed and returns its first violation, if any. The message of that

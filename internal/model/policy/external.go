@@ -15,6 +15,19 @@ import (
 // IsOutbound reports whether the path leads to the outside. Route then has an ID, but is none of the tenant's.
 func (p *Path) IsOutbound() bool { return p.isDestinationExternal }
 
+// SelectMapping returns the mapping of a packet on an outbound path. A NAT port that its host proposes wins, so the NAT
+// connections of a port continue when it gets a public address.
+func (p *Path) SelectMapping(hasProposal bool) *external.Mapping {
+	mapping, block := p.tenant.GetAccess(p.Source.ID()).FindMappings(p.sourceAddress)
+	if p.SourceBalancer != nil {
+		mapping = new(MakeBalancerMapping(p.SourceBalancer))
+	}
+	if block != nil && (mapping == nil || hasProposal) {
+		return block
+	}
+	return mapping
+}
+
 // selectOutside makes the outside the destination, if the source address has a mapping.
 func (p *Path) selectOutside() bool {
 	public, block := p.tenant.GetAccess(p.Source.ID()).FindMappings(p.sourceAddress)
