@@ -72,14 +72,16 @@ func (s *Shard) FindReleases(tenant *model.Tenant, portIDs []uint64) (releases [
 		receiverIDs[portID] = true
 		for selector := range tenant.BalancersOfPort(port) {
 			receiverIDs[selector.ID] = true
-			if !isTagListed[selector.BackendTag] {
-				isTagListed[selector.BackendTag] = true
-				releases = appendBackendReleases(releases, tenant, selector)
-			}
 		}
 		for destination := range iterateDestinations(tenant, port) {
 			if address := destination.Prefix.Addr(); !slices.Contains(destinations[address], destination) {
 				destinations[address] = append(destinations[address], destination)
+				for _, selector := range tenant.ListBalancersByAddress(address) {
+					if !isTagListed[selector.BackendTag] {
+						isTagListed[selector.BackendTag] = true
+						releases = appendBackendReleases(releases, tenant, selector)
+					}
+				}
 			}
 		}
 	}

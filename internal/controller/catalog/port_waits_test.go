@@ -65,6 +65,9 @@ func TestPortWaitNeedsEveryHostThatMayDeliverItsPackets(t *testing.T) {
 		"other NAT block": {[]string{nat}, []string{create(unusedAddress + `, "nat": "old"`), deletion}, nil},
 		"former backend":  {nil, []string{deletion, create(unusedAddress + `, "tags": ["web"]`)}, []string{"host-1"}},
 		"current backend": {nil, []string{create(unusedAddress + `, "tags": ["web"]`)}, []string{"host-1"}},
+		"backend of another service at the address": {nil, []string{
+			`{"create_load_balancer": {"name": "new", "address": "10.0.0.100", "ports": ["81"], "backend_tag": "db"}}`, create(unusedAddress + `, "tags": ["db"]`),
+		}, []string{"host-1"}},
 		"address of a load balancer": {
 			nil, []string{`{"delete_load_balancer": {"name": "old"}}`, create(`"addresses": ["10.0.0.100"]`)}, []string{"host-1"},
 		},
