@@ -198,6 +198,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A new tenant could not use a request ID of its deleted namesake](bugs/api/request-id-of-deleted-tenant.md)
 - [Another spelling of a request ID was another request](bugs/api/request-id-spelling.md)
 - [A write with a new public address bound a port to a deleted host](bugs/api/reservation-hides-cordon.md)
+- [One tenant stalled its shard with writes that were charged as small ones](bugs/api/scans-escape-the-rate-limit.md)
 - [One token's requests used another's share](bugs/api/shared-decoding-account.md)
 - [`staleness_ms` ignored remote shards](bugs/api/staleness-ignores-remote-shards.md)
 - [Writes were refused after a short stall](bugs/api/stall-refuses-writes.md)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/base/cputime"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/apierror"
 	"fathom.example/fathom/internal/controller/machine"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// releaseInterval is the least pause between two passes. It grows with the time of a pass's scans, so that those take
+	// releaseInterval is the least pause between two passes. It grows with the CPU time of a pass's scans, so that those take
 	// at most 1 in releaseIdleFactor parts of a core.
 	releaseInterval   = 250 * time.Millisecond
 	releaseIdleFactor = 100
@@ -57,16 +58,18 @@ func (e *External) RunReleases(ctx context.Context) {
 		}
 		unheldByShard := map[*shards.TenantShard]map[tenantKey][]uint64{}
 		owners := &commandv1.ReservationCommand{TenantIds: map[uint64]uint64{}}
-		for shard, byTenant := range e.listLedReservations(sample) {
-			if removeHeld(shard, sample.epoch, byTenant, owners.TenantIds); len(byTenant) > 0 {
-				unheldByShard[shard] = byTenant
-			}
-		}
 		var work pendingWork
-		if e.shards.Node.ShardStatus(model.SystemShard).IsLeader {
-			work = e.findPendingWork()
-		}
-		pause = max(releaseInterval, releaseIdleFactor*time.Since(startedAt))
+		// A wait for the lock of a busy shard must not lengthen the pause.
+		pause = max(releaseInterval, releaseIdleFactor*cputime.MeasureCall(func() {
+			for shard, byTenant := range e.listLedReservations(sample) {
+				if removeHeld(shard, sample.epoch, byTenant, owners.TenantIds); len(byTenant) > 0 {
+					unheldByShard[shard] = byTenant
+				}
+			}
+			if e.shards.Node.ShardStatus(model.SystemShard).IsLeader {
+				work = e.findPendingWork()
+			}
+		}))
 
 		passContext, cancel := context.WithTimeout(ctx, releaseTimeout)
 		if len(owners.TenantIds) > 0 {

@@ -53,6 +53,15 @@ func TestWideRulesAreChargedForTheirIndexing(t *testing.T) {
 	}
 }
 
+func TestSlowOperationGetsAFifthOfTheShard(t *testing.T) {
+	const duration = 20 * time.Millisecond
+	preempted := WriteWork{OperationCount: 1, ApplyDuration: duration}
+	require.Less(t, preempted.ComputeCost(), time.Millisecond)
+	slow := WriteWork{OperationCount: 1, ApplyDuration: duration, CPUDuration: duration}
+	admittedCount := countAdmitted(new(Controller), newWrite("acme", slow.ComputeCost()), time.Millisecond)
+	require.InEpsilon(t, 10*time.Second/5, time.Duration(admittedCount)*duration, 0.2)
+}
+
 func TestCallsInProgressCount(t *testing.T) {
 	var controller Controller
 	ticket, err := controller.Admit(newWrite("acme", 2*maxShare), startTime)

@@ -29,6 +29,8 @@ type backendChanges struct {
 	wasSelected map[model.TagID]bool
 	// previous has each changed load balancer as it was before the write, or nil.
 	previous map[uint64]*model.Balancer
+	// affectedIDs lists the ports that updateBackends has put.
+	affectedIDs []uint64
 }
 
 // markBackendCandidate must be called when a port's tags are set, or the port is deleted.
@@ -92,6 +94,7 @@ func (w *write) updateBackends(results []*fathomv1.OperationResult) error {
 			return err
 		}
 	}
+	changes.affectedIDs = affectedIDs
 	for _, portID := range affectedIDs {
 		if port, exists := w.tenant.Port(portID); exists {
 			w.transaction.PutPort(port.Encode())
@@ -103,6 +106,33 @@ func (w *write) updateBackends(results []*fathomv1.OperationResult) error {
 		}
 	}
 	return nil
+}
+
+// estimateBalancerBytes returns the size of the load balancers that frontends send with the ports of the finished write.
+// Each port repeats all of its own.
+func (w *write) estimateBalancerBytes(results []*fathomv1.OperationResult) (byteCount int) {
+	const fixedBytes, rangeBytes = 32, 5
+	if getBalancers(w.tenant).Len() == 0 {
+		return 0
+	}
+	bytesByTag := map[uint32]int{}
+	addPort := func(portID uint64) {
+		for _, tag := range balancer.GetBackendTags(w.tenant.GenericTables(), portID) {
+			if bytesByTag[tag] == 0 {
+				for _, record := range balancer.ListByTag(w.tenant.GenericTables(), model.TagID(tag)) {
+					bytesByTag[tag] += fixedBytes + rangeBytes*len(record.PortRanges) + len(record.HealthCheck.Path)
+				}
+			}
+			byteCount += bytesByTag[tag]
+		}
+	}
+	for _, portID := range w.backendChanges.affectedIDs {
+		addPort(portID)
+	}
+	for _, result := range results {
+		addPort(result.GetPort().GetId())
+	}
+	return byteCount
 }
 
 // listAffectedBackends returns the earlier and the new backends of the changed load balancers, in ascending order.
@@ -128,7 +158,7 @@ func (w *write) listAffectedBackends() (portIDs []uint64, err error) {
 }
 
 // findTaggedPorts returns the ports that have one of tags, which are in ascending order. The tags' reference counts give
-// the number of those ports, so a refusal needs no scan, and the scan ends with the last of them.
+// the number of those ports, so a refusal needs no scan, nor does a tag whose hints have them all. A scan ends with the last of them.
 func (w *write) findTaggedPorts(tags []model.TagID) (portIDs []uint64, err error) {
 	if len(tags) == 0 {
 		return nil, nil
@@ -141,21 +171,32 @@ func (w *write) findTaggedPorts(tags []model.TagID) (portIDs []uint64, err error
 			}
 		}
 	}
-	remainingCount := 0
 	for index, tag := range tags {
 		portCounts[index] += int(w.usage.tagUseCounts.Get(uint64(tag))) - w.countSelectors(tag)
 		if err := w.checkBackendCount(tag, portCounts[index]); err != nil {
 			return nil, err
 		}
-		remainingCount += portCounts[index]
+	}
+	if w.usage.tagHints == nil && w.tenant.PortCount() > maxScannedPortCount && slices.Max(portCounts) > 0 {
+		w.usage.tagHints = newTagHints(w.tenant)
+	}
+	var scannedTags []model.TagID
+	remainingCount := 0
+	for index, tag := range tags {
+		if hinted := w.usage.tagHints.listPorts(w.tenant, tag); len(hinted) == portCounts[index] {
+			portIDs = append(portIDs, hinted...)
+		} else {
+			scannedTags, remainingCount = append(scannedTags, tag), remainingCount+portCounts[index]
+		}
 	}
 	for port := range w.tenant.Ports() {
 		if remainingCount == 0 {
 			break
 		}
 		for _, tag := range port.Tags() {
-			if _, found := slices.BinarySearch(tags, tag); found {
+			if _, found := slices.BinarySearch(scannedTags, tag); found {
 				portIDs = append(portIDs, port.ID())
+				w.usage.tagHints.addPort(w.tenant, tag, port.ID())
 				remainingCount--
 			}
 		}

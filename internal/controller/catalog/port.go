@@ -142,6 +142,9 @@ func (w *write) replacePortTags(port *statev1.Port, values []string) error {
 	}
 	w.releaseTags(previousIDs)
 	w.markBackendCandidate(port.Id)
+	for _, id := range ids {
+		w.usage.tagHints.addPort(w.tenant, model.TagID(id), port.Id)
+	}
 	port.TagIds = ids
 	return nil
 }

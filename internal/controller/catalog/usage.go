@@ -25,6 +25,8 @@ type tenantUsage struct {
 	referenceCounts counters
 	// portCountByHost is nil until the tenant has more than maxScannedPortCount ports. Host 0 has the unbound ones.
 	portCountByHost hostCounts
+	// tagHints is nil until such a tenant gets a new backend tag.
+	tagHints *tagHints
 }
 
 // counters holds no zero count. Its zero value is empty.

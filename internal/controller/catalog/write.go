@@ -50,6 +50,8 @@ type Result struct {
 	LeftHostIDs []uint64
 	// ChangesSubnets is true if the write may alter the configuration of any of the tenant's ports.
 	ChangesSubnets bool
+	// BalancerByteCount estimates what hosts receive beyond Change: the load balancers of each changed port.
+	BalancerByteCount int
 }
 
 // write is a Request in progress.
@@ -118,6 +120,7 @@ func (s *Shard) Write(request Request) (Result, error) {
 		result.LeftHostIDs = w.deleteTenant()
 	} else {
 		result.LeftHostIDs = w.leftHostIDs
+		result.BalancerByteCount = w.estimateBalancerBytes(result.Results)
 		w.commitReleases()
 		w.recordRenames(w.portRenames)
 		w.usage.indexHostsIfLarge(w.tenant)

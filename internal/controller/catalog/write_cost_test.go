@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"fmt"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -10,8 +9,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/base/cputime"
 	"fathom.example/fathom/internal/controller/kinds/route"
 	"fathom.example/fathom/internal/model/input"
 )
@@ -27,17 +27,17 @@ func formatOperations(template string, first, count int) (operations []string) {
 
 // measureDryRun returns the lowest CPU time of several dry runs of the largest write made of template.
 func measureDryRun(t *testing.T, shard *Shard, template string) time.Duration {
-	operations := parseOperations(t, formatOperations(template, 0, input.MaxOperationsPerWrite)...)
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	return measureOperations(t, shard, formatOperations(template, 0, input.MaxOperationsPerWrite)...)
+}
+
+func measureOperations(t *testing.T, shard *Shard, texts ...string) time.Duration {
+	operations := parseOperations(t, texts...)
 	var durations []time.Duration
 	for range 5 {
-		var start, end unix.Timespec
-		require.NoError(t, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start))
-		_, err := shard.Write(Request{Tenant: "acme", Operations: operations, DryRun: true})
-		require.NoError(t, err)
-		require.NoError(t, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end))
-		durations = append(durations, time.Duration(end.Nano()-start.Nano()))
+		durations = append(durations, cputime.MeasureCall(func() {
+			_, err := shard.Write(Request{Tenant: "acme", Operations: operations, DryRun: true})
+			require.NoError(t, err)
+		}))
 	}
 	return slices.Min(durations)
 }
@@ -59,4 +59,44 @@ func TestWriteTimeOfALargeRoutingTable(t *testing.T) {
 	mustWrite(t, large, formatOperations(`{"create_subnet": {"name": "full-INDEX", "prefix": "10.OCTETS.0/30"}}`, 0, 1000)...)
 	mustWrite(t, large, formatOperations(`{"create_port": {"name": "full-INDEX"}}`, 0, 1000)...)
 	requireSimilarTime(`{"create_port": {"name": "port-INDEX"}}`)
+}
+
+// A search that looks up each block makes the write over 50 times as slow.
+func TestWriteTimeOfAFullNAT(t *testing.T) {
+	const addressCount, blocksPerAddress = 8, 1008
+	measureReplacements := func(portCount int) time.Duration {
+		shard := newTestShard(t, "10.0.0.0/16")
+		request := Request{Tenant: "acme", Operations: parseOperations(t, formatOperations(`{"create_public_address": {"name": "INDEX"}}`, 0, addressCount)...)}
+		for index := range addressCount {
+			address := &commandv1.ReservedAddress{ReservationId: uint64(index + 1), Prefix: []byte{203, 0, 113, byte(index + 1), 32}}
+			request.ReservedAddresses = append(request.ReservedAddresses, address)
+		}
+		_, err := shard.Write(request)
+		require.NoError(t, err)
+		mustWrite(t, shard, `{"create_nat": {"name": "out", "block_size": 64, "public_addresses": ["0", "1", "2", "3", "4", "5", "6", "7"]}}`)
+		const creation = `{"create_port": {"name": "port-INDEX", "nat": "out"}}`
+		for operations := range slices.Chunk(formatOperations(creation, 0, portCount), input.MaxOperationsPerWrite) {
+			mustWrite(t, shard, operations...)
+		}
+		// Each block that this frees is the last that the search reaches.
+		var operations []string
+		for index := portCount - 1; index >= portCount-200; index-- {
+			operations = append(operations, fmt.Sprintf(`{"delete_port": {"name": "port-%d"}}`, index), formatOperations(creation, index, 1)[0])
+		}
+		return measureOperations(t, shard, operations...)
+	}
+	require.Less(t, measureReplacements(addressCount*blocksPerAddress), 20*measureReplacements(addressCount*blocksPerAddress/2))
+}
+
+// A scan of the ports makes the write over 100 times as slow.
+func TestWriteTimeOfANewBackendTag(t *testing.T) {
+	measureCreation := func(batchCount int) time.Duration {
+		shard := newTestShard(t, "10.0.0.0/8")
+		mustWrite(t, shard, `{"create_port": {"name": "oldest", "tags": ["web"]}}`)
+		for batch := range batchCount {
+			mustWrite(t, shard, formatOperations(`{"create_port": {"name": "port-INDEX", "tags": ["a", "b", "c", "d"]}}`, 1000*batch, 1000)...)
+		}
+		return measureOperations(t, shard, formatBalancerCreation("front", `"backend_tag": "web"`))
+	}
+	require.Less(t, measureCreation(60), 20*measureCreation(0))
 }

@@ -14,6 +14,7 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/containment"
+	"fathom.example/fathom/internal/base/cputime"
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/raftnode"
@@ -81,6 +82,7 @@ type Tenants struct {
 	OnWrite func([]AppliedWrite)
 
 	// These belong to the entry that is being applied.
+	balancerByteCount      int
 	unreportedWrites       []AppliedWrite
 	unreportedAuditEntries []commandv1.AuditEntry
 
@@ -177,11 +179,30 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 		Writes: make([]*commandv1.Result, len(requests)),
 		Costs:  make([]time.Duration, len(requests)),
 	}
+	records := t.applyWrites(entry, command, result)
+	t.reportWrites()
+	if barrier := command.GetHostBarrier(); barrier != nil {
+		t.barriers.addBarrier(barrier, feature.Version(command.GetFeatureVersion()))
+		result.HostPortCount = len(t.catalog.ListPortIDsOnHost(barrier.GetHostId()))
+	}
+	entry.Result = result
+	t.advancePosition(entry.Index, records)
+}
+
+// applyWrites fills result with those of the writes of command, and returns the records of their changes.
+func (t *Tenants) applyWrites(entry *raftnode.Entry, command *decodedCommand, result *TenantCommandResult) []*feed.Record {
+	requests := command.requests
 	records, recordValues := make([]*feed.Record, 0, len(requests)), make([]feed.Record, len(requests))
+	timer := cputime.StartTimer()
+	defer timer.Stop()
+	// A read of the thread's clock is a system call, so only a slow write is followed by one. unmeasured is the wall time of
+	// the writes since the last read, which bounds their part of the next.
+	var unmeasured time.Duration
 	startTime := time.Now()
 	for index, write := range command.GetWrites() {
 		request := requests[index]
 		summary, _ := t.FindSummary(request.GetTenant())
+		t.balancerByteCount = 0
 		written, change := t.applyWrite(entry, write, request, summary.ID)
 		if change != nil {
 			record := &recordValues[index]
@@ -190,10 +211,15 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 		}
 		work := admission.WriteWork{
 			OperationCount: len(request.GetOperations()),
-			ByteCount:      len(write.GetRequest()) + written.SizeVT() + len(change),
+			ByteCount:      len(write.GetRequest()) + written.SizeVT() + len(change) + t.balancerByteCount,
 			ApplyDuration:  time.Since(startTime),
 		}
 		startTime = startTime.Add(work.ApplyDuration)
+		if work.IsSlow() {
+			work.CPUDuration, unmeasured = max(0, timer.TakeElapsed()-unmeasured), 0
+		} else {
+			unmeasured += work.ApplyDuration
+		}
 		if slices.ContainsFunc(request.GetOperations(), isRuleDefinition) {
 			work.RuleChangeByteCount = len(change)
 		}
@@ -203,13 +229,7 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 			Tenant: request.GetTenant(), Summary: summary, Work: work, IsLocal: entry.IsLocal, IsByOperator: write.GetTokenTenantId() == 0,
 		})
 	}
-	t.reportWrites()
-	if barrier := command.GetHostBarrier(); barrier != nil {
-		t.barriers.addBarrier(barrier, feature.Version(command.GetFeatureVersion()))
-		result.HostPortCount = len(t.catalog.ListPortIDsOnHost(barrier.GetHostId()))
-	}
-	entry.Result = result
-	t.advancePosition(entry.Index, records)
+	return records
 }
 
 // reportWrites passes on the writes of one log entry together, because all shards contend for the locks of the recipients.
@@ -277,6 +297,7 @@ func (t *Tenants) executeWrite(
 		return result, err
 	}
 	containment.InjectPanicAtVersion(containment.SiteWrite, result.TenantID, result.Version)
+	t.balancerByteCount = result.BalancerByteCount
 	t.requiredRegistryIndex = max(t.requiredRegistryIndex, write.GetRegistryIndex())
 	if len(write.GetReservedAddresses()) > 0 && t.GetFeatureVersion() >= feature.Version6 {
 		t.takenReservations.addHeld(t.catalog.Replica().Tenant(result.TenantID), write.GetReservedAddresses())

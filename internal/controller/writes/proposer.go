@@ -259,8 +259,7 @@ func (p *shardProposer) answerDryRun(started *pendingProposal) {
 	write := started.writes[0]
 	result := write.runDry()
 	if p.finishProposal(started, time.Now()) {
-		work := admission.WriteWork{OperationCount: write.operationCount, ApplyDuration: write.dryRunDuration}
-		write.finishAttempt(result, max(write.admitted.Cost, work.ComputeCost()))
+		write.finishAttempt(result, max(0, write.admitted.Cost-write.dryRunCost))
 	}
 }
 

@@ -17,7 +17,6 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/shards"
-	"fathom.example/fathom/internal/model/input"
 )
 
 // testProposer is a proposer whose log commits an entry when the test says so.
@@ -214,9 +213,8 @@ func TestDryRunIsChargedItsMeasuredCost(t *testing.T) {
 	p.submitWrite("acme", time.Millisecond, futureTime)
 	started := p.startProposals(time.Now())[0]
 	write := started.writes[0]
-	write.operationCount = 100 * input.MaxOperationsPerWrite // The measured cost is capped for each operation.
 	write.runDry = func() *commandv1.Result {
-		write.dryRunDuration = 2 * time.Second
+		write.dryRunCost = 2 * time.Second
 		return &commandv1.Result{}
 	}
 	p.answerDryRun(started)

@@ -17,6 +17,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/cputime"
 	"fathom.example/fathom/internal/base/hoptrace"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/base/usage"
@@ -101,9 +102,9 @@ func (p *Pipeline) Run(ctx context.Context) {
 }
 
 func (p *Pipeline) chargeAppliedWrites(shardIndex int, writes []machine.AppliedWrite) {
-	// A replica that catches up applies old writes faster than they were made.
+	// A replica that catches up applies old writes faster than they were made. A slow write may be why it is behind.
 	if p.shards.GetStaleness(shardIndex) > shards.MaxStaleness {
-		return
+		writes = slices.DeleteFunc(slices.Clone(writes), func(write machine.AppliedWrite) bool { return write.Work.GetExcessCPU() == 0 })
 	}
 	p.usage.ChargeAll(len(writes), func(index int) (uint64, time.Duration, int) {
 		return writes[index].Summary.ID, writes[index].Work.ApplyDuration, writes[index].Work.ByteCount
@@ -244,10 +245,13 @@ func (p *Pipeline) runDry(
 	write *pendingWrite, tenants *shards.TenantShard, request *fathomv1.WriteRequest, version feature.Version,
 ) *commandv1.Result {
 	startTime := time.Now()
-	result := tenants.DryRun(write.command, request, version)
-	write.dryRunDuration = time.Since(startTime)
+	var result *commandv1.Result
+	work := admission.WriteWork{OperationCount: write.operationCount}
+	work.CPUDuration = cputime.MeasureCall(func() { result = tenants.DryRun(write.command, request, version) })
+	work.ApplyDuration = time.Since(startTime)
+	write.dryRunCost += work.ComputeCost()
 	summary, _ := tenants.FindSummary(request.GetTenant())
-	p.usage.Charge(summary.ID, write.dryRunDuration, result.SizeVT())
+	p.usage.Charge(summary.ID, work.ApplyDuration, result.SizeVT())
 	return result
 }
 
@@ -267,8 +271,9 @@ type pendingWrite struct {
 	// request has the normalized request ID.
 	request *fathomv1.WriteRequest
 	// runDry is set for a dry run, which takes its turn in the queue but does not enter the log.
-	runDry         func() *commandv1.Result
-	dryRunDuration time.Duration
+	runDry func() *commandv1.Result
+	// dryRunCost is the cost of that dry run, and of the previews.
+	dryRunCost time.Duration
 	// submitAfterReadBarrier blocks. It has been called resubmissionCount times for machine.ErrOutdatedAttempt.
 	submitAfterReadBarrier func()
 	resubmissionCount      int
@@ -289,7 +294,7 @@ func (w *pendingWrite) finishAttempt(result *commandv1.Result, cost time.Duratio
 		go w.submitAfterReadBarrier()
 		return
 	}
-	w.ticket.Finish(cost, time.Now())
+	w.ticket.Finish(cost+w.dryRunCost, time.Now())
 	if result.GetWrite() != nil && w.runDry == nil {
 		w.pipeline.recordHops(result.GetWrite(), w.receiptTime)
 	}
@@ -298,7 +303,7 @@ func (w *pendingWrite) finishAttempt(result *commandv1.Result, cost time.Duratio
 
 // failAttempt answers an admitted write that the state machine has not answered.
 func (w *pendingWrite) failAttempt(failure *fathomv1.WriteError) {
-	w.ticket.Abort(admission.ComputeMessageCost(len(w.command.GetRequest())), time.Now())
+	w.ticket.Abort(admission.ComputeMessageCost(len(w.command.GetRequest()))+w.dryRunCost, time.Now())
 	w.deliverResult(&commandv1.Result{Error: failure})
 }
 

@@ -159,6 +159,27 @@ func FindMapping(tables *resource.Tables, public netip.Addr, port uint16) (portI
 	return 0, nil
 }
 
+// FindFreeBlock returns the lowest port among firstPort, firstPort+size and so on for which FindMapping returns nil.
+func FindFreeBlock(tables *resource.Tables, public netip.Addr, firstPort, size int) (port int, found bool) {
+	var entries []mappingEntry
+	if table := resource.GetTable[*accessTable](tables, AccessKind); table != nil {
+		first, _ := table.Index.search(public, 0)
+		end, _ := table.Index.search(public, math.MaxUint16) // No block starts with that port.
+		entries = table.Index.entries[first:end]
+	}
+	// The entries before position start at or below port.
+	position := 0
+	for port := firstPort; port <= math.MaxUint16; port += size {
+		for position < len(entries) && int(entries[position].FirstPort) <= port {
+			position++
+		}
+		if position == 0 || entries[position-1].IsBlock() && !entries[position-1].ContainsPort(uint16(port)) {
+			return port, true
+		}
+	}
+	return 0, false
+}
+
 // CountMappings returns the number of the tenant's mappings and blocks that have the public address.
 func CountMappings(tables *resource.Tables, public netip.Addr) int {
 	table := resource.GetTable[*accessTable](tables, AccessKind)

@@ -105,8 +105,10 @@ func replaceNATAddresses(w kinds.Write, nat *external.NAT, names []string) error
 		if !getAddress(w, id).Prefix.Addr().Is4() {
 			return input.NewInvalidError(field, name, "is IPv6, but NAT covers only IPv4")
 		}
-		if user := findUser(w, id, getAddress(w, id).Prefix.Addr()); user != "" && !slices.Contains(nat.PublicAddressIDs, id) {
-			return input.NewError(input.AlreadyExists, field, name, "is in use by %s", user)
+		if !slices.Contains(nat.PublicAddressIDs, id) {
+			if user := findUser(w, id, getAddress(w, id).Prefix.Addr()); user != "" {
+				return input.NewError(input.AlreadyExists, field, name, "is in use by %s", user)
+			}
 		}
 		w.CountReference(id, 1)
 	}
@@ -225,22 +227,25 @@ func allocateBlock(w kinds.Write, natID uint64) (external.Mapping, error) {
 	nat := *getNAT(w, natID)
 	perAddressCount := countBlocksPerAddress(&nat)
 	blockCount := perAddressCount * len(nat.PublicAddressIDs)
-	// In a state of release 5, the count can include the blocks of another NAT with a lost duplicate of an address.
-	candidateCount := blockCount
+	lowestPort := math.MaxUint16 + 1 - perAddressCount*nat.BlockSize
+	// The search ends with the start of its first address. In a state of release 5 it may find nothing, because the
+	// count can include the blocks of another NAT with a lost duplicate of an address.
+	visitCount := len(nat.PublicAddressIDs) + 1
 	if countUsedBlocks(w, &nat) == blockCount {
-		candidateCount = 0
+		visitCount = 0
 	}
-	for range candidateCount {
-		index := nat.NextBlockIndex % blockCount
-		nat.NextBlockIndex = index + 1
-		addressID := nat.PublicAddressIDs[index/perAddressCount]
+	for index := nat.NextBlockIndex % blockCount; visitCount > 0; visitCount-- {
+		addressIndex := index / perAddressCount
+		addressID := nat.PublicAddressIDs[addressIndex]
 		address := getAddress(w, addressID)
-		firstPort := uint16(math.MaxUint16 + 1 - (perAddressCount-index%perAddressCount)*nat.BlockSize)
-		if _, user := external.FindMapping(getTables(w), address.Prefix.Addr(), firstPort); user == nil {
+		firstPort, isFree := external.FindFreeBlock(getTables(w), address.Prefix.Addr(), lowestPort+index%perAddressCount*nat.BlockSize, nat.BlockSize)
+		index = (addressIndex + 1) * perAddressCount % blockCount
+		if isFree {
+			nat.NextBlockIndex = addressIndex*perAddressCount + (firstPort-lowestPort)/nat.BlockSize + 1
 			putRecord(w, external.NATKind, natID, &nat)
 			return external.Mapping{
 				PublicAddressID: addressID, ReservationID: address.ReservationID, Public: address.Prefix.Addr(),
-				NATID: natID, FirstPort: firstPort, PortCount: uint16(nat.BlockSize),
+				NATID: natID, FirstPort: uint16(firstPort), PortCount: uint16(nat.BlockSize),
 			}, nil
 		}
 	}
