@@ -49,7 +49,9 @@ func (w WriteWork) getMaxMeasuredDuration() time.Duration {
 func (w WriteWork) IsSlow() bool { return w.ApplyDuration > w.getMaxMeasuredDuration() }
 
 // GetExcessCPU returns the CPU time that no write of this many operations should need.
-func (w WriteWork) GetExcessCPU() time.Duration { return max(0, w.CPUDuration-w.getMaxMeasuredDuration()) }
+func (w WriteWork) GetExcessCPU() time.Duration {
+	return max(0, w.CPUDuration-w.getMaxMeasuredDuration())
+}
 
 // ComputeCost returns what the tenant is charged.
 func (w WriteWork) ComputeCost() time.Duration {

@@ -88,15 +88,21 @@ func TestWriteTimeOfAFullNAT(t *testing.T) {
 	require.Less(t, measureReplacements(addressCount*blocksPerAddress), 20*measureReplacements(addressCount*blocksPerAddress/2))
 }
 
-// A scan of the ports makes the write over 100 times as slow.
+// A scan of the ports makes the write over 50 times as slow.
 func TestWriteTimeOfANewBackendTag(t *testing.T) {
+	const tagCount = 5
 	measureCreation := func(batchCount int) time.Duration {
 		shard := newTestShard(t, "10.0.0.0/8")
-		mustWrite(t, shard, `{"create_port": {"name": "oldest", "tags": ["web"]}}`)
+		mustWrite(t, shard, formatOperations(`{"create_port": {"name": "oldest-INDEX", "tags": ["web-INDEX"]}}`, 0, tagCount)...)
 		for batch := range batchCount {
 			mustWrite(t, shard, formatOperations(`{"create_port": {"name": "port-INDEX", "tags": ["a", "b", "c", "d"]}}`, 1000*batch, 1000)...)
 		}
-		return measureOperations(t, shard, formatBalancerCreation("front", `"backend_tag": "web"`))
+		// A write moves its backends to the start of a scan, so each selects another tag.
+		var durations []time.Duration
+		for _, creation := range formatOperations(formatBalancerCreation("front-INDEX", `"backend_tag": "web-INDEX"`), 0, tagCount) {
+			durations = append(durations, cputime.MeasureCall(func() { mustWrite(t, shard, creation) }))
+		}
+		return slices.Min(durations)
 	}
 	require.Less(t, measureCreation(60), 20*measureCreation(0))
 }
