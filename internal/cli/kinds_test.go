@@ -18,7 +18,6 @@ import (
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli/kinds"
-	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/controller/kinds/kindstest"
 )
 
@@ -171,16 +170,15 @@ func (s olderNetworkService) ListRules(context.Context, *fathomv1.ListRequest) (
 	return nil, connect.NewError(s.otherCode, nil)
 }
 
-func TestExportSkipsOnlyAKindThatTheControllerLacks(t *testing.T) {
+// A file without that kind would delete its resources when it is applied.
+func TestExportFailsIfAKindCannotBeListed(t *testing.T) {
 	all := kinds.All
 	kinds.All = []*kinds.Kind{kinds.Rule, kinds.Subnet}
 	defer func() { kinds.All = all }()
 	r := &tenantReader{}
-	r.client = &client.Client{NetworkServiceClient: olderNetworkService{otherCode: connect.CodeUnimplemented}}
-	resources, err := r.listResourcesExceptPorts(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, "main", output.FromMessage(resources[0])["name"])
-	r.client.NetworkServiceClient = olderNetworkService{otherCode: connect.CodeUnavailable}
-	_, err = r.listResourcesExceptPorts(t.Context())
-	require.Error(t, err)
+	for _, code := range []connect.Code{connect.CodeUnimplemented, connect.CodeUnavailable} {
+		r.client = &client.Client{NetworkServiceClient: olderNetworkService{otherCode: code}}
+		_, err := r.listResourcesExceptPorts(t.Context())
+		require.Equal(t, code, connect.CodeOf(err))
+	}
 }

@@ -11,7 +11,7 @@ Take a gateway and a host that a wait may both skip. They see the same whether n
 Each repair that was considered (a proof of return, counting returning gateways, a read of shard 0 after a start from a peer) mends one scenario and leaves that one.
 
 So waits need every gateway again, or else every host's report. In release 5's measurements, the p99 of a wait was 695 to 732 ms among slow machines without suspension and 288 to 720 with it.
-With a silent zone it was 481 and 32.
+With a silent zone it was 481 and 32. [The gate](../measurements/gate-without-suspension.md) has the cost as measured after the deletion.
 
 ## Suspensions by release 5
 
