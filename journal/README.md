@@ -244,6 +244,10 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Audit records overwrote each other after a restore](bugs/audit/restore-overwrites-audit-records.md)
 - [Audit records of tokens and enrollments had no request ID](bugs/audit/system-audit-records-lack-request-id.md)
 
+## bugs/balancers
+
+- [Load balancers chose backends that could not answer](bugs/balancers/choice-of-backends.md)
+
 ## bugs/clients
 
 - [`apply` accepted empty values](bugs/clients/apply-accepts-empty-values.md)
@@ -343,6 +347,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A namespace kept its old address after an agent's restart](bugs/guests/namespace-keeps-old-address.md)
 - [A namespace kept an outdated MAC and MTU](bugs/guests/namespace-mac-and-mtu.md)
 - [A namespace missed an address change](bugs/guests/namespace-misses-changes.md)
+- [A namespace sent from an address that is not translated](bugs/guests/namespace-sends-from-untranslated-address.md)
 - [Without tcx, deleting one qdisc exposed the host](bugs/guests/one-deletion-exposed-a-host-without-tcx.md)
 - [A restart applied an outdated saved port to its namespace](bugs/guests/outdated-saved-port-reverts-addresses.md)
 - [A re-enrolled host could neither attach nor detach its guests](bugs/guests/re-enrolled-host-devices.md)

@@ -46,6 +46,10 @@ type attachment struct {
 	progress  readProgress
 	closeOnce sync.Once
 
+	// carrierMutex orders the changes of lacksCarrier with the host's.
+	carrierMutex sync.Mutex
+	lacksCarrier atomic.Bool
+
 	hasIsolationFailed atomic.Bool
 	// deferredCount is the number of frames for which a timer of deferFrame is running.
 	deferredCount atomic.Int32
@@ -71,8 +75,25 @@ func openAttachment(host *host.Host, scheduler *worker.Scheduler, guestDevice *d
 
 // connect delivers packets to the guest from now on, beginning with those that the host held for it.
 func (a *attachment) connect() (err error) {
+	a.setCarrier(a.socket.HasCarrier())
 	a.endpoint, err = a.host.Attach(a.device.PortID, a)
 	return err
+}
+
+// setCarrier lets load balancers avoid a TAP device without a VM. A namespace ends its attachment by deleting the device.
+func (a *attachment) setCarrier(hasCarrier bool) {
+	a.carrierMutex.Lock()
+	defer a.carrierMutex.Unlock()
+	hasCarrier = hasCarrier || a.device.TAP == ""
+	a.lacksCarrier.Store(!hasCarrier)
+	a.host.SetCarrier(a.device.PortID, hasCarrier)
+}
+
+// updateCarrier follows pollDevice.
+func (a *attachment) updateCarrier() {
+	if hasCarrier := a.socket.HasCarrier(); a.device.TAP != "" && hasCarrier == a.lacksCarrier.Load() {
+		a.setCarrier(hasCarrier)
+	}
 }
 
 // setPort sets the guest's port, which is nil if it is not bound to the host.
@@ -113,6 +134,9 @@ func (a *attachment) ReadBatch(batch *frameBatch) (byteCount int, isDrained bool
 
 // ProcessBatch implements worker.Source.
 func (a *attachment) ProcessBatch(batch *frameBatch, turn worker.Turn) {
+	if a.lacksCarrier.Load() && len(batch.buffer.Frames) > 0 {
+		a.setCarrier(true) // The next poll may be a second away.
+	}
 	decoded := &batch.decoded
 	decoded.Reset()
 	for _, frame := range batch.buffer.Frames {

@@ -272,6 +272,7 @@ func (t *portTable) pollDevices(ctx context.Context, action func(*attachment)) {
 			if attached.socket.TakeCarrierChange() {
 				attached.configurer.scheduleConfiguration()
 			}
+			attached.updateCarrier()
 			attached.configurer.repeatAfterFailure()
 			action(attached)
 			continue

@@ -129,12 +129,17 @@ func selectLocalService(header *geneve.Header, info *packet.Info, connection con
 }
 
 // judgeBalancers returns the port's state in the load balancer of a packet. A routed packet does not name its load balancer,
-// so all that can be a next hop must agree.
+// so all that are next hops must agree. Until a gateway has named one, those are all that can be.
 func (p *port) judgeBalancers(header *geneve.Header, destination netip.Addr, service geneve.Service) (isMember, isHealthy, hasFailed bool) {
-	isHealthy, hasFailed = p.isAttached, !p.isAttached
+	isHealthy, hasFailed = p.hasGuest(), !p.hasGuest()
 	addressed := p.findBalancer(destination, service)
+	isRouted := addressed == nil && header.Flags&geneve.FlagRouted != 0
+	isNamed := func(candidate *model.Balancer) bool {
+		return isNextHop(candidate) && slices.Contains(p.nextHopIDs, candidate.ID)
+	}
+	hasNamed := isRouted && slices.ContainsFunc(p.Balancers, isNamed)
 	for _, candidate := range p.Balancers {
-		if candidate == addressed || addressed == nil && header.Flags&geneve.FlagRouted != 0 && isNextHop(candidate) {
+		if candidate == addressed || isRouted && isNextHop(candidate) && (!hasNamed || isNamed(candidate)) {
 			isMember = true
 			isHealthy = isHealthy && p.isHealthy(candidate.ID)
 			hasFailed = hasFailed || p.hasFailed(candidate.ID)
@@ -202,6 +207,19 @@ func (r *receiver) refuseForMissingPort(now Time, gateway netip.AddrPort, header
 	r.sendDatagram(gateway, header, payload, output)
 	r.counters.events[counterBackendRefusals]++
 	return true
+}
+
+// refuseBeforeAttachment is refuseForMissingPort for a port whose guest is about to attach. Holding the packets of the other
+// backends' connections would stall those.
+func (r *receiver) refuseBeforeAttachment(now Time, gateway netip.AddrPort, p *port, header *geneve.Header, payload []byte, output Output) bool {
+	var info packet.Info
+	// A moved backend's entry may still arrive, even if the packet has been held before.
+	if header.Balancing == 0 || p.Generation > 1 && header.Flags&geneve.FlagHeld != 0 || info.Parse(payload) != nil {
+		return false
+	}
+	connection, isTracked := conntrack.IdentifyInbound(&info, payload, header)
+	isOwned := isTracked && r.tracker.getConnections(now, p).OwnsPacket(now, connection, &info, payload)
+	return !isOwned && r.refuseForMissingPort(now, gateway, header, payload, output)
 }
 
 // receivePinRelease handles a geneve.ControlPinRelease.

@@ -154,6 +154,23 @@ func TestHostWithoutThePortHoldsOnlyWhatTheBackendMayOwn(t *testing.T) {
 	h.requireRefusal(1)
 }
 
+func TestBackendWithoutAGuestHoldsOnlyItsOwnConnections(t *testing.T) {
+	h := newBackendHost(t)
+	h.receive(buildBalancedHeader(server, 11, 0), buildSegment(clientSocket, balancerSocket, packet.TCPSyn))
+	h.send(server, buildSegment(serverSocket, clientSocket, packet.TCPSyn|packet.TCPAck))
+	h.SetAttached(h.now, server.ID, false, h)
+	h.takeDeliveries()
+	h.takeDatagrams()
+	for _, flags := range []uint8{packet.TCPSyn, packet.TCPAck} {
+		h.receive(buildBalancedHeader(server, 11, 0), buildSegment(netip.AddrPortFrom(client.Address, 1), balancerSocket, flags))
+		h.requireRefusal(1)
+	}
+	h.receive(buildBalancedHeader(server, 11, 0), buildSegment(clientSocket, balancerSocket, packet.TCPAck))
+	h.receive(buildBalancedHeader(server, 11, geneve.Final), buildSegment(netip.AddrPortFrom(client.Address, 2), balancerSocket, packet.TCPSyn))
+	h.SetAttached(h.now, server.ID, true, h)
+	require.Len(t, h.takeDeliveries(), 2)
+}
+
 func TestUnhealthyBackendGivesUpItsFlowsButNotItsTCPConnections(t *testing.T) {
 	h := newProbedHost(t, backendhealth.Passed)
 	h.advance(0)

@@ -192,7 +192,10 @@ func (r *receiver) receiveFromGateway(now Time, gateway netip.AddrPort, header *
 		}
 		return hasDeparted || header.Balancing != 0 && r.refuseForMissingPort(now, gateway, header, payload, output)
 	}
-	if p.isAboutToAttach(now) || r.tracker.holdsAllPackets(now, p) || header.NeedsTranslation && r.awaitsMapping(p, header, payload) ||
+	if p.isAboutToAttach(now) {
+		return r.refuseBeforeAttachment(now, gateway, p, header, payload, output)
+	}
+	if r.tracker.holdsAllPackets(now, p) || header.NeedsTranslation && r.awaitsMapping(p, header, payload) ||
 		header.Source.PortID == geneve.ExternalPortID && r.awaitsNATEntry(now, p, *header, payload) {
 		return false
 	}

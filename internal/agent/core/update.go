@@ -39,7 +39,8 @@ type synchronizer struct {
 	// unreadShards is that of the last update that replaced the slice.
 	unreadShards []uint32
 	// attachedPorts includes ports that are not bound to the host.
-	attachedPorts densemap.Map[uint64, struct{}]
+	attachedPorts       densemap.Map[uint64, struct{}]
+	portsWithoutCarrier densemap.Map[uint64, struct{}]
 
 	// sessionCount counts the calls of StartSession.
 	sessionCount uint64
@@ -61,12 +62,25 @@ func (s *synchronizer) SetAttached(now Time, portID uint64, isAttached bool, out
 		s.attachedPorts.Set(portID, struct{}{})
 	} else {
 		s.attachedPorts.Delete(portID)
+		s.SetCarrier(portID, true)
 	}
 	if p := s.ports.Get(portID); p != nil {
 		p.isAttached = isAttached
 		s.updateHealthMonitors(now, p)
 		s.reportAttachment(p)
 		s.receiver.releaseHolds(now, p.TenantID, output)
+	}
+}
+
+// SetCarrier records whether the device of portID has a VM. It may precede SetAttached, and a detachment ends it.
+func (s *synchronizer) SetCarrier(portID uint64, hasCarrier bool) {
+	if hasCarrier {
+		s.portsWithoutCarrier.Delete(portID)
+	} else {
+		s.portsWithoutCarrier.Set(portID, struct{}{})
+	}
+	if p := s.ports.Get(portID); p != nil {
+		p.lacksCarrier = !hasCarrier
 	}
 }
 
@@ -318,6 +332,7 @@ func (s *synchronizer) applyPort(now Time, description *Port, output Output) {
 		s.removePort(now, p, output)
 	}
 	p = &port{Port: description, learnedAt: now, isAttached: s.attachedPorts.Find(description.ID) != nil}
+	p.lacksCarrier = s.portsWithoutCarrier.Find(p.ID) != nil
 	p.connections = s.tracker.handoffs.reclaim(p.getOwner())
 	if p.connections != nil {
 		s.scheduleSweep(now)

@@ -22,3 +22,11 @@ func (h *Host) CountBackends() map[string]int {
 	defer step.end()
 	return step.machine.CountBackends(step.now)
 }
+
+// SetCarrier is core.Machine.SetCarrier.
+func (h *Host) SetCarrier(portID uint64, hasCarrier bool) {
+	if step := h.beginStep(); step != nil {
+		step.machine.SetCarrier(portID, hasCarrier)
+		step.end()
+	}
+}

@@ -3,8 +3,10 @@
 package tcpstack
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"sync"
@@ -24,8 +26,10 @@ const (
 	MaxConnectionCount = 64
 	// maxConnectionsPerSecond limits the guest's SYNs, with a burst of a second.
 	maxConnectionsPerSecond = 1000
-	// closeTimeout is the time in which the guest must finish a connection that the handler has closed.
-	closeTimeout = 2 * time.Second
+	// defaultCloseTimeout is the default of Config.CloseTimeout.
+	defaultCloseTimeout = 2 * time.Second
+	// maxDiscardedBytes is the most that is read from a dialed connection after its Close.
+	maxDiscardedBytes = 64 << 10
 	// defaultIdleTimeout is the default of Config.IdleTimeout.
 	defaultIdleTimeout = 30 * time.Second
 )
@@ -41,6 +45,8 @@ type Config struct {
 	CountRefusal func()
 	// IdleTimeout is the least time without a connection after which the stack frees its goroutines and memory.
 	IdleTimeout time.Duration
+	// CloseTimeout is the time in which the guest must finish a connection that the stack's user has closed.
+	CloseTimeout time.Duration
 }
 
 // Stack is the virtual router's end of one guest's TCP connections. It has every address that the guest sends to, so the
@@ -70,6 +76,7 @@ func New(config Config) *Stack {
 	if config.IdleTimeout == 0 {
 		config.IdleTimeout = defaultIdleTimeout
 	}
+	config.CloseTimeout = cmp.Or(config.CloseTimeout, defaultCloseTimeout)
 	return &Stack{config: config}
 }
 
@@ -121,10 +128,10 @@ func (s *Stack) Dial(ctx context.Context, local netip.Addr, remote netip.AddrPor
 		endpoint.Close()
 		return nil, fmt.Errorf("dial %s: %s", remote, err)
 	}
-	return dialedConnection{gonet.NewTCPConn(events, endpoint), sync.OnceFunc(func() { go closeEndpoint(endpoint, events) })}, nil
+	return dialedConnection{gonet.NewTCPConn(events, endpoint), sync.OnceFunc(func() { go s.closeDialedEndpoint(endpoint, events) })}, nil
 }
 
-// dialedConnection is freed within closeTimeout of Close, whatever the guest does.
+// dialedConnection is freed within Config.CloseTimeout of Close, whatever the guest does.
 type dialedConnection struct {
 	*gonet.TCPConn
 	startClose func()
@@ -136,15 +143,26 @@ func (c dialedConnection) Close() error {
 	return c.SetDeadline(time.Unix(0, 1)) // It ends blocked calls.
 }
 
-// closeEndpoint gives the guest closeTimeout to finish the connection. An endpoint that is only closed would live for as long
+// closeDialedEndpoint is closeEndpoint, but resets the connection once the guest has sent maxDiscardedBytes more. The guest's
+// server would otherwise block in its write until Config.CloseTimeout.
+func (s *Stack) closeDialedEndpoint(endpoint tcpip.Endpoint, events *waiter.Queue) {
+	go func() {
+		if _, err := io.CopyN(io.Discard, gonet.NewTCPConn(events, endpoint), maxDiscardedBytes); err == nil {
+			endpoint.Abort()
+		}
+	}()
+	s.closeEndpoint(endpoint, events)
+}
+
+// closeEndpoint gives the guest Config.CloseTimeout to finish the connection. An endpoint that is only closed would live for as long
 // as the guest withholds acknowledgements.
-func closeEndpoint(endpoint tcpip.Endpoint, events *waiter.Queue) {
+func (s *Stack) closeEndpoint(endpoint tcpip.Endpoint, events *waiter.Queue) {
 	hangUp, hasHungUp := waiter.NewChannelEntry(waiter.EventHUp)
 	events.EventRegister(&hangUp)
 	if endpoint.Shutdown(tcpip.ShutdownWrite) == nil {
 		select {
 		case <-hasHungUp:
-		case <-time.After(closeTimeout):
+		case <-time.After(s.config.CloseTimeout):
 		}
 	}
 	endpoint.Abort()
@@ -230,7 +248,7 @@ func (s *Stack) serveRequest(running *instance, request *tcp.ForwarderRequest) {
 		return
 	}
 	handler(gonet.NewTCPConn(&events, endpoint))
-	closeEndpoint(endpoint, &events)
+	s.closeEndpoint(endpoint, &events)
 }
 
 func (s *Stack) reserveConnection(running *instance) bool {

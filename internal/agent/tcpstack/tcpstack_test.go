@@ -59,7 +59,7 @@ func connectStacks(t testing.TB, idleTimeout time.Duration, handler func(net.Con
 			}
 		}
 	}
-	pair.guest = tcpstack.New(tcpstack.Config{WritePackets: startLink(&pair.router)})
+	pair.guest = tcpstack.New(tcpstack.Config{WritePackets: startLink(&pair.router), CloseTimeout: time.Hour})
 	pair.router = tcpstack.New(tcpstack.Config{
 		WritePackets: startLink(&pair.guest), Handlers: map[uint16]func(net.Conn){echoPort: handler},
 		CountRefusal: func() { pair.refusalCount.Add(1) }, IdleTimeout: idleTimeout,
@@ -190,4 +190,19 @@ func TestDialedConnectionIsFreedAlthoughTheGuestKeepsItOpen(t *testing.T) {
 	require.Error(t, err)
 	// The stack's own timeout of a half-closed connection is a minute.
 	require.Eventually(t, func() bool { return !pair.router.IsRunning() }, waitTimeout/2, time.Millisecond)
+}
+
+func TestClosedDialedConnectionDoesNotBlockItsServer(t *testing.T) {
+	writeErrors := make(chan error, 1)
+	pair := connectStacks(t, time.Minute, func(connection net.Conn) {
+		_ = connection.SetDeadline(time.Now().Add(waitTimeout)) // It cannot fail.
+		_, err := connection.Write(make([]byte, 1<<20))
+		writeErrors <- err
+	})
+	connection, err := pair.guest.Dial(t.Context(), guestAddress, echoAddress)
+	require.NoError(t, err)
+	_, err = connection.Read(make([]byte, 1))
+	require.NoError(t, err)
+	require.NoError(t, connection.Close())
+	require.Regexp(t, "reset|closed for send|aborted", <-writeErrors)
 }

@@ -8,6 +8,7 @@ import (
 	"fathom.example/fathom/internal/controller/kinds/public"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/external"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/model/resource"
 	"fathom.example/fathom/internal/model/ruleset"
@@ -133,9 +134,22 @@ func (w *write) findFreeAddress(subnetName string) (netip.Addr, error) {
 		if subnet.prefix.Addr().Is4() != subnets[0].prefix.Addr().Is4() {
 			break
 		}
-		if address := computeAddress(subnet.prefix, w.usage.allocator.findLowestFree(subnet.id)); IsAssignable(subnet.prefix, address) {
+		if address := w.findLowestUnusedAddress(subnet.id, subnet.prefix); IsAssignable(subnet.prefix, address) {
 			return address, nil
 		}
 	}
 	return netip.Addr{}, input.NewError(input.QuotaExceeded, "subnet", subnetName, "subnet %s has no free address", subnets[0].prefix)
+}
+
+// findLowestUnusedAddress skips the addresses of public load balancers, which a subnet may contain but the allocator omits.
+func (w *write) findLowestUnusedAddress(subnetID uint64, prefix netip.Prefix) netip.Addr {
+	for {
+		index := w.usage.allocator.findLowestFree(subnetID)
+		address := computeAddress(prefix, index)
+		if w.featureVersion < feature.Version6 || len(w.tenant.ListBalancersByAddress(address)) == 0 || !IsAssignable(prefix, address) {
+			return address
+		}
+		w.usage.allocator.setUsed(subnetID, index, true)
+		defer w.usage.allocator.setUsed(subnetID, index, false)
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/balancer"
@@ -91,6 +92,19 @@ func TestSharedBalancerAddressIsFreedByItsLastUser(t *testing.T) {
 	require.Equal(t, []string{"10.0.0.3"}, createPort(t, shard, "first").Addresses)
 	mustWrite(t, shard, `{"delete_load_balancer": {"name": "udp"}}`)
 	require.Equal(t, []string{"10.0.0.2"}, createPort(t, shard, "second").Addresses)
+}
+
+func TestInternalBalancerGetsNoAddressOfAPublicOne(t *testing.T) {
+	shard := newTestShard(t, "203.0.113.0/24")
+	_, err := shard.Write(Request{
+		Tenant: "acme", Operations: parseOperations(t, `{"create_public_address": {"name": "ip"}}`,
+			`{"create_load_balancer": {"name": "public", "backend_tag": "web", "public_address": "ip", "passthrough": true}}`),
+		ReservedAddresses: []*commandv1.ReservedAddress{{ReservationId: 1, Prefix: []byte{203, 0, 113, 2, 32}}},
+	})
+	require.NoError(t, err)
+	created := mustWrite(t, shard, `{"create_load_balancer": {"name": "internal", "backend_tag": "web"}}`)
+	require.Equal(t, "203.0.113.3", created.Results[0].GetLoadBalancer().Address)
+	require.Equal(t, []string{"203.0.113.2"}, createPort(t, shard, "port").Addresses)
 }
 
 func TestBackendLimitsApplyToTheResultOfEveryWrite(t *testing.T) {

@@ -73,6 +73,9 @@ type balancerWatch struct {
 	dueAt     time.Time
 	idleCount int
 	waiting   []waitingPackets
+	// routeUsage is that at the tenant version routeUsageVersion.
+	routeUsage        backendhealth.RouteUsage
+	routeUsageVersion uint64
 	// isWoken is true while the watch is in backendMarks.woken.
 	isWoken bool
 }
@@ -229,6 +232,7 @@ func (w *balancerWatch) readBackends(state *model.State) bool {
 		return false
 	}
 	balancer := tenant.GetBalancer(w.balancerID)
+	w.readRouteUsage(tenant, balancer)
 	portIDs := tenant.ListBackendIDs(balancer)
 	isSameSet := slices.EqualFunc(w.backends, portIDs, func(backend watchedBackend, portID uint64) bool {
 		return backend.binding.PortID == portID
@@ -251,6 +255,19 @@ func (w *balancerWatch) readBackends(state *model.State) bool {
 		w.publishMarks()
 	}
 	return true
+}
+
+func (w *balancerWatch) readRouteUsage(tenant *model.Tenant, balancer *model.Balancer) {
+	if w.routeUsageVersion == tenant.Version() || !balancer.IsPassthrough || balancer.Protocol != 0 {
+		return
+	}
+	w.routeUsage, w.routeUsageVersion = backendhealth.UnusedByRoutes, tenant.Version()
+	for route := range tenant.RoutingTable().All() {
+		if route.NextHopPortID == balancer.ID {
+			w.routeUsage = backendhealth.UsedByRoute
+			return
+		}
+	}
 }
 
 func locateBackend(state *model.State, tenant *model.Tenant, balancer *model.Balancer, portID uint64) watchedBackend {
@@ -386,6 +403,7 @@ func (f *Forwarder) queryBackend(watch *balancerWatch, backend *watchedBackend, 
 		Version: token, SubpathIndex: uint8(backend.unansweredCount % geneve.SubpathCount),
 	}
 	var body [geneve.RelayAddressLength + backendhealth.EncodedLength]byte
+	body[geneve.RelayAddressLength] = byte(watch.routeUsage)
 	f.sendControl(&header, backend.host, body[:])
 	if pool := f.gateway.peerPool.Load(); backend.unansweredCount > 0 && pool != nil && pool.countPeers() > 0 {
 		geneve.AppendRelayAddress(body[:0], backend.host)

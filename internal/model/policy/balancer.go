@@ -117,12 +117,34 @@ func findServedBalancer(tenant *model.Tenant, port model.Port, address netip.Add
 func (p *Path) findDestinationOfBackend() Outcome {
 	_, p.isSourceInternal = p.tenant.SubnetOf(p.sourceAddress)
 	outcome := p.findDestination()
-	if !p.isSourceInternal && !p.IsOutbound() && !p.Source.IPForwarding() {
-		// A port would take the packet for one from the outside.
+	if p.SourceBalancer.IsPublic() && !p.IsOutbound() && !p.Source.IPForwarding() {
+		// A port would take the packet for one from the outside, or from the port that has the same address in a subnet.
 		p.Destination = model.Port{}
 		return SpoofedSource
 	}
 	return outcome
+}
+
+// selectOutsideAsBackend is selectOutside for a backend whose own address is that of its public load balancer, as it can be in a
+// subnet that overlaps a pool.
+func (p *Path) selectOutsideAsBackend() bool {
+	served := findServedBalancer(p.tenant, p.Source, p.sourceAddress)
+	if served == nil || !served.IsPublic() || hasOwnOutboundPath(p.tenant, p.Source, p.sourceAddress) {
+		return false
+	}
+	p.SourceBalancer = served
+	return p.selectOutside()
+}
+
+// hasOwnOutboundPath reports whether port has address, and its packets from that are translated or follow a default route.
+// Nothing would tell those from the replies for a public load balancer with the same address.
+func hasOwnOutboundPath(tenant *model.Tenant, port model.Port, address netip.Addr) bool {
+	if !port.HasAddress(address) {
+		return false
+	}
+	public, block := tenant.GetAccess(port.ID()).FindMappings(address)
+	_, hasDefaultRoute := tenant.MatchRoute(netip.PrefixFrom(address, 0).Masked().Addr())
+	return public != nil || block != nil || hasDefaultRoute
 }
 
 // MakeBalancerMapping returns the mapping of a public load balancer's address, which a gateway does not rewrite.
@@ -207,7 +229,8 @@ func (r *backendRanking) getHealth(backend model.Port) BackendHealth {
 }
 
 func (r *backendRanking) classify(backend model.Port) backendClass {
-	if !backend.Exists() || backend.HostID() == 0 || !backend.CanServe(r.balancer) || r.registry != nil && r.registry.IsFenced(backend.HostID()) {
+	if !backend.Exists() || backend.HostID() == 0 || !backend.CanServe(r.balancer) || r.registry != nil && r.registry.IsFenced(backend.HostID()) ||
+		r.balancer.IsPublic() && hasOwnOutboundPath(r.tenant, backend, r.balancer.Address) {
 		return classAbsent
 	}
 	switch health := r.getHealth(backend); {
@@ -283,14 +306,15 @@ func (r *backendRanking) selectCandidate(selector *Selector) (model.Port, geneve
 		return model.Port{}, 0
 	}
 	final := lists[class].backends[0].port
-	if !selector.IsOpening && backendClass(class) == classAvailable {
+	if (!selector.IsOpening || attempt == geneve.FinalAttempt) && backendClass(class) == classAvailable {
 		final = r.replaceStartingBackend(final)
 	}
 	return final, geneve.Balanced | geneve.Final | geneve.Balancing(attempt)
 }
 
 // replaceStartingBackend returns the first available backend that is not starting, or else firstChoice. A search that no backend has
-// ended asked none whether it takes a new flow. A starting one may be unhealthy, or hold the packet until its host has a session.
+// ended asked none whether it takes a new flow, and an opening that has used up its attempts has not asked all.
+// A starting one may be unhealthy, or hold the packet until its host has a session.
 func (r *backendRanking) replaceStartingBackend(firstChoice model.Port) model.Port {
 	if r.health == nil || !r.health.IsBackendStarting(r.balancer.ID, firstChoice) {
 		return firstChoice

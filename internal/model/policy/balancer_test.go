@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/balancer/balancertest"
 	"fathom.example/fathom/internal/model/route"
@@ -27,6 +28,7 @@ type balancerFixture struct {
 	transaction *model.Transaction
 	portIDs     []uint64
 	health      map[uint64]BackendHealth
+	startingIDs []uint64
 }
 
 // newBalancerFixture makes backends of the backendCount ports after the first.
@@ -56,7 +58,9 @@ func (f *balancerFixture) GetBackendHealth(_ uint64, backend model.Port) Backend
 }
 
 // IsBackendStarting implements HealthView.
-func (*balancerFixture) IsBackendStarting(uint64, model.Port) bool { return false }
+func (f *balancerFixture) IsBackendStarting(_ uint64, backend model.Port) bool {
+	return slices.Contains(f.startingIDs, backend.ID())
+}
 
 func (f *balancerFixture) selectBackend(selector Selector) (Path, geneve.Balancing) {
 	path := Resolve(f.transaction.Tenant(), f.portIDs[0], makePortAddress(0), balancerAddress)
@@ -146,6 +150,38 @@ func TestSegmentFindsItsBackendHoweverManyOthersAreUnhealthy(t *testing.T) {
 		require.Contains(t, f.listAttempts(makeSelector(index, false))[:3], opening[0])
 		f.setBackends(false, opening[0])
 	}
+}
+
+func TestOpeningFindsTheHealthyBackendAmongManyStartingOnes(t *testing.T) {
+	f := newBalancerFixture(41, 40)
+	f.startingIDs = f.portIDs[2:]
+	for clientPort := range 100 {
+		require.Contains(t, f.listAttempts(makeSelector(clientPort, true)), f.portIDs[1])
+	}
+}
+
+func TestPublicAddressThatIsAlsoAPortsAddress(t *testing.T) {
+	f := newBalancerFixture(3, 2)
+	public, outside := makePortAddress(1), netip.MustParseAddr("198.51.100.1")
+	balancertest.PutBalancer(f.transaction, model.Balancer{Address: public, PublicAddressID: 1, Protocol: packet.ProtocolTCP, BackendTag: backendTag})
+	tenant := f.transaction.Tenant()
+	listUsedBackends := func() (portIDs []uint64) {
+		for clientPort := range 32 {
+			path, _ := ResolveInboundBalancer(tenant, public, outside, new(makeSelector(clientPort, true)), nil, nil)
+			require.Equal(t, Resolved, path.Outcome)
+			portIDs = append(portIDs, path.Destination.ID())
+		}
+		slices.Sort(portIDs)
+		return slices.Compact(portIDs)
+	}
+	require.Equal(t, f.portIDs[1:], listUsedBackends())
+	require.Equal(t, SpoofedSource, Resolve(tenant, f.portIDs[2], public, makePortAddress(0)).Outcome, "a backend cannot pose as that port")
+
+	f.transaction.Mutate(&statev1.Mutation{Kind: &statev1.Mutation_PutRoute{PutRoute: model.Route{
+		ID: f.transaction.NextID(), Prefix: netip.MustParsePrefix("0.0.0.0/0"), NextHopPortID: f.portIDs[0],
+	}.Encode()}})
+	require.Equal(t, f.portIDs[2:], listUsedBackends())
+	require.Equal(t, f.portIDs[0], Resolve(tenant, f.portIDs[1], public, outside).Destination.ID())
 }
 
 func TestAttemptsStartAgainIfTheOrderHasChanged(t *testing.T) {

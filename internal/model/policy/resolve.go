@@ -116,7 +116,7 @@ func (p *Path) findDestination() Outcome {
 	p.Destination, found = p.tenant.PortByAddress(p.destinationAddress)
 	if !found {
 		p.Route, found = p.tenant.MatchRoute(p.destinationAddress)
-		if p.tenant.GenericTables() != nil && (!found || p.Route.Prefix.Bits() == 0) && p.selectOutside() {
+		if p.tenant.GenericTables() != nil && (!found || p.Route.Prefix.Bits() == 0) && (p.selectOutside() || p.selectOutsideAsBackend()) {
 			return Resolved
 		}
 		if !found {

@@ -17,8 +17,11 @@ type defaultRoute struct {
 	metric uint32
 	// linkIndexes has the interface of each next hop.
 	linkIndexes []int
-	// router is valid if the route has no attribute besides it and metric.
+	// router is valid if the route has no attribute besides it, metric and source.
 	router netip.Addr
+	// isSourced is true if the route has sourcedProtocol. source is then valid, unless the kernel has removed it with its address.
+	isSourced bool
+	source    netip.Addr
 	// isAgents is true if router is a virtual router. Such a route follows the port, and any other is the guest's.
 	isAgents bool
 	// message is the request that adds a route without router. It is nil if the route expires or belongs to a daemon.
@@ -39,7 +42,8 @@ func parseDefaultRoute(message []byte, family int) (route defaultRoute, isDefaul
 		return route, false
 	}
 	header.Flags &= unix.RTNH_F_ONLINK
-	isPermanent, isPlain := true, header.Protocol == unix.RTPROT_BOOT && header.Flags == 0 && header.Tos == 0
+	route.isSourced = header.Protocol == sourcedProtocol
+	isPermanent, isPlain := true, isPlainProtocol(int(header.Protocol)) && header.Flags == 0 && header.Tos == 0
 	attributes, err := nl.ParseRouteAttr(message[header.Len():])
 	for _, attribute := range attributes {
 		switch value := attribute.Value; attribute.Attr.Type {
@@ -48,6 +52,10 @@ func parseDefaultRoute(message []byte, family int) (route defaultRoute, isDefaul
 			route.metric = binary.NativeEndian.Uint32(value)
 		case unix.RTA_GATEWAY:
 			route.router, _ = netip.AddrFromSlice(value)
+		case unix.RTA_PREFSRC:
+			if isPlain = isPlain && route.isSourced; isPlain {
+				route.source, _ = netip.AddrFromSlice(value)
+			}
 		case unix.RTA_OIF:
 			route.linkIndexes = append(route.linkIndexes, int(binary.NativeEndian.Uint32(value)))
 		case unix.RTA_CACHEINFO:
@@ -153,7 +161,11 @@ func (r defaultRoute) addAgain(link netlink.Link, family int, assignments []assi
 	}
 	switch {
 	case r.router.IsValid():
-		if err := addRoute(buildDefaultRoute(link, r.router, int(r.metric))); r.isAgents {
+		var source netip.Addr
+		if r.isSourced {
+			source = selectSource(assignments, family)
+		}
+		if err := addRoute(buildDefaultRoute(link, r.router, source, int(r.metric))); r.isAgents {
 			return ignoreExisting(err)
 		}
 	case !r.isAgents && r.message != nil:

@@ -27,6 +27,8 @@ type Layout struct {
 	HasIPv4Backup bool `json:"backup,omitempty"`
 	// GuestFamilies has a bit for each of families in which that route was the guest's. The agent adds none in its place.
 	GuestFamilies uint8 `json:"own,omitempty"`
+	// SourcedFamilies has a bit for each of families in which that route had sourcedProtocol.
+	SourcedFamilies uint8 `json:"src,omitempty"`
 	// UnroutedFamilies has a bit for each of families whose last default route was another interface's.
 	UnroutedFamilies uint8 `json:"nogw,omitempty"`
 	// IPv6Order has the hashAddress and the prefix length (two hexadecimal digits) of each IPv6 address of the agent,
@@ -103,6 +105,9 @@ func (l *Layout) recordFirstRoute(index int, route defaultRoute, routerCount int
 		return
 	}
 	l.DefaultRouteRanks[index] = 1 + route.metric
+	if route.isSourced {
+		l.SourcedFamilies |= 1 << index
+	}
 	l.HasIPv4Backup = l.HasIPv4Backup || route.isShared && route.isPreferred
 	if !route.isAgents || routerCount > 1 {
 		l.Routers[index] = route.router
@@ -118,7 +123,7 @@ func (d *Device) getSavedRoutes(index int) []defaultRoute {
 	hasBackup := d.HasIPv4Backup && families[index] == netlink.FAMILY_V4
 	return []defaultRoute{{
 		metric: d.DefaultRouteRanks[index] - 1, router: d.Routers[index], isAgents: d.GuestFamilies&(1<<index) == 0,
-		isShared: hasBackup, isPreferred: hasBackup,
+		isShared: hasBackup, isPreferred: hasBackup, isSourced: d.SourcedFamilies&(1<<index) != 0,
 	}}
 }
 
@@ -150,7 +155,7 @@ func (d *Device) applyPort(link netlink.Link, former, port *core.Port, wasDown b
 		if wasDown && d.GuestFamilies&(1<<index) != 0 {
 			standbyRouter = netip.Addr{}
 		}
-		err = errors.Join(err, replaceStandbyRoute(link, family, standbyRouter), sortSubnetRoutes(link, family, retained))
+		err = errors.Join(err, replaceStandbyRoute(link, family, standbyRouter, selectSource(assignments, family)), sortSubnetRoutes(link, family, retained))
 	}
 	return errors.Join(err, overrideInheritedSources(link, assignments))
 }
@@ -187,7 +192,7 @@ func (d *Device) updateLayout() error {
 	err := d.runOnGuestInterface(func(link netlink.Link) (err error) {
 		for index, family := range families {
 			if d.UnroutedFamilies&(1<<index) != 0 && hasDefaultRoute(family) {
-				_ = replaceStandbyRoute(link, family, netip.Addr{}) // The next call repeats it.
+				_ = replaceStandbyRoute(link, family, netip.Addr{}, netip.Addr{}) // The next call repeats it.
 			}
 		}
 		observed, routes, err = d.readLayout(link)

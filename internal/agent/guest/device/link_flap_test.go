@@ -33,11 +33,11 @@ func TestDefaultRouteReturnsWithItsRouter(t *testing.T) {
 	i.port = buildPort("10.1.0.10/24", "10.0.0.10/24")
 	for _, command := range []string{"true", flapCommand} {
 		n.configureAfter(i, command)
-		require.Contains(t, n.runCommand("ip route get 198.51.100.1"), "src 10.0.0.10")
+		require.Regexp(t, "via 10.0.0.1 .* src 10.1.0.10", n.runCommand("ip route get 198.51.100.1"))
 	}
 	n.reloadDevice(i)
 	n.configureAfter(i, flapCommand)
-	require.Contains(t, n.runCommand("ip route get 198.51.100.1"), "src 10.0.0.10")
+	require.Regexp(t, "via 10.0.0.1 .* src 10.1.0.10", n.runCommand("ip route get 198.51.100.1"))
 }
 
 func TestIPv6AddressesOfAnEarlierReleaseReturnInTheirOrder(t *testing.T) {

@@ -52,12 +52,12 @@ func replaceDefaultRoute(link netlink.Link, family int, formerAssignments, assig
 		isCurrent := slices.ContainsFunc(assignments, hasRouter)
 		// The kernel removes a route from a router advertisement when the guest enables forwarding, so it is replaced.
 		isStale := route.Protocol == unix.RTPROT_RA ||
-			route.Protocol == unix.RTPROT_BOOT && !isCurrent && slices.ContainsFunc(formerAssignments, hasRouter)
+			isPlainProtocol(int(route.Protocol)) && !isCurrent && slices.ContainsFunc(formerAssignments, hasRouter)
 		return route.LinkIndex != link.Attrs().Index || !isStale
 	})
 	index := slices.IndexFunc(assignments, func(a assignment) bool { return a.getFamily() == family })
 	if index >= 0 {
-		added := buildDefaultRoute(link, assignments[index].router, 0)
+		added := buildDefaultRoute(link, assignments[index].router, selectSource(assignments, family), 0)
 		if family == netlink.FAMILY_V4 && len(staleRoutes) > 0 {
 			added.Priority = staleRoutes[0].Priority
 			err = ignoreExisting(netlink.RouteAppend(added))
@@ -71,8 +71,13 @@ func replaceDefaultRoute(link netlink.Link, family int, formerAssignments, assig
 	return err
 }
 
-func buildDefaultRoute(link netlink.Link, router netip.Addr, metric int) *netlink.Route {
-	return &netlink.Route{LinkIndex: link.Attrs().Index, Gw: router.AsSlice(), Protocol: unix.RTPROT_BOOT, Priority: metric}
+// buildDefaultRoute leaves the source to the kernel if source is invalid.
+func buildDefaultRoute(link netlink.Link, router, source netip.Addr, metric int) *netlink.Route {
+	route := &netlink.Route{LinkIndex: link.Attrs().Index, Gw: router.AsSlice(), Protocol: unix.RTPROT_BOOT, Priority: metric}
+	if source.IsValid() {
+		route.Protocol, route.Src = sourcedProtocol, source.AsSlice()
+	}
+	return route
 }
 
 // findRouteOfLink returns the first of routes that leads through link, or nil.
@@ -93,7 +98,7 @@ func hasDefaultRoute(family int) bool {
 
 // replaceStandbyRoute gives a namespace without a default route of family one with standbyMetric, unless router is
 // invalid. It deletes the obsolete ones.
-func replaceStandbyRoute(link netlink.Link, family int, router netip.Addr) error {
+func replaceStandbyRoute(link netlink.Link, family int, router, source netip.Addr) error {
 	routes, err := listRoutes(family, &netlink.Route{}, netlink.RT_FILTER_DST)
 	isRouted := hasDefaultRoute(family)
 	for _, route := range routes {
@@ -105,7 +110,7 @@ func replaceStandbyRoute(link netlink.Link, family int, router netip.Addr) error
 	if err != nil || isRouted || !router.IsValid() {
 		return err
 	}
-	return ignoreExisting(netlink.RouteAdd(buildDefaultRoute(link, router, standbyMetric)))
+	return ignoreExisting(netlink.RouteAdd(buildDefaultRoute(link, router, source, standbyMetric)))
 }
 
 // sortSubnetRoutes orders equal on-link routes to the subnets of assignments by the age of their interfaces. The kernel

@@ -95,6 +95,7 @@ type Socket struct {
 	statistics         atomic.Pointer[netlink.LinkStatistics]
 	carrierUpCount     atomic.Uint32
 	hasRegainedCarrier atomic.Bool
+	hasCarrier         atomic.Bool
 	namespaceID        atomic.Int32
 }
 

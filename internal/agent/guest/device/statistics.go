@@ -39,6 +39,7 @@ func (s *Socket) Poll() (drops KernelDrops, isDeleted bool) {
 	if previousCount := s.carrierUpCount.Swap(carrierUpCount); previousCount != 0 && previousCount != carrierUpCount {
 		s.hasRegainedCarrier.Store(true)
 	}
+	s.hasCarrier.Store(link.Attrs().RawFlags&unix.IFF_LOWER_UP != 0)
 	s.namespaceID.Store(int32(link.Attrs().NetNsID))
 	current := link.Attrs().Statistics
 	previous := s.statistics.Swap(current)
@@ -64,6 +65,9 @@ func (s *Socket) InspectQueue() (isEmpty bool, dropCount uint64) {
 
 // GetNamespaceID returns the ID that the guest's namespace had at the last Poll. It is negative for a TAP device.
 func (s *Socket) GetNamespaceID() int32 { return s.namespaceID.Load() }
+
+// HasCarrier reports whether the device had a carrier at the last Poll. A TAP device has one while a VM has it open.
+func (s *Socket) HasCarrier() bool { return s.hasCarrier.Load() }
 
 // TakeCarrierChange reports whether Poll has found since the last call that the link went down and came up again.
 func (s *Socket) TakeCarrierChange() bool { return s.hasRegainedCarrier.Swap(false) }
