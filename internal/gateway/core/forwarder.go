@@ -37,6 +37,7 @@ type Forwarder struct {
 	jobs       []job
 	prefetcher model.Prefetcher
 	backlog    backlog
+	reserved   reservation
 	quotas     tenantPacketQuotas
 	// queueingDelay is the last argument of SetQueueingDelay.
 	queueingDelay time.Duration
@@ -409,7 +410,7 @@ func (f *Forwarder) serveBacklog(now time.Time, served *backlog) time.Time {
 	f.updateKeys()
 	var buffer [maxTurnBatchSize]*queuedPacket
 	requestedCount, owner := served.planBatch()
-	packets := buffer[:f.gateway.limiter.take(now, requestedCount)]
+	packets := buffer[:f.gateway.limiter.takeInTurn(now, requestedCount, &f.reserved)]
 	served.popBatch(packets, owner)
 	f.forwardQueued(now, packets)
 	for _, queued := range packets {
