@@ -7,6 +7,8 @@ import (
 	"bytes"
 	"hash/maphash"
 	"sync"
+
+	"fathom.example/fathom/internal/base/containment"
 )
 
 const (
@@ -35,6 +37,8 @@ type labelIndexQueue struct {
 	tenants []*Tenant
 	// nextSlots has a key for each of tenants. Its value is valid with labelIndexPartial.
 	nextSlots map[*Tenant]uint32
+	// currentTenant is the one that indexLabels is visiting, and so the one at fault after a panic.
+	currentTenant *Tenant
 }
 
 // addTenant returns false if tenant is already queued.
@@ -71,7 +75,7 @@ func hashLabel(tenantID uint64, label []byte) uint32 {
 // RequestLabelIndex makes deferred work index the tenant's labels, and returns true if that work is new. It requires
 // Shard.HasPortLabels, and may run concurrently with readers.
 func (t *Tenant) RequestLabelIndex() bool {
-	return t.labelIndexState == labelIndexAbsent && t.shard.ports.labels.queue.addTenant(t)
+	return t.labelIndexState == labelIndexAbsent && !t.hasLabelIndexFailed && t.shard.ports.labels.queue.addTenant(t)
 }
 
 // CanFindLabels reports whether PortByLabel takes a bounded time. That needs RequestLabelIndex only in a large tenant.
@@ -141,12 +145,15 @@ func (s *Shard) indexLabels() {
 		if s.Tenant(tenant.id) != tenant {
 			continue
 		}
+		queue.currentTenant = tenant
+		containment.InjectPanic(containment.SiteLabelIndex, tenant.id)
 		if tenant.labelIndexState == labelIndexAbsent {
 			tenant.labelIndexState, slot = labelIndexPartial, tenant.firstPortSlot
 		}
 		for ; slot != 0 && remainingCount > 0; slot, remainingCount = s.ports.tenantLists.next(slot), remainingCount-1 {
 			labels.setIndexed(tenant, slot, true)
 		}
+		queue.currentTenant = nil
 		if slot == 0 {
 			tenant.labelIndexState = labelIndexComplete
 		} else {

@@ -275,3 +275,27 @@ func TestLoaderRefusesMalformedLabels(t *testing.T) {
 		require.ErrorContains(t, loader.Load(encoded), "label", "port_labels %x", labels)
 	}
 }
+
+func TestLabelIndexThatHasPanickedIsNotRequestedAgain(t *testing.T) {
+	source, replica := NewShard(1, labelOptions), NewState(2, labelOptions)
+	replica.Failures = containment.NewRecorder()
+	var tenants []*Tenant
+	for range 2 {
+		change := createLabeledPort(source, nil, []byte("a"))
+		require.NoError(t, replica.ApplyDecoded(1, 0, []DecodedRecord{{change: change}}, NopObserver{}))
+		tenants = append(tenants, replica.GetTenant(change.TenantId))
+	}
+	healthy, failing := tenants[0], tenants[1]
+	containment.SetInjectorForTest(func(site containment.Site, tenantID uint64) bool {
+		return site == containment.SiteLabelIndex && tenantID == failing.ID()
+	})
+	t.Cleanup(func() { containment.SetInjectorForTest(nil) })
+	healthy.RequestLabelIndex()
+	failing.RequestLabelIndex()
+	replica.RunDeferredWork(NopObserver{})
+	require.False(t, failing.RequestLabelIndex())
+	require.True(t, healthy.RequestLabelIndex())
+	require.False(t, replica.Shards[1].HasQuarantinedTenant())
+	_, isFound := failing.PortByLabel([]byte("a"))
+	require.True(t, isFound)
+}

@@ -5,6 +5,7 @@ package model
 // deleted, like one that is not yet known, so a reader cannot give an answer about it.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -168,7 +169,10 @@ func (s *State) runDeferredStep(shard *Shard, observer Observer) {
 			shard.rebuildPortTable()
 		}
 	}
-	if tenant := shard.ports.labels.getNextUnindexedTenant(); tenant != nil && !s.Failures.Run(containment.StageReplica, tenant.id, shard.indexLabels) {
+	getLabeledTenant := func() *Tenant { return cmp.Or(shard.ports.labels.queue.currentTenant, &Tenant{}) }
+	if !s.Failures.RunAndIdentify(containment.StageReplica, shard.indexLabels, func() uint64 { return getLabeledTenant().id }) {
+		// A quarantine would stop the tenant's packets for the sake of its names, on every gateway that a guest asks.
+		getLabeledTenant().hasLabelIndexFailed = true
 		shard.rebuildPortTable()
 	}
 	if len(shard.unindexedTenants) == 0 {

@@ -20,6 +20,8 @@ type Tenant struct {
 	// isIndexQueued is set while the tenant is in Shard.unindexedTenants.
 	isIndexQueued   bool
 	labelIndexState labelIndexState
+	// hasLabelIndexFailed keeps each further name query from repeating a panic, and the rebuild of the shard's port table.
+	hasLabelIndexFailed bool
 }
 
 // ID returns the tenant's ID.

@@ -14,6 +14,7 @@ const (
 	SiteChange         Site = "change"
 	SitePortTable      Site = "port_table"
 	SiteRuleIndex      Site = "rule_index"
+	SiteLabelIndex     Site = "label_index"
 	SiteSnapshotTenant Site = "snapshot_tenant"
 	SiteSnapshotPort   Site = "snapshot_port"
 	SiteParse          Site = "parse"
