@@ -241,6 +241,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A restore after a crash lost the last second of audit records](bugs/audit/restore-after-crash-loses-audit-records.md)
 - [A restore added audit records of refused writes](bugs/audit/restore-audits-refused-writes.md)
 - [A restore hid the loss of later audit records](bugs/audit/restore-hides-audit-loss.md)
+- [After a restore, nothing identified the token of discarded writes](bugs/audit/restore-hides-token-of-records.md)
 - [Audit records overwrote each other after a restore](bugs/audit/restore-overwrites-audit-records.md)
 - [Audit records of tokens and enrollments had no request ID](bugs/audit/system-audit-records-lack-request-id.md)
 
@@ -378,6 +379,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A detour stayed on a peer that was cut from the feed](bugs/packets/detour-through-lagging-peer.md)
 - [A flow was offloaded to a path that dropped its packets](bugs/packets/direct-path-mtu.md)
 - [Direct server return reversed the opener of a UDP flow](bugs/packets/direct-server-return-reverses-opener.md)
+- [With `--capacity`, a flood on one worker starved the other workers](bugs/packets/flood-starves-other-workers.md)
 - [A flooded port lost another tenant's packets](bugs/packets/flooded-port-shares-messages.md)
 - [A former next hop's replies arrived after its route was deleted](bugs/packets/former-next-hop-replies-without-a-route.md)
 - [A flow through a forwarding port had two openers](bugs/packets/forwarded-flow-has-two-openers.md)
@@ -388,6 +390,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A gateway with AF_XDP on a bridge dropped most packets of a burst](bugs/packets/generic-xdp-drops-packets.md)
 - [A guest never took over a UDP flow that the outside had opened](bugs/packets/guest-never-replaces-outside-opener.md)
 - [Moves shortened the idle timeout of TCP connections](bugs/packets/handoff-merges-connections.md)
+- [A panic in the index of port names repeated with every query](bugs/packets/label-index-panics-repeatedly.md)
 - [A gateway kept using a last hop that dropped long packets](bugs/packets/last-hop-mtu.md)
 - [Packets are lost when a move reaches its new host late](bugs/packets/late-move-loses-held-packets.md)
 - [A former host restored closed TCP connections](bugs/packets/move-back-restores-closed-connections.md)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -160,6 +161,15 @@ func testAudit(t *testing.T, c *testCluster) {
 	}
 	require.Empty(t, request.PageToken)
 
+	t.Run("TokenCreationHasItsID", func(t *testing.T) {
+		written, err := c.client.ListAuditRecords(t.Context(), &fathomv1.ListRequest{Tenant: "audited", PageSize: 1})
+		require.NoError(t, err)
+		system, err := c.client.ListAllAuditRecords(t.Context(), &fathomv1.ListAllAuditRecordsRequest{PageSize: 1000})
+		require.NoError(t, err)
+		index := slices.IndexFunc(system.Records, func(record *fathomv1.AuditRecord) bool { return record.CreatedTokenId == written.Records[0].TokenId })
+		require.GreaterOrEqual(t, index, 0)
+		require.Contains(t, system.Records[index].Changes[0], `"name":"audited"`)
+	})
 	t.Run("TenantTokenSeesNoHosts", func(t *testing.T) { testAuditHidesHosts(t, c) })
 	t.Run("InvalidRequestID", func(t *testing.T) {
 		update := &fathomv1.UpdateHostRequest{RequestId: "\xff", Name: "host-1", Cordoned: new(false)}

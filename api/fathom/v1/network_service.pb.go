@@ -1423,9 +1423,12 @@ type AuditRecord struct {
 	Unconfirmed bool `protobuf:"varint,12,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// A restore or recovery has discarded the write. The revocations that it kept in force are in the record with the
 	// operation "keep_revocations". The restore of a later backup can clear this field again.
-	Discarded     bool `protobuf:"varint,13,opt,name=discarded,proto3" json:"discarded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Discarded bool `protobuf:"varint,13,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	// The ID of the token that a "create_token" record has created. It identifies a token_id that has no token_name, because
+	// a restore has discarded that token or it was evicted.
+	CreatedTokenId uint64 `protobuf:"varint,14,opt,name=created_token_id,json=createdTokenId,proto3" json:"created_token_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AuditRecord) Reset() {
@@ -1547,6 +1550,13 @@ func (x *AuditRecord) GetDiscarded() bool {
 		return x.Discarded
 	}
 	return false
+}
+
+func (x *AuditRecord) GetCreatedTokenId() uint64 {
+	if x != nil {
+		return x.CreatedTokenId
+	}
+	return 0
 }
 
 type ListAuditRecordsResponse struct {
@@ -1719,7 +1729,7 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"\x19ListLoadBalancersResponse\x12>\n" +
 	"\x0eload_balancers\x18\x01 \x03(\v2\x17.fathom.v1.LoadBalancerR\rloadBalancers\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x84\x03\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xae\x03\n" +
 	"\vAuditRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\tR\x04time\x12\x19\n" +
@@ -1736,7 +1746,8 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	" \x03(\tR\achanges\x12\x18\n" +
 	"\asummary\x18\v \x01(\tR\asummary\x12 \n" +
 	"\vunconfirmed\x18\f \x01(\bR\vunconfirmed\x12\x1c\n" +
-	"\tdiscarded\x18\r \x01(\bR\tdiscarded\"\xc4\x01\n" +
+	"\tdiscarded\x18\r \x01(\bR\tdiscarded\x12(\n" +
+	"\x10created_token_id\x18\x0e \x01(\x04R\x0ecreatedTokenId\"\xc4\x01\n" +
 	"\x18ListAuditRecordsResponse\x120\n" +
 	"\arecords\x18\x01 \x03(\v2\x16.fathom.v1.AuditRecordR\arecords\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1e\n" +

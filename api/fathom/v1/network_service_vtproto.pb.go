@@ -533,6 +533,7 @@ func (m *AuditRecord) CloneVT() *AuditRecord {
 	r.Summary = m.Summary
 	r.Unconfirmed = m.Unconfirmed
 	r.Discarded = m.Discarded
+	r.CreatedTokenId = m.CreatedTokenId
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1356,6 +1357,9 @@ func (this *AuditRecord) EqualVT(that *AuditRecord) bool {
 		return false
 	}
 	if this.Discarded != that.Discarded {
+		return false
+	}
+	if this.CreatedTokenId != that.CreatedTokenId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2648,6 +2652,11 @@ func (m *AuditRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CreatedTokenId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedTokenId))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Discarded {
 		i--
 		if m.Discarded {
@@ -3344,6 +3353,9 @@ func (m *AuditRecord) SizeVT() (n int) {
 	}
 	if m.Discarded {
 		n += 2
+	}
+	if m.CreatedTokenId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreatedTokenId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6783,6 +6795,25 @@ func (m *AuditRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Discarded = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedTokenId", wireType)
+			}
+			m.CreatedTokenId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedTokenId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

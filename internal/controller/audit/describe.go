@@ -27,6 +27,7 @@ func DescribeEntry(entry *commandv1.AuditEntry) (*fathomv1.AuditRecord, error) {
 		Version:        entry.GetVersion(),
 		Time:           time.UnixMilli(entry.GetUnixMs()).UTC().Format(time.RFC3339Nano),
 		TokenId:        entry.GetTokenId(),
+		CreatedTokenId: entry.GetCreatedTokenId(),
 		RequestId:      string(entry.GetRequestId()),
 		OperationCount: entry.GetOperationCount(),
 		Unconfirmed:    entry.GetIsUnconfirmed(),

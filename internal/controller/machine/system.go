@@ -141,7 +141,7 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 		entry.Result = s.executeOnce(attempt{header: command.GetHeader()}, func() (result *commandv1.Result, err error) {
 			result, change, err = s.execute(entry, &command)
 			if err == nil {
-				s.appendAuditEntry(entry, &command)
+				s.appendAuditEntry(entry, &command, result)
 			}
 			if written := result.GetToken(); written != nil {
 				s.hashChange(binary.AppendUvarint(nil, written.GetVersion()))
@@ -176,7 +176,11 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 	s.advancePosition(entry.Index, records)
 }
 
-func (s *System) appendAuditEntry(entry *raftnode.Entry, command *commandv1.SystemCommand) {
+func (s *System) appendAuditEntry(entry *raftnode.Entry, command *commandv1.SystemCommand, result *commandv1.Result) {
+	var createdTokenID uint64
+	if command.GetCreateToken() != nil {
+		createdTokenID = result.GetToken().GetToken().GetId()
+	}
 	content := &commandv1.SystemCommand{Kind: command.GetKind()}
 	if step := command.GetPacketKeyStep(); step != nil {
 		withoutSecret := &commandv1.PacketKeyStep{Step: step.GetStep()}
@@ -196,6 +200,8 @@ func (s *System) appendAuditEntry(entry *raftnode.Entry, command *commandv1.Syst
 		TokenId:   command.GetHeader().GetTokenId(),
 		Content:   encoded,
 		RequestId: command.GetHeader().GetRequestId(),
+
+		CreatedTokenId: createdTokenID,
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/test/knownissues"
 )
 
 // injectPanics makes the calls at site for which shouldPanic returns true panic.
@@ -96,4 +97,18 @@ func TestUnacknowledgedPortOfADeadHostStaysListedThroughAQuarantine(t *testing.T
 	f.hosts[0].session, f.hosts[1].session = nil, nil
 	f.writeUnrelatedChange()
 	require.Contains(t, f.listPeers(2), 2)
+}
+
+// After a crash of the frontend, the host would keep the port and move to another one.
+func TestKnownIssueQuarantineAtAFrontendRemovesUnchangedPorts(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.createPort("web", 0, "10.0.0.10")
+	c.advanceTime(time.Second)
+	session := c.hosts[0].session
+	require.Equal(t, 1, session.ports.Len())
+	c.hosts[0].session = nil // The test host would refuse the removal.
+	c.injectPanics(t, containment.SiteChange, func() bool { return true })
+	c.write(testTenant, parseOperation(`create_port: {name: "unbound"}`))
+	c.advanceTime(10 * time.Millisecond)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, 1, session.ports.Len()) })
 }

@@ -47,9 +47,11 @@ type AuditEntry struct {
 	// Set in a page, and never stored, if the shard's state does not descend from the log entry. Another restore can undo that.
 	IsDiscarded bool `protobuf:"varint,13,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
 	// The term of the log entry, or 0.
-	LogTerm       uint64 `protobuf:"varint,14,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogTerm uint64 `protobuf:"varint,14,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	// The token that the command has created, or 0.
+	CreatedTokenId uint64 `protobuf:"varint,20,opt,name=created_token_id,json=createdTokenId,proto3" json:"created_token_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AuditEntry) Reset() {
@@ -176,6 +178,13 @@ func (x *AuditEntry) GetIsDiscarded() bool {
 func (x *AuditEntry) GetLogTerm() uint64 {
 	if x != nil {
 		return x.LogTerm
+	}
+	return 0
+}
+
+func (x *AuditEntry) GetCreatedTokenId() uint64 {
+	if x != nil {
+		return x.CreatedTokenId
 	}
 	return 0
 }
@@ -948,7 +957,7 @@ var File_fathom_command_v1_audit_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfathom/command/v1/audit.proto\x12\x11fathom.command.v1\"\xdd\x03\n" +
+	"\x1dfathom/command/v1/audit.proto\x12\x11fathom.command.v1\"\x87\x04\n" +
 	"\n" +
 	"AuditEntry\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x18\n" +
@@ -966,7 +975,8 @@ const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"\x0eis_unconfirmed\x18\v \x01(\bR\risUnconfirmed\x12A\n" +
 	"\fepoch_change\x18\f \x01(\v2\x1e.fathom.command.v1.EpochChangeR\vepochChange\x12!\n" +
 	"\fis_discarded\x18\r \x01(\bR\visDiscarded\x12\x19\n" +
-	"\blog_term\x18\x0e \x01(\x04R\alogTerm\"\\\n" +
+	"\blog_term\x18\x0e \x01(\x04R\alogTerm\x12(\n" +
+	"\x10created_token_id\x18\x14 \x01(\x04R\x0ecreatedTokenId\"\\\n" +
 	"\vEpochChange\x12M\n" +
 	"\x10keep_revocations\x18\x01 \x01(\v2\".fathom.command.v1.KeptRevocationsR\x0fkeepRevocations\"\xf6\x02\n" +
 	"\x0fKeptRevocations\x12!\n" +

@@ -36,6 +36,7 @@ func (m *AuditEntry) CloneVT() *AuditEntry {
 	r.EpochChange = m.EpochChange.CloneVT()
 	r.IsDiscarded = m.IsDiscarded
 	r.LogTerm = m.LogTerm
+	r.CreatedTokenId = m.CreatedTokenId
 	if rhs := m.Content; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -376,6 +377,9 @@ func (this *AuditEntry) EqualVT(that *AuditEntry) bool {
 		return false
 	}
 	if this.LogTerm != that.LogTerm {
+		return false
+	}
+	if this.CreatedTokenId != that.CreatedTokenId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -832,6 +836,13 @@ func (m *AuditEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CreatedTokenId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedTokenId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.LogTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogTerm))
@@ -1707,6 +1718,9 @@ func (m *AuditEntry) SizeVT() (n int) {
 	if m.LogTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogTerm))
 	}
+	if m.CreatedTokenId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreatedTokenId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2351,6 +2365,25 @@ func (m *AuditEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedTokenId", wireType)
+			}
+			m.CreatedTokenId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedTokenId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
