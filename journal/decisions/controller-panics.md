@@ -43,7 +43,6 @@ One entry also has the writes of many tenants. That is a second consensus protoc
 
 - Raft's event loop, the transport, the proposer and the background tasks, including the goroutines of a wait. Their state is shared by all shards, and no log can rebuild it.
 - A panic while a loaded snapshot is swapped in, and content of a later release.
-- A tenant can repeat a dry run that panics, and each repetition blocks its shard on that controller for one rebuild.
 
 ## A stopped replica must reject appends
 

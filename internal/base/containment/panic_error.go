@@ -20,6 +20,16 @@ func (e FatalError) Error() string { return e.Cause.Error() }
 
 func (e FatalError) Unwrap() error { return e.Cause }
 
+// StopProcessOnPanic is deferred by work whose panic may leave shared state locked or inconsistent. It continues the panic
+// in another goroutine, where neither Call nor net/http can recover it.
+func StopProcessOnPanic() {
+	if value := recover(); value != nil {
+		failure := FatalError{fmt.Errorf("%v\n%s", value, debug.Stack())}
+		go func() { panic(failure) }()
+		select {}
+	}
+}
+
 // Call calls work, and returns its panic, or nil.
 func Call(work func()) (failure *PanicError) {
 	defer func() {

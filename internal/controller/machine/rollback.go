@@ -9,7 +9,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -22,6 +24,10 @@ import (
 
 // ErrInternal is the result of a call that has panicked without an effect.
 var ErrInternal = connect.NewError(connect.CodeInternal, errors.New("the controller has an internal error for this request; `fathom status` names it"))
+
+// After a dry run has panicked, those of its tenant are refused for this many times the duration of the rollback, during which
+// the shard served nobody.
+const dryRunBackoffFactor = 100
 
 // heldLock stands for a mutex that the caller holds already.
 type heldLock struct{}
@@ -95,7 +101,15 @@ func (b *base) rollBack(
 
 // DryRun returns what write would do to the current state. request is the decoded write.Request.
 func (t *Tenants) DryRun(write *commandv1.Write, request *fathomv1.WriteRequest, version feature.Version) (result *commandv1.Result) {
+	t.dryRunMutex.Lock()
+	defer t.dryRunMutex.Unlock()
+	startTime := time.Now()
+	maps.DeleteFunc(t.dryRunResumeTimes, func(_ string, resumeTime time.Time) bool { return !startTime.Before(resumeTime) })
+	if _, isRefused := t.dryRunResumeTimes[request.GetTenant()]; isRefused {
+		return newNotSavedResult(ErrInternal)
+	}
 	if !t.supervisor.Run(raftnode.StageDryRun, request.GetTenant(), func() { result = t.executeDryRun(write, request, version) }) {
+		t.dryRunResumeTimes[request.GetTenant()] = time.Now().Add(dryRunBackoffFactor * time.Since(startTime))
 		return newNotSavedResult(ErrInternal)
 	}
 	return result

@@ -94,6 +94,9 @@ type Tenants struct {
 	deletedTenants        deletedTenants
 	// epochCounter is that of commandv1.SnapshotHeader.
 	epochCounter uint64
+	// dryRunMutex precedes the state's mutex. It guards dryRunResumeTimes, which is by tenant name.
+	dryRunMutex       sync.Mutex
+	dryRunResumeTimes map[string]time.Time
 	// isFreeingMemory is set while freeDeletedTenants runs.
 	isFreeingMemory bool
 	// unlockedCatalog is catalog, for FindSummary. Admission runs in the receiver of a write stream, where a wait for Apply
@@ -110,7 +113,8 @@ func NewTenants(shardIndex, shardCount int, publisher Publisher) *Tenants {
 			publisher:  publisher,
 			requests:   requestlog.New(nil, shardCount),
 		},
-		catalog: catalog.NewShard(shardIndex),
+		catalog:           catalog.NewShard(shardIndex),
+		dryRunResumeTimes: map[string]time.Time{},
 	}
 	t.unlockedCatalog.Store(t.catalog)
 	t.resetPosition(raftnode.Position{})

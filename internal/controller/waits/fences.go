@@ -12,6 +12,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/apicall"
 	"fathom.example/fathom/internal/controller/fleet"
@@ -101,6 +102,7 @@ func (v *Waiter) ConfirmFences(ctx context.Context, epoch uint64, hostIDs ...uin
 // WaitForFence gives a host that has just been fenced the time to confirm that, or to learn of it from a gateway. It takes
 // the shards' answers to the fence's barrier. The fence may still be unconfirmed afterwards.
 func (v *Waiter) WaitForFence(ctx context.Context, hostID uint64, answers []*commandv1.ShardAnswer, fencedAt time.Time) error {
+	defer containment.StopProcessOnPanic()
 	mayRunPort := slices.ContainsFunc(answers, func(answer *commandv1.ShardAnswer) bool {
 		return answer.GetHostPortCount() > 0 || answer.GetLastDeparture() != nil
 	})

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/apierror"
 	"fathom.example/fathom/internal/model"
@@ -16,6 +17,7 @@ import (
 // CheckHostIsEmpty returns the refusal of a host's deletion, given the shards' answers to its barrier. Waits do not count
 // a deleted host, so one that may have run must have confirmed that its ports left, or have stopped after a fence.
 func (v *Waiter) CheckHostIsEmpty(ctx context.Context, host model.Host, answers []*commandv1.ShardAnswer) error {
+	defer containment.StopProcessOnPanic()
 	var portCount uint64
 	for _, answer := range answers {
 		portCount += answer.GetHostPortCount()

@@ -19,6 +19,7 @@ import (
 	"connectrpc.com/connect"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/access"
 	"fathom.example/fathom/internal/controller/apierror"
@@ -105,6 +106,8 @@ func (w *versionWait) isWholeTenant() bool { return w.portHostIDs == nil }
 func (v *Waiter) WaitForVersion(
 	ctx context.Context, request *fathomv1.WaitForVersionRequest,
 ) (*fathomv1.WaitForVersionResponse, error) {
+	// A contained panic could leave the claims locked, which would block every wait, or half changed, which could end one early.
+	defer containment.StopProcessOnPanic()
 	timeout := time.Duration(request.GetTimeoutMs()) * time.Millisecond
 	if timeout > input.MaxWaitTimeout {
 		return nil, apierror.New(connect.CodeInvalidArgument, "timeout_ms %d: the limit is %d", request.GetTimeoutMs(),
