@@ -175,6 +175,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A blocked log stopped an agent's updates](bugs/api/blocked-log-stops-daemon.md)
 - [One tenant's traces made another's say `unknown`](bugs/api/concurrent-traces-delay-other-tenants.md)
 - [A write beside a long wait was aborted](bugs/api/connection-without-goaway.md)
+- [Contained panics could block a controller](bugs/api/contained-panics-block-a-controller.md)
 - [A cordon failed the boots of other hosts](bugs/api/cordon-fails-unrelated-writes.md)
 - [Calls to remote shards failed at 400 ms round trips](bugs/api/cordon-fails-with-400-ms-round-trips.md)
 - [Before finalization, many cordons starved writes](bugs/api/cordons-starve-writes.md)
@@ -199,6 +200,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A new tenant could not use a request ID of its deleted namesake](bugs/api/request-id-of-deleted-tenant.md)
 - [Another spelling of a request ID was another request](bugs/api/request-id-spelling.md)
 - [A write with a new public address bound a port to a deleted host](bugs/api/reservation-hides-cordon.md)
+- [A write's result could lack its host's name](bugs/api/result-lacks-host-name.md)
 - [One tenant stalled its shard with writes that were charged as small ones](bugs/api/scans-escape-the-rate-limit.md)
 - [One token's requests used another's share](bugs/api/shared-decoding-account.md)
 - [`staleness_ms` ignored remote shards](bugs/api/staleness-ignores-remote-shards.md)

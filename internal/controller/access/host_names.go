@@ -35,15 +35,18 @@ func ListHostNames(set *shards.Set, caller Caller, hosts map[uint64]struct{}) (n
 	return names[:min(len(names), maxListedHosts)]
 }
 
-// DescribeResultHosts applies describePortHost to the ports in response.
-func DescribeResultHosts(set *shards.Set, caller Caller, response *fathomv1.WriteResponse) {
-	set.System.Read(func(state machine.SystemState) {
+// DescribeResultHosts applies DescribePortHosts to the ports in responses. The writes are saved, so after an error a port
+// only lacks its host's name.
+func DescribeResultHosts(ctx context.Context, set *shards.Set, responses ...*fathomv1.WriteResponse) {
+	ports := make([]*fathomv1.Port, 0, len(responses))
+	for _, response := range responses {
 		for _, result := range response.GetResults() {
 			if port := result.GetPort(); port != nil {
-				describePortHost(caller, state, port)
+				ports = append(ports, port)
 			}
 		}
-	})
+	}
+	_ = DescribePortHosts(ctx, set, ports...)
 }
 
 // DescribePortHosts applies describePortHost to ports, once the local registry has their hosts.

@@ -32,18 +32,16 @@ func (w *write) describeAddressUsers() string {
 	return "ports"
 }
 
-// listAddressSharers returns the other load balancers with the address of record.
-func (w *write) listAddressSharers(record *model.Balancer) []*model.Balancer {
-	return slices.DeleteFunc(slices.Clone(w.tenant.ListBalancersByAddress(record.Address)), func(other *model.Balancer) bool {
-		return other.ID == record.ID
-	})
+// sharesAddress reports whether another load balancer has the address of record.
+func (w *write) sharesAddress(record *model.Balancer) bool {
+	return slices.ContainsFunc(w.tenant.ListBalancersByAddress(record.Address), func(other *model.Balancer) bool { return other.ID != record.ID })
 }
 
 // changeBalancerAddressUse adds (delta 1) or removes (delta -1) the use of its address by record.
 func (w *write) changeBalancerAddressUse(record *model.Balancer, delta int32) {
 	if record.IsPublic() {
 		w.CountReference(record.PublicAddressID, delta)
-	} else if len(w.listAddressSharers(record)) == 0 {
+	} else if !w.sharesAddress(record) {
 		w.changeAddressUse(record.Address, delta)
 	}
 }
@@ -65,8 +63,8 @@ func (w *write) claimBalancerAddress(record *model.Balancer, message *fathomv1.L
 	if err != nil {
 		return err
 	}
-	for _, other := range w.listAddressSharers(record) {
-		if other.IsPublic() != record.IsPublic() || hasCommonService(record, other) {
+	for _, other := range w.tenant.ListBalancersByAddress(record.Address) {
+		if other.ID != record.ID && (other.IsPublic() != record.IsPublic() || hasCommonService(record, other)) {
 			return input.NewError(input.AlreadyExists, field, value,
 				"is in use by load balancer %s; to share an address, both must be internal or both public, with different protocols or ports",
 				w.getBalancerName(other))
@@ -78,9 +76,24 @@ func (w *write) claimBalancerAddress(record *model.Balancer, message *fathomv1.L
 
 func hasCommonService(first, second *model.Balancer) bool {
 	return (first.Protocol == 0 || second.Protocol == 0 || first.Protocol == second.Protocol) &&
-		(len(first.PortRanges) == 0 || slices.ContainsFunc(first.PortRanges, func(packed uint32) bool {
-			return second.OverlapsPorts(ruleset.UnpackPortRange(packed))
-		}))
+		(len(first.PortRanges) == 0 || len(second.PortRanges) == 0 || haveCommonPort(first.PortRanges, second.PortRanges))
+}
+
+// haveCommonPort takes ascending ranges. It is linear, because a write can compare a million pairs of load balancers.
+func haveCommonPort(first, second []uint32) bool {
+	for len(first) > 0 && len(second) > 0 {
+		firstLow, firstHigh := ruleset.UnpackPortRange(first[0])
+		secondLow, secondHigh := ruleset.UnpackPortRange(second[0])
+		switch {
+		case firstHigh < secondLow:
+			first = first[1:]
+		case secondHigh < firstLow:
+			second = second[1:]
+		default:
+			return true
+		}
+	}
+	return false
 }
 
 func (w *write) selectPublicAddress(record *model.Balancer, message *fathomv1.LoadBalancer) (err error) {

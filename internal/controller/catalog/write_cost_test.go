@@ -106,3 +106,22 @@ func TestWriteTimeOfANewBackendTag(t *testing.T) {
 	}
 	require.Less(t, measureCreation(60), 20*measureCreation(0))
 }
+
+func BenchmarkUpdateOfBalancersThatShareAnAddress(b *testing.B) {
+	shard := newTestShard(b, "10.0.0.0/16")
+	mustWrite(b, shard, fmt.Sprintf(`{"update_tenant": {"quota": {"max_load_balancers": %d}}}`, MaxBalancerQuota))
+	var operations []string
+	for index := range MaxBalancerQuota {
+		var ports []string
+		for rangeIndex := range input.MaxPortRangesPerBalancer {
+			ports = append(ports, fmt.Sprintf(`"%d"`, 1+index+rangeIndex*MaxBalancerQuota))
+		}
+		fields := fmt.Sprintf(`"address": "10.0.0.9", "backend_tag": "web", "ports": [%s]`, strings.Join(ports, ", "))
+		operations = append(operations, formatBalancerCreation(fmt.Sprint("front-", index), fields))
+	}
+	mustWrite(b, shard, operations...)
+	updates := formatOperations(`{"update_load_balancer": {"name": "front-INDEX", "health_check": "tcp:80"}}`, 0, MaxBalancerQuota)
+	for b.Loop() {
+		mustWrite(b, shard, updates...)
+	}
+}

@@ -218,9 +218,11 @@ func (s *networkService) sendResults(ctx context.Context, stream *writeStream, b
 			sentLeaders = leaders
 		}
 		if len(results) > 0 || len(response.GetLeaderAddresses()) > 0 || isClosing {
-			for _, result := range results {
-				access.DescribeResultHosts(s.shards, access.GetCaller(ctx), result.GetResponse())
+			writes := make([]*fathomv1.WriteResponse, len(results))
+			for index, result := range results {
+				writes[index] = result.GetResponse()
 			}
+			access.DescribeResultHosts(ctx, s.shards, writes...)
 			if stream.Send(response) != nil {
 				return
 			}

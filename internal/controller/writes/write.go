@@ -149,7 +149,7 @@ func (p *Pipeline) Write(ctx context.Context, request *fathomv1.WriteRequest) (*
 		if result.GetError() != nil {
 			return nil, apierror.ConvertWriteError(result.GetError())
 		}
-		access.DescribeResultHosts(p.shards, access.GetCaller(ctx), result.GetWrite())
+		access.DescribeResultHosts(ctx, p.shards, result.GetWrite())
 		return result.GetWrite(), nil
 	case <-ctx.Done():
 		return nil, apierror.ConvertWriteError(apierror.NewProposalError(ctx.Err()))
