@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,7 +60,17 @@ func TestPoolEndsWithEveryOtherListedGatewayUnlessItIsRevoked(t *testing.T) {
 	require.Equal(t, pool.Addresses, drainingPool.Addresses)
 	require.EqualValues(t, 1, drainingPool.PreferredCount)
 
-	policy := &certificatev1.Policy{Revocations: []*certificatev1.Revocation{{Identity: "gateway/absent", Version: 1}}}
+	policy := &certificatev1.Policy{Version: 1, Revocations: []*certificatev1.Revocation{{Identity: "gateway/absent", Version: 1}}}
 	require.Equal(t, partGateways, m.updateServerList(0, servers, policy))
 	require.Len(t, m.gateways, 2)
+
+	// Only a membership from well after the revocation shows a new certificate.
+	others := m.latest
+	for _, now := range []time.Duration{revocationDelay / 2, revocationDelay} {
+		m.update(now, &feedv1.Membership{Gateways: []*feedv1.Member{
+			{Name: "absent", State: feedv1.MemberState_MEMBER_STATE_DRAINING, Info: &feedv1.MemberInfo{Address: "192.0.2.0:6081"}},
+		}}, "frontend", 1)
+		m.update(now, others, "frontend", 1)
+		require.Equal(t, now == revocationDelay, len(m.gateways) == 3)
+	}
 }

@@ -12,7 +12,6 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/session/sessioncodec"
 	"fathom.example/fathom/internal/session/sessionorder"
@@ -28,6 +27,9 @@ var gatewayRanks = map[feedv1.MemberState]int{
 
 // reserveRank is that of a listed gateway that the membership does not offer.
 const reserveRank = 4
+
+// revocationDelay exceeds the time after a revocation for which the membership still has that gateway.
+const revocationDelay = 3 * time.Second
 
 // departureAnnouncementTime is how long ticks name a gateway that has left. A late host gets few of them.
 const departureAnnouncementTime = 4 * time.Second
@@ -58,6 +60,10 @@ type membership struct {
 	poolMembers []*feedv1.Member
 	gateways    []gateway
 	monitor     gatewayMonitor
+	// The version of policy last rose at policyChangedAt. acceptedPolicyVersions has, by name, the latest one under which a
+	// gateway is known to have had a valid certificate.
+	policyChangedAt        time.Duration
+	acceptedPolicyVersions map[string]uint64
 	// gatewayLoad is the mean load of the serving gateways.
 	gatewayLoad float64
 	// frontendList is nil until a frontend is known.
@@ -79,6 +85,7 @@ func (m *membership) update(now time.Duration, latest *feedv1.Membership, ownNam
 			changed |= partStandbyGateways
 		}
 	}
+	m.recordAcceptedGateways(now)
 	if m.updateGateways(now, latest.Gateways) {
 		changed |= partGateways
 	}
@@ -97,6 +104,9 @@ func (m *membership) updateServerList(now time.Duration, servers *model.ServerLi
 	if servers == m.servers && policy == m.policy {
 		return 0
 	}
+	if policy.GetVersion() != m.policy.GetVersion() {
+		m.policyChangedAt = now
+	}
 	m.servers, m.policy = servers, policy
 	if m.updateGateways(now, m.latest.GetGateways()) {
 		return partGateways
@@ -114,6 +124,22 @@ func (m *membership) selectPoolMembers(members []*feedv1.Member) []*feedv1.Membe
 	})
 }
 
+// recordAcceptedGateways is called for a new membership. A name that was revoked may have a new certificate, which only its
+// presence there shows.
+func (m *membership) recordAcceptedGateways(now time.Duration) {
+	if len(m.policy.GetRevocations()) == 0 || now-m.policyChangedAt < revocationDelay {
+		return
+	}
+	if m.acceptedPolicyVersions == nil {
+		m.acceptedPolicyVersions = map[string]uint64{}
+	}
+	for _, member := range m.latest.Gateways {
+		if member.State != feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE {
+			m.acceptedPolicyVersions[member.Name] = m.policy.Version
+		}
+	}
+}
+
 // listReserveGateways returns the listed gateways that selected lacks. One that is stopped, starting or unknown to a restarted
 // controller may serve later, when no controller or frontend can tell the hosts. It omits a gateway whose certificate may be
 // revoked, and returns none if selected is empty, because the hosts' own pools are then better.
@@ -123,9 +149,11 @@ func (m *membership) listReserveGateways(selected []*feedv1.Member) []*feedv1.Me
 	}
 	var reserves []*feedv1.Member
 	for _, server := range m.servers.Servers {
-		identity := auth.Identity{Role: auth.RoleGateway, Name: server.Name}.String()
+		identity := model.RoleGateway + "/" + server.Name
 		isSelected := func(member *feedv1.Member) bool { return member.Name == server.Name }
-		isRevocation := func(revocation *certificatev1.Revocation) bool { return revocation.Identity == identity }
+		isRevocation := func(revocation *certificatev1.Revocation) bool {
+			return revocation.Identity == identity && revocation.Version > m.acceptedPolicyVersions[server.Name]
+		}
 		if server.Role == model.RoleGateway && !slices.ContainsFunc(selected, isSelected) && !slices.ContainsFunc(m.policy.GetRevocations(), isRevocation) {
 			// Another zone would make hosts suspect all other gateways of a cluster with one zone when their frontend fails.
 			info := &feedv1.MemberInfo{Address: server.Address, Zone: m.ownZone}

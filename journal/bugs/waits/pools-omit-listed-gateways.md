@@ -6,7 +6,8 @@ When it served again and the other gateways failed, every packet through the gat
 **Cause.** Frontends built the pools from the controllers' membership, which forgets such a gateway, and which only a controller can change.
 
 **Fix.** A pool ends with every other listed gateway, also one that is starting. Hosts use it only after it has answered a probe. That is safe because a listed gateway decides nothing until it is verified.
-A gateway whose name has a revoked certificate is left out.
+A revoked gateway is left out. The first version judged that by the name alone, and the tester showed the same loss for a gateway with a new certificate.
+A frontend now notes that the membership has offered the name 3 s or more after the revocation.
 
 **Tests.** `TestCutOffHostsUseAGatewayThatWasStoppedBefore`, `TestPoolEndsWithEveryOtherListedGatewayUnlessItIsRevoked`.
 
