@@ -12,4 +12,4 @@ Independent testers found edits that the API accepts in one write, and `apply` r
 
 A subnet still cannot be renumbered in the write that moves a load balancer which routes use, since only their recreation would allow that.
 
-The tests are `TestApplyFindsAnOrderForValidEdits`, `TestExportWithOmittedFieldsCanBeEditedAgain` and `TestPortsThatShareAPublicPrefixExchangeAddresses`.
+`TestApplyReachesAnyValidStateOrChangesNothing` tries 2,000 random pairs of states. The other tests are `TestApplyFindsAnOrderForValidEdits`, `TestExportWithOmittedFieldsCanBeEditedAgain` and `TestPortsThatShareAPublicPrefixExchangeAddresses`.
