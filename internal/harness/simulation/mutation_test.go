@@ -265,6 +265,18 @@ var registrarMutations = []mutation{
 	{"skipped_frontend_answers_barrier", "frontend/core/registrars.go", "r.update(); len(r.names) > 0", "r.update(); !MUTATED && len(r.names) > 0", waitPromises},
 }
 
+// suspensionMutations are caught by TestSuspensionHistories. Each removes one condition under which a wait of release 5 stays true.
+var suspensionMutations = []mutation{
+	{"suspension_keeps_pool", "frontend/core/membership.go", "m.servers.IsSuspended(member.Name)", makeFalse, waitPromises},
+	{"suspension_is_no_removal", "controller/catalog/servers.go", "change.SuspensionIndex, change.RemovalIndex = change.Index, change.Index", "change.SuspensionIndex = change.Index; if !MUTATED { change.RemovalIndex = change.Index }", waitPromises},
+	{"suspension_keeps_stops", "controller/catalog/servers.go", "|| e.hasSuspension", "ORIGINAL && !MUTATED", waitPromises},
+	{"suspension_ends_with_process", "controller/catalog/servers.go", "= 0, listed.GetSuspension()", "ORIGINAL; if MUTATED { server.Suspension = nil }", waitPromises},
+	{"suspension_ends_without_read", "replication/link/server_view.go", "listing.ReadReturnIndex == returnIndex", makeTrue, waitPromises},
+	{"suspended_gateway_answers", "replication/listing/listing.go", "m.findEntry().GetSuspension() != nil", makeFalse, waitPromises},
+	{"suspension_spares_peer_start", "replication/listing/suspension.go", "index != 0 && !position", "!MUTATED && ORIGINAL", waitPromises},
+	{"suspension_spares_gateway_barrier", "frontend/core/gatewaybarrier.go", "r.frontend.state.Registry.Servers().SuspensionIndex", makeZero, waitPromises},
+}
+
 // gatewayBarrierMutations are caught by TestGatewayBarrierHistories.
 var gatewayBarrierMutations = []mutation{
 	{"drop_needs_no_gateway", "frontend/core/gatewaybarrier.go", "r.gatewayBarrier == r.describeDrop()", makeTrue, waitPromises},
@@ -305,7 +317,7 @@ const mutationVariable = "SIMULATION_MUTATION"
 func buildMutantBinary(t *testing.T) string {
 	sources := map[string]string{}
 	for _, current := range slices.Concat(
-		mutations, waitMutations, serverMutations, registrarMutations, gatewayBarrierMutations,
+		mutations, waitMutations, serverMutations, registrarMutations, gatewayBarrierMutations, suspensionMutations,
 		outsideMutations, churnMutations, nameMutations, balancerMutations,
 		portWaitMutations,
 	) {
@@ -349,6 +361,7 @@ func TestRemovedCheckIsCaught(t *testing.T) {
 	runMutants(t, binaryPath, serverMutations, "TestServerHistories", RunServers)
 	runMutants(t, binaryPath, registrarMutations, "TestRegistrarHistories", RunRegistrars)
 	runMutants(t, binaryPath, gatewayBarrierMutations, "TestGatewayBarrierHistories", RunGatewayBarriers)
+	runMutants(t, binaryPath, suspensionMutations, "TestSuspensionHistories", RunSuspensions)
 	runMutants(t, binaryPath, outsideMutations, "TestOutsideHistories", RunOutside)
 	runMutants(t, binaryPath, nameMutations, "TestNameHistories", RunNames)
 	runMutants(t, binaryPath, balancerMutations, "TestBalancerHistories", RunBalancers)

@@ -194,6 +194,7 @@ func (l *listedServer) sendReport() {
 		if list := set.getList(); list.UnconfirmedIndex != 0 && set.checkConfirmations(list) {
 			set.updateList(&commandv1.ServerListCommand{ConfirmedIndex: list.Index})
 		}
+		l.endSuspension()
 	})
 }
 
@@ -263,7 +264,7 @@ func (l *listedServer) completeBarrier(barrier listing.Barrier, positions model.
 // verifyVersions requires that a gateway which hosts may be given decides at no version before one that is in force. The
 // oracle finds the same in packets, but only if a host lacks the version too.
 func (l *listedServer) verifyVersions() {
-	if l.frontend != nil || l.state.IsUnverified || l.servers.getList().Find(l.role, l.name) == nil {
+	if l.frontend != nil || l.state.IsUnverified || l.servers.getList().Find(l.role, l.name) == nil || l.servers.getList().IsSuspended(l.name) {
 		return
 	}
 	for _, name := range tenantNames {

@@ -44,6 +44,8 @@ func TestRegistrarHistories(t *testing.T) { runSeeds(t, RunRegistrars) }
 
 func TestGatewayBarrierHistories(t *testing.T) { runSeeds(t, RunGatewayBarriers) }
 
+func TestSuspensionHistories(t *testing.T) { runSeeds(t, RunSuspensions) }
+
 func TestOutsideHistories(t *testing.T) { runSeeds(t, RunOutside) }
 
 func runSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Statistics, error)) {

@@ -29,6 +29,8 @@ type waiter struct {
 	usesReports bool
 	// evictsSessions is false if no frontend learns which sessions are superseded, so that those stay tracked.
 	evictsSessions bool
+	// skippingList is the last result of skipSuspendedGateways that differs from its argument.
+	skippingList *model.ServerList
 	// versionsInForce holds each tenant's versions in the order in which they came into force.
 	versionsInForce map[uint64][]reportedVersion
 }
@@ -133,6 +135,7 @@ func (w *waiter) evaluateWaits() {
 	if !list.IsActive() {
 		return
 	}
+	list = w.skipSuspendedGateways(list)
 	w.table.SetServerList(0, list)
 	for _, tenantID := range slices.Sorted(maps.Keys(w.oracle.tenants)) {
 		lastInForce := w.getVersionInForce(tenantID, w.now+1)
