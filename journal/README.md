@@ -374,6 +374,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 
 ## bugs/packets
 
+- [A UDP flow returned to a backend that it had left](bugs/packets/answer-overtakes-pin-release.md)
 - [255.255.255.255 was accepted as an underlay address](bugs/packets/broadcast-underlay-address.md)
 - [Of two hosts with one hash value, one never got a detour](bugs/packets/colliding-detours.md)
 - [Connections through two forwarding ports lost packets](bugs/packets/connections-through-two-routers.md)
@@ -394,6 +395,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Moves shortened the idle timeout of TCP connections](bugs/packets/handoff-merges-connections.md)
 - [A panic in the index of port names repeated with every query](bugs/packets/label-index-panics-repeatedly.md)
 - [A gateway kept using a last hop that dropped long packets](bugs/packets/last-hop-mtu.md)
+- [A reordered acknowledgement reset a public connection](bugs/packets/late-acknowledgement-resets-connection.md)
 - [Packets are lost when a move reaches its new host late](bugs/packets/late-move-loses-held-packets.md)
 - [A former host restored closed TCP connections](bugs/packets/move-back-restores-closed-connections.md)
 - [After a move, a guest became the opener of a flow that the outside had opened](bugs/packets/moved-guest-opens-outside-flow.md)

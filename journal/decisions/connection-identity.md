@@ -11,7 +11,7 @@ A backend that had missed a connection's end claimed the next one with the same 
 |---|---|
 | The client's sequence number | Linux starts a reused connection 65,537 above the last one, and otherwise follows a clock. It failed for closed entries in release 5. |
 | Removing the entries with the backend's tag | It does not cover a crash, a lost RST or a vanished client. Not built. |
-| **The acknowledgement number**, within 64 KiB of the backend's unacknowledged data | Chosen. Backends draw their numbers independently, so an idle entry claims 1 in 30,000 successors. A reordered segment that it refuses causes a RST with an old number, which the client ignores. |
+| **The acknowledgement number**, within 64 KiB of the backend's unacknowledged data | Chosen. Backends draw their numbers independently, so an idle entry claims 1 in 30,000 successors. For a second after a segment of the peer, it also takes older acknowledgements. The first version [did not](../bugs/packets/late-acknowledgement-resets-connection.md). |
 
 - A segment outside the window moves no pin, and a guest's RST that answers such a segment follows no pin.
 - A SYN inherits no NAT port once the port has a public address.
@@ -42,6 +42,8 @@ A record has 52 bytes and no spare field. Release 5 refuses a whole chunk of a h
 
 It has the time of the opening, the TCP numbers and the count of unanswered DNS queries, and 7 spare bytes. An entry without it must stay usable, because every record of release 5 is one.
 
+The first merge of two sets of numbers dropped that of a half-open connection. Seeds 164 and 291 of `TestBalancerHistories`, beyond those of CI, showed it (`TestLateRecordOfASYNKeepsTheNumberOfAHalfOpenConnection`).
+
 ## The seeded test
 
 `TestConnectionsSurviveChangesAndLeaveNoEntries` in test/connections runs gVisor's TCP and UDP stacks through the state machines of five hosts and an uplink. Kernel stacks would need real time for their
@@ -55,6 +57,7 @@ or gVisor accepted a RST after a gap, against RFC 5961. So only the runs without
 | Case | Design |
 |---|---|
 | A guest's socket ends unseen, as after a reboot. Its entry stays for 5 days, and its NAT port for 2 hours. | The sweep sends the guest a keepalive for an idle entry that is half-closed, restored or has had an unchecked RST. The guest's RST then closes it. Its ACK must not renew the entry. |
+| A backend's host has lost its entries, and the guest sends first. The segment has the port's own address, so the client resets the connection. | The client's host still knows the load balancer's address. It could find the entry by its ports and its pin, and send the record back, as for a lost UDP entry. Trying each address in turn would misaddress every connection without a handshake. |
 | A former backend moves while it has a connection with an alias, and sends before the handoff. The client resets that connection. | The new host cannot know that it should wait. A frontend could tell it that the port has recently been a backend. |
 | A load balancer changes from passthrough to rewriting. Its open connections break, because an entry without the bit may be of release 5. | Trust the bit once release 5 is no longer supported. |
 | The guest's first address changes. A translation still uses the current one. | Save the index of the address in the extension. |

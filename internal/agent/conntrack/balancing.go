@@ -17,6 +17,9 @@ import (
 // maxSequenceDistance is how far a segment may be from the expected number at the start and the end of a connection.
 const maxSequenceDistance = 1 << 20
 
+// maxReorderingDelay is how long after a segment of the peer an earlier one may still arrive.
+const maxReorderingDelay = time.Second
+
 // Connection identifies a connection from the local port's side.
 type Connection struct{ key key }
 
@@ -85,10 +88,13 @@ func (t *Table) OwnsPacket(now time.Duration, connection Connection, info *packe
 		return hasGuestsNumber && s.hasNext[sideLocal] && isNearPeersNumber && s.isGuestsNumber(guestsNumber)
 	case !hasGuestsNumber:
 		return !s.hasAcknowledged[sideLocal] || areSequencesClose(info.TCPSequence, s.next[sidePeer]) || isInitialSYN(info)
-	case tracked.ends[sidePeer]&endAcknowledged != 0:
-		return s.isGuestsNumber(guestsNumber)
+	case tracked.ends[sidePeer]&endAcknowledged == 0:
+		return areSequencesClose(guestsNumber, s.next[sideLocal])
+	case tracked.ends[sideLocal]&endAcknowledged == 0 && tracked.ends[sidePeer]&endSynchronizing == 0:
+		return false // A segment that no backend owned has made the entry, and the guest has not confirmed it.
 	}
-	return areSequencesClose(guestsNumber, s.next[sideLocal])
+	mayBeReordered := now-tracked.peerSentAt < maxReorderingDelay && isInRange(guestsNumber, s.next[sideLocal]-maxWindow, s.next[sideLocal])
+	return mayBeReordered || s.isGuestsNumber(guestsNumber)
 }
 
 func areSequencesClose(first, second uint32) bool {
@@ -128,12 +134,17 @@ func (e *entry) getPin() (pin Pin) {
 	return pin
 }
 
-// ReleasePin lets the next answer pin the flow of an outbound packet, if that is pinned to portID.
+// ReleasePin lets another backend's answer pin the flow of an outbound packet, if that is pinned to portID. The answer may have
+// overtaken the release.
 func (t *Table) ReleasePin(now time.Duration, info *packet.Info, portID uint64) {
 	connection, isTracked := makeKey(info, sideLocal)
 	if tracked := t.findLive(now, connection); isTracked && tracked != nil && tracked.getPin().PinnedPortID == portID {
 		previous := tracked.state
-		tracked.flags &^= flagPeerForwards | flagPeerReplies
+		if tracked.rivalPortID != 0 && tracked.peerSentAt >= tracked.localSentAt {
+			tracked.peerPortID, tracked.rivalPortID, tracked.version = tracked.rivalPortID, 0, 0
+		} else {
+			tracked.flags &^= flagPeerForwards | flagPeerReplies
+		}
 		t.commitChange(now, connection, tracked, previous)
 	}
 }
@@ -157,7 +168,8 @@ func (e *entry) mayBeRivalAnswer(info *packet.Info, header *geneve.Header) bool 
 }
 
 // recordRivalAnswer keeps the entry alive, because the sender may also be the new next hop of a route.
-func (e *entry) recordRivalAnswer(now time.Duration, info *packet.Info) {
+func (e *entry) recordRivalAnswer(now time.Duration, info *packet.Info, portID uint64) {
+	e.rivalPortID = portID
 	if info.Protocol != packet.ProtocolTCP || e.peerPortID == 0 { // A rival has other sequence numbers than the pin.
 		e.recordPacket(now, info, sidePeer)
 	}

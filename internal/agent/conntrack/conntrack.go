@@ -199,7 +199,7 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 		tracked.openedAt = now
 	}
 	if tracked.mayBeRivalAnswer(info, header) {
-		tracked.recordRivalAnswer(now, info)
+		tracked.recordRivalAnswer(now, info, header.Source.PortID)
 		t.commitChange(now, connection, tracked, previous)
 		return
 	}
@@ -210,7 +210,7 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 	if tracked.peerPortID != previous.peerPortID || info.TCPFlags&packet.TCPSyn != 0 || tracked.version == 0 {
 		tracked.version = header.Version
 	}
-	tracked.otherRouterID, tracked.reopenedVersion, tracked.isPeerDenied = 0, 0, false
+	tracked.otherRouterID, tracked.rivalPortID, tracked.reopenedVersion, tracked.isPeerDenied = 0, 0, 0, false
 	if claim.isReply && header.Flags&geneve.FlagReply != 0 && header.OpenerPortID != t.owner.PortID {
 		tracked.otherRouterID = header.OpenerPortID
 	}

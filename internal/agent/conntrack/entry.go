@@ -74,6 +74,8 @@ type entry struct {
 	version uint64
 	// otherRouterID is the opener that the peer's last reply named, if that is another forwarding port than the local one.
 	otherRouterID uint64
+	// rivalPortID is the sender of the last inbound packet, if that is another backend than the pinned one.
+	rivalPortID uint64
 	// reopenedVersion is 0, unless the local port may be opening anew a flow that the outside has opened. See recordReopening.
 	reopenedVersion uint64
 	// savedAt and slots are 0 until the entry is in the storage.

@@ -41,6 +41,17 @@ func TestConnectionIsEstablishedInAnyOrderOfSegmentsAndHandoff(t *testing.T) {
 	}
 }
 
+func TestLateRecordOfASYNKeepsTheNumberOfAHalfOpenConnection(t *testing.T) {
+	const sequence = 1 << 30
+	oldHost, newHost := newTable(t), newTable(t)
+	oldHost.receive(buildTCPIn(packet.TCPSyn), peerID)
+	newHost.receive(buildTCPIn(packet.TCPSyn), peerID)
+	newHost.send(setNumbers(buildTCPOut(packet.TCPSyn|packet.TCPAck), sequence, 1))
+	newHost.receive(buildTCPIn(packet.TCPSyn), peerID)
+	newHost.importFrom(oldHost)
+	require.True(t, newHost.ownsSegment(setNumbers(buildTCPIn(packet.TCPAck), 1, sequence+1)))
+}
+
 func TestHandoffKeepsTheTimeOfALaterPacket(t *testing.T) {
 	oldHost, newHost := newTable(t), newTable(t)
 	oldHost.receive(udpIn, peerID)

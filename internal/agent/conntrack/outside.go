@@ -45,7 +45,7 @@ func (t *Table) assumesOpener(now time.Duration, info *packet.Info, sender side)
 	connection, isTracked := makeKey(info, sender)
 	tracked := t.findLive(now, connection)
 	return isTracked && tracked != nil && tracked.openedAt >= t.ObservedSince && tracked.isOpenerByFirstPacket(connection) &&
-		tracked.getOpener() != sender && (sender == sidePeer || tracked.isWithOutside())
+		!tracked.translation.IsRewritten && tracked.getOpener() != sender && (sender == sidePeer || tracked.isWithOutside())
 }
 
 // AssumesLocalOpener reports whether a handoff may still show that an inbound packet from the outside is no reply.

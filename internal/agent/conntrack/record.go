@@ -243,7 +243,11 @@ func selectSequences(existing, imported *entry) sequences {
 	if own.hasNext[sideLocal] && !isSuperseded {
 		return *own
 	}
-	return *other
+	selected := *other
+	if !other.hasNext[sideLocal] { // A half-open connection keeps that number through a duplicate SYN and a restart.
+		selected.next[sideLocal] = cmp.Or(own.next[sideLocal], other.next[sideLocal])
+	}
+	return selected
 }
 
 // isOpenerAssumed reports whether imported knows more about the opener than the later entry existing.

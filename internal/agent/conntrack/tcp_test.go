@@ -247,12 +247,37 @@ func TestRetransmissionDoesNotBoundWhatTheGuestHasSent(t *testing.T) {
 		c.sendSegment(ack, 0, 0, 1000)
 		interrupt(c)
 		data := setNumbers(packet.AppendTCP(nil, webServer, getLocal(1), ack, nil), serverStart, guestStart-(1<<32-sentLength))
-		connection, _ := conntrack.IdentifyInbound(c.parse(data), data, nil)
-		require.True(t, c.OwnsPacket(c.now, connection, c.parse(data), data), name)
+		require.True(t, c.ownsSegment(data), name)
 		c.receiveFromOutside(data)
 		c.now += time.Hour
 		require.True(t, c.hasEntry(), name)
 	}
+}
+
+func (table *testTable) ownsSegment(data []byte) bool {
+	connection, _ := conntrack.IdentifyInbound(table.parse(data), data, nil)
+	return table.OwnsPacket(table.now, connection, table.parse(data), data)
+}
+
+func TestBusyConnectionOwnsAReorderedAcknowledgement(t *testing.T) {
+	const length = 1000
+	c := establishNATConnection(t)
+	for index := range 1000 {
+		c.sendSegment(ack, index*length, 0, length)
+		c.receiveSegment(ack, 0, (index+1)*length, 0)
+	}
+	late := setNumbers(packet.AppendTCP(nil, webServer, getLocal(1), ack, nil), serverStart, guestStart)
+	require.True(t, c.ownsSegment(late))
+	c.now += 5 * time.Second
+	require.False(t, c.ownsSegment(late), "it is more likely to be of another connection by now")
+}
+
+func TestEntryOfAStraySegmentOwnsNoOtherOne(t *testing.T) {
+	table, stray := newTable(t), setNumbers(buildTCPIn(ack), farOffset, farOffset)
+	table.receiveFromOutside(stray)
+	require.False(t, table.ownsSegment(stray))
+	table.send(setNumbers(buildTCPOut(ack), farOffset, farOffset))
+	require.True(t, table.ownsSegment(stray), "the guest has the connection")
 }
 
 // A host tracks only the first and the last segment of a run, so it can miss the highest acknowledgement.

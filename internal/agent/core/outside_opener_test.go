@@ -81,6 +81,17 @@ func TestGuestsPacketIsNoReplyWhileItsEntryIsInTransit(t *testing.T) {
 	require.Zero(t, sent[0].header.Flags&geneve.FlagReply)
 }
 
+func TestPacketsBeyondTheHoldLimitAreNoRepliesWhileTheirEntryIsInTransit(t *testing.T) {
+	move := startOutsideMove(t, func(oldHost *testHost) { oldHost.sendToOutside(client) })
+	move.newHost.receiveFromOutside(move.moved, geneve.FlagDecided)
+	for range 1100 {
+		move.newHost.sendToOutside(move.moved)
+	}
+	sent := exchange(move.newHost)
+	require.NotEmpty(t, sent)
+	require.False(t, slices.ContainsFunc(sent, func(datagram sentDatagram) bool { return datagram.header.Flags&geneve.FlagReply != 0 }))
+}
+
 func TestHostWithoutConnectionsEndsTheWaitForItsHandoff(t *testing.T) {
 	move := startOutsideMove(t, func(*testHost) {})
 	move.newHost.sendToOutside(move.moved)

@@ -10,7 +10,8 @@ protocols, for TCP after two quick moves, in the opposite direction, and after a
 
 - An entry has the time of its opening, which an [extension record](../../decisions/connection-identity.md#records) carries. Of two entries of one connection with the outside, the first
   gives the opener, in any order of handoffs and restarts. A record that has expired in transit still does, if the flow continued in time.
-- While a handoff is awaited, a packet that passes only as a reply of an entry that the new host has made waits for it, in both directions.
+- While a handoff is awaited, a packet that passes only as a reply of an entry that the new host has made waits for it, in both directions. Beyond 1,024 such packets, the guest's
+  further ones leave without the mark of a reply. At first they kept it, and a tester passed an egress rule at 20,000 packets/s (`TestPacketsBeyondTheHoldLimitAreNoRepliesWhileTheirEntryIsInTransit`).
 - A former host looks for an unbound port every 250 ms instead of every second, which is within that wait. It also sends an empty handoff, so that new flows do not wait for nothing.
 - A SYN through a NAT waits too. It could take the port number of a connection in transit, which the server then reset (`TestNewConnectionOfAMovedPortTakesNoNATPortThatIsInTransit`).
 - A full table keeps 8 bytes of each evicted connection that the outside has opened, so the guest's answer restores the entry.
