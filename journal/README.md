@@ -552,6 +552,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 
 ## bugs/tests
 
+- [A test of the device's queue depended on other processes](bugs/tests/device-test-depended-on-the-rtnl-lock.md)
 - [Hosts that suspected their working gateways lost packets to a dead one](bugs/tests/loss-in-a-fault-run.md)
 - [`TestAPI/RequestBudget` failed on loaded cores](bugs/tests/request-budget-test.md)
 - [A paused host made a revocation of 5 ms count as timed out](bugs/tests/revocation-probe-of-a-paused-host.md)

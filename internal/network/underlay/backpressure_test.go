@@ -1,6 +1,7 @@
 package underlay
 
 import (
+	"math"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -46,6 +47,10 @@ func newTunnelFixture(t *testing.T, setupScript string) *tunnelFixture {
 	require.NoError(t, err)
 	t.Cleanup(func() { fixture.socket.Close() })
 	fixture.backpressure.renewCredit(fixture.socket, tunnelDestination.Addr()) // This thread's namespace has the route.
+	// Other tests on the machine hold the RTNL lock at random times. netlinksocket_test.go has the behavior after that timeout.
+	if queue := fixture.backpressure.queue; queue != nil {
+		queue.socket.timeoutTickCount = math.MaxInt
+	}
 	return fixture
 }
 

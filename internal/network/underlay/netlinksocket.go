@@ -18,8 +18,9 @@ const (
 // netlinkSocket sends requests that have a single response. Package netlink opens a socket and allocates a large buffer
 // for each request, which is too slow for the packet path. It is not safe for concurrent use.
 type netlinkSocket struct {
-	fd       int
-	response [1024]byte
+	fd               int
+	timeoutTickCount int
+	response         [1024]byte
 	// pending is not nil after a timeout, until its result has been discarded. Meanwhile that request uses fd and response.
 	pending chan netlinkResult
 }
@@ -39,7 +40,7 @@ func openNetlinkSocket() (*netlinkSocket, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("create netlink socket", err)
 	}
-	return &netlinkSocket{fd: fd}, nil
+	return &netlinkSocket{fd: fd, timeoutTickCount: netlinkTimeoutTickCount}, nil
 }
 
 // executeRequest returns the body of the response, which must have responseType. It is valid until the next call.
@@ -61,7 +62,7 @@ func (socket *netlinkSocket) executeRequest(request []byte, responseType uint16)
 	}()
 	ticker := time.NewTicker(netlinkTickInterval)
 	defer ticker.Stop()
-	for range netlinkTimeoutTickCount {
+	for range socket.timeoutTickCount {
 		select {
 		case result := <-results:
 			return result.body, result.err

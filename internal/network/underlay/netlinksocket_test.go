@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"fathom.example/fathom/test/knownissues"
 )
 
 // openBlockedNetlinkSocket returns a socket whose requests block until peer is written, as they do while the RTNL lock is held.
@@ -15,7 +18,7 @@ func openBlockedNetlinkSocket(t *testing.T) (socket *netlinkSocket, peer int) {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = unix.Close(descriptors[1]) })
-	return &netlinkSocket{fd: descriptors[0]}, descriptors[1]
+	return &netlinkSocket{fd: descriptors[0], timeoutTickCount: netlinkTimeoutTickCount}, descriptors[1]
 }
 
 func requireCompletion(t *testing.T, call func()) {
@@ -50,6 +53,21 @@ func TestWriterSendsWhileNetlinkIsBlocked(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, statistics.SendErrorCount)
 	require.NotZero(t, statistics.QueuedBytes)
+}
+
+func TestKnownIssueBurstOverflowsTheDeviceWhileNetlinkIsBlocked(t *testing.T) {
+	fixture := newTunnelFixture(t, "")
+	queue := fixture.backpressure.queue
+	require.NoError(t, queue.socket.close())
+	queue.socket, _ = openBlockedNetlinkSocket(t)
+	fixture.backpressure.isReadingRoute = true // This keeps the queue.
+	fixture.sendDatagrams(4*testQueueLimit, 1)
+	link, err := netlink.LinkByName("tunnel")
+	require.NoError(t, err)
+	knownissues.ExpectFailure(t, func(t require.TestingT) {
+		hasWaited := fixture.backpressure.waitTime.Load() > 0
+		require.True(t, hasWaited || link.Attrs().Statistics.TxDropped == 0, "the writer has overflowed the queue without a wait")
+	})
 }
 
 func TestNeighborStateIsUnknownWhileNetlinkIsBlocked(t *testing.T) {
