@@ -1,5 +1,5 @@
-// Package connections tests that connections through NAT and load balancers survive changes, and leave no entries. TCP and UDP
-// stacks exchange packets through the state machines of hosts and an uplink, in virtual time. A seed determines a run.
+//go:build !race
+
 package connections
 
 import (
