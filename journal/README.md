@@ -161,6 +161,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Comparison with OVN](measurements/ovn-comparison.md)
 - [Runs on real machines](measurements/real-machines.md)
 - [Refused writes and dry runs did not pay for their time](measurements/refused-write-cost.md)
+- [A review of the limits that were called impossible](measurements/review-of-impossible-limits.md)
 - [A review of the checks of load balancers](measurements/review-of-the-balancer-checks.md)
 - [A second check of feature version 5](measurements/second-check-of-version-5.md)
 - [Load balancers, public addresses and DNS under faults](measurements/services-under-faults.md)
