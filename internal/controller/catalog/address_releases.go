@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"math"
 	"net/netip"
 	"slices"
@@ -15,6 +14,8 @@ const (
 	// every destination replaces its others.
 	maxExactReleaseCount = 1 << 17
 	maxHostReleaseCount  = 1024
+	// It then keeps maxRoutedReleaseCount of its routed ones, which any dead host leaves pending.
+	maxRoutedReleaseCount = 8
 	// Beyond maxUnprunedReleaseCount releases between two calls of Prune, one of NewTenantRelease replaces those of each tenant.
 	maxUnprunedReleaseCount = 1 << 20
 )
@@ -123,12 +124,16 @@ func (r *AddressReleases) Prune(maxIndex uint64, isSettled func(AddressRelease) 
 func mergeExcessReleases(releases []AddressRelease) (remaining []AddressRelease) {
 	counts := map[AddressRelease]int{}
 	for _, release := range slices.Backward(releases) {
-		key := AddressRelease{TenantID: release.TenantID, HostID: release.HostID, IsDeparture: release.IsDeparture}
-		if counts[key] > maxHostReleaseCount {
+		merged, maxCount := Destination{IsRouted: release.IsRouted}, maxHostReleaseCount
+		if release.IsRouted {
+			maxCount = maxRoutedReleaseCount
+		}
+		key := AddressRelease{TenantID: release.TenantID, HostID: release.HostID, Destination: merged, IsDeparture: release.IsDeparture}
+		if counts[key] > maxCount {
 			continue
 		}
-		if counts[key]++; counts[key] > maxHostReleaseCount {
-			release.Destination, release.PortID = Destination{}, 0
+		if counts[key]++; counts[key] > maxCount {
+			release.Destination, release.PortID = merged, 0
 		}
 		remaining = append(remaining, release)
 	}
@@ -157,7 +162,7 @@ func encodeReleases(releases []AddressRelease) (messages []*statev1.AddressRelea
 	for _, release := range releases {
 		messages = append(messages, &statev1.AddressRelease{
 			TenantId: release.TenantID, Version: release.Version, PortId: release.PortID, HostId: release.HostID,
-			Index: release.Index, IsDeparture: release.IsDeparture, Address: release.Prefix.Addr().AsSlice(),
+			Index: release.Index, IsDeparture: release.IsDeparture, IsRouted: release.IsRouted, Address: release.Prefix.Addr().AsSlice(),
 			PrefixLength: uint32(max(0, release.Prefix.Bits())), FirstPort: uint32(release.FirstPort), PortCount: uint32(release.PortCount),
 		})
 	}
@@ -168,11 +173,14 @@ func decodeReleases(messages []*statev1.AddressRelease) (releases []AddressRelea
 	for _, message := range messages {
 		address, _ := netip.AddrFromSlice(message.Address) // An invalid one stands for every address.
 		// Release 5 saves single addresses without a length.
-		prefix := netip.PrefixFrom(address, cmp.Or(int(message.PrefixLength), address.BitLen()))
+		prefix := netip.PrefixFrom(address, int(message.PrefixLength))
+		if message.PrefixLength == 0 && !message.IsRouted {
+			prefix = netip.PrefixFrom(address, address.BitLen())
+		}
 		releases = append(releases, AddressRelease{
 			TenantID: message.TenantId, Version: message.Version, PortID: message.PortId, HostID: message.HostId,
 			Index: message.Index, IsDeparture: message.IsDeparture,
-			Destination: Destination{prefix, uint16(message.FirstPort), uint16(message.PortCount)},
+			Destination: Destination{prefix, uint16(message.FirstPort), uint16(message.PortCount), message.IsRouted},
 		})
 	}
 	return releases

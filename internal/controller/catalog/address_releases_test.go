@@ -90,3 +90,14 @@ func TestReleasesBeyondTheLimitStayPending(t *testing.T) {
 	require.Equal(t, []string{"any"}, listReleasingHosts(t, shard, "third"))
 	require.Equal(t, []string{"any", "host-2"}, listReleasingHosts(t, shard, "fourth"))
 }
+
+func TestMergedReleasesOfRoutesConcernOnlyPublicAddresses(t *testing.T) {
+	shard := newSampleShard(t)
+	mustWrite(t, shard, `{"create_port": {"name": "private"}}`, `{"create_port": {"name": "public", "public_addresses": ["spare"]}}`)
+	mustWrite(t, shard, `{"delete_route": {"name": "old"}}`)
+	shard.addressReleases.AssignIndex(1)
+	exceedExactReleaseCount(&shard.addressReleases)
+	require.Len(t, shard.addressReleases.Capture(), maxRoutedReleaseCount+1)
+	require.Empty(t, findReleases(t, shard, "private"))
+	require.Len(t, findReleases(t, shard, "public"), 1)
+}

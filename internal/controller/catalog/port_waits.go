@@ -11,9 +11,11 @@ import (
 	"net/netip"
 	"slices"
 
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/external"
 	"fathom.example/fathom/internal/model/route"
+	"fathom.example/fathom/internal/network/netipcodec"
 )
 
 // maxWriteReleaseCount bounds the releases of one write. One release of everything on any host replaces more.
@@ -24,10 +26,12 @@ type Destination struct {
 	Prefix netip.Prefix
 	// PortCount is 0 for every port number.
 	FirstPort, PortCount uint16
+	// IsRouted restricts the set to public destinations, whose packets from the tenant's own ports a route may have taken.
+	IsRouted bool
 }
 
-// routedDestination stands for the addresses beyond the subnets. It overlaps no port's destination.
-var routedDestination = makeDestination(netip.IPv4Unspecified())
+// routedDestination overlaps no port's destination. Its release says only that the tenant had routed destinations.
+var routedDestination = Destination{Prefix: makeDestination(netip.IPv4Unspecified()).Prefix, IsRouted: true}
 
 func makeDestination(address netip.Addr) Destination {
 	return Destination{Prefix: netip.PrefixFrom(address, address.BitLen())}
@@ -48,7 +52,7 @@ func iterateDestinations(tenant *model.Tenant, port model.Port) iter.Seq[Destina
 		}
 		if access := tenant.GetAccess(port.ID()); access != nil {
 			for _, mapping := range access.Mappings {
-				if !yield(Destination{makeDestination(mapping.Public).Prefix, mapping.FirstPort, mapping.PortCount}) {
+				if !yield(Destination{Prefix: makeDestination(mapping.Public).Prefix, FirstPort: mapping.FirstPort, PortCount: mapping.PortCount}) {
 					return
 				}
 			}
@@ -66,7 +70,7 @@ func iterateDestinations(tenant *model.Tenant, port model.Port) iter.Seq[Destina
 func (s *Shard) FindReleases(tenant *model.Tenant, portIDs []uint64) (releases []AddressRelease) {
 	receiverIDs := map[uint64]bool{}
 	isTagListed := map[model.TagID]bool{}
-	destinations := map[netip.Addr][]Destination{}
+	destinations := destinationSet{byAddress: map[netip.Addr][]Destination{}}
 	for _, portID := range portIDs {
 		port, _ := tenant.Port(portID)
 		receiverIDs[portID] = true
@@ -74,8 +78,8 @@ func (s *Shard) FindReleases(tenant *model.Tenant, portIDs []uint64) (releases [
 			receiverIDs[selector.ID] = true
 		}
 		for destination := range iterateDestinations(tenant, port) {
-			if address := destination.Prefix.Addr(); !slices.Contains(destinations[address], destination) {
-				destinations[address] = append(destinations[address], destination)
+			if address := destination.Prefix.Addr(); !slices.Contains(destinations.byAddress[address], destination) {
+				destinations.byAddress[address] = append(destinations.byAddress[address], destination)
 				for _, selector := range tenant.ListBalancersByAddress(address) {
 					if !isTagListed[selector.BackendTag] {
 						isTagListed[selector.BackendTag] = true
@@ -85,9 +89,14 @@ func (s *Shard) FindReleases(tenant *model.Tenant, portIDs []uint64) (releases [
 			}
 		}
 	}
+	for address, listed := range destinations.byAddress {
+		if _, isInternal := tenant.SubnetOf(address); !isInternal {
+			destinations.public = append(destinations.public, listed[0])
+		}
+	}
 	// The packets of a route may have gone to any other next hop, port or the outside before.
 	for entry := range tenant.RoutingTable().All() {
-		if receiverIDs[entry.NextHopPortID] {
+		if receiverIDs[entry.NextHopPortID] || !entry.Subnet && destinations.overlapsRoute(entry.Prefix) {
 			return []AddressRelease{NewTenantRelease(tenant.ID(), tenant.Version(), math.MaxUint64)}
 		}
 	}
@@ -112,11 +121,29 @@ func appendBackendReleases(releases []AddressRelease, tenant *model.Tenant, sele
 	return releases
 }
 
-func (d Destination) overlapsAny(destinations map[netip.Addr][]Destination) bool {
-	if d.Prefix.IsSingleIP() {
-		return slices.ContainsFunc(destinations[d.Prefix.Addr()], d.overlapsPorts)
+// destinationSet holds those of a wait's ports.
+type destinationSet struct {
+	byAddress map[netip.Addr][]Destination
+	// public has one for each address beyond the subnets.
+	public []Destination
+}
+
+// overlapsRoute reports whether a route with prefix, which is invalid for any, can take packets for a public destination. A NAT
+// block gets only replies from ports with outside access, and those follow no default route.
+func (s destinationSet) overlapsRoute(prefix netip.Prefix) bool {
+	return slices.ContainsFunc(s.public, func(destination Destination) bool {
+		return !prefix.IsValid() || prefix.Overlaps(destination.Prefix) && (prefix.Bits() > 0 || destination.PortCount == 0)
+	})
+}
+
+func (d Destination) overlapsAny(destinations destinationSet) bool {
+	if d.IsRouted {
+		return destinations.overlapsRoute(d.Prefix)
 	}
-	for address := range destinations {
+	if d.Prefix.IsSingleIP() {
+		return slices.ContainsFunc(destinations.byAddress[d.Prefix.Addr()], d.overlapsPorts)
+	}
+	for address := range destinations.byAddress {
 		if d.Prefix.Contains(address) {
 			return true
 		}
@@ -172,8 +199,8 @@ func (v *tenantView) hasRoutedDestinations() bool {
 	return kindsByID[route.Kind].Count(v) > 0 || external.GetPublicAddresses(v.tenant.GenericTables()).Len() > 0
 }
 
-// commitReleases adds the releases of a write that has succeeded.
-func (w *write) commitReleases() {
+// commitReleases adds the releases of a write that has succeeded with mutations.
+func (w *write) commitReleases(mutations []*statev1.Mutation) {
 	release := NewTenantRelease(w.tenant.ID(), w.tenant.Version(), 0)
 	addRelease := func(destination Destination) {
 		w.releases = append(w.releases, release)
@@ -182,8 +209,14 @@ func (w *write) commitReleases() {
 	if w.hadRoutedDestinations && !w.hasRoutedDestinations() {
 		addRelease(routedDestination)
 	}
+	for _, mutation := range mutations {
+		if encoded := mutation.GetDeleteRoutePrefix(); encoded != nil && w.hadRoutedDestinations {
+			prefix, _ := netipcodec.DecodePrefix(encoded) // An invalid one stands for every prefix.
+			addRelease(Destination{Prefix: prefix, IsRouted: true})
+		}
+	}
 	isRoutedRelease := func(listed AddressRelease) bool {
-		return listed.TenantID == release.TenantID && listed.Destination == routedDestination
+		return listed.TenantID == release.TenantID && listed.IsRouted
 	}
 	if len(w.addedPrefixes) > 0 && (w.hadRoutedDestinations || slices.ContainsFunc(w.addressReleases.Capture(), isRoutedRelease)) {
 		for _, prefix := range w.addedPrefixes {

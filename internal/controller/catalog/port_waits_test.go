@@ -40,6 +40,7 @@ func TestPortWaitNeedsEveryHostThatMayDeliverItsPackets(t *testing.T) {
 		nat           = `{"update_port": {"name": "old", "nat": "old"}}`
 		newNAT        = `{"create_nat": {"name": "new", "public_addresses": ["shared"]}}`
 		newSubnet     = `{"create_subnet": {"name": "new", "prefix": "192.168.1.0/24"}}`
+		defaultRoute  = `{"update_route": {"name": "old", "prefix": "0.0.0.0/0"}}`
 		routeDeletion = `{"delete_route": {"name": "old"}}`
 	)
 	removalOfRouting := []string{routeDeletion, `{"delete_nat": {"name": "old"}}`}
@@ -60,11 +61,18 @@ func TestPortWaitNeedsEveryHostThatMayDeliverItsPackets(t *testing.T) {
 			[]string{`{"move_port": {"name": "new", "host": "host-2"}}`, `{"move_port": {"name": "new", "host": "host-3"}}`},
 			[]string{"host-1", "host-2"},
 		},
-		"public address":  {[]string{publicAddress}, []string{deletion, create(unusedAddress + `, "public_addresses": ["spare"]`)}, []string{"host-1"}},
-		"same NAT block":  {[]string{nat}, []string{deletion, `{"delete_nat": {"name": "old"}}`, newNAT, create(unusedAddress + `, "nat": "new"`)}, []string{"host-1"}},
-		"other NAT block": {[]string{nat}, []string{create(unusedAddress + `, "nat": "old"`), deletion}, nil},
-		"former backend":  {nil, []string{deletion, create(unusedAddress + `, "tags": ["web"]`)}, []string{"host-1"}},
-		"current backend": {nil, []string{create(unusedAddress + `, "tags": ["web"]`)}, []string{"host-1"}},
+		"public address":        {[]string{publicAddress}, []string{deletion, create(unusedAddress + `, "public_addresses": ["spare"]`)}, []string{"host-1"}},
+		"routed public address": {[]string{defaultRoute}, []string{create(unusedAddress + `, "public_addresses": ["spare"]`)}, []string{"any"}},
+		"formerly routed public address": {
+			[]string{defaultRoute}, []string{routeDeletion, create(unusedAddress + `, "public_addresses": ["spare"]`)}, []string{"any"},
+		},
+		"public address beside routing":                 {nil, []string{routeDeletion, create(unusedAddress + `, "public_addresses": ["spare"]`)}, nil},
+		"NAT block beside a default route":              {[]string{defaultRoute}, []string{create(unusedAddress + `, "nat": "old"`)}, nil},
+		"private address beside a former default route": {[]string{defaultRoute}, []string{routeDeletion, create(unusedAddress)}, nil},
+		"same NAT block":                                {[]string{nat}, []string{deletion, `{"delete_nat": {"name": "old"}}`, newNAT, create(unusedAddress + `, "nat": "new"`)}, []string{"host-1"}},
+		"other NAT block":                               {[]string{nat}, []string{create(unusedAddress + `, "nat": "old"`), deletion}, nil},
+		"former backend":                                {nil, []string{deletion, create(unusedAddress + `, "tags": ["web"]`)}, []string{"host-1"}},
+		"current backend":                               {nil, []string{create(unusedAddress + `, "tags": ["web"]`)}, []string{"host-1"}},
 		"backend of another service at the address": {nil, []string{
 			`{"create_load_balancer": {"name": "new", "address": "10.0.0.100", "ports": ["81"], "backend_tag": "db"}}`, create(unusedAddress + `, "tags": ["db"]`),
 		}, []string{"host-1"}},

@@ -121,7 +121,6 @@ func (s *Shard) Write(request Request) (Result, error) {
 	} else {
 		result.LeftHostIDs = w.leftHostIDs
 		result.BalancerByteCount = w.estimateBalancerBytes(result.Results)
-		w.commitReleases()
 		w.recordRenames(w.portRenames)
 		w.usage.indexHostsIfLarge(w.tenant)
 		if w.editedSettings != nil || request.Operations[0].GetCreateTenant() != nil {
@@ -130,6 +129,9 @@ func (s *Shard) Write(request Request) (Result, error) {
 	}
 	result.ChangesSubnets = w.transaction.ChangesSubnets()
 	result.Change = w.transaction.Commit()
+	if !result.Change.DeleteTenant {
+		w.commitReleases(result.Change.Mutations)
+	}
 	return result, nil
 }
 

@@ -1535,8 +1535,10 @@ type AddressRelease struct {
 	IsDeparture  bool   `protobuf:"varint,7,opt,name=is_departure,json=isDeparture,proto3" json:"is_departure,omitempty"`
 	PrefixLength uint32 `protobuf:"varint,8,opt,name=prefix_length,json=prefixLength,proto3" json:"prefix_length,omitempty"`
 	// Both are 0 unless the release is that of a NAT block.
-	FirstPort     uint32 `protobuf:"varint,9,opt,name=first_port,json=firstPort,proto3" json:"first_port,omitempty"`
-	PortCount     uint32 `protobuf:"varint,10,opt,name=port_count,json=portCount,proto3" json:"port_count,omitempty"`
+	FirstPort uint32 `protobuf:"varint,9,opt,name=first_port,json=firstPort,proto3" json:"first_port,omitempty"`
+	PortCount uint32 `protobuf:"varint,10,opt,name=port_count,json=portCount,proto3" json:"port_count,omitempty"`
+	// The release is that of a route, and concerns only public addresses.
+	IsRouted      bool `protobuf:"varint,11,opt,name=is_routed,json=isRouted,proto3" json:"is_routed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1639,6 +1641,13 @@ func (x *AddressRelease) GetPortCount() uint32 {
 		return x.PortCount
 	}
 	return 0
+}
+
+func (x *AddressRelease) GetIsRouted() bool {
+	if x != nil {
+		return x.IsRouted
+	}
+	return false
 }
 
 // The name of a tenant, a resource or a tag.
@@ -2074,7 +2083,7 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"name_count\x18\x05 \x01(\x04R\tnameCount\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12J\n" +
 	"\x10address_releases\x18\a \x03(\v2\x1f.fathom.state.v1.AddressReleaseR\x0faddressReleases\x12(\n" +
-	"\x10has_all_releases\x18\b \x01(\bR\x0ehasAllReleases\"\xaf\x02\n" +
+	"\x10has_all_releases\x18\b \x01(\bR\x0ehasAllReleases\"\xcc\x02\n" +
 	"\x0eAddressRelease\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -2088,7 +2097,8 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"first_port\x18\t \x01(\rR\tfirstPort\x12\x1d\n" +
 	"\n" +
 	"port_count\x18\n" +
-	" \x01(\rR\tportCount\"c\n" +
+	" \x01(\rR\tportCount\x12\x1b\n" +
+	"\tis_routed\x18\v \x01(\bR\bisRouted\"c\n" +
 	"\x04Name\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\x04R\x05scope\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +

@@ -618,6 +618,7 @@ func (m *AddressRelease) CloneVT() *AddressRelease {
 	r.PrefixLength = m.PrefixLength
 	r.FirstPort = m.FirstPort
 	r.PortCount = m.PortCount
+	r.IsRouted = m.IsRouted
 	if rhs := m.Address; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1698,6 +1699,9 @@ func (this *AddressRelease) EqualVT(that *AddressRelease) bool {
 		return false
 	}
 	if this.PortCount != that.PortCount {
+		return false
+	}
+	if this.IsRouted != that.IsRouted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3340,6 +3344,16 @@ func (m *AddressRelease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRouted {
+		i--
+		if m.IsRouted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.PortCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PortCount))
 		i--
@@ -4288,6 +4302,9 @@ func (m *AddressRelease) SizeVT() (n int) {
 	}
 	if m.PortCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PortCount))
+	}
+	if m.IsRouted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8380,6 +8397,26 @@ func (m *AddressRelease) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRouted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRouted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
