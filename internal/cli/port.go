@@ -53,7 +53,7 @@ func (s *session) addAccessFlags(command *cobra.Command, publicAddresses *[]stri
 	s.completeFlag(command, "nat", kinds.NAT.Plural, s.makeResourceFetcher(kinds.NAT))
 }
 
-const drainingUsage = "keep the port's connections through load balancers, but give it no new ones"
+const drainingUsage = "keep the port's connections through load balancers, but prefer other backends for new ones"
 
 func newPortCreateCommand() *cobra.Command {
 	w := &writer{waitsForPort: true}

@@ -246,6 +246,7 @@ type ListedServer struct {
 	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// "confirmed": it reports to this controller. "unconfirmed": it has a link, but has not confirmed the current list.
 	// "stopped": it has announced its stop. "absent": it is silent without such an announcement.
+	// "suspended": a controller of release 5 has taken the gateway out of the pools.
 	State         string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -618,7 +618,8 @@ func (x *WaitForVersionRequest) GetWaitForUnreachableHosts() bool {
 
 type WaitForVersionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set if the version binds every later packet, and its ports run on their hosts. Other hosts may not have reported it.
+	// Set if the version binds every later packet, or those of the named ports, and its ports run on their hosts. Other hosts
+	// may not have reported it.
 	InForce bool `protobuf:"varint,1,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	// The first 1,000 by name. Empty for a tenant or host token.
 	PendingHosts     []string `protobuf:"bytes,2,rep,name=pending_hosts,json=pendingHosts,proto3" json:"pending_hosts,omitempty"`

@@ -384,7 +384,7 @@ type Port struct {
 	// The name under which the tenant's guests resolve the port, such as "db.internal". Empty unless name is a DNS label
 	// in lower case.
 	DnsName string `protobuf:"bytes,19,opt,name=dns_name,json=dnsName,proto3" json:"dns_name,omitempty"`
-	// Load balancers send the port no new connections.
+	// Load balancers send the port no new connections while they have a backend that is not draining and whose host answers.
 	Draining      bool `protobuf:"varint,20,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1034,7 +1034,7 @@ type LoadBalancer struct {
 	Ports []string `protobuf:"bytes,7,rep,name=ports,proto3" json:"ports,omitempty"`
 	// The ports with this tag are the backends. At most 256 may have it.
 	BackendTag string `protobuf:"bytes,8,opt,name=backend_tag,json=backendTag,proto3" json:"backend_tag,omitempty"`
-	// "tcp:PORT" or "http:PORT/PATH". Without one, every attached backend is healthy.
+	// "tcp:PORT" or "http:PORT/PATH". Without one, every attached backend gets connections, and its health is "unknown".
 	HealthCheck string `protobuf:"bytes,9,opt,name=health_check,json=healthCheck,proto3" json:"health_check,omitempty"`
 	// Backends receive packets with the destination address unchanged.
 	Passthrough bool `protobuf:"varint,10,opt,name=passthrough,proto3" json:"passthrough,omitempty"`

@@ -19,7 +19,7 @@ var PublicAddress = &Kind{
 	SelectQuotaField: func(quota *fathomv1.Quota) *uint32 { return &quota.MaxPublicAddresses },
 	Writes: []Write{
 		{"create", "Reserve an IPv4 address or an IPv6 /64", definePublicAddressCreation},
-		newDeletionWrite("Release a public address that no port or nat has", buildPublicAddressDeletion),
+		newDeletionWrite("Release a public address that no port, nat or load balancer has", buildPublicAddressDeletion),
 	},
 	Section: NewSection(convertPublicAddress, planPublicAddresses),
 }
