@@ -143,6 +143,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Checks that could not see a bug](measurements/checks-that-missed-bugs.md)
 - [What the restructuring and the fixes of feature version 5 cost](measurements/cost-of-version-5.md)
 - [Measurements that were not repeated](measurements/earlier-measurements.md)
+- [Failures without a reproduction](measurements/failures-without-a-reproduction.md)
 - [What the fault workloads found](measurements/fault-tests.md)
 - [Final check](measurements/final-check.md)
 - [The full fleet with ticks and shared rounds](measurements/fleet-with-ticks.md)

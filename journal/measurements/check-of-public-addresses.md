@@ -18,7 +18,7 @@ would avoid that, but the discarded history may have shortened the quarantine. T
 
 ## Open
 
-- An agent of 563cfc69 drops inbound packets as `malformed`, but a public address's outbound ones leave, the write is in force and `trace` says `deliver`. It is a [known issue](../../docs/known-issues.md).
+- An agent of 563cfc69 drops inbound packets as `malformed`, but a public address's outbound ones leave, the write is in force and `trace` says `deliver`. It is a [known issue](../../README.md#known-issues).
 - The outside can forge a source that is one of the tenant's own public addresses, and the rules see that address. The manual now tells the operator to filter. A routing rule in the uplink's namespace could do it.
 - An ICMP error that quotes an outside connection arrives with any source, even a port's private address. The manual now says so.
 - A change of `--between-tenants` or `--private-destination` has no wait. This was found by reading.

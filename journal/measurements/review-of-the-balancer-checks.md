@@ -38,7 +38,7 @@ After the fixes, these runs had no violation:
 | Workload | Runs | Other verdicts |
 |---|---:|---|
 | `load-balancers` | 1 | |
-| `load-balancers-faults` | 2 | One missed the round trip, with a p99 of 1,010 ms: a [known issue](../../docs/known-issues.md). |
+| `load-balancers-faults` | 2 | One missed the round trip, with a p99 of 1,010 ms: a [known issue](../../README.md#known-issues). |
 | `load-balancers-public` | 2, and 1 with random kills and pauses | |
 | `public-addresses-faults` | 1 | Invalid: 2.7% of the packets were sent late. |
 | `public-addresses-stale`, `public-addresses-stalls` | 1 each, and 1 with the current gateway cut from the hosts | |

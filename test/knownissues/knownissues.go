@@ -1,4 +1,4 @@
-// Package knownissues marks the tests of open bugs, which docs/known-issues.md lists.
+// Package knownissues marks the tests of open bugs, which the README lists.
 package knownissues
 
 import (
@@ -27,6 +27,6 @@ func ExpectFailure(t testing.TB, check func(t require.TestingT)) {
 	var running sync.WaitGroup
 	running.Go(func() { check(&recorder) })
 	running.Wait()
-	require.NotEmpty(t, recorder.messages, "the known issue did not show; if it is fixed, remove ExpectFailure and its entry in docs/known-issues.md")
+	require.NotEmpty(t, recorder.messages, "the known issue did not show; if it is fixed, remove ExpectFailure and its entry in README.md")
 	t.Logf("expected failure: %s", strings.Join(recorder.messages, "\n"))
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-const knownIssuesPath = "docs/known-issues.md"
+const knownIssuesPath = "README.md"
 
 var (
 	testNamePattern     = regexp.MustCompile(`\b(?:Test|Benchmark|Fuzz)[A-Z]\w*`)
