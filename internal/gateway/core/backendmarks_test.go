@@ -14,6 +14,7 @@ import (
 	"fathom.example/fathom/internal/model/resource"
 	"fathom.example/fathom/internal/network/backendhealth"
 	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/test/knownissues"
 )
 
 const (
@@ -185,4 +186,15 @@ func TestGatewayRelaysAHealthQueryOnce(t *testing.T) {
 	sender, _ := geneve.CutRelayAddress(relayed.payload)
 	require.Equal(t, []netip.AddrPort{serverHost.UnderlayAddress, relayingPeer}, []netip.AddrPort{relayed.address, sender})
 	require.Empty(t, f.receive(relayed))
+}
+
+// The host answers every query, and the gateway's full receive queue drops the answers.
+func TestKnownIssueOverloadedGatewayMarksAHealthyHostAsSilent(t *testing.T) {
+	f := newWatchFixture(t)
+	f.answerQueries(time.Second)
+	require.Equal(t, policy.BackendAvailable, f.getMark())
+	f.forwarder.SetQueueingDelay(100 * MaxQueueingDelay)
+	f.isDirectPathWorking, f.isRelayPathWorking = false, false
+	f.answerQueries(2 * time.Second)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, policy.BackendAvailable, f.getMark()) })
 }

@@ -14,6 +14,7 @@ import (
 	"fathom.example/fathom/internal/model/route"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/test/knownissues"
 )
 
 const backendTag = testTagCount
@@ -182,6 +183,20 @@ func TestPublicAddressThatIsAlsoAPortsAddress(t *testing.T) {
 	}.Encode()}})
 	require.Equal(t, f.portIDs[2:], listUsedBackends())
 	require.Equal(t, f.portIDs[0], Resolve(tenant, f.portIDs[1], public, outside).Destination.ID())
+}
+
+func TestKnownIssueSegmentMissesItsBackendAfterAFourfoldGrowth(t *testing.T) {
+	f := newBalancerFixture(65, 16)
+	var backendIDs []uint64
+	for clientPort := range 2000 {
+		backendIDs = append(backendIDs, f.listAttempts(makeSelector(clientPort, true))[0])
+	}
+	f.setBackends(false, f.portIDs[1:]...)
+	knownissues.ExpectFailure(t, func(t require.TestingT) {
+		for clientPort, backendID := range backendIDs {
+			require.Contains(t, f.listAttempts(makeSelector(clientPort, false)), backendID)
+		}
+	})
 }
 
 func TestAttemptsStartAgainIfTheOrderHasChanged(t *testing.T) {
