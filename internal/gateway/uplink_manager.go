@@ -278,7 +278,7 @@ func (m *uplinkManager) logError(err error) {
 
 // answerQuery acknowledges the registry's version if that is at least the required one.
 func (m *uplinkManager) answerQuery(ctx context.Context, request *queryv1.UplinkRequest) (*queryv1.UplinkResponse, error) {
-	response := &queryv1.UplinkResponse{IsOpen: m.isOpen.Load()}
+	response := &queryv1.UplinkResponse{IsOpen: m.isOpen.Load(), RecordedUplinkNames: m.recorder.latest.Load().GetUplinkNames()}
 	if required := request.GetRequiredVersion(); required != 0 {
 		response.SavedVersion, response.RevertedReservationIds = m.recorder.recordVersion(required)
 	}

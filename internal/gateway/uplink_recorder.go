@@ -50,19 +50,20 @@ type uplinkRecorder struct {
 	saveRequested                  notify.Signal
 	isSaveRequested, isSaveFailing atomic.Bool
 
-	// saved holds nil while there is no record on disk.
-	saved atomic.Pointer[witnessv1.UplinkRecord]
+	// saved holds nil while there is no record on disk. latest is ahead of it after a failed save, because a quarantine ends
+	// without an acknowledgement.
+	saved, latest atomic.Pointer[witnessv1.UplinkRecord]
 
-	// mutex serializes the saves. latest is ahead of saved after a failed one, because a quarantine ends without an acknowledgement.
-	mutex  sync.Mutex
-	store  *witness.UplinkStore
-	latest *witnessv1.UplinkRecord
+	// mutex serializes the saves.
+	mutex sync.Mutex
+	store *witness.UplinkStore
 }
 
 func newUplinkRecorder(credentials *auth.Credentials, state *model.State, stateReadLock sync.Locker) *uplinkRecorder {
 	store, saved := witness.OpenUplinkStore(credentials)
-	r := &uplinkRecorder{name: credentials.Identity().Name, state: state, stateReadLock: stateReadLock, store: store, latest: saved}
+	r := &uplinkRecorder{name: credentials.Identity().Name, state: state, stateReadLock: stateReadLock, store: store}
 	r.saved.Store(saved)
+	r.latest.Store(saved)
 	return r
 }
 
@@ -76,10 +77,10 @@ func (r *uplinkRecorder) requestSave() {
 	r.saveRequested.Broadcast()
 }
 
-// handleRegistryChange requests a save if change frees an address.
+// handleRegistryChange requests a save if change frees an address, or changes an uplink.
 func (r *uplinkRecorder) handleRegistryChange(change *statev1.RegistryChange) {
 	if slices.ContainsFunc(change.Resources, func(mutation *statev1.Resource) bool {
-		return mutation.IsDeleted && mutation.Kind == uint32(external.ReservationKind)
+		return mutation.IsDeleted && mutation.Kind == uint32(external.ReservationKind) || mutation.Kind == uint32(external.UplinkKind)
 	}) {
 		r.requestSave()
 	}
@@ -114,16 +115,16 @@ func (r *uplinkRecorder) recordVersion(requiredVersion uint64) (savedVersion uin
 	case requiredVersion != 0 && !savedPosition.isBefore(registryPosition{position.epoch, requiredVersion}):
 		savedVersion = savedPosition.version
 	default:
-		record, reservations = startUplinkRecord(r.state, r.latest)
+		record, reservations = startUplinkRecord(r.state, r.latest.Load())
 	}
 	r.stateReadLock.Unlock()
 	if record == nil {
 		return savedVersion, nil
 	}
-	if revertedIDs = completeUplinkRecord(record, r.latest, reservations); len(revertedIDs) > 0 {
+	if revertedIDs = completeUplinkRecord(record, r.latest.Load(), reservations); len(revertedIDs) > 0 {
 		return 0, revertedIDs
 	}
-	r.latest = record
+	r.latest.Store(record)
 	isSaved := r.store.SaveRecord(record)
 	if r.isSaveFailing.Store(!isSaved); !isSaved {
 		return 0, nil
@@ -162,11 +163,14 @@ func startUplinkRecord(state *model.State, previous *witnessv1.UplinkRecord) (_ 
 	}
 	if !hasConfirmedPool {
 		// No address has a new tenant in this epoch, and the operator may yet restore a later backup.
-		record.NextCounter = previous.GetNextCounter()
+		record.NextCounter, record.UplinkNames = previous.GetNextCounter(), previous.GetUplinkNames()
 		record.ReservationIds, record.HolderHashes = slices.Clone(previous.GetReservationIds()), slices.Clone(previous.GetHolderHashes())
 		return record, nil
 	}
 	record.NextCounter = state.Registry.NextCounter()
+	for _, uplink := range external.GetUplinks(tables).All() {
+		record.UplinkNames = append(record.UplinkNames, uplink.Name)
+	}
 	for id, reservation := range external.GetReservations(tables).All() {
 		reservations = append(reservations, identifiedReservation{id, reservation})
 	}

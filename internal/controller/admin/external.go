@@ -17,6 +17,7 @@ import (
 	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/controller/writes"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/link"
 )
@@ -60,7 +61,14 @@ func (e *External) UpdateAddressPool(ctx context.Context, request *fathomv1.Upda
 	logged := request.CloneVT()
 	logged.RequestId = ""
 	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_UpdateAddressPool{UpdateAddressPool: logged}}
-	result, err := e.writes.WriteSystem(ctx, request, request.GetName(), command, nil)
+	var refusal error
+	if request.GetConfirmUplinks() {
+		if err := e.shards.WaitForShard(ctx, model.SystemShard); err != nil {
+			return nil, apierror.ConvertWriteError(apierror.NewNotSaved(err))
+		}
+		refusal = e.checkConfirmation(ctx, request.GetName())
+	}
+	result, err := e.writes.WriteSystem(ctx, request, request.GetName(), command, refusal)
 	if err != nil {
 		return nil, err
 	}
@@ -70,6 +78,33 @@ func (e *External) UpdateAddressPool(ctx context.Context, request *fathomv1.Upda
 	pool := e.waitForPool(ctx, result.GetAddressPool()).CloneVT()
 	pool.PendingUplinks = pendingNames
 	return pool, nil
+}
+
+// checkConfirmation refuses to confirm a pool while a gateway remembers an uplink that is not enrolled, and that does not answer
+// as closed. That uplink may forward by a discarded history, and no reuse of an address would wait for it.
+func (e *External) checkConfirmation(ctx context.Context, poolName string) error {
+	var pool *fathomv1.AddressPool
+	isAccountedFor := map[string]bool{}
+	e.shards.System.Read(func(state machine.SystemState) {
+		pool, _ = state.Registry.GetPool(poolName, state.Position.Epoch) // The command reports an unknown name.
+		for _, uplink := range state.Registry.ListUplinks() {
+			isAccountedFor[uplink.Name] = true
+		}
+	})
+	if pool.GetState() != catalog.PoolUnconfirmed {
+		return nil
+	}
+	var names []string
+	for name, answer := range e.queryUplinks(ctx, 0, func(string) bool { return true }) {
+		isAccountedFor[name] = isAccountedFor[name] || answer != nil && !answer.IsOpen
+		names = append(names, answer.GetRecordedUplinkNames()...)
+	}
+	slices.Sort(names)
+	if names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return isAccountedFor[name] }); len(names) == 0 {
+		return nil
+	}
+	return input.NewError(input.FailedPrecondition, "confirm_uplinks", true, "the discarded writes had uplink %s, which may still announce "+
+		"the pool; run `fathom uplink create`, and after the confirmation `fathom uplink delete` if it has exited", apierror.JoinExamples(names))
 }
 
 // waitForUplinks returns, in order, the names of the uplinks that have not acknowledged the local registry when ctx ends.

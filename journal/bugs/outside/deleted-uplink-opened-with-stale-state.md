@@ -14,4 +14,5 @@ Gateways also took the uplinks' addresses only from the membership, which forget
 
 **Cost.** An uplink that restarts, or regains its carrier, during an outage of shard 0 stays closed until that ends. If all do, the outside is unreachable. Isolation outranks that.
 
-**What remains.** An uplink that is deleted while it is open and cut off sees an outage of the controllers, in which it must forward.
+**What remains.** An uplink that is deleted while it is open and cut off sees an outage of the controllers, in which it must forward. It reaches only a former tenant's host that is cut off too (`TestKnownIssueDeletedRunningUplinkDeliversAReusedAddress`).
+Reuse could wait for those hosts' reports after the deletion of a silent uplink. That is not built: it needs a stored record of the deletion and of each address's former hosts, also of deleted tenants. And a crashed uplink is silent too, so its deletion would no longer free the addresses of cut-off hosts, as the manual promises.

@@ -114,6 +114,31 @@ func TestUplinkThatIsEnrolledAfterTheConfirmationReleasesAReusedAddress(t *testi
 	require.Zero(t, receiver.highestNumber.Load())
 }
 
+func TestConfirmationNeedsTheUplinksOfTheDiscardedWrites(t *testing.T) {
+	o := startOutside(t, 2)
+	c := o.cluster
+	tryUpdate := func(flags string) error {
+		_, err := tryFathom(t.Context(), fmt.Sprintf("address-pool update ipv4 %s --config %s", flags, c.GetClientConfigPath()))
+		return err
+	}
+	c.runFathom("uplink delete gateway-2")
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	c.runFathom("cluster backup %s", backupPath)
+	c.runFathom("uplink create gateway-2")
+	waitUntil(t, "the uplinks have recorded that", func() bool { return tryUpdate("--between-tenants=false") == nil })
+
+	c.blockTCP("gateway-2")
+	c.restoreBackup(backupPath)
+	waitUntil(t, "gateway-1 answers", func() bool { return c.runFathom("uplink get gateway-1")["state"] == "open" })
+	require.ErrorContains(t, tryUpdate("--confirm-uplinks"), "the discarded writes had uplink gateway-2")
+	c.runFathom("uplink create gateway-2")
+	require.Equal(t, "pending", c.runFathom("address-pool update ipv4 --confirm-uplinks")["state"])
+	require.NoError(t, c.Kill("gateway-2"))
+	c.runFathom("uplink delete gateway-2")
+	waitUntil(t, "the pool is ready", func() bool { return c.runFathom("address-pool get ipv4")["state"] == "ready" })
+	c.runFathom("address-pool update ipv6 --confirm-uplinks")
+}
+
 func TestRecoveredPoolsCarryPacketsAsEachIsConfirmed(t *testing.T) {
 	o := startOutside(t, 1)
 	c, web := o.cluster, o.cluster.hosts[0].startGuest(10)

@@ -6,8 +6,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/test/knownissues"
 )
 
 // waitForProblem returns when the output of `fathom status` contains text.
@@ -19,34 +22,63 @@ func (c *cluster) waitForProblem(text string) {
 	})
 }
 
-// The former tenant's host and the other gateway miss the deletion of the uplink and the reuse of the address.
-func TestDeletedUplinkStaysClosedAfterAStartFromAStalePeer(t *testing.T) {
-	o := startOutside(t, 1)
+// singleAddress is the only one of the pool "single".
+var singleAddress = netip.MustParseAddr("198.18.0.1")
+
+// streamToSingleAddress gives singleAddress to a guest of acme, and returns once that receives a stream through gateway-1.
+func (o *outside) streamToSingleAddress() (*datagramStream, *streamReceiver) {
 	c, former := o.cluster, o.cluster.hosts[0].startGuest(10)
-	address := netip.MustParseAddr("198.18.0.1")
-	o.run("ip route add %s via 192.0.2.2", address)
-	c.runFathom("address-pool create single --prefix %s/32 --quarantine 0s", address)
+	o.run("ip route add %s via 192.0.2.2", singleAddress)
+	c.runFathom("address-pool create single --prefix %s/32 --quarantine 0s", singleAddress)
 	c.runFathom("public-address create ip --tenant acme --pool single")
 	c.runFathom("port update %s --tenant acme --public-address ip --wait", former.name)
 	c.allowFromOutside("acme")
-	c.createTenant("other")
-	stream, receiver := o.startStream(address), former.receiveStream()
+	stream, receiver := o.startStream(singleAddress), former.receiveStream()
 	receiver.waitForNewDatagram(stream)
+	return stream, receiver
+}
 
-	require.NoError(t, c.Kill("gateway-1", "frontend-1"))
-	unblock := c.blockTCP("gateway-2")
+// reuseSingleAddress deletes the uplink gateway-1 and acme, and gives singleAddress to another tenant.
+func (c *cluster) reuseSingleAddress() {
 	c.runFathom("uplink delete gateway-1")
 	c.runFathom("tenant delete acme --force")
-	waitUntil(t, "the other tenant has the address", func() bool {
-		_, err := tryFathom(t.Context(), "public-address create ip --tenant other --pool single --config "+c.GetClientConfigPath())
+	waitUntil(c.t, "the other tenant has the address", func() bool {
+		_, err := tryFathom(c.t.Context(), "public-address create ip --tenant other --pool single --config "+c.GetClientConfigPath())
 		return err == nil
 	})
+}
+
+// The former tenant's host and the other gateway miss the deletion of the uplink and the reuse of the address.
+func TestDeletedUplinkStaysClosedAfterAStartFromAStalePeer(t *testing.T) {
+	o := startOutside(t, 1)
+	c := o.cluster
+	c.createTenant("other")
+	stream, receiver := o.streamToSingleAddress()
+	require.NoError(t, c.Kill("gateway-1", "frontend-1"))
+	unblock := c.blockTCP("gateway-2")
+	c.reuseSingleAddress()
 	require.NoError(t, c.Kill("controller-1"))
 	c.blockTCP("controller-1") // The kernel would still send the changes in its sockets.
 	unblock()
 	c.startProcesses("gateway-1")
 	receiver.requireNoNewDatagram(stream)
-	require.Empty(t, o.uplinks[0].run("ip route show table all dev fathom0 %s", address))
+	require.Empty(t, o.uplinks[0].run("ip route show table all dev fathom0 %s", singleAddress))
+}
+
+// The operator deletes an uplink that still runs, against the manual. It is cut off together with the former tenant's host.
+func TestKnownIssueDeletedRunningUplinkDeliversAReusedAddress(t *testing.T) {
+	o := startOutside(t, 1)
+	c := o.cluster
+	c.createTenant("other")
+	stream, receiver := o.streamToSingleAddress()
+	require.NoError(t, c.Kill("frontend-1"))
+	c.blockControlTraffic("gateway-1")
+	c.reuseSingleAddress()
+	sentCount := stream.sentCount.Load()
+	for deadline := time.Now().Add(waitTimeout); receiver.highestNumber.Load() <= sentCount && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, receiver.highestNumber.Load(), sentCount) })
 }
 
 // The operator may delete an uplink that is disconnected from the outside, and the gateway may not learn that.

@@ -2446,9 +2446,11 @@ type UplinkResponse struct {
 	// Reservations that had ended in a discarded history. The gateway acknowledges no version until they are released.
 	RevertedReservationIds []uint64 `protobuf:"varint,3,rep,packed,name=reverted_reservation_ids,json=revertedReservationIds,proto3" json:"reverted_reservation_ids,omitempty"`
 	// Why the uplink is closed, or cannot acknowledge a version. Each is a predicate of "uplink NAME".
-	Problems      []string `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problems []string `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The uplinks in the gateway's record, which outlives a discarded history until a pool is confirmed.
+	RecordedUplinkNames []string `protobuf:"bytes,5,rep,name=recorded_uplink_names,json=recordedUplinkNames,proto3" json:"recorded_uplink_names,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *UplinkResponse) Reset() {
@@ -2505,6 +2507,13 @@ func (x *UplinkResponse) GetRevertedReservationIds() []uint64 {
 func (x *UplinkResponse) GetProblems() []string {
 	if x != nil {
 		return x.Problems
+	}
+	return nil
+}
+
+func (x *UplinkResponse) GetRecordedUplinkNames() []string {
+	if x != nil {
+		return x.RecordedUplinkNames
 	}
 	return nil
 }
@@ -2807,12 +2816,13 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\x14STAGE_PEER_RULE_SENT\x10\f\x12 \n" +
 	"\x1cSTAGE_PEER_RULE_ACKNOWLEDGED\x10\r\":\n" +
 	"\rUplinkRequest\x12)\n" +
-	"\x10required_version\x18\x01 \x01(\x04R\x0frequiredVersion\"\xa4\x01\n" +
+	"\x10required_version\x18\x01 \x01(\x04R\x0frequiredVersion\"\xd8\x01\n" +
 	"\x0eUplinkResponse\x12\x17\n" +
 	"\ais_open\x18\x01 \x01(\bR\x06isOpen\x12#\n" +
 	"\rsaved_version\x18\x02 \x01(\x04R\fsavedVersion\x128\n" +
 	"\x18reverted_reservation_ids\x18\x03 \x03(\x04R\x16revertedReservationIds\x12\x1a\n" +
-	"\bproblems\x18\x04 \x03(\tR\bproblems\"o\n" +
+	"\bproblems\x18\x04 \x03(\tR\bproblems\x122\n" +
+	"\x15recorded_uplink_names\x18\x05 \x03(\tR\x13recordedUplinkNames\"o\n" +
 	"\x14BackendHealthRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1f\n" +
 	"\vbalancer_id\x18\x02 \x01(\x04R\n" +

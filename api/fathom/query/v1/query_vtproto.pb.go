@@ -986,6 +986,11 @@ func (m *UplinkResponse) CloneVT() *UplinkResponse {
 		copy(tmpContainer, rhs)
 		r.Problems = tmpContainer
 	}
+	if rhs := m.RecordedUplinkNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RecordedUplinkNames = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2676,6 +2681,15 @@ func (this *UplinkResponse) EqualVT(that *UplinkResponse) bool {
 	}
 	for i, vx := range this.Problems {
 		vy := that.Problems[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.RecordedUplinkNames) != len(that.RecordedUplinkNames) {
+		return false
+	}
+	for i, vx := range this.RecordedUplinkNames {
+		vy := that.RecordedUplinkNames[i]
 		if vx != vy {
 			return false
 		}
@@ -5205,6 +5219,15 @@ func (m *UplinkResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RecordedUplinkNames) > 0 {
+		for iNdEx := len(m.RecordedUplinkNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RecordedUplinkNames[iNdEx])
+			copy(dAtA[i:], m.RecordedUplinkNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RecordedUplinkNames[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if len(m.Problems) > 0 {
 		for iNdEx := len(m.Problems) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Problems[iNdEx])
@@ -6385,6 +6408,12 @@ func (m *UplinkResponse) SizeVT() (n int) {
 	}
 	if len(m.Problems) > 0 {
 		for _, s := range m.Problems {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RecordedUplinkNames) > 0 {
+		for _, s := range m.RecordedUplinkNames {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -12341,6 +12370,38 @@ func (m *UplinkResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Problems = append(m.Problems, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordedUplinkNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordedUplinkNames = append(m.RecordedUplinkNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

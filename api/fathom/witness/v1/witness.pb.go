@@ -382,7 +382,9 @@ type UplinkRecord struct {
 	ReservationIds []uint64 `protobuf:"varint,5,rep,packed,name=reservation_ids,json=reservationIds,proto3" json:"reservation_ids,omitempty"`
 	// The XXH64 of each address, as 16 bytes, followed by its tenant's ID in big-endian order. A tenant that gets its own address
 	// again has a new reservation.
-	HolderHashes  []uint64 `protobuf:"fixed64,6,rep,packed,name=holder_hashes,json=holderHashes,proto3" json:"holder_hashes,omitempty"`
+	HolderHashes []uint64 `protobuf:"fixed64,6,rep,packed,name=holder_hashes,json=holderHashes,proto3" json:"holder_hashes,omitempty"`
+	// The uplinks that were enrolled at next_counter.
+	UplinkNames   []string `protobuf:"bytes,7,rep,name=uplink_names,json=uplinkNames,proto3" json:"uplink_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,13 @@ func (x *UplinkRecord) GetHolderHashes() []uint64 {
 	return nil
 }
 
+func (x *UplinkRecord) GetUplinkNames() []string {
+	if x != nil {
+		return x.UplinkNames
+	}
+	return nil
+}
+
 var File_fathom_witness_v1_witness_proto protoreflect.FileDescriptor
 
 const file_fathom_witness_v1_witness_proto_rawDesc = "" +
@@ -491,7 +500,7 @@ const file_fathom_witness_v1_witness_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xdf\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x82\x02\n" +
 	"\fUplinkRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -499,7 +508,8 @@ const file_fathom_witness_v1_witness_proto_rawDesc = "" +
 	"\x10registry_version\x18\x03 \x01(\x04R\x0fregistryVersion\x12!\n" +
 	"\fnext_counter\x18\x04 \x01(\x04R\vnextCounter\x12'\n" +
 	"\x0freservation_ids\x18\x05 \x03(\x04R\x0ereservationIds\x12#\n" +
-	"\rholder_hashes\x18\x06 \x03(\x06R\fholderHashesB\xc2\x01\n" +
+	"\rholder_hashes\x18\x06 \x03(\x06R\fholderHashes\x12!\n" +
+	"\fuplink_names\x18\a \x03(\tR\vuplinkNamesB\xc2\x01\n" +
 	"\x15com.fathom.witness.v1B\fWitnessProtoP\x01Z5fathom.example/fathom/api/fathom/witness/v1;witnessv1\xa2\x02\x03FWX\xaa\x02\x11Fathom.Witness.V1\xca\x02\x11Fathom\\Witness\\V1\xe2\x02\x1dFathom\\Witness\\V1\\GPBMetadata\xea\x02\x13Fathom::Witness::V1b\x06proto3"
 
 var (

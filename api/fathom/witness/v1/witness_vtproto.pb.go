@@ -156,6 +156,11 @@ func (m *UplinkRecord) CloneVT() *UplinkRecord {
 		copy(tmpContainer, rhs)
 		r.HolderHashes = tmpContainer
 	}
+	if rhs := m.UplinkNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UplinkNames = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -362,6 +367,15 @@ func (this *UplinkRecord) EqualVT(that *UplinkRecord) bool {
 	}
 	for i, vx := range this.HolderHashes {
 		vy := that.HolderHashes[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.UplinkNames) != len(that.UplinkNames) {
+		return false
+	}
+	for i, vx := range this.UplinkNames {
+		vy := that.UplinkNames[i]
 		if vx != vy {
 			return false
 		}
@@ -706,6 +720,15 @@ func (m *UplinkRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UplinkNames) > 0 {
+		for iNdEx := len(m.UplinkNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UplinkNames[iNdEx])
+			copy(dAtA[i:], m.UplinkNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UplinkNames[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if len(m.HolderHashes) > 0 {
 		for iNdEx := len(m.HolderHashes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -910,6 +933,12 @@ func (m *UplinkRecord) SizeVT() (n int) {
 	}
 	if len(m.HolderHashes) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.HolderHashes)*8)) + len(m.HolderHashes)*8
+	}
+	if len(m.UplinkNames) > 0 {
+		for _, s := range m.UplinkNames {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1972,6 +2001,38 @@ func (m *UplinkRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field HolderHashes", wireType)
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UplinkNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UplinkNames = append(m.UplinkNames, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
