@@ -95,10 +95,12 @@ func TestRenameOfASubnetKeepsThePortsOtherAddresses(t *testing.T) {
 
 func TestAllocatedAddressTakesThePositionOfTheReleasedOne(t *testing.T) {
 	w := newWorkspace(t)
-	w.runCommand("fathom tenant create acme --subnet 10.1.0.0/24,10.2.0.0/24,10.3.0.0/24 && fathom port create other -t acme --address 10.1.0.9")
+	w.runCommand("fathom tenant create acme --subnet 10.1.0.0/24,10.2.0.0/24,10.3.0.0/24,10.4.0.0/24 && fathom port create other -t acme --address 10.1.0.9")
 	w.applyConfiguration(formatPort("null", `["subnet-1", "subnet-2"]`))
 	w.applyInPlace(formatPort("null", `["subnet-2", "subnet-3"]`))
 	require.Equal(t, []string{"10.3.0.2", "10.2.0.2"}, w.getPort("db").Addresses)
+
+	w.requireRefusal(formatPort("null", `["subnet-1", "subnet-2", "subnet-4"]`), "would lose its first address")
 
 	t.Log("a quota below the tenant's use does not prevent the change")
 	w.runCommand("fathom quota update -t acme --max-ports 1")

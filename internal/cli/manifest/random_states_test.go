@@ -13,6 +13,7 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/test/knownissues"
 )
 
 type object = map[string]any
@@ -155,4 +156,14 @@ func TestApplyReachesAnyValidStateOrChangesNothing(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, plan.Differences, "from %s\nto %s", before, after)
 	}
+}
+
+func TestKnownIssueSubnetOfARoutedBalancerCannotBeRenumbered(t *testing.T) {
+	const format = `{tenant: acme, subnets: [{name: main, prefix: %[1]s.0/24}],
+  load_balancers: [{name: hop, address: %[1]s.9, backend_tag: web, passthrough: true}],
+  routes: [{name: exit, prefix: 0.0.0.0/0, next_hop_load_balancer: hop}]}`
+	tenant := &randomTenant{shard: catalog.NewShard(1)}
+	require.NoError(t, tenant.applyFile(t, fmt.Sprintf(format, "10.0.0")))
+	err := tenant.applyFile(t, fmt.Sprintf(format, "10.1.0"))
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }
