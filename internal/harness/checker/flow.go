@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sort"
 	"strings"
@@ -168,6 +169,9 @@ func (f *flowVerifier) matchPackets() {
 			f.verifyLoss(&sends[sendIndex], index)
 		}
 		if sendIndex < len(sends) && compareSends(&sends[sendIndex], &delivery.Send) == 0 {
+			if _, isForeign := f.findForeignSource(delivery); isForeign {
+				f.verifyLoss(&sends[sendIndex], index) // A guest discards it.
+			}
 			sendIndex++
 		} else if index > 0 && compareSends(&deliveries[index-1].Send, &delivery.Send) == 0 {
 			f.findings.DuplicateCount++
@@ -177,6 +181,15 @@ func (f *flowVerifier) matchPackets() {
 	for ; sendIndex < len(sends); sendIndex++ {
 		f.verifyLoss(&sends[sendIndex], len(deliveries))
 	}
+}
+
+// findForeignSource returns the source address of a reply, and whether that is another one than its request was sent to.
+func (f *flowVerifier) findForeignSource(delivery *history.Delivery) (source netip.Addr, isForeign bool) {
+	if f.flow == nil || delivery.ReplySource == [16]byte{} {
+		return netip.Addr{}, false
+	}
+	source = netip.AddrFrom16(delivery.ReplySource).Unmap()
+	return source, source != history.GetDestination(f.flow.destination, f.flow.DestinationCount, delivery.Send.Sequence)
 }
 
 // buildQuestion returns the question for send, whose position in the deliveries is deliveryIndex.
@@ -261,6 +274,9 @@ func (f *flowVerifier) verifyDelivery(delivery *history.Delivery, index int) {
 		return
 	}
 	q := f.buildQuestion(send, index)
+	if source, isForeign := f.findForeignSource(delivery); isForeign {
+		q.source = source
+	}
 	if len(t.balancers) > 0 {
 		q.backendPortID = receiver.PortID
 		f.recordHoldingBackend(t, delivery)

@@ -50,7 +50,7 @@ func generateRecords(count int) (all records) {
 		})
 		all.sends = append(all.sends, send)
 		all.deliveries = append(all.deliveries, Delivery{
-			send, now - 5*nanosecondsPerUnit, generateEndpoint(), Path(index % 2),
+			send, now - 5*nanosecondsPerUnit, generateEndpoint(), Path(index % 2), [16]byte{0: byte(index), 15: byte(index + 1)},
 		})
 	}
 	all.requestIDs = []string{"first", "second"}

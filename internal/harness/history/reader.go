@@ -130,7 +130,7 @@ func (f File) CountBytes() (sizes Sizes) {
 			sizes.Events += int64(current.length)
 		case blockReports:
 			sizes.Reports += int64(current.length)
-		case blockSends, blockDeliveries:
+		case blockSends, blockDeliveries, blockSourcelessDeliveries:
 			sizes.Packets += int64(current.length)
 		}
 	}
@@ -155,6 +155,8 @@ func (f File) Read(visitor Visitor) (endTime int64, err error) {
 				err = visitTable(reader, current, &sendCodec, visitor.Send)
 			case blockDeliveries:
 				err = visitTable(reader, current, &deliveryCodec, visitor.Delivery)
+			case blockSourcelessDeliveries:
+				err = visitTable(reader, current, &sourcelessDeliveryCodec, visitor.Delivery)
 			case blockEnd:
 				return reader.decode(current, func(payload []byte) error {
 					endTime, _ = binary.Varint(payload)

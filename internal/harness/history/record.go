@@ -89,6 +89,8 @@ type Delivery struct {
 	Time     int64
 	Receiver Endpoint
 	Path     Path
+	// ReplySource is the source address that a reply had at a VM, as netip.Addr.As16 returns it. It is zero if that was not recorded.
+	ReplySource [16]byte
 }
 
 // GetDestination returns the destination address of packet number sequence of a

@@ -9,7 +9,7 @@ import (
 
 const (
 	nanosecondsPerUnit = 1000
-	maxColumnCount     = 12
+	maxColumnCount     = 14
 	// refusedBit follows the reply bit and the eight bits of the hop count in their column.
 	refusedBit = 9
 )
@@ -58,7 +58,7 @@ var sendCodec = tableCodec[Send]{
 
 var deliveryCodec = tableCodec[Delivery]{
 	kind:        blockDeliveries,
-	columnCount: 12,
+	columnCount: 14,
 	getSortKey:  func(d *Delivery) uint64 { return d.Send.FlowID },
 	toRow: func(d *Delivery, out *row) {
 		encodeSend(&d.Send, out)
@@ -67,15 +67,25 @@ var deliveryCodec = tableCodec[Delivery]{
 		out[9] = int64(d.Receiver.PortID)
 		out[10] = int64(d.Receiver.Host)
 		out[11] = int64(d.Path)
+		out[12], out[13] = int64(binary.BigEndian.Uint64(d.ReplySource[:8])), int64(binary.BigEndian.Uint64(d.ReplySource[8:]))
 	},
 	fromRow: func(r *row) Delivery {
-		return Delivery{
-			Send:     decodeSend(r),
-			Time:     (r[2] + r[7]) * nanosecondsPerUnit,
-			Path:     Path(r[11]),
-			Receiver: Endpoint{TenantID: uint64(r[8] ^ r[4]), PortID: uint64(r[9]), Host: uint32(r[10])},
-		}
+		delivery := decodeSourcelessDelivery(r)
+		binary.BigEndian.PutUint64(delivery.ReplySource[:8], uint64(r[12]))
+		binary.BigEndian.PutUint64(delivery.ReplySource[8:], uint64(r[13]))
+		return delivery
 	},
+}
+
+var sourcelessDeliveryCodec = tableCodec[Delivery]{kind: blockSourcelessDeliveries, columnCount: 12, fromRow: decodeSourcelessDelivery}
+
+func decodeSourcelessDelivery(r *row) Delivery {
+	return Delivery{
+		Send:     decodeSend(r),
+		Time:     (r[2] + r[7]) * nanosecondsPerUnit,
+		Path:     Path(r[11]),
+		Receiver: Endpoint{TenantID: uint64(r[8] ^ r[4]), PortID: uint64(r[9]), Host: uint32(r[10])},
+	}
 }
 
 func encodeSend(s *Send, out *row) {

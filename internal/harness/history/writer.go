@@ -39,8 +39,10 @@ const (
 	blockEvents
 	blockReports
 	blockSends
-	blockDeliveries
+	// Only release 5 writes blockSourcelessDeliveries.
+	blockSourcelessDeliveries
 	blockEnd
+	blockDeliveries
 )
 
 // recordBuffer collects the records of one kind between flushes.

@@ -109,6 +109,9 @@ func (v *vm) receiveMarked(
 	if path == core.PathDirect {
 		delivery.Path = history.PathDirect
 	}
+	if received.send.Reply {
+		delivery.ReplySource = info.Source.As16()
+	}
 	simulator.recorder.recordDelivery(delivery)
 
 	next := received
