@@ -80,16 +80,18 @@ func (d *directRules) reviewDeferredRules() {
 	})
 }
 
-// getRegistrationDelay returns the time that counts toward the withdrawal of a deferred rule. For one that the host holds, that
-// ends when its tenant could last be changed: a host that is cut off with this frontend may have no other path. The rule stays
-// in the session's record meanwhile, and limits the host's version.
+// getRegistrationDelay returns the time that counts toward the withdrawal of a deferred rule. One that the host holds may be its
+// only path. Its time therefore ends when its tenant could last be changed, and does not count while no gateway works. The rule
+// stays in the session's record meanwhile, and limits the host's version.
 func (d *directRules) getRegistrationDelay(rule *directRule) time.Duration {
-	delay := d.scheduler.now - rule.registration.deferredAt
-	if rule.isHeld {
-		getStaleness := d.registrars.frontend.config.GetShardStaleness
-		delay -= max(getStaleness(model.SystemShard), getStaleness(model.ShardOfID(rule.entry.tenant.id)))
+	f, delay := d.registrars.frontend, d.scheduler.now-rule.registration.deferredAt
+	switch {
+	case !rule.isHeld:
+		return delay
+	case !slices.ContainsFunc(f.membership.gateways, func(candidate gateway) bool { return candidate.rank <= maxPreferredRank }):
+		return 0
 	}
-	return delay
+	return delay - max(f.config.GetShardStaleness(model.SystemShard), f.config.GetShardStaleness(model.ShardOfID(rule.entry.tenant.id)))
 }
 
 func (f *Frontend) releaseRegisteredRules() {

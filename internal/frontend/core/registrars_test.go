@@ -296,3 +296,18 @@ func TestSuspensionByRelease5VoidsAGatewayBarrier(t *testing.T) {
 	require.Error(t, f.frontend.PreparePeerBarrier())
 	require.False(t, f.reconnectFirstHost()())
 }
+
+func TestHeldRuleStaysWhileNoGatewayCouldTakeItsFlow(t *testing.T) {
+	f := newRegisteredFlow(t, "b", "c")
+	working := f.frontend.membership.latest
+	failed := working.CloneVT()
+	failed.Gateways[0].State = feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE
+	f.setMembership(failed)
+	f.reconnectFirstHost()
+	f.advanceTime(2 * registrationTimeout)
+	require.Len(t, f.hosts[0].rules, 1)
+	require.False(t, f.isClear())
+	f.setMembership(working)
+	f.advanceTime(TimerInterval)
+	require.Empty(t, f.hosts[0].rules)
+}
