@@ -398,6 +398,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A panic in the index of port names repeated with every query](bugs/packets/label-index-panics-repeatedly.md)
 - [A gateway kept using a last hop that dropped long packets](bugs/packets/last-hop-mtu.md)
 - [A reordered acknowledgement reset a public connection](bugs/packets/late-acknowledgement-resets-connection.md)
+- [A late handoff reset connections through a NAT](bugs/packets/late-handoff-resets-nat-connections.md)
 - [Packets are lost when a move reaches its new host late](bugs/packets/late-move-loses-held-packets.md)
 - [A former host restored closed TCP connections](bugs/packets/move-back-restores-closed-connections.md)
 - [After a move, a guest became the opener of a flow that the outside had opened](bugs/packets/moved-guest-opens-outside-flow.md)

@@ -63,6 +63,10 @@ type Table struct {
 	ResumedAt time.Duration
 	// IsFirstBinding is true if no other host has had the port, so that no entry can be in transit.
 	IsFirstBinding bool
+	// LastChunkAt is when the last chunk of a handoff arrived.
+	LastChunkAt time.Duration
+	// AwaitsFirstChunk is true while the former host of a moved port may still start its handoff.
+	AwaitsFirstChunk bool
 	// Observer is nil if each packet of the port reaches the table at once.
 	Observer Observer
 

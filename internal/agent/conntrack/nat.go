@@ -15,8 +15,7 @@ const (
 	// A guest repeats a SYN after synTimeout, and a resolver its query after answerTimeout. Each repetition can get a new port.
 	synTimeout    = time.Second
 	answerTimeout = 5 * time.Second
-	// handoffTime is how long after a moved port's arrival only a SYN gets a NAT port. Any other segment may belong to a
-	// connection whose entry is in transit, and a new port would make the server reset it.
+	// handoffTime is how long after a moved port's arrival, or a chunk of its handoff, further entries may be in transit.
 	handoffTime = 10 * time.Second
 	// A search examines up to maxProbeCount ports. For searchPause after one has failed, it examines minProbeCount, so a
 	// guest with a full block cannot occupy its host.
@@ -75,6 +74,10 @@ func (t *Table) GetNATPort(now time.Duration, info *packet.Info, data []byte, bl
 		mayAllocate = false
 	}
 	tracked := t.findLive(now, connection)
+	// A handshake may have taken the port of a connection in transit. The server's ACK of that connection then causes this RST.
+	if tracked != nil && info.TCPFlags&packet.TCPRst != 0 && tracked.ends[sideLocal]&endAcknowledged == 0 && t.AwaitsFirstChunk {
+		t.setNATPort(now, connection, tracked, 0)
+	}
 	// A new connection must not inherit the NAT from an earlier one with its ports.
 	if tracked != nil && info.TCPFlags&packet.TCPSyn != 0 && (tracked.getOpener() == sidePeer && isSYNACK(info) || isInitialSYN(info) && !mayAllocate) {
 		t.setNATPort(now, connection, tracked, 0)
@@ -86,7 +89,7 @@ func (t *Table) GetNATPort(now time.Duration, info *packet.Info, data []byte, bl
 		return tracked.natPort
 	case !mayAllocate || tracked.getOpener() != sideLocal && !tracked.mayHaveLeftRouter(connection) || !canOpenConnection(info):
 		return 0
-	case connection.isTCP() && (isInitialSYN(info) || t.IsFirstBinding || now-t.ObservedSince >= handoffTime),
+	case connection.isTCP() && (isInitialSYN(info) || !t.mayGetEntries(now)),
 		info.Protocol == packet.ProtocolUDP, connection.isEcho():
 		first := readOpening(info, data)
 		t.setNATPort(now, connection, tracked, t.findFreePort(now, connection, block, first))
@@ -96,6 +99,12 @@ func (t *Table) GetNATPort(now time.Duration, info *packet.Info, data []byte, bl
 		return tracked.natPort
 	}
 	return 0
+}
+
+// mayGetEntries reports whether a segment without an entry may belong to a connection in transit. A new NAT port would make the
+// server reset that.
+func (t *Table) mayGetEntries(now time.Duration) bool {
+	return t.AwaitsFirstChunk || !t.IsFirstBinding && now-max(t.ObservedSince, t.LastChunkAt) < handoffTime
 }
 
 // mayHaveLeftRouter reports whether a peer has opened a UDP flow through a router, which the NAT may have replaced since. Only

@@ -51,6 +51,8 @@ func (c *connectionTracker) getConnections(now Time, p *port) *conntrack.Table {
 		p.connections = c.newConnectionTable(p.getOwner())
 	}
 	p.connections.ObservedSince, p.connections.IsFirstBinding = p.learnedAt, p.Generation == 1
+	p.connections.AwaitsFirstChunk = p.Generation > 1 && p.learnedAt > c.restoredAt && p.connections.LastChunkAt < p.learnedAt &&
+		now < p.learnedAt+handoffRetention
 	c.stalls.checkForStall(now)
 	p.connections.ResumedAt = c.stalls.resumedAt
 	c.scheduleSweep(now)
@@ -123,6 +125,7 @@ func (c *connectionTracker) receiveConnections(
 	}
 	connections := c.getConnections(now, p)
 	if header.Version != recoveryChunkIndex {
+		connections.LastChunkAt = now
 		connections.RemoveTransferred()
 	}
 	if connections.ImportRecords(now, records) != nil {

@@ -9,8 +9,10 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/agenttest"
+	"fathom.example/fathom/internal/agent/conntrack"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/test/knownissues"
 )
 
 // receiveMovedClient returns a host to which client has just moved, with blockAccess.
@@ -158,4 +160,64 @@ func TestPortThatReturnsUsesNoFormerEntryBeforeItsHandoff(t *testing.T) {
 	require.Empty(t, exchange(firstHost))
 	firstHost.advance(500 * time.Millisecond)
 	require.NotZero(t, exchange(firstHost)[0].header.NATPort, "without a handoff, the former entry serves")
+}
+
+func buildOutsideSegment(sourcePort uint16, flags uint8) []byte {
+	return packet.AppendTCP(nil, netip.AddrPortFrom(client.Address, sourcePort), netip.AddrPortFrom(outsidePeer.Address, 80), flags, nil)
+}
+
+func (h *testHost) sendSegment(port agenttest.Port, sourcePort uint16, flags uint8) (natPort uint16) {
+	h.send(port, buildOutsideSegment(sourcePort, flags))
+	return exchange(h)[0].header.NATPort
+}
+
+// connectThroughNAT returns a host with a connection from port 4000, and its NAT port.
+func connectThroughNAT(t *testing.T) (*testHost, uint16) {
+	h := newNATHost(t)
+	natPort := h.sendSegment(client, 4000, packet.TCPSyn)
+	header := buildNATReplyHeader(natPort)
+	header.Service.Protocol, header.OpenerService = packet.ProtocolTCP, geneve.Service{Protocol: packet.ProtocolTCP, Port: 80}
+	h.receive(header, packet.AppendTCP(nil, netip.AddrPortFrom(outsidePeer.Address, 80), netip.AddrPortFrom(publicClient.Address, natPort),
+		packet.TCPSyn|packet.TCPAck, nil))
+	require.Len(t, h.takeDeliveries(), 1)
+	h.sendSegment(client, 4000, packet.TCPAck)
+	return h, natPort
+}
+
+func TestSegmentGetsNoOtherNATPortWhileItsEntryMayArrive(t *testing.T) {
+	oldHost, natPort := connectThroughNAT(t)
+	newHost, moved := receiveMovedClient(t)
+	newHost.advance(9 * time.Minute)
+	require.Zero(t, newHost.sendSegment(moved, 4000, packet.TCPAck))
+	handOverClient(oldHost, newHost, moved.Binding())
+	require.Equal(t, natPort, newHost.sendSegment(moved, 4000, packet.TCPAck))
+	newHost.advance(10 * time.Second)
+	require.NotZero(t, newHost.sendSegment(moved, 4001, packet.TCPAck), "the handoff did not have this connection")
+
+	withoutHandoff, moved := receiveMovedClient(t)
+	withoutHandoff.advance(10 * time.Minute)
+	require.NotZero(t, withoutHandoff.sendSegment(moved, 4000, packet.TCPAck))
+}
+
+// A server answers a SYN for the ports of an open connection with an ACK, and the guest answers that with a RST.
+func TestHandshakeResetsNoConnectionWhoseEntryMayArrive(t *testing.T) {
+	h, moved := receiveMovedClient(t)
+	h.advance(time.Minute)
+	natPorts := map[uint16]bool{}
+	for range 10 {
+		natPorts[h.sendSegment(moved, 4001, packet.TCPSyn)] = true
+		require.Zero(t, h.sendSegment(moved, 4001, packet.TCPRst))
+		h.advance(time.Second)
+	}
+	require.NotContains(t, natPorts, uint16(0))
+	require.Greater(t, len(natPorts), 1, "a repeated SYN tries another port")
+}
+
+func TestKnownIssueNATConnectionLosesItsPortWithItsEntry(t *testing.T) {
+	h, natPort := connectThroughNAT(t)
+	h.advance(time.Minute)
+	h.connections = conntrack.MemoryStorage{}
+	h.restart()
+	laterPort := h.sendSegment(client, 4000, packet.TCPAck)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, natPort, laterPort) })
 }

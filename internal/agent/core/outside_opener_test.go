@@ -10,6 +10,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/agenttest"
 	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/test/knownissues"
 )
 
 // outsideMove is a move of client, which has a public address, before its handoff.
@@ -68,6 +69,15 @@ func TestRevokedFlowDoesNotResumeWhileItsEntryIsInTransit(t *testing.T) {
 	move.completeHandoff()
 	move.newHost.advance(time.Second)
 	require.Empty(t, move.newHost.takeDeliveries())
+}
+
+func TestKnownIssueRevokedFlowContinuesUntilALateHandoff(t *testing.T) {
+	move := startOutsideMove(t, openFromOutside)
+	move.newHost.advance(time.Second)
+	move.newHost.sendToOutside(move.moved)
+	move.newHost.receiveFromOutside(move.moved, geneve.FlagIfDestinationOpened)
+	deliveries := move.newHost.takeDeliveries()
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, deliveries) })
 }
 
 func TestGuestsPacketIsNoReplyWhileItsEntryIsInTransit(t *testing.T) {
