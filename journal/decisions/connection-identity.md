@@ -26,7 +26,7 @@ Aliases apply for as long as any entry has a translation. An entry of release 5 
 |---|---|
 | Leaves with the port's own address (release 5) | The rules may permit it, and the client's RST frees the socket only by chance. |
 | Leaves with the load balancer's address, and a gateway drops it | The socket hangs for 15 minutes, and a UDP entry renews itself for good. It remains for a restarted host, whose saved slice may lack the load balancer. |
-| **The host drops it, and resets the guest's socket** | Chosen. |
+| **The host drops it, and resets the guest's socket** | Chosen. At first it also dropped UDP until the entry expired, and an independent tester's guests could not gossip for 2 minutes. A datagram now counts as a reply for only 1 s (`TestFormerBackendsDatagramIsItsOwnOnceItCanBeNoReply`). |
 
 ## 4. An entry means the same after a restart, a crash or a move
 

@@ -46,3 +46,13 @@ Three alternating runs of `BenchmarkTrackInbound` and `BenchmarkMachine`, on 4 c
 | Bytes in `/dev/shm` for established TCP | 88 | 176 |
 
 The other differences in time are below the noise of these runs.
+
+Connections per second of real guests, with all changes of [connection tracking](connection-identity.md), in three alternating runs on the same cores. The comparison with HAProxy failed in both builds, and was not examined.
+
+| | Release 5 | Now |
+|---|---:|---:|
+| `BenchmarkOutsideConnections`, between guests | 2,714 to 4,240 | 3,233 to 4,089 |
+| Public address | 5,058 to 5,504 | 5,104 to 7,056 |
+| NAT | 4,698 to 6,155 | 4,645 to 7,493 |
+| `BenchmarkBalancerConnections`, offloaded | 4,385 to 5,412 | 4,482 to 5,339 |
+| Through gateways | 3,057 to 4,185 | 3,370 to 3,973 |

@@ -82,11 +82,22 @@ func (t *Table) SetTranslation(now time.Duration, connection Connection, transla
 	return tracked != nil
 }
 
-// MarkReset closes the entry of a TCP connection whose socket the host has reset.
-func (t *Table) MarkReset(now time.Duration, connection Connection) {
-	if tracked := t.findLive(now, connection.key); tracked != nil {
+// maxReplyDelay is how long after a request a guest's datagram is taken for its reply, if the flow has ended since.
+const maxReplyDelay = time.Second
+
+// EndConnection is for a packet of the guest on a connection whose load balancer the port has left. It closes a TCP entry. It
+// removes any other and returns true, unless the packet may be a reply.
+func (t *Table) EndConnection(now time.Duration, connection Connection) (isRemoved bool) {
+	switch tracked := t.findLive(now, connection.key); {
+	case tracked == nil:
+	case connection.key.isTCP():
 		previous := tracked.state
 		tracked.flags, tracked.activeAt = tracked.flags|flagReset|flagValidReset, now
 		t.commitChange(now, connection.key, tracked, previous)
+	case now-tracked.peerSentAt >= maxReplyDelay:
+		t.release(connection.key, tracked)
+		t.entries.Delete(connection.key)
+		return true
 	}
+	return false
 }

@@ -39,6 +39,27 @@ func TestReplyAfterABackendsRemovalResetsTheGuestsSocket(t *testing.T) {
 	require.Empty(t, h.connections.List())
 }
 
+func TestFormerBackendsDatagramIsItsOwnOnceItCanBeNoReply(t *testing.T) {
+	h, message := newHost(t, serverHostAddress, server), server.BuildMessage()
+	message.Balancers = []*sessionv1.Balancer{{Id: 1, Address: balancerSocket.Addr().AsSlice()}}
+	h.apply(&sessionv1.Update{Ports: []*sessionv1.Port{message}, Versions: []uint64{tenantID, 11, 0}})
+	header := buildBalancedHeader(server, 11, 0)
+	header.Service.Protocol = packet.ProtocolUDP
+	h.receive(header, packet.AppendUDP(nil, clientSocket, balancerSocket, nil))
+	h.removeBackend()
+	datagram := packet.AppendUDP(nil, serverSocket, clientSocket, nil)
+	for range 2 {
+		h.send(server, datagram)
+		require.Empty(t, exchange(h))
+		h.advance(500 * time.Millisecond)
+	}
+	h.send(server, datagram)
+	sent := exchange(h)
+	require.Len(t, sent, 1)
+	require.Equal(t, datagram, sent[0].getPayload())
+	require.Zero(t, sent[0].header.Flags&geneve.FlagReply)
+}
+
 func TestRestartWithoutTheSavedLoadBalancerResetsNoSocket(t *testing.T) {
 	h := newHost(t, serverHostAddress, server)
 	h.save()

@@ -447,17 +447,18 @@ func (p *Port) servesPacket(info *packet.Info) bool {
 	return slices.ContainsFunc(p.Balancers, func(candidate *model.Balancer) bool { return candidate.MatchesService(info.Protocol, info.SourcePort) })
 }
 
-// resetFormerConnection tells the guest of p that a TCP connection has ended with the port's removal from its load balancer.
-func (s *sender) resetFormerConnection(now Time, p *port, info packet.Info, replacement *translation, output Output) {
-	if info.Protocol != packet.ProtocolTCP {
-		return
-	}
+// endFormerConnection is for a packet on a connection that has ended with the removal of p from its load balancer. It resets
+// a TCP socket of the guest. It returns true if the packet starts a flow of the port's own address instead.
+func (s *sender) endFormerConnection(now Time, p *port, info packet.Info, replacement *translation, output Output) bool {
 	if info.TCPFlags&(packet.TCPAck|packet.TCPRst) == packet.TCPAck {
 		output.DeliverPacket(p.ID, Delivery{Packet: packet.AppendTCPReset(nil, &info), Path: PathLocal})
 	}
+	if info.IsICMP() {
+		return false
+	}
 	s.translateOutput(replacement, &info, output)
 	connection, _ := conntrack.IdentifyOutbound(&info, nil)
-	p.connections.MarkReset(now, connection)
+	return p.connections.EndConnection(now, connection)
 }
 
 // sendBackendRun is the rest of sendRun for a backend's packets that have their transport headers.
@@ -466,9 +467,8 @@ func (s *sender) sendBackendRun(now Time, p *port, run [][]byte, info *packet.In
 	switch {
 	case (replacement == nil || p.connections.HasTransferred()) && s.tracker.holdForHandoff(now, p, run, info):
 		return packet.DropNone
-	case reason == packet.DropNoBackend:
-		s.resetFormerConnection(now, p, *info, replacement, output)
-		return reason
+	case reason == packet.DropNoBackend && s.endFormerConnection(now, p, *info, replacement, output):
+		return s.sendBackendRun(now, p, run, info, output)
 	case reason != packet.DropNone:
 		return reason
 	}
