@@ -591,6 +591,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A port's wait said `in_force` while another host still delivered its packets](bugs/waits/port-wait-says-in-force-too-early.md)
 - [A running server could be removed from the list](bugs/waits/removal-of-a-running-server.md)
 - [A restarted controller could not skip a paused frontend](bugs/waits/restarted-controller-cannot-skip-a-frontend.md)
+- [A rolled-back server started from a removed peer, and undid an `in_force`](bugs/waits/rolled-back-server-starts-from-a-removed-peer.md)
 - [The rules of a session without a mark stay listed](bugs/waits/session-without-a-mark-stays-listed.md)
 - [A dead host blocked waits after a change that left its ports as they were](bugs/waits/silent-host-blocks-changes-that-leave-its-ports-alone.md)
 - [A snapshot forgot which addresses a host had released](bugs/waits/snapshot-forgets-address-releases.md)

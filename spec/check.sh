@@ -114,6 +114,22 @@ if [[ ${1:-} == --full ]]; then
   check_model safe NODES=5 CANDIDATES=2 DAMAGEABLE=4 ROLLBACK=0 ASYNC_WRITES=0 MAX_TERM=2 MAX_LENGTH=1 MAX_RESTARTS=1
 fi
 
+model=removal_stamps.pml
+check_model safe
+check_model safe ROLLBACK
+check_model reachable WITNESS_REMOVED_PEER
+for mutation in IGNORE_STAMP IGNORE_LIST PEER_FORGETS_LIMIT NO_CONFIRMATION_BASELINE SKIP_BEFORE_CONFIRMATION; do
+  check_model violation ROLLBACK "MUTATION_$mutation"
+done
+# Each of these stops a server whose disk is sound.
+for mutation in STAMP_BEFORE_CONFIRMATION CONFIRM_AT_ONCE STAY_PROVISIONAL; do
+  check_model violation "MUTATION_$mutation"
+done
+if [[ ${1:-} == --full ]]; then
+  check_model safe MAX_INDEX=4 MAX_REMOVALS=2
+  check_model safe MAX_INDEX=4 MAX_REMOVALS=2 ROLLBACK
+fi
+
 model=servers.pml
 # RESTARTING, STOPPING, REMOVABLE, JOINING and FRONTENDS are bit sets of servers.
 restart=(MAX_FAULTS=1 RESTARTING=1)
@@ -127,7 +143,7 @@ check_model safe "${stopped_gateway[@]}"
 check_model reachable "${restart[@]}" WITNESS_PEER_START
 check_model reachable "${stopped_gateway[@]}" WITNESS_STOPPED_GATEWAY
 check_model reachable "${restart[@]}" STOPPING=1 FRONTENDS=1 WITNESS_HANDOVER
-# An old disk is harmless, except with a removed peer and no quorum. docs/guarantees.md states that limit.
+# An old disk is harmless, except with a removed peer and no quorum. removal_stamps.pml covers that case.
 check_model safe MAX_FAULTS=2 RESTARTING=1 ROLLBACK
 check_model safe "${removed_peer[@]}"
 check_model safe "${removed_peer[@]}" ROLLBACK_WITH_QUORUM

@@ -18,12 +18,16 @@ const (
 type ServerList struct {
 	Index, Baseline, RemovalIndex, PeerStartIndex, UnconfirmedIndex uint64
 	SuspensionIndex, ProcessIndex                                   uint64
+	RemovalCount, ConfirmedRemovalCount                             uint64
 	// Servers is sorted by role and name.
 	Servers []*statev1.ListedServer
 }
 
 // IsActive reports whether the list is complete. Until then every server may serve, and waits rely on claims alone.
 func (l *ServerList) IsActive() bool { return l.Baseline != 0 }
+
+// HasUnconfirmedRemoval reports whether the hosts' removal stamp still lacks a removal. No wait may skip a host meanwhile.
+func (l *ServerList) HasUnconfirmedRemoval() bool { return l.ConfirmedRemovalCount < l.RemovalCount }
 
 func (l *ServerList) search(role, name string) (index int, found bool) {
 	return slices.BinarySearchFunc(l.Servers, name, func(server *statev1.ListedServer, name string) int {
@@ -77,7 +81,7 @@ func (l *ServerList) Apply(change *statev1.ServerListChange) *ServerList {
 	next := &ServerList{
 		Index: change.Index, Baseline: change.Baseline, RemovalIndex: change.RemovalIndex, PeerStartIndex: change.PeerStartIndex,
 		UnconfirmedIndex: change.UnconfirmedIndex, SuspensionIndex: change.SuspensionIndex, ProcessIndex: change.ProcessIndex,
-		Servers: slices.Clone(l.Servers),
+		RemovalCount: change.RemovalCount, ConfirmedRemovalCount: change.ConfirmedRemovalCount, Servers: slices.Clone(l.Servers),
 	}
 	for _, server := range change.PutServers {
 		if index, found := next.search(server.Role, server.Name); found {
@@ -103,5 +107,6 @@ func (l *ServerList) Encode() *statev1.ServerListChange {
 	return &statev1.ServerListChange{
 		Index: l.Index, Baseline: l.Baseline, RemovalIndex: l.RemovalIndex, PeerStartIndex: l.PeerStartIndex,
 		UnconfirmedIndex: l.UnconfirmedIndex, SuspensionIndex: l.SuspensionIndex, ProcessIndex: l.ProcessIndex, PutServers: l.Servers,
+		RemovalCount: l.RemovalCount, ConfirmedRemovalCount: l.ConfirmedRemovalCount,
 	}
 }

@@ -22,6 +22,8 @@ type State struct {
 	IsUnverified bool
 	// IsUnlisted is true while the server list omits this server. A frontend then resolves no direct rule either.
 	IsUnlisted bool
+	// Provisional is set while the verification of the replica relies on the server's disk.
+	Provisional *ProvisionalStart
 	// Failures, if set, contains a panic in the work for one tenant, here and in the readers of the state.
 	Failures *containment.Recorder
 

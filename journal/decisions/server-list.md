@@ -25,7 +25,7 @@ The peer has published everything that a finished wait relied on. Three races ne
 3. A removed peer that does not know it is behind the waits. So a server saves each removal before it confirms the list: one fsync per removal.
 
 What remains needs an old credentials directory, no quorum, and a removed server that still runs in the same partition. The model shows that any two of the three are
-harmless. A lease on the peer would close it, but would end restarts 5 minutes into an outage.
+harmless. A lease on the peer would close it, but would end restarts 5 minutes into an outage. [Removal stamps](../bugs/waits/rolled-back-server-starts-from-a-removed-peer.md) have since closed it.
 
 The cost against the saved limit: if all frontends and gateways are down at once, a controller without a quorum cannot bring them back. The cost of a
 start with a quorum is one log entry and one read. Requests that arrive within 20 ms share an entry, and a list change is a delta: the whole list in each

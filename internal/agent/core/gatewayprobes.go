@@ -21,6 +21,9 @@ func (ps *pathSelector) sendToGateway(now Time, header *geneve.Header, run [][]b
 	if len(s.active) == 0 {
 		return false
 	}
+	if header.Control == geneve.ControlNone {
+		header.GatewayToken = s.removalStamp
+	}
 	selected := ps.selectDecidingGateway(flowHash)
 	isFirstKept := s.keepUnconfirmed(now, selected, header, run, flowHash, output)
 	l := &selected.liveness

@@ -44,6 +44,7 @@ type gatewaySelector struct {
 	pool           []gateway
 	preferredCount int
 	replacedAt     Time
+	removalStamp   uint16
 	// currentUntil is the time until which a frontend is expected to announce the loss of a gateway.
 	currentUntil Time
 	// messageDueAt is the time by which that frontend's next heartbeat should have arrived, or 0.
@@ -90,6 +91,7 @@ func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, mess
 	s.keepPacketsOfRemovedGateways(addresses)
 	s.pool = pool
 	s.replacedAt = now
+	s.removalStamp = uint16(message.RemovalStamp)
 	s.preferredCount = int(message.PreferredCount)
 	if s.preferredCount == 0 || s.preferredCount > len(pool) {
 		s.preferredCount = len(pool)

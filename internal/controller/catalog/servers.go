@@ -31,6 +31,7 @@ func newServerListEdit(list *model.ServerList, index uint64) *serverListEdit {
 	return &serverListEdit{list: list, edited: map[[2]string]bool{}, change: statev1.ServerListChange{
 		Index: index, Baseline: list.Baseline, RemovalIndex: list.RemovalIndex, PeerStartIndex: list.PeerStartIndex,
 		UnconfirmedIndex: list.UnconfirmedIndex, SuspensionIndex: list.SuspensionIndex,
+		RemovalCount: list.RemovalCount, ConfirmedRemovalCount: list.ConfirmedRemovalCount,
 	}}
 }
 
@@ -52,10 +53,19 @@ func PlanServerListChange(list *model.ServerList, index uint64, command *command
 	}
 	edit.applySuspensions(command)
 	activates := command.GetActivate() && !list.IsActive()
-	if len(edit.edited) == 0 && !activates && edit.change.UnconfirmedIndex == list.UnconfirmedIndex {
+	startsCount := command.GetCountsRemovals() && list.RemovalCount == 0 && (activates || list.IsActive())
+	confirmsRemoval := list.HasUnconfirmedRemoval() && command.GetConfirmedRemovalCount() == list.RemovalCount
+	if len(edit.edited) == 0 && !activates && !startsCount && !confirmsRemoval && edit.change.UnconfirmedIndex == list.UnconfirmedIndex {
 		return nil
 	}
-	return edit.finish(activates)
+	if confirmsRemoval {
+		edit.change.ConfirmedRemovalCount, edit.change.Baseline = list.RemovalCount, index
+	}
+	change := edit.finish(activates || startsCount)
+	if startsCount || list.RemovalCount != 0 && change.RemovalIndex == index {
+		change.RemovalCount++
+	}
+	return change
 }
 
 func (e *serverListEdit) isEdited(server *statev1.ListedServer) bool {

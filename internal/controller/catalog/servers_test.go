@@ -81,6 +81,26 @@ func (f *serverListFixture) handOverFrontend(predecessorID uint64) {
 	f.request(request)
 }
 
+func TestRemovalsAreCountedAndTheirConfirmationIsABaseline(t *testing.T) {
+	f := newServerListFixture(t)
+	f.remove("a")
+	require.Zero(t, f.getList().RemovalCount, "release 5 must be able to apply the change")
+
+	require.True(t, f.update(&commandv1.ServerListCommand{CountsRemovals: true}))
+	require.Equal(t, f.index, f.getList().RemovalIndex)
+	require.False(t, f.update(&commandv1.ServerListCommand{CountsRemovals: true}))
+	f.remove("b")
+	require.False(t, f.update(&commandv1.ServerListCommand{ConfirmedRemovalCount: 1}))
+	require.True(t, f.getList().HasUnconfirmedRemoval())
+
+	require.True(t, f.update(&commandv1.ServerListCommand{ConfirmedRemovalCount: 2}))
+	require.Equal(t, f.index, f.getList().Baseline)
+	require.False(t, f.getList().HasUnconfirmedRemoval())
+	require.False(t, f.update(&commandv1.ServerListCommand{ConfirmedRemovalCount: 2}))
+	reloaded := new(model.ServerList).Apply(f.getList().Encode())
+	require.Equal(t, [2]uint64{2, 2}, [2]uint64{reloaded.RemovalCount, reloaded.ConfirmedRemovalCount})
+}
+
 func TestBaselineRisesOnlyIfHostsMayHoldUnknownState(t *testing.T) {
 	confirm := func(f *serverListFixture) { f.update(&commandv1.ServerListCommand{ConfirmedIndex: f.getList().Index}) }
 	removeStoppedGateway := func(f *serverListFixture) {

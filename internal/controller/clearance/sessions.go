@@ -38,7 +38,8 @@ func (s *session) supersedes(other *session) bool {
 
 // hasBaseline reports whether the host has acknowledged the baseline, and the session follows the changes of its ports.
 func (t *Table) hasBaseline(current *session) bool {
-	return current.frontend.isCounted && current.epoch == t.epoch && current.synchronizedIndex >= t.list.Baseline
+	return current.frontend.isCounted && current.epoch == t.epoch && current.synchronizedIndex >= t.list.Baseline &&
+		!t.list.HasUnconfirmedRemoval()
 }
 
 // isSuperseded disregards a later session that lacks the baseline, so that a slow host stays tracked while it moves.

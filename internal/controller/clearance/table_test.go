@@ -172,6 +172,16 @@ func TestHostIsTrackedOnlyByASessionAtTheBaseline(t *testing.T) {
 	require.Equal(t, 1, table.CountUntrackedHosts())
 }
 
+func TestNoHostIsTrackedWhileARemovalIsUnconfirmed(t *testing.T) {
+	table := newTestTable(1)
+	table.AddHosts([]uint64{1})
+	table.publishSessions(0, &queryv1.SessionRecord{HostId: 1, AgentProcessId: 1, Number: 1, Epoch: testEpoch, SynchronizedIndex: testBaseline + 2})
+	table.changeList(&statev1.ServerListChange{Index: testBaseline + 1, Baseline: testBaseline + 1, RemovalCount: 1})
+	require.Equal(t, 1, table.CountUntrackedHosts())
+	table.changeList(&statev1.ServerListChange{Index: testBaseline + 2, Baseline: testBaseline + 2, RemovalCount: 1, ConfirmedRemovalCount: 1})
+	require.Zero(t, table.CountUntrackedHosts())
+}
+
 func TestSessionsOfARemovedFrontendDoNotCount(t *testing.T) {
 	table := newTestTable(2)
 	table.publishSessions(0, newClosedRecord(1, 1, 1, 0))

@@ -59,8 +59,9 @@ func (k ServerListKeeper) proposeChanges(ctx context.Context) {
 		observed := serverObservation{isLeader: k.Shards.Node.ShardStatus(model.SystemShard).IsLeader, reports: hub.ListServerReports()}
 		observed.epoch, observed.list = k.Shards.System.GetServerList()
 		if view := hub.GetServerView(); view != nil && view.Epoch == observed.epoch {
-			observed.confirmedIndex = view.List.Index
+			observed.confirmedIndex, observed.confirmedRemovalCount = view.List.Index, view.List.RemovalCount
 		}
+		observed.countsRemovals = k.Shards.System.GetFeatureVersion() >= feature.Version6
 		if !observed.list.IsActive() {
 			observed.isComplete = hub.IsWarm() && k.areKnownServersListed(observed.list)
 		}
@@ -108,8 +109,9 @@ type serverObservation struct {
 	isLeader bool
 	// isComplete is true if list is inactive and has every known server.
 	isComplete bool
-	// confirmedIndex is that of the list that every awaited server has confirmed, or 0.
-	confirmedIndex uint64
+	// confirmedIndex and confirmedRemovalCount are those of the list that every awaited server has confirmed, or 0.
+	confirmedIndex, confirmedRemovalCount uint64
+	countsRemovals                        bool
 }
 
 // serverListPlanner decides what a controller proposes.
@@ -128,7 +130,10 @@ func (p *serverListPlanner) planCommand(now time.Time, observed serverObservatio
 	if p.heardAt == nil || p.epoch != observed.epoch {
 		*p = serverListPlanner{epoch: observed.epoch, epochObservedAt: now, heardAt: map[[2]string]time.Time{}}
 	}
-	command := &commandv1.ServerListCommand{Epoch: observed.epoch, ConfirmedIndex: observed.confirmedIndex}
+	command := &commandv1.ServerListCommand{
+		Epoch: observed.epoch, ConfirmedIndex: observed.confirmedIndex,
+		CountsRemovals: observed.countsRemovals, ConfirmedRemovalCount: observed.confirmedRemovalCount,
+	}
 	var runningCount int
 	for _, report := range observed.reports {
 		if !report.IsRunning {

@@ -7,6 +7,7 @@ import (
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 )
 
 // sessionBaseline says whether a host is tracked. A host that has saved the baseline's index and gateway pool uses only
@@ -30,12 +31,16 @@ func (s *Session) isTrackedWhileClosed() bool {
 	return s.phase == phaseClosed && s.clearance.synchronizedIndex != 0
 }
 
+func (s *Session) sendsRemovalStamp() bool { return s.build.Value().Version >= feature.Version6 }
+
 // getBaseline returns the index of shard 0 that the session's host must acknowledge, or 0 if it cannot be tracked.
 func (t *clearanceTracker) getBaseline(session *Session) uint64 {
-	if session.clearance.agentProcessID == 0 {
+	list := t.loop.frontend.state.Registry.Servers()
+	// An agent of release 5 sends no removal stamp.
+	if session.clearance.agentProcessID == 0 || list.RemovalCount != 0 && !session.sendsRemovalStamp() {
 		return 0
 	}
-	return t.loop.frontend.state.Registry.Servers().Baseline
+	return list.Baseline
 }
 
 // needsBaseline reports whether the session's next sequenced update must propose its synchronization.

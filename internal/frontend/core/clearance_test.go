@@ -218,6 +218,15 @@ func TestDeadHostStaysTrackedBeyondTheRetentionUntilItIsSuperseded(t *testing.T)
 	require.Equal(t, closed.Number, evicted.Number)
 }
 
+func TestAgentWithoutRemovalStampsIsUntrackedOnceRemovalsAreCounted(t *testing.T) {
+	f := newTrackedFlow(t)
+	f.hosts[1].session.build = internBuild(&sessionv1.Hello{FeatureVersion: uint32(feature.Version5)})
+	f.updateServers(&commandv1.ServerListCommand{CountsRemovals: true})
+	f.updateServers(&commandv1.ServerListCommand{ConfirmedRemovalCount: 1})
+	require.True(t, f.isTracked(0))
+	require.False(t, f.isTracked(1))
+}
+
 func TestDelayedHelloDiscardsNoRule(t *testing.T) {
 	f := newTrackedFlow(t)
 	host := f.hosts[0]

@@ -36,7 +36,10 @@ func (f *Frontend) StartGatewayBarrier() (GatewayBarrier, *feedv1.PeerBarrierReq
 		return GatewayBarrier{}, nil
 	}
 	// A gateway that was removed before a clearance of this frontend either lacks that removal or knows it, and refuses.
-	return r.describeDrop(), &feedv1.PeerBarrierRequest{Epoch: f.state.Positions.Epoch, RemovalIndex: f.state.Registry.Servers().RemovalIndex}
+	list := f.state.Registry.Servers()
+	return r.describeDrop(), &feedv1.PeerBarrierRequest{
+		Epoch: f.state.Positions.Epoch, RemovalIndex: list.RemovalIndex, RemovalCount: list.ConfirmedRemovalCount,
+	}
 }
 
 // CompleteGatewayBarrier lets the frontend offload flows and answer peer barriers, unless barrier is that of an earlier state.

@@ -210,6 +210,9 @@ func (b *updateBuilder) appendUnsequencedParts(session *Session) {
 	update := &b.update
 	if session.dirtyParts&(partGateways|partStandbyGateways) != 0 {
 		update.Gateways, session.leadingGatewaysHash = b.frontend.membership.orderGateways(session.hostID)
+		if state := b.frontend.state; update.Gateways != nil {
+			update.Gateways.RemovalStamp = uint32(state.Registry.Servers().GetRemovalStamp(state.Positions.Epoch))
+		}
 	}
 	update.CheckUnderlay = session.dirtyParts&partUnderlayCheck != 0
 	if session.dirtyParts&partFrontends != 0 {

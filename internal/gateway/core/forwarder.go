@@ -284,6 +284,9 @@ func (f *Forwarder) decideBatch(now time.Time) {
 		f.holdUnverifiedBatch(now)
 		return
 	}
+	if start := config.State.Provisional; start != nil {
+		f.dropJobsWithLaterStamps(start)
+	}
 	f.prefetchJobs(config.State)
 	var index int
 	f.gateway.failures.RunBatch(containment.StagePacket, &index, func() {
@@ -305,6 +308,26 @@ func (f *Forwarder) decideBatch(now time.Time) {
 		f.jobs[index].verdict = verdict{dropReason: packet.DropInternalError}
 		return f.jobs[index].request.tenantID
 	})
+}
+
+// dropJobsWithLaterStamps drops the packets of hosts that a wait may have skipped for a version that the replica lacks. Only a
+// packet that comes straight from its host refutes start, because a peer may pass one to a gateway that has left the host's pool.
+func (f *Forwarder) dropJobsWithLaterStamps(start *model.ProvisionalStart) {
+	keptCount := 0
+	for index := range f.jobs {
+		if header := &f.jobs[index].header; start.Precedes(header.GatewayToken) {
+			f.drops.add(header.TenantID, packet.DropNotReady)
+			if header.HopCount == 0 {
+				start.Refute()
+			}
+			continue
+		}
+		if keptCount != index {
+			f.jobs[keptCount] = f.jobs[index]
+		}
+		keptCount++
+	}
+	f.jobs = f.jobs[:keptCount]
 }
 
 // holdUnverifiedBatch keeps the hosts' packets until the replica is verified. Frontends give a gateway to hosts once it is listed,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 )
@@ -173,6 +174,25 @@ func TestUnverifiedGatewayHoldsAPacketUntilItsVerification(t *testing.T) {
 	f.State.IsUnverified = false
 	require.NotZero(t, f.requireOne(f.advance(holdScanInterval)).header.Flags&geneve.FlagDecided)
 	require.Empty(t, f.getDropCounts())
+}
+
+func TestProvisionalGatewayDecidesNoPacketWithALaterRemovalStamp(t *testing.T) {
+	f := newFixture(t, 0)
+	start := &model.ProvisionalStart{Epoch: 1, RemovalCount: 2}
+	f.State.Provisional = start
+	send := func(epoch, removalCount uint64, hopCount uint8) []message {
+		request := newRequestAtVersion(1)
+		request.header.HopCount = hopCount
+		request.header.GatewayToken = (&model.ServerList{ConfirmedRemovalCount: removalCount}).GetRemovalStamp(epoch)
+		return f.receive(request)
+	}
+	for _, stamp := range [][2]uint64{{1, 0}, {1, 1}, {1, 2}, {0, 100}} {
+		require.NotZero(t, f.requireOne(send(stamp[0], stamp[1], 0)).header.Flags&geneve.FlagDecided, stamp)
+	}
+	require.Empty(t, send(1, 3, 1))
+	require.False(t, start.IsRefuted())
+	require.Empty(t, send(1, 3, 0))
+	require.True(t, start.IsRefuted())
 }
 
 func TestGatewayThatStaysUnverifiedReturnsAPacketUndecided(t *testing.T) {

@@ -192,6 +192,7 @@ type Header struct {
 	// release read its bytes as part of the destination's generation.
 	Token uint32
 	// GatewayToken identifies a gateway's request for confirmation. It occupies the first byte of each service's word.
+	// A data packet for a gateway has its host's removal stamp here instead.
 	GatewayToken uint16
 	Flags        Flags
 	// HopCount is 0 from the source host. Whoever sends the packet again calls AddHop.

@@ -42,7 +42,7 @@ type lister struct {
 	store    *witness.RemovalStore
 	// list is the replica's as of the last handleSystemChange.
 	list *model.ServerList
-	// listChanged fires after each change of list, and updated after each call of member.Update.
+	// listChanged fires after each change of list and each refutation, and updated after each call of member.Update.
 	listChanged, updated notify.Signal
 	// These copy the state of the replica and of member for readers without the lock.
 	isVerified, isUnpermitted, needsRead atomic.Bool
@@ -52,10 +52,16 @@ type lister struct {
 func newLister(f *Follower) *lister {
 	store, saved := witness.OpenRemovalStore(f.config.Credentials)
 	identity := f.config.Credentials.Identity()
-	return &lister{follower: f, store: store, member: listing.NewMember(listing.Config{
+	l := &lister{follower: f, store: store}
+	l.member = listing.NewMember(listing.Config{
 		Role: string(identity.Role), Name: identity.Name, ProcessID: f.GetProcessID(), PredecessorID: f.config.PredecessorID,
 		Saved: listing.Removal{Epoch: saved.GetEpoch(), Index: saved.GetIndex()}, PreparePeerBarrier: f.config.PreparePeerBarrier,
-	}, f.State)}
+		HandleRefutation: func() {
+			slog.Warn("a host has a removal that this server has confirmed and lost: its credentials directory was rolled back")
+			l.listChanged.Broadcast()
+		},
+	}, f.State)
+	return l
 }
 
 // handleSystemChange requires the write lock.
@@ -210,36 +216,43 @@ func (l *lister) runPeerBarrier(ctx context.Context, address string) error {
 	if request == nil {
 		return errors.New("not asked: this server is not listed at this address, or lacks " + witness.RemovalFileName)
 	}
-	positions, err := f.ReachPeerBarrier(ctx, address, request)
+	answer, err := f.ReachPeerBarrier(ctx, address, request)
 	if err == nil {
-		l.update(func() { l.member.CompleteBarrier(barrier, positions) })
+		barrier.PeerRemovalCount = answer.RemovalCount
+		l.update(func() { l.member.CompleteBarrier(barrier, model.DecodePositions(answer.Positions)) })
 	}
 	return err
 }
 
-// ReachPeerBarrier sends request to the member at address, and returns its positions once the replica has reached them.
-func (f *Follower) ReachPeerBarrier(ctx context.Context, address string, request *feedv1.PeerBarrierRequest) (model.Positions, error) {
+// ReachPeerBarrier sends request to the member at address, and returns its answer once the replica has reached that.
+func (f *Follower) ReachPeerBarrier(ctx context.Context, address string, request *feedv1.PeerBarrierRequest) (*feedv1.PeerBarrier, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	positions, err := f.RequestPeerBarrier(ctx, address, request)
+	answer, err := f.RequestPeerBarrier(ctx, address, request)
 	for deadline := time.Now().Add(peerCatchUpTimeout); err == nil; err = notify.Sleep(ctx, listingRetryInterval) {
 		f.RLock()
-		isReached := f.State.Positions.Covers(positions)
+		isReached := f.State.Positions.Covers(model.DecodePositions(answer.Positions))
 		f.RUnlock()
 		if isReached {
-			return positions, nil
+			return answer, nil
 		}
 		if time.Now().After(deadline) {
-			return model.Positions{}, errors.New("the replica has not reached its positions")
+			return nil, errors.New("the replica has not reached its positions")
 		}
 	}
-	return model.Positions{}, err
+	return nil, err
 }
 
-func (f *Follower) answerPeerBarrier(peer auth.Identity, request *feedv1.PeerBarrierRequest) (positions model.Positions, err error) {
-	f.lister.update(func() { positions, err = f.lister.member.AnswerPeerBarrier(string(peer.Role), peer.Name, request) })
+func (f *Follower) answerPeerBarrier(peer auth.Identity, request *feedv1.PeerBarrierRequest) (answer *feedv1.PeerBarrier, err error) {
+	member := f.lister.member
+	f.lister.update(func() {
+		var positions model.Positions
+		if positions, err = member.AnswerPeerBarrier(string(peer.Role), peer.Name, request); err == nil {
+			answer = &feedv1.PeerBarrier{Positions: positions.Encode(), RemovalCount: member.GetVerifiedRemovalCount()}
+		}
+	})
 	slog.Info("answered a peer barrier", "peer", peer.String(), "error", err)
-	return positions, err
+	return answer, err
 }
 
 // announceStop ends the service of the process, and records that in the server list if it reaches a quorum. Waits then do not

@@ -73,7 +73,7 @@ func (s sink) InstallSnapshots(shards []int, positions model.Positions, registry
 	}
 	s.Lock()
 	defer s.Unlock()
-	state.IsUnverified, state.IsUnlisted = s.State.IsUnverified, s.State.IsUnlisted
+	state.IsUnverified, state.IsUnlisted, state.Provisional = s.State.IsUnverified, s.State.IsUnlisted, s.State.Provisional
 	*s.State = state
 	s.reportQuarantinedTenants()
 	s.adoptPolicy()

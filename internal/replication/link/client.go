@@ -39,7 +39,7 @@ type ClientConfig struct {
 	// HandleQuery runs in its own goroutine. Its context ends when the controller stops waiting.
 	HandleQuery func(ctx context.Context, query []byte) ([]byte, error)
 	// AnswerPeerBarrier serves the RequestPeerBarrier of another member.
-	AnswerPeerBarrier func(peer auth.Identity, request *feedv1.PeerBarrierRequest) (model.Positions, error)
+	AnswerPeerBarrier func(peer auth.Identity, request *feedv1.PeerBarrierRequest) (*feedv1.PeerBarrier, error)
 	// AnswerRegistration serves the RegistrarLink of another frontend, and HandleAwaitedHosts takes what a controller has passed
 	// to SendAwaitedHosts. Both are nil for a gateway.
 	AnswerRegistration func(*queryv1.Registration) (*queryv1.RegistrationAnswer, error)

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
-	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/wire"
 )
 
@@ -56,39 +55,37 @@ func (c *Client) ListPeers() (addresses []string) {
 	return addresses
 }
 
-// RequestPeerBarrier returns the positions of the member at address. It then offers that member to the subscriber as a
-// source, until ctx ends, because no other may have those positions.
-func (c *Client) RequestPeerBarrier(ctx context.Context, address string, request *feedv1.PeerBarrierRequest) (model.Positions, error) {
+// RequestPeerBarrier returns the answer of the member at address. It then offers that member to the subscriber as a
+// source, until ctx ends, because no other may have its positions.
+func (c *Client) RequestPeerBarrier(ctx context.Context, address string, request *feedv1.PeerBarrierRequest) (*feedv1.PeerBarrier, error) {
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := c.peerEndpoint.Dial(dialContext, address)
 	if err != nil {
-		return model.Positions{}, err
+		return nil, err
 	}
 	defer conn.Close()
 	stopClosing := context.AfterFunc(ctx, func() { conn.Close() })
 	defer stopClosing()
 	if err := conn.WriteMessageWithTimeout(&feedv1.Hello{PeerBarrier: request}, dialTimeout); err != nil {
-		return model.Positions{}, err
+		return nil, err
 	}
 	var answer feedv1.PeerBarrier
 	if err := conn.ReadMessageWithTimeout(&answer, silenceTimeout); err != nil {
-		return model.Positions{}, err
+		return nil, err
 	}
 	// A member of feature version 4 sends a feed.Frame instead, which has no such indexes.
 	if len(answer.Positions.GetIndexes()) == 0 {
-		return model.Positions{}, errors.New("refused: " + answer.Refusal)
+		return nil, errors.New("refused: " + answer.Refusal)
 	}
 	go func() { slog.Debug("link ended", "member", address, "error", c.runPeerLink(ctx, address)) }()
-	return model.DecodePositions(answer.Positions), nil
+	return &answer, nil
 }
 
 func (c *Client) servePeerBarrier(conn *wire.Conn, request *feedv1.PeerBarrierRequest) error {
-	var answer feedv1.PeerBarrier
-	if positions, err := c.config.AnswerPeerBarrier(conn.Peer, request); err != nil {
-		answer.Refusal = err.Error()
-	} else {
-		answer.Positions = positions.Encode()
+	answer, err := c.config.AnswerPeerBarrier(conn.Peer, request)
+	if err != nil {
+		answer = &feedv1.PeerBarrier{Refusal: err.Error()}
 	}
-	return conn.WriteMessageWithTimeout(&answer, silenceTimeout)
+	return conn.WriteMessageWithTimeout(answer, silenceTimeout)
 }

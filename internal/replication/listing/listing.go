@@ -13,7 +13,8 @@
 // A frontend that a wait may have skipped answers only after it has caught up with a server that the wait has counted.
 //
 // A peer that has been removed, and does not know it, is behind some waits. A server therefore saves each removal before it
-// confirms the list, and accepts no barrier from a peer that lacks the saved one.
+// confirms the list, and accepts no barrier from a peer that lacks the saved one. The disk may have been rolled back, so
+// such a start is provisional until the process is listed: see provisional.go.
 package listing
 
 import (
@@ -47,6 +48,8 @@ type Config struct {
 	// PreparePeerBarrier returns an error while the replica may be behind a wait that has skipped this server. It is nil for a
 	// server that no wait skips.
 	PreparePeerBarrier func() error
+	// HandleRefutation is that of model.ProvisionalStart. It makes the caller call Update.
+	HandleRefutation func()
 }
 
 // Member is the state of one process. Its methods need exclusive access to the replica.
@@ -60,6 +63,8 @@ type Member struct {
 	peerPosition *Removal
 	// readReturn is feedv1.Listing.ReadReturnIndex with its epoch.
 	readReturn Removal
+	// requiredRemovals has the lowest removal count that a provisional start must have, as its Index.
+	requiredRemovals Removal
 	// hasHistory is true if an earlier process has saved a removal.
 	hasHistory, isSaveFailing, isStopped bool
 }
@@ -111,6 +116,7 @@ func (m *Member) HandleListChange() {
 	if m.peerPosition != nil && m.precedesSuspension(*m.peerPosition) {
 		m.state.IsUnverified, m.peerPosition = true, nil
 	}
+	m.reviewProvisionalStart()
 }
 
 // Update returns what the process now reports to the controllers. It is called once the replica has caught up with a
@@ -121,9 +127,10 @@ func (m *Member) Update(isCurrent bool) *feedv1.Listing {
 	listing := &feedv1.Listing{
 		ProcessId: m.config.ProcessID, PeerBarrierCount: m.peerBarrierCount, Epoch: m.state.Positions.Epoch, IsSaveFailing: m.isSaveFailing,
 	}
-	if !list.IsActive() && m.getAppliedRemoval().Covers(m.config.Saved) && !m.isStopped {
-		m.state.IsUnverified = false
+	if !list.IsActive() && m.getAppliedRemoval().Covers(m.config.Saved) && !m.isStopped && m.state.IsUnverified {
+		m.startProvisionally(0)
 	}
+	m.reviewProvisionalStart()
 	if _, isUnsaved := m.GetUnsavedRemoval(); !isUnsaved {
 		listing.ListIndex = list.Index
 	}
@@ -166,6 +173,8 @@ func (m *Member) IsStopRecorded() bool { return m.IsListed() && m.getList().IsSt
 
 // Barrier identifies the state in which a barrier has started.
 type Barrier struct {
+	// PeerRemovalCount is the feedv1.PeerBarrier.RemovalCount of the answer to a peer barrier. The caller sets it.
+	PeerRemovalCount    uint64
 	epoch, removalCount uint64
 	// precedesListing is true for a read by a process that was not listed. It counts only if it finds the list inactive.
 	precedesListing bool
@@ -202,7 +211,9 @@ func (m *Member) StartPeerBarrier() (Barrier, *feedv1.PeerBarrierRequest) {
 	if applied := m.getAppliedRemoval(); applied.Covers(removal) {
 		removal = applied
 	}
-	return m.newBarrier(), &feedv1.PeerBarrierRequest{Address: m.config.Address, Epoch: removal.Epoch, RemovalIndex: removal.Index}
+	return m.newBarrier(), &feedv1.PeerBarrierRequest{
+		Address: m.config.Address, Epoch: removal.Epoch, RemovalIndex: removal.Index, RemovalCount: m.getRequiredRemovalCount(removal.Epoch),
+	}
 }
 
 // CompleteBarrier verifies the replica, if it has reached the positions that barrier has returned.
@@ -212,8 +223,10 @@ func (m *Member) CompleteBarrier(barrier Barrier, positions model.Positions) {
 	}
 	if barrier.isRead {
 		m.state.IsUnverified, m.peerPosition, m.readReturn = false, nil, barrier.returning
+		m.state.Provisional = nil
 	} else if position := (Removal{positions.Epoch, positions.Indexes[model.SystemShard]}); m.state.IsUnverified && !m.precedesSuspension(position) {
-		m.state.IsUnverified, m.peerPosition = false, &position
+		m.peerPosition = &position
+		m.startProvisionally(barrier.PeerRemovalCount)
 	}
 }
 
@@ -229,6 +242,8 @@ func (m *Member) AnswerPeerBarrier(role, name string, request *feedv1.PeerBarrie
 		return model.Positions{}, fmt.Errorf("the server list has no %s %s at address %q", role, name, request.Address)
 	case !m.getAppliedRemoval().Covers(Removal{request.Epoch, request.RemovalIndex}):
 		return model.Positions{}, fmt.Errorf("the peer lacks the removal at index %d of epoch %d", request.RemovalIndex, request.Epoch)
+	case !(Removal{m.state.Positions.Epoch, m.GetVerifiedRemovalCount()}).Covers(Removal{request.Epoch, request.RemovalCount}):
+		return model.Positions{}, fmt.Errorf("the peer lacks removal number %d of epoch %d", request.RemovalCount, request.Epoch)
 	}
 	if prepare := m.config.PreparePeerBarrier; prepare != nil {
 		if err := prepare(); err != nil {

@@ -832,8 +832,12 @@ type ServerListCommand struct {
 	ReturnedGateways []*v11.ListedServer `protobuf:"bytes,8,rep,name=returned_gateways,json=returnedGateways,proto3" json:"returned_gateways,omitempty"`
 	// The names of frontends whose reset_index becomes that of this entry.
 	ResetFrontends []string `protobuf:"bytes,9,rep,name=reset_frontends,json=resetFrontends,proto3" json:"reset_frontends,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Starts ServerListChange.removal_count in an active list, which counts as a removal.
+	CountsRemovals bool `protobuf:"varint,10,opt,name=counts_removals,json=countsRemovals,proto3" json:"counts_removals,omitempty"`
+	// The removal_count of the list at confirmed_index.
+	ConfirmedRemovalCount uint64 `protobuf:"varint,11,opt,name=confirmed_removal_count,json=confirmedRemovalCount,proto3" json:"confirmed_removal_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ServerListCommand) Reset() {
@@ -927,6 +931,20 @@ func (x *ServerListCommand) GetResetFrontends() []string {
 		return x.ResetFrontends
 	}
 	return nil
+}
+
+func (x *ServerListCommand) GetCountsRemovals() bool {
+	if x != nil {
+		return x.CountsRemovals
+	}
+	return false
+}
+
+func (x *ServerListCommand) GetConfirmedRemovalCount() uint64 {
+	if x != nil {
+		return x.ConfirmedRemovalCount
+	}
+	return 0
 }
 
 type EpochHosts struct {
@@ -2032,7 +2050,7 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x18delete_address_pool_name\x18R \x01(\tH\x00R\x15deleteAddressPoolName\x12.\n" +
 	"\x12create_uplink_name\x18S \x01(\tH\x00R\x10createUplinkName\x12.\n" +
 	"\x12delete_uplink_name\x18T \x01(\tH\x00R\x10deleteUplinkNameB\x06\n" +
-	"\x04kind\"\xc4\x03\n" +
+	"\x04kind\"\xa5\x04\n" +
 	"\x11ServerListCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12;\n" +
 	"\brequests\x18\x02 \x03(\v2\x1f.fathom.state.v1.ListingRequestR\brequests\x12D\n" +
@@ -2042,7 +2060,10 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x12suspended_gateways\x18\x06 \x03(\tR\x11suspendedGateways\x12-\n" +
 	"\x12returning_gateways\x18\a \x03(\tR\x11returningGateways\x12J\n" +
 	"\x11returned_gateways\x18\b \x03(\v2\x1d.fathom.state.v1.ListedServerR\x10returnedGateways\x12'\n" +
-	"\x0freset_frontends\x18\t \x03(\tR\x0eresetFrontends\"=\n" +
+	"\x0freset_frontends\x18\t \x03(\tR\x0eresetFrontends\x12'\n" +
+	"\x0fcounts_removals\x18\n" +
+	" \x01(\bR\x0ecountsRemovals\x126\n" +
+	"\x17confirmed_removal_count\x18\v \x01(\x04R\x15confirmedRemovalCount\"=\n" +
 	"\n" +
 	"EpochHosts\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +

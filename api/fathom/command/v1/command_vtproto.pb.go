@@ -385,6 +385,8 @@ func (m *ServerListCommand) CloneVT() *ServerListCommand {
 	r.Epoch = m.Epoch
 	r.Activate = m.Activate
 	r.ConfirmedIndex = m.ConfirmedIndex
+	r.CountsRemovals = m.CountsRemovals
+	r.ConfirmedRemovalCount = m.ConfirmedRemovalCount
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*v11.ListingRequest, len(rhs))
 		for k, v := range rhs {
@@ -1592,6 +1594,12 @@ func (this *ServerListCommand) EqualVT(that *ServerListCommand) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.CountsRemovals != that.CountsRemovals {
+		return false
+	}
+	if this.ConfirmedRemovalCount != that.ConfirmedRemovalCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3098,6 +3106,21 @@ func (m *ServerListCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfirmedRemovalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedRemovalCount))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.CountsRemovals {
+		i--
+		if m.CountsRemovals {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.ResetFrontends) > 0 {
 		for iNdEx := len(m.ResetFrontends) - 1; iNdEx >= 0; iNdEx-- {
@@ -4837,6 +4860,12 @@ func (m *ServerListCommand) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CountsRemovals {
+		n += 2
+	}
+	if m.ConfirmedRemovalCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedRemovalCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7656,6 +7685,45 @@ func (m *ServerListCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.ResetFrontends = append(m.ResetFrontends, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountsRemovals", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CountsRemovals = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedRemovalCount", wireType)
+			}
+			m.ConfirmedRemovalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedRemovalCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -162,8 +162,10 @@ type PeerBarrierRequest struct {
 	// MemberInfo.address of the sender.
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// The latest ServerListChange.removal_index that the sender has saved or applied, and its epoch.
-	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	RemovalIndex  uint64 `protobuf:"varint,3,opt,name=removal_index,json=removalIndex,proto3" json:"removal_index,omitempty"`
+	Epoch        uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RemovalIndex uint64 `protobuf:"varint,3,opt,name=removal_index,json=removalIndex,proto3" json:"removal_index,omitempty"`
+	// The lowest PeerBarrier.removal_count that the sender accepts in that epoch.
+	RemovalCount  uint64 `protobuf:"varint,4,opt,name=removal_count,json=removalCount,proto3" json:"removal_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,11 +221,20 @@ func (x *PeerBarrierRequest) GetRemovalIndex() uint64 {
 	return 0
 }
 
+func (x *PeerBarrierRequest) GetRemovalCount() uint64 {
+	if x != nil {
+		return x.RemovalCount
+	}
+	return 0
+}
+
 // PeerBarrier has the positions from which the requesting member may serve, or the reason for a refusal.
 type PeerBarrier struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Positions     *Positions             `protobuf:"bytes,1,opt,name=positions,proto3" json:"positions,omitempty"`
-	Refusal       string                 `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Positions *Positions             `protobuf:"bytes,1,opt,name=positions,proto3" json:"positions,omitempty"`
+	Refusal   string                 `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The positions cover the waits under every server list up to this ServerListChange.removal_count.
+	RemovalCount  uint64 `protobuf:"varint,3,opt,name=removal_count,json=removalCount,proto3" json:"removal_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +281,13 @@ func (x *PeerBarrier) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *PeerBarrier) GetRemovalCount() uint64 {
+	if x != nil {
+		return x.RemovalCount
+	}
+	return 0
 }
 
 // Request goes from a member to the other end of its link. Absent fields are unchanged.
@@ -1438,14 +1456,16 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\thop_count\x18\x03 \x01(\rR\bhopCount\x12E\n" +
 	"\fpeer_barrier\x18\x04 \x01(\v2\".fathom.feed.v1.PeerBarrierRequestR\vpeerBarrier\x12/\n" +
 	"\x13sends_registrations\x18\n" +
-	" \x01(\bR\x12sendsRegistrationsJ\x04\b\x01\x10\x02\"i\n" +
+	" \x01(\bR\x12sendsRegistrationsJ\x04\b\x01\x10\x02\"\x8e\x01\n" +
 	"\x12PeerBarrierRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
-	"\rremoval_index\x18\x03 \x01(\x04R\fremovalIndex\"`\n" +
+	"\rremoval_index\x18\x03 \x01(\x04R\fremovalIndex\x12#\n" +
+	"\rremoval_count\x18\x04 \x01(\x04R\fremovalCount\"\x85\x01\n" +
 	"\vPeerBarrier\x127\n" +
 	"\tpositions\x18\x01 \x01(\v2\x19.fathom.feed.v1.PositionsR\tpositions\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal\"\x8d\x06\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\x12#\n" +
+	"\rremoval_count\x18\x03 \x01(\x04R\fremovalCount\"\x8d\x06\n" +
 	"\aRequest\x12B\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x1c.fathom.feed.v1.SubscriptionR\rsubscriptions\x123\n" +
 	"\bbarriers\x18\x02 \x03(\v2\x17.fathom.feed.v1.BarrierR\bbarriers\x12=\n" +

@@ -51,6 +51,7 @@ func (m *PeerBarrierRequest) CloneVT() *PeerBarrierRequest {
 	r.Address = m.Address
 	r.Epoch = m.Epoch
 	r.RemovalIndex = m.RemovalIndex
+	r.RemovalCount = m.RemovalCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -69,6 +70,7 @@ func (m *PeerBarrier) CloneVT() *PeerBarrier {
 	r := new(PeerBarrier)
 	r.Positions = m.Positions.CloneVT()
 	r.Refusal = m.Refusal
+	r.RemovalCount = m.RemovalCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -555,6 +557,9 @@ func (this *PeerBarrierRequest) EqualVT(that *PeerBarrierRequest) bool {
 	if this.RemovalIndex != that.RemovalIndex {
 		return false
 	}
+	if this.RemovalCount != that.RemovalCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -575,6 +580,9 @@ func (this *PeerBarrier) EqualVT(that *PeerBarrier) bool {
 		return false
 	}
 	if this.Refusal != that.Refusal {
+		return false
+	}
+	if this.RemovalCount != that.RemovalCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1356,6 +1364,11 @@ func (m *PeerBarrierRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemovalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RemovalIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalIndex))
 		i--
@@ -1405,6 +1418,11 @@ func (m *PeerBarrier) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemovalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalCount))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Refusal) > 0 {
 		i -= len(m.Refusal)
@@ -2671,6 +2689,9 @@ func (m *PeerBarrierRequest) SizeVT() (n int) {
 	if m.RemovalIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalIndex))
 	}
+	if m.RemovalCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2688,6 +2709,9 @@ func (m *PeerBarrier) SizeVT() (n int) {
 	l = len(m.Refusal)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RemovalCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3455,6 +3479,25 @@ func (m *PeerBarrierRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalCount", wireType)
+			}
+			m.RemovalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3582,6 +3625,25 @@ func (m *PeerBarrier) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Refusal = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalCount", wireType)
+			}
+			m.RemovalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

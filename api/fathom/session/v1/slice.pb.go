@@ -865,7 +865,9 @@ type GatewayPool struct {
 	// frontend falls silent.
 	FrontendZoneIndexes []uint32 `protobuf:"varint,5,rep,packed,name=frontend_zone_indexes,json=frontendZoneIndexes,proto3" json:"frontend_zone_indexes,omitempty"`
 	// True from feature version 5: the gateways answer name queries, so the host is its guests' DNS resolver.
-	AnswersNames  bool `protobuf:"varint,6,opt,name=answers_names,json=answersNames,proto3" json:"answers_names,omitempty"`
+	AnswersNames bool `protobuf:"varint,6,opt,name=answers_names,json=answersNames,proto3" json:"answers_names,omitempty"`
+	// The host puts these 16 bits in each packet for a gateway. They stand for ServerListChange.confirmed_removal_count and its epoch.
+	RemovalStamp  uint32 `protobuf:"varint,7,opt,name=removal_stamp,json=removalStamp,proto3" json:"removal_stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -940,6 +942,13 @@ func (x *GatewayPool) GetAnswersNames() bool {
 		return x.AnswersNames
 	}
 	return false
+}
+
+func (x *GatewayPool) GetRemovalStamp() uint32 {
+	if x != nil {
+		return x.RemovalStamp
+	}
+	return 0
 }
 
 // FrontendList has the session addresses (host:port) of the frontends that
@@ -1210,14 +1219,15 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x18\n" +
 	"\aforward\x18\x01 \x03(\rR\aforward\x12\x14\n" +
 	"\x05reply\x18\x02 \x03(\rR\x05reply\x12\x16\n" +
-	"\x06denied\x18\x03 \x03(\rR\x06denied\"\x86\x02\n" +
+	"\x06denied\x18\x03 \x03(\rR\x06denied\"\xab\x02\n" +
 	"\vGatewayPool\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\fR\taddresses\x12'\n" +
 	"\x0fpreferred_count\x18\x02 \x01(\rR\x0epreferredCount\x12+\n" +
 	"\x11suspected_indexes\x18\x03 \x03(\rR\x10suspectedIndexes\x12*\n" +
 	"\x11check_interval_ms\x18\x04 \x01(\rR\x0fcheckIntervalMs\x122\n" +
 	"\x15frontend_zone_indexes\x18\x05 \x03(\rR\x13frontendZoneIndexes\x12#\n" +
-	"\ranswers_names\x18\x06 \x01(\bR\fanswersNames\"i\n" +
+	"\ranswers_names\x18\x06 \x01(\bR\fanswersNames\x12#\n" +
+	"\rremoval_stamp\x18\a \x01(\rR\fremovalStamp\"i\n" +
 	"\fFrontendList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05zones\x18\x02 \x03(\tR\x05zones\x12%\n" +

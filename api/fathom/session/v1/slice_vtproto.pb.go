@@ -299,6 +299,7 @@ func (m *GatewayPool) CloneVT() *GatewayPool {
 	r.PreferredCount = m.PreferredCount
 	r.CheckIntervalMs = m.CheckIntervalMs
 	r.AnswersNames = m.AnswersNames
+	r.RemovalStamp = m.RemovalStamp
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -825,6 +826,9 @@ func (this *GatewayPool) EqualVT(that *GatewayPool) bool {
 		}
 	}
 	if this.AnswersNames != that.AnswersNames {
+		return false
+	}
+	if this.RemovalStamp != that.RemovalStamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1687,6 +1691,11 @@ func (m *GatewayPool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemovalStamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalStamp))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.AnswersNames {
 		i--
 		if m.AnswersNames {
@@ -2265,6 +2274,9 @@ func (m *GatewayPool) SizeVT() (n int) {
 	}
 	if m.AnswersNames {
 		n += 2
+	}
+	if m.RemovalStamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalStamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4717,6 +4729,25 @@ func (m *GatewayPool) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.AnswersNames = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalStamp", wireType)
+			}
+			m.RemovalStamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalStamp |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

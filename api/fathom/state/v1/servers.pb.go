@@ -45,9 +45,13 @@ type ServerListChange struct {
 	// The last entry that suspended a gateway, or 0.
 	SuspensionIndex uint64 `protobuf:"varint,8,opt,name=suspension_index,json=suspensionIndex,proto3" json:"suspension_index,omitempty"`
 	// If the latest entries have only changed ListedServer.suspension or reset_index, the last entry before those; otherwise 0.
-	ProcessIndex  uint64 `protobuf:"varint,9,opt,name=process_index,json=processIndex,proto3" json:"process_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProcessIndex uint64 `protobuf:"varint,9,opt,name=process_index,json=processIndex,proto3" json:"process_index,omitempty"`
+	// The number of entries that have set removal_index, from ServerListCommand.counts_removals on.
+	RemovalCount uint64 `protobuf:"varint,10,opt,name=removal_count,json=removalCount,proto3" json:"removal_count,omitempty"`
+	// The last removal_count that every listed server has saved. Raising it is a baseline. No host is tracked while it is lower.
+	ConfirmedRemovalCount uint64 `protobuf:"varint,11,opt,name=confirmed_removal_count,json=confirmedRemovalCount,proto3" json:"confirmed_removal_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ServerListChange) Reset() {
@@ -139,6 +143,20 @@ func (x *ServerListChange) GetSuspensionIndex() uint64 {
 func (x *ServerListChange) GetProcessIndex() uint64 {
 	if x != nil {
 		return x.ProcessIndex
+	}
+	return 0
+}
+
+func (x *ServerListChange) GetRemovalCount() uint64 {
+	if x != nil {
+		return x.RemovalCount
+	}
+	return 0
+}
+
+func (x *ServerListChange) GetConfirmedRemovalCount() uint64 {
+	if x != nil {
+		return x.ConfirmedRemovalCount
 	}
 	return 0
 }
@@ -390,7 +408,7 @@ var File_fathom_state_v1_servers_proto protoreflect.FileDescriptor
 
 const file_fathom_state_v1_servers_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfathom/state/v1/servers.proto\x12\x0ffathom.state.v1\"\x98\x03\n" +
+	"\x1dfathom/state/v1/servers.proto\x12\x0ffathom.state.v1\"\xf5\x03\n" +
 	"\x10ServerListChange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bbaseline\x18\x02 \x01(\x04R\bbaseline\x12#\n" +
@@ -401,7 +419,10 @@ const file_fathom_state_v1_servers_proto_rawDesc = "" +
 	"\x0fdeleted_servers\x18\x06 \x03(\v2\x1d.fathom.state.v1.ListedServerR\x0edeletedServers\x12+\n" +
 	"\x11unconfirmed_index\x18\a \x01(\x04R\x10unconfirmedIndex\x12)\n" +
 	"\x10suspension_index\x18\b \x01(\x04R\x0fsuspensionIndex\x12#\n" +
-	"\rprocess_index\x18\t \x01(\x04R\fprocessIndex\"\x9a\x02\n" +
+	"\rprocess_index\x18\t \x01(\x04R\fprocessIndex\x12#\n" +
+	"\rremoval_count\x18\n" +
+	" \x01(\x04R\fremovalCount\x126\n" +
+	"\x17confirmed_removal_count\x18\v \x01(\x04R\x15confirmedRemovalCount\"\x9a\x02\n" +
 	"\fListedServer\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

@@ -32,6 +32,8 @@ func (m *ServerListChange) CloneVT() *ServerListChange {
 	r.UnconfirmedIndex = m.UnconfirmedIndex
 	r.SuspensionIndex = m.SuspensionIndex
 	r.ProcessIndex = m.ProcessIndex
+	r.RemovalCount = m.RemovalCount
+	r.ConfirmedRemovalCount = m.ConfirmedRemovalCount
 	if rhs := m.PutServers; rhs != nil {
 		tmpContainer := make([]*ListedServer, len(rhs))
 		for k, v := range rhs {
@@ -181,6 +183,12 @@ func (this *ServerListChange) EqualVT(that *ServerListChange) bool {
 	if this.ProcessIndex != that.ProcessIndex {
 		return false
 	}
+	if this.RemovalCount != that.RemovalCount {
+		return false
+	}
+	if this.ConfirmedRemovalCount != that.ConfirmedRemovalCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -313,6 +321,16 @@ func (m *ServerListChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfirmedRemovalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedRemovalCount))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.RemovalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalCount))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.ProcessIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProcessIndex))
@@ -612,6 +630,12 @@ func (m *ServerListChange) SizeVT() (n int) {
 	}
 	if m.ProcessIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProcessIndex))
+	}
+	if m.RemovalCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalCount))
+	}
+	if m.ConfirmedRemovalCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedRemovalCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -931,6 +955,44 @@ func (m *ServerListChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProcessIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalCount", wireType)
+			}
+			m.RemovalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedRemovalCount", wireType)
+			}
+			m.ConfirmedRemovalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedRemovalCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
