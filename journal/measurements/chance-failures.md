@@ -53,3 +53,14 @@ None of these failed.
 - A test that requires no lost packet fails if a pause is long enough for hosts to see a failed path.
 
 The five remaining calls of `ExpectFailure` follow synchronous steps, and their tests read no clock near them.
+
+## A later run on four overloaded cores
+
+Four loops created and stopped new clusters of three controllers, beside eight repetitions of three tests.
+
+| What | Failed |
+|---|---|
+| A new cluster is ready within 45 s | 0 of 221. The one hang in CI did not recur, so leftover packet filters remain its probable cause. |
+| `TestReplicasRestartFromPeersWithoutControllers` | 0 of 8 |
+| `TestPacketFloodDropsOnlyTheFloodingTenantsPackets`, after [its fix](../bugs/packets/flood-starves-other-workers.md) | 0 of 8 |
+| `TestEveryControllerAnswersForEveryShard` | 2 of 8, both by cause 5, which still has no remedy but a retry |
