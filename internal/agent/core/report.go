@@ -60,7 +60,7 @@ type pendingReport struct {
 	// underlayFault is nil unless it has changed.
 	underlayFault *string
 	flows         densemap.Map[pendingFlowKey, flowMeasurement]
-	attachments   densemap.Map[uint64, bool]
+	attachments   densemap.Map[uint64, attachmentState]
 
 	// paths waits for a report that has another cause, unless arePathsDue is true, so that an offload costs no message.
 	paths       densemap.Map[portFlow, sessionv1.RulePath]
@@ -209,11 +209,11 @@ func (s *synchronizer) TakeReport(report *sessionv1.Report) bool {
 		})
 		return true
 	})
-	r.attachments.DeleteFunc(func(portID uint64, isAttached *bool) bool {
+	r.attachments.DeleteFunc(func(portID uint64, state *attachmentState) bool {
 		if len(report.Attachments) == maxListedCount {
 			return false
 		}
-		report.Attachments = append(report.Attachments, &sessionv1.Attachment{PortId: portID, Attached: *isAttached})
+		report.Attachments = append(report.Attachments, &sessionv1.Attachment{PortId: portID, Attached: state.isAttached, LacksCarrier: state.lacksCarrier})
 		return true
 	})
 	report.FailedGateways = r.failedGateways
@@ -269,7 +269,7 @@ func (s *synchronizer) StartSession(tickKey []byte) *sessionv1.Hello {
 	}
 	r := &s.report
 	r.flows = densemap.Map[pendingFlowKey, flowMeasurement]{}
-	r.attachments = densemap.Map[uint64, bool]{}
+	r.attachments = densemap.Map[uint64, attachmentState]{}
 	r.paths = densemap.Map[portFlow, sessionv1.RulePath]{}
 	r.areDropsDue = true
 	r.appliedSequence, r.largeSequence = 0, 0
@@ -284,7 +284,7 @@ func (s *synchronizer) StartSession(tickKey []byte) *sessionv1.Hello {
 		}
 		isListed := len(hello.Ports) < maxListedCount
 		if p.isAttached {
-			r.attachments.Set(p.ID, true)
+			r.addAttachment(p)
 		}
 		for rule := range p.rules.all() {
 			hello.Flows = append(hello.Flows, &sessionv1.HeldFlow{
@@ -317,4 +317,10 @@ func (s *synchronizer) sumPortDigests() []uint64 {
 
 func encodeFlowKey(portID uint64, key flowKey) *sessionv1.FlowKey {
 	return sessioncodec.FlowKey{PortID: portID, Local: key.local, Remote: key.remote, BackendPortID: key.backendPortID}.Encode()
+}
+
+type attachmentState struct{ isAttached, lacksCarrier bool }
+
+func (r *pendingReport) addAttachment(p *port) {
+	r.attachments.Set(p.ID, attachmentState{p.isAttached, p.lacksCarrier})
 }

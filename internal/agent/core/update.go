@@ -79,15 +79,16 @@ func (s *synchronizer) SetCarrier(portID uint64, hasCarrier bool) {
 	} else {
 		s.portsWithoutCarrier.Set(portID, struct{}{})
 	}
-	if p := s.ports.Get(portID); p != nil {
+	if p := s.ports.Get(portID); p != nil && p.lacksCarrier == hasCarrier {
 		p.lacksCarrier = !hasCarrier
+		s.reportAttachment(p)
 	}
 }
 
 // reportAttachment omits a provisional port, which the frontend would ignore.
 func (s *synchronizer) reportAttachment(p *port) {
 	if !p.isProvisional() {
-		s.report.attachments.Set(p.ID, p.isAttached)
+		s.report.addAttachment(p)
 	}
 }
 
@@ -323,7 +324,7 @@ func (s *synchronizer) applyPort(now Time, description *Port, output Output) {
 			s.updateHealthMonitors(now, p)
 		}
 		if p.isProvisional() && p.isAttached {
-			s.report.attachments.Set(p.ID, true)
+			s.report.addAttachment(p)
 		}
 		p.provisionalIndex = 0
 		return
@@ -341,7 +342,7 @@ func (s *synchronizer) applyPort(now Time, description *Port, output Output) {
 	s.updateHealthMonitors(now, p)
 	s.tombstones.Delete(p.getBinding())
 	if p.isAttached {
-		s.report.attachments.Set(p.ID, true)
+		s.report.addAttachment(p)
 	}
 }
 

@@ -296,7 +296,7 @@ func limitVerdictToHost(response *fathomv1.TraceResponse, end string, portID uin
 		// A host that is only cut off from the frontends still forwards.
 		response.Verdict = "unknown"
 		response.Reason = end + "_host_unreachable"
-	case !slices.Contains(session.AttachedPortIds, portID):
+	case !slices.Contains(session.AttachedPortIds, portID) || slices.Contains(session.PortIdsWithoutCarrier, portID):
 		response.Verdict = "drop"
 		response.Reason = end + "_detached"
 	case session.UnderlayFault != "":

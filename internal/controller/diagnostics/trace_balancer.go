@@ -68,7 +68,7 @@ func (p *tracedPacket) selectBackend(
 	var activeIDs, drainingIDs, downIDs []uint64
 	for _, id := range tenant.ListBackendIDs(selector) {
 		switch port, _ := tenant.Port(id); {
-		case port.HostID() == 0 || !port.CanServe(selector):
+		case !policy.CanReceive(tenant, selector, port):
 		case slices.Contains(p.search.downHostIDs, port.HostID()):
 			downIDs = append(downIDs, id)
 		case port.IsDraining():

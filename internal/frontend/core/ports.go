@@ -27,6 +27,7 @@ type slicePort struct {
 	isHeld           bool
 	isDirty          bool
 	isAttached       bool
+	lacksCarrier     bool
 }
 
 // markPort makes the session's next update cover a port of this tenant.
@@ -137,7 +138,7 @@ func (l *Loop) appendPorts(session *Session, update *sessionv1.Update, heldDiges
 		}
 		session.ports.Set(portID, slicePort{
 			tenantID: held.tenantID, digest: digest, digestSequence: held.digestSequence,
-			generation: port.Generation(), isHeld: true, isAttached: held.isAttached,
+			generation: port.Generation(), isHeld: true, isAttached: held.isAttached, lacksCarrier: held.lacksCarrier,
 		})
 		update.Ports = append(update.Ports, message)
 		if comparesPorts {

@@ -140,8 +140,11 @@ func (l *Loop) describeHost(now time.Duration, request *queryv1.HostRequest) *qu
 		})
 	}
 	for _, portID := range portIDs {
-		if session.ports.Get(portID).isAttached {
+		if port := session.ports.Get(portID); port.isAttached {
 			response.AttachedPortIds = append(response.AttachedPortIds, portID)
+			if port.lacksCarrier {
+				response.PortIdsWithoutCarrier = append(response.PortIdsWithoutCarrier, portID)
+			}
 		}
 	}
 	return response

@@ -169,3 +169,11 @@ func TestHostAndFlowQueries(t *testing.T) {
 	require.Len(t, counters, len(f.hosts))
 	require.EqualValues(t, 5, counters[0].PacketCount)
 }
+
+func TestHostQueryNamesAPortWithoutACarrierAcrossItsChanges(t *testing.T) {
+	f := newOffloadedFlow(t)
+	host := f.hosts[0]
+	host.sendReport(&sessionv1.Report{Attachments: []*sessionv1.Attachment{{PortId: f.web.Id, Attached: true, LacksCarrier: true}}})
+	f.write(testTenant, parseOperation(`update_port: {name: "web", ip_forwarding: true}`))
+	require.Equal(t, []uint64{f.web.Id}, f.loop.DescribeHost(f.now, host.id).PortIdsWithoutCarrier)
+}

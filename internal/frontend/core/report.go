@@ -41,7 +41,7 @@ func (l *Loop) HandleReport(now time.Duration, session *Session, report *session
 	}
 	for _, attachment := range report.Attachments {
 		if port := session.ports.Find(attachment.PortId); port != nil {
-			port.isAttached = attachment.Attached
+			port.isAttached, port.lacksCarrier = attachment.Attached, attachment.LacksCarrier
 		}
 	}
 	if report.UnderlayFault != nil {

@@ -16,7 +16,7 @@ import (
 // BackendHealth is what a gateway has learned about a backend. It is not part of a version.
 type BackendHealth uint8
 
-// Values of BackendHealth.
+// Values of BackendHealth, from the best to the worst.
 const (
 	BackendAvailable BackendHealth = iota
 	// BackendUnhealthy gets no new connections, but may have earlier ones.
@@ -228,9 +228,14 @@ func (r *backendRanking) getHealth(backend model.Port) BackendHealth {
 	return r.health.GetBackendHealth(r.balancer.ID, backend)
 }
 
+// CanReceive reports whether the tenant's state lets backend, which need not exist, get the packets of selector.
+func CanReceive(tenant *model.Tenant, selector *model.Balancer, backend model.Port) bool {
+	return backend.Exists() && backend.HostID() != 0 && backend.CanServe(selector) &&
+		(!selector.IsPublic() || !hasOwnOutboundPath(tenant, backend, selector.Address))
+}
+
 func (r *backendRanking) classify(backend model.Port) backendClass {
-	if !backend.Exists() || backend.HostID() == 0 || !backend.CanServe(r.balancer) || r.registry != nil && r.registry.IsFenced(backend.HostID()) ||
-		r.balancer.IsPublic() && hasOwnOutboundPath(r.tenant, backend, r.balancer.Address) {
+	if !CanReceive(r.tenant, r.balancer, backend) || r.registry != nil && r.registry.IsFenced(backend.HostID()) {
 		return classAbsent
 	}
 	switch health := r.getHealth(backend); {
@@ -308,8 +313,23 @@ func (r *backendRanking) selectCandidate(selector *Selector) (model.Port, geneve
 	final := lists[class].backends[0].port
 	if (!selector.IsOpening || attempt == geneve.FinalAttempt) && backendClass(class) == classAvailable {
 		final = r.replaceStartingBackend(final)
+	} else if backendClass(class) == classDraining && !selector.IsSegment() {
+		final = r.selectHealthiestDraining(final)
 	}
 	return final, geneve.Balanced | geneve.Final | geneve.Balancing(attempt)
+}
+
+// selectHealthiestDraining returns the first of the draining backends with the best health. firstChoice is the first of all.
+func (r *backendRanking) selectHealthiestDraining(firstChoice model.Port) model.Port {
+	best, bestHealth := rankedBackend{r.computeScore(firstChoice.ID()), firstChoice}, r.getHealth(firstChoice)
+	for _, portID := range r.tenant.ListBackendIDs(r.balancer) {
+		if backend, _ := r.tenant.Port(portID); r.classify(backend) == classDraining {
+			if score, health := r.computeScore(portID), r.getHealth(backend); health < bestHealth || health == bestHealth && score > best.score {
+				best, bestHealth = rankedBackend{score, backend}, health
+			}
+		}
+	}
+	return best.port
 }
 
 // replaceStartingBackend returns the first available backend that is not starting, or else firstChoice. A search that no backend has

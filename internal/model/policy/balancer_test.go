@@ -224,6 +224,18 @@ func TestBalancerWithoutAnAvailableBackendFailsOpen(t *testing.T) {
 	require.Equal(t, NoPort, path.Outcome)
 }
 
+func TestOpeningPrefersTheHealthiestDrainingBackend(t *testing.T) {
+	f := newBalancerFixture(4, 3)
+	f.setBackends(true, f.portIDs[1:]...)
+	f.health[f.portIDs[1]], f.health[f.portIDs[2]] = BackendDetached, BackendUnhealthy
+	for _, expectedID := range []uint64{f.portIDs[3], f.portIDs[2]} {
+		for clientPort := range 100 {
+			require.Equal(t, []uint64{expectedID}, f.listAttempts(makeSelector(clientPort, true)))
+		}
+		f.health[expectedID] = BackendDetached
+	}
+}
+
 func TestSegmentTriesSilentAndMissingBackendsBeforeItCausesAReset(t *testing.T) {
 	for _, health := range []BackendHealth{BackendSilent, BackendMissing} {
 		f := newBalancerFixture(4, 3)

@@ -21,3 +21,11 @@ showed that a backend's TCP SYN from its load balancer's address is dropped, whi
 **Still a copy.** The agent's source check and its router's services, because the controller may not import the agent.
 
 **Cost.** A trace through an uplink queries the uplinks, and one with a denied backend queries up to two more hosts.
+
+**A second tester** then found three more differences.
+
+| Case | Fix | Test |
+|---|---|---|
+| `trace` counted a backend that gateways leave out, because it has the public address as its own. | Both call `policy.CanReceive`. | `TestPublicAddressThatIsAlsoAPortsAddress` |
+| It counted a TAP device without a VM. | The agent reports the carrier, in a field that release 5 ignores. Reporting the port as detached was tried first, and changed what `port list --host` shows. | `TestReportsFollowTheCarrierOfAnAttachedPort` |
+| With only draining backends, gateways sent new connections to one without a guest. `trace` was right about the promise. | They take the healthiest draining backend, at the cost of a second pass over the backends in that state. | `TestOpeningPrefersTheHealthiestDrainingBackend` |

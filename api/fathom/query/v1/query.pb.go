@@ -1184,6 +1184,8 @@ type HostResponse struct {
 	Tenants          []*TenantVersions `protobuf:"bytes,4,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	Flows            []*Flow           `protobuf:"bytes,5,rep,name=flows,proto3" json:"flows,omitempty"`
 	AttachedPortIds  []uint64          `protobuf:"varint,6,rep,packed,name=attached_port_ids,json=attachedPortIds,proto3" json:"attached_port_ids,omitempty"`
+	// Those of attached_port_ids whose TAP device is open in no VM.
+	PortIdsWithoutCarrier []uint64 `protobuf:"varint,26,rep,packed,name=port_ids_without_carrier,json=portIdsWithoutCarrier,proto3" json:"port_ids_without_carrier,omitempty"`
 	// The version of the last packet key set that the host acknowledged.
 	PacketKeySetVersion uint64         `protobuf:"varint,7,opt,name=packet_key_set_version,json=packetKeySetVersion,proto3" json:"packet_key_set_version,omitempty"`
 	DropCounters        []*DropCounter `protobuf:"bytes,8,rep,name=drop_counters,json=dropCounters,proto3" json:"drop_counters,omitempty"`
@@ -1269,6 +1271,13 @@ func (x *HostResponse) GetFlows() []*Flow {
 func (x *HostResponse) GetAttachedPortIds() []uint64 {
 	if x != nil {
 		return x.AttachedPortIds
+	}
+	return nil
+}
+
+func (x *HostResponse) GetPortIdsWithoutCarrier() []uint64 {
+	if x != nil {
+		return x.PortIdsWithoutCarrier
 	}
 	return nil
 }
@@ -2703,14 +2712,15 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\vHostRequest\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x17\n" +
-	"\aport_id\x18\x03 \x01(\x04R\x06portId\"\xb9\x04\n" +
+	"\aport_id\x18\x03 \x01(\x04R\x06portId\"\xf2\x04\n" +
 	"\fHostResponse\x12\x14\n" +
 	"\x05known\x18\x01 \x01(\bR\x05known\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12-\n" +
 	"\x13last_contact_age_ms\x18\x03 \x01(\x04R\x10lastContactAgeMs\x129\n" +
 	"\atenants\x18\x04 \x03(\v2\x1f.fathom.query.v1.TenantVersionsR\atenants\x12+\n" +
 	"\x05flows\x18\x05 \x03(\v2\x15.fathom.query.v1.FlowR\x05flows\x12*\n" +
-	"\x11attached_port_ids\x18\x06 \x03(\x04R\x0fattachedPortIds\x123\n" +
+	"\x11attached_port_ids\x18\x06 \x03(\x04R\x0fattachedPortIds\x127\n" +
+	"\x18port_ids_without_carrier\x18\x1a \x03(\x04R\x15portIdsWithoutCarrier\x123\n" +
 	"\x16packet_key_set_version\x18\a \x01(\x04R\x13packetKeySetVersion\x12A\n" +
 	"\rdrop_counters\x18\b \x03(\v2\x1c.fathom.query.v1.DropCounterR\fdropCounters\x12\x1d\n" +
 	"\n" +

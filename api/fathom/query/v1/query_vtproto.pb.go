@@ -528,6 +528,11 @@ func (m *HostResponse) CloneVT() *HostResponse {
 		copy(tmpContainer, rhs)
 		r.AttachedPortIds = tmpContainer
 	}
+	if rhs := m.PortIdsWithoutCarrier; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PortIdsWithoutCarrier = tmpContainer
+	}
 	if rhs := m.DropCounters; rhs != nil {
 		tmpContainer := make([]*DropCounter, len(rhs))
 		for k, v := range rhs {
@@ -2075,6 +2080,15 @@ func (this *HostResponse) EqualVT(that *HostResponse) bool {
 	}
 	if this.AgentFeatureVersion != that.AgentFeatureVersion {
 		return false
+	}
+	if len(this.PortIdsWithoutCarrier) != len(that.PortIdsWithoutCarrier) {
+		return false
+	}
+	for i, vx := range this.PortIdsWithoutCarrier {
+		vy := that.PortIdsWithoutCarrier[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4038,6 +4052,28 @@ func (m *HostResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PortIdsWithoutCarrier) > 0 {
+		var pksize2 int
+		for _, num := range m.PortIdsWithoutCarrier {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.PortIdsWithoutCarrier {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.AgentFeatureVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgentFeatureVersion))
 		i--
@@ -4092,22 +4128,22 @@ func (m *HostResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x38
 	}
 	if len(m.AttachedPortIds) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.AttachedPortIds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.AttachedPortIds {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x32
 	}
@@ -5996,6 +6032,13 @@ func (m *HostResponse) SizeVT() (n int) {
 	}
 	if m.AgentFeatureVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgentFeatureVersion))
+	}
+	if len(m.PortIdsWithoutCarrier) > 0 {
+		l = 0
+		for _, e := range m.PortIdsWithoutCarrier {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9522,6 +9565,82 @@ func (m *HostResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 26:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.PortIdsWithoutCarrier = append(m.PortIdsWithoutCarrier, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.PortIdsWithoutCarrier) == 0 {
+					m.PortIdsWithoutCarrier = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.PortIdsWithoutCarrier = append(m.PortIdsWithoutCarrier, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PortIdsWithoutCarrier", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -1736,9 +1736,11 @@ func (x *FlowReport) GetClientService() uint32 {
 
 // Attachment says whether a VM is attached to a port.
 type Attachment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PortId        uint64                 `protobuf:"varint,1,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
-	Attached      bool                   `protobuf:"varint,2,opt,name=attached,proto3" json:"attached,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	PortId   uint64                 `protobuf:"varint,1,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
+	Attached bool                   `protobuf:"varint,2,opt,name=attached,proto3" json:"attached,omitempty"`
+	// The attached TAP device is open in no VM.
+	LacksCarrier  bool `protobuf:"varint,3,opt,name=lacks_carrier,json=lacksCarrier,proto3" json:"lacks_carrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1783,6 +1785,13 @@ func (x *Attachment) GetPortId() uint64 {
 func (x *Attachment) GetAttached() bool {
 	if x != nil {
 		return x.Attached
+	}
+	return false
+}
+
+func (x *Attachment) GetLacksCarrier() bool {
+	if x != nil {
+		return x.LacksCarrier
 	}
 	return false
 }
@@ -2002,11 +2011,12 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\tKIND_RULE\x10\x01\x12\x15\n" +
 	"\x11KIND_PEER_REQUEST\x10\x02\x12\x15\n" +
 	"\x11KIND_ROUTED_TOTAL\x10\x03\x12\x12\n" +
-	"\x0eKIND_UNCOVERED\x10\x04\"A\n" +
+	"\x0eKIND_UNCOVERED\x10\x04\"f\n" +
 	"\n" +
 	"Attachment\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\x12\x1a\n" +
-	"\battached\x18\x02 \x01(\bR\battached\"e\n" +
+	"\battached\x18\x02 \x01(\bR\battached\x12#\n" +
+	"\rlacks_carrier\x18\x03 \x01(\bR\flacksCarrier\"e\n" +
 	"\vDropCounter\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12!\n" +

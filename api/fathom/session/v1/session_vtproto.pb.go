@@ -505,6 +505,7 @@ func (m *Attachment) CloneVT() *Attachment {
 	r := new(Attachment)
 	r.PortId = m.PortId
 	r.Attached = m.Attached
+	r.LacksCarrier = m.LacksCarrier
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1325,6 +1326,9 @@ func (this *Attachment) EqualVT(that *Attachment) bool {
 		return false
 	}
 	if this.Attached != that.Attached {
+		return false
+	}
+	if this.LacksCarrier != that.LacksCarrier {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2815,6 +2819,16 @@ func (m *Attachment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksCarrier {
+		i--
+		if m.LacksCarrier {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Attached {
 		i--
 		if m.Attached {
@@ -3439,6 +3453,9 @@ func (m *Attachment) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PortId))
 	}
 	if m.Attached {
+		n += 2
+	}
+	if m.LacksCarrier {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7478,6 +7495,26 @@ func (m *Attachment) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Attached = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksCarrier", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksCarrier = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
