@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -52,7 +54,8 @@ func (e *External) CreateAddressPool(ctx context.Context, request *fathomv1.Crea
 		pool.QuarantineSeconds = request.GetPool().QuarantineSeconds
 	}
 	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_CreateAddressPool{CreateAddressPool: pool}}
-	result, err := e.writes.WriteSystem(ctx, request, pool.GetName(), command, nil)
+	// The discarded writes may have had a pool with the same prefix.
+	result, err := e.writeConfirmation(ctx, request, pool.GetName(), command)
 	return e.waitForPool(ctx, result.GetAddressPool()), err
 }
 
@@ -61,14 +64,13 @@ func (e *External) UpdateAddressPool(ctx context.Context, request *fathomv1.Upda
 	logged := request.CloneVT()
 	logged.RequestId = ""
 	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_UpdateAddressPool{UpdateAddressPool: logged}}
-	var refusal error
+	var result *commandv1.Result
+	var err error
 	if request.GetConfirmUplinks() {
-		if err := e.shards.WaitForShard(ctx, model.SystemShard); err != nil {
-			return nil, apierror.ConvertWriteError(apierror.NewNotSaved(err))
-		}
-		refusal = e.checkConfirmation(ctx, request.GetName())
+		result, err = e.writeConfirmation(ctx, request, request.GetName(), command)
+	} else {
+		result, err = e.writes.WriteSystem(ctx, request, request.GetName(), command, nil)
 	}
-	result, err := e.writes.WriteSystem(ctx, request, request.GetName(), command, refusal)
 	if err != nil {
 		return nil, err
 	}
@@ -80,18 +82,35 @@ func (e *External) UpdateAddressPool(ctx context.Context, request *fathomv1.Upda
 	return pool, nil
 }
 
-// checkConfirmation refuses to confirm a pool while a gateway remembers an uplink that is not enrolled, and that does not answer
-// as closed. That uplink may forward by a discarded history, and no reuse of an address would wait for it.
-func (e *External) checkConfirmation(ctx context.Context, poolName string) error {
-	var pool *fathomv1.AddressPool
+// poolRequest is a request that creates or changes a pool.
+type poolRequest interface {
+	proto.Message
+	GetRequestId() string
+	MarshalVT() ([]byte, error)
+}
+
+// writeConfirmation writes a command that gives a pool the current epoch.
+func (e *External) writeConfirmation(ctx context.Context, request poolRequest, name string, command *commandv1.SystemCommand) (*commandv1.Result, error) {
+	if err := e.shards.WaitForShard(ctx, model.SystemShard); err != nil {
+		return nil, apierror.ConvertWriteError(apierror.NewNotSaved(err))
+	}
+	return e.writes.WriteSystem(ctx, request, name, command, e.checkRecordedUplinks(ctx, name))
+}
+
+// checkRecordedUplinks refuses the first confirmed pool after a restore or recovery while a gateway remembers an uplink that is
+// not enrolled, and that does not answer as closed. That uplink may forward by a discarded history, and no reuse of an address
+// would wait for it. With that pool, the gateways replace their records.
+func (e *External) checkRecordedUplinks(ctx context.Context, poolName string) error {
+	var isConfirmed bool
 	isAccountedFor := map[string]bool{}
 	e.shards.System.Read(func(state machine.SystemState) {
-		pool, _ = state.Registry.GetPool(poolName, state.Position.Epoch) // The command reports an unknown name.
+		isConfirmed = state.Position.Epoch == 0 || slices.ContainsFunc(state.Registry.ListPools(state.Position.Epoch),
+			func(pool *fathomv1.AddressPool) bool { return pool.State != catalog.PoolUnconfirmed })
 		for _, uplink := range state.Registry.ListUplinks() {
 			isAccountedFor[uplink.Name] = true
 		}
 	})
-	if pool.GetState() != catalog.PoolUnconfirmed {
+	if isConfirmed {
 		return nil
 	}
 	var names []string
@@ -103,8 +122,8 @@ func (e *External) checkConfirmation(ctx context.Context, poolName string) error
 	if names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return isAccountedFor[name] }); len(names) == 0 {
 		return nil
 	}
-	return input.NewError(input.FailedPrecondition, "confirm_uplinks", true, "the discarded writes had uplink %s, which may still announce "+
-		"the pool; run `fathom uplink create`, and after the confirmation `fathom uplink delete` if it has exited", apierror.JoinExamples(names))
+	return input.NewError(input.FailedPrecondition, "name", poolName, "the discarded writes had uplink %s, which may still announce "+
+		"the pool; run `fathom uplink create`, repeat this command, and then run `fathom uplink delete` if it has exited", apierror.JoinExamples(names))
 }
 
 // waitForUplinks returns, in order, the names of the uplinks that have not acknowledged the local registry when ctx ends.

@@ -131,6 +131,8 @@ func TestConfirmationNeedsTheUplinksOfTheDiscardedWrites(t *testing.T) {
 	c.restoreBackup(backupPath)
 	waitUntil(t, "gateway-1 answers", func() bool { return c.runFathom("uplink get gateway-1")["state"] == "open" })
 	require.ErrorContains(t, tryUpdate("--confirm-uplinks"), "the discarded writes had uplink gateway-2")
+	_, err := tryFathom(t.Context(), "address-pool create extra --prefix 198.18.0.0/24 --config "+c.GetClientConfigPath())
+	require.ErrorContains(t, err, "the discarded writes had uplink gateway-2")
 	c.runFathom("uplink create gateway-2")
 	require.Equal(t, "pending", c.runFathom("address-pool update ipv4 --confirm-uplinks")["state"])
 	require.NoError(t, c.Kill("gateway-2"))

@@ -80,7 +80,7 @@ func replaceAssignments(link netlink.Link, former *core.Port, assignments []assi
 	errs = append(errs, changePrefixLengths(link, resizedPrefixes),
 		replaceDefaultRoute(link, netlink.FAMILY_V4, staleAssignments, assignments),
 		replaceDefaultRoute(link, netlink.FAMILY_V6, staleAssignments, assignments),
-		setDefaultRouteSources(link, existing, assignments)) // The kernel would delete an IPv4 route with its stale source.
+		setDefaultRouteSources(link, assignments, false)) // The kernel would delete an IPv4 route with its stale source.
 	// The kernel lists secondary addresses last. They are deleted first, so that none of them is promoted.
 	for _, stale := range slices.Backward(staleAssignments) {
 		errs = append(errs, deleteStaleAddress(link, stale.prefix, assignments))

@@ -29,6 +29,8 @@ type Layout struct {
 	GuestFamilies uint8 `json:"own,omitempty"`
 	// SourcedFamilies has a bit for each of families in which that route had sourcedProtocol.
 	SourcedFamilies uint8 `json:"src,omitempty"`
+	// AddressListHash is that of the last applyAddressList, or 0.
+	AddressListHash uint32 `json:"list,omitempty"`
 	// UnroutedFamilies has a bit for each of families whose last default route was another interface's.
 	UnroutedFamilies uint8 `json:"nogw,omitempty"`
 	// IPv6Order has the hashAddress and the prefix length (two hexadecimal digits) of each IPv6 address of the agent,
@@ -77,7 +79,10 @@ func listVirtualRouters(addresses []interfaceAddress, family int) (routers []net
 // readLayout returns the layout that link has now, and its default routes in each of families.
 func (l Layout) readLayout(link netlink.Link) (_ Layout, linkRoutes [2][]defaultRoute, err error) {
 	addresses, err := listAddresses(link)
-	l = Layout{GuestFamilies: l.GuestFamilies, UnroutedFamilies: l.UnroutedFamilies, IPv6Order: encodeIPv6Order(addresses)}
+	l = Layout{
+		GuestFamilies: l.GuestFamilies, UnroutedFamilies: l.UnroutedFamilies, AddressListHash: l.AddressListHash,
+		IPv6Order: encodeIPv6Order(addresses),
+	}
 	for index, family := range families {
 		routes, listErr := readDefaultRoutes(family)
 		err = errors.Join(err, listErr)
@@ -140,7 +145,8 @@ func (d *Device) applyPort(link netlink.Link, former, port *core.Port, wasDown b
 	if former == UnknownPort && err == nil {
 		inherited, err = adoptUnmarkedAddresses(link, existing, port)
 	}
-	err = errors.Join(err, d.restoreIPv6Addresses(link, existing, assignments), replaceAssignments(link, former, assignments))
+	err = errors.Join(err, d.restoreIPv6Addresses(link, existing, assignments), replaceAssignments(link, former, assignments),
+		d.applyAddressList(link, assignments))
 	if len(inherited) > 0 {
 		err = errors.Join(err, replaceDefaultRoute(link, netlink.FAMILY_V4, inherited, assignments))
 	}

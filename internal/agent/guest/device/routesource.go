@@ -28,23 +28,52 @@ func selectSource(assignments []assignment, family int) netip.Addr {
 }
 
 // setDefaultRouteSources gives the result of selectSource to the agent's default routes. One without a source may be the guest's,
-// so it gets one only when its family gains an address that former lacks, which would change the kernel's choice anyway.
-func setDefaultRouteSources(link netlink.Link, former []interfaceAddress, assignments []assignment) (err error) {
+// so it gets one only with includesUnsourced.
+func setDefaultRouteSources(link netlink.Link, assignments []assignment, includesUnsourced bool) (err error) {
 	for _, family := range families {
 		source := selectSource(assignments, family)
-		hasNewAddress := slices.ContainsFunc(assignments, func(a assignment) bool {
-			return a.getFamily() == family && !slices.ContainsFunc(former, func(e interfaceAddress) bool { return e.prefix.Addr() == a.prefix.Addr() })
-		})
 		routes, listErr := readDefaultRoutes(family)
 		err = errors.Join(err, listErr)
 		for index, route := range routes {
 			isAgents := slices.Equal(route.linkIndexes, []int{link.Attrs().Index}) &&
 				slices.ContainsFunc(assignments, func(a assignment) bool { return a.router == route.router })
-			if isAgents && (route.isSourced || hasNewAddress) && route.source != source {
+			if isAgents && (route.isSourced || includesUnsourced) && route.source != source {
 				isFirst := !slices.ContainsFunc(routes[:index], func(other defaultRoute) bool { return other.metric == route.metric })
 				err = errors.Join(err, route.replaceSource(link, source, isFirst))
 			}
 		}
+	}
+	return err
+}
+
+// applyAddressList gives a source to the agent's default routes if the port's addresses or their order have changed, and a family
+// has several. That includes the saved routes, because the link may be down.
+func (d *Device) applyAddressList(link netlink.Link, assignments []assignment) error {
+	var addresses []netip.Addr
+	for _, a := range assignments {
+		if selectSource(assignments, a.getFamily()).IsValid() {
+			addresses = append(addresses, a.prefix.Addr())
+		}
+	}
+	var hash uint32
+	if len(addresses) > 0 {
+		hash = computeHash(addresses)
+	}
+	if hash == d.AddressListHash {
+		return nil
+	}
+	for index := range families {
+		if d.GuestFamilies&(1<<index) == 0 {
+			d.SourcedFamilies |= 1 << index
+		}
+		for position := range d.defaultRoutes[index] {
+			saved := &d.defaultRoutes[index][position]
+			saved.isSourced = saved.isAgents
+		}
+	}
+	err := setDefaultRouteSources(link, assignments, true)
+	if err == nil {
+		d.AddressListHash = hash
 	}
 	return err
 }
