@@ -186,12 +186,19 @@ func TestOutsideConnectionsOutlastTheRollbackAndUpgradeOfAnAgent(t *testing.T) {
 	c.createNAT(1024, worker)
 	c.allowFromOutside("acme")
 	o.startEchoServer()
-	connection := worker.connect("tcp", outsideIPv4)
-	connection.requireEcho(100)
-	for _, program := range []string{previousProgram, currentProgram} {
+	web.startEchoServer()
+	var connections []*echoConnection
+	// The connections of each release pass through the other.
+	for _, program := range []string{previousProgram, currentProgram, previousProgram} {
+		connections = append(connections, worker.connect("tcp", outsideIPv4), web.connect("tcp", outsideIPv4), web.connect("tcp", outsideIPv6),
+			o.connect("tcp", public[0]), o.connect("tcp", public[1]))
+		for _, connection := range connections {
+			connection.requireEcho(100)
+		}
 		c.hosts[0].restartAs(program)
-		connection.requireEcho(100)
-		o.waitForSuccess("ping -c 1 -W 0.2 %s", public[0])
+		for _, connection := range connections {
+			connection.requireEcho(100)
+		}
 	}
 }
 

@@ -11,10 +11,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+var dropTable = &nftables.Table{Family: nftables.TableFamilyNetdev, Name: "fathom"}
+
 // buildDropChain returns the nftables chain of link. Its name has the index, which a later device does not reuse.
 func buildDropChain(link netlink.Link) *nftables.Chain {
 	return &nftables.Chain{
-		Table: &nftables.Table{Family: nftables.TableFamilyNetdev, Name: "fathom"}, Name: fmt.Sprint("isolate-", link.Attrs().Index),
+		Table: dropTable, Name: fmt.Sprint("isolate-", link.Attrs().Index),
 		Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookIngress, Priority: nftables.ChainPriorityFirst, Device: link.Attrs().Name,
 	}
 }
@@ -27,6 +29,7 @@ func ensureDropChain(link netlink.Link) (wasMissing bool, err error) {
 	if rules, err := connection.GetRules(chain.Table, chain); err == nil && len(rules) == 1 {
 		return false, nil
 	}
+	removeOrphanedChains()
 	connection.AddTable(chain.Table)
 	connection.FlushChain(connection.AddChain(chain))
 	connection.AddRule(&nftables.Rule{Table: chain.Table, Chain: chain, Exprs: []expr.Any{
@@ -42,6 +45,28 @@ func ensureDropChain(link netlink.Link) (wasMissing bool, err error) {
 		return true, fmt.Errorf("add nftables ingress chain (CONFIG_NF_TABLES_NETDEV): %w", err)
 	}
 	return true, nil
+}
+
+// removeOrphanedChains deletes the chains of devices that were deleted by another program, because the kernel limits the hooks
+// of a device's name. The next call repeats what fails.
+func removeOrphanedChains() {
+	var connection nftables.Conn
+	// The links are listed second, so that they include the device of each chain that a concurrent call has added.
+	chains, chainsErr := connection.ListChainsOfTableFamily(dropTable.Family)
+	links, linksErr := listLinks()
+	if chainsErr != nil || linksErr != nil {
+		return
+	}
+	hasDevice := map[string]bool{}
+	for _, link := range links {
+		hasDevice[buildDropChain(link).Name] = true
+	}
+	for _, chain := range chains {
+		if chain.Table.Name == dropTable.Name && !hasDevice[chain.Name] {
+			connection.DelChain(chain)
+			_ = connection.Flush() // One batch would fail as a whole if another call had deleted one of its chains.
+		}
+	}
 }
 
 // removeDropChain does nothing if link has no chain, as on a kernel without nftables.

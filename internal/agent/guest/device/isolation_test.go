@@ -141,6 +141,24 @@ func TestNoSingleChangeExposesAHostWithoutTCX(t *testing.T) {
 	}
 }
 
+func TestChainsOfDeletedDevicesDoNotAccumulate(t *testing.T) {
+	f := newIsolationFixture(t)
+	isolateDevice := func(name string) {
+		tap, err := netlink.LinkByName(name)
+		require.NoError(t, err)
+		_, err = ensureFilterAndChain(tap)
+		require.NoError(t, err)
+	}
+	isolateDevice("tap0")
+	for range 3 {
+		f.runCommand("ip link delete tap1 || true; ip tuntap add tap1 mode tap")
+		isolateDevice("tap1")
+	}
+	require.Equal(t, "2\n", f.runCommand("nft list chains netdev | grep -c isolate-"))
+	f.runCommand("tc qdisc delete dev tap0 clsact")
+	require.False(t, f.isHostReachable())
+}
+
 func TestDropFilterIsRestored(t *testing.T) {
 	for name, command := range interferingCommands {
 		t.Run(name, func(t *testing.T) {
