@@ -177,7 +177,11 @@ func TestDeletion(t *testing.T) {
 
 		agent.ports = nil
 		p.readAgentStatus(t.Context())
-		recreatePort(t, *p)
+		quota := &fathomv1.UpdateTenant{Quota: &fathomv1.Quota{MaxPorts: 1}}
+		_, err = p.writeOperations(t.Context(), &fathomv1.Operation{Kind: &fathomv1.Operation_UpdateTenant{UpdateTenant: quota}})
+		require.NoError(t, err)
+		_, err = p.createPort(t.Context(), addressRequest{IPs: []string{"10.0.0.9"}})
+		require.NoError(t, err)
 		requirePortCount(t, p, 1)
 	})
 	t.Run("PortThatTookTheNameOfARenamedOneIsKept", func(t *testing.T) {

@@ -43,11 +43,11 @@ func (p *plugin) sendProbe(ctx context.Context, probe *fathomv1.CreatePort) (*fa
 	if connect.CodeOf(err) != connect.CodeResourceExhausted {
 		return response, err
 	}
-	if _, readErr := p.getPort(ctx, p.portName); readErr != nil {
+	stale, readErr := p.findOwnPort(ctx)
+	if readErr != nil {
 		return nil, err
 	}
-	deletion := &fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: p.portName}}}
-	request.Operations = []*fathomv1.Operation{deletion, creation}
+	request.Operations = []*fathomv1.Operation{buildDeletion(stale), creation}
 	return p.cluster.Write(ctx, request)
 }
 
