@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 )
 
 // findRenamedPorts maps the names of the unedited ports in file that other writers have renamed to their current names, and
@@ -25,13 +27,19 @@ func findRenamedPorts(current, file *Manifest, kept []Difference) (newNames, exp
 		port := current.portMessages[difference.Name]
 		if name := listedNamesByMAC[port.GetMac()]; name != "" && name != port.Name {
 			// A port that was created with the MAC of a deleted one has another ID.
-			unrenamed := port.CloneVT()
-			if unrenamed.Name = name; hasDefaultMAC(port) || file.Exported.hasPortState(name, unrenamed) {
+			if hasDefaultMAC(port) || file.Exported.isOnlyRenamed(name, port) {
 				newNames[name], exportedNames[port.Name] = port.Name, name
 			}
 		}
 	}
 	return newNames, exportedNames
+}
+
+// isOnlyRenamed reports whether port is, apart from its name, the baseline's port with this name.
+func (b *Baseline) isOnlyRenamed(name string, port *fathomv1.Port) bool {
+	unrenamed := port.CloneVT()
+	unrenamed.Name = name
+	return b.hasPortState(name, unrenamed)
 }
 
 // checkRemovedPorts refuses a file that deletes a port which may still exist under another name.
@@ -40,19 +48,30 @@ func checkRemovedPorts(current, file *Manifest, kept []Difference, exportedNames
 		return nil
 	}
 	baseline, listed := file.Exported, indexByName(*file.Ports)
-	var newName string
+	var oldPorts, newPorts []*fathomv1.Port
 	for _, difference := range kept {
 		port := current.portMessages[difference.Name]
-		isIdentified := exportedNames[difference.Name] != "" || string(listed[difference.Name].MAC) == port.GetMac()
-		// An export of release 5 has no last ID. The bound version then shows the age of a port that has not moved.
-		if port != nil && !isIdentified && (port.Id <= baseline.getLastPortID() || baseline.getLastPortID() == 0 && port.BoundVersion <= baseline.Version) {
-			newName = port.Name
+		switch {
+		case port == nil, exportedNames[port.Name] != "", string(listed[port.Name].MAC) == port.Mac:
+		// Release 5 does not raise the last ID. The bound version then shows the age of an exported port that has not moved.
+		// A port that was never bound has none, and counts as old only without a last ID.
+		case port.Id <= baseline.getLastPortID(), port.BoundVersion <= baseline.Version && (port.BoundVersion != 0 || baseline.getLastPortID() == 0):
+			oldPorts = append(oldPorts, port)
+		case baseline.Original != nil: // An apply of that release may have created it.
+			newPorts = append(newPorts, port)
 		}
 	}
 	var changes []string
 	for _, name := range slices.Sorted(maps.Keys(baseline.EachPort)) {
-		if _, isListed := listed[name]; !isListed && newName != "" && current.portMessages[name] == nil {
-			changes = append(changes, fmt.Sprintf("delete port %s (which may have been renamed to %s)", name, newName))
+		if _, isListed := listed[name]; isListed || current.portMessages[name] != nil {
+			continue
+		}
+		candidates := oldPorts
+		if index := slices.IndexFunc(newPorts, func(port *fathomv1.Port) bool { return baseline.isOnlyRenamed(name, port) }); index >= 0 {
+			candidates = newPorts[index:]
+		}
+		if len(candidates) > 0 {
+			changes = append(changes, fmt.Sprintf("delete port %s (which may have been renamed to %s)", name, candidates[0].Name))
 		}
 	}
 	if len(changes) > 0 {

@@ -9,6 +9,7 @@ Independent testers found three results of comparing resources by name.
 | Another writer's rename of a next hop made every edit fail. | The port is recognized by its MAC, and the file's routes follow it. |
 
 Refusing whenever a removed port is absent and an unknown one exists was rejected: each repetition of an apply beside a VM scheduler would fail. An ID in each fingerprint would make
-exports unreadable for release 5, which ignores the new key. For its exports the bound version shows a port's age, which misses one that was also moved.
+exports unreadable for release 5, which ignores the new key. A second tester showed that its exports and applies leave that ID too low. So the bound version and the
+fingerprint count too, which miss only a port of that release that was also moved or changed (`TestRenameIsFoundAlthoughRelease5HasNotRaisedTheLastPortID`).
 
 The tests are `TestApplyKeepsTheAddressesInARenamedSubnet` and `TestApplyRecognizesPortsThatAnotherWriterHasRenamed`.
