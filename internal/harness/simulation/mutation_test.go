@@ -280,7 +280,7 @@ var suspensionMutations = []mutation{
 // gatewayBarrierMutations are caught by TestGatewayBarrierHistories.
 var gatewayBarrierMutations = []mutation{
 	{"drop_needs_no_gateway", "frontend/core/gatewaybarrier.go", "r.gatewayBarrier == r.describeDrop()", makeTrue, waitPromises},
-	{"gateway_request_omits_removal", "frontend/core/gatewaybarrier.go", "f.state.Registry.Servers().RemovalIndex", makeZero, waitPromises},
+	{"gateway_request_omits_removal", "frontend/core/gatewaybarrier.go", "list.RemovalIndex", makeZero, waitPromises},
 	{"gateway_barrier_is_uncounted", "replication/listing/listing.go", "m.peerBarrierCount++", skip, waitPromises},
 }
 
