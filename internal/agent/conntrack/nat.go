@@ -74,10 +74,6 @@ func (t *Table) GetNATPort(now time.Duration, info *packet.Info, data []byte, bl
 		mayAllocate = false
 	}
 	tracked := t.findLive(now, connection)
-	// A handshake may have taken the port of a connection in transit. The server's ACK of that connection then causes this RST.
-	if tracked != nil && info.TCPFlags&packet.TCPRst != 0 && tracked.ends[sideLocal]&endAcknowledged == 0 && t.AwaitsFirstChunk {
-		t.setNATPort(now, connection, tracked, 0)
-	}
 	// A new connection must not inherit the NAT from an earlier one with its ports.
 	if tracked != nil && info.TCPFlags&packet.TCPSyn != 0 && (tracked.getOpener() == sidePeer && isSYNACK(info) || isInitialSYN(info) && !mayAllocate) {
 		t.setNATPort(now, connection, tracked, 0)

@@ -66,7 +66,7 @@ func (e *entry) mayReplaceOutside(connection key) bool {
 // recordReopening precedes the recording of an outbound packet at version. After a silence of both ends, the packet is a new
 // opening if the rules deny the former one at that version. A failed uplink also silences the outside, so that alone is not enough.
 func (t *Table) recordReopening(now time.Duration, version uint64, connection key, tracked *entry) {
-	if !tracked.mayReplaceOutside(connection) || tracked.reopenedVersion == 0 && !t.haveBothEndsPaused(now, tracked) {
+	if !tracked.mayReplaceOutside(connection) || !t.haveBothEndsPaused(now, tracked) {
 		return
 	}
 	tracked.reopenedVersion = version

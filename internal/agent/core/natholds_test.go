@@ -200,17 +200,24 @@ func TestSegmentGetsNoOtherNATPortWhileItsEntryMayArrive(t *testing.T) {
 }
 
 // A server answers a SYN for the ports of an open connection with an ACK, and the guest answers that with a RST.
-func TestHandshakeResetsNoConnectionWhoseEntryMayArrive(t *testing.T) {
+// After a move from a dead host, only that RST frees the ports of the former guest's connections at the server.
+func TestMovedPortsHandshakeResetsAStaleConnection(t *testing.T) {
 	h, moved := receiveMovedClient(t)
 	h.advance(time.Minute)
-	natPorts := map[uint16]bool{}
-	for range 10 {
-		natPorts[h.sendSegment(moved, 4001, packet.TCPSyn)] = true
-		require.Zero(t, h.sendSegment(moved, 4001, packet.TCPRst))
-		h.advance(time.Second)
+	natPort := h.sendSegment(moved, 4001, packet.TCPSyn)
+	require.NotZero(t, natPort)
+	require.Equal(t, natPort, h.sendSegment(moved, 4001, packet.TCPRst))
+}
+
+func TestKnownIssueSYNTakesTheNATPortOfAConnectionWhoseHandoffIsLate(t *testing.T) {
+	_, natPort := connectThroughNAT(t)
+	h, moved := receiveMovedClient(t)
+	h.advance(time.Second)
+	var newPorts []uint16
+	for index := range uint16(blockAccess.NatPortCount) {
+		newPorts = append(newPorts, h.sendSegment(moved, 5000+index, packet.TCPSyn))
 	}
-	require.NotContains(t, natPorts, uint16(0))
-	require.Greater(t, len(natPorts), 1, "a repeated SYN tries another port")
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, newPorts, natPort) })
 }
 
 func TestKnownIssueNATConnectionLosesItsPortWithItsEntry(t *testing.T) {

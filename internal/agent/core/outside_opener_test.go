@@ -135,7 +135,14 @@ func TestGuestReplacesARevokedOutsideOpenerOnlyAfterAPause(t *testing.T) {
 		"no pause":                    {func(h *testHost) { denyOutside(h); h.advance(900 * time.Millisecond); h.sendToOutside(client) }, false},
 		"no packet of the guest":      {func(h *testHost) { denyOutside(h); h.advance(time.Second) }, false},
 		"packet before the denial":    {func(h *testHost) { h.advance(time.Second); h.sendToOutside(client) }, false},
-		"stall as the pause":          {func(h *testHost) { denyOutside(h); h.now += 2 * time.Second; h.sendToOutside(client) }, false},
+		"pause before the denial": {func(h *testHost) {
+			h.advance(time.Second)
+			h.sendToOutside(client)
+			h.applyVersion(13, 0)
+			h.advance(100 * time.Millisecond)
+			h.sendToOutside(client)
+		}, false},
+		"stall as the pause": {func(h *testHost) { denyOutside(h); h.now += 2 * time.Second; h.sendToOutside(client) }, false},
 		"restart as the pause": {func(h *testHost) {
 			h.applyVersion(13, 0)
 			h.save()

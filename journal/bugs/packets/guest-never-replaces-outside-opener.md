@@ -9,6 +9,8 @@
 **Rejected.** The silence of the outside alone, as between ports: a failed uplink would then resume a revoked flow to which the guest keeps sending. The first version used the host's observation of the guest's queue,
 which ends before the packet that is being read, so it worked only in unit tests. A timer now detects stalls of the host, during which both ends only seem silent.
 
+The first version also let each later packet of the guest renew the opening at a later version. An independent tester showed that a pause before the deny rule then resumed the flow, so only the packet that ends a pause counts.
+
 **Test.** `TestGuestReplacesARevokedOutsideOpenerOnlyAfterAPause`.
 
 **Cost.** 8 bytes per entry, and four timer events per second on a host that receives other protocols than TCP from the outside.

@@ -5,9 +5,12 @@
 **Cause.** A former host offers its entries for 10 minutes, but a segment without an entry got a new NAT port after 10 s. After 500 ms, a SYN could also take the port of a connection in transit:
 the server answered with an ACK, and the guest's RST ended that connection.
 
-**Fix.** Until the first chunk of the handoff, or for 10 minutes, only a SYN gets a NAT port. A RST in a handshake is dropped meanwhile, and the repeated SYN gets another port.
+**Fix.** Until the first chunk of the handoff, or for 10 minutes, only a SYN gets a NAT port.
 
-**Tests.** `TestSegmentGetsNoOtherNATPortWhileItsEntryMayArrive`, `TestHandshakeResetsNoConnectionWhoseEntryMayArrive`.
+**Test.** `TestSegmentGetsNoOtherNATPortWhileItsEntryMayArrive`.
+
+**Undone.** The first version also dropped the RST of such a handshake, and gave the repeated SYN another port. After a move from a dead host, the server then kept the dead guest's connections, and an independent
+tester's pool regained only 323 of 700 (`TestMovedPortsHandshakeResetsAStaleConnection`). That fault is the more common one, so the SYN's case stays open (`TestKnownIssueSYNTakesTheNATPortOfAConnectionWhoseHandoffIsLate`).
 
 **Cost.** A connection whose entry is lost in a move times out instead of being reset.
 
