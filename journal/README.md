@@ -72,6 +72,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Connections whose entries are lost](decisions/lost-connection-entries.md)
 - [The gateway pool is soft state](decisions/membership.md)
 - [No gateway is suspended](decisions/no-gateway-suspension.md)
+- [A gateway does not start from positions in shared memory yet](decisions/no-start-from-shared-memory.md)
 - [The offload policy](decisions/offload-policy.md)
 - [Writing only at feature version 4 or later](decisions/oldest-supported-feature-version.md)
 - [The second packet format](decisions/packet-format-2.md)

@@ -17,7 +17,7 @@ func (c *cluster) startServers(names ...string) {
 	c.waitForReadiness(names...)
 }
 
-// The controller cannot tell whether it is current, or was cut off just before a wait ended.
+// The controller cannot tell whether it is current, and the gateway keeps no record of what its earlier process has published.
 func TestKnownIssueGatewayCannotRestartFromALoneController(t *testing.T) {
 	s := startServerListTest(t)
 	s.kill("controller-2", "controller-3")
