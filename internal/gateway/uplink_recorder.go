@@ -96,7 +96,7 @@ func (r *uplinkRecorder) run(ctx context.Context) error {
 	})
 }
 
-// recordVersion saves the registry if that has requiredVersion, and this gateway is enrolled. It returns a version of the
+// recordVersion saves the registry if that has requiredVersion, and this gateway is or was an uplink. It returns a version of the
 // replica that the record covers and that is at least requiredVersion, or else 0 and the reverted reservations that prevent the
 // save, if any. With a requiredVersion of 0, it saves any newer registry.
 func (r *uplinkRecorder) recordVersion(requiredVersion uint64) (savedVersion uint64, revertedIDs []uint64) {
@@ -109,7 +109,7 @@ func (r *uplinkRecorder) recordVersion(requiredVersion uint64) (savedVersion uin
 	var record *witnessv1.UplinkRecord
 	var reservations []identifiedReservation
 	switch {
-	case enrollment == nil || position.version < requiredVersion:
+	case enrollment == nil && r.latest.Load() == nil, position.version < requiredVersion:
 	case !savedPosition.isBefore(position):
 		savedVersion = position.version
 	case requiredVersion != 0 && !savedPosition.isBefore(registryPosition{position.epoch, requiredVersion}):

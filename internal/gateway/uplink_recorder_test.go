@@ -150,6 +150,15 @@ func TestUplinkWithAFailedDiskStillReportsARevertedReservation(t *testing.T) {
 	f.requireAnswer(freedID)
 }
 
+func TestDeletedUplinkKeepsItsRecordCurrent(t *testing.T) {
+	f := newRecorderFixture(t)
+	f.requireAnswer()
+	require.Equal(t, []string{"gateway-1"}, f.recorder.latest.Load().GetUplinkNames())
+	f.commit(resource.NewDeletion(external.UplinkKind, recordedUplinkID))
+	f.recorder.recordVersion(0)
+	require.Empty(t, f.recorder.latest.Load().GetUplinkNames())
+}
+
 func TestRecordOfAnotherClusterIsIgnored(t *testing.T) {
 	f := newRecorderFixture(t)
 	f.restoreBackup(1000)

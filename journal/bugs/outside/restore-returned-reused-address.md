@@ -20,4 +20,4 @@ The file now names its cluster. A tester had found that one from an earlier clus
 
 **Cost.** `uplink.json` has a new format, with 45 bytes per address. Each release ignores the other's file, and then opens only with a quorum. A save of 65,536 addresses takes 47 ms (`BenchmarkRecordReservations`), off the packet path.
 
-**What remains.** An uplink that the restored cluster neither lists nor reaches sees an outage. A reviewer noted that the other uplinks know it, so the record now has their names, and the first confirmation is refused while a gateway that answers names a missing one (`TestConfirmationNeedsTheUplinksOfTheDiscardedWrites`). A tester found that a new pool erased the names, so a creation is checked too. It goes unnoticed if none of those answers. An uplink that crashes within about 100 ms of an address becoming free may lack that in its record, and so may one that restarts with a disk that has failed since the release.
+**What remains.** An uplink that the restored cluster neither lists nor reaches sees an outage. A reviewer noted that the other uplinks know it, so the record now has their names, and the first confirmation is refused while a gateway that answers names a missing one (`TestConfirmationNeedsTheUplinksOfTheDiscardedWrites`). A tester found that a new pool erased the names, so a creation is checked too. A deleted uplink kept naming uplinks that were long gone, so it now keeps its record current (`TestDeletedUplinkKeepsItsRecordCurrent`). It goes unnoticed if none of those answers. An uplink that crashes within about 100 ms of an address becoming free may lack that in its record, and so may one that restarts with a disk that has failed since the release.
