@@ -40,7 +40,7 @@ A record has 52 bytes and no spare field. Release 5 refuses a whole chunk of a h
 | The unused bytes of IPv4-mapped addresses | Release 5 takes them for part of the address, and IPv6 has none. Not built. |
 | **A second record, which release 5 takes for an expired connection** | Chosen. It needs no feature version. Release 5 skips it in a handoff and deletes it at its start, so no stale one survives a rollback. A digest ties it to its base. |
 
-It has the time of the opening, the TCP numbers and the count of unanswered DNS queries, and 7 spare bytes. An entry without it must stay usable, because every record of release 5 is one.
+It has the time of the opening, the TCP numbers and the count of unanswered DNS queries, and 6 spare bytes. An entry without it must stay usable, because every record of release 5 is one.
 
 The first merge of two sets of numbers dropped that of a half-open connection. Seeds 164 and 291 of `TestBalancerHistories`, beyond those of CI, showed it (`TestLateRecordOfASYNKeepsTheNumberOfAHalfOpenConnection`).
 

@@ -59,6 +59,8 @@ type state struct {
 	// isYieldPending is true until the local port sends with flagYielded. Until then records omit the change of opener,
 	// because the guest may have been sending to another host.
 	isYieldPending bool
+	// isPeerDenied is true if the rules denied the last packet of the outside, which is the opener.
+	isPeerDenied bool
 }
 
 type entry struct {
@@ -83,8 +85,6 @@ type entry struct {
 	slots   entrySlots
 	// hasSeenSYN is true if this table has seen the start of the connection, so any earlier record is of another one.
 	hasSeenSYN bool
-	// isPeerDenied is true if the rules denied the last packet of the outside, which is the opener.
-	isPeerDenied bool
 	// isTransferred is true from Table.MarkTransferred until the next packet.
 	isTransferred bool
 	// isBalanced is true if the local port is a backend of the connection. Only a record of format version 4 keeps it.

@@ -4,7 +4,6 @@ package conntrack
 // connection with it. See journal/bugs/packets/moved-guest-opens-outside-flow.md.
 
 import (
-	"math"
 	"time"
 
 	"fathom.example/fathom/internal/network/geneve"
@@ -34,6 +33,7 @@ func (e *entry) adoptFirstOpener(connection key, existing, imported *entry) {
 	const openerFlags = flagPeerOpened | flagGuess | flagYielded
 	e.flags = e.flags&^openerFlags | first.flags&openerFlags
 	e.peerPortID, e.openedAt, e.isYieldPending = geneve.ExternalPortID, first.openedAt, false
+	e.isPeerDenied = first.isPeerDenied || second.isPeerDenied
 	e.ends[first.getOpener()] |= first.ends[first.getOpener()] & endSent
 	if first.isUnanswered() && second.getOpener() == sidePeer && !connection.isTCP() {
 		e.ends[sidePeer] = 0 // The rules may have denied the port's attempt, which the peer's next packet shows.
@@ -66,12 +66,9 @@ func (e *entry) mayReplaceOutside(connection key) bool {
 // recordReopening precedes the recording of an outbound packet at version. After a silence of both ends, the packet is a new
 // opening if the rules deny the former one at that version. A failed uplink also silences the outside, so that alone is not enough.
 func (t *Table) recordReopening(now time.Duration, version uint64, connection key, tracked *entry) {
-	if !tracked.mayReplaceOutside(connection) || !t.haveBothEndsPaused(now, tracked) {
-		return
-	}
-	tracked.reopenedVersion = version
-	if tracked.isPeerDenied {
-		tracked.reopenedVersion = math.MaxUint64
+	// Once the rules have stopped a packet of the outside, a pause may be only the backoff of the revoked flow's retransmissions.
+	if tracked.mayReplaceOutside(connection) && !tracked.isPeerDenied && t.haveBothEndsPaused(now, tracked) {
+		tracked.reopenedVersion = version
 	}
 }
 
@@ -83,13 +80,13 @@ func (t *Table) RecordOutsideDenial(now time.Duration, info *packet.Info, versio
 	if !isTracked || tracked == nil || !tracked.mayReplaceOutside(connection) {
 		return
 	}
-	if tracked.reopenedVersion < version {
-		tracked.reopenedVersion, tracked.isPeerDenied, tracked.peerSentAt = 0, true, now
-		return
-	}
 	previous := tracked.state
-	tracked.setOpener(sideLocal)
-	tracked.flags, tracked.openedAt = tracked.flags|flagYielded, now
+	if tracked.reopenedVersion < version {
+		tracked.reopenedVersion, tracked.isPeerDenied = 0, true
+	} else {
+		tracked.setOpener(sideLocal)
+		tracked.flags, tracked.openedAt = tracked.flags|flagYielded, now
+	}
 	t.commitChange(now, connection, tracked, previous)
 }
 

@@ -130,11 +130,26 @@ func TestGuestReplacesARevokedOutsideOpenerOnlyAfterAPause(t *testing.T) {
 		run        func(h *testHost)
 		isAnswered bool
 	}{
-		"pause":                       {func(h *testHost) { h.applyVersion(13, 0); h.advance(time.Second); h.sendToOutside(client) }, true},
-		"pause after a denied packet": {func(h *testHost) { denyOutside(h); h.advance(time.Second); h.sendToOutside(client) }, true},
-		"no pause":                    {func(h *testHost) { denyOutside(h); h.advance(900 * time.Millisecond); h.sendToOutside(client) }, false},
-		"no packet of the guest":      {func(h *testHost) { denyOutside(h); h.advance(time.Second) }, false},
-		"packet before the denial":    {func(h *testHost) { h.advance(time.Second); h.sendToOutside(client) }, false},
+		"pause": {func(h *testHost) { h.applyVersion(13, 0); h.advance(time.Second); h.sendToOutside(client) }, true},
+		"backoff of retransmissions": {func(h *testHost) {
+			h.applyVersion(13, 0)
+			for delay := time.Second; delay < time.Minute; delay *= 2 {
+				denyOutside(h)
+				h.advance(delay)
+				h.sendToOutside(client)
+			}
+		}, false},
+		"backoff after a restart": {func(h *testHost) {
+			h.applyVersion(13, 0)
+			h.save()
+			denyOutside(h)
+			h.restart()
+			h.advance(2 * time.Second)
+			h.sendToOutside(client)
+		}, false},
+		"no pause":                 {func(h *testHost) { h.applyVersion(13, 0); h.advance(900 * time.Millisecond); h.sendToOutside(client) }, false},
+		"no packet of the guest":   {func(h *testHost) { h.applyVersion(13, 0); h.advance(time.Second) }, false},
+		"packet before the denial": {func(h *testHost) { h.advance(time.Second); h.sendToOutside(client) }, false},
 		"pause before the denial": {func(h *testHost) {
 			h.advance(time.Second)
 			h.sendToOutside(client)
@@ -142,7 +157,7 @@ func TestGuestReplacesARevokedOutsideOpenerOnlyAfterAPause(t *testing.T) {
 			h.advance(100 * time.Millisecond)
 			h.sendToOutside(client)
 		}, false},
-		"stall as the pause": {func(h *testHost) { denyOutside(h); h.now += 2 * time.Second; h.sendToOutside(client) }, false},
+		"stall as the pause": {func(h *testHost) { h.applyVersion(13, 0); h.now += 2 * time.Second; h.sendToOutside(client) }, false},
 		"restart as the pause": {func(h *testHost) {
 			h.applyVersion(13, 0)
 			h.save()
@@ -151,7 +166,7 @@ func TestGuestReplacesARevokedOutsideOpenerOnlyAfterAPause(t *testing.T) {
 			h.sendToOutside(client)
 		}, false},
 		"failed uplink as the pause": {func(h *testHost) {
-			denyOutside(h)
+			h.applyVersion(13, 0)
 			for range 20 {
 				h.advance(100 * time.Millisecond)
 				h.sendToOutside(client)
@@ -167,6 +182,19 @@ func TestGuestReplacesARevokedOutsideOpenerOnlyAfterAPause(t *testing.T) {
 		denyOutside(h)
 		require.Equal(t, test.isAnswered, len(h.takeDeliveries()) == 1, name)
 	}
+}
+
+func TestKnownIssueGuestDoesNotReplaceAnOutsideOpenerThatWasDenied(t *testing.T) {
+	h := newHost(t, clientHostAddress, client)
+	h.setExternalAccess(13, addressAccess)
+	openFromOutside(h)
+	h.takeDeliveries()
+	denyOutside(h)
+	h.advance(time.Minute)
+	h.sendToOutside(client)
+	denyOutside(h)
+	deliveries := h.takeDeliveries()
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Len(t, deliveries, 1) })
 }
 
 func denyOutside(h *testHost) { h.receiveFromOutside(client, geneve.FlagIfDestinationOpened) }
