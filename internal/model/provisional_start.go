@@ -3,7 +3,7 @@ package model
 import "sync/atomic"
 
 const (
-	// A removal stamp is a number from 1 to removalStampCount. Each epoch starts removalStampsPerEpoch after the previous one.
+	// A removal stamp is a number from 1 to removalStampCount. Stamps of different epochs are not comparable.
 	removalStampCount     = 1<<16 - 1
 	removalStampsPerEpoch = 1 << 12
 	// maxRemovalStampLead is the number of stamps that count as later than a given one.
@@ -32,8 +32,16 @@ type ProvisionalStart struct {
 	isRefuted        atomic.Bool
 }
 
-// Precedes reports whether a host's removal stamp is later than RemovalCount. The versions of a later epoch need no stamp,
-// because they are above all of this one.
+// GetVerifiedRemovalCount returns the removal count up to which the replica covers the waits. A provisional start passes its
+// limit on to the servers that rely on it.
+func (s *State) GetVerifiedRemovalCount() uint64 {
+	if s.Provisional != nil {
+		return s.Provisional.RemovalCount
+	}
+	return s.Registry.Servers().RemovalCount
+}
+
+// Precedes reports whether a host's removal stamp, which must be of Epoch, is later than RemovalCount.
 func (p *ProvisionalStart) Precedes(stamp uint16) bool {
 	lead := (int(stamp) + removalStampCount - int(computeRemovalStamp(p.Epoch, p.RemovalCount))) % removalStampCount
 	return stamp != 0 && lead > 0 && lead <= maxRemovalStampLead

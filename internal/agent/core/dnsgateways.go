@@ -51,6 +51,7 @@ func (r *dnsResolver) askNextGateway(now Time, token uint32, query *pendingQuery
 	attemptCount := len(query.askedGateways)
 	header := geneve.Header{
 		Control: geneve.ControlNameQuery, TenantID: query.port.TenantID, Version: query.version, Source: query.port.getBinding(), Token: token,
+		GatewayToken: r.selector.gateways.removalStamp,
 		// The subpath varies, so that a failed one only delays the answer.
 		SubpathIndex: uint8((mixToken(token) + uint32(attemptCount)) % uint32(target.liveness.subpathCount)),
 	}

@@ -127,6 +127,11 @@ func (s *synchronizer) ApplyDecodedUpdate(
 	havePortsChanged = havePortsChanged || update.Replace || len(update.Ports)+len(update.Departures)+len(update.RemovedTenantIds) > 0
 	previousEpoch := s.epoch
 	s.applySlice(now, update, &decoded, output)
+	// Gateways take a removal stamp for one of the versions' epoch. That epoch's first baseline brings the next one.
+	if s.epoch != previousEpoch && update.Gateways == nil && s.gatewayPool.GetRemovalStamp() != 0 {
+		s.gatewayPool = s.gatewayPool.CloneVT()
+		s.gatewayPool.RemovalStamp, s.selector.gateways.removalStamp = 0, 0
+	}
 	havePortsChanged = s.reviewProvisionalPorts(now, update.Indexes, s.epoch != previousEpoch, output) || havePortsChanged
 	s.sequence.applied = update.Sequence
 	s.fenceChange = 0

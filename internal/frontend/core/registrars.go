@@ -227,6 +227,11 @@ func (f *Frontend) ConfirmRegistration(name string, answer *queryv1.Registration
 	if !slices.Contains(r.names, name) || !f.state.Registry.Servers().Permits(model.RoleFrontend, name, answer.Address) {
 		return
 	}
+	// Every listed server has saved the confirmed removals, so a registrar that lacks one has started from a rolled-back disk.
+	confirmedCount := f.state.Registry.Servers().ConfirmedRemovalCount
+	if confirmedCount != 0 && cmp.Or(cmp.Compare(answer.Epoch, f.state.Positions.Epoch), cmp.Compare(answer.RemovalCount, confirmedCount)) < 0 {
+		return
+	}
 	if answer.Sequence > r.sequence.Load() {
 		r.sequence.Store(answer.Sequence) // That of an earlier process would keep every wait from skipping this one.
 	}
@@ -257,6 +262,7 @@ func (f *Frontend) AnswerRegistration(registration *queryv1.Registration) (*quer
 	positions := f.state.Positions.Clone()
 	return &queryv1.RegistrationAnswer{
 		Sequence: f.registrations[index].Sequence, Epoch: positions.Epoch, Indexes: positions.Indexes, IsStale: f.staleness >= outageStaleness,
+		RemovalCount: f.state.GetVerifiedRemovalCount(),
 	}, nil
 }
 

@@ -311,3 +311,12 @@ func TestHeldRuleStaysWhileNoGatewayCouldTakeItsFlow(t *testing.T) {
 	f.advanceTime(TimerInterval)
 	require.Empty(t, f.hosts[0].rules)
 }
+
+func TestAnswerOfARegistrarThatLacksAConfirmedRemovalIsIgnored(t *testing.T) {
+	f := newFlowWithPeers(t, "b", "c")
+	f.updateServers(&commandv1.ServerListCommand{CountsRemovals: true})
+	f.updateServers(&commandv1.ServerListCommand{ConfirmedRemovalCount: 1})
+	require.Empty(t, f.activateRegistrars())
+	f.answerRegistration("b-0", func(answer *queryv1.RegistrationAnswer) { answer.RemovalCount = 1 })
+	require.NotEmpty(t, f.listRegistrars())
+}

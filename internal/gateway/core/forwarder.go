@@ -284,8 +284,8 @@ func (f *Forwarder) decideBatch(now time.Time) {
 		f.holdUnverifiedBatch(now)
 		return
 	}
-	if start := config.State.Provisional; start != nil {
-		f.dropJobsWithLaterStamps(start)
+	if config.State.Provisional != nil {
+		f.dropJobsWithLaterStamps(config.State)
 	}
 	f.prefetchJobs(config.State)
 	var index int
@@ -310,16 +310,31 @@ func (f *Forwarder) decideBatch(now time.Time) {
 	})
 }
 
-// dropJobsWithLaterStamps drops the packets of hosts that a wait may have skipped for a version that the replica lacks. Only a
-// packet that comes straight from its host refutes start, because a peer may pass one to a gateway that has left the host's pool.
-func (f *Forwarder) dropJobsWithLaterStamps(start *model.ProvisionalStart) {
+// checkRemovalStamp returns false if a wait may have skipped the sender of header for a version that state lacks. Only a packet
+// that comes straight from its host refutes the start, because a peer may pass one to a gateway that has left the host's pool.
+func checkRemovalStamp(state *model.State, header *geneve.Header) bool {
+	start := state.Provisional
+	if start == nil || !start.Precedes(header.GatewayToken) {
+		return true
+	}
+	// The version tells the stamp's epoch: those of an epoch start at its number, and state decides none of a later one.
+	isOtherEpoch := header.Version < start.Epoch || header.Version > getTenantVersion(state, header.TenantID)
+	// An agent of release 5 returns a packet with the token of the gateway that has sent it.
+	mayBeToken := start.RemovalCount == 0 && header.Flags&geneve.FlagReturned != 0
+	if isOtherEpoch || mayBeToken {
+		return true
+	}
+	if header.HopCount == 0 {
+		start.Refute()
+	}
+	return false
+}
+
+func (f *Forwarder) dropJobsWithLaterStamps(state *model.State) {
 	keptCount := 0
 	for index := range f.jobs {
-		if header := &f.jobs[index].header; start.Precedes(header.GatewayToken) {
+		if header := &f.jobs[index].header; !checkRemovalStamp(state, header) {
 			f.drops.add(header.TenantID, packet.DropNotReady)
-			if header.HopCount == 0 {
-				start.Refute()
-			}
 			continue
 		}
 		if keptCount != index {

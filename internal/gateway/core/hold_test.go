@@ -186,9 +186,18 @@ func TestProvisionalGatewayDecidesNoPacketWithALaterRemovalStamp(t *testing.T) {
 		request.header.GatewayToken = (&model.ServerList{ConfirmedRemovalCount: removalCount}).GetRemovalStamp(epoch)
 		return f.receive(request)
 	}
-	for _, stamp := range [][2]uint64{{1, 0}, {1, 1}, {1, 2}, {0, 100}} {
+	for _, stamp := range [][2]uint64{{1, 0}, {1, 1}, {1, 2}} {
 		require.NotZero(t, f.requireOne(send(stamp[0], stamp[1], 0)).header.Flags&geneve.FlagDecided, stamp)
 	}
+	start.Epoch = 2 // The packets' version is now that of an earlier epoch, whose stamps can have any value.
+	f.requireOne(send(2, 3, 0))
+	start.Epoch = 1
+	returned := geneve.Header{TenantID: tenantID, Version: 1, Flags: geneve.FlagReturned, HopCount: 2}
+	returned.GatewayToken = (&model.ServerList{ConfirmedRemovalCount: 3}).GetRemovalStamp(1)
+	require.False(t, checkRemovalStamp(f.State, &returned))
+	start.RemovalCount = 0
+	require.True(t, checkRemovalStamp(f.State, &returned), "an agent of release 5 may have returned it")
+	start.RemovalCount = 2
 	require.Empty(t, send(1, 3, 1))
 	require.False(t, start.IsRefuted())
 	require.Empty(t, send(1, 3, 0))

@@ -44,7 +44,7 @@ func (f *Forwarder) answerNameQuery(header geneve.Header, sender netip.AddrPort,
 		}
 	})
 	// The destination selects the port's receive queue on its host.
-	header.Flags, header.Destination = geneve.FlagReply, header.Source
+	header.Flags, header.Destination, header.GatewayToken = geneve.FlagReply, header.Source, 0
 	var answerBuffer [namequery.QueryLength]byte
 	f.sendControl(&header, sender, query.AppendAnswer(answerBuffer[:0], status, kind, recordData))
 	f.Counters.NameAnswers[status].Add(1)
@@ -54,7 +54,7 @@ func (f *Forwarder) answerNameQuery(header geneve.Header, sender netip.AddrPort,
 func findQueryingTenant(state *model.State, header *geneve.Header) (*model.Tenant, namequery.Status) {
 	tenant, version := state.GetTenant(header.TenantID), max(header.Version, 1)
 	switch {
-	case state.IsUnverified:
+	case state.IsUnverified || !checkRemovalStamp(state, header):
 		return nil, namequery.StatusUnavailable
 	case getTenantVersion(state, header.TenantID) < version:
 		return nil, namequery.StatusBehind

@@ -238,3 +238,13 @@ func BenchmarkNameQuery(b *testing.B) {
 		forwarder.Receive(f.now, datagrams)
 	}
 }
+
+func TestProvisionalGatewayAnswersNoQueryWithALaterRemovalStamp(t *testing.T) {
+	f := newNamesFixture(t, 0)
+	f.State.Provisional = &model.ProvisionalStart{RemovalCount: 1}
+	query := newNameQuery(tenantID, databaseQuestion)
+	query.header.GatewayToken = (&model.ServerList{ConfirmedRemovalCount: 2}).GetRemovalStamp(0)
+	_, status := findQueryingTenant(f.State, &query.header)
+	require.Equal(t, namequery.StatusUnavailable, status)
+	require.True(t, f.State.Provisional.IsRefuted())
+}

@@ -244,11 +244,10 @@ func (f *Follower) ReachPeerBarrier(ctx context.Context, address string, request
 }
 
 func (f *Follower) answerPeerBarrier(peer auth.Identity, request *feedv1.PeerBarrierRequest) (answer *feedv1.PeerBarrier, err error) {
-	member := f.lister.member
 	f.lister.update(func() {
 		var positions model.Positions
-		if positions, err = member.AnswerPeerBarrier(string(peer.Role), peer.Name, request); err == nil {
-			answer = &feedv1.PeerBarrier{Positions: positions.Encode(), RemovalCount: member.GetVerifiedRemovalCount()}
+		if positions, err = f.lister.member.AnswerPeerBarrier(string(peer.Role), peer.Name, request); err == nil {
+			answer = &feedv1.PeerBarrier{Positions: positions.Encode(), RemovalCount: f.State.GetVerifiedRemovalCount()}
 		}
 	})
 	slog.Info("answered a peer barrier", "peer", peer.String(), "error", err)

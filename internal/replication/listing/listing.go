@@ -242,7 +242,7 @@ func (m *Member) AnswerPeerBarrier(role, name string, request *feedv1.PeerBarrie
 		return model.Positions{}, fmt.Errorf("the server list has no %s %s at address %q", role, name, request.Address)
 	case !m.getAppliedRemoval().Covers(Removal{request.Epoch, request.RemovalIndex}):
 		return model.Positions{}, fmt.Errorf("the peer lacks the removal at index %d of epoch %d", request.RemovalIndex, request.Epoch)
-	case !(Removal{m.state.Positions.Epoch, m.GetVerifiedRemovalCount()}).Covers(Removal{request.Epoch, request.RemovalCount}):
+	case !(Removal{m.state.Positions.Epoch, m.state.GetVerifiedRemovalCount()}).Covers(Removal{request.Epoch, request.RemovalCount}):
 		return model.Positions{}, fmt.Errorf("the peer lacks removal number %d of epoch %d", request.RemovalCount, request.Epoch)
 	}
 	if prepare := m.config.PreparePeerBarrier; prepare != nil {

@@ -47,11 +47,3 @@ func (m *Member) getRequiredRemovalCount(epoch uint64) (count uint64) {
 	}
 	return count
 }
-
-// GetVerifiedRemovalCount returns feedv1.PeerBarrier.RemovalCount. A provisional start passes its limit on.
-func (m *Member) GetVerifiedRemovalCount() uint64 {
-	if start := m.state.Provisional; start != nil {
-		return start.RemovalCount
-	}
-	return m.getList().RemovalCount
-}

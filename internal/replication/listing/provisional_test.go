@@ -70,7 +70,7 @@ func TestRemovalThatTheProcessItselfConfirmsLeavesItVerified(t *testing.T) {
 func TestProvisionalPeerPassesItsRemovalCountOn(t *testing.T) {
 	f := newProvisionalFixture(t)
 	f.applyRemovalCounts(previousProcessID, 2, 1)
-	require.EqualValues(t, 1, f.GetVerifiedRemovalCount())
+	require.EqualValues(t, 1, f.state.GetVerifiedRemovalCount())
 	_, err := f.AnswerPeerBarrier(model.RoleGateway, "other", &feedv1.PeerBarrierRequest{Address: "other:1", RemovalCount: 2})
 	require.ErrorContains(t, err, "removal number 2")
 }

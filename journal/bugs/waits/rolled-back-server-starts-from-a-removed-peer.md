@@ -25,5 +25,14 @@ A server with a sound disk has saved every confirmed removal, so it is never sto
 **Tests.** `TestRolledBackGatewayServesNoStaleStateOfARemovedPeer` failed before the fix. Its first version did not: the hosts had a later version than the removed gateway, and their packets demanded that.
 `TestGatewayThatMissedARemovalForwardsAfterAStartFromTheRemovedPeer` is the execution that must keep forwarding. The seeded simulation does not count removals.
 
+**An independent tester** then found four faults in the fix, all outside the model:
+
+| Fault | Fix |
+|---|---|
+| Epochs are times, not consecutive numbers. After 3% of restores, a stamp of the former epoch stopped sound gateways. | A stamp counts only with a version of the gateway's epoch. A host forgets its stamp when its epoch changes. |
+| A rolled-back registrar's answer freed a skipped frontend. | The answer has the removal count, as a peer barrier has. |
+| Name queries had no stamp. | They have one. |
+| An agent of release 5 returns a packet with a gateway's token, which was read as a stamp. | A start without counted removals ignores the stamp of a returned packet. |
+
 **Cost.** A removal takes one more log entry and baseline, and finalization counts as one. A host that falls silent before the last listed server has confirmed is untracked.
 A packet costs its host one assignment, and a batch costs its gateway one comparison with nil. The fix needs feature version 6. The stamp cannot tell a peer that is over 2,048 removals behind.

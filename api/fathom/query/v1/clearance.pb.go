@@ -207,7 +207,9 @@ type RegistrationAnswer struct {
 	// As fathom.state.v1.ListedServer.address, of the registrar.
 	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	// True if the registrar has had no contact with a quorum lately.
-	IsStale       bool `protobuf:"varint,5,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
+	IsStale bool `protobuf:"varint,5,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
+	// As fathom.feed.v1.PeerBarrier.removal_count.
+	RemovalCount  uint64 `protobuf:"varint,6,opt,name=removal_count,json=removalCount,proto3" json:"removal_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +277,13 @@ func (x *RegistrationAnswer) GetIsStale() bool {
 		return x.IsStale
 	}
 	return false
+}
+
+func (x *RegistrationAnswer) GetRemovalCount() uint64 {
+	if x != nil {
+		return x.RemovalCount
+	}
+	return 0
 }
 
 // AwaitedHosts names hosts that block a wait because their frontend is silent.
@@ -686,13 +695,14 @@ const file_fathom_query_v1_clearance_proto_rawDesc = "" +
 	"\rregistrations\x18\t \x03(\v2\x1d.fathom.query.v1.RegistrationR\rregistrations\">\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x95\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xba\x01\n" +
 	"\x12RegistrationAnswer\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aindexes\x18\x03 \x03(\x04R\aindexes\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x19\n" +
-	"\bis_stale\x18\x05 \x01(\bR\aisStale\"T\n" +
+	"\bis_stale\x18\x05 \x01(\bR\aisStale\x12#\n" +
+	"\rremoval_count\x18\x06 \x01(\x04R\fremovalCount\"T\n" +
 	"\fAwaitedHosts\x12)\n" +
 	"\x10frontend_address\x18\x01 \x01(\tR\x0ffrontendAddress\x12\x19\n" +
 	"\bhost_ids\x18\x02 \x03(\x04R\ahostIds\"S\n" +

@@ -98,6 +98,7 @@ func (m *RegistrationAnswer) CloneVT() *RegistrationAnswer {
 	r.Epoch = m.Epoch
 	r.Address = m.Address
 	r.IsStale = m.IsStale
+	r.RemovalCount = m.RemovalCount
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -377,6 +378,9 @@ func (this *RegistrationAnswer) EqualVT(that *RegistrationAnswer) bool {
 		return false
 	}
 	if this.IsStale != that.IsStale {
+		return false
+	}
+	if this.RemovalCount != that.RemovalCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -770,6 +774,11 @@ func (m *RegistrationAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemovalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalCount))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsStale {
 		i--
@@ -1243,6 +1252,9 @@ func (m *RegistrationAnswer) SizeVT() (n int) {
 	}
 	if m.IsStale {
 		n += 2
+	}
+	if m.RemovalCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2028,6 +2040,25 @@ func (m *RegistrationAnswer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsStale = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalCount", wireType)
+			}
+			m.RemovalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
