@@ -317,14 +317,16 @@ func checkRemovalStamp(state *model.State, header *geneve.Header) bool {
 	if start == nil || !start.Precedes(header.GatewayToken) {
 		return true
 	}
-	// The version tells the stamp's epoch: those of an epoch start at its number, and state decides none of a later one.
-	isOtherEpoch := header.Version < start.Epoch || header.Version > getTenantVersion(state, header.TenantID)
+	// The version tells the stamp's epoch: a restore raises the existing tenants to its epoch, and state decides no later version.
+	ownVersion := getTenantVersion(state, header.TenantID)
+	isOtherEpoch := header.Version < start.Epoch && ownVersion >= start.Epoch || header.Version > ownVersion
 	// An agent of release 5 returns a packet with the token of the gateway that has sent it.
 	mayBeToken := start.RemovalCount == 0 && header.Flags&geneve.FlagReturned != 0
 	if isOtherEpoch || mayBeToken {
 		return true
 	}
-	if header.HopCount == 0 {
+	// A host of an earlier epoch can reply with its peer's version.
+	if header.HopCount == 0 && header.Flags&geneve.FlagReply == 0 {
 		start.Refute()
 	}
 	return false

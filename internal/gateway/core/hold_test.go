@@ -189,8 +189,11 @@ func TestProvisionalGatewayDecidesNoPacketWithALaterRemovalStamp(t *testing.T) {
 	for _, stamp := range [][2]uint64{{1, 0}, {1, 1}, {1, 2}} {
 		require.NotZero(t, f.requireOne(send(stamp[0], stamp[1], 0)).header.Flags&geneve.FlagDecided, stamp)
 	}
-	start.Epoch = 2 // The packets' version is now that of an earlier epoch, whose stamps can have any value.
-	f.requireOne(send(2, 3, 0))
+	laterStamp := (&model.ServerList{ConfirmedRemovalCount: 3}).GetRemovalStamp(1)
+	require.True(t, checkRemovalStamp(f.State, &geneve.Header{TenantID: tenantID, GatewayToken: laterStamp}), "an earlier epoch's version")
+	require.False(t, checkRemovalStamp(f.State, &geneve.Header{TenantID: tenantID, Version: 1, GatewayToken: laterStamp, Flags: geneve.FlagReply}))
+	start.Epoch = 1000 // The tenant's version is now that of one which was created after the restore.
+	require.Empty(t, send(1000, 3, 1))
 	start.Epoch = 1
 	returned := geneve.Header{TenantID: tenantID, Version: 1, Flags: geneve.FlagReturned, HopCount: 2}
 	returned.GatewayToken = (&model.ServerList{ConfirmedRemovalCount: 3}).GetRemovalStamp(1)

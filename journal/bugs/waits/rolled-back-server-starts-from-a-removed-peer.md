@@ -25,11 +25,13 @@ A server with a sound disk has saved every confirmed removal, so it is never sto
 **Tests.** `TestRolledBackGatewayServesNoStaleStateOfARemovedPeer` failed before the fix. Its first version did not: the hosts had a later version than the removed gateway, and their packets demanded that.
 `TestGatewayThatMissedARemovalForwardsAfterAStartFromTheRemovedPeer` is the execution that must keep forwarding. The seeded simulation does not count removals.
 
-**An independent tester** then found four faults in the fix, all outside the model:
+**An independent tester** then found these faults in the fix, all outside the model:
 
 | Fault | Fix |
 |---|---|
 | Epochs are times, not consecutive numbers. After 3% of restores, a stamp of the former epoch stopped sound gateways. | A stamp counts only with a version of the gateway's epoch. A host forgets its stamp when its epoch changes. |
+| That rule ignored the stamps for a tenant that was created after the restore, whose versions start at 1. | It applies only to tenants that the restore has raised. |
+| A host of the former epoch replies with its peer's version. | A reply refutes no start. After those 3% of restores, a provisional gateway still drops it. |
 | A rolled-back registrar's answer freed a skipped frontend. | The answer has the removal count, as a peer barrier has. |
 | Name queries had no stamp. | They have one. |
 | An agent of release 5 returns a packet with a gateway's token, which was read as a stamp. | A start without counted removals ignores the stamp of a returned packet. |
