@@ -394,7 +394,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [An agent on a full disk restored old connections at each start](bugs/packets/full-disk-restores-old-connections.md)
 - [A restart of all gateways lifted `--max-replica-mib`](bugs/packets/gateway-restart-lifts-replica-limit.md)
 - [A gateway with AF_XDP on a bridge dropped most packets of a burst](bugs/packets/generic-xdp-drops-packets.md)
-- [A guest never took over a UDP flow that the outside had opened](bugs/packets/guest-never-replaces-outside-opener.md)
+- [A guest never takes over a UDP flow that the outside has opened](bugs/packets/guest-never-replaces-outside-opener.md)
 - [Moves shortened the idle timeout of TCP connections](bugs/packets/handoff-merges-connections.md)
 - [A panic in the index of port names repeated with every query](bugs/packets/label-index-panics-repeatedly.md)
 - [A gateway kept using a last hop that dropped long packets](bugs/packets/last-hop-mtu.md)
@@ -404,6 +404,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A former host restored closed TCP connections](bugs/packets/move-back-restores-closed-connections.md)
 - [After a move, a guest became the opener of a flow that the outside had opened](bugs/packets/moved-guest-opens-outside-flow.md)
 - [`mtu_too_small` stayed for ten minutes after the repair](bugs/packets/mtu-fault-stays-after-repair.md)
+- [A flow through a NAT admitted denied packets for the public address](bugs/packets/nat-flow-admits-packets-for-the-public-address.md)
 - [One outside client evicted a port's other connections](bugs/packets/outside-client-evicts-other-connections.md)
 - [An ICMP error from the outside ended an internal connection](bugs/packets/outside-error-quotes-internal-flow.md)
 - [Hosts sent packets to a gateway that had drained](bugs/packets/packets-lost-to-a-drained-gateway.md)

@@ -59,8 +59,6 @@ func (m *Marks) MarkForwarded(info *packet.Info) {
 type Table struct {
 	// ObservedSince is the time from which the host has had the port.
 	ObservedSince time.Duration
-	// ResumedAt is the end of the last stall of the host that may have delayed packets from the outside.
-	ResumedAt time.Duration
 	// IsFirstBinding is true if no other host has had the port, so that no entry can be in transit.
 	IsFirstBinding bool
 	// LastChunkAt is when the last chunk of a handoff arrived.
@@ -134,7 +132,6 @@ func (t *Table) TrackOutbound(now time.Duration, version uint64, info *packet.In
 		tracked = t.insert(now, connection, created)
 	}
 	previous, previouslySentAt := tracked.state, tracked.localSentAt
-	t.recordReopening(now, version, connection, tracked)
 	tracked.recordPacket(now, info, sideLocal)
 	tracked.countQueries(connection, 1)
 	if tracked.peerPortID == 0 {
@@ -214,7 +211,7 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 	if tracked.peerPortID != previous.peerPortID || info.TCPFlags&packet.TCPSyn != 0 || tracked.version == 0 {
 		tracked.version = header.Version
 	}
-	tracked.otherRouterID, tracked.rivalPortID, tracked.reopenedVersion, tracked.isPeerDenied = 0, 0, 0, false
+	tracked.otherRouterID, tracked.rivalPortID = 0, 0
 	if claim.isReply && header.Flags&geneve.FlagReply != 0 && header.OpenerPortID != t.owner.PortID {
 		tracked.otherRouterID = header.OpenerPortID
 	}
@@ -228,16 +225,7 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 // MeetsConditions reports whether the packet in data, which a gateway forwarded as conditional, may be delivered. The
 // local port must have sent a packet of its connection, and the gateway must have found that opening allowed.
 func (t *Table) MeetsConditions(now time.Duration, info *packet.Info, data []byte, header *geneve.Header) bool {
-	var tracked *entry
-	var related packet.Info
-	switch {
-	case info.ParseQuote(data, &related):
-		tracked = t.findByPacket(now, &related, sideLocal)
-	case info.HasTransportHeader():
-		tracked = t.findByPacket(now, info, sidePeer)
-	default:
-		tracked = t.findLive(now, makeFragmentKey(info, header))
-	}
+	tracked := t.findInbound(now, info, data, header)
 	if tracked == nil || tracked.ends[sideLocal]&endSent == 0 || isInitialSYN(info) {
 		return false
 	}
@@ -251,6 +239,18 @@ func (t *Table) MeetsConditions(now time.Duration, info *packet.Info, data []byt
 		return header.Flags&geneve.FlagIfDestinationOpened != 0
 	}
 	return header.Flags&geneve.FlagIfPeerOpened != 0
+}
+
+// findInbound returns the entry of an inbound packet, which may be an ICMP error or a later fragment.
+func (t *Table) findInbound(now time.Duration, info *packet.Info, data []byte, header *geneve.Header) *entry {
+	var related packet.Info
+	switch {
+	case info.ParseQuote(data, &related):
+		return t.findByPacket(now, &related, sideLocal)
+	case info.HasTransportHeader():
+		return t.findByPacket(now, info, sidePeer)
+	}
+	return t.findLive(now, makeFragmentKey(info, header))
 }
 
 func (t *Table) findByPacket(now time.Duration, info *packet.Info, sender side) *entry {

@@ -59,8 +59,6 @@ type state struct {
 	// isYieldPending is true until the local port sends with flagYielded. Until then records omit the change of opener,
 	// because the guest may have been sending to another host.
 	isYieldPending bool
-	// isPeerDenied is true if the rules denied the last packet of the outside, which is the opener.
-	isPeerDenied bool
 }
 
 type entry struct {
@@ -78,8 +76,6 @@ type entry struct {
 	otherRouterID uint64
 	// rivalPortID is the sender of the last inbound packet, if that is another backend than the pinned one.
 	rivalPortID uint64
-	// reopenedVersion is 0, unless the local port may be opening anew a flow that the outside has opened. See recordReopening.
-	reopenedVersion uint64
 	// savedAt and slots are 0 until the entry is in the storage.
 	savedAt time.Duration
 	slots   entrySlots

@@ -6,7 +6,7 @@ package conntrack
 //
 //	 0  format version (2)      1  one bit for each of listSavedFlags    2  sequences.synLength (2)
 //	 4  digest of the base's connection (8)                             12  age of the opening in milliseconds (4)
-//	16  listSavedNumbers (4 each)    40  pendingQueryCount    41  isPeerDenied    48  extensionIdleTime (4)
+//	16  listSavedNumbers (4 each)    40  pendingQueryCount                  48  extensionIdleTime (4)
 //
 // The other bytes are zero, and a reader ignores them. An entry without an extension only knows less.
 
@@ -42,7 +42,7 @@ func (e *entry) needsSavedExtension(connection key) bool {
 	if connection.isTCP() {
 		return e.isEstablished()
 	}
-	return e.isWithOutside() && !connection.isEcho() && (e.haveBothEnds(endSent) || e.isPeerDenied)
+	return e.isWithOutside() && !connection.isEcho() && e.haveBothEnds(endSent)
 }
 
 func (s *sequences) listSavedFlags() [6]*bool {
@@ -69,9 +69,6 @@ func encodeExtension(now time.Duration, base *Record, tracked *entry) (record Re
 		binary.BigEndian.PutUint32(record[16+4*index:], *number)
 	}
 	record[40] = tracked.pendingQueryCount
-	if tracked.isPeerDenied {
-		record[41] = 1
-	}
 	binary.BigEndian.PutUint32(record[48:], extensionIdleTime)
 	return record
 }
@@ -79,7 +76,7 @@ func encodeExtension(now time.Duration, base *Record, tracked *entry) (record Re
 // applyExtension completes the entry of a base with an extension that was encoded at encodedAt.
 func (e *entry) applyExtension(encodedAt time.Duration, record *Record) {
 	e.openedAt = encodedAt - time.Duration(binary.BigEndian.Uint32(record[12:]))*time.Millisecond
-	e.pendingQueryCount, e.isPeerDenied = record[40], record[41] != 0
+	e.pendingQueryCount = record[40]
 	s := &e.sequences
 	s.synLength, s.isStale = binary.BigEndian.Uint16(record[2:]), true
 	for index, isSet := range s.listSavedFlags() {

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 )
 
@@ -95,6 +96,15 @@ func (t *Table) GetNATPort(now time.Duration, info *packet.Info, data []byte, bl
 		return tracked.natPort
 	}
 	return 0
+}
+
+// IsOpenedThroughNAT reports whether the local port has opened the connection of the inbound packet in data through block.
+func (t *Table) IsOpenedThroughNAT(now time.Duration, info *packet.Info, data []byte, header *geneve.Header, block Block) bool {
+	if t.nat == nil {
+		return false
+	}
+	tracked := t.findInbound(now, info, data, header)
+	return tracked != nil && tracked.getOpener() == sideLocal && block.contains(tracked.natPort)
 }
 
 // mayGetEntries reports whether a segment without an entry may belong to a connection in transit. A new NAT port would make the

@@ -33,7 +33,6 @@ func (e *entry) adoptFirstOpener(connection key, existing, imported *entry) {
 	const openerFlags = flagPeerOpened | flagGuess | flagYielded
 	e.flags = e.flags&^openerFlags | first.flags&openerFlags
 	e.peerPortID, e.openedAt, e.isYieldPending = geneve.ExternalPortID, first.openedAt, false
-	e.isPeerDenied = first.isPeerDenied || second.isPeerDenied
 	e.ends[first.getOpener()] |= first.ends[first.getOpener()] & endSent
 	if first.isUnanswered() && second.getOpener() == sidePeer && !connection.isTCP() {
 		e.ends[sidePeer] = 0 // The rules may have denied the port's attempt, which the peer's next packet shows.
@@ -56,38 +55,6 @@ func (t *Table) AssumesLocalOpener(now time.Duration, info *packet.Info) bool {
 // AssumesOutsideOpener reports whether a handoff may still show that an outbound packet is no reply to the outside.
 func (t *Table) AssumesOutsideOpener(now time.Duration, info *packet.Info) bool {
 	return t.assumesOpener(now, info, sideLocal)
-}
-
-// mayReplaceOutside reports whether the local port can become the opener of a flow that the outside has opened.
-func (e *entry) mayReplaceOutside(connection key) bool {
-	return e.isWithOutside() && e.getOpener() == sidePeer && !connection.isTCP() && !connection.isEcho() && !e.translation.IsRewritten
-}
-
-// recordReopening precedes the recording of an outbound packet at version. After a silence of both ends, the packet is a new
-// opening if the rules deny the former one at that version. A failed uplink also silences the outside, so that alone is not enough.
-func (t *Table) recordReopening(now time.Duration, version uint64, connection key, tracked *entry) {
-	// Once the rules have stopped a packet of the outside, a pause may be only the backoff of the revoked flow's retransmissions.
-	if tracked.mayReplaceOutside(connection) && !tracked.isPeerDenied && t.haveBothEndsPaused(now, tracked) {
-		tracked.reopenedVersion = version
-	}
-}
-
-// RecordOutsideDenial is for a packet from the outside that the rules at version permit only as a reply. It makes the local port
-// the opener if the packet answers its reopening.
-func (t *Table) RecordOutsideDenial(now time.Duration, info *packet.Info, version uint64) {
-	connection, isTracked := makeKey(info, sidePeer)
-	tracked := t.findLive(now, connection)
-	if !isTracked || tracked == nil || !tracked.mayReplaceOutside(connection) {
-		return
-	}
-	previous := tracked.state
-	if tracked.reopenedVersion < version {
-		tracked.reopenedVersion, tracked.isPeerDenied = 0, true
-	} else {
-		tracked.setOpener(sideLocal)
-		tracked.flags, tracked.openedAt = tracked.flags|flagYielded, now
-	}
-	t.commitChange(now, connection, tracked, previous)
 }
 
 // evictedOpening remembers, in 8 bytes, that the outside has opened a connection whose entry was evicted.

@@ -43,10 +43,3 @@ func (t *Table) hasObservedSilence(now time.Duration, tracked *entry) bool {
 	observed := t.Observer(t.owner.PortID)
 	return observed.EndAge < openerSilence && min(now-silentSince, observed.StartAge)-observed.EndAge >= openerSilence
 }
-
-// haveBothEndsPaused reports whether the guest's current packet follows a silence of both ends of tracked. That packet is
-// still being read, so the end of an Observation says nothing.
-func (t *Table) haveBothEndsPaused(now time.Duration, tracked *entry) bool {
-	return now-max(t.ObservedSince, t.ResumedAt, tracked.localSentAt, tracked.peerSentAt) >= openerSilence &&
-		(t.Observer == nil || t.Observer(t.owner.PortID).StartAge >= openerSilence)
-}

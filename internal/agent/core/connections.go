@@ -34,7 +34,6 @@ type connectionTracker struct {
 	handoffs         handoffs
 	arrivals         arrivalTable
 	recoveredEntries densemap.Map[geneve.Binding, recoveredEntries]
-	stalls           stallDetector
 	restoredAt       Time
 	// rewrittenAddresses is the buffer of listRewrittenAddresses.
 	rewrittenAddresses []netip.Addr
@@ -53,8 +52,6 @@ func (c *connectionTracker) getConnections(now Time, p *port) *conntrack.Table {
 	p.connections.ObservedSince, p.connections.IsFirstBinding = p.learnedAt, p.Generation == 1
 	p.connections.AwaitsFirstChunk = p.Generation > 1 && p.learnedAt > c.restoredAt && p.connections.LastChunkAt < p.learnedAt &&
 		now < p.learnedAt+handoffRetention
-	c.stalls.checkForStall(now)
-	p.connections.ResumedAt = c.stalls.resumedAt
 	c.scheduleSweep(now)
 	return p.connections
 }
@@ -91,12 +88,6 @@ func (c *connectionTracker) trackOutbound(now Time, p *port, data []byte, info *
 // belongs to no connection that meets its conditions.
 func (c *connectionTracker) trackInbound(now Time, p *port, data []byte, info *packet.Info, header *geneve.Header) bool {
 	connections := c.getConnections(now, p)
-	if header.Source.PortID == geneve.ExternalPortID && info.Protocol != packet.ProtocolTCP && info.HasTransportHeader() {
-		c.stalls.startWatching(now)
-		if header.Flags&geneve.FlagIfDestinationOpened != 0 {
-			connections.RecordOutsideDenial(now, info, header.Version)
-		}
-	}
 	if header.Flags&geneve.ConditionalFlags != 0 && !connections.MeetsConditions(now, info, data, header) {
 		return false
 	}

@@ -95,7 +95,7 @@ func (m *Machine) NextDeadline() Time {
 	for _, deadline := range [...]Time{
 		m.sweepAt, m.offloader.ruleReportAt, m.holds.expiresAt, m.tracker.handoffs.dueAt, m.report.dropsDueAt,
 		m.selector.gateways.getDeadline(), m.selector.paths.deadline, m.nextAttemptAt, m.ticks.relay.flushAt,
-		m.unansweredProbes.faultAt, m.fenceQueries.repeatAt, m.tracker.arrivals.dueAt, m.tracker.stalls.dueAt, m.queriesDueAt, m.probesDueAt,
+		m.unansweredProbes.faultAt, m.fenceQueries.repeatAt, m.tracker.arrivals.dueAt, m.queriesDueAt, m.probesDueAt,
 	} {
 		earliest = getEarlier(earliest, deadline)
 	}
@@ -121,7 +121,6 @@ func takeIfDue(deadline *Time, now Time) bool {
 
 // HandleTimers does the work that is due at now.
 func (m *Machine) HandleTimers(now Time, output Output) {
-	m.tracker.stalls.checkForStall(now)
 	if takeIfDue(&m.tracker.arrivals.dueAt, now) {
 		m.releaseOutboundPackets(now, output)
 		m.expireHolds(now, output)

@@ -124,72 +124,79 @@ func TestFormerHostFindsAnUnboundPortWithinTheWaitOfItsNextHost(t *testing.T) {
 	}
 }
 
-func TestGuestReplacesARevokedOutsideOpenerOnlyAfterAPause(t *testing.T) {
-	// The rules deny the outside from version 13, or from a later one that the host has not applied.
-	for name, test := range map[string]struct {
-		run        func(h *testHost)
-		isAnswered bool
-	}{
-		"pause": {func(h *testHost) { h.applyVersion(13, 0); h.advance(time.Second); h.sendToOutside(client) }, true},
-		"backoff of retransmissions": {func(h *testHost) {
-			h.applyVersion(13, 0)
+func TestGuestDoesNotResumeARevokedOutsideFlow(t *testing.T) {
+	// The rules deny the outside from version 13.
+	for name, run := range map[string]func(h *testHost){
+		"backoff of retransmissions": func(h *testHost) {
 			for delay := time.Second; delay < time.Minute; delay *= 2 {
 				denyOutside(h)
 				h.advance(delay)
 				h.sendToOutside(client)
 			}
-		}, false},
-		"backoff after a restart": {func(h *testHost) {
-			h.applyVersion(13, 0)
-			h.save()
-			denyOutside(h)
-			h.restart()
-			h.advance(2 * time.Second)
-			h.sendToOutside(client)
-		}, false},
-		"no pause":                 {func(h *testHost) { h.applyVersion(13, 0); h.advance(900 * time.Millisecond); h.sendToOutside(client) }, false},
-		"no packet of the guest":   {func(h *testHost) { h.applyVersion(13, 0); h.advance(time.Second) }, false},
-		"packet before the denial": {func(h *testHost) { h.advance(time.Second); h.sendToOutside(client) }, false},
-		"pause before the denial": {func(h *testHost) {
-			h.advance(time.Second)
-			h.sendToOutside(client)
-			h.applyVersion(13, 0)
-			h.advance(100 * time.Millisecond)
-			h.sendToOutside(client)
-		}, false},
-		"stall as the pause": {func(h *testHost) { h.applyVersion(13, 0); h.now += 2 * time.Second; h.sendToOutside(client) }, false},
-		"restart as the pause": {func(h *testHost) {
-			h.applyVersion(13, 0)
-			h.save()
-			h.now += 5 * time.Second
-			h.restart()
-			h.sendToOutside(client)
-		}, false},
-		"failed uplink as the pause": {func(h *testHost) {
-			h.applyVersion(13, 0)
+		},
+		"backoff after a denial at the uplink": func(h *testHost) { h.advance(2 * time.Second) },
+		"backoff after a restart":              func(h *testHost) { h.save(); denyOutside(h); h.restart(); h.advance(2 * time.Second) },
+		"no pause":                             func(h *testHost) { h.advance(900 * time.Millisecond) },
+		"stall":                                func(h *testHost) { h.now += 2 * time.Second },
+		"restart":                              func(h *testHost) { h.save(); h.now += 5 * time.Second; h.restart() },
+		"stall between the outside's packets": func(h *testHost) {
 			for range 20 {
 				h.advance(100 * time.Millisecond)
 				h.sendToOutside(client)
 			}
-		}, false},
+			h.now += 2 * time.Second
+		},
 	} {
-		h := newHost(t, clientHostAddress, client)
-		h.setExternalAccess(11, addressAccess)
-		openFromOutside(h)
-		h.sendToOutside(client)
-		h.takeDeliveries()
-		test.run(h)
-		denyOutside(h)
-		require.Equal(t, test.isAnswered, len(h.takeDeliveries()) == 1, name)
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t, clientHostAddress, client)
+			h.setExternalAccess(11, addressAccess)
+			openFromOutside(h)
+			h.sendToOutside(client)
+			require.Len(t, h.takeDeliveries(), 1)
+			h.applyVersion(13, 0)
+			run(h)
+			h.sendToOutside(client)
+			denyOutside(h)
+			require.Empty(t, h.takeDeliveries())
+		})
 	}
 }
 
-func TestKnownIssueGuestDoesNotReplaceAnOutsideOpenerThatWasDenied(t *testing.T) {
+func TestFlowThroughANATAdmitsNoReplyToThePublicAddress(t *testing.T) {
+	natAddress := agenttest.Port{Address: publicClient.Address.Next()}
+	access := blockAccess.CloneVT()
+	access.NatAddress = natAddress.Address.AsSlice()
+	h := newHost(t, clientHostAddress, client)
+	h.setExternalAccess(10, addressAccess)
+	openFromOutside(h)
+	require.Len(t, h.takeDeliveries(), 1)
+	h.setExternalAccess(11, access)
+	natPort := h.sendQueries(4000, 1)
+	access.PublicAddresses = addressAccess.PublicAddresses
+	h.setExternalAccess(12, access)
+	require.Equal(t, natPort, h.sendQueries(4000, 1))
+
+	h.receiveFromOutside(client, geneve.FlagDecided)
+	require.Len(t, h.takeDeliveries(), 1, "the rules permit this packet by itself")
+	denyOutside(h)
+	require.Empty(t, h.takeDeliveries())
+
+	reply := buildNATReplyHeader(natPort)
+	reply.Version = 13
+	h.receive(reply, outsidePeer.BuildUDP(53, natAddress, natPort, 0))
+	require.Len(t, h.takeDeliveries(), 1)
+
+	h.setExternalAccess(13, addressAccess)
+	require.Zero(t, h.sendQueries(4000, 1))
+	denyOutside(h)
+	require.Len(t, h.takeDeliveries(), 1, "without the NAT, the guest has sent from the public address")
+}
+
+func TestKnownIssueGuestDoesNotReplaceAnOutsideOpener(t *testing.T) {
 	h := newHost(t, clientHostAddress, client)
 	h.setExternalAccess(13, addressAccess)
 	openFromOutside(h)
 	h.takeDeliveries()
-	denyOutside(h)
 	h.advance(time.Minute)
 	h.sendToOutside(client)
 	denyOutside(h)
