@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/test/knownissues"
 )
 
@@ -15,4 +17,19 @@ func TestKnownIssueOneTenantTakesAllWatchesOfBackends(t *testing.T) {
 		require.NotNil(t, marks.useWatch(tenantID, balancerID))
 	}
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, marks.useWatch(otherTenantID, maxWatchedBackends)) })
+}
+
+func TestKnownIssueProvisionalGatewayDropsAReplyWithAFormerEpochsStamp(t *testing.T) {
+	// The stamps of this epoch overlap those of epoch 0.
+	const epoch = 16
+	f := newFixture(t, 0)
+	for range epoch {
+		f.Commit(tenantID)
+	}
+	f.State.Provisional = &model.ProvisionalStart{Epoch: epoch}
+	header := geneve.Header{TenantID: tenantID, Version: 1, GatewayToken: (&model.ServerList{ConfirmedRemovalCount: 3}).GetRemovalStamp(0)}
+	require.True(t, checkRemovalStamp(f.State, &header))
+
+	header.Version, header.Flags = epoch, geneve.FlagReply
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, checkRemovalStamp(f.State, &header)) })
 }
