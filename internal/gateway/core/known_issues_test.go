@@ -33,3 +33,17 @@ func TestKnownIssueProvisionalGatewayDropsAReplyWithAFormerEpochsStamp(t *testin
 	header.Version, header.Flags = epoch, geneve.FlagReply
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.True(t, checkRemovalStamp(f.State, &header)) })
 }
+
+func TestKnownIssueProvisionalGatewayIgnoresAStampFarAhead(t *testing.T) {
+	f := newFixture(t, 0)
+	f.State.Provisional = &model.ProvisionalStart{}
+	sendRequest := func(removalCount uint64) []message {
+		request := newRequestAtVersion(1)
+		request.header.HopCount = 1 // A packet from a peer does not refute the start.
+		request.header.GatewayToken = (&model.ServerList{ConfirmedRemovalCount: removalCount}).GetRemovalStamp(0)
+		return f.receive(request)
+	}
+	require.Empty(t, sendRequest(2048))
+	sent := sendRequest(2049)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, sent) })
+}
