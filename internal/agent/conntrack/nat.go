@@ -98,13 +98,24 @@ func (t *Table) GetNATPort(now time.Duration, info *packet.Info, data []byte, bl
 	return 0
 }
 
-// IsOpenedThroughNAT reports whether the local port has opened the connection of the inbound packet in data through block.
-func (t *Table) IsOpenedThroughNAT(now time.Duration, info *packet.Info, data []byte, header *geneve.Header, block Block) bool {
+// IsOpenedThroughNAT reports whether the local port has opened the connection of the inbound packet in data through a NAT.
+func (t *Table) IsOpenedThroughNAT(now time.Duration, info *packet.Info, data []byte, header *geneve.Header) bool {
 	if t.nat == nil {
 		return false
 	}
 	tracked := t.findInbound(now, info, data, header)
-	return tracked != nil && tracked.getOpener() == sideLocal && block.contains(tracked.natPort)
+	return tracked != nil && tracked.getOpener() == sideLocal && tracked.natPort != 0
+}
+
+// ReleaseNATPort is for an outbound packet without a NAT port. Any that its entry has is of a former block.
+func (t *Table) ReleaseNATPort(now time.Duration, info *packet.Info) {
+	if t.nat == nil {
+		return
+	}
+	connection, isTracked := makeKey(info, sideLocal)
+	if tracked := t.findLive(now, connection); isTracked && tracked != nil {
+		t.setNATPort(now, connection, tracked, 0)
+	}
 }
 
 // mayGetEntries reports whether a segment without an entry may belong to a connection in transit. A new NAT port would make the

@@ -80,7 +80,9 @@ func (c *connectionTracker) trackOutbound(now Time, p *port, data []byte, info *
 	}
 	traffic.service = geneve.Service{Protocol: info.Protocol, Port: info.DestinationPort}
 	if p.Message.ExternalAccess != nil {
-		traffic.natPort = c.proposeNATPort(now, p, data, info)
+		if traffic.natPort = c.proposeNATPort(now, p, data, info); traffic.natPort == 0 {
+			p.connections.ReleaseNATPort(now, info)
+		}
 	}
 }
 

@@ -187,6 +187,8 @@ func TestFlowThroughANATAdmitsNoReplyToThePublicAddress(t *testing.T) {
 	require.Len(t, h.takeDeliveries(), 1)
 
 	h.setExternalAccess(13, addressAccess)
+	denyOutside(h)
+	require.Empty(t, h.takeDeliveries(), "the guest has sent only through its former NAT")
 	require.Zero(t, h.sendQueries(4000, 1))
 	denyOutside(h)
 	require.Len(t, h.takeDeliveries(), 1, "without the NAT, the guest has sent from the public address")

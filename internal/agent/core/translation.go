@@ -56,16 +56,12 @@ func (p *Port) mayUseNAT(info *packet.Info) bool {
 
 // proposeNATPort returns the geneve.Header.NATPort for a tracked packet of p, which has an ExternalAccess.
 func (c *connectionTracker) proposeNATPort(now Time, p *port, data []byte, info *packet.Info) uint16 {
+	access := p.Message.ExternalAccess
 	if !p.mayUseNAT(info) {
 		return 0
 	}
-	return c.getConnections(now, p).GetNATPort(now, info, data, p.getNATBlock(), usesNAT(p.Message.ExternalAccess))
-}
-
-// getNATBlock returns an empty block if p has no NAT.
-func (p *Port) getNATBlock() conntrack.Block {
-	access := p.Message.GetExternalAccess()
-	return conntrack.Block{FirstPort: uint16(access.GetNatFirstPort()), PortCount: uint16(access.GetNatPortCount())}
+	block := conntrack.Block{FirstPort: uint16(access.NatFirstPort), PortCount: uint16(access.NatPortCount)}
+	return c.getConnections(now, p).GetNATPort(now, info, data, block, usesNAT(access))
 }
 
 // restoreProposal is for a packet that a gateway has sent back undecided, which it does if the proposal was overwritten.
@@ -141,7 +137,7 @@ func (r *receiver) translateInbound(now Time, p *port, header *geneve.Header, in
 	}
 	// Both of the port's public addresses lead to one entry, but only the NAT's gets the replies to a connection through the NAT.
 	if mapping == addressMapping && header.Flags&geneve.ConditionalFlags != 0 &&
-		r.tracker.getConnections(now, p).IsOpenedThroughNAT(now, info, payload, header, p.getNATBlock()) {
+		r.tracker.getConnections(now, p).IsOpenedThroughNAT(now, info, payload, header) {
 		r.dropOnPort(now, p, packet.DropFirewall)
 		return false
 	}
