@@ -559,6 +559,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 
 - [The checker assumed the source address of a reply](bugs/tests/checker-assumes-reply-source.md)
 - [A test of the device's queue depended on other processes](bugs/tests/device-test-depended-on-the-rtnl-lock.md)
+- [A test read `key status` before the gateways had dialed again](bugs/tests/key-status-preceded-the-gateways-links.md)
 - [Hosts that suspected their working gateways lost packets to a dead one](bugs/tests/loss-in-a-fault-run.md)
 - [`TestAPI/RequestBudget` failed on loaded cores](bugs/tests/request-budget-test.md)
 - [A paused host made a revocation of 5 ms count as timed out](bugs/tests/revocation-probe-of-a-paused-host.md)

@@ -60,24 +60,27 @@ func TestHostsThatReachOnlyRemovedServersDeliverNoDeniedPacket(t *testing.T) {
 	}
 }
 
-func TestWaitsCountAGatewayOfThePreviousReleaseAfterFinalization(t *testing.T) {
+func TestServersOfThePreviousReleaseDecideNoPacketAfterFinalization(t *testing.T) {
 	s := startServerListTest(t)
 	s.cutOffTrackedHosts()
-	s.terminate("gateway-2")
+	currentCommand := s.Command
+	restart := s.terminate("gateway-2")
 	s.waitForListedState("gateway-2", "stopped")
 	s.Command = []string{previousrelease.Load(t).Program}
 	require.NoError(t, s.Start("gateway-2"))
-	s.waitForListedState("gateway-2", "confirmed")
+	time.Sleep(blockedWaitTimeout)
 	heal := s.separateProcess("gateway-2", s.listServersExcept()...)
-	denial := s.writeDenial()
-	require.False(t, s.isInForce(denial), "the hosts can still use gateway-2, which lacks the denial")
-
-	heal()
-	s.waitUntilInForce(denial)
+	s.waitUntilInForce(s.writeDenial())
 	startTime := history.Now()
 	s.separateProcess("gateway-1", s.ListNames(inventory.Simhost)...)
 	time.Sleep(blockedWaitTimeout)
 	requireNoDelivery(startTime, s.connection)
+
+	heal()
+	require.NoError(t, s.Kill("gateway-2"))
+	s.Command = currentCommand
+	restart()
+	s.waitForListedState("gateway-2", "confirmed")
 }
 
 // The disks are only milliseconds old, and no other server ran meanwhile, so only the credentials directories remember the writes.

@@ -14,8 +14,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/agent"
 	"fathom.example/fathom/internal/cli/clitest"
@@ -92,6 +94,29 @@ func (c storedCluster) requireOutput(commandLine, expected string) {
 	requireIncluded(c.t, decodeJSON(c.t, []byte(expected)), c.runCommand(commandLine), commandLine+": ")
 }
 
+func (c storedCluster) connectToController(process inventory.Process) *client.Client {
+	config, err := client.LoadConfig(c.GetClientConfigPath())
+	require.NoError(c.t, err)
+	config.Endpoints = []string{process.Address.String()}
+	api, err := client.New(config)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { api.Close() })
+	return api
+}
+
+// waitForGatewayLinks precedes `key status`, whose output has the state of the answering controller's links. A restarted
+// controller is ready before the gateways have dialed it again.
+func (c storedCluster) waitForGatewayLinks() {
+	for _, process := range c.ListByRole(inventory.Controller) {
+		api := c.connectToController(process)
+		require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+			status, err := api.GetPacketKeyStatus(c.t.Context(), &fathomv1.GetPacketKeyStatusRequest{})
+			require.NoError(t, err)
+			require.Empty(t, status.PendingGateways)
+		}, time.Minute, 50*time.Millisecond, process.Name)
+	}
+}
+
 // requireRecordedOutputs repeats the recorded commands whose file names match pattern.
 func (c storedCluster) requireRecordedOutputs(pattern string, ignoredFields ...string) {
 	paths, err := filepath.Glob(getFixturePath(c.release, "expected/"+pattern))
@@ -99,6 +124,9 @@ func (c storedCluster) requireRecordedOutputs(pattern string, ignoredFields ...s
 	require.NotEmpty(c.t, paths)
 	for _, path := range paths {
 		commandLine, expected, _ := strings.Cut(string(readFile(c.t, path)), "\n")
+		if commandLine == "key status" {
+			c.waitForGatewayLinks()
+		}
 		object := decodeJSON(c.t, []byte(expected))
 		for _, field := range ignoredFields {
 			delete(object, field)

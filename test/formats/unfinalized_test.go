@@ -51,12 +51,7 @@ func (c unfinalizedCluster) restartAs(command []string, names ...string) {
 func (c unfinalizedCluster) waitForRefusal(name, expectedText string) {
 	process, err := c.GetProcess(name)
 	require.NoError(c.t, err)
-	config, err := client.LoadConfig(c.GetClientConfigPath())
-	require.NoError(c.t, err)
-	config.Endpoints = []string{process.Address.String()}
-	api, err := client.New(config)
-	require.NoError(c.t, err)
-	defer api.Close()
+	api := c.connectToController(process)
 
 	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
 		response, err := http.Get(fmt.Sprintf("http://%s/readyz", process.MetricsAddress))
