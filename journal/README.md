@@ -588,6 +588,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A wait ignored a running host that had been deleted](bugs/waits/in-force-ignores-deleted-host.md)
 - [A fenced host kept forwarding after `in_force`](bugs/waits/in-force-ignores-fenced-host.md)
 - [A contained panic in a wait kept its locks](bugs/waits/panic-in-a-wait-keeps-locks.md)
+- [A restarted controller asked its peers only once](bugs/waits/peer-was-asked-only-once.md)
 - [Hosts did not know a listed gateway that returned during an outage](bugs/waits/pools-omit-listed-gateways.md)
 - [`port create --wait` ignored the former owner of its address](bugs/waits/port-create-wait-ignores-former-owner.md)
 - [`port move --wait` ignored the old host](bugs/waits/port-move-wait-ignores-old-host.md)

@@ -5,9 +5,17 @@ package waits
 
 import (
 	"context"
+	"time"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/base/notify"
+)
+
+// The peers are asked again after a failure or peerWaitTimeout. During restarts a call can fail, or reach a peer that has yet to
+// notice that it lacks the clearance too.
+const (
+	peerWaitTimeout   = 2 * time.Second
+	peerRetryInterval = 200 * time.Millisecond
 )
 
 // PeerWait runs a wait on another controller, and reports whether that has answered in_force.
@@ -35,11 +43,15 @@ func (v *Waiter) startPeerWait(ctx context.Context, target versionTarget) <-chan
 	}
 	passed := make(chan struct{})
 	go func() {
-		if peerWait(ctx, &fathomv1.WaitForVersionRequest{
-			TenantId: target.tenantID, Version: target.version, TimeoutMs: uint32(input.MaxWaitTimeout.Milliseconds()), WaitForUnreachableHosts: true,
-		}) {
-			close(passed)
+		request := &fathomv1.WaitForVersionRequest{
+			TenantId: target.tenantID, Version: target.version, TimeoutMs: uint32(peerWaitTimeout.Milliseconds()), WaitForUnreachableHosts: true,
 		}
+		for !peerWait(ctx, request) {
+			if notify.Sleep(ctx, peerRetryInterval) != nil {
+				return
+			}
+		}
+		close(passed)
 	}()
 	return passed
 }
