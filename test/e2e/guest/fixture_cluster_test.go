@@ -84,7 +84,11 @@ func startClusterWithMTU(t testing.TB, frontendFlags string, underlayMTU int) *c
 	require.NoError(t, err)
 	c := &cluster{Cluster: created, t: t}
 	t.Cleanup(func() {
-		assert.NoError(t, c.Kill(c.ListNames(append([]inventory.Role{"agent"}, inventory.Roles...)...)...))
+		names := c.ListNames(append([]inventory.Role{"agent"}, inventory.Roles...)...)
+		if t.Failed() {
+			c.printLogsOfStoppedProcesses(names)
+		}
+		assert.NoError(t, c.Kill(names...))
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
@@ -129,6 +133,18 @@ func (c *cluster) startProcesses(names ...string) {
 	defer cancel()
 	require.NoError(c.t, c.Start(names...))
 	require.NoError(c.t, c.WaitUntilReady(ctx, names...))
+}
+
+// printLogsOfStoppedProcesses prints the end of each log, because the cluster's directory may not outlast the test.
+func (c *cluster) printLogsOfStoppedProcesses(names []string) {
+	const maxLogLength = 16 << 10
+	for _, name := range names {
+		if state, _ := c.GetState(name); state == devcluster.Stopped {
+			content, err := os.ReadFile(c.GetLogPath(name))
+			assert.NoError(c.t, err)
+			c.t.Logf("%s is not running, and its log ends with:\n%s", name, content[max(0, len(content)-maxLogLength):])
+		}
+	}
 }
 
 // tryFathom runs a client command, and returns its JSON output or its standard error.
