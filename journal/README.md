@@ -253,6 +253,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 ## bugs/balancers
 
 - [Load balancers chose backends that could not answer](bugs/balancers/choice-of-backends.md)
+- [A reply was lost while a backend was added again](bugs/balancers/reply-lost-while-a-backend-is-added-again.md)
 
 ## bugs/clients
 

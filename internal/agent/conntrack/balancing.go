@@ -69,6 +69,14 @@ func (t *Table) Contains(now time.Duration, connection Connection) bool {
 	return t.findLive(now, connection.key) != nil
 }
 
+// GetBackendVersion returns a tenant version at which the local port was the backend of connection, or 0.
+func (t *Table) GetBackendVersion(now time.Duration, connection Connection) uint64 {
+	if tracked := t.findLive(now, connection.key); tracked != nil && tracked.isBalanced {
+		return tracked.version
+	}
+	return 0
+}
+
 // OwnsPacket reports whether the inbound packet in data belongs to the entry of connection. Another backend may have a
 // connection with the same ports: the successor of one that has ended, perhaps unseen, or the one whose answer to a retransmitted SYN came first.
 func (t *Table) OwnsPacket(now time.Duration, connection Connection, info *packet.Info, data []byte) bool {

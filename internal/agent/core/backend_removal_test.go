@@ -39,6 +39,34 @@ func TestReplyAfterABackendsRemovalResetsTheGuestsSocket(t *testing.T) {
 	require.Empty(t, h.connections.List())
 }
 
+// The port leaves its load balancer at version 12, and rejoins it at version 13. The host applies only the first of those.
+func TestReplyFollowsTheVersionOfItsRequestWhileABackendIsAddedAgain(t *testing.T) {
+	for replySource, isPassthrough := range map[netip.AddrPort]bool{serverSocket: false, balancerSocket: true} {
+		h := newHost(t, serverHostAddress, server)
+		h.setBackend(server, isPassthrough)
+		for _, version := range []uint64{11, 13} {
+			h.receive(buildBalancedHeader(server, version, geneve.Pinned), buildSegment(clientSocket, balancerSocket, packet.TCPAck))
+		}
+		require.Len(t, h.takeDeliveries(), 2)
+		reply := buildSegment(replySource, clientSocket, packet.TCPAck)
+		requireReply := func() {
+			h.send(server, reply)
+			sent := exchange(h)
+			require.Len(t, sent, 1)
+			require.Equal(t, buildSegment(balancerSocket, clientSocket, packet.TCPAck), sent[0].getPayload())
+			require.EqualValues(t, 13, sent[0].header.Version, "a gateway at version 12 would drop it")
+		}
+		requireReply()
+		h.removeBackend()
+		requireReply()
+		require.Empty(t, h.takeDeliveries())
+
+		h.apply(&sessionv1.Update{Ports: []*sessionv1.Port{server.BuildMessage()}, Versions: []uint64{tenantID, 14, 0}})
+		h.send(server, reply)
+		require.Empty(t, exchange(h), "after a removal that follows the request")
+	}
+}
+
 func TestFormerBackendsDatagramIsItsOwnOnceItCanBeNoReply(t *testing.T) {
 	h, message := newHost(t, serverHostAddress, server), server.BuildMessage()
 	message.Balancers = []*sessionv1.Balancer{{Id: 1, Address: balancerSocket.Addr().AsSlice()}}

@@ -285,16 +285,21 @@ func cloneSentPacket(data []byte, output Output) []byte {
 	return data
 }
 
+// updateInfo replaces the addresses and the port number in the info of an outbound packet.
+func (t *translation) updateInfo(info *packet.Info) {
+	info.Source, info.Destination = t.source, cmp.Or(t.destination, info.Destination)
+	if t.destinationPort != 0 && info.HasTransportHeader() && !info.IsICMP() {
+		info.DestinationPort = t.destinationPort
+	}
+}
+
 // translateOutput replaces the addresses in info, and returns the output that does so in the packets, valid until the next call.
 // replacement may be nil.
 func (s *sender) translateOutput(replacement *translation, info *packet.Info, output Output) Output {
 	if replacement == nil {
 		return output
 	}
-	info.Source, info.Destination = replacement.source, cmp.Or(replacement.destination, info.Destination)
-	if replacement.destinationPort != 0 && info.HasTransportHeader() && !info.IsICMP() {
-		info.DestinationPort = replacement.destinationPort
-	}
+	replacement.updateInfo(info)
 	s.translator = translatingOutput{output, replacement}
 	return &s.translator
 }
@@ -426,8 +431,12 @@ func (c *connectionTracker) findReplyTranslation(now Time, p *port, info *packet
 		}
 		// A restarted host may have saved the entry, but not yet the load balancer.
 		if restored != nil && p.findBalancer(address, service) == nil && c.hasCurrentSlice {
-			return restored, packet.DropNoBackend
-		} else if restored != nil {
+			sent := *info
+			if restored.updateInfo(&sent); !c.isBackendAfterSlice(now, p, &sent, data) {
+				return restored, packet.DropNoBackend
+			}
+		}
+		if restored != nil {
 			return restored, packet.DropNone
 		}
 	}
@@ -440,6 +449,16 @@ func (c *connectionTracker) findReplyTranslation(now Time, p *port, info *packet
 		return nil, packet.DropBackendMoved
 	}
 	return nil, packet.DropNone
+}
+
+// isBackendAfterSlice reports whether p has received the connection of an outbound packet as a backend, at a later version than
+// the host's slice. A host that catches up then applies a removal that a later version has undone, so a gateway must decide.
+func (c *connectionTracker) isBackendAfterSlice(now Time, p *port, info *packet.Info, data []byte) bool {
+	if !info.HasTransportHeader() {
+		return false
+	}
+	connection, isTracked := conntrack.IdentifyOutbound(info, data)
+	return isTracked && c.getConnections(now, p).GetBackendVersion(now, connection) > c.tenants.Find(p.TenantID).sliceVersion
 }
 
 // servesPacket reports whether an outbound packet is from a service of one of the port's load balancers.
@@ -456,7 +475,7 @@ func (s *sender) endFormerConnection(now Time, p *port, info packet.Info, replac
 	if info.IsICMP() {
 		return false
 	}
-	s.translateOutput(replacement, &info, output)
+	replacement.updateInfo(&info)
 	connection, _ := conntrack.IdentifyOutbound(&info, nil)
 	return p.connections.EndConnection(now, connection)
 }

@@ -62,7 +62,8 @@ func (s *sender) sendRun(now Time, p *port, run [][]byte, info *packet.Info, out
 	switch {
 	case info.Destination.IsMulticast() || info.Destination == limitedBroadcast:
 		return packet.DropUnsupported
-	case !slices.Contains(p.Addresses, info.Source) && !p.Message.IpForwarding && !p.mayUseBalancerAddress(info, run[0]):
+	case !slices.Contains(p.Addresses, info.Source) && !p.Message.IpForwarding && !p.mayUseBalancerAddress(info, run[0]) &&
+		!s.tracker.isBackendAfterSlice(now, p, info, run[0]):
 		return packet.DropSpoofedSource
 	case s.keyRing == nil:
 		return packet.DropNotReady
@@ -150,7 +151,7 @@ func (s *sender) transmit(
 		OpenerService: traffic.OpenerService,
 		Flags:         traffic.Flags,
 	}
-	if len(p.Balancers) > 0 && traffic.Flags&geneve.FlagForwarded != 0 {
+	if traffic.Flags&geneve.FlagForwarded != 0 && (p.mayTranslate() || !p.Message.IpForwarding) {
 		// A gateway that does not know the port as a backend yet would drop its reply as spoofed.
 		header.Version = max(header.Version, traffic.PeerVersion)
 	}
