@@ -61,7 +61,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newRunCommand(), newCheckCommand(), newCompareCommand(), newSearchCommand(),
-		newLayoutCommand(), newEnrollCommand(), newProbeCommand(), newDatapathCommand(), newLoadCommand())
+		newLayoutCommand(), newEnrollCommand(), newProbeCommand(), newDatapathCommand(), newLoadCommand(), newLinkCommand())
 	return root
 }
 

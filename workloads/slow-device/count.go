@@ -1,60 +1,32 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
+	"net"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"fathom.example/fathom/internal/network/geneve"
-	"fathom.example/fathom/internal/session/sessiontick"
+	"fathom.example/fathom/internal/harness/slowlink"
 )
 
-const (
-	ipv4HeaderLength   = 20
-	ipv4ProtocolOffset = 9
-	udpHeaderLength    = 8
-	tcpFlagsOffset     = ipv4HeaderLength + 13
-	tcpSYNFlag         = 2
-)
+const ipv4SourceOffset = 12
 
-// newPacketCounter returns a function that counts an IPv4 packet, and prints the counts when a second of Unix time has ended.
-func newPacketCounter() func([]byte) {
-	counts := map[string]int{}
+// newPacketCounter returns a function that counts an IPv4 packet from or to source, and prints the outbound and inbound
+// counts when a second of Unix time has ended.
+func newPacketCounter(source net.IP) func([]byte) {
+	classifier, counts := slowlink.NewClassifier(nil), slowlink.Counts{}
 	second := time.Now().Unix()
 	return func(packet []byte) {
-		if now := time.Now().Unix(); now != second {
+		now, direction := time.Now(), slowlink.Inbound
+		if now.Unix() != second {
 			fmt.Println("packets", second, counts)
-			second = now
+			second = now.Unix()
 			clear(counts)
 		}
-		counts["all"]++
-		counts[classifyPacket(packet)]++
-	}
-}
-
-func classifyPacket(packet []byte) string {
-	if len(packet) > tcpFlagsOffset && packet[ipv4ProtocolOffset] == unix.IPPROTO_TCP {
-		if packet[tcpFlagsOffset]&tcpSYNFlag != 0 {
-			return "syn"
+		if bytes.HasPrefix(packet[ipv4SourceOffset:], source.To4()) {
+			direction = slowlink.Outbound
 		}
-		return "tcp"
-	}
-	payload := packet[min(len(packet), ipv4HeaderLength+udpHeaderLength):]
-	kind, isSessionDatagram := sessiontick.GetKind(payload)
-	var header geneve.Header
-	switch {
-	case kind == sessiontick.KindHint:
-		return "hint"
-	case kind == sessiontick.KindReceipts:
-		return "receipt"
-	case isSessionDatagram:
-		return "tick"
-	case header.Decode(payload) != nil:
-		return "other"
-	case header.Control == geneve.ControlNone:
-		return "data"
-	default:
-		return "liveness"
+		counts.Add("all", direction, 1)
+		counts.Add(classifier.ClassifyPacket(now, packet, direction), direction, 1)
 	}
 }

@@ -33,7 +33,7 @@ func main() {
 	flag.Parse()
 	visit := func([]byte) {}
 	if *isCounting {
-		visit = newPacketCounter()
+		visit = newPacketCounter(net.ParseIP(*source))
 	}
 	go forwardPackets(openDevice(*deviceName), time.Second/time.Duration(*packetRate), time.Now().Add(*limitDelay), visit)
 

@@ -49,6 +49,8 @@ type Options struct {
 	MeasurementStart time.Time
 	// Share is the part of the load that this process makes. With several, ClusterDirectory must be set.
 	Share plan.Share
+	// Link, unless it is nil, puts a process of the local cluster behind an emulated link.
+	Link *LinkOptions
 	// Progress receives a line for each stage and every few seconds.
 	Progress io.Writer
 }

@@ -33,7 +33,7 @@ func (r *runner) startLocalCluster(ctx context.Context) (err error) {
 		return err
 	}
 	if slices.ContainsFunc(r.plan.Faults, faults.NeedsNetwork) || slices.ContainsFunc(r.plan.Faults, faults.NeedsDisk) ||
-		r.Workload.Outside != nil {
+		r.Workload.Outside != nil || r.Link != nil {
 		r.network, err = faults.NewNetwork()
 		if err != nil {
 			return err

@@ -234,17 +234,20 @@ func (r *runner) startDisruptions(ctx context.Context, origin time.Time) (wait f
 		injector.Cluster = new(*r.cluster)
 		injector.Cluster.Inventory = new(*r.cluster.Inventory)
 	}
-	var faultErr, changeErr error
+	var faultErr, changeErr, linkErr error
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.record.Faults, faultErr = injector.Run(ctx, origin, r.plan.Faults) })
 	tasks.Go(func() { changeErr = r.runControllerChanges(ctx, origin) })
+	if r.Link != nil {
+		tasks.Go(func() { linkErr = r.measureLink(ctx, origin) })
+	}
 	if r.Profile {
 		tasks.Go(func() { r.saveProfiles(ctx, origin) })
 		tasks.Go(func() { r.saveTiming(ctx, origin) })
 	}
 	return func() []error {
 		tasks.Wait()
-		return []error{faultErr, changeErr}
+		return []error{faultErr, changeErr, linkErr}
 	}
 }
 

@@ -31,17 +31,20 @@ func (s *leaderSelector) restrictTargets(ctx context.Context, fault *plan.Fault)
 			return fmt.Errorf("fault %s at %s: find the leader: %w", fault.Kind, fault.At, err)
 		}
 	}
-	ledCounts := map[string]int{}
-	for _, shard := range s.status.Shards {
-		ledCounts[shard.Leader]++
-	}
-	leader := slices.MaxFunc(s.target.ListByRole(inventory.Controller), func(a, b inventory.Process) int {
-		return ledCounts[a.Name] - ledCounts[b.Name]
-	})
+	leader := FindLeader(s.status, s.target.ListByRole(inventory.Controller))
 	candidates := s.target.ListByRole(inventory.Role(fault.Role))
 	fault.Targets = slices.DeleteFunc(slices.Clone(fault.Targets), func(number uint32) bool {
 		candidate := candidates[number-1]
 		return candidate.Zone != leader.Zone || fault.SelectsLeader && candidate.Name != leader.Name
 	})
 	return nil
+}
+
+// FindLeader returns the one of controllers that leads the most shards.
+func FindLeader(status *fathomv1.GetStatusResponse, controllers []inventory.Process) inventory.Process {
+	ledCounts := map[string]int{}
+	for _, shard := range status.Shards {
+		ledCounts[shard.Leader]++
+	}
+	return slices.MaxFunc(controllers, func(a, b inventory.Process) int { return ledCounts[a.Name] - ledCounts[b.Name] })
 }

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 
 	"fathom.example/fathom/internal/harness/bench/plan"
 	"fathom.example/fathom/internal/harness/bench/workload"
+	"fathom.example/fathom/internal/harness/slowlink"
 )
 
 const (
@@ -40,6 +42,8 @@ type impairment struct {
 	// peers, unless it is nil, restricts the impairment to the packets from and to these addresses.
 	peers     map[netip.Addr]bool
 	isTCPOnly bool
+	// link, unless it is nil, carries the packets instead.
+	link *slowlink.Link
 }
 
 func getImpairment(fault plan.Fault) impairment {
@@ -86,6 +90,12 @@ func NewNetwork() (*Network, error) {
 	if err := enableLoopback(); err != nil {
 		return nil, err
 	}
+	return NewNetworkInOwnNamespace()
+}
+
+// NewNetworkInOwnNamespace is NewNetwork for a caller that has created its network namespace and enabled the loopback
+// device. It changes that namespace's routing rules permanently.
+func NewNetworkInOwnNamespace() (*Network, error) {
 	link := &netlink.Tuntap{
 		LinkAttrs:  netlink.LinkAttrs{Name: deviceName},
 		Mode:       netlink.TUNTAP_MODE_TUN,
@@ -200,6 +210,25 @@ func (n *Network) restore(address netip.Addr) error {
 	return n.updateImpairments(func() { delete(n.impairments, address) })
 }
 
+// AddLink puts address behind a new link without delay, which works until ctx ends. A later fault of address replaces it.
+func (n *Network) AddLink(ctx context.Context, address netip.Addr, classifier *slowlink.Classifier) (*slowlink.Link, error) {
+	link := slowlink.New(ctx, classifier, func(packet []byte) { n.writePacket(packet, 0) })
+	return link, n.impair(address, impairment{link: link})
+}
+
+// findLink returns the link between source and destination, or nil.
+func (n *Network) findLink(source, destination netip.Addr) (*slowlink.Link, slowlink.Direction) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if source == destination {
+		return nil, 0
+	}
+	if link := n.impairments[source].link; link != nil {
+		return link, slowlink.Outbound
+	}
+	return n.impairments[destination].link, slowlink.Inbound
+}
+
 // forwardPackets runs until the device is closed.
 func (n *Network) forwardPackets() {
 	defer func() {
@@ -218,6 +247,10 @@ func (n *Network) forwardPackets() {
 		}
 		source := netip.AddrFrom4([4]byte(buffer[12:]))
 		destination := netip.AddrFrom4([4]byte(buffer[16:]))
+		if link, direction := n.findLink(source, destination); link != nil {
+			link.Send(buffer[:size], direction)
+			continue
+		}
 		copyCount, delay := n.decideDelivery(source, destination, buffer[9] == unix.IPPROTO_TCP)
 		for range copyCount {
 			n.writePacket(buffer[:size], delay)
