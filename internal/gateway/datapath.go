@@ -31,6 +31,7 @@ type Datapath struct {
 	// activeWorkerCount is the number of workers that get new datagrams.
 	activeWorkerCount int
 	hasSmallBuffers   bool
+	starvation        starvationMeter
 	// xdpDevice is nil without EnableXDP.
 	xdpDevice *xdp.Device
 }
@@ -49,6 +50,7 @@ func NewDatapath(address netip.AddrPort, workerCount int, config core.Config) (*
 		if err != nil {
 			return nil, errors.Join(err, datapath.Close())
 		}
+		created.starvation = &datapath.starvation
 		datapath.workers = append(datapath.workers, created)
 	}
 	if statistics, err := datapath.workers[0].udp.socket.ReadStatistics(); err == nil &&

@@ -29,16 +29,17 @@ func readArrivalTime(descriptor int) (arrivedAt time.Time, isKnown bool) {
 	return time.Unix(stamp.Unix()), errno == 0
 }
 
-// startBatch is called before each batch. It drops what has expired if the previous one started maxDatagramAge ago.
+// startBatch is called before each batch. It drops what has expired if the previous one started over the maximum age ago.
 func (w *worker) startBatch(now time.Time) {
 	idleTime := now.Sub(w.output.now)
 	isFirst := w.output.now.IsZero()
-	w.output.startBatch(now)
-	if idleTime <= maxDatagramAge {
-		return
+	maxAge := w.starvation.getMaxDatagramAge(now)
+	w.output.startBatch(now, maxAge)
+	if idleTime > maxAge {
+		w.forwarder.DropBacklog()
+		w.dropExpiredDatagrams(now, maxAge)
 	}
-	w.forwarder.DropBacklog()
-	w.dropExpiredDatagrams(now)
+	// An uplink's queue is among these. Its packets name no tenant, so their limit must stay below an address's quarantine.
 	if !isFirst && idleTime > maxDatagramAge+maxXDPIdleTime {
 		w.dropXDPFrames()
 	}
@@ -57,13 +58,13 @@ func (w *worker) dropXDPFrames() {
 	}
 }
 
-// dropExpiredDatagrams drops the datagrams of the UDP socket that are older than maxDatagramAge.
-func (w *worker) dropExpiredDatagrams(now time.Time) {
+// dropExpiredDatagrams drops the datagrams of the UDP socket that are older than maxAge.
+func (w *worker) dropExpiredDatagrams(now time.Time, maxAge time.Duration) {
 	start := make([]byte, geneve.HeaderLength+1)
 	for descriptor := w.udp.Descriptor(); ; {
 		length, sender, err := unix.Recvfrom(descriptor, start, unix.MSG_PEEK|unix.MSG_DONTWAIT)
 		arrivedAt, isKnown := readArrivalTime(descriptor)
-		if err != nil || !isKnown || now.Sub(arrivedAt) <= maxDatagramAge {
+		if err != nil || !isKnown || now.Sub(arrivedAt) <= maxAge {
 			return
 		}
 		_, _ = unix.Read(descriptor, start) // The next peek finds any error.

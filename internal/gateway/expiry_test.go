@@ -50,6 +50,38 @@ func TestWorkerDropsOnlyTheDatagramsThatExpiredDuringItsPause(t *testing.T) {
 	require.Greater(t, expired[0].Age, maxDatagramAge)
 }
 
+// addStalls records stallCount stalls, of which the last ends at endedAt.
+func addStalls(meter *starvationMeter, stallCount int, endedAt time.Time) {
+	for index := range stallCount + 1 {
+		meter.addSample(endedAt.Add(-time.Duration(stallCount-index) * (statusInterval + minStallDuration)))
+	}
+}
+
+func TestOnlyRepeatedRecentStallsRaiseTheMaximumAge(t *testing.T) {
+	now := time.Now()
+	var paused, starved starvationMeter
+	addStalls(&paused, starvedStallCount-1, now)
+	paused.addSample(now.Add(statusInterval))
+	require.Equal(t, maxDatagramAge, paused.getMaxDatagramAge(now))
+	addStalls(&starved, starvedStallCount, now)
+	require.Equal(t, maxStarvedDatagramAge, starved.getMaxDatagramAge(now))
+	require.Equal(t, maxDatagramAge, starved.getMaxDatagramAge(now.Add(starvationWindow)))
+}
+
+func TestStarvedWorkerForwardsDatagramsAfterALongStall(t *testing.T) {
+	for stallDuration, expectedDropCount := range map[time.Duration]int{maxDatagramAge + time.Millisecond: 0, 2 * maxStarvedDatagramAge: 1} {
+		f, datapath, paused := newPausedWorker(t)
+		addStalls(&datapath.starvation, starvedStallCount, time.Now())
+		paused.startBatch(time.Now())
+		f.send(datapath.Address(), newHeader(tenantID, 1))
+		paused.startBatch(time.Now().Add(stallDuration))
+		dropCounts, err := datapath.ReadDropCounts()
+		require.NoError(t, err)
+		require.EqualValues(t, expectedDropCount, dropCounts[packet.DropKey{Reason: packet.DropExpired}], "stall of %v", stallDuration)
+		require.Equal(t, maxStarvedDatagramAge, paused.output.writer.Deadline.Sub(paused.output.now))
+	}
+}
+
 func TestWorkerThatIsPausedWithinAPassForwardsNoExpiredDatagram(t *testing.T) {
 	f, datapath, paused := newPausedWorker(t)
 	current := &pass{startedAt: time.Now(), now: time.Now()}

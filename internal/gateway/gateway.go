@@ -122,6 +122,9 @@ func (s *server) reportStatus(ctx, serveContext context.Context) {
 		now := time.Now()
 		statistics := s.datapath.GetStatistics()
 		s.load.update(now, statistics)
+		if s.isReady.Load() { // The loading of the replica delays this loop too.
+			s.datapath.starvation.addSample(now)
+		}
 		// More workers than processors would add wake-ups and no capacity.
 		if err := s.datapath.LimitActiveWorkers(runtime.GOMAXPROCS(0)); err != nil {
 			filterErrorLog.Do(func() { slog.Warn("cannot set the number of active workers", "error", err) })

@@ -19,10 +19,10 @@ type output struct {
 	now time.Time
 }
 
-// startBatch makes the output discard the datagrams that are still unsent maxDatagramAge after now.
-func (o *output) startBatch(now time.Time) {
+// startBatch makes the output discard the datagrams that are still unsent maxAge after now.
+func (o *output) startBatch(now time.Time, maxAge time.Duration) {
 	o.now = now
-	o.writer.Deadline = now.Add(maxDatagramAge)
+	o.writer.Deadline = now.Add(maxAge)
 }
 
 // Send implements core.Output.

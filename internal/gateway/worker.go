@@ -59,6 +59,8 @@ type worker struct {
 	moderator *moderator
 	output    output
 	forwarder *core.Forwarder
+	// starvation is that of the Datapath.
+	starvation *starvationMeter
 	// expiredPackets may be nil.
 	expiredPackets *expirylog.Log
 	// usesThrottle is false with a configured capacity, which leaves time to read every packet.
