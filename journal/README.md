@@ -420,6 +420,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A cut direct path stayed in use for seconds while one gateway could not reach its host](bugs/packets/slow-fallback-beside-cut-gateway.md)
 - [A sparse flow never took its detour](bugs/packets/sparse-flow-detour.md)
 - [A stale entry claimed the next connection with its ports](bugs/packets/stale-entry-claims-next-connection.md)
+- [A starved gateway dropped permitted packets](bugs/packets/starved-gateway-drops-late-packets.md)
 - [Spoofed segments ended connections, and ordinary closes did not](bugs/packets/tcp-state-without-windows.md)
 - [A backend's removal broke its direct connections](bugs/packets/translation-follows-settings.md)
 - [A gateway never checked the last hop of a sparse flow](bugs/packets/unchecked-last-hop.md)
@@ -579,6 +580,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 
 ## bugs/waits
 
+- [A large tenant's waits took up to two ticks in a silent zone](bugs/waits/batch-delays-waits-of-large-tenants.md)
 - [Waits counted a drained host again after a rolling restart](bugs/waits/drained-host-is-pending-after-restart.md)
 - [Four ways in which a frontend confirmed too early](bugs/waits/early-host-confirmation.md)
 - [A fenced host asked about its fence less often than waits assumed](bugs/waits/fence-query-outlasts-wait.md)
@@ -602,4 +604,5 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A snapshot forgot which addresses a host had released](bugs/waits/snapshot-forgets-address-releases.md)
 - [A gateway with a stalled feed blocked every wait](bugs/waits/stalled-gateway-blocks-waits.md)
 - [Suspensions stopped forwarding beside healthy gateways](bugs/waits/suspension-stops-forwarding.md)
+- [Waits gave up while healthy hosts were leaving a silent zone](bugs/waits/wait-gives-up-during-a-failover.md)
 - [A wait confirmed a version of a tenant that a restore had discarded](bugs/waits/wait-in-force-for-discarded-tenant.md)

@@ -20,6 +20,9 @@ const (
 	claimCheckInterval = 5 * time.Millisecond
 	// claimBatchSize is the number of hosts that a wait looks up while it holds the table's lock.
 	claimBatchSize = 1024
+	// The hosts of a silent frontend count as connected for failoverDuration. Healthy ones may wait for 2.3 s before they dial
+	// another frontend, and then lose the timeout of a handshake, which is 3 s. reconnectTimeout follows.
+	failoverDuration = 4 * time.Second
 )
 
 // versionTarget is a tenant version, which the log has from index on.
@@ -210,7 +213,7 @@ func (t *ClaimTable) listPending(
 			}
 			pendingIDs = append(pendingIDs, hostID)
 			for _, claim := range t.byHost[hostID] {
-				isConnected = isConnected || !claim.isFinal() && now.Sub(claim.source.receivedAt) < reconnectTimeout/2
+				isConnected = isConnected || !claim.isFinal() && now.Sub(claim.source.receivedAt) < failoverDuration
 				if len(hostIDs) <= maxNamedHostCount && !slices.Contains(sources, claim.source.frontend) {
 					sources = append(sources, claim.source.frontend)
 				}

@@ -2,6 +2,8 @@ package waits
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -75,6 +77,20 @@ func TestNewLinkDoesNotExtendTheClaimsOfTheOldOne(t *testing.T) {
 	pendingIDs, _, isConnected := table.listPending([]uint64{1, 2}, claimTarget)
 	require.Equal(t, []uint64{1}, pendingIDs)
 	require.False(t, isConnected)
+}
+
+func TestHostsOfASilentFrontendCountAsConnectedDuringTheirFailover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := NewClaimTable()
+		table.ApplySettlement(firstFrontend, &queryv1.Settlement{Shared: newClaim(19), CoveredHostIds: []uint64{1}})
+		const slowestFailover = 5300 * time.Millisecond
+		time.Sleep(slowestFailover - reconnectTimeout)
+		_, _, isConnected := table.listPending([]uint64{1}, claimTarget)
+		require.True(t, isConnected)
+		time.Sleep(reconnectTimeout)
+		_, _, isConnected = table.listPending([]uint64{1}, claimTarget)
+		require.False(t, isConnected)
+	})
 }
 
 func TestAbandonedSessionDoesNotHideTheCurrentOne(t *testing.T) {

@@ -14,9 +14,11 @@ import (
 const (
 	// maxEvaluatorCount waits of a large tenant look up hosts for the rule at a time. The others try again later.
 	maxEvaluatorCount = 2
-	// Beyond maxExactWatchCount watches of a large tenant, the waits of each batchInterval share one of their highest version.
-	maxExactWatchCount = 2
-	batchInterval      = 400 * time.Millisecond
+	// Beyond maxExactWatchCount watches of a large tenant, the waits of each batch interval share one of their highest version.
+	// That delays a wait by up to the interval, which therefore grows only with the cost of a watch.
+	maxExactWatchCount   = 2
+	batchIntervalPerPort = time.Microsecond
+	maxBatchInterval     = 400 * time.Millisecond
 	// maxBatchAnswerHostCount bounds the pending hosts of such a watch that one of its waits looks up or names.
 	maxBatchAnswerHostCount = 2048
 	// Such a watch keeps its list of pending hosts for batchLifetimePerHost for each of them.
@@ -126,7 +128,7 @@ func (m *ruleMember) evaluateRule(evaluate func() bool) bool {
 	return true
 }
 
-// joinBatch returns the watch that the next batchInterval's waits of the tenant share. v.mutex must be held.
+// joinBatch returns the watch that the tenant's waits of the next batch interval share. v.mutex must be held.
 func (v *Waiter) joinBatch(wait *versionWait) *hostWatch {
 	key := wait.getTenantKey()
 	if watch := v.openBatches[key]; watch != nil {
@@ -135,7 +137,7 @@ func (v *Waiter) joinBatch(wait *versionWait) *hostWatch {
 		return watch
 	}
 	watch := v.startWatch(wait, func(closed *hostWatch) {
-		time.Sleep(batchInterval)
+		time.Sleep(min(time.Duration(wait.portCount)*batchIntervalPerPort, maxBatchInterval))
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
 		if v.openBatches[key] == closed {

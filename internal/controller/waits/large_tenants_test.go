@@ -2,12 +2,15 @@ package waits
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/apitest"
+	"fathom.example/fathom/internal/controller/fleet"
 )
 
 func newLargeWait(version uint64) *versionWait {
@@ -61,7 +64,9 @@ func TestManyWaitsOfALargeTenantShareAWatchOfTheirHighestVersion(t *testing.T) {
 	watches := map[*hostWatch]uint64{}
 	var leaveFunctions []func()
 	for version := uint64(1); version <= waitCount; version++ {
-		watch, leave := waiter.joinWatch(newLargeWait(version))
+		wait := newLargeWait(version)
+		wait.portCount = int(maxBatchInterval / batchIntervalPerPort)
+		watch, leave := waiter.joinWatch(wait)
 		watches[watch] = version
 		leaveFunctions = append(leaveFunctions, leave)
 	}
@@ -76,6 +81,21 @@ func TestManyWaitsOfALargeTenantShareAWatchOfTheirHighestVersion(t *testing.T) {
 	}
 	require.Empty(t, waiter.exactWatchCounts)
 	require.Empty(t, waiter.openBatches)
+}
+
+func TestBatchDelaysItsWaitsInProportionToTheTenant(t *testing.T) {
+	for portCount, expectedDelay := range map[int]time.Duration{40_000: 40 * time.Millisecond, 1_000_000: 400 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			waiter := NewWaiter(nil, nil, NewClaimTable())
+			wait := &versionWait{versionTarget: claimTarget, portCount: portCount, portHostIDs: fleet.HostSet{}}
+			startedAt := time.Now()
+			waiter.mutex.Lock()
+			watch := waiter.joinBatch(wait)
+			waiter.mutex.Unlock()
+			<-watch.confirmed
+			require.Equal(t, expectedDelay, time.Since(startedAt))
+		})
+	}
 }
 
 func TestWaitOfABatchNamesOnlyHostsThatLackItsOwnVersion(t *testing.T) {
