@@ -161,6 +161,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Three lossy controllers delay changes](measurements/lossy-controllers.md)
 - [Two kinds of violations in the overload runs](measurements/overload-violations.md)
 - [Comparison with OVN](measurements/ovn-comparison.md)
+- [The packets of the full fleet](measurements/packets-of-the-fleet.md)
 - [Runs on real machines](measurements/real-machines.md)
 - [Refused writes and dry runs did not pay for their time](measurements/refused-write-cost.md)
 - [A review of the limits that were called impossible](measurements/review-of-impossible-limits.md)

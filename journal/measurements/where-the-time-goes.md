@@ -295,3 +295,37 @@ The reference run's hops:
   machine's queue is not known: the run had 8,487 duplicates, against 875 in the one before. That would be a regression, and no run has excluded it.
 
 The region was not run on machines, because this fleet does not hold. Its layout of 225 machines and 1,364 cores passed a rehearsal at scale 0.004.
+
+## Without suspension, before the rule on delay
+
+Commit 21253a3e, seed 556556125, `reference.yaml` with 45 frontends and 15 gateways of 4 cores, and 55 simulator machines of 8. One run: **valid, and failed.** [Its packets by kind](packets-of-the-fleet.md#the-baseline) show why.
+
+| p50 / p99 | Write | Boot | Revocation | In force | Plain UDP | Lost without an exemption | Host moves |
+|---|---|---|---|---|---|---:|---:|
+| Limit, at a loaded trip of 2.2 | 10 | 19 | 14 | 19 | | | |
+| Reference | 23 / 63 | 42 / 814 | 24 / 124 | 61 / never | 4.4 / 63 | 24 | 7,551 |
+
+| Hop | Samples | p50 | p90 | p99 | Max | Processes of the slowest 1% |
+|---|---|---|---|---|---|---|
+| change: queue_and_commit | 24546 | 13.8 | 20.9 | 35.1 | 67.5 | controller-2 57% (1.18 cores, 8% stolen), controller-1 22% (1.76 cores, 6% stolen), controller-5 19% (1.79 cores, 5% stolen) |
+| change: feed_to_gateway | 351842 | 3.4 | 6.6 | 14.6 | 89.0 | gateway-10 51% (0.23 cores, 23% stolen), gateway-14 15% (0.41 cores, 15% stolen), gateway-2 5% (0.38 cores, 12% stolen) |
+| change: feed_to_frontend | 1063243 | 3.3 | 6.9 | 18.2 | 126.7 | frontend-13 28% (0.32 cores, 54% stolen), frontend-15 14% (0.34 cores, 36% stolen), frontend-20 8% (0.20 cores, 38% stolen) |
+| boot: frontend_queue | 10434 | 0.2 | 0.6 | 2.4 | 30.2 | frontend-15 14% (0.34 cores, 36% stolen), frontend-13 11% (0.32 cores, 54% stolen), frontend-37 6% (0.39 cores, 4% stolen) |
+| boot: host_round_trip | 9692 | 10.7 | 22.8 | 98.2 | 13674.9 | frontend-2 8% (0.33 cores, 10% stolen), frontend-41 6% (0.31 cores, 9% stolen), frontend-24 5% (0.31 cores, 1% stolen) |
+| revocation: frontend_queue | 2556 | 0.3 | 0.7 | 2.4 | 8.6 | frontend-2 11% (0.33 cores, 10% stolen), frontend-23 11% (0.39 cores, 17% stolen), frontend-29 7% (0.32 cores, 17% stolen) |
+| revocation: host_round_trip | 2342 | 9.7 | 18.1 | 49.2 | 416.9 | frontend-18 20% (0.25 cores, 2% stolen), frontend-14 8% (0.29 cores, 8% stolen), frontend-23 8% (0.39 cores, 17% stolen) |
+
+| Fan-out, p50 / p99 of the changes | Changes | Half of the processes | 90% | The last | Which was last |
+|---|---|---|---|---|---|
+| feed_to_gateway | 22612 | 3.3 / 9.7 | 5.1 / 14.9 | 6.8 / 38.1 | gateway-10 27% (0.23 cores, 23% stolen), gateway-14 19% (0.41 cores, 15% stolen), gateway-11 8% (0.52 cores, 6% stolen) |
+| feed_to_frontend | 22539 | 3.1 / 9.6 | 5.3 / 14.0 | 14.2 / 58.9 | frontend-13 33% (0.32 cores, 54% stolen), frontend-15 14% (0.34 cores, 36% stolen), frontend-20 11% (0.20 cores, 38% stolen) |
+
+| Median / highest process | Own cores: computing | In the kernel | Waiting for a core | Machine, %: computing | Kernel and network | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|
+| controller | 1.04 / 1.44 | 0.35 / 0.37 | 0.40 / 0.49 | 12.86 / 18.37 | 14.69 / 16.33 | 1.81 / 2.00 | 7.69 / 34.79 | 58.94 / 68.36 |
+| frontend | 0.25 / 0.40 | 0.08 / 0.14 | 0.03 / 0.24 | 7.42 / 12.85 | 15.24 / 20.51 | 0.08 / 0.23 | 4.75 / 54.31 | 70.39 / 80.59 |
+| gateway | 0.19 / 0.28 | 0.18 / 0.24 | 0.17 / 0.40 | 8.33 / 11.18 | 30.34 / 35.69 | 0.06 / 0.10 | 6.93 / 23.10 | 54.05 / 62.54 |
+| simhost | 0.57 / 0.72 | 0.47 / 0.70 | 0.24 / 0.74 | 8.70 / 11.61 | 23.78 / 28.07 | 1.49 / 2.02 | 7.22 / 60.53 | 57.06 / 71.11 |
+
+- **Up to the 90%, machines wait for the network.** All roles are over half idle, and the feed reaches 90% of the servers in 5 ms.
+- **The last ones were the hosts of one simulator,** whose machine lost 61% of its time. They were named 245,530 times as pending in waits, and no other host once. 881 waits never succeeded.
