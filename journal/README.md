@@ -61,6 +61,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [IDs that no loss of disks reissues](decisions/id-counters.md)
 - [In force without every host's report](decisions/in-force-rule.md)
 - [Which known issues are limits](decisions/known-limits.md)
+- [Connections whose entries are late or lost](decisions/late-handoffs.md)
 - [Leaders follow stalls and load](decisions/leader-placement.md)
 - [Leaders follow the transit time](decisions/leader-transit.md)
 - [Library contracts](decisions/library-contracts.md)
@@ -380,6 +381,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 ## bugs/packets
 
 - [A UDP flow returned to a backend that it had left](bugs/packets/answer-overtakes-pin-release.md)
+- [A backend without its entry reset its clients' connections](bugs/packets/backend-without-its-translation.md)
 - [255.255.255.255 was accepted as an underlay address](bugs/packets/broadcast-underlay-address.md)
 - [Of two hosts with one hash value, one never got a detour](bugs/packets/colliding-detours.md)
 - [Connections through two forwarding ports lost packets](bugs/packets/connections-through-two-routers.md)
@@ -404,9 +406,11 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A late handoff reset connections through a NAT](bugs/packets/late-handoff-resets-nat-connections.md)
 - [Packets are lost when a move reaches its new host late](bugs/packets/late-move-loses-held-packets.md)
 - [A former host restored closed TCP connections](bugs/packets/move-back-restores-closed-connections.md)
+- [A moved client's UDP flow left a backend that denied it](bugs/packets/moved-client-leaves-denying-backend.md)
 - [After a move, a guest became the opener of a flow that the outside had opened](bugs/packets/moved-guest-opens-outside-flow.md)
 - [`mtu_too_small` stayed for ten minutes after the repair](bugs/packets/mtu-fault-stays-after-repair.md)
 - [A flow through a NAT admitted denied packets for the public address](bugs/packets/nat-flow-admits-packets-for-the-public-address.md)
+- [A NAT port was lost or taken while its entry was missing](bugs/packets/nat-port-without-its-entry.md)
 - [One outside client evicted a port's other connections](bugs/packets/outside-client-evicts-other-connections.md)
 - [An ICMP error from the outside ended an internal connection](bugs/packets/outside-error-quotes-internal-flow.md)
 - [Hosts sent packets to a gateway that had drained](bugs/packets/packets-lost-to-a-drained-gateway.md)
@@ -415,6 +419,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [UDP flows failed after a restart or a move](bugs/packets/restart-changes-udp-flows.md)
 - [A gateway that restarted without a controller made no detour](bugs/packets/restarted-gateway-has-no-peers.md)
 - [A removed gateway dropped packets just after its return](bugs/packets/returning-gateway-drops-packets.md)
+- [A revoked flow with the outside continued until a late handoff](bugs/packets/revoked-flow-before-late-handoff.md)
 - [A revoked UDP flow resumed after a pause of its agent](bugs/packets/revoked-flow-resumes-after-pause.md)
 - [A saturated machine loses packets while its controllers restart](bugs/packets/saturated-machine-loses-packets.md)
 - [Short checks kept a route in use that dropped long packets](bugs/packets/short-checks-hide-small-mtu.md)

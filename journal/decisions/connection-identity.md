@@ -44,6 +44,8 @@ It has the time of the opening, the TCP numbers and the count of unanswered DNS 
 
 The first merge of two sets of numbers dropped that of a half-open connection. Seeds 164 and 291 of `TestBalancerHistories`, beyond those of CI, showed it (`TestLateRecordOfASYNKeepsTheNumberOfAHalfOpenConnection`).
 
+[Late and lost entries](late-handoffs.md) have their own page.
+
 ## The seeded test
 
 `TestConnectionsSurviveChangesAndLeaveNoEntries` in test/connections runs gVisor's TCP and UDP stacks through the state machines of five hosts and an uplink. Kernel stacks would need real time for their
@@ -57,8 +59,6 @@ or gVisor accepted a RST after a gap, against RFC 5961. So only the runs without
 | Case | Design |
 |---|---|
 | A guest's socket ends unseen, as after a reboot. Its entry stays for 5 days, and its NAT port for 2 hours. | The sweep sends the guest a keepalive for an idle entry that is half-closed, restored or has had an unchecked RST. The guest's RST then closes it. Its ACK must not renew the entry. |
-| A backend's host has lost its entries, and the guest sends first. The segment has the port's own address, so the client resets the connection. | The client's host still knows the load balancer's address. It could find the entry by its ports and its pin, and send the record back, as for a lost UDP entry. Trying each address in turn would misaddress every connection without a handshake. |
-| A former backend moves while it has a connection with an alias, and sends before the handoff. The client resets that connection. | The new host cannot know that it should wait. A frontend could tell it that the port has recently been a backend. |
 | A load balancer changes from passthrough to rewriting. Its open connections break, because an entry without the bit may be of release 5. | Trust the bit once release 5 is no longer supported. |
 | The guest's first address changes. A translation still uses the current one. | Save the index of the address in the extension. |
 | The test has no IPv6, direct paths, health checks or lagging hosts, and does not compare closes with Linux's conntrack. | Replay its packets at the guest's edge through test/firewall's namespace, and compare which entries are closed. |

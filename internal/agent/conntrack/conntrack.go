@@ -55,6 +55,9 @@ func (m *Marks) MarkForwarded(info *packet.Info) {
 	}
 }
 
+// ClearReply is for a packet to the outside, which the rules must then permit in its own direction.
+func (m *Marks) ClearReply() { m.Flags, m.OpenerPortID = m.Flags&geneve.FlagGuess, 0 }
+
 // Table holds the connections of one port. It is not safe for concurrent use.
 type Table struct {
 	// ObservedSince is the time from which the host has had the port.
@@ -75,7 +78,9 @@ type Table struct {
 	// evictor is nil until the table has been full.
 	evictor *evictor
 	// nat is nil until an entry has had a NAT port.
-	nat              *natIndex
+	nat *natIndex
+	// pins is nil unless a segment has needed it since the last sweep.
+	pins             pinIndex
 	evictionCount    uint64
 	evictedAt        time.Duration
 	sweepIndex       int
@@ -139,6 +144,9 @@ func (t *Table) TrackOutbound(now time.Duration, version uint64, info *packet.In
 	}
 	t.commitChange(now, connection, tracked, previous)
 	marks := tracked.getMarks(info)
+	if tracked.mayBeRevoked && t.awaitsOpener(now, tracked) {
+		marks.ClearReply()
+	}
 	marks.QueryPriority = tracked.getQueryPriority(now, previouslySentAt, info)
 	if !connection.isTCP() && tracked.getOpener() == sideLocal && !tracked.isUnanswered() {
 		marks.answeredOpenerID = t.owner.PortID
@@ -190,6 +198,7 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 		tracked = t.insert(now, connection, created)
 	} else if connection.isTCP() && !tracked.isInWindow(info) {
 		tracked.peerSentAt = now
+		t.leaveOccupiedNATPort(now, connection, tracked, info)
 		return
 	}
 	previous := tracked.state
@@ -220,6 +229,7 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 	tracked.countQueries(connection, -1)
 	tracked.recordForwarding(header)
 	tracked.isBalanced = header.Balancing != 0
+	tracked.mayBeRevoked = mayBeRevoked(header)
 	t.commitChange(now, connection, tracked, previous)
 }
 
@@ -237,7 +247,7 @@ func (t *Table) MeetsConditions(now time.Duration, info *packet.Info, data []byt
 		return tracked.getOpener() == sideLocal && tracked.isPeer(header)
 	}
 	if tracked.getOpener() == sideLocal {
-		return header.Flags&geneve.FlagIfDestinationOpened != 0
+		return header.Flags&geneve.FlagIfDestinationOpened != 0 && (!mayBeRevoked(header) || !t.awaitsOpener(now, tracked))
 	}
 	return header.Flags&geneve.FlagIfPeerOpened != 0
 }
@@ -294,6 +304,7 @@ func (t *Table) commitChange(now time.Duration, connection key, tracked *entry, 
 	}
 	t.evictor.addLoad(connection, previous, -1)
 	t.evictor.addLoad(connection, tracked.state, 1)
+	t.indexPin(connection, tracked.state)
 	t.saveEntry(now, connection, tracked)
 }
 
@@ -325,6 +336,7 @@ func (t *Table) removeMatching(matches func(key, *entry) bool) {
 // RemoveExpired frees entries that have been idle for longer than their timeout. It examines a bounded number of
 // entries, and continues with the next ones in the next call.
 func (t *Table) RemoveExpired(now time.Duration) {
+	t.pins = nil
 	if t.entries.Len() <= maxSweptEntries {
 		t.removeMatching(func(connection key, tracked *entry) bool { return tracked.hasExpired(now, connection) })
 		return

@@ -85,10 +85,15 @@ type entry struct {
 	// isTransferred is true from Table.MarkTransferred until the next packet.
 	isTransferred bool
 	// isBalanced is true if the local port is a backend of the connection. Only a record of format version 4 keeps it.
-	isBalanced  bool
-	translation Translation
+	isBalanced bool
+	// mayBeRevoked is the result of that function for the peer's last packet.
+	mayBeRevoked bool
+	translation  Translation
 	// natPort is the source port that the connection has on the outside, or 0.
 	natPort uint16
+	// formerNATPort is the last of the natConflictCount ports that the server had in use for other connections.
+	formerNATPort    uint16
+	natConflictCount uint8
 	// pendingQueryCount is the number of the guest's DNS queries without an answer.
 	pendingQueryCount uint8
 	sequences         sequences

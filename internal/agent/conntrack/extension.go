@@ -37,6 +37,12 @@ func (record *Record) getDigest() uint64 {
 	return xxhash.Sum64(record[3:40])
 }
 
+// computeDigest returns a hash of k that is the same on every host.
+func (k key) computeDigest() uint64 {
+	record := encodeRecord(0, k, new(entry))
+	return record.getDigest()
+}
+
 // needsSavedExtension reports whether the extension is worth a second slot in the storage.
 func (e *entry) needsSavedExtension(connection key) bool {
 	if connection.isTCP() {

@@ -27,7 +27,10 @@ const (
 	// client with many short connections to one server always has a full block.
 	acceptedSampleSize = 32
 	closedSampleSize   = 128
-	dnsPort            = 53
+	// maxNATConflictCount bounds the retransmissions that a connection spends on occupied ports. After a move from a dead host, a
+	// server may have stale connections at all of them, which only the guest's RST ends.
+	maxNATConflictCount = 3
+	dnsPort             = 53
 )
 
 // Block is the range of a port's NAT port numbers. PortCount is a power of two.
@@ -53,13 +56,14 @@ func makeNATKey(connection key, natPort uint16) natKey {
 // natMapping is the connection that has a natKey. Its timestamp is not saved, and so unknown after a restart or a move.
 type natMapping struct {
 	connection key
-	timestamp  synTimestamp
+	// isReused is true if the port's previous connection at the server is known to have ended.
+	isReused  bool
+	timestamp synTimestamp
 }
 
 // natIndex has each entry with a NAT port.
 type natIndex struct {
 	connections map[natKey]natMapping
-	randomState uint64
 	// pausedUntil ends the searchPause.
 	pausedUntil time.Duration
 	// hasRestoredPort is set if a NAT port is from before the agent's restart, which has reset Table.ObservedSince.
@@ -89,11 +93,12 @@ func (t *Table) GetNATPort(now time.Duration, info *packet.Info, data []byte, bl
 	case connection.isTCP() && (isInitialSYN(info) || !t.mayGetEntries(now)),
 		info.Protocol == packet.ProtocolUDP, connection.isEcho():
 		first := readOpening(info, data)
-		t.setNATPort(now, connection, tracked, t.findFreePort(now, connection, block, first))
-		if tracked.natPort != 0 && first.timestamp.isKnown {
-			t.nat.connections[makeNATKey(connection, tracked.natPort)] = natMapping{connection, first.timestamp}
+		port, isReused := t.findFreePort(now, connection, block, first, tracked.formerNATPort)
+		t.setNATPort(now, connection, tracked, port)
+		if port != 0 && (isReused || first.timestamp.isKnown) {
+			t.nat.connections[makeNATKey(connection, port)] = natMapping{connection, isReused, first.timestamp}
 		}
-		return tracked.natPort
+		return port
 	}
 	return 0
 }
@@ -145,13 +150,20 @@ func (t *Table) restartAsOpener(now time.Duration, connection key, tracked *entr
 	t.commitChange(now, connection, tracked, previous)
 }
 
-// findFreePort returns a random free port. Otherwise it takes the port of a closed connection, or else of one that may be abandoned
-// or has been idle for minReusableIdleTime: the one of the highest reuseRank, and then the oldest, that it has examined. Otherwise it returns 0.
-func (t *Table) findFreePort(now time.Duration, connection key, block Block, first opening) uint16 {
-	index := t.getNATIndex()
-	index.randomState = (index.randomState+uint64(now))*6364136223846793005 + t.owner.PortID
+// findFreePort returns the first free port of the connection's sequence, and continues after formerPort unless that is 0. Otherwise it
+// takes the port of a closed connection, or else of one that may be abandoned or has been idle for minReusableIdleTime: the one of the highest
+// reuseRank, and then the oldest, that it has examined. Otherwise it returns 0. isReused is true if an answered connection had the port.
+//
+// The sequence depends only on the connection, so a host that has lost the entry selects the same port, unless that was a later one.
+func (t *Table) findFreePort(
+	now time.Duration, connection key, block Block, first opening, formerPort uint16,
+) (port uint16, isReused bool) {
+	index, digest := t.getNATIndex(), connection.computeDigest()
 	// An odd stride visits each offset once.
-	offset, stride := uint16(index.randomState>>48), uint16(index.randomState>>32)|1
+	offset, stride := uint16(digest>>48), uint16(digest>>32)|1
+	if formerPort != 0 {
+		offset = formerPort - block.FirstPort
+	}
 	probeCount := maxProbeCount
 	if now < index.pausedUntil {
 		probeCount = minProbeCount
@@ -164,11 +176,11 @@ func (t *Table) findFreePort(now time.Duration, connection key, block Block, fir
 			break
 		}
 		offset += stride
-		port := block.FirstPort + offset%block.PortCount
+		port = block.FirstPort + offset%block.PortCount
 		mapping, isUsed := index.connections[makeNATKey(connection, port)]
 		user := t.entries.Find(mapping.connection)
 		if !isUsed || user.hasExpired(now, mapping.connection) {
-			return port
+			return port, false
 		}
 		rank := rankInUse
 		if user.isClosed() || user.isAnsweredQuery(mapping.connection) {
@@ -186,11 +198,24 @@ func (t *Table) findFreePort(now time.Duration, connection key, block Block, fir
 		if probeCount == maxProbeCount {
 			index.pausedUntil = now + searchPause
 		}
-		return 0
+		return 0, false
 	}
-	port := victim.natPort
+	port = victim.natPort
 	t.setNATPort(now, victimKey, victim, 0)
-	return port
+	return port, !victim.isUnanswered()
+}
+
+// leaveOccupiedNATPort is for a segment of the server outside the window. Before any other answer, that shows that the server has another
+// connection at the NAT port, whose entry may be in transit or lost. The guest's next segment gets another port, and the RST with which it
+// answers this one gets none, so it does not end that connection.
+func (t *Table) leaveOccupiedNATPort(now time.Duration, connection key, tracked *entry, info *packet.Info) {
+	if tracked.natPort == 0 || !tracked.isUnanswered() || info.TCPFlags&packet.TCPRst != 0 || tracked.natConflictCount >= maxNATConflictCount ||
+		!t.AwaitsFirstChunk && tracked.flags&flagGuess == 0 || t.nat.connections[makeNATKey(connection, tracked.natPort)].isReused {
+		return
+	}
+	tracked.formerNATPort = tracked.natPort
+	tracked.natConflictCount++
+	t.setNATPort(now, connection, tracked, 0)
 }
 
 // mayBeAbandoned reports whether the guest has probably given up a connection without a segment that shows it. The host does not

@@ -57,6 +57,17 @@ func (t *Table) AssumesOutsideOpener(now time.Duration, info *packet.Info) bool 
 	return t.assumesOpener(now, info, sideLocal)
 }
 
+// mayBeRevoked reports whether an uplink has seen the flow of an inbound packet before the port's move, and the rules have denied one of
+// its directions during its life. Only the former host knows whether that was the opener's.
+func mayBeRevoked(header *geneve.Header) bool {
+	return header.OpenerPortID == geneve.UnknownOpener && header.Source.PortID == geneve.ExternalPortID
+}
+
+// awaitsOpener reports whether this host has made the entry without a handshake, and a handoff may still correct its opener.
+func (t *Table) awaitsOpener(now time.Duration, tracked *entry) bool {
+	return t.mayGetEntries(now) && tracked.openedAt >= t.ObservedSince && !tracked.hasSeenSYN
+}
+
 // evictedOpening remembers, in 8 bytes, that the outside has opened a connection whose entry was evicted.
 type evictedOpening struct {
 	fingerprint     uint32
@@ -64,8 +75,7 @@ type evictedOpening struct {
 }
 
 func (t *Table) locateEvictedOpening(connection key) (opening *evictedOpening, fingerprint uint32) {
-	record := encodeRecord(0, connection, new(entry))
-	digest := record.getDigest()
+	digest := connection.computeDigest()
 	return &t.evictor.openings[(digest>>32)%uint64(len(t.evictor.openings))], uint32(digest)
 }
 

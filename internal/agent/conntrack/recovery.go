@@ -61,10 +61,18 @@ func GetFlowTimeout(protocol uint8) time.Duration {
 	return state{}.getTimeout(key{protocol: uint16(protocol)})
 }
 
-// BuildResponderRecord returns the entry of the sender of reply, whose flow openerPortID has opened. It is dated back,
-// so that it replaces only an unanswered entry.
+// BuildResponderRecord returns the entry of the sender of reply, whose flow openerPortID has opened.
 func BuildResponderRecord(reply *packet.Info, openerPortID uint64) Record {
 	connection, _ := makeKey(reply, sideLocal)
-	responder := entry{state: state{peerPortID: openerPortID, flags: flagPeerOpened, ends: [2]endFlags{endSent, endSent}}}
+	return encodeResponder(connection, openerPortID, Translation{})
+}
+
+// encodeResponder returns the record of an answered connection. It is dated back, so that it replaces only an unanswered entry.
+func encodeResponder(connection key, openerPortID uint64, translation Translation) Record {
+	end := endSent
+	if connection.isTCP() {
+		end |= endAcknowledged
+	}
+	responder := entry{state: state{peerPortID: openerPortID, flags: flagPeerOpened, ends: [2]endFlags{end, end}}, translation: translation}
 	return encodeRecord(openerSilence, connection, &responder)
 }

@@ -16,10 +16,10 @@ func (t *Table) isHandoffLate(now time.Duration) bool {
 }
 
 // selectLateNATPort returns the NAT port of a connection whose record has natPort and arrives late. It takes
-// none from an entry that has been active since recordActiveAt.
+// none from an entry that has been active since recordActiveAt, unless that is a TCP connection without an answer.
 func (t *Table) selectLateNATPort(now time.Duration, connection key, natPort uint16, recordActiveAt time.Duration) uint16 {
 	isInUse := func(tracked *entry) bool {
-		return tracked != nil && tracked.natPort != 0 && tracked.activeAt > recordActiveAt
+		return tracked != nil && tracked.natPort != 0 && tracked.activeAt > recordActiveAt && (!connection.isTCP() || !tracked.isUnanswered())
 	}
 	if existing := t.findLive(now, connection); isInUse(existing) {
 		return existing.natPort

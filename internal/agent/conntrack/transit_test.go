@@ -10,11 +10,19 @@ import (
 	"fathom.example/fathom/internal/network/packet"
 )
 
+// sendFromLaterPort is sendThroughNAT for a new UDP flow to webServer, while other flows occupy the first ports of its sequence.
+func (table *testTable) sendFromLaterPort(datagram []byte) uint16 {
+	for localPort := range natBlock.PortCount - 1 {
+		table.sendThroughNAT(packet.AppendUDP(nil, getLocal(1000+localPort), webServer, nil))
+	}
+	return table.sendThroughNAT(datagram)
+}
+
 func TestLateHandoffChangesNoNATPortThatIsInUse(t *testing.T) {
 	former, successor := newTable(t), newTable(t)
 	former.fillBlock(webServer)
 	datagram := packet.AppendUDP(nil, getLocal(200), webServer, nil)
-	formerPort := former.sendThroughNAT(datagram)
+	formerPort := former.sendFromLaterPort(datagram)
 	successor.now += 5 * time.Second
 	former.now += 5 * time.Second
 	connectionPort, flowPort := successor.connectThroughNAT(100, webServer), successor.sendThroughNAT(datagram)
@@ -29,7 +37,7 @@ func TestHandoffRightAfterARestartChangesNoNATPort(t *testing.T) {
 	storage := new(conntrack.MemoryStorage)
 	former, successor := newTable(t), &testTable{conntrack.NewTable(owner, 1000, storage), t, 5 * time.Second}
 	datagram := packet.AppendUDP(nil, getLocal(200), webServer, nil)
-	formerPort, flowPort := former.sendThroughNAT(datagram), successor.sendThroughNAT(datagram)
+	formerPort, flowPort := former.sendFromLaterPort(datagram), successor.sendThroughNAT(datagram)
 	require.NotEqual(t, formerPort, flowPort)
 
 	restarted := &testTable{conntrack.NewTable(owner, 1000, storage), t, 6 * time.Second}

@@ -8,10 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/internal/agent/conntrack"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
-	"fathom.example/fathom/test/knownissues"
 )
 
 func (h *testHost) removeBackend() {
@@ -111,36 +109,4 @@ func TestEntryOfRelease5IsRewrittenByThePortsLoadBalancers(t *testing.T) {
 	h.restart()
 	h.send(server, buildSegment(serverSocket, clientSocket, packet.TCPAck))
 	require.Equal(t, buildSegment(balancerSocket, clientSocket, packet.TCPAck), h.takeDatagram().getPayload())
-}
-
-func TestKnownIssueBackendWithoutItsEntryRepliesFromItsOwnAddress(t *testing.T) {
-	h := newBackendHost(t)
-	h.receive(buildBalancedHeader(server, 11, geneve.Pinned), buildSegment(clientSocket, balancerSocket, packet.TCPAck))
-	require.Len(t, h.takeDeliveries(), 1)
-	h.save()
-	h.connections = conntrack.MemoryStorage{}
-	h.restart()
-	h.send(server, buildSegment(serverSocket, clientSocket, packet.TCPAck))
-	sent := h.takeDatagram().getPayload()
-	knownissues.ExpectFailure(t, func(t require.TestingT) {
-		require.Equal(t, buildSegment(balancerSocket, clientSocket, packet.TCPAck), sent)
-	})
-}
-
-func TestKnownIssueMovedFormerBackendRepliesToThePortAliasBeforeItsHandoff(t *testing.T) {
-	oldHost := newBackendHost(t)
-	oldHost.receive(buildBalancedHeader(server, 11, 0), buildSegment(clientSocket, balancerSocket, packet.TCPSyn))
-	oldHost.receive(client.BuildDecidedHeader(server, 11), buildSegment(clientSocket, serverSocket, packet.TCPSyn))
-	var seen packet.Info
-	require.NoError(t, seen.Parse(oldHost.takeDeliveredPackets()[1]))
-	require.NotEqual(t, clientSocket.Port(), seen.SourcePort)
-	oldHost.removeBackend()
-
-	moved, nextHost := server, newHost(t, clientHostAddress)
-	moved.Generation++
-	nextHost.advance(time.Second)
-	nextHost.apply(&sessionv1.Update{Ports: []*sessionv1.Port{moved.BuildMessage()}, Versions: []uint64{tenantID, 13, 0}})
-	nextHost.send(moved, buildSegment(serverSocket, netip.AddrPortFrom(client.Address, seen.SourcePort), packet.TCPAck))
-	sent := exchange(nextHost)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, sent, "the segment must wait for the handoff") })
 }

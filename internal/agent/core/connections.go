@@ -71,8 +71,7 @@ func (c *connectionTracker) trackOutbound(now Time, p *port, data []byte, info *
 		*marks = p.connections.TrackOutbound(now, c.getSendVersion(p), info, data)
 	}
 	if marks.OpenerPortID == geneve.ExternalPortID && c.awaitsHandoff(now, p) && p.connections.AssumesOutsideOpener(now, info) {
-		// The packet has found no room to wait for the handoff, so the rules must permit it in its own direction.
-		marks.Flags, marks.OpenerPortID = marks.Flags&geneve.FlagGuess, 0
+		marks.ClearReply() // The packet has found no room to wait for the handoff.
 	}
 	c.countEvictions(now, p)
 	if !slices.Contains(p.Addresses, info.Source) {

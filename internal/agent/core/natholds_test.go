@@ -128,6 +128,9 @@ func TestHandoffRightAfterTheTimeoutChangesNoNATPort(t *testing.T) {
 	oldHost := newHost(t, clientHostAddress, client)
 	oldHost.setExternalAccess(11, blockAccess)
 	query := client.BuildUDP(4000, outsidePeer, 53, 0)
+	for index := range uint16(blockAccess.NatPortCount - 1) { // The flow then gets another port than its first choice.
+		oldHost.sendQueries(5000+index, 1)
+	}
 	oldHost.send(client, query)
 	formerPort := oldHost.takeDatagram().header.NATPort
 	oldHost.advance(time.Second)
@@ -199,32 +202,102 @@ func TestSegmentGetsNoOtherNATPortWhileItsEntryMayArrive(t *testing.T) {
 	require.NotZero(t, withoutHandoff.sendSegment(moved, 4000, packet.TCPAck))
 }
 
-// A server answers a SYN for the ports of an open connection with an ACK, and the guest answers that with a RST.
-// After a move from a dead host, only that RST frees the ports of the former guest's connections at the server.
-func TestMovedPortsHandshakeResetsAStaleConnection(t *testing.T) {
-	h, moved := receiveMovedClient(t)
-	h.advance(time.Minute)
-	natPort := h.sendSegment(moved, 4001, packet.TCPSyn)
-	require.NotZero(t, natPort)
-	require.Equal(t, natPort, h.sendSegment(moved, 4001, packet.TCPRst))
+// sendNumberedSegment returns the NAT port of a segment of the guest from sourcePort.
+func (h *testHost) sendNumberedSegment(port agenttest.Port, sourcePort uint16, flags uint8, sequence, acknowledgement uint32) uint16 {
+	h.send(port, numberSegment(buildOutsideSegment(sourcePort, flags), sequence, acknowledgement))
+	return exchange(h)[0].header.NATPort
 }
 
-func TestKnownIssueSYNTakesTheNATPortOfAConnectionWhoseHandoffIsLate(t *testing.T) {
-	_, natPort := connectThroughNAT(t)
-	h, moved := receiveMovedClient(t)
-	h.advance(time.Second)
-	var newPorts []uint16
-	for index := range uint16(blockAccess.NatPortCount) {
-		newPorts = append(newPorts, h.sendSegment(moved, 5000+index, packet.TCPSyn))
+// receiveServersACK returns the guest's port to which the host has delivered the segment.
+func (h *testHost) receiveServersACK(port agenttest.Port, natPort uint16, sequence, acknowledgement uint32) uint16 {
+	header := buildNATReplyHeader(natPort)
+	header.Destination, header.Version = port.Binding(), 12
+	header.Service.Protocol, header.OpenerService = packet.ProtocolTCP, geneve.Service{Protocol: packet.ProtocolTCP, Port: 80}
+	h.receive(header, numberSegment(packet.AppendTCP(nil, netip.AddrPortFrom(outsidePeer.Address, 80),
+		netip.AddrPortFrom(publicClient.Address, natPort), packet.TCPAck, nil), sequence, acknowledgement))
+	var delivered packet.Info
+	require.NoError(h.t, delivered.Parse(h.takeDeliveredPackets()[0]))
+	return delivered.DestinationPort
+}
+
+// findCollidingPort returns a source port of the guest whose connection gets natPort in an empty table.
+func findCollidingPort(t *testing.T, natPort uint16) uint16 {
+	for sourcePort := uint16(5000); ; sourcePort++ {
+		if newNATHost(t).sendSegment(client, sourcePort, packet.TCPSyn) == natPort {
+			return sourcePort
+		}
 	}
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, newPorts, natPort) })
 }
 
-func TestKnownIssueNATConnectionLosesItsPortWithItsEntry(t *testing.T) {
-	h, natPort := connectThroughNAT(t)
+// A server answers a SYN for the ports of an open connection with an ACK, and the guest answers that with a RST.
+func TestSYNLeavesTheNATPortOfAConnectionWhoseHandoffIsLate(t *testing.T) {
+	const sequence = 1 << 30
+	for _, isHandoffFirst := range []bool{false, true} {
+		oldHost, natPort := connectThroughNAT(t)
+		sourcePort := findCollidingPort(t, natPort)
+		h, moved := receiveMovedClient(t)
+		h.advance(time.Second)
+		require.Equal(t, natPort, h.sendNumberedSegment(moved, sourcePort, packet.TCPSyn, sequence, 0))
+		if isHandoffFirst {
+			handOverClient(oldHost, h, moved.Binding())
+			require.EqualValues(t, 4000, h.receiveServersACK(moved, natPort, 1, 1))
+		} else {
+			require.Equal(t, sourcePort, h.receiveServersACK(moved, natPort, 1, 1))
+			require.Zero(t, h.sendNumberedSegment(moved, sourcePort, packet.TCPRst, 1, 0))
+		}
+		require.NotContains(t, []uint16{0, natPort}, h.sendNumberedSegment(moved, sourcePort, packet.TCPSyn, sequence, 0))
+		handOverClient(oldHost, h, moved.Binding())
+		require.Equal(t, natPort, h.sendSegment(moved, 4000, packet.TCPAck))
+	}
+}
+
+// After a move from a dead host, only the guest's RST frees the ports of the former guest's connections at the server.
+func TestMovedPortsFourthSYNResetsAStaleConnection(t *testing.T) {
+	h, moved := receiveMovedClient(t)
 	h.advance(time.Minute)
+	var natPorts, resetPorts []uint16
+	for range 4 {
+		natPort := h.sendNumberedSegment(moved, 4001, packet.TCPSyn, 1<<30, 0)
+		require.NotContains(t, append(natPorts, 0), natPort)
+		h.receiveServersACK(moved, natPort, 1, 1)
+		natPorts, resetPorts = append(natPorts, natPort), append(resetPorts, h.sendNumberedSegment(moved, 4001, packet.TCPRst, 1, 0))
+	}
+	require.Equal(t, []uint16{0, 0, 0, natPorts[3]}, resetPorts)
+}
+
+func (h *testHost) loseEntries() {
+	h.advance(time.Minute)
+	h.save()
 	h.connections = conntrack.MemoryStorage{}
 	h.restart()
-	laterPort := h.sendSegment(client, 4000, packet.TCPAck)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, natPort, laterPort) })
+}
+
+func TestNATConnectionKeepsItsPortWithoutItsEntry(t *testing.T) {
+	h, natPort := connectThroughNAT(t)
+	udpPort := h.sendQueries(4000, 1)
+	h.loseEntries()
+	require.Equal(t, natPort, h.sendSegment(client, 4000, packet.TCPAck))
+	require.Equal(t, udpPort, h.sendQueries(4000, 1))
+}
+
+func TestNATConnectionsWithOneFirstChoiceKeepTheirPortsWithoutTheirEntries(t *testing.T) {
+	const sequence = 1 << 30
+	h, firstPort := connectThroughNAT(t)
+	sourcePort := findCollidingPort(t, firstPort)
+	secondPort := h.sendNumberedSegment(client, sourcePort, packet.TCPSyn, sequence, 0)
+	h.loseEntries()
+	require.Equal(t, firstPort, h.sendNumberedSegment(client, sourcePort, packet.TCPAck, sequence, sequence))
+	h.receiveServersACK(client, firstPort, 1, 1)
+	require.Equal(t, secondPort, h.sendNumberedSegment(client, sourcePort, packet.TCPAck, sequence, sequence))
+	require.Equal(t, firstPort, h.sendSegment(client, 4000, packet.TCPAck))
+}
+
+func TestKnownIssueNATConnectionLosesALaterChoiceOfPortWithItsEntry(t *testing.T) {
+	h, firstPort := connectThroughNAT(t)
+	sourcePort := findCollidingPort(t, firstPort)
+	secondPort := h.sendSegment(client, sourcePort, packet.TCPSyn)
+	h.sendSegment(client, 4000, packet.TCPRst)
+	h.loseEntries()
+	laterPort := h.sendSegment(client, sourcePort, packet.TCPAck)
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, secondPort, laterPort) })
 }

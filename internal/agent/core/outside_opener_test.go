@@ -71,13 +71,53 @@ func TestRevokedFlowDoesNotResumeWhileItsEntryIsInTransit(t *testing.T) {
 	require.Empty(t, move.newHost.takeDeliveries())
 }
 
-func TestKnownIssueRevokedFlowContinuesUntilALateHandoff(t *testing.T) {
-	move := startOutsideMove(t, openFromOutside)
+// receiveOlderFlow is receiveFromOutside for a flow that an uplink has marked.
+func (m *outsideMove) receiveOlderFlow(verdict geneve.Flags) {
+	header := buildInboundHeader(13, 4000)
+	header.Destination, header.OpenerPortID = m.moved.Binding(), geneve.UnknownOpener
+	header.Flags = header.Flags&^geneve.FlagDecided | verdict
+	m.newHost.receive(header, outsidePeer.BuildUDP(53, publicClient, 4000, 0))
+}
+
+func openFromGuest(oldHost *testHost) { oldHost.sendToOutside(client); openFromOutside(oldHost) }
+
+func TestOutsideSendsNoReplyOnAnOlderFlowUntilALateHandoffShowsItsOpener(t *testing.T) {
+	for expectedCount, open := range []func(*testHost){openFromOutside, openFromGuest} {
+		move := startOutsideMove(t, open)
+		for range 5 {
+			move.newHost.advance(time.Second)
+			move.newHost.sendToOutside(move.moved)
+			move.receiveOlderFlow(geneve.FlagIfDestinationOpened)
+			require.Empty(t, move.newHost.takeDeliveries())
+		}
+		move.completeHandoff()
+		move.receiveOlderFlow(geneve.FlagIfDestinationOpened)
+		require.Len(t, move.newHost.takeDeliveries(), expectedCount)
+	}
+}
+
+func TestGuestSendsNoReplyOnAnOlderFlowUntilALateHandoffShowsItsOpener(t *testing.T) {
+	for expectedFlags, open := range map[geneve.Flags]func(*testHost){geneve.FlagReply: openFromOutside, 0: openFromGuest} {
+		move := startOutsideMove(t, open)
+		sendPacket := func() geneve.Flags {
+			move.newHost.sendToOutside(move.moved)
+			return exchange(move.newHost)[0].header.Flags & geneve.FlagReply
+		}
+		move.newHost.advance(time.Second)
+		move.receiveOlderFlow(geneve.FlagDecided | geneve.FlagOpeningDenied)
+		require.Len(t, move.newHost.takeDeliveries(), 1)
+		require.Zero(t, sendPacket())
+		move.completeHandoff()
+		require.Equal(t, expectedFlags, sendPacket())
+	}
+}
+
+func TestNewFlowIsAnsweredAfterAMoveFromADeadHost(t *testing.T) {
+	move := startOutsideMove(t, func(*testHost) {})
 	move.newHost.advance(time.Second)
 	move.newHost.sendToOutside(move.moved)
 	move.newHost.receiveFromOutside(move.moved, geneve.FlagIfDestinationOpened)
-	deliveries := move.newHost.takeDeliveries()
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, deliveries) })
+	require.Len(t, move.newHost.takeDeliveries(), 1)
 }
 
 func TestGuestsPacketIsNoReplyWhileItsEntryIsInTransit(t *testing.T) {

@@ -218,7 +218,8 @@ func (r *receiver) receiveFromGateway(now Time, gateway netip.AddrPort, header *
 	if header.NeedsTranslation && !r.translateInbound(now, p, header, &info, payload, output) {
 		return true
 	}
-	if hasUnknownOpener(header) && !r.judgeUnknownOpener(now, p, header, &info, payload, output) {
+	if r.recoverPeerTranslation(now, p, header, &info, output) ||
+		hasUnknownOpener(header) && !r.judgeUnknownOpener(now, p, header, &info, payload, output) {
 		return true
 	}
 	if rule := p.rules.findByAddress(info.Destination, info.Source, header.Source.PortID); rule != nil {
@@ -239,6 +240,7 @@ func (r *receiver) resendUndecided(now Time, gateway netip.AddrPort, header *gen
 		r.dropOnHost(now, header.TenantID, packet.DropHopLimit)
 	default:
 		r.tracker.restoreProposal(now, header, payload, &info)
+		r.pinDeniedFlow(now, header, &info, payload)
 		flowHash := hashFlow(&info)
 		if r.selector.gateways.selectGateway(flowHash).address == gateway {
 			flowHash ^= 1 << 31
@@ -273,6 +275,9 @@ func (r *receiver) receiveDirect(now Time, source netip.AddrPort, header *geneve
 	}
 	if isPathAccepted && r.checkCoverage(now, rule, traffic) && rule.inbound.Permits(traffic, p.ID) &&
 		(header.Balancing == 0 && len(p.Balancers) == 0 || r.admitsDirectPacket(now, p, header, &info, payload)) {
+		if r.recoverPeerTranslation(now, p, header, &info, output) {
+			return true
+		}
 		if rule.inbound.DeniesOpening(traffic) {
 			header.Flags |= geneve.FlagOpeningDenied
 		}

@@ -57,7 +57,10 @@ func hasUnknownOpener(header *geneve.Header) bool {
 // rejectUnknownOpener sends such a packet to a gateway without the mark, which then counts the rule that drops it.
 func (r *receiver) rejectUnknownOpener(now Time, header *geneve.Header, payload []byte, output Output) {
 	header.Flags &^= geneve.VerdictFlags | geneve.FlagConfirm | geneve.FlagReturned
-	header.Destination = geneve.Binding{}
+	header.Destination = geneve.Binding{PortID: header.Destination.PortID}
+	if header.Balancing&geneve.Pinned == 0 { // Without the pin of an accepted packet, another backend could take it for a new flow.
+		header.Destination.PortID = 0
+	}
 	header.OpenerPortID = 0
 	r.resendUndecided(now, netip.AddrPort{}, header, payload, output)
 }
@@ -84,6 +87,29 @@ func (r *receiver) judgeUnknownOpener(
 		r.recoverPeerEntry(now, header, conntrack.BuildResponderRecord(info, p.ID), hashFlow(info), output)
 	}
 	return true
+}
+
+// recoverPeerTranslation returns true if it has dropped a segment for p that lacks its translation, and is sending the entry to the
+// segment's host. The sender's retransmission then has the right addresses, and a verdict for those.
+func (r *receiver) recoverPeerTranslation(now Time, p *port, header *geneve.Header, info *packet.Info, output Output) bool {
+	if !conntrack.MayLackTranslation(info, header) {
+		return false
+	}
+	record, isFound := r.tracker.getConnections(now, p).BuildTranslationRecord(now, info, header.Source.PortID)
+	if isFound {
+		r.recoverPeerEntry(now, header, record, hashFlow(info), output)
+		r.dropOnPort(now, p, packet.DropBackendMoved)
+	}
+	return isFound
+}
+
+// pinDeniedFlow is for an undecided packet from a gateway. One in the form of a refusal asks whether a backend whose rules deny it has
+// its flow. The pin makes the gateway drop it, instead of opening a new flow at another backend.
+func (r *receiver) pinDeniedFlow(now Time, header *geneve.Header, info *packet.Info, payload []byte) {
+	p := r.ports.Get(header.GetRefusingPortID())
+	if p != nil && p.TenantID == header.TenantID && header.AsksForFlow() && r.admitToBackend(now, p, header, info, payload) == admissionAccept {
+		header.Balancing = geneve.Balanced | geneve.Pinned
+	}
 }
 
 // recoverPeerEntry keeps record for the source port of header, and asks a gateway for that port's host.

@@ -28,6 +28,7 @@ func (j *job) readSelectorAt(version uint64) policy.Selector {
 // sharesBalancedVerdict reports whether the job has the verdict of previous, which has the same request and a Balancing.
 func (j *job) sharesBalancedVerdict(previous *job) bool {
 	return !previous.verdict.isStateTooOld && j.header.GetPinVersion() == previous.header.GetPinVersion() &&
+		j.header.HopCount == previous.header.HopCount &&
 		j.readSelector() == previous.readSelector()
 }
 
@@ -62,7 +63,8 @@ func (g *Gateway) computeInboundBalancedVerdict(state *model.State, tenant *mode
 }
 
 // judgeAttempts returns the verdict of the attempt of selector, which judgeAttempt selects and judges. Any packet but an opening skips
-// the backends whose rules deny it, because a later one may have its connection.
+// the backends whose rules deny it, because a later one may have its connection. A datagram asks their hosts first, because any later one
+// would take it for a new flow.
 func (g *Gateway) judgeAttempts(
 	state *model.State, tenant *model.Tenant, current *job, selector *policy.Selector,
 	judgeAttempt func() (policy.Path, geneve.Balancing, policy.Decision, geneve.Flags),
@@ -90,6 +92,14 @@ func (g *Gateway) judgeAttempts(
 				result.flags |= geneve.FlagHeld // A skipped backend may have the connection, so the final attempt must not reset it.
 			}
 			return result
+		}
+		// Each inquiry costs two hops, and the other half of them is for the delivery.
+		if current.header.AsksForFlow() && current.header.HopCount < geneve.MaxHopCount/2 {
+			if inquiry := makeHostVerdict(state, tenant, &path, 0); inquiry.dropReason == packet.DropNone {
+				inquiry.isInquiry, inquiry.needsLiveBackend = true, true
+				inquiry.balancerID, inquiry.balancing = result.balancerID, result.balancing
+				return inquiry
+			}
 		}
 		selector.Attempt, selector.RefusingPortID = balancing.GetAttempt()+1, path.Destination.ID()
 	}

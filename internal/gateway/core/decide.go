@@ -30,11 +30,15 @@ type verdict struct {
 	isStateTooOld    bool
 	isRouted         bool
 	needsTranslation bool
+	// isForPublicAddress is true for a packet from the outside to an address that one port has to itself.
+	isForPublicAddress bool
 	// needsLiveBackend is true if a mark of the selected backend would move the packet to another.
 	needsLiveBackend bool
 	// needsCurrentState is true if the packet will cause a reset, although a backend that the state lacks may have its connection.
 	needsCurrentState bool
-	outbound          outboundAction
+	// isInquiry is true if the rules deny the packet at its backend, whose host only gets it to say whether it has the flow.
+	isInquiry bool
+	outbound  outboundAction
 	// balancing is not 0, even in a drop, if the verdict depends on the packet's policy.Selector.
 	balancing   geneve.Balancing
 	flags       geneve.Flags
@@ -138,5 +142,10 @@ func (v *verdict) apply(header *geneve.Header, payload []byte) packet.DropReason
 	header.Version = v.version
 	header.Destination = v.destination
 	header.NeedsTranslation, header.Balancing, header.NATPort = v.needsTranslation, v.balancing, 0
+	if v.isInquiry {
+		// No host delivers a packet without a verdict. One of release 5 sends it back unchanged, which then is a refusal.
+		header.Refuse()
+		header.AddHop()
+	}
 	return packet.DropNone
 }

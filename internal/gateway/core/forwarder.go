@@ -403,6 +403,9 @@ func (f *Forwarder) sendBatch(now time.Time) {
 				}
 				reason = current.verdict.apply(header, payload)
 				if reason == packet.DropNone {
+					if current.verdict.isForPublicAddress && !current.sender.IsValid() {
+						f.gateway.history.markUnknownOpener(now, header, &current.request)
+					}
 					current.verdict.nextHop = f.selectLastHop(now, current)
 					forwardedCount++
 					forwardedBytes += uint64(len(payload))

@@ -63,6 +63,7 @@ type Gateway struct {
 	uplinks      uplinkTable
 	fragments    fragmentTable
 	backendMarks backendMarks
+	history      inboundHistory
 }
 
 // NewGateway returns a gateway that is not serving and has no peers.

@@ -213,6 +213,7 @@ func (g *Gateway) computeInboundVerdict(state *model.State, tenant *model.Tenant
 	}
 	permitted := makeHostVerdict(state, tenant, &path, flags)
 	permitted.needsTranslation = mapping.Public != mapping.Private || mapping.IsBlock()
+	permitted.isForPublicAddress = !mapping.IsBlock()
 	return permitted
 }
 

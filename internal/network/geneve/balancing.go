@@ -1,5 +1,7 @@
 package geneve
 
+import "fathom.example/fathom/internal/network/packet"
+
 // Balancing is the state of a packet whose destination port is a backend of a load balancer. Any value but 0 has Balanced,
 // and selects format 2. The low four bits are the attempt.
 type Balancing uint8
@@ -75,6 +77,11 @@ func (header *Header) Refuse() {
 	header.Flags &^= VerdictFlags | FlagConfirm | FlagReturned
 	header.Token, header.GatewayToken = 0, 0
 	header.HopCount = max(header.HopCount, 1) - 1
+}
+
+// AsksForFlow reports whether a balanced packet looks for the backend of its flow, and otherwise opens a new one at any backend.
+func (header *Header) AsksForFlow() bool {
+	return header.OpenerPortID == UnknownOpener && header.Service.Protocol != packet.ProtocolTCP
 }
 
 // GetRefusingPortID returns the backend whose host has called Refuse, or 0.

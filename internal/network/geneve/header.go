@@ -15,6 +15,7 @@ const (
 	// MaxHopCount is how many times a packet may be sent again after its source host sent it.
 	MaxHopCount = 16
 	// UnknownOpener is the OpenerPortID of a packet without FlagReply whose source host may have lost the connection's entry.
+	// In a packet from the outside, it says that the flow is older than the destination's binding, and that a change may have revoked it.
 	UnknownOpener = 1<<64 - 1
 	// ExternalPortID is the source port of a packet from the outside. No shard issues it.
 	ExternalPortID = 1<<64 - 2

@@ -10,10 +10,8 @@ the server answered with an ACK, and the guest's RST ended that connection.
 **Test.** `TestSegmentGetsNoOtherNATPortWhileItsEntryMayArrive`.
 
 **Undone.** The first version also dropped the RST of such a handshake, and gave the repeated SYN another port. After a move from a dead host, the server then kept the dead guest's connections, and an independent
-tester's pool regained only 323 of 700 (`TestMovedPortsHandshakeResetsAStaleConnection`). That fault is the more common one, so the SYN's case stays open (`TestKnownIssueSYNTakesTheNATPortOfAConnectionWhoseHandoffIsLate`).
+tester's pool regained only 323 of 700. A [later version](nat-port-without-its-entry.md) bounds the attempts.
 
 **Cost.** A connection whose entry is lost in a move times out instead of being reset.
 
-**Open.** A restart of the new host's agent shortens the wait to 10 s. A lost entry's port number could be computed again if the first choice were a hash of the connection
-(`TestKnownIssueNATConnectionLosesItsPortWithItsEntry`). That was not built: a connection that had collided would send on the port of the one that it had collided with, and take its mapping.
-The checker's exemption for moves near faults is unchanged.
+**Open.** A restart of the new host's agent shortens the wait to 10 s. The checker's exemption for moves near faults is unchanged.

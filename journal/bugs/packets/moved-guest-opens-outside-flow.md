@@ -25,9 +25,7 @@ protocols, for TCP after two quick moves, in the opposite direction, and after a
 - Giving no reply rights to a flow whose entry may have been lost with a dead host. Nothing tells it from a new flow, so an unrelated ingress rule would end permitted flows of every restarted guest.
   That case remains a [limit](../../decisions/lost-connection-entries.md#if-both-entries-are-lost).
 
-**Open.** A handoff that is over 500 ms late corrects the opener only when it arrives (`TestKnownIssueRevokedFlowContinuesUntilALateHandoff`). The new host cannot tell a late handoff from none. Dropping the
-replies meanwhile would stop DNS and NTP of every guest with a public address for 2 minutes after a move from a dead host, or after a long unbind. Dropping only flows that the rules had permitted in both directions
-would still end permitted ones, and would miss a revocation that precedes the move. A fix needs a frontend to say whether a former host had the port recently, and is not confirmed as fenced.
+**A handoff that is over 500 ms late** needed [another fix](revoked-flow-before-late-handoff.md).
 
 **Cost.** A handoff is twice as long. An answered connection with the outside takes a second slot of 88 bytes. After a move from a dead host, the first replies of a public address and the first SYNs through a NAT wait for up to 500 ms.
 An unbound port with outside access or a load balancer causes 4 queries per second instead of 1, for up to 10 minutes. A full table can take 512 KiB more.

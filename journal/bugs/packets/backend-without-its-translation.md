@@ -1,0 +1,14 @@
+# A backend without its entry reset its clients' connections
+
+**Found by** independent testers. A backend's host lost its entries, or a former backend moved and sent before its handoff. The guest's segment left with the port's own address, or for an alias of the client's port, and the client answered with a RST.
+
+**Cause.** Only the backend's entry had the translation.
+
+**Fix.** The client's host looks for an established connection to that port whose sequence numbers fit the segment, under each alias and each pinned address. It drops the segment, and sends the backend's entry as it does for a
+[lost UDP entry](../../decisions/lost-connection-entries.md). The retransmission has the right addresses. Rewriting the segment at the client would have saved that retransmission, but delivered a packet that no gateway has judged with those addresses.
+
+**Tests.** `TestBackendSendsFirstAfterTheLossOfItsEntries` with real guests, and internal/agent/core/lost_translation_test.go.
+
+**Cost.** One retransmission per connection. A segment without a handshake costs its receiver up to 17 lookups more, and the first one after a sweep builds an index of the pinned connections.
+
+**Open.** The outside has no host (`TestKnownIssuePublicBackendWithoutItsEntryRepliesFromItsOwnAddress`).

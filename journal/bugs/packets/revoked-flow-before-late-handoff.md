@@ -1,0 +1,16 @@
+# A revoked flow with the outside continued until a late handoff
+
+**Found by** an independent tester. The outside opened a UDP flow, a rule came to deny that, and the port moved while its former agent was stalled. From 500 ms after the move, the guest's next packet
+counted as an opening, and the outside's packets as its replies. The reverse happened for a flow that the guest had opened.
+
+**Cause.** The only record of the opener was on the stalled host, and the new host cannot tell a stalled host from a dead one.
+
+**Fix.** An uplink [remembers which directions a flow has had](../../decisions/late-handoffs.md), and marks one that is older than the port's binding and has lost a direction. The new host gives such a flow no replies while its entries may arrive.
+
+**Tests.** `TestRevokedOutsideFlowStaysRevokedWhileItsFormerAgentIsPaused` with real guests, `TestUplinkMarksAFlowThatHasMovedAndLostADirection`,
+`TestOutsideSendsNoReplyOnAnOlderFlowUntilALateHandoffShowsItsOpener` and `TestGuestSendsNoReplyOnAnOlderFlowUntilALateHandoffShowsItsOpener`.
+
+**Cost.** 8 MiB per uplink, and one cache line per inbound packet of a public address. If the denied direction was not the opener's, the flow pauses until the handoff, or for 10 minutes after a move from a dead host.
+Release 5 ignores the mark, and its uplinks set none.
+
+**Open.** The flow must keep its uplink (`TestKnownIssueRestartedUplinkForgetsARevokedFlow`). A second move or a restart of the new agent before the handoff makes the assumed opener look confirmed.
