@@ -65,6 +65,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Leaders follow stalls and load](decisions/leader-placement.md)
 - [Leaders follow the transit time](decisions/leader-transit.md)
 - [Library contracts](decisions/library-contracts.md)
+- [Traffic does not grow with a link's delay](decisions/link-delay.md)
 - [When a link is replaced](decisions/link-failover.md)
 - [How a host checks its next hops](decisions/liveness.md)
 - [The state of load balancers, and how the checker judges them](decisions/load-balancer-state.md)

@@ -41,7 +41,7 @@ type directPath struct {
 
 // hasExpired is true if the path must be confirmed again before its next use.
 func (d *directPath) hasExpired(now Time) bool {
-	return now-max(d.liveness.sentAt, d.liveness.confirmedAt) >= confirmationLifetime
+	return now-max(d.liveness.sentAt, d.liveness.confirmedAt) >= confirmationLifetime+d.liveness.roundTrip.floor
 }
 
 // pathSelector knows which gateways and direct paths work, and selects a packet's next hop.
@@ -74,7 +74,7 @@ func (ps *pathSelector) newLiveness() liveness {
 // probeUnconfirmedPath also tells a peer that is waiting for this rule to ask again.
 func (ps *pathSelector) probeUnconfirmedPath(now Time, p *port, rule *directRule, output Output) {
 	rule.probeInterval = pathProbeBackoff.GetNextDelay(rule.probeInterval)
-	rule.probeAt = now + rule.probeInterval
+	rule.probeAt = now + max(rule.probeInterval, ps.gateways.link.roundTrip.getRoundTrip())
 	ps.probePath(now, p, rule, rule.liveness.takeProbe(now), output)
 }
 
@@ -121,11 +121,12 @@ func (ps *pathSelector) checkDirectPath(
 	now Time, p *port, rule *directRule, header *geneve.Header, run [][]byte, flowHash uint32, output Output,
 ) bool {
 	l := &rule.liveness
+	l.roundTrip.followLink(ps.gateways.link.roundTrip.getRoundTrip())
 	if rule.isConfirmed && rule.hasExpired(now) {
 		ps.fallBack(now, p, rule, output)
 	}
 	if !rule.isConfirmed {
-		if now >= rule.probeAt {
+		if now >= rule.probeAt && !ps.gateways.link.isSilent() {
 			ps.probeUnconfirmedPath(now, p, rule, output)
 		}
 		return false
@@ -167,7 +168,7 @@ func (ps *pathSelector) receivePathMessage(now Time, header *geneve.Header, body
 		ps.fallBack(now, p, rule, output)
 	}
 	if message.flags&pathConfirm != 0 && rule.outbound != nil {
-		requestedAt, isRecent := findRequestTime(now, rule.peerAddress, message.confirmedToken)
+		requestedAt, isRecent := findRequestTime(now, rule.peerAddress, message.confirmedToken, ps.gateways.link.getMaxAnswerAge())
 		if isRecent && rule.liveness.recordAnswer(now, requestedAt, header.SubpathIndex) && now >= rule.suppressedUntil {
 			ps.setPath(now, p, rule, PathDirect, output)
 			ps.reviewSilence(now, p, rule, output)

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
@@ -18,16 +19,34 @@ const (
 func (s *synchronizer) GetFrontendList() *sessionv1.FrontendList { return s.frontends }
 
 // HandleFrontendSilence is called once when the frontend falls silent, which then cannot name the gateways that fail.
-func (s *synchronizer) HandleFrontendSilence(now Time) {
-	s.selector.gateways.currentUntil = now
-	s.selector.gateways.isFrontendSilent = true
-	s.selector.gateways.suspectGateways(now, s.gatewayPool.GetFrontendZoneIndexes())
-	s.selector.gateways.advanceCheck(now)
+func (m *Machine) HandleFrontendSilence(now Time) {
+	s := &m.selector.gateways
+	s.currentUntil = now
+	s.isFrontendSilent, s.isZoneSuspicionDue = true, true
+	since := getEarlier(s.link.dueAt, now)
+	m.startLinkSilence(now, since, since+maxLinkDelay)
+	s.suspectFrontendZone(now)
+}
+
+// suspectFrontendZone also suspects a gateway that owes an answer from before that of another.
+func (s *gatewaySelector) suspectFrontendZone(now Time) {
+	if !s.isZoneSuspicionDue || s.link.isSilent() {
+		return
+	}
+	s.isZoneSuspicionDue = false
+	indexes := slices.Clone(s.frontendZoneIndexes)
+	for _, index := range s.active {
+		if kept := s.pool[index].unconfirmed; len(kept) > 0 && kept[0].sentAt <= s.link.confirmedAt && now-kept[0].sentAt >= sparseAnswerTimeout {
+			indexes = append(indexes, uint32(index))
+		}
+	}
+	s.suspectGateways(now, indexes)
+	s.advanceCheck(now)
 }
 
 func (s *gatewaySelector) endSilence(now Time) {
 	if s.isFrontendSilent {
-		s.isFrontendSilent = false
+		s.isFrontendSilent, s.isZoneSuspicionDue = false, false
 		s.silenceEndedAt = now
 	}
 }
@@ -48,6 +67,16 @@ func (s *gatewaySelector) recordCurrentFrontend(now Time, silenceTimeout time.Du
 	s.endSilence(now)
 }
 
+// recordUpdate expects a heartbeat next, unless a tick is due.
+func (s *gatewaySelector) recordUpdate(now Time, silenceTimeout time.Duration) {
+	switch {
+	case now < s.tickDueAt:
+		s.link.recordFrontendMessage(now, s.tickDueAt)
+	case silenceTimeout != 0:
+		s.link.recordFrontendMessage(now, now+silenceTimeout*2/3)
+	}
+}
+
 // isTickOverdue ends after overdueTickDuration, because a frontend may use the connection instead of ticks.
 func (s *gatewaySelector) isTickOverdue(now Time) bool {
 	return s.tickDueAt != 0 && now >= s.tickDueAt && now-s.tickDueAt < overdueTickDuration
@@ -58,8 +87,9 @@ func (s *gatewaySelector) recordTick(now Time, tick *sessiontick.Tick) {
 	if s.isTickOverdue(now) {
 		s.silenceEndedAt = now
 	}
-	s.tickDueAt = now + tick.Interval + maxTickJitter
+	s.tickDueAt = now + tick.Interval + max(maxTickJitter, s.link.roundTrip.getRoundTrip()/2)
 	if tick.ReceiptDelay != 0 {
 		s.tickDueAt += tick.Interval // The frontend may omit the next tick.
 	}
+	s.link.recordFrontendMessage(now, s.tickDueAt)
 }

@@ -40,10 +40,10 @@ func (ps *pathSelector) sendToGateway(now Time, header *geneve.Header, run [][]b
 		}
 	}
 	ps.sendDatagrams(selected.address, header, run, output)
-	s.budget.addPackets(len(run))
+	s.link.budget.addPackets(len(run))
 	ps.probeCandidates(now, output)
 	// Packets to a failed gateway carry no request. Its answer to a probe keeps them from being sent twice.
-	if isFirstKept && selected.state == gatewayFailed && l.requestedAt != now && s.budget.takeProbe() {
+	if isFirstKept && selected.state == gatewayFailed && l.requestedAt != now && s.link.takeProbe() {
 		ps.probeGateway(now, selected, l.takeProbe(now), output)
 	}
 	return true
@@ -58,7 +58,7 @@ func (ps *pathSelector) handleGatewayDeadlines(now Time, output Output) {
 		active := &s.pool[index]
 		active.liveness.handleDeadline(now, func(request probe) {
 			mayBeCongested := active.liveness.findSilence().since != 0 && !active.liveness.comparesAllSubpaths
-			if !mayBeCongested || s.budget.takeProbe() {
+			if !mayBeCongested || s.link.takeProbe() {
 				ps.probeGateway(now, active, request, output)
 			}
 		})
@@ -72,7 +72,7 @@ func (ps *pathSelector) handleGatewayDeadlines(now Time, output Output) {
 	if hasFailure {
 		s.selectActive(now)
 		// Its answer shows that the failure is not this host's.
-		if remaining := &s.pool[s.active[0]]; remaining.state != gatewayFailed && s.budget.takeProbe() {
+		if remaining := &s.pool[s.active[0]]; remaining.state != gatewayFailed && s.link.takeProbe() {
 			ps.probeGateway(now, remaining, remaining.liveness.takeProbe(now), output)
 		}
 	}
@@ -84,7 +84,7 @@ func (ps *pathSelector) handleGatewayDeadlines(now Time, output Output) {
 		s.checkAt = now + s.checkInterval
 	}
 	if isCheckDue && ps.keyRing != nil {
-		s.budget.addPackets(packetsPerProbe)
+		s.link.budget.addPackets(packetsPerProbe)
 		ps.checkActiveGateways(now, output)
 	}
 	if hasFailure || isCheckDue && ps.keyRing != nil {
@@ -108,12 +108,12 @@ func (ps *pathSelector) probeCandidates(now Time, output Output) {
 	probeCount := 0
 	if isUrgent {
 		probeCount = searchProbeCount
-	} else if s.isDegraded && s.budget.isFull() { // The rest is kept for the detection of the next failure.
+	} else if s.isDegraded && s.link.budget.isFull() { // The rest is kept for the detection of the next failure.
 		probeCount = 1
 	}
 	for range probeCount {
 		next := s.findCandidate(now, isUrgent)
-		if next == nil || !s.budget.takeProbe() {
+		if next == nil || !s.link.takeProbe() {
 			return
 		}
 		ps.probeGateway(now, next, next.liveness.takeProbe(now), output)
@@ -152,12 +152,16 @@ func (s *gatewaySelector) findCandidate(now Time, isUrgent bool) (next *gateway)
 }
 
 func (ps *pathSelector) probeGateway(now Time, target *gateway, request probe, output Output) {
+	ps.unansweredProbes.recordProbe(now, target.address, request.length, len(ps.gateways.pool))
+	ps.sendGatewayProbe(now, target, request, output)
+}
+
+func (ps *pathSelector) sendGatewayProbe(now Time, target *gateway, request probe, output Output) {
 	header := geneve.Header{
 		Control:      geneve.ControlGatewayProbe,
 		Token:        makeRequestToken(now, target.address),
 		SubpathIndex: request.subpathIndex,
 	}
-	ps.unansweredProbes.recordProbe(now, target.address, request.length, len(ps.gateways.pool))
 	ps.sendDatagram(target.address, &header, probePadding[:request.length], output)
 }
 
@@ -165,14 +169,13 @@ func (ps *pathSelector) probeGateway(now Time, target *gateway, request probe, o
 func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, header *geneve.Header, output Output) {
 	s := &ps.gateways
 	replying := s.findGateway(source)
-	requestedAt, isFound := findRequestTimeWithin(now, source, header.Token, maxLateAnswerAge)
+	requestedAt, isFound := findRequestTime(now, source, header.Token, maxLinkDelay)
 	if replying == nil || !isFound {
 		return
 	}
-	if requestedAt > replying.liveness.confirmedAt {
-		s.delay.lastAnswerDelay = now - requestedAt
-	}
-	if now-requestedAt > maxAnswerAge {
+	isInOrder := requestedAt >= s.link.confirmedAt
+	s.recordLinkAnswer(now, requestedAt)
+	if !isInOrder && now-requestedAt > s.link.getMaxAnswerAge() {
 		return
 	}
 	if requestedAt > replying.liveness.confirmedAt {
@@ -183,7 +186,7 @@ func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, hea
 	}
 	replying.unconfirmed = nil
 	if now-requestedAt <= minAnswerTimeout {
-		s.budget.refill()
+		s.link.budget.refill()
 	}
 	if replying.state == gatewayUnknown || replying.state == gatewayFailed && !s.isLatencyOutlier(replying) {
 		replying.setState(now, gatewayUp)
@@ -192,7 +195,7 @@ func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, hea
 	if !s.isDegraded {
 		return
 	}
-	if s.budget.isFull() {
+	if s.link.budget.isFull() {
 		ps.probeCandidates(now, output)
 	}
 	s.corroborateFailures(now, replying, requestedAt)

@@ -54,6 +54,10 @@ type gatewaySelector struct {
 	// isFrontendSilent is true from a silence until a current frontend is heard again, at silenceEndedAt.
 	isFrontendSilent bool
 	silenceEndedAt   Time
+	// frontendZoneIndexes has the gateways that may fail with the frontend. They are suspected once isZoneSuspicionDue is true and
+	// the link is not silent.
+	frontendZoneIndexes []uint32
+	isZoneSuspicionDue  bool
 	// active holds indexes into pool. It is empty only if pool is.
 	active []int
 	// isObserved is false from a selection until TakeGatewayChange has compared it with observed.
@@ -61,8 +65,7 @@ type gatewaySelector struct {
 	observed   ActiveGateways
 	// isDegraded is true while a gateway that the host would use first has failed.
 	isDegraded bool
-	budget     probeBudget
-	delay      ownDelay
+	link       ownLink
 	// The active gateways are checked at checkAt, and then every checkInterval, also without traffic. 0 means never.
 	checkAt       Time
 	checkInterval time.Duration
@@ -80,7 +83,7 @@ type gatewaySelector struct {
 // a failed one stays unused. unused is the liveness of a new one.
 func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, message *sessionv1.GatewayPool, unused liveness) {
 	unused.comparesAllSubpaths = false
-	unused.roundTrip.floor = s.delay.reported
+	unused.roundTrip.floor = s.link.roundTrip.getRoundTrip()
 	pool := make([]gateway, len(addresses))
 	for index, address := range addresses {
 		pool[index] = gateway{address: address, liveness: unused}
@@ -91,6 +94,7 @@ func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, mess
 	s.keepPacketsOfRemovedGateways(addresses)
 	s.pool = pool
 	s.replacedAt = now
+	s.frontendZoneIndexes = message.FrontendZoneIndexes
 	s.removalStamp = uint16(message.RemovalStamp)
 	s.preferredCount = int(message.PreferredCount)
 	if s.preferredCount == 0 || s.preferredCount > len(pool) {
@@ -205,19 +209,28 @@ func (s *gatewaySelector) isInUse(index int) bool {
 
 // selectGateway returns the active gateway of a flow by the high bits of flowHash. The low bits select the subpath.
 func (s *gatewaySelector) selectGateway(flowHash uint32) *gateway {
-	return &s.pool[s.active[uint64(flowHash)*uint64(len(s.active))>>32]]
+	return &s.pool[s.selectIndex(flowHash)]
+}
+
+func (s *gatewaySelector) selectIndex(flowHash uint32) int {
+	return s.active[uint64(flowHash)*uint64(len(s.active))>>32]
 }
 
 // bypassOverdueGateway returns flowHash, or a hash that selects the other active gateway if only this one is overdue. The
 // timeout of a gateway takes 2.5 times as long, and its probes continue meanwhile.
 func (s *gatewaySelector) bypassOverdueGateway(flowHash uint32) uint32 {
-	if len(s.active) < activeGatewayCount || !s.selectGateway(flowHash).liveness.isOverdue(flowHash) {
+	if len(s.active) < activeGatewayCount || !s.isDoubtful(s.selectIndex(flowHash), flowHash) {
 		return flowHash
 	}
-	if other := s.selectGateway(flowHash ^ otherGatewayMask); other.state != gatewayFailed && !other.liveness.isOverdue(flowHash) {
+	if other := s.selectIndex(flowHash ^ otherGatewayMask); s.pool[other].state != gatewayFailed && !s.isDoubtful(other, flowHash) {
 		return flowHash ^ otherGatewayMask
 	}
 	return flowHash
+}
+
+// isDoubtful reports whether the gateway at index is overdue for a flow, or will be suspected if the link works.
+func (s *gatewaySelector) isDoubtful(index int, flowHash uint32) bool {
+	return s.pool[index].liveness.isOverdue(flowHash) || s.isZoneSuspicionDue && slices.Contains(s.frontendZoneIndexes, uint32(index))
 }
 
 // selectFallbackGateway returns the index of the gateway that answered last, or of the first one that has not failed

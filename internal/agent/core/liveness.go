@@ -156,7 +156,7 @@ func (l *liveness) recordPackets(now Time, index uint8, run [][]byte, sparseInte
 	switch {
 	case s.unansweredSince != 0:
 		l.endSparseTimeout(s)
-		isRequest = s.step > 0 && length >= s.requestedLength && now-s.requestedAt >= l.roundTrip.getAnswerTimeout()/4
+		isRequest = s.step > 0 && length >= s.requestedLength && now-s.requestedAt >= l.getRepeatInterval(s)
 		if length > max(s.requestedLength, s.skippedLength, maxShortProbeLength) {
 			s.skippedAt, s.skippedLength = now, length
 		}
@@ -183,6 +183,15 @@ func (l *liveness) recordPackets(now Time, index uint8, run [][]byte, sparseInte
 	}
 	l.scheduleSubpath(s)
 	return isRequest
+}
+
+// getRepeatInterval returns the least time between the requests that packets repeat. After the timeout they are no denser than
+// those of a subpath that answers.
+func (l *liveness) getRepeatInterval(s *subpath) time.Duration {
+	if s.step == timeoutStep {
+		return max(l.roundTrip.getAnswerTimeout(), confirmInterval)
+	}
+	return l.roundTrip.getAnswerTimeout() / 4
 }
 
 // endSparseTimeout gives an unanswered request the usual timeout.

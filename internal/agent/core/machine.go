@@ -94,8 +94,7 @@ func (m *Machine) NextDeadline() Time {
 	var earliest Time
 	for _, deadline := range [...]Time{
 		m.sweepAt, m.offloader.ruleReportAt, m.holds.expiresAt, m.tracker.handoffs.dueAt, m.report.dropsDueAt,
-		m.selector.gateways.getDeadline(), m.selector.paths.deadline, m.nextAttemptAt, m.ticks.relay.flushAt,
-		m.unansweredProbes.faultAt, m.fenceQueries.repeatAt, m.tracker.arrivals.dueAt, m.queriesDueAt, m.probesDueAt,
+		m.getLinkDeadline(), m.ticks.relay.flushAt, m.fenceQueries.repeatAt, m.tracker.arrivals.dueAt, m.queriesDueAt, m.probesDueAt,
 	} {
 		earliest = getEarlier(earliest, deadline)
 	}
@@ -131,18 +130,7 @@ func (m *Machine) HandleTimers(now Time, output Output) {
 	if takeIfDue(&m.tracker.handoffs.dueAt, now) {
 		m.tracker.handoffs.poll(now, m.selector.gateways.listAddresses(), controlLink{&m.hostTables, output})
 	}
-	if deadline := m.selector.gateways.getDeadline(); deadline != 0 && deadline <= now {
-		m.selector.handleGatewayDeadlines(now, output)
-	}
-	if takeIfDue(&m.selector.paths.deadline, now) {
-		m.selector.handlePathDeadlines(now, output)
-	}
-	if takeIfDue(&m.nextAttemptAt, now) {
-		m.advanceCheck(now, output)
-	}
-	if takeIfDue(&m.unansweredProbes.faultAt, now) {
-		m.setFault(sessioncodec.UnderlayNoGateway)
-	}
+	m.handleLinkDeadlines(now, output)
 	if takeIfDue(&m.offloader.ruleReportAt, now) {
 		m.offloader.reportRules(now)
 		m.selector.queryFence(now, output)
@@ -164,6 +152,22 @@ func (m *Machine) HandleTimers(now Time, output Output) {
 	}
 	if takeIfDue(&m.sweepAt, now) {
 		m.sweep(now)
+	}
+}
+
+// handlePeerDeadlines runs the timers of getPeerDeadline.
+func (m *Machine) handlePeerDeadlines(now Time, output Output) {
+	if deadline := m.selector.gateways.getDeadline(); deadline != 0 && deadline <= now {
+		m.selector.handleGatewayDeadlines(now, output)
+	}
+	if takeIfDue(&m.selector.paths.deadline, now) {
+		m.selector.handlePathDeadlines(now, output)
+	}
+	if takeIfDue(&m.nextAttemptAt, now) {
+		m.advanceCheck(now, output)
+	}
+	if takeIfDue(&m.unansweredProbes.faultAt, now) {
+		m.setFault(sessioncodec.UnderlayNoGateway)
 	}
 }
 

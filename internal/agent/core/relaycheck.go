@@ -78,7 +78,7 @@ func (ps *pathSelector) getSilenceLimit(now Time, rule *directRule) time.Duratio
 		limit = maxSilenceWithAlternative
 	}
 	jitter := time.Duration(makeRequestToken(rule.relay.silentSince, rule.peerAddress)) * time.Millisecond
-	return limit + jitter%limit
+	return limit + jitter%limit + timeoutStep*rule.liveness.roundTrip.floor
 }
 
 // sendRelayProbe pads the probe to length, because the gateways are no help if they too lose long datagrams.
@@ -149,7 +149,7 @@ func (ps *pathSelector) receiveRelayedMessage(now Time, source netip.AddrPort, h
 		return
 	}
 	rule := p.rules.findByMessage(message.key, header.Source.PortID)
-	requestedAt, isRecent := findRequestTime(now, peerAddress, message.confirmedToken)
+	requestedAt, isRecent := findRequestTime(now, peerAddress, message.confirmedToken, ps.gateways.link.getMaxAnswerAge())
 	if rule == nil || !isRecent || requestedAt != rule.relay.probedAt {
 		return
 	}

@@ -90,7 +90,7 @@ func (s *synchronizer) ApplyEarlyTick(now Time, output Output) *sessiontick.Tick
 func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, route receiptRoute, output Output) (isNew bool) {
 	if tick.Number > s.ticks.lastNumber {
 		s.applySuspicions(now, tick.SuspectedGateways)
-		s.selector.gateways.recordReceiptDelay(tick.ReceiptDelay)
+		s.selector.gateways.recordReceiptDelay(&tick.Part)
 	}
 	if tick.Sequence > s.sequence.applied || !s.isSynchronized {
 		s.ticks.early = &earlyTick{*tick, route}
@@ -183,7 +183,7 @@ func (s *synchronizer) takeDueReceipts(receipts []PendingReceipt) []PendingRecei
 // SendReceipts sends the receipts of an Outbox.
 func (s *synchronizer) SendReceipts(now Time, receipts []PendingReceipt, output Output) {
 	for _, pending := range receipts {
-		s.selector.gateways.delay.saveDelay = now - pending.appliedAt
+		s.selector.gateways.link.saveDelay = now - pending.appliedAt
 		if route := pending.route; route.destination.IsValid() {
 			datagram := sessiontick.AppendReceipts(nil, pending.number, pending.receipt)
 			if route.paddedLength != 0 {

@@ -8,7 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// maxAnswerAge is the longest time after a request for confirmation at which its answer is accepted.
+// maxAnswerAge is the longest time after a request at which its answer is accepted, unless the host's own link is slower.
 const maxAnswerAge = 2 * time.Second
 
 // makeRequestToken returns the token of a request that is sent to nextHop at now, which the answer repeats. It is the
@@ -24,12 +24,8 @@ func makeRequestToken(now Time, nextHop netip.AddrPort) uint32 {
 }
 
 // findRequestTime returns the time of the request with token. isRecent is false if no request to nextHop within
-// maxAnswerAge can have had that token.
-func findRequestTime(now Time, nextHop netip.AddrPort, token uint32) (requestedAt Time, isRecent bool) {
-	return findRequestTimeWithin(now, nextHop, token, maxAnswerAge)
-}
-
-func findRequestTimeWithin(now Time, nextHop netip.AddrPort, token uint32, maxAge time.Duration) (requestedAt Time, isFound bool) {
+// maxAge can have had that token.
+func findRequestTime(now Time, nextHop netip.AddrPort, token uint32, maxAge time.Duration) (requestedAt Time, isRecent bool) {
 	// The second candidate is the last time with the previous high bits.
 	const tokenPeriod = (1 << 32) * time.Microsecond
 	for _, latest := range [...]Time{now.Truncate(time.Microsecond), now.Truncate(tokenPeriod) - time.Microsecond} {

@@ -13,11 +13,11 @@ func TestRequestTokenIsValidOnlyBriefly(t *testing.T) {
 	nextHop := netip.MustParseAddrPort("192.0.2.1:6081")
 	for _, sentAt := range []Time{time.Hour, 5*tokenPeriod - time.Millisecond} {
 		token := makeRequestToken(sentAt, nextHop)
-		requestedAt, isRecent := findRequestTime(sentAt+time.Second, nextHop, token)
+		requestedAt, isRecent := findRequestTime(sentAt+time.Second, nextHop, token, maxAnswerAge)
 		require.True(t, isRecent)
 		require.Equal(t, sentAt, requestedAt)
 		for _, age := range []Time{3 * time.Second, tokenPeriod} {
-			_, isRecent := findRequestTime(sentAt+age, nextHop, token)
+			_, isRecent := findRequestTime(sentAt+age, nextHop, token, maxAnswerAge)
 			require.False(t, isRecent, "age %s", age)
 		}
 	}

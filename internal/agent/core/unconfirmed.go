@@ -16,7 +16,7 @@ const maxUnconfirmedAge = 3 * sparseAnswerTimeout
 
 // hasExpired allows for the longer timeouts of a host that is slow itself.
 func (s *gatewaySelector) hasExpired(now Time, kept *unconfirmedPacket) bool {
-	return now-kept.sentAt >= maxUnconfirmedAge+timeoutStep*s.delay.reported
+	return now-kept.sentAt >= maxUnconfirmedAge+timeoutStep*s.link.roundTrip.getRoundTrip()
 }
 
 // unconfirmedPacket is a copy of a packet that was sent to a gateway which has not answered since.
@@ -85,7 +85,7 @@ func (ps *pathSelector) resendPackets(now Time, failed *gateway, output Output) 
 	}
 	// The search may have used up the budget. Its result is worth a single packet.
 	isFree := len(useful) == 1 && s.selectGateway(useful[0].flowHash).liveness.confirmedAt > useful[0].sentAt
-	if isFree || len(useful) > 0 && s.budget.takeProbe() {
+	if isFree || len(useful) > 0 && s.link.takeProbe() {
 		for _, kept := range useful {
 			ps.sendToGateway(now, &kept.header, [][]byte{kept.payload}, kept.flowHash, output)
 		}

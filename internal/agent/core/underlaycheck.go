@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A check makes at most underlayAttemptCount attempts, each through another gateway, and so takes 1.5 s. Those from
-	// firstShortAttempt on add a short request.
+	// A check makes at most underlayAttemptCount attempts, each through another gateway, and so takes 1.5 s on a link
+	// with a short round trip. Those from firstShortAttempt on add a short request.
 	underlayAttemptInterval = 300 * time.Millisecond
 	underlayAttemptCount    = 5
 	firstShortAttempt       = 2
@@ -44,6 +44,8 @@ type underlayChecker struct {
 
 // GetUnderlayFault returns the current fault, or "".
 func (c *underlayChecker) GetUnderlayFault() string { return c.fault }
+
+func (c *underlayChecker) lacksGateway() bool { return c.fault == sessioncodec.UnderlayNoGateway }
 
 // configureChecks ignores settings without a valid underlay address and MTU.
 func (c *underlayChecker) configureChecks(now Time, settings *sessionv1.Settings) {
@@ -106,7 +108,7 @@ func (c *underlayChecker) advanceCheck(now Time, output Output) {
 		c.sendRequest(gateway, c.tenantMTU, 0, &mtuProbeOutput{Output: output, sendProbe: c.config.SendMTUProbe})
 	}
 	c.attemptCount++
-	c.nextAttemptAt = now + underlayAttemptInterval
+	c.nextAttemptAt = now + max(underlayAttemptInterval, gateways.link.getLatestRoundTrip()*3/2)
 }
 
 func (c *underlayChecker) fitsPath(gateway netip.AddrPort, bodyLength int) bool {
@@ -144,7 +146,7 @@ func (c *underlayChecker) receiveCheckAnswer(header *geneve.Header, bodyLength i
 // recordGatewayReply takes the answer to a request that is not part of a check.
 func (c *underlayChecker) recordGatewayReply() {
 	c.unansweredProbes = unansweredProbes{}
-	if c.fault == sessioncodec.UnderlayNoGateway {
+	if c.lacksGateway() {
 		c.setFault("")
 	}
 }

@@ -120,6 +120,7 @@ func (s *synchronizer) ApplyDecodedUpdate(
 	if update.CheckUnderlay {
 		s.checker.startCheck(now, output)
 	}
+	s.selector.gateways.recordUpdate(now, time.Duration(s.settings.GetSilenceTimeoutMs())*time.Millisecond)
 	s.recordStaleness(now, update.StalenessMs)
 	if update.Sequence == 0 {
 		return havePortsChanged, nil

@@ -48,7 +48,7 @@ func (s *session) receiveHint(step *step, datagram *packet.Datagram) {
 		if hint.IsOutage && !s.health.isOutage && step.machine.DirectRuleCount() == 0 {
 			s.health.outageDelay = s.drawOutageDelay()
 		}
-		s.health.isOutage = hint.IsOutage
+		s.health.isCorroborated, s.health.isOutage = true, hint.IsOutage
 		if s.health.probedAt != 0 {
 			s.watchdog.Reset(s.getMoveTime() - step.now)
 		}

@@ -148,6 +148,7 @@ func (i *instance) scheduleWork(now core.Time) {
 		i.loggedUnderlayFault = fault
 		go i.host.logUnderlayFault(fault)
 	}
+	i.session.resumeSilenceCheck()
 	if i.machine.HasHeldPayloads() {
 		i.session.awaitChange()
 	}

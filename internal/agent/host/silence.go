@@ -47,6 +47,10 @@ type connectionHealth struct {
 	isOutage bool
 	// outageDelay then postpones the move, unless the host needs its session.
 	outageDelay time.Duration
+	// isCorroborated is true if a hint has said, since that probe, that the controllers do not hear the frontend.
+	isCorroborated bool
+	// awaitsLink is true while the probe is postponed, because the gateways are silent too.
+	awaitsLink bool
 	// isAwaited is true if a hint has said, since that probe, that a wait needs the host. The probe then has no timeout.
 	isAwaited bool
 	// missedChange is the latest hint that the session was behind, or nil.
@@ -113,6 +117,9 @@ func (s *session) getMoveTime() core.Time {
 		return s.health.probedAt
 	}
 	timeoutAt := s.health.probedAt + s.getProbeTimeout()
+	if s.health.isCorroborated {
+		timeoutAt = min(timeoutAt, s.health.probedAt+maxProbeTimeout)
+	}
 	// The probe of the standby takes the same delay, so a frontend that works still answers first.
 	if s.health.isOutage {
 		timeoutAt = s.health.probedAt + probeTimeout + s.health.outageDelay
@@ -125,7 +132,7 @@ func (s *session) getMoveTime() core.Time {
 
 func (s *session) sendProbe(now core.Time) {
 	s.health.probedAt = now
-	s.health.isOutage, s.health.isAwaited, s.health.outageDelay = false, false, 0
+	s.health.isCorroborated, s.health.isOutage, s.health.isAwaited, s.health.outageDelay = false, false, false, 0
 	s.health.toleratesStall = s.hasHints() && s.instance.machine.DirectRuleCount() == 0
 	if conn := s.current; s.reportable == conn {
 		// A write that fails leaves the probe unanswered.
@@ -180,7 +187,16 @@ func (s *session) reportDiskState() {
 	}
 }
 
-// checkSilence sends a probe after the silence timeout, and starts a search if that stays unanswered.
+// resumeSilenceCheck is called after each step of the state machine, which may have ended the silence of the link.
+func (s *session) resumeSilenceCheck() {
+	if s.health.awaitsLink && !s.instance.machine.IsLinkSilent() {
+		s.health.awaitsLink = false
+		s.watchdog.Reset(0)
+	}
+}
+
+// checkSilence sends a probe after the silence timeout, once the host's own link is known to work. TCP would repeat the probe
+// into a queue, and so each message of the search. It starts a search if the probe stays unanswered.
 func (s *session) checkSilence() {
 	s.withLock(func() {
 		if s.current == nil || s.ctx.Err() != nil {
@@ -192,6 +208,7 @@ func (s *session) checkSilence() {
 		if remaining <= 0 || s.isSilent() {
 			s.recordSilence(now)
 		}
+		s.health.awaitsLink = remaining <= 0 && s.instance.machine.IsLinkSilent()
 		switch {
 		case s.isSilent():
 			s.startSearch()
@@ -199,6 +216,8 @@ func (s *session) checkSilence() {
 		case s.health.probedAt != 0:
 			remaining = min(s.getMoveTime()-now, s.getSilenceTimeout())
 		case remaining > 0:
+		case s.health.awaitsLink:
+			remaining = s.getSilenceTimeout()
 		case now-s.health.lastFrameAt < s.getHeartbeatTimeout() &&
 			(s.standby.conn == nil && !s.mayDialEarly() || now < s.health.nextEarlyProbeAt):
 			remaining = min(s.getSilenceTimeout(), s.health.lastFrameAt+s.getHeartbeatTimeout()-now)

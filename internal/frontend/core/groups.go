@@ -40,6 +40,7 @@ type group struct {
 	listIndex int
 	tickCount uint64
 	underlay  groupUnderlay
+	link      groupLink
 }
 
 func (g *group) getHeapPosition() *heapPosition { return &g.position }
@@ -65,7 +66,11 @@ type groupMember struct {
 	missedCount       uint32
 	relayFailureCount uint32
 	isAwaitingReceipt bool
-	isRelay           bool
+	// unansweredSince is the time of the first of the group's ticks after the last one that the host has answered, or 0.
+	unansweredSince time.Duration
+	// isPrompt is true if its last receipt arrived within maxPromptRoundTrip.
+	isPrompt bool
+	isRelay  bool
 	// areVersionsInTick is true if the group's last tick had room for all the host's versions, and is expected to arrive.
 	areVersionsInTick bool
 	underlay          memberUnderlay

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -20,6 +21,10 @@ const (
 	// A hint without a receipt is sent maxHintAttemptCount times, at intervals that double from minHintRetryDelay.
 	maxHintAttemptCount = 6
 	minHintRetryDelay   = 40 * time.Millisecond
+	// The hints to one block of underlay addresses are repeated at most maxUnansweredRetryCount times after its last prompt
+	// receipt, because the others may only be waiting in a queue. Hosts use the same blocks as their default racks.
+	maxUnansweredRetryCount = 2 * (maxHintAttemptCount - 1)
+	hintBlockBitCount       = 6
 	// maxHintedPortCount is the number of a host's latest new ports that its hint may carry.
 	maxHintedPortCount = 16
 	// Port changes cause at most one hint per portHintPeriod. The others reach their hosts through the sessions alone.
@@ -63,6 +68,10 @@ type pendingHint struct {
 	isAwaited bool
 	// tokens has an element for each datagram since the content last grew.
 	tokens []sessiontick.Token
+	// attemptCount also counts the datagrams that were skipped. The last one that was not went to block at sentAt.
+	attemptCount int
+	block        netip.Prefix
+	sentAt       time.Duration
 }
 
 func (s *Standby) getListIndex() *int { return &s.listIndex }
@@ -75,6 +84,8 @@ type hintSender struct {
 	all     indexedList[*Standby]
 	byHost  map[uint64]*Standby
 	byToken map[sessiontick.Token]*Standby
+	// retryCounts has the repetitions since each block's last prompt receipt, unless there was none.
+	retryCounts map[netip.Prefix]int
 	// schedule is keyed by the time of the next datagram.
 	schedule   keyedHeap[*Standby]
 	nextNumber uint64
@@ -85,7 +96,8 @@ type hintSender struct {
 func newHintSender(loop *Loop, loopIndex int) hintSender {
 	return hintSender{
 		loop: loop, byHost: map[uint64]*Standby{}, byToken: map[sessiontick.Token]*Standby{},
-		nextNumber: sessiontick.MakeFirstHintNumber(loop.frontend.config.FirstTickNumber, loopIndex),
+		retryCounts: map[netip.Prefix]int{},
+		nextNumber:  sessiontick.MakeFirstHintNumber(loop.frontend.config.FirstTickNumber, loopIndex),
 	}
 }
 
@@ -170,7 +182,7 @@ func (h *hintSender) restartHint(standby *Standby, dueAt time.Duration) {
 	for _, token := range standby.pending.tokens {
 		delete(h.byToken, token)
 	}
-	standby.pending.tokens = nil
+	standby.pending.tokens, standby.pending.attemptCount = nil, 0
 	h.schedule.setKey(standby, dueAt)
 }
 
@@ -192,7 +204,7 @@ func (h *hintSender) getDueTime() time.Duration {
 func (h *hintSender) sendDueHint() []Datagram {
 	l := h.loop
 	standby := h.schedule.getMin()
-	attemptCount := len(standby.pending.tokens)
+	attemptCount := standby.pending.attemptCount
 	address := l.frontend.FindHostAddress(standby.hostID)
 	isAcknowledged := standby.session != nil && standby.session.countUnacknowledgedPorts() == 0
 	if attemptCount == maxHintAttemptCount || isAcknowledged || !address.IsValid() ||
@@ -203,16 +215,25 @@ func (h *hintSender) sendDueHint() []Datagram {
 	if standby.session != nil && attemptCount == 0 {
 		h.chargePortHint(l.scheduler.now)
 	}
-	content, _ := h.buildHint(standby).MarshalVT() // It fails only for a buffer of the wrong size.
-	data, token := standby.key.SealHint(h.nextNumber, content)
-	h.nextNumber++
-	h.byToken[token] = standby
-	standby.pending.tokens = append(standby.pending.tokens, token)
 	retryDelay := minHintRetryDelay
 	if standby.pending.changedIndex == 0 && !standby.pending.isAwaited && l.frontend.silences.isOutage {
 		retryDelay = minSilenceHintRetryDelay
 	}
 	h.schedule.setKey(standby, l.scheduler.now+retryDelay<<attemptCount)
+	standby.pending.attemptCount++
+	block, _ := address.Addr().Prefix(address.Addr().BitLen() - hintBlockBitCount) // Every family is long enough.
+	if attemptCount > 0 {
+		if h.retryCounts[block] == maxUnansweredRetryCount {
+			return nil
+		}
+		h.retryCounts[block]++
+	}
+	content, _ := h.buildHint(standby).MarshalVT() // It fails only for a buffer of the wrong size.
+	data, token := standby.key.SealHint(h.nextNumber, content)
+	h.nextNumber++
+	h.byToken[token] = standby
+	standby.pending.tokens = append(standby.pending.tokens, token)
+	standby.pending.block, standby.pending.sentAt = block, l.scheduler.now
 	h.pacer.charge(l.scheduler.now, hintPacerPeriod*time.Duration(l.scheduler.loopCount))
 	l.counters.HintCount++
 	return []Datagram{{address, data}}
@@ -253,10 +274,14 @@ func (h *hintSender) buildHint(standby *Standby) *sessionv1.Hint {
 // creditReceipt returns false unless token is that of a pending hint.
 func (h *hintSender) creditReceipt(token sessiontick.Token) bool {
 	standby := h.byToken[token]
-	if standby != nil {
-		h.finishHint(standby)
+	if standby == nil {
+		return false
 	}
-	return standby != nil
+	if pending := &standby.pending; token == pending.tokens[len(pending.tokens)-1] && h.loop.scheduler.now-pending.sentAt <= maxPromptRoundTrip {
+		delete(h.retryCounts, pending.block)
+	}
+	h.finishHint(standby)
+	return true
 }
 
 // peerSilences follows the other frontends that the controllers do not hear.

@@ -5,10 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/containment"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/session/sessioncodec"
 	"fathom.example/fathom/test/knownissues"
 )
 
@@ -28,30 +26,6 @@ func TestKnownIssueSessionWithoutAMarkKeepsItsRulesListed(t *testing.T) {
 	record := f.getRecord(0)
 	require.NotEmpty(t, record.ListedRules)
 	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, record.Mark) })
-}
-
-// Each check of a host behind a long queue ends with a fault, which its late answer then clears.
-func TestKnownIssueLateAnswersExemptUnderlayChecksFromTheirBudget(t *testing.T) {
-	const duration = 10 * underlayRoundInterval
-	c := newTickedCluster(t, largeHostCount)
-	for _, host := range c.hosts {
-		host.underlay.fault = sessioncodec.UnderlayNoGateway
-	}
-	countChecks := func() (checkCount int) {
-		for range duration / TimerInterval {
-			checkCount += c.runChecks(TimerInterval)
-			for _, host := range c.hosts {
-				if host.session.underlayFault != "" {
-					host.sendReport(&sessionv1.Report{UnderlayFault: new("")})
-				}
-			}
-		}
-		return checkCount
-	}
-	countChecks() // This uses up the bursts.
-	checkCount := countChecks()
-	const budget = int(duration/suspectCheckPeriod + duration/underlayRoundInterval*minRoutineCheckCount)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, checkCount, 2*budget) })
 }
 
 func TestKnownIssuePanicInOneSessionStopsTheFrontend(t *testing.T) {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -9,7 +10,7 @@ import (
 )
 
 // tickRetention is how long a late receipt still counts.
-const tickRetention = 4 * time.Second
+const tickRetention = acknowledgementTimeout
 
 // Datagram is a message for a host's underlay socket.
 type Datagram struct {
@@ -73,6 +74,7 @@ type tickSender struct {
 func (t *tickSender) tickGroup(due *group) []Datagram {
 	l := t.loop
 	t.startStep()
+	t.reviewLink(due)
 	t.isPadded = l.underlay.startRoundIfDue(due)
 	t.sessions = append(t.sessions[:0], due.members...)
 	for index, listed := range t.sessions {
@@ -89,12 +91,13 @@ func (t *tickSender) tickGroup(due *group) []Datagram {
 		// An earlier retry would end the silence before the host has noticed it.
 		isRetried := due.tickCount%tickRetryPeriod == 0 && session.member.omittedCount >= minOmittedTickCount
 		isOmitted := !t.isPadded && session.member.takeTickOmission()
-		lacksVersion := t.tickMember(session, session.usesTicks() && !isOmitted || isRetried)
+		lacksVersion := t.tickMember(session, session.usesTicks() && !isOmitted && !due.link.withholdsTicks() || isRetried)
 		if l.builder.needsMaintenance(session, lacksVersion) {
 			l.scheduler.enqueueMaintenance(session)
 		}
 	}
 	t.finishBundle()
+	due.link.tickedAt = l.scheduler.now
 	return t.datagrams
 }
 
@@ -116,6 +119,9 @@ func (t *tickSender) tickMember(session *Session, isIncluded bool) (lacksVersion
 		t.addMember(sent)
 		member.isAwaitingReceipt = true
 	}
+	if member.isAwaitingReceipt || session.usesTicks() && member.group.link.withholdsTicks() {
+		member.unansweredSince = cmp.Or(member.unansweredSince, t.loop.scheduler.now)
+	}
 	if session.usesTicks() && isTooLong {
 		session.times.versionAt = 0
 	}
@@ -125,20 +131,29 @@ func (t *tickSender) tickMember(session *Session, isIncluded bool) (lacksVersion
 func (t *tickSender) countMissedTick(member *groupMember) {
 	if member.isAwaitingReceipt {
 		t.loop.counters.MissedTickCount++
-		now := t.loop.scheduler.now
-		if !member.presumeLateReceipt(now, t.loop.frontend.membership.hasFailureWithin(now, failoverDuration)) {
-			member.missedCount = min(member.missedCount+1, maxMissedTickCount)
+		if !member.isExcused(t.loop.scheduler.now) {
+			t.countMiss(member)
 		}
 		if member.isRelay {
 			member.relayFailureCount++
 		}
 	}
 	member.omittedCount = min(member.omittedCount+1, minOmittedTickCount)
-	if member.missedCount < maxMissedTickCount {
+	if member.missedCount < maxMissedTickCount && !member.group.link.withholdsTicks() {
 		member.omittedCount = 0
 	}
 	member.isAwaitingReceipt = false
 	member.isRelay = false
+}
+
+// countMiss is called for a receipt that the group's link does not delay. It returns false if that is presumed late all the same.
+func (t *tickSender) countMiss(member *groupMember) bool {
+	now := t.loop.scheduler.now
+	if member.presumeLateReceipt(now, t.loop.frontend.membership.hasFailureWithin(now, failoverDuration)) {
+		return false
+	}
+	member.missedCount = min(member.missedCount+1, maxMissedTickCount)
+	return true
 }
 
 // tickHost returns a tick that goes straight to the host of entry, if that lacks an immediate version and may have it.
@@ -147,6 +162,11 @@ func (t *tickSender) tickHost(entry *hostTenant) []Datagram {
 	isHeld := entry.session.tenants.Get(entry.tenant.id) == entry && entry.removalSequence == 0
 	if !isHeld || !entry.needsImmediateVersion() ||
 		entry.getEnforcedVersion() <= max(entry.sentAppliedVersion, entry.reportedVersion) {
+		return nil
+	}
+	// A tick of its own gains little on a slow link, and only a wait is worth it.
+	isAwaited := entry.awaitedVersion > max(entry.sentAppliedVersion, entry.reportedVersion)
+	if link := &entry.session.member.group.link; link.withholdsTicks() || link.isSlow() && !isAwaited {
 		return nil
 	}
 	t.startStep()
@@ -204,6 +224,7 @@ func (t *tickSender) addMember(sent sentMember) {
 	}
 	session := sent.session
 	part := sessiontick.Part{Sequence: session.sentSequence, Versions: t.pairs, ReceiptDelay: session.member.announceDelay()}
+	part.IsPrompt = t.isPadded && session.member.isPrompt && session.member.unansweredSince == 0 && session.member.group.acceptsHints
 	if session.dirtyParts&partUnderlayCheck != 0 && session.usesTicks() && !t.isPadded {
 		session.dirtyParts &^= partUnderlayCheck
 		part.CheckUnderlay = true
@@ -303,6 +324,7 @@ func (t *tickSender) creditReceipt(tick *sentTick, index int) {
 	if session.phase == phaseClosed {
 		return
 	}
+	session.member.recordTickAnswer(t.loop.scheduler.now, tick.sentAt)
 	tick.recordReceiptTime(t.loop.scheduler.now, session)
 	var versionStart int32
 	if index > 0 {

@@ -35,6 +35,8 @@ type memberUnderlay struct {
 	lacksPaddedReceipt bool
 	// wasChecked is true if the host has been asked for a check since it became a suspect.
 	wasChecked bool
+	// hasRepairCheck is true if the host has been asked for a check since it reported its fault.
+	hasRepairCheck bool
 }
 
 // underlayScheduler decides which hosts check their underlay through a gateway. A fault of one host shows in the padded
@@ -48,7 +50,8 @@ type underlayScheduler struct {
 // startRoundIfDue requests the checks that follow from the last round, and returns true, if a round starts with this tick.
 func (u *underlayScheduler) startRoundIfDue(due *group) bool {
 	now := u.loop.scheduler.now
-	if now < due.underlay.nextRoundAt {
+	// A queue makes every member a suspect, and the checks of those that have not measured it would lengthen it.
+	if now < due.underlay.nextRoundAt || due.link.isSlow() {
 		return false
 	}
 	if due.underlay.nextRoundAt == 0 {
@@ -94,7 +97,7 @@ func (u *underlayScheduler) reviewMember(session *Session, hasGroupFault bool) {
 	case !session.canTick() || !state.lacksPaddedReceipt && !hasGroupFault && session.underlayFault == "":
 		state.wasChecked = false
 	case session.underlayFault != "":
-		u.requestBudgetedCheck(session, repairCheckBurst)
+		state.hasRepairCheck = u.requestBudgetedCheck(session, repairCheckBurst) || state.hasRepairCheck
 	case state.wasChecked && !hasGroupFault:
 		u.requestBudgetedCheck(session, routineCheckBurst)
 	default:
@@ -127,9 +130,11 @@ func (u *underlayScheduler) recordFault(session *Session, fault string) {
 	case session.underlayFault == "" && fault != "":
 		session.member.relayFailureCount++
 		session.member.group.underlay.hasNewFault = true
-	case session.underlayFault != "" && fault == "":
-		// A check that shows a repair is free, so that the faults of a whole fleet soon clear.
+	case session.underlayFault != "" && fault == "" && session.member.underlay.hasRepairCheck:
+		// A check that shows a repair is free, so that the faults of a whole fleet soon clear. The late answer to the check
+		// that reported the fault is no such check.
 		u.suspectBudget.fullAt -= suspectCheckPeriod
 	}
+	session.member.underlay.hasRepairCheck = false
 	session.underlayFault = fault
 }

@@ -135,11 +135,13 @@ type Part struct {
 	// ReceiptDelay, unless it is 0, is how much later than its neighbors' the member's last receipt arrived. Its next tick may
 	// then be omitted. Only a member that accepts hints can decode it.
 	ReceiptDelay time.Duration
+	// IsPrompt says that the member's last receipt met no queue. It is encoded as a ReceiptDelay of 0, and so is lost with another.
+	IsPrompt bool
 }
 
 func (p Part) appendTo(buffer []byte) []byte {
 	buffer = appendNumbers(binary.AppendUvarint(buffer, p.Sequence<<1|encodeFlag(p.CheckUnderlay)), p.Versions...)
-	if p.ReceiptDelay != 0 {
+	if p.ReceiptDelay != 0 || p.IsPrompt {
 		buffer = appendNumbers(buffer, uint64(p.ReceiptDelay.Milliseconds()))
 	}
 	return buffer
@@ -189,12 +191,12 @@ func (k *Key) Open(datagram []byte, tick *Tick) bool {
 	tick.Sequence = sequenceAndFlag >> 1
 	tick.CheckUnderlay = sequenceAndFlag&1 != 0
 	tick.Versions = tick.Versions[:0]
-	tick.ReceiptDelay = 0
+	tick.ReceiptDelay, tick.IsPrompt = 0, false
 	for len(input.rest) > 0 {
 		if first := input.readNumber(); len(input.rest) > 0 {
 			tick.Versions = append(tick.Versions, first, input.readNumber())
 		} else {
-			tick.ReceiptDelay = time.Duration(first) * time.Millisecond
+			tick.ReceiptDelay, tick.IsPrompt = time.Duration(first)*time.Millisecond, first == 0
 		}
 	}
 	return !input.hasFailed

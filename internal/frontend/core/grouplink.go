@@ -1,0 +1,105 @@
+package core
+
+// The members of a group share a link. While none of them answers, that link may only be slow, and messages on their
+// connections would lengthen its queue. See journal/decisions/link-delay.md.
+
+import "time"
+
+const (
+	// A receipt within maxPromptRoundTrip, which includes the host's save, shows that its link has no queue.
+	maxPromptRoundTrip = 100 * time.Millisecond
+	// A link with a round trip above minSlowRoundTrip gets only what a promise needs.
+	minSlowRoundTrip = 250 * time.Millisecond
+	// witnessBackoffFactor spaces the intervals of a silence in which a further member is asked on its connection.
+	witnessBackoffFactor = 3
+)
+
+// groupLink is what the answers of a group's members say about their link. Its queues are FIFO, so an answer shows that the link
+// is not delaying the answer to any earlier message.
+type groupLink struct {
+	// confirmedAt is the time of the latest tick that a member has answered, and roundTrip is how long that took.
+	confirmedAt, roundTrip time.Duration
+	// tickedAt is the time at which the group's last ticks were sent or withheld.
+	tickedAt time.Duration
+	// silentCount counts the consecutive intervals in which an answer was overdue from all members.
+	silentCount uint32
+	// nextWitnessCount is the silentCount at which the next witness is asked.
+	nextWitnessCount uint32
+}
+
+func (l *groupLink) isSlow() bool { return l.silentCount > 1 || l.roundTrip > minSlowRoundTrip }
+
+// withholdsTicks is true if the group gets only the retries of ticks, so that hosts whose answers are lost find the frontend silent.
+func (l *groupLink) withholdsTicks() bool { return l.silentCount >= maxMissedTickCount }
+
+// isExcused reports whether the link may be delaying the receipt that the member lacks.
+func (m *groupMember) isExcused(now time.Duration) bool {
+	return m.missedCount == 0 && m.group.link.confirmedAt < m.unansweredSince && now-m.unansweredSince < tickRetention
+}
+
+// recordTickAnswer takes the member's receipt for the tick of sentAt.
+func (m *groupMember) recordTickAnswer(now, sentAt time.Duration) {
+	link := &m.group.link
+	if sentAt > link.confirmedAt {
+		*link = groupLink{confirmedAt: sentAt, roundTrip: now - sentAt, tickedAt: link.tickedAt}
+	}
+	m.isPrompt = now-sentAt <= maxPromptRoundTrip
+	if sentAt >= m.unansweredSince {
+		m.unansweredSince = 0
+		if sentAt < link.tickedAt {
+			m.unansweredSince = min(sentAt+m.group.interval, link.tickedAt)
+		}
+	}
+}
+
+// reviewLink is called before the ticks of due. If no member answers, it asks one of them on its connection. That witness
+// shows whether only datagrams are lost.
+func (t *tickSender) reviewLink(due *group) {
+	link, now := &due.link, t.loop.scheduler.now
+	var witness *Session
+	isSilent := false
+	for offset := range due.members {
+		session := (*Session)(due.members[(int(due.tickCount)+offset)%len(due.members)])
+		member := &session.member
+		if !session.canTick() || !member.isExcused(now) || now-member.unansweredSince <= link.roundTrip*3/2 {
+			continue
+		}
+		isSilent = true
+		if len(session.roundTrips) > 0 {
+			continue
+		}
+		witness = session
+		// A member that has just used its connection will answer, whatever has become of the earlier witnesses.
+		if link.silentCount > 0 && now-session.times.lastContactAt < due.interval {
+			link.nextWitnessCount = 0
+			break
+		}
+	}
+	if !isSilent {
+		link.silentCount, link.nextWitnessCount = 0, 0
+		return
+	}
+	link.silentCount++
+	if witness != nil && link.silentCount >= link.nextWitnessCount {
+		link.nextWitnessCount = witnessBackoffFactor * link.silentCount
+		tickedAt := link.tickedAt
+		witness.startRoundTrip(t.loop.scheduler, func() { t.recordWitnessAnswer(due, tickedAt) })
+	}
+}
+
+// recordWitnessAnswer takes the answer to an update that followed the ticks of tickedAt. The members that still
+// lack those receipts have lost them, and get their versions on their connections.
+func (t *tickSender) recordWitnessAnswer(answered *group, tickedAt time.Duration) {
+	link, now := &answered.link, t.loop.scheduler.now
+	if tickedAt <= link.confirmedAt {
+		return
+	}
+	*link = groupLink{confirmedAt: tickedAt, tickedAt: link.tickedAt}
+	for _, listed := range answered.members {
+		member := &listed.member
+		if member.missedCount == 0 && member.unansweredSince != 0 && !member.isExcused(now) && t.countMiss(member) {
+			member.areVersionsInTick = false
+			t.loop.scheduler.enqueueMaintenance((*Session)(listed))
+		}
+	}
+}
