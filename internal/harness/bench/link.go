@@ -38,7 +38,7 @@ func (r *runner) measureLink(ctx context.Context, origin time.Time) error {
 		return err
 	}
 	r.logf("%s is behind the link", process.Name)
-	link, err := r.network.AddLink(ctx, process.IP, slowlink.NewClassifier(r.target.Processes))
+	link, err := r.network.AddLink(ctx, process.IP, slowlink.NewClassifier(r.target.ListServices()))
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,11 @@ type connection struct {
 }
 
 func (c *connection) scheduleInOrder(lastArrivalAt *time.Duration, action func()) {
-	*lastArrivalAt = max(*lastArrivalAt, c.now+c.drawDuration(c.host.maxSessionDelay), c.host.cutOffUntil)
+	delay := c.drawDuration(c.host.maxSessionDelay)
+	if c.slowLink != nil {
+		delay = c.slowLink.routeMessage(c, lastArrivalAt == &c.toHostAt)
+	}
+	*lastArrivalAt = max(*lastArrivalAt, c.now+delay, c.host.cutOffUntil)
 	c.scheduleAt(*lastArrivalAt, action)
 }
 

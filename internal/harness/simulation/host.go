@@ -302,6 +302,9 @@ func (h *host) AllocateDatagram(destination netip.AddrPort, length int) []byte {
 func (h *host) DeliverPacket(portID uint64, delivery core.Delivery) {
 	h.statistics["deliveries_"+delivery.Path.String()]++
 	receiver := h.findVM(portID)
+	if h.slowLink != nil {
+		return
+	}
 	if h.traces != nil {
 		h.traces.recordArrival(receiver, delivery.Packet)
 		return

@@ -80,6 +80,10 @@ func newNetwork(s *simulation) *network {
 
 // sendDatagram takes ownership of datagram.
 func (n *network) sendDatagram(source, destination netip.AddrPort, datagram []byte) {
+	if n.slowLink != nil {
+		n.scheduleAfter(n.slowLink.routeDatagram(source, destination, datagram), func() { n.deliverDatagram(source, destination, datagram, nil) })
+		return
+	}
 	var header geneve.Header
 	mustSucceed(header.Decode(datagram))
 	var carried *sentPacket

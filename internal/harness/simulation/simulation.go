@@ -59,6 +59,8 @@ type simulation struct {
 	balancers *balancerWorkload
 	// traces is nil except in RunTraces, and then takes all packets.
 	traces *traceWorkload
+	// slowLink is nil except in MeasureLink, and then carries all datagrams and takes all packets.
+	slowLink *slowLink
 }
 
 // Run simulates the history of seed and returns its first violation, if any. The message of that
@@ -72,18 +74,12 @@ func Run(seed uint64, trace io.Writer) (statistics Statistics, violation error) 
 
 // runHistory starts a cluster, and lets startWorkload schedule its changes, traffic and faults.
 func runHistory(seed uint64, trace io.Writer, startWorkload func(*simulation)) (statistics Statistics, violation error) {
-	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), now: time.Millisecond, trace: trace, statistics: Statistics{}}
+	s := newSimulation(seed, trace)
 	defer func() {
 		if recovered := recover(); recovered != nil {
 			violation = fmt.Errorf("panic: at %v: %v\n%s", s.now, recovered, debug.Stack())
 		}
 	}()
-	s.oracle = newOracle(s)
-	s.network = newNetwork(s)
-	s.controller = newController(s)
-	for index := range gatewayCount {
-		s.gateways = append(s.gateways, newGateway(s, index))
-	}
 	hasUniformLag := s.drawChance(0.5)
 	for _, g := range s.gateways {
 		if hasUniformLag {
@@ -101,11 +97,7 @@ func runHistory(seed uint64, trace io.Writer, startWorkload func(*simulation)) (
 	s.controller.publishStatusPeriodically()
 	startWorkload(s)
 
-	for s.violation == nil && s.events[0].dueAt < activeDuration+recoveryDuration {
-		next := heap.Pop(&s.events).(*event)
-		s.now = max(s.now+1, next.dueAt)
-		next.action()
-	}
+	s.runEvents(activeDuration + recoveryDuration)
 	s.statistics["events"] = int(s.eventCount)
 	if s.violation == nil {
 		s.oracle.verifyLosses()
@@ -114,6 +106,27 @@ func runHistory(seed uint64, trace io.Writer, startWorkload func(*simulation)) (
 		s.controller.verifyFencesConfirmed()
 	}
 	return s.statistics, s.violation
+}
+
+// newSimulation returns a simulation with a controller, and with gateways that have not started.
+func newSimulation(seed uint64, trace io.Writer) *simulation {
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), now: time.Millisecond, trace: trace, statistics: Statistics{}}
+	s.oracle = newOracle(s)
+	s.network = newNetwork(s)
+	s.controller = newController(s)
+	for index := range gatewayCount {
+		s.gateways = append(s.gateways, newGateway(s, index))
+	}
+	return s
+}
+
+// runEvents runs those that are due before end, unless one causes a violation.
+func (s *simulation) runEvents(end time.Duration) {
+	for s.violation == nil && s.events[0].dueAt < end {
+		next := heap.Pop(&s.events).(*event)
+		s.now = max(s.now+1, next.dueAt)
+		next.action()
+	}
 }
 
 func (s *simulation) recordViolation(promise, format string, arguments ...any) {

@@ -17,7 +17,7 @@ import (
 
 // drawTickKey returns the key of a new session, or nil for one without ticks, as when a frontend sends none.
 func (h *host) drawTickKey() []byte {
-	if h.drawChance(0.2) {
+	if h.drawChance(0.2) && h.slowLink == nil {
 		return nil
 	}
 	return binary.BigEndian.AppendUint64(make([]byte, sessiontick.KeyLength-8), h.random.Uint64())
@@ -35,6 +35,10 @@ func (h *host) SendSessionDatagram(destination netip.AddrPort, datagram []byte) 
 func (s *simulation) sendSessionDatagram(source, destination netip.AddrPort, data []byte) {
 	datagram := packet.Datagram{Data: slices.Clone(data), Source: source}
 	deliver := func() { s.deliverSessionDatagram(destination, datagram) }
+	if s.slowLink != nil {
+		s.scheduleAfter(s.slowLink.routeDatagram(source, destination, data), deliver)
+		return
+	}
 	if s.drawChance(0.9) {
 		s.scheduleAfter(s.drawDuration(5*time.Millisecond), deliver)
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
 
-	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/session/sessiontick"
 )
@@ -57,20 +56,8 @@ type Classifier struct {
 	seed                  maphash.Seed
 }
 
-// NewClassifier returns a classifier for the packets of a cluster with processes.
-func NewClassifier(processes []inventory.Process) *Classifier {
-	services := map[netip.AddrPort]string{}
-	for _, process := range processes {
-		switch process.Role {
-		case inventory.Controller:
-			services[process.Address] = "api"
-			services[process.PeerAddress] = "raft"
-		case inventory.Frontend:
-			services[process.Address] = "session"
-		default:
-		}
-		services[process.FeedAddress] = string(process.Role) + " feed"
-	}
+// NewClassifier takes the result of a cluster's ListServices, or nil.
+func NewClassifier(services map[netip.AddrPort]string) *Classifier {
 	return &Classifier{services: services, sequenceEnds: map[tcpFlow]uint32{}, seed: maphash.MakeSeed()}
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/session/sessiontick"
@@ -31,9 +30,7 @@ func buildGenevePacket(t *testing.T, header geneve.Header, body string) []byte {
 }
 
 func TestClassifierNamesPackets(t *testing.T) {
-	classifier := NewClassifier([]inventory.Process{
-		{Role: inventory.Frontend, Address: frontendAddress}, {Role: inventory.Controller, PeerAddress: raftAddress},
-	})
+	classifier := NewClassifier(map[netip.AddrPort]string{frontendAddress: "session", raftAddress: "raft"})
 	data := buildGenevePacket(t, geneve.Header{TenantID: 1}, "first")
 	segment := packet.AppendTCP(nil, frontendAddress, hostAddress, packet.TCPAck, []byte("update"))
 	for _, row := range []struct {

@@ -44,7 +44,7 @@ func BenchmarkSlowLink(b *testing.B) {
 			startConstantTraffic(o)
 			network, err := getNetwork()
 			require.NoError(b, err)
-			link, err := network.AddLink(b.Context(), o.cluster.ListByRole(role)[0].IP, slowlink.NewClassifier(o.cluster.Processes))
+			link, err := network.AddLink(b.Context(), o.cluster.ListByRole(role)[0].IP, slowlink.NewClassifier(o.cluster.ListServices()))
 			require.NoError(b, err)
 			for b.Loop() {
 				points, err := link.MeasureCurve(b.Context(), steps)
@@ -62,7 +62,7 @@ func startConstantTraffic(o *outside) {
 	for index, h := range c.hosts {
 		backends = append(backends, h.startBackend(10+index))
 	}
-	c.createBalancer("front", balancerIPv4, "--health-check tcp:8080")
+	c.createBalancer("front", balancerIPv4, "--protocol udp --health-check tcp:8080")
 	c.allowFromOutside("acme")
 	o.startEchoServer(outsideIPv4)
 	for index, h := range c.hosts {

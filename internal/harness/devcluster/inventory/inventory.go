@@ -103,6 +103,21 @@ func (i *Inventory) ListMachines() (addresses []netip.Addr) {
 	return slices.Compact(addresses)
 }
 
+// ListServices names the protocol at each address on which a server accepts connections.
+func (i *Inventory) ListServices() map[netip.AddrPort]string {
+	services := map[netip.AddrPort]string{}
+	for _, process := range i.Processes {
+		services[process.FeedAddress] = string(process.Role) + " feed"
+	}
+	for _, controller := range i.ListByRole(Controller) {
+		services[controller.Address], services[controller.PeerAddress] = "api", "raft"
+	}
+	for _, frontend := range i.ListByRole(Frontend) {
+		services[frontend.Address] = "session"
+	}
+	return services
+}
+
 // GetProcess returns the process with name.
 func (i *Inventory) GetProcess(name string) (Process, error) {
 	var names []string
