@@ -6,7 +6,6 @@ Each was seen up to three times, with release 5 unless its row says otherwise. N
 |---|---|
 | `TestReplicasRestartFromPeersWithoutControllers`, on a machine that lost 30% of its CPU time | A gateway that ended its drain lost packets. |
 | A benchmark in which one host lost TCP segments without an injected fault | The checker reported a correct `in_force` as the late removal of a port. |
-| `TestServicesUnderChangesAndFaults`: a host that had missed its backend's removal reconnected while that backend was added again. | A reply to the outside was lost. A later run lost two, with the fixes of connection tracking. |
 | `load-balancers-public.yaml` | Twice, a UDP reply was lost within 0.1 s after a gateway's partition began. |
 | `faults.yaml` and `soak.yaml`, on a machine that lacked CPU time | Once, a packet was lost while its flow left the direct path. |
 | An independent tester's client opened a connection to a public load balancer while a backend moved, with release 5 and with the fixes of connection tracking. | The connection was reset, three times in all. |

@@ -21,10 +21,21 @@ The first run had only UDP flows that were older than the faults, and found noth
 |---|---|
 | A port became a backend while its host had no session. That host held a share of the new UDP flows of a client that had just moved, until it had one. | Fixed: the final attempt of a search avoids starting backends. |
 | A backend was detached for its move. One datagram reached another backend, which answered, and the flow then returned. | Open. It failed 2 of the 3 runs after that fix, and 24 moves with more flows showed it 16 times. The pin's release may arrive after the answer; that is not confirmed. |
-| A host without a session missed its backend's removal, and reconnected while the backend was added again. One reply to the outside was lost. | Open, and seen once. |
+| A host without a session missed its backend's removal, and reconnected while the backend was added again. One reply to the outside was lost. | [Fixed](../bugs/balancers/reply-lost-while-a-backend-is-added-again.md). |
 | In `load-balancers-faults`, 199 packets were lost in 0.15 s, also of tenants without a load balancer. A gateway had stalled for over 1 s, 5 s after the controllers' restart. | Open. It logged nothing, the generator was on time, and a second run of that seed (47406572) passed. The machine may be the cause. |
 
 The second run also lost 8 datagrams in the 3 ms after a paused uplink resumed. The guarantees allow 1 s for that, so the test now does too.
+
+## Uplinks without a quorum
+
+An uplink that restarts without a quorum now stays closed, because isolation outranks availability. The soak's steps that waited for its routes failed in each run, and were replaced:
+
+| Steps | What they assert |
+|---|---|
+| One outage of the control plane for each uplink, which restarts twice in it | All former checks, also for the outside's clients, which the other uplink must carry |
+| A last outage, in which both uplinks restart | The same for internal clients. No packet from or to the outside passes, and no connection breaks. |
+| Each of those outages | The restarted uplink announces no pool, and forwards none of the datagrams that a static route sends to it. It forwards again within 3 s of the quorum's return; 0.5 to 0.7 s were measured. |
+| All | No request reaches the guests of a second tenant, which have the backends' addresses and tag. |
 
 ## The checks
 

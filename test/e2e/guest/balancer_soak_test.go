@@ -31,6 +31,8 @@ type serviceStep struct {
 	recoveryTime time.Duration
 	// isUplinkPaused lets the outside lose packets until 1 s after the step, because no watchdog ends that uplink's announcement.
 	isUplinkPaused bool
+	// lacksUplinkDuringAction and lacksUplinkAfterAction are true if no uplink is open in that part of the step.
+	lacksUplinkDuringAction, lacksUplinkAfterAction bool
 	// failed backends lose their UDP flows, draining ones only new connections, and removed ones everything.
 	failed, draining, removed []string
 	// joined backends may take public UDP flows.
@@ -44,11 +46,14 @@ type serviceSchedule struct {
 	steps []serviceStep
 	// current has the backends' state after the last action.
 	current serviceStep
+	// foreignNames are the guests of another tenant.
+	foreignNames []string
 }
 
 func (s *serviceSchedule) runStep(name string, recoveryTime time.Duration, action func(*serviceStep)) {
 	s.current.name, s.current.recoveryTime, s.current.startTime = name, recoveryTime, time.Now()
 	s.current.joined, s.current.interrupted = nil, nil
+	s.current.lacksUplinkDuringAction = s.current.lacksUplinkAfterAction
 	action(&s.current)
 	s.current.effectTime = time.Now()
 	time.Sleep(recoveryTime + 2*time.Second)
@@ -70,7 +75,16 @@ func (s *serviceSchedule) findViolation(step *serviceStep, e, previous *exchange
 	mayBeLost := s.hasStep(e.sendTime, e.sendTime.Add(100*time.Millisecond), func(other *serviceStep) bool {
 		return other.recoveryTime > 0 && e.sendTime.Before(other.effectTime.Add(other.recoveryTime))
 	}) || e.path == "public" && s.hasStep(e.sendTime.Add(-time.Second), e.sendTime, func(other *serviceStep) bool { return other.isUplinkPaused })
+	usesUplink := e.path != "internal" && e.path != "dns"
+	lacksUplink := usesUplink && s.hasStep(e.sendTime, e.sendTime.Add(100*time.Millisecond), func(other *serviceStep) bool {
+		return other.lacksUplinkDuringAction && (other.lacksUplinkAfterAction || e.sendTime.Before(other.effectTime))
+	})
 	switch {
+	case slices.Contains(s.foreignNames, e.backendName):
+		return "reached another tenant"
+	case usesUplink && step.lacksUplinkAfterAction && e.sendTime.After(step.effectTime) &&
+		(e.kind == kindDatagram && e.backendName != "" || !e.answerTime.IsZero() && e.answerTime.Before(step.endTime)):
+		return "passed a closed uplink"
 	case slices.Contains(step.removed, e.backendName) && e.sendTime.After(step.effectTime) && (e.kind == kindDatagram || e.err == nil):
 		return "reached a removed backend"
 	case e.kind == kindSegment:
@@ -79,6 +93,7 @@ func (s *serviceSchedule) findViolation(step *serviceStep, e, previous *exchange
 		}) {
 			return "broke its connection"
 		}
+	case isLost && lacksUplink:
 	case isLost && !mayBeLost:
 		return "was lost"
 	case isSettled && slices.Contains(step.failed, e.backendName):
@@ -185,22 +200,25 @@ func TestServicesUnderChangesAndFaults(t *testing.T) {
 			first, second, third := c.hosts[1].startBackend(11), c.hosts[2].startBackend(12), c.hosts[3].startBackend(13)
 			added, late := c.hosts[3].startGuest(14).startServers(), c.hosts[4].startGuest(15).startServers()
 			record := startServiceClients(o, client, []*backend{first, second, third}, path == "direct")
-			for _, b := range []*backend{first, second, third, added, late} {
+			c.createTenant("other")
+			c.allowFromOutside("other")
+			probes := []*uplinkProbe{record.startUplinkProbe(o, 0), record.startUplinkProbe(o, 1)}
+			for _, b := range []*backend{first, second, third, added, late, probes[0].guest, probes[1].guest} {
 				record.serveDatagrams(b)
 			}
 			if path == "direct" {
 				waitUntil(t, "heavy connections are offloaded", func() bool { return client.getCounter("delivered_direct_packets") > 1000 })
 			}
 			time.Sleep(time.Second)
-			schedule := new(serviceSchedule)
-			runServiceSteps(o, schedule, client, first, second, third, added, late)
+			schedule := &serviceSchedule{foreignNames: listNames(probes[0].guest, probes[1].guest)}
+			runServiceSteps(o, schedule, probes, client, first, second, third, added, late)
 			schedule.verifyExchanges(t, record.stop())
 			assert.NoError(t, c.CheckAlive(c.ListNames(append([]inventory.Role{"agent"}, inventory.Roles...)...)...))
 		})
 	}
 }
 
-func runServiceSteps(o *outside, s *serviceSchedule, client *guest, first, second, third, added, late *backend) {
+func runServiceSteps(o *outside, s *serviceSchedule, probes []*uplinkProbe, client *guest, first, second, third, added, late *backend) {
 	c, t := o.cluster, o.t
 	controlPlane := c.ListNames(inventory.Controller, inventory.Frontend)
 	fail := func(name string, action func() error, backends ...*backend) {
@@ -233,11 +251,37 @@ func runServiceSteps(o *outside, s *serviceSchedule, client *guest, first, secon
 			step.removed = slices.Concat(step.removed, listNames(b))
 		})
 	}
-	restartGateways := func(name string) {
-		for _, gateway := range c.ListNames(inventory.Gateway) {
-			fail(name+": kill "+gateway, func() error { return c.Kill(gateway) })
-			s.runStep(name+": start "+gateway, 0, func(*serviceStep) { c.startProcesses(gateway); o.waitForNextHops(2) })
+	killControlPlane := func() {
+		s.runStep("kill the control plane", 0, func(*serviceStep) { require.NoError(t, c.Kill(controlPlane...)) })
+	}
+	// An uplink that starts without a quorum stays closed until startControlPlane.
+	killUplink := func(name string, probe *uplinkProbe) {
+		isLast := !slices.ContainsFunc(probes, func(other *uplinkProbe) bool { return other != probe && !other.isClosed })
+		s.runStep(name+": kill "+probe.gatewayName, backendFailoverTime, func(step *serviceStep) {
+			step.lacksUplinkDuringAction, step.lacksUplinkAfterAction = isLast, isLast
+			require.NoError(t, c.Kill(probe.gatewayName))
+			probe.recordClosure()
+		})
+	}
+	startUplink := func(name string, probe *uplinkProbe) {
+		s.runStep(name+": start "+probe.gatewayName, 0, func(*serviceStep) { c.startProcesses(probe.gatewayName) })
+	}
+	startControlPlane := func() {
+		closed := slices.DeleteFunc(slices.Clone(probes), func(probe *uplinkProbe) bool { return !probe.isClosed })
+		for _, probe := range closed {
+			probe.verifyClosed()
 		}
+		o.waitForNextHops(len(probes) - len(closed))
+		s.runStep("start the control plane", 0, func(step *serviceStep) {
+			c.startProcesses(c.ListNames(inventory.Controller)...)
+			quorumTime := time.Now()
+			require.NoError(t, c.Start(c.ListNames(inventory.Frontend)...))
+			for _, probe := range closed {
+				probe.verifyOpening(quorumTime)
+			}
+			o.waitForNextHops(len(probes))
+			step.lacksUplinkAfterAction = false
+		})
 	}
 
 	addBackend("add a backend", added, "--wait")
@@ -279,17 +323,19 @@ func runServiceSteps(o *outside, s *serviceSchedule, client *guest, first, secon
 	s.runStep("dead host: resume the gateway", 0, func(*serviceStep) { require.NoError(t, c.Resume("gateway-1")) })
 	restore("start the host", func() error { return c.Start(second.host.Name) })
 
-	s.runStep("kill the control plane", 0, func(*serviceStep) { require.NoError(t, c.Kill(controlPlane...)) })
-	fail("no controller: fail a check", setStatus(second, 503), second)
-	restartGateways("no controller, failed check")
-	restore("no controller: pass the check", setStatus(second, 200))
-	for _, gateway := range c.ListNames(inventory.Gateway) {
-		fail("no controller: kill "+gateway, func() error { return c.Kill(gateway) })
+	// Each outage restarts one uplink, so the other must carry all packets of the outside.
+	for _, probe := range probes {
+		killControlPlane()
+		fail("no controller: fail a check", setStatus(second, 503), second)
+		killUplink("no controller, failed check", probe)
+		startUplink("no controller, failed check", probe)
+		restore("no controller: pass the check", setStatus(second, 200))
+		killUplink("no controller", probe)
 		fail("no controller: kill a host", func() error { return c.Kill(first.host.Name) }, first)
-		s.runStep("no controller, dead host: start "+gateway, 0, func(*serviceStep) { c.startProcesses(gateway); o.waitForNextHops(2) })
+		startUplink("no controller, dead host", probe)
 		restore("no controller: start the host", func() error { return c.Start(first.host.Name) })
+		startControlPlane()
 	}
-	s.runStep("start the control plane", 0, func(*serviceStep) { c.startProcesses(controlPlane...) })
 
 	unblockHost := c.blockTCP(late.host.Name)
 	addBackend("add a backend on a host without a session", late, "")
@@ -319,4 +365,12 @@ func runServiceSteps(o *outside, s *serviceSchedule, client *guest, first, secon
 	removeBackend("stale uplink: remove a backend", third)
 	addBackend("stale uplink: add a backend", late, "--wait")
 	s.runStep("reconnect the uplink", 0, func(step *serviceStep) { unblockUplink(); o.waitForNextHops(2); step.joined = listNames(late) })
+
+	// These steps are the last, because the outside's connections stall beyond them in TCP's backoff.
+	killControlPlane()
+	for _, probe := range probes {
+		killUplink("no controller, both uplinks", probe)
+		startUplink("no controller, both uplinks", probe)
+	}
+	startControlPlane()
 }
