@@ -59,7 +59,5 @@ Connections remain 13% below the limit. The likely cause is that each SYN crosse
 
 ## Open
 
-- The limit of watched backends is shared, so tenants with very many load balancers in use can leave others without marks.
-- A gateway that loses the answers in an overload of its own marks healthy hosts as silent, and moves UDP flows.
 - A connection with a port alias is delivered packet by packet, and a router's ICMP error about it reaches the guest with the real port.
 - No figure is from a quiet machine or from separate hosts, and no run had more than 40 backends.

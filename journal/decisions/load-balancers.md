@@ -116,7 +116,6 @@ A first attempt looks up only the backends whose score beats the best so far. A 
 - A UDP flow stays pinned to a backend that has moved to a host without a session, and waits there.
 - Until its handoff, a moved backend takes a connection's replies for those of a new one to its own address with the same ports.
 - A public UDP flow follows its first choice, so it moves when that changes or drains.
-- A segment without an entry costs up to 16 round trips between a gateway and hosts, and each attempt after the first looks up all backends. A flood of them is bounded only by the tenant's share of the gateway and its limit of returned packets.
-- A routed packet does not name its load balancer, so a port with two that can be next hops must pass both checks.
+- A segment without an entry costs a round trip between a gateway and [each backend's host](../bugs/balancers/segment-misses-its-backend-after-growth.md), and the attempts 2 to 15 look up all backends. A flood of those is bounded only by the tenant's share of the gateway and its limit of returned packets.
 - The fragments of an answered UDP flow from an agent of the previous release lack the source port, and may go to another backend than its whole datagrams.
 - The simulation has no health checks, waits or agents of the previous release.

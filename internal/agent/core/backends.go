@@ -128,24 +128,35 @@ func selectLocalService(header *geneve.Header, info *packet.Info, connection con
 	return header.Service
 }
 
-// judgeBalancers returns the port's state in the load balancer of a packet. A routed packet does not name its load balancer,
-// so all that are next hops must agree. Until a gateway has named one, those are all that can be.
+// judgeBalancers returns the port's state in the load balancer of a packet. The Token of a routed packet names that.
 func (p *port) judgeBalancers(header *geneve.Header, destination netip.Addr, service geneve.Service) (isMember, isHealthy, hasFailed bool) {
-	isHealthy, hasFailed = p.hasGuest(), !p.hasGuest()
-	addressed := p.findBalancer(destination, service)
-	isRouted := addressed == nil && header.Flags&geneve.FlagRouted != 0
-	isNamed := func(candidate *model.Balancer) bool {
-		return isNextHop(candidate) && slices.Contains(p.nextHopIDs, candidate.ID)
+	selected := p.findBalancer(destination, service)
+	if selected == nil && header.Flags&geneve.FlagRouted != 0 {
+		selected = p.selectNextHop(header)
 	}
-	hasNamed := isRouted && slices.ContainsFunc(p.Balancers, isNamed)
+	if selected == nil {
+		return false, false, false
+	}
+	return true, p.hasGuest() && p.isHealthy(selected.ID), !p.hasGuest() || p.hasFailed(selected.ID)
+}
+
+// selectNextHop returns the load balancer whose health check applies to a routed packet, or nil. A packet that the host has
+// returned has a token of its own, but no check has refused it, so the best one applies. A server of release 5 names none, so
+// the worst one does.
+func (p *port) selectNextHop(header *geneve.Header) (selected *model.Balancer) {
+	isReturned := header.Flags&geneve.FlagReturned != 0
 	for _, candidate := range p.Balancers {
-		if candidate == addressed || isRouted && isNextHop(candidate) && (!hasNamed || isNamed(candidate)) {
-			isMember = true
-			isHealthy = isHealthy && p.isHealthy(candidate.ID)
-			hasFailed = hasFailed || p.hasFailed(candidate.ID)
+		switch {
+		case !isNextHop(candidate):
+		case !isReturned && header.Token == geneve.MakeBalancerToken(candidate.ID):
+			return candidate
+		case selected == nil,
+			isReturned && (p.isHealthy(candidate.ID) || p.hasFailed(selected.ID)),
+			!isReturned && (p.hasFailed(candidate.ID) || p.isHealthy(selected.ID)):
+			selected = candidate
 		}
 	}
-	return isMember, isHealthy, hasFailed
+	return selected
 }
 
 // receiveBalanced is the first step for a balanced packet from gateway. isAccepted means that it is to be delivered like any
@@ -236,7 +247,15 @@ func (r *receiver) admitsDirectPacket(now Time, p *port, header *geneve.Header, 
 	if header.Balancing == 0 {
 		return !slices.ContainsFunc(p.Balancers, func(candidate *model.Balancer) bool { return candidate.Address == info.Destination })
 	}
-	return r.admitToBackend(now, p, header, info, payload) == admissionAccept
+	if header.Flags&geneve.FlagRouted == 0 {
+		return r.admitToBackend(now, p, header, info, payload) == admissionAccept
+	}
+	header.Token = geneve.MakeBalancerToken(p.rules.findByAddress(info.Destination, info.Source, header.Source.PortID).inboundBalancerID)
+	if r.admitToBackend(now, p, header, info, payload) != admissionAccept {
+		header.Destination.Generation = 0 // A gateway then sends it like a new packet, which names its load balancer.
+		return false
+	}
+	return true
 }
 
 // translation has the addresses that replace those of a packet. One that is invalid stays. The zero value changes nothing.

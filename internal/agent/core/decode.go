@@ -141,7 +141,7 @@ func decodeRule(message *sessionv1.DirectRule, added, held permissionSets) (rule
 		key: flow.key, peerAddress: peerAddress, peerHostID: message.GetPeerHostId(),
 		local:    makeBinding(flow.portID, message.Generation),
 		peer:     makeBinding(message.PeerPortId, message.PeerGeneration),
-		outbound: outbound, inbound: inbound,
+		outbound: outbound, inbound: inbound, inboundBalancerID: message.InboundBalancerId,
 		coverage: sessioncodec.DecodeServiceSet(message.Coverage),
 		isRouted: message.OutboundRouted, isInitiator: message.Initiator,
 	}, nil

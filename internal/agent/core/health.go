@@ -115,19 +115,6 @@ func (p *port) hasFailed(balancerID uint64) bool {
 
 func (p *port) hasGuest() bool { return p.isAttached && !p.lacksCarrier }
 
-// recordRouteUsage also forgets the load balancers that p has left.
-func (p *port) recordRouteUsage(balancerID uint64, usage backendhealth.RouteUsage) {
-	if usage == backendhealth.UsageUnknown {
-		return
-	}
-	p.nextHopIDs = slices.DeleteFunc(p.nextHopIDs, func(id uint64) bool {
-		return id == balancerID || !slices.ContainsFunc(p.Balancers, func(balancer *model.Balancer) bool { return balancer.ID == id })
-	})
-	if usage == backendhealth.UsedByRoute {
-		p.nextHopIDs = append(p.nextHopIDs, balancerID)
-	}
-}
-
 func (p *port) getBackendStatus(now Time, balancerID uint64) backendhealth.Status {
 	switch {
 	case p.isAboutToAttach(now):
@@ -223,7 +210,6 @@ func (h *hostTables) answerHealthQuery(now Time, source netip.AddrPort, header g
 	status := backendhealth.Status{Reason: backendhealth.PortMissing}
 	if p := h.findDestination(&header); p != nil {
 		status = p.getBackendStatus(now, header.OpenerPortID)
-		p.recordRouteUsage(header.OpenerPortID, backendhealth.RouteUsage(padding[0]))
 	}
 	header.Flags, header.HopCount = geneve.FlagReply, 0
 	h.sendDatagram(source, &header, status.AppendTo(geneve.AppendRelayAddress(nil, gateway)), output)

@@ -12,6 +12,7 @@ import (
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/backendhealth"
 	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 const checkedBalancerID = 0x901
@@ -149,4 +150,29 @@ func TestHealthAnswerReturnsThroughTheRelayAndHidesOtherTenants(t *testing.T) {
 	require.Equal(t, backendhealth.PortMissing, reason)
 	relayAddress, _ := geneve.CutRelayAddress(answer.getPayload())
 	require.Equal(t, []any{gateways[0], gateways[1], uint8(0), uint64(7)}, []any{answer.destination, relayAddress, answer.header.HopCount, answer.header.Version})
+}
+
+func TestRoutedPacketFollowsTheCheckOfTheBalancerThatItNames(t *testing.T) {
+	const uncheckedBalancerID = 0xa01
+	h := newProbedHost(t, backendhealth.ConnectionRefused)
+	failed, unchecked := newCheckedBalancer(checkedBalancerID, 80), newCheckedBalancer(uncheckedBalancerID, 0)
+	failed.Passthrough, unchecked.Passthrough = true, true
+	datagram := packet.AppendUDP(nil, clientSocket, netip.MustParseAddrPort("192.168.7.1:53"), nil)
+	for _, balancers := range [][]*sessionv1.Balancer{{failed, unchecked}, {unchecked, failed}} {
+		h.setBalancers(true, balancers...)
+		h.requireHealthAfter(2*time.Second, backendhealth.ConnectionRefused)
+		for _, test := range []struct {
+			token         uint32
+			flags         geneve.Flags
+			deliveryCount int
+		}{
+			{geneve.MakeBalancerToken(uncheckedBalancerID), 0, 1}, {geneve.MakeBalancerToken(checkedBalancerID), 0, 0},
+			{0, 0, 0}, {geneve.MakeBalancerToken(checkedBalancerID), geneve.FlagReturned, 1},
+		} {
+			header := buildBalancedHeader(server, startVersion+h.sequence, 0)
+			header.Service.Protocol, header.Token, header.Flags = packet.ProtocolUDP, test.token, header.Flags|geneve.FlagRouted|test.flags
+			h.receive(header, datagram)
+			require.Len(t, h.takeDeliveries(), test.deliveryCount, "%+v", test)
+		}
+	}
 }

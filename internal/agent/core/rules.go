@@ -51,6 +51,8 @@ type ruleSpec struct {
 	peerHostID  uint64
 	// outbound and inbound are nil if packets of that direction do not resolve to the other port.
 	outbound, inbound *policy.Permissions
+	// inboundBalancerID is 0 unless a route leads the inbound packets to a load balancer.
+	inboundBalancerID uint64
 	// coverage is empty if the permissions are exact for all services.
 	coverage    policy.ServiceSet
 	isRouted    bool

@@ -73,8 +73,6 @@ type port struct {
 	counters    Counters
 
 	healthMonitors []healthMonitor // empty unless the port is attached
-	// nextHopIDs has the load balancers that a route uses, as far as gateways have said so.
-	nextHopIDs []uint64
 	// lacksCarrier is true while the attached device has no VM.
 	lacksCarrier bool
 }

@@ -17,10 +17,12 @@ type ruleResult struct {
 	peerHostID     uint64
 	peerAddress    netip.AddrPort
 	// outbound and inbound are nil if packets of that direction do not resolve to the other port.
-	outbound    *policy.Permissions
-	inbound     *policy.Permissions
-	isRouted    bool
-	isInitiator bool
+	outbound *policy.Permissions
+	inbound  *policy.Permissions
+	// inboundBalancerID is 0 unless a route leads the inbound packets to a load balancer.
+	inboundBalancerID uint64
+	isRouted          bool
+	isInitiator       bool
 	// If isNarrowed is true, the rule covers the first coveredServiceCount of its flow's listed services.
 	isNarrowed          bool
 	coveredServiceCount int
@@ -33,15 +35,16 @@ func (r *ruleResult) listSets() [2]*policy.Permissions {
 // encode returns the rule's message without its permission sets.
 func (r *ruleResult) encode(tenantID uint64, key offload.Key, peerPortID uint64) *sessionv1.DirectRule {
 	return &sessionv1.DirectRule{
-		Key:            key.Encode(),
-		TenantId:       tenantID,
-		Generation:     r.generation,
-		PeerPortId:     peerPortID,
-		PeerGeneration: r.peerGeneration,
-		PeerHostId:     r.peerHostID,
-		PeerAddress:    netipcodec.Encode(r.peerAddress),
-		Initiator:      r.isInitiator,
-		OutboundRouted: r.isRouted,
+		Key:               key.Encode(),
+		TenantId:          tenantID,
+		Generation:        r.generation,
+		PeerPortId:        peerPortID,
+		PeerGeneration:    r.peerGeneration,
+		PeerHostId:        r.peerHostID,
+		PeerAddress:       netipcodec.Encode(r.peerAddress),
+		Initiator:         r.isInitiator,
+		OutboundRouted:    r.isRouted,
+		InboundBalancerId: r.inboundBalancerID,
 	}
 }
 
@@ -120,6 +123,9 @@ func (r *ruleResolver) computeRule(
 		inbound:        r.compilePermissions(&inboundPath, key.PortID, key.Local),
 	}
 	result.isRouted = result.outbound != nil && outboundPath.Route.ID != 0
+	if result.inbound != nil && inboundPath.Route.ID != 0 && inboundPath.Balancer != nil {
+		result.inboundBalancerID = inboundPath.Balancer.ID
+	}
 	// Only the direction toward a prefix shows that all its addresses have one result.
 	isUniform := (result.outbound != nil || key.Remote.IsSingleIP()) && (result.inbound != nil || key.Local.IsSingleIP())
 	isResolved = isUniform && (permitsAnything(result.outbound) || permitsAnything(result.inbound))

@@ -31,8 +31,14 @@ const (
 	silentRounds = 4
 	// idleRounds without a packet end a watch.
 	idleRounds = int(10 * time.Minute / watchInterval)
-	// maxWatchedBackends bounds the memory and the queries. Beyond it, only the refusals of hosts steer further load balancers.
-	maxWatchedBackends = 1 << 17
+	// maxRoundTripRounds bounds the time by which a host's round trip delays the repetition of a query.
+	maxRoundTripRounds = 5 * queryPeriodRounds
+	// A receive queue that has not been empty for overflowQueueingDelay grows, and may drop answers. A flood that the
+	// gateway can still read leaves it empty, so that hides no dead host.
+	overflowQueueingDelay = 40 * time.Millisecond
+	// maxExtendedAttempts bounds the attempts beyond geneve.FinalAttempt for one load balancer in a round, because a
+	// segment of no connection visits every backend.
+	maxExtendedAttempts = 8192
 	// maxPolledBackends bounds the work between two batches of packets.
 	maxPolledBackends = 64
 )
@@ -46,6 +52,8 @@ type watchedBackend struct {
 	// waitRounds is the number of rounds until the next query.
 	waitRounds      int
 	unansweredCount int
+	// roundTripRounds is the number of whole rounds that the last answer has taken.
+	roundTripRounds int
 	// missingCount is the number of consecutive answers with backendhealth.PortMissing.
 	missingCount int
 	// minToken is the lowest token of an answer that is not outdated.
@@ -66,16 +74,17 @@ type balancerWatch struct {
 	roundAt atomic.Int64
 	// reorderedRounds is positive for at least one round after a change of marks.
 	reorderedRounds atomic.Int32
+	// extendedAttemptCount counts those of the current round.
+	extendedAttemptCount atomic.Int64
 
 	// The remaining fields are guarded by backendMarks.mutex.
 	// backends is in the order of the port IDs.
 	backends  []watchedBackend
 	dueAt     time.Time
 	idleCount int
-	waiting   []waitingPackets
-	// routeUsage is that at the tenant version routeUsageVersion.
-	routeUsage        backendhealth.RouteUsage
-	routeUsageVersion uint64
+	// overflowCount is the number of consecutive rounds in which a receive queue may have overflowed.
+	overflowCount int
+	waiting       []waitingPackets
 	// isWoken is true while the watch is in backendMarks.woken.
 	isWoken bool
 }
@@ -84,8 +93,9 @@ type balancerWatch struct {
 type backendMarks struct {
 	// watches maps the ID of a load balancer to its *balancerWatch.
 	watches sync.Map
-	// backendCount counts each watch as one more backend.
-	backendCount atomic.Int64
+	budget  watchBudget
+	// overflowAt is when a receive queue may last have overflowed, in Unix nanoseconds.
+	overflowAt atomic.Int64
 	// dueAt is the due time of the first watch in Unix nanoseconds, 1 if it is due at once, or 0 without a watch.
 	dueAt atomic.Int64
 	// hasWoken is true if woken is not empty.
@@ -140,13 +150,13 @@ func (m *backendMarks) findWatch(balancerID uint64) *balancerWatch {
 // useWatch returns nil if the load balancer has no watch, and there is no room for one.
 func (m *backendMarks) useWatch(tenantID, balancerID uint64) *balancerWatch {
 	watch := m.findWatch(balancerID)
-	if watch == nil && m.backendCount.Load() < maxWatchedBackends {
+	if watch == nil && m.budget.admitsWatch(tenantID) {
 		m.mutex.Lock()
 		if watch = m.findWatch(balancerID); watch == nil {
 			watch = &balancerWatch{tenantID: tenantID, balancerID: balancerID}
 			m.watches.Store(balancerID, watch)
 			m.added = append(m.added, watch)
-			m.backendCount.Add(1)
+			m.budget.addBackends(tenantID, 1)
 			m.dueAt.Store(1)
 		}
 		m.mutex.Unlock()
@@ -172,10 +182,26 @@ func (w *balancerWatch) findBackend(portID uint64) *watchedBackend {
 func (m *backendMarks) recordRefusal(balancerID, portID uint64) {
 	if watch := m.findWatch(balancerID); watch != nil && m.mutex.TryLock() { // Another refusal or the period follows.
 		defer m.mutex.Unlock()
-		if backend := watch.findBackend(portID); backend != nil && backend.getMark() == policy.BackendAvailable {
+		if backend := watch.findBackend(portID); backend != nil && backend.getMark() == policy.BackendAvailable && backend.unansweredCount == 0 {
 			backend.waitRounds = 0
 		}
 	}
+}
+
+// recordQueueingDelay is for a receive queue that gets the hosts' answers.
+func (m *backendMarks) recordQueueingDelay(now time.Time, delay time.Duration) {
+	if delay >= overflowQueueingDelay {
+		m.overflowAt.Store(now.UnixNano())
+	}
+}
+
+// admitsAttempt returns false if the packet of permitted is to be dropped, because its load balancer has used up maxExtendedAttempts.
+func (m *backendMarks) admitsAttempt(permitted *verdict) bool {
+	if permitted.balancing != geneve.Balanced|geneve.FinalAttempt {
+		return true
+	}
+	watch := m.findWatch(permitted.balancerID)
+	return watch != nil && watch.extendedAttemptCount.Add(1) <= maxExtendedAttempts
 }
 
 func (b *watchedBackend) isStarting() bool {
@@ -232,7 +258,6 @@ func (w *balancerWatch) readBackends(state *model.State) bool {
 		return false
 	}
 	balancer := tenant.GetBalancer(w.balancerID)
-	w.readRouteUsage(tenant, balancer)
 	portIDs := tenant.ListBackendIDs(balancer)
 	isSameSet := slices.EqualFunc(w.backends, portIDs, func(backend watchedBackend, portID uint64) bool {
 		return backend.binding.PortID == portID
@@ -255,19 +280,6 @@ func (w *balancerWatch) readBackends(state *model.State) bool {
 		w.publishMarks()
 	}
 	return true
-}
-
-func (w *balancerWatch) readRouteUsage(tenant *model.Tenant, balancer *model.Balancer) {
-	if w.routeUsageVersion == tenant.Version() || !balancer.IsPassthrough || balancer.Protocol != 0 {
-		return
-	}
-	w.routeUsage, w.routeUsageVersion = backendhealth.UnusedByRoutes, tenant.Version()
-	for route := range tenant.RoutingTable().All() {
-		if route.NextHopPortID == balancer.ID {
-			w.routeUsage = backendhealth.UsedByRoute
-			return
-		}
-	}
 }
 
 func locateBackend(state *model.State, tenant *model.Tenant, balancer *model.Balancer, portID uint64) watchedBackend {
@@ -346,20 +358,29 @@ func (f *Forwarder) runWatchRound(now time.Time, watch *balancerWatch) int {
 	if watch.idleCount++; watch.wasUsed.Swap(false) {
 		watch.idleCount = 0
 	}
-	if !exists || watch.idleCount > idleRounds {
+	if !exists || watch.idleCount > idleRounds || m.budget.isExceededBy(watch.tenantID) {
 		m.watches.Delete(watch.balancerID)
-		m.backendCount.Add(-1 - int64(len(watch.backends)))
+		m.budget.addBackends(watch.tenantID, -1-len(watch.backends))
 		return 0
 	}
 	if watch.isOutdated(now) {
 		watch.discardAnswers()
 	}
-	watch.roundAt.Store(now.UnixNano())
+	watch.overflowCount++
+	if previousRoundAt := watch.roundAt.Swap(now.UnixNano()); m.overflowAt.Load() <= previousRoundAt {
+		watch.overflowCount = 0
+	}
+	watch.extendedAttemptCount.Store(0)
 	watch.reorderedRounds.Store(max(watch.reorderedRounds.Load()-1, 0))
 	token, hasNewMark := m.makeToken(now), false
 	for index := range watch.backends {
 		backend := &watch.backends[index]
 		if backend.waitRounds--; backend.waitRounds > 0 || !backend.host.IsValid() || f.ring == nil {
+			continue
+		}
+		if watch.overflowCount > 0 && backend.unansweredCount > 0 && backend.status.Reason != backendhealth.HostSilent {
+			// This gateway may have dropped the answer, so the query does not count. The next ones slow down to the usual period.
+			backend.unansweredCount, backend.waitRounds = backend.unansweredCount-1, min(watch.overflowCount, queryPeriodRounds)
 			continue
 		}
 		if backend.unansweredCount >= silentRounds {
@@ -398,12 +419,14 @@ func (f *Forwarder) queryBackend(watch *balancerWatch, backend *watchedBackend, 
 	if backend.minToken == 0 {
 		backend.minToken = token
 	}
+	if backend.unansweredCount == 0 {
+		backend.waitRounds = backend.roundTripRounds + 1 // A slow link causes neither more queries nor a mark.
+	}
 	header := geneve.Header{
 		Control: geneve.ControlHealthQuery, TenantID: watch.tenantID, Destination: backend.binding, OpenerPortID: watch.balancerID,
 		Version: token, SubpathIndex: uint8(backend.unansweredCount % geneve.SubpathCount),
 	}
 	var body [geneve.RelayAddressLength + backendhealth.EncodedLength]byte
-	body[geneve.RelayAddressLength] = byte(watch.routeUsage)
 	f.sendControl(&header, backend.host, body[:])
 	if pool := f.gateway.peerPool.Load(); backend.unansweredCount > 0 && pool != nil && pool.countPeers() > 0 {
 		geneve.AppendRelayAddress(body[:0], backend.host)
@@ -420,13 +443,13 @@ func (f *Forwarder) handleHealthQuery(now time.Time, header *geneve.Header, data
 	case isValid && receiver.IsValid() && header.HopCount == 0:
 		f.relayMessage(now, header, datagram)
 	case isValid && header.Flags&geneve.FlagReply != 0:
-		f.gateway.backendMarks.recordAnswer(header, status)
+		f.gateway.backendMarks.recordAnswer(now, header, status)
 	default:
 		f.drops.add(header.TenantID, packet.DropMalformed)
 	}
 }
 
-func (m *backendMarks) recordAnswer(header *geneve.Header, status backendhealth.Status) {
+func (m *backendMarks) recordAnswer(now time.Time, header *geneve.Header, status backendhealth.Status) {
 	watch := m.findWatch(header.OpenerPortID)
 	if watch == nil || watch.tenantID != header.TenantID {
 		return
@@ -439,6 +462,8 @@ func (m *backendMarks) recordAnswer(header *geneve.Header, status backendhealth.
 	}
 	previousMark, wasStarting, wasVerified := backend.getMark(), backend.isStarting(), backend.status.Reason != backendhealth.NotQueried
 	backend.status, backend.minToken, backend.unansweredCount, backend.waitRounds = status, header.Version+1, 0, queryPeriodRounds
+	roundTrip := now.Sub(time.UnixMicro(int64(header.Version))) // A token is the time of its query.
+	backend.roundTripRounds = min(max(int(roundTrip/watchInterval), 0), maxRoundTripRounds)
 	if backend.missingCount++; status.Reason != backendhealth.PortMissing {
 		backend.missingCount = 0
 	}
@@ -474,7 +499,7 @@ type BackendCounts struct {
 
 // CountBackends delays no packet.
 func (g *Gateway) CountBackends() BackendCounts {
-	counts := BackendCounts{UsageRatio: float64(g.backendMarks.backendCount.Load()) / maxWatchedBackends}
+	counts := BackendCounts{UsageRatio: float64(g.backendMarks.budget.totalCount.Load()) / maxWatchedBackends}
 	for _, watch := range g.backendMarks.watches.Range {
 		if marks := watch.(*balancerWatch).marks.Load(); marks != nil {
 			for _, mark := range *marks {

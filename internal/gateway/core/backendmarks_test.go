@@ -14,7 +14,6 @@ import (
 	"fathom.example/fathom/internal/model/resource"
 	"fathom.example/fathom/internal/network/backendhealth"
 	"fathom.example/fathom/internal/network/geneve"
-	"fathom.example/fathom/test/knownissues"
 )
 
 const (
@@ -32,6 +31,13 @@ type watchFixture struct {
 	isDirectPathWorking, isRelayPathWorking bool
 	answers                                 []message
 	queryCount                              int
+	roundTrip                               time.Duration
+	inTransit                               []delayedAnswer
+}
+
+type delayedAnswer struct {
+	message
+	dueAt time.Time
 }
 
 func putWatchedPort(generation uint32) *statev1.Mutation {
@@ -73,8 +79,11 @@ func (f *watchFixture) answerQueries(duration time.Duration) {
 			answer.payload = backendhealth.Status{Reason: f.reason}.AppendTo(geneve.AppendRelayAddress(nil, relayAddress))
 			if query.address == relayingPeer && f.isRelayPathWorking || query.address == serverHost.UnderlayAddress && f.isDirectPathWorking {
 				f.answers = append(f.answers, answer)
-				require.Empty(f.t, f.receive(answer))
+				f.inTransit = append(f.inTransit, delayedAnswer{answer, f.now.Add(f.roundTrip)})
 			}
+		}
+		for ; len(f.inTransit) > 0 && !f.inTransit[0].dueAt.After(f.now); f.inTransit = f.inTransit[1:] {
+			require.Empty(f.t, f.receive(f.inTransit[0].message))
 		}
 	}
 }
@@ -188,13 +197,61 @@ func TestGatewayRelaysAHealthQueryOnce(t *testing.T) {
 	require.Empty(t, f.receive(relayed))
 }
 
-// The host answers every query, and the gateway's full receive queue drops the answers.
-func TestKnownIssueOverloadedGatewayMarksAHealthyHostAsSilent(t *testing.T) {
-	f := newWatchFixture(t)
-	f.answerQueries(time.Second)
-	require.Equal(t, policy.BackendAvailable, f.getMark())
+// overflowQueue acts as a full receive queue for duration. It drops every answer, and passes other datagrams late.
+func (f *watchFixture) overflowQueue(duration time.Duration) {
 	f.forwarder.SetQueueingDelay(100 * MaxQueueingDelay)
 	f.isDirectPathWorking, f.isRelayPathWorking = false, false
-	f.answerQueries(2 * time.Second)
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, policy.BackendAvailable, f.getMark()) })
+	for ; duration > 0; duration -= 100 * time.Millisecond {
+		f.answerQueries(100 * time.Millisecond)
+		f.receive(message{address: relayingPeer, header: geneve.Header{Control: geneve.ControlVersionAnswer}})
+	}
+	f.forwarder.SetQueueingDelay(0)
+}
+
+func TestOverloadedGatewayMarksAHostAsSilentOnlyAfterItsOverload(t *testing.T) {
+	f := newWatchFixture(t)
+	f.answerQueries(time.Second)
+	f.queryCount = 0
+	f.overflowQueue(10 * time.Second)
+	require.Equal(t, policy.BackendAvailable, f.getMark())
+	require.LessOrEqual(t, f.queryCount, 10)
+	f.requireMarkAfter(2*time.Second, policy.BackendSilent)
+	f.overflowQueue(10 * time.Second)
+	require.Equal(t, policy.BackendSilent, f.getMark())
+}
+
+func TestSlowLinkCausesNeitherMoreQueriesNorAMark(t *testing.T) {
+	for _, roundTrip := range []time.Duration{300 * time.Millisecond, time.Second, 4 * time.Second} {
+		f := newWatchFixture(t)
+		f.roundTrip = roundTrip
+		f.answerQueries(15 * time.Second)
+		f.queryCount = 0
+		for range 200 {
+			f.requireMarkAfter(100*time.Millisecond, policy.BackendAvailable)
+		}
+		require.LessOrEqual(t, f.queryCount, 20)
+		f.isDirectPathWorking, f.isRelayPathWorking = false, false
+		f.requireMarkAfter(2*time.Second+2*roundTrip, policy.BackendSilent)
+	}
+}
+
+func TestLargestTenantYieldsAWatchToAnother(t *testing.T) {
+	const otherTenantID = tenantID + 1<<8
+	f := newWatchFixture(t)
+	marks := &f.gateway.backendMarks
+	f.answerQueries(time.Second)
+	marks.budget.addBackends(tenantID, maxWatchedBackends)
+	require.Nil(t, marks.useWatch(tenantID, watchedBalancerID+1<<8))
+	f.answerQueries(time.Second)
+	require.NotNil(t, marks.findWatch(watchedBalancerID))
+
+	require.NotNil(t, marks.useWatch(otherTenantID, watchedBalancerID+2<<8))
+	marks.budget.addBackends(otherTenantID, balancer.MaxBackends)
+	require.False(t, marks.budget.isExceededBy(otherTenantID))
+	f.answerQueries(time.Second)
+	require.Nil(t, marks.useWatch(tenantID, watchedBalancerID))
+
+	marks.budget.addBackends(tenantID, -maxWatchedBackends)
+	require.EqualValues(t, balancer.MaxBackends, marks.budget.largestCount.Load())
+	require.NotNil(t, marks.useWatch(tenantID, watchedBalancerID))
 }

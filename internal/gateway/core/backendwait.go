@@ -129,6 +129,6 @@ func (f *Forwarder) takeReleasedPackets(now time.Time) (released []*queuedPacket
 func (f *Forwarder) readBackends(watch *balancerWatch) (exists bool) {
 	previousCount := len(watch.backends)
 	f.gateway.failures.Run(containment.StagePacket, watch.tenantID, func() { exists = watch.readBackends(f.gateway.config.State) })
-	f.gateway.backendMarks.backendCount.Add(int64(len(watch.backends) - previousCount))
+	f.gateway.backendMarks.budget.addBackends(watch.tenantID, len(watch.backends)-previousCount)
 	return exists
 }

@@ -177,6 +177,9 @@ func TestGatewayReleasesThePinOfAFlowThatLeavesItsBackend(t *testing.T) {
 		require.Equal(t, request.payload, sent[0].payload)
 	}
 	requireRelease(f.exchange(0, refusal))
+	refusal.header.Flags |= geneve.FlagHeld
+	f.requireOne(f.exchange(0, refusal)) // A held packet may be older than the pin.
+	refusal.header.Flags &^= geneve.FlagHeld
 	refusal.header.OpenerService = geneve.Service{Protocol: packet.ProtocolUDP, Port: clientPort}
 	f.requireOne(f.exchange(0, refusal)) // The refusal of an unanswered flow says nothing about a later pin.
 	f.reasons[serverHost.UnderlayAddress] = backendhealth.TimedOut
@@ -272,5 +275,60 @@ func TestUnsuccessfulSearchEndsAtABackendThatIsNotStarting(t *testing.T) {
 		f.reasons[serverHost.UnderlayAddress] = backendhealth.Passed
 		f.exchange(watchInterval)
 		f.requireReceivers(searchBackends(), routerHost, serverHost)
+	}
+}
+
+func TestSegmentVisitsEveryBackendWithinTheLimitOfItsLoadBalancer(t *testing.T) {
+	const backendCount = 40
+	f := newPairFixture(t)
+	for index := range uint64(backendCount - 1) {
+		f.addBackend((100+index)<<8, serverHost, netip.AddrFrom4([4]byte{10, 0, 0, byte(150 + index)}))
+	}
+	segment := buildBalancedPackets(packet.TCPAck)[0]
+	f.exchange(time.Second, segment)
+	// refuseAll returns the number of refusals, and whether a final attempt has followed them.
+	refuseAll := func() (refusalCount int, isFinal bool) {
+		for sent := f.receive(segment); len(sent) > 0; refusalCount++ {
+			if sent[0].header.Balancing&geneve.Final != 0 {
+				return refusalCount, true
+			}
+			sent[0].header.Refuse()
+			sent = f.receive(sent[0])
+		}
+		return refusalCount, false
+	}
+	for range maxExtendedAttempts / (backendCount - geneve.FinalAttempt) {
+		refusalCount, isFinal := refuseAll()
+		require.True(t, isFinal)
+		require.Equal(t, backendCount, refusalCount)
+	}
+	_, isFinal := refuseAll()
+	require.False(t, isFinal, "a final attempt could reset the connection")
+	f.exchange(watchInterval)
+	_, isFinal = refuseAll()
+	require.True(t, isFinal)
+}
+
+// The server has moved to a host without a session, which holds its packets and then returns them.
+func TestOverduePacketReachesOnlyItsOwnBackend(t *testing.T) {
+	for _, tcpFlags := range []uint8{0, packet.TCPAck} {
+		f := newPairFixture(t)
+		f.addServer()
+		returned := buildBalancedPackets(tcpFlags)
+		f.exchange(time.Second, returned...)
+		exchangeReturned := func(flags geneve.Flags, generation uint64) []message {
+			for index := range returned {
+				header := &returned[index].header
+				header.Flags, header.Balancing = geneve.FlagReturned|flags, geneve.Balanced|geneve.Pinned
+				header.Destination = geneve.Binding{PortID: tenantID + serverOffset, Generation: generation}
+			}
+			return slices.DeleteFunc(f.exchange(0, returned...), func(sent message) bool { return sent.header.Control != geneve.ControlNone })
+		}
+		f.requireReceivers(exchangeReturned(geneve.FlagHeld, 0), serverHost)
+		f.Commit(tenantID, resource.WrapMutation(resource.NewDeletion(balancer.BackendKind, tenantID+serverOffset)),
+			gatewaytest.PutPort(&statev1.Port{Id: tenantID + serverOffset, HostId: serverHost.ID, Generation: 1, BoundVersion: 1}, serverAddress))
+		require.Empty(t, exchangeReturned(geneve.FlagHeld, 0))
+		f.requireReceivers(exchangeReturned(0, 0), routerHost)
+		f.requireReceivers(exchangeReturned(geneve.FlagHeld, 1), routerHost)
 	}
 }

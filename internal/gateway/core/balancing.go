@@ -133,7 +133,8 @@ func (f *Forwarder) recordAttempt(current *job) {
 	refusingPortID := header.GetRefusingPortID()
 	if pinnedPortID := header.GetPinnedPortID(); pinnedPortID != 0 && balancing&geneve.Pinned == 0 {
 		f.releasePin(current, pinnedPortID)
-	} else if refusingPortID != 0 && header.Balancing.GetAttempt() == 1 {
+	} else if refusingPortID != 0 && header.Balancing.GetAttempt() == 1 && header.Flags&geneve.FlagHeld == 0 {
+		// A held packet may be older than the pin, and a host that has yet to learn a moved backend refuses it at once.
 		f.releasePin(current, refusingPortID)
 	}
 	if refusingPortID == 0 {

@@ -197,6 +197,9 @@ func (f *Forwarder) selectLastHop(now time.Time, permitted *job) netip.AddrPort 
 	header := &permitted.header
 	host := permitted.verdict.nextHop
 	isSuspected, paddedLength := f.gateway.hosts.selectSubpath(now, header, host, len(permitted.datagram)-geneve.HeaderLength)
+	if permitted.verdict.isRouted && permitted.verdict.balancing != 0 && header.Flags&geneve.FlagReturned == 0 {
+		header.Token = geneve.MakeBalancerToken(permitted.verdict.balancerID)
+	}
 	if paddedLength != 0 {
 		f.sendCheckSeparately(header, host, paddedLength)
 	}

@@ -101,6 +101,7 @@ func (f *Forwarder) Receive(now time.Time, datagrams []packet.Datagram) {
 		return
 	}
 	f.updateKeys()
+	f.gateway.backendMarks.recordQueueingDelay(now, f.queueingDelay)
 	isCongested := f.HasBacklog() || f.queueingDelay > MaxQueueingDelay
 	admittedCount := 0
 	if !f.HasBacklog() || f.gateway.config.Capacity == 0 {
@@ -391,6 +392,8 @@ func (f *Forwarder) sendBatch(now time.Time) {
 			case current.verdict.needsLiveBackend && f.holdForBackend(now, current),
 				current.verdict.needsCurrentState && f.deferReset(now, current):
 				continue
+			case !f.gateway.backendMarks.admitsAttempt(&current.verdict):
+				reason = packet.DropReturnLimit
 			case !header.AddHop():
 				reason = packet.DropHopLimit
 			case current.verdict.isStateTooOld:

@@ -10,15 +10,6 @@ import (
 	"fathom.example/fathom/test/knownissues"
 )
 
-func TestKnownIssueOneTenantTakesAllWatchesOfBackends(t *testing.T) {
-	const otherTenantID = tenantID + 1<<8
-	var marks backendMarks
-	for balancerID := range uint64(maxWatchedBackends) {
-		require.NotNil(t, marks.useWatch(tenantID, balancerID))
-	}
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, marks.useWatch(otherTenantID, maxWatchedBackends)) })
-}
-
 func TestKnownIssueProvisionalGatewayDropsAReplyWithAFormerEpochsStamp(t *testing.T) {
 	// The stamps of this epoch overlap those of epoch 0.
 	const epoch = 16

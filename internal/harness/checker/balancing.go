@@ -191,8 +191,8 @@ func (f *flowVerifier) canBackendDrop(t *tenant, q *question, backend *portState
 		f.findReceiverExemption(&lostPacket{tenant: t, sendTime: during.startTime, arrivalTime: during.endTime}, backend) != ""
 }
 
-// recordHoldingBackend finds the host that can have held a late request of a TCP connection whose backend was removed. Such a
-// request tries the other backends, and one that is new on a host without a session holds it. A real client would have had a reset.
+// recordHoldingBackend finds the host that can have held a late request of a public TCP connection whose backend was removed. Such
+// a request tries every backend, and one that has moved to a host without a session holds it. A real client would have had a reset.
 func (f *flowVerifier) recordHoldingBackend(t *tenant, delivery *history.Delivery) {
 	send := &delivery.Send
 	if send.Reply || !f.flow.Handshake || delivery.Time-send.Time <= maxTransitTime/2 {
@@ -200,7 +200,8 @@ func (f *flowVerifier) recordHoldingBackend(t *tenant, delivery *history.Deliver
 	}
 	version := t.getNewestVersion(send.Time)
 	balancer := f.findBalancerAt(t, version)
-	if balancer == nil || !slices.ContainsFunc(f.findPins(send.Time), func(bound pin) bool { return f.wasRemoved(t, balancer, bound, send.Time) }) {
+	if balancer == nil || !balancer.isPublic ||
+		!slices.ContainsFunc(f.findPins(send.Time), func(bound pin) bool { return f.wasRemoved(t, balancer, bound, send.Time) }) {
 		return
 	}
 	for _, backend := range t.listBackends(balancer, version, new(uint64(noEnd))) {

@@ -41,7 +41,7 @@ type FlowTrace struct {
 	// PathChangeCount counts the switches of requests between gateway and direct delivery.
 	PathChangeCount int
 	// HoldingHosts has, by sequence number, the host that had the public address when the outside sent a late packet. That
-	// host can have held the packet before another received it. For a late segment of a connection whose backend was removed, it
+	// host can have held the packet before another received it. For a late segment of a public connection whose backend was removed, it
 	// has the host of a backend that had no session.
 	HoldingHosts map[uint32]uint32
 	// Losses holds the undelivered packets that every applicable version permits, in the order of Sends.

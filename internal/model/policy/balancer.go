@@ -4,6 +4,7 @@ package policy
 // packet sends it back for the next one. See journal/decisions/load-balancers.md.
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 
@@ -48,6 +49,11 @@ func (p *Path) SelectBackend(selector *Selector, registry *model.Registry, healt
 			p.setBackend(pinned)
 			return balancing
 		}
+	}
+	if selector.IsOverdue {
+		// Its flow may have had another backend for seconds. The packet could reach a third one, and move the pin there.
+		p.setBackend(model.Port{})
+		return 0
 	}
 	backend, balancing := ranking.selectCandidate(selector)
 	p.setBackend(backend)
@@ -295,13 +301,23 @@ func (s *Selector) IsSegment() bool { return s.Service.Protocol == packet.Protoc
 
 // selectCandidate returns the backend of the selector's attempt, which does not exist if there is none at all.
 func (r *backendRanking) selectCandidate(selector *Selector) (model.Port, geneve.Balancing) {
-	attempt := int(selector.Attempt)
+	attempt, triesAllBackends := min(int(selector.Attempt), geneve.FinalAttempt), selector.IsSegment() && selector.PinnedPortID == 0
+	if triesAllBackends && attempt == geneve.FinalAttempt {
+		refusing, _ := r.tenant.Port(selector.RefusingPortID)
+		if next := r.findNextBackend(r.computeSearchRank(selector.RefusingPortID, r.classify(refusing)), nil); next.Exists() {
+			return next, geneve.Balanced | geneve.FinalAttempt
+		}
+	}
 	var lists [classAbsent]rankedList
 	// Without an available backend, the other lists are complete in any case.
 	r.rankBackends(&lists, min(attempt+1, geneve.FinalAttempt), selector.IsOpening || attempt == 0)
 	candidates := appendCandidates(make([]model.Port, 0, classAbsent*geneve.FinalAttempt), &lists, selector)
-	if attempt > 0 && (attempt > len(candidates) || candidates[attempt-1].ID() != selector.RefusingPortID) {
+	hasTriedAll := triesAllBackends && attempt == geneve.FinalAttempt
+	if attempt > 0 && !hasTriedAll && (attempt > len(candidates) || candidates[attempt-1].ID() != selector.RefusingPortID) {
 		attempt = 0 // The order has changed since the previous attempt, so the packet could miss its backend.
+	}
+	if triesAllBackends && attempt == geneve.FinalAttempt-1 && attempt < len(candidates) {
+		return r.findNextBackend(math.MaxUint64, candidates[:attempt]), geneve.Balanced | geneve.Balancing(attempt)
 	}
 	if attempt < min(len(candidates), geneve.FinalAttempt) {
 		return candidates[attempt], geneve.Balanced | geneve.Balancing(attempt)
@@ -317,6 +333,33 @@ func (r *backendRanking) selectCandidate(selector *Selector) (model.Port, geneve
 		final = r.selectHealthiestDraining(final)
 	}
 	return final, geneve.Balanced | geneve.Final | geneve.Balancing(attempt)
+}
+
+// computeSearchRank returns the position of a backend in a segment's last attempts, which start at the highest. It is never
+// math.MaxUint64. Missing and silent backends come after all others, as in appendCandidates.
+func (r *backendRanking) computeSearchRank(portID uint64, class backendClass) uint64 {
+	if class == classMissing || class == classSilent {
+		return r.computeScore(portID) >> 2
+	}
+	return 1<<62 | r.computeScore(portID)>>2
+}
+
+// findNextBackend returns the backend with the highest search rank below previousRank that is not in excluded. The result does
+// not exist if there is none. The header cannot count further attempts, so each one follows from the backend that has refused the last.
+func (r *backendRanking) findNextBackend(previousRank uint64, excluded []model.Port) (next model.Port) {
+	var nextRank uint64
+	for _, portID := range r.tenant.ListBackendIDs(r.balancer) {
+		if r.computeSearchRank(portID, classAvailable) < nextRank {
+			continue // It needs no lookup.
+		}
+		backend, _ := r.tenant.Port(portID)
+		class := r.classify(backend)
+		if rank := r.computeSearchRank(portID, class); class != classAbsent && nextRank <= rank && rank < previousRank &&
+			!slices.ContainsFunc(excluded, func(other model.Port) bool { return other.ID() == portID }) {
+			next, nextRank = backend, rank
+		}
+	}
+	return next
 }
 
 // selectHealthiestDraining returns the first of the draining backends with the best health. firstChoice is the first of all.
@@ -373,10 +416,7 @@ func appendCandidates(candidates []model.Port, lists *[classAbsent]rankedList, s
 		appendInTurn(classAvailable, classUnhealthy, classDetached, classDraining)
 	case selector.PinnedPortID == 0: // Otherwise its backend has been removed, and no other has the connection.
 		appendInTurn(classAvailable, classUnhealthy, classDetached, classDraining)
-		if lists[classMissing].length+lists[classSilent].length > 0 {
-			candidates = candidates[:min(len(candidates), geneve.FinalAttempt-1)]
-			appendInTurn(classMissing, classSilent)
-		}
+		appendInTurn(classMissing, classSilent)
 	}
 	return candidates
 }

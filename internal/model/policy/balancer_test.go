@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"fathom.example/fathom/internal/model/route"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
-	"fathom.example/fathom/test/knownissues"
 )
 
 const backendTag = testTagCount
@@ -185,18 +185,39 @@ func TestPublicAddressThatIsAlsoAPortsAddress(t *testing.T) {
 	require.Equal(t, f.portIDs[0], Resolve(tenant, f.portIDs[1], public, outside).Destination.ID())
 }
 
-func TestKnownIssueSegmentMissesItsBackendAfterAFourfoldGrowth(t *testing.T) {
+func TestSegmentFindsItsBackendAfterAFourfoldGrowth(t *testing.T) {
 	f := newBalancerFixture(65, 16)
 	var backendIDs []uint64
 	for clientPort := range 2000 {
 		backendIDs = append(backendIDs, f.listAttempts(makeSelector(clientPort, true))[0])
 	}
 	f.setBackends(false, f.portIDs[1:]...)
-	knownissues.ExpectFailure(t, func(t require.TestingT) {
-		for clientPort, backendID := range backendIDs {
-			require.Contains(t, f.listAttempts(makeSelector(clientPort, false)), backendID)
+	for clientPort, backendID := range backendIDs {
+		attempts := f.listAttempts(makeSelector(clientPort, false))
+		require.Contains(t, attempts, backendID)
+		require.Len(t, attempts, 64+1)
+	}
+}
+
+// A silent backend loses the segment, so it must follow each one that answers.
+func TestSegmentTriesEveryBackendWhateverTheirHealth(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for backendCount := 1; backendCount <= 60; backendCount++ {
+		f := newBalancerFixture(backendCount+1, backendCount)
+		isLast := func(portID uint64) bool { return f.health[portID] >= BackendMissing }
+		for clientPort := range 30 {
+			for _, portID := range f.portIDs[1:] {
+				f.health[portID] = BackendHealth(random.IntN(1 + clientPort%int(BackendSilent+1)))
+			}
+			attempts := f.listAttempts(makeSelector(clientPort, false))
+			attempts = attempts[:len(attempts)-1]
+			require.Equal(t, f.portIDs[1:], slices.Compact(slices.Sorted(slices.Values(attempts))))
+			require.Less(t, len(attempts), backendCount+geneve.FinalAttempt)
+			if index := slices.IndexFunc(attempts, isLast); index >= 0 {
+				require.False(t, slices.ContainsFunc(attempts[index:], func(portID uint64) bool { return !isLast(portID) }))
+			}
 		}
-	})
+	}
 }
 
 func TestAttemptsStartAgainIfTheOrderHasChanged(t *testing.T) {
@@ -246,7 +267,7 @@ func TestSegmentTriesSilentAndMissingBackendsBeforeItCausesAReset(t *testing.T) 
 
 		large := newBalancerFixture(41, 40)
 		large.health[large.portIDs[1]] = health
-		require.Equal(t, large.portIDs[1], large.listAttempts(makeSelector(1, false))[geneve.FinalAttempt-1])
+		require.Equal(t, large.portIDs[1], large.listAttempts(makeSelector(1, false))[39])
 	}
 }
 
@@ -345,7 +366,7 @@ func TestSelectionDoesNotAllocate(t *testing.T) {
 func BenchmarkSelectBackend(b *testing.B) {
 	for _, backendCount := range []int{8, 256} {
 		f := newBalancerFixture(backendCount+1, backendCount)
-		for _, kind := range []string{"pinned", "first", "second"} {
+		for _, kind := range []string{"pinned", "first", "second", "last"} {
 			selectors := make([]Selector, 1024)
 			for index := range selectors {
 				selectors[index] = makeSelector(index, false)
@@ -354,6 +375,9 @@ func BenchmarkSelectBackend(b *testing.B) {
 					selectors[index].PinnedPortID = firstID
 				case "second":
 					selectors[index].Attempt, selectors[index].RefusingPortID = 1, firstID
+				case "last":
+					selectors[index].RefusingPortID = f.listAttempts(selectors[index])[backendCount-2]
+					selectors[index].Attempt = uint8(min(backendCount-1, geneve.FinalAttempt))
 				}
 			}
 			b.Run(fmt.Sprintf("backends=%d/%s", backendCount, kind), func(b *testing.B) {

@@ -22,6 +22,8 @@ type Selector struct {
 	IsOpening      bool
 	// IsFinal is true if the pin is the result of an earlier final attempt.
 	IsFinal bool
+	// IsOverdue is true if the packet has waited in vain for its pinned backend, at a host that has not learned that binding.
+	IsOverdue bool
 }
 
 // ReadSelector returns the selector of the packet in data.
@@ -29,6 +31,7 @@ func ReadSelector(header *geneve.Header, info *packet.Info, data []byte) Selecto
 	selector := Selector{
 		Service: Service(header.Service), PinnedPortID: header.GetPinnedPortID(), RefusingPortID: header.GetRefusingPortID(),
 		IsOpening: IsOpening(header, info), IsFinal: header.Balancing&geneve.Final != 0,
+		IsOverdue: header.Flags&geneve.FlagHeld != 0 && header.Balancing&geneve.Pinned != 0 && header.Destination.Generation == 0,
 	}
 	if selector.RefusingPortID != 0 {
 		selector.Attempt = header.Balancing.GetAttempt()

@@ -97,13 +97,3 @@ func Decode(body []byte) (status Status, isValid bool) {
 	}
 	return Status{Reason: Reason(body[0]), HTTPStatus: binary.BigEndian.Uint16(body[1:])}, true
 }
-
-// RouteUsage takes the place of the Reason in a query. It tells the host which health checks concern a routed packet.
-type RouteUsage uint8
-
-// RouteUsage values. A gateway of release 5 sends UsageUnknown.
-const (
-	UsageUnknown RouteUsage = iota
-	UsedByRoute
-	UnusedByRoutes
-)

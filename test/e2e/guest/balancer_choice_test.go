@@ -2,12 +2,9 @@ package guest
 
 import (
 	"net/netip"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"fathom.example/fathom/test/knownissues"
 )
 
 func TestBalancerAvoidsATAPDeviceWithoutAVM(t *testing.T) {
@@ -51,21 +48,24 @@ func TestRouteIgnoresTheHealthCheckOfABalancerThatNoRouteUses(t *testing.T) {
 	client.waitForBackends(remote, c.startAppliances(remote)...)
 }
 
-func TestKnownIssueRouteFollowsTheHealthCheckOfAnotherRoute(t *testing.T) {
+func TestEachRouteFollowsTheHealthCheckOfItsOwnBalancer(t *testing.T) {
 	c := startCluster(t, offloadForever)
-	client, remote := c.hosts[0].startGuest(10), netip.MustParseAddr("192.168.7.1")
+	client, remote, otherRemote := c.hosts[0].startGuest(10), netip.MustParseAddr("192.168.7.1"), netip.MustParseAddr("192.168.8.1")
 	appliances := c.startAppliances(remote)
-	c.runFathom("route create second --tenant acme --prefix 192.168.8.0/24 --next-hop-load-balancer other --wait")
-	var usedNames []string
-	// The hosts learn of the second route with the gateways' next queries.
-	for range 3 {
-		require.NoError(t, appliances[0].healthListener.Close())
-		c.waitForHealth("other", "unhealthy", appliances[0])
-		appliances[0].startHealthServer()
-		c.waitForHealth("other", "healthy", appliances[0])
-		if usedNames = listBackendNames(client.openConnections(remote, sampleCount)); !slices.Contains(usedNames, appliances[1].name) {
-			break
-		}
+	for _, appliance := range appliances {
+		appliance.run("ip address add %s/32 dev lo", otherRemote)
 	}
-	knownissues.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, usedNames, appliances[1].name) })
+	c.runFathom("route create second --tenant acme --prefix %s/32 --next-hop-load-balancer other --wait", otherRemote)
+	client.waitForBackends(otherRemote, appliances[0])
+	require.NoError(t, appliances[0].healthListener.Close())
+	c.waitForHealth("other", "unhealthy", appliances...)
+	client.waitForBackends(remote, appliances...)
+
+	// Both appliances fail the other check, so a host that applied it would return the flow's packets to a gateway.
+	for _, appliance := range appliances {
+		appliance.run("ip route add $(ip route get %s | sed 's/ src .*//;q') src %s", client.ipv4, remote)
+	}
+	selected, _ := client.startUDPFlow(remote).waitForBackend(appliances)
+	directCount := selected.getCounter("delivered_direct_packets")
+	waitUntil(t, "the flow is offloaded", func() bool { return selected.getCounter("delivered_direct_packets") > directCount+500 })
 }

@@ -657,9 +657,11 @@ type DirectRule struct {
 	// If not empty, the services for which the Permissions are still exact, encoded
 	// like their lists. A packet whose service or opening service is outside it is
 	// left to the gateways, and reported as KIND_UNCOVERED.
-	Coverage      []uint32 `protobuf:"varint,14,rep,packed,name=coverage,proto3" json:"coverage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Coverage []uint32 `protobuf:"varint,14,rep,packed,name=coverage,proto3" json:"coverage,omitempty"`
+	// The load balancer through which inbound resolves by a route, or 0. Its health check applies to the received packets.
+	InboundBalancerId uint64 `protobuf:"varint,15,opt,name=inbound_balancer_id,json=inboundBalancerId,proto3" json:"inbound_balancer_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DirectRule) Reset() {
@@ -774,6 +776,13 @@ func (x *DirectRule) GetCoverage() []uint32 {
 		return x.Coverage
 	}
 	return nil
+}
+
+func (x *DirectRule) GetInboundBalancerId() uint64 {
+	if x != nil {
+		return x.InboundBalancerId
+	}
+	return 0
 }
 
 // Permissions is a policy.Permissions, which is what evaluates it. Each list
@@ -1194,7 +1203,7 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\x12!\n" +
 	"\flocal_prefix\x18\x02 \x01(\fR\vlocalPrefix\x12#\n" +
 	"\rremote_prefix\x18\x03 \x01(\fR\fremotePrefix\x12&\n" +
-	"\x0fbackend_port_id\x18\x04 \x01(\x04R\rbackendPortId\"\xc4\x03\n" +
+	"\x0fbackend_port_id\x18\x04 \x01(\x04R\rbackendPortId\"\xf4\x03\n" +
 	"\n" +
 	"DirectRule\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12\x1b\n" +
@@ -1213,7 +1222,8 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\tinitiator\x18\n" +
 	" \x01(\bR\tinitiator\x12'\n" +
 	"\x0foutbound_routed\x18\v \x01(\bR\x0eoutboundRouted\x12\x1a\n" +
-	"\bcoverage\x18\x0e \x03(\rR\bcoverageJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\bcoverage\x18\x0e \x03(\rR\bcoverage\x12.\n" +
+	"\x13inbound_balancer_id\x18\x0f \x01(\x04R\x11inboundBalancerIdJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"e\n" +
 	"\vPermissions\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x18\n" +

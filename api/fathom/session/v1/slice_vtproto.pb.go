@@ -238,6 +238,7 @@ func (m *DirectRule) CloneVT() *DirectRule {
 	r.InboundSetId = m.InboundSetId
 	r.Initiator = m.Initiator
 	r.OutboundRouted = m.OutboundRouted
+	r.InboundBalancerId = m.InboundBalancerId
 	if rhs := m.PeerAddress; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -729,6 +730,9 @@ func (this *DirectRule) EqualVT(that *DirectRule) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.InboundBalancerId != that.InboundBalancerId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1468,6 +1472,11 @@ func (m *DirectRule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InboundBalancerId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InboundBalancerId))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.Coverage) > 0 {
 		var pksize2 int
 		for _, num := range m.Coverage {
@@ -2201,6 +2210,9 @@ func (m *DirectRule) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.InboundBalancerId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InboundBalancerId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4121,6 +4133,25 @@ func (m *DirectRule) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Coverage", wireType)
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboundBalancerId", wireType)
+			}
+			m.InboundBalancerId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InboundBalancerId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
