@@ -100,6 +100,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A saturated machine gets fewer messages](decisions/saturated-hosts.md)
 - [Scenario tests](decisions/scenario-tests.md)
 - [The cost of waking up](decisions/scheduler-wake-ups.md)
+- [A link's delay adds no traffic between servers](decisions/server-link-traffic.md)
 - [The server list, and restarts that undo no wait](decisions/server-list.md)
 - [Which short sessions make a host back off](decisions/session-backoff.md)
 - [How version messages travel](decisions/session-transport.md)
@@ -443,6 +444,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 ## bugs/raft
 
 - [An added controller was ready without replicas](bugs/raft/added-controller-is-ready-without-replicas.md)
+- [Servers added traffic to a link that was only slow](bugs/raft/copies-ignore-the-round-trip.md)
 - [UDP copies kept a connection that could deliver nothing](bugs/raft/copies-kept-a-blocked-connection.md)
 - [A delayed removal removed the controller's successor](bugs/raft/delayed-removal-removes-new-controller.md)
 - [A large list timed out with 400 ms round trips](bugs/raft/distant-controller-lists.md)

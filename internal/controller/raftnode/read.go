@@ -140,8 +140,10 @@ func (g *group) requestReadIndex() {
 	if !s.isRequestDue || s.isRequestInFlight || !g.canRequestReadIndex() {
 		return
 	}
-	// A replica that is out of contact asks at once, so that it serves again sooner.
-	isProbe := !g.takeWaitingReads() && time.Since(s.lastQuorumContact) < g.engine.node.config.ElectionTimeout/2
+	// A replica that is out of contact asks at once, so that it serves again sooner. The time that confirmations
+	// spend in the network does not count, because each such request costs a round of heartbeats on the same slow links.
+	contactAge := time.Since(s.lastQuorumContact) - 2*g.leadership.quorumRoundTrip
+	isProbe := !g.takeWaitingReads() && contactAge < g.engine.node.config.ElectionTimeout/2
 	s.lastSequence++
 	s.isRequestDue = false
 	s.isRequestInFlight = !isProbe

@@ -6,6 +6,7 @@ package raftnode
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -20,14 +21,19 @@ import (
 	"time"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/base/backoff"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/network/wire"
 )
 
 const (
-	// Every copyInterval, a sender repeats up to maxCopiesPerInterval parts: 8 MB/s at most, and only while it is answered.
-	copyInterval         = 5 * time.Millisecond
-	maxCopiesPerInterval = 32
+	// In each interval, a sender repeats up to maxCopiesPerInterval parts: 8 MB/s at most, and only while it is answered.
+	// An interval lasts copyInterval or a round trip. Without answers it grows to maxCopyInterval, slowly enough to
+	// lengthen the stall of a lossy connection by at most the share copyIntervalGrowthFactor.
+	copyInterval             = 5 * time.Millisecond
+	maxCopyInterval          = 250 * time.Millisecond
+	copyIntervalGrowthFactor = 0.25
+	maxCopiesPerInterval     = 32
 	// maxUnansweredIntervals limits what a peer gets that has stopped, or whose network is congested.
 	maxUnansweredIntervals = 8
 	// copyPartSize keeps a datagram within the least MTU of IPv6.
@@ -136,7 +142,7 @@ func (e *engine) handleDatagram(datagram []byte) {
 	case kindCopyAnswer:
 		stored, _ := e.copySenders.Load(senderID)
 		// The peer's heartbeats on the connection may be stalled too.
-		if sender, found := stored.(*copySender); found && sender.handleAnswer(datagram) {
+		if sender, found := stored.(*copySender); found && sender.handleAnswer(datagram, time.Since(e.startTime)) {
 			_ = sender.conn.SetReadDeadline(time.Now().Add(peerTimeout)) // It fails only if the connection has ended.
 		}
 	}
@@ -162,13 +168,17 @@ type copySender struct {
 	retained      []*retainedBatch
 	firstNumber   uint64
 	retainedBytes int64
-	// missingNumber is that of the latest answer, unansweredCount calls of sendCopies ago.
+	// missingNumber is that of the latest answer, unansweredCount intervals ago.
 	missingNumber   uint64
 	unansweredCount int
+	pacer           backoff.Pacer
 }
 
 func newCopySender(conn *wire.Conn, channel copyChannel) *copySender {
-	return &copySender{conn: conn, channel: channel, wasEnabled: make(chan struct{}, 1), unansweredCount: maxUnansweredIntervals}
+	return &copySender{
+		conn: conn, channel: channel, wasEnabled: make(chan struct{}, 1), unansweredCount: maxUnansweredIntervals,
+		pacer: backoff.Pacer{Min: copyInterval, Max: maxCopyInterval, GrowthFactor: copyIntervalGrowthFactor},
+	}
 }
 
 // addBatch takes the connection's next batch, and about its size in bytes.
@@ -195,7 +205,7 @@ func (s *copySender) takeAnswered() bool { return s.isAnswered.Swap(false) }
 
 // handleAnswer reports whether datagram shows that the peer gets the connection's batches: it has advanced, or lacks none.
 // A peer that only answers may be waiting for a batch that is too large or too old to copy, which needs a new connection.
-func (s *copySender) handleAnswer(datagram []byte) bool {
+func (s *copySender) handleAnswer(datagram []byte, now time.Duration) bool {
 	answer := s.channel.openCopy(datagram)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -204,6 +214,8 @@ func (s *copySender) handleAnswer(datagram []byte) bool {
 	}
 	isDelivering := answer.Number > s.missingNumber || answer.Number >= s.firstNumber+uint64(len(s.retained))
 	s.missingNumber, s.unansweredCount = answer.Number, 0
+	requestTime := cmp.Or(time.Duration(answer.RequestTimeUs)*time.Microsecond, now)
+	s.pacer.RecordAnswer(now - requestTime)
 	s.isAnswered.Store(true)
 	return isDelivering
 }
@@ -218,7 +230,7 @@ func (e *engine) runCopySender(ctx context.Context, memberID uint64, s *copySend
 		case <-s.wasEnabled:
 		}
 		for s.isEnabled.Load() && notify.Sleep(ctx, copyInterval) == nil {
-			s.sendCopies()
+			s.sendCopies(time.Since(e.startTime))
 		}
 	}
 }
@@ -235,9 +247,15 @@ func (s *copySender) listMissingBatches() (number uint64, missing []*retainedBat
 	return s.missingNumber, slices.Clone(missing[:min(len(missing), maxCopiesPerInterval)])
 }
 
-// sendCopies ends with a request for an answer.
-func (s *copySender) sendCopies() {
-	defer s.channel.sendCopy(kindCopy, &shardv1.BatchCopy{})
+// sendCopies does nothing before the next interval is due. It ends with a request for an answer.
+func (s *copySender) sendCopies(now time.Duration) {
+	s.mutex.Lock()
+	remainingDelay := s.pacer.StartAttempt(now)
+	s.mutex.Unlock()
+	if remainingDelay > 0 {
+		return
+	}
+	defer s.channel.sendCopy(kindCopy, &shardv1.BatchCopy{RequestTimeUs: now.Microseconds()})
 	number, missing := s.listMissingBatches()
 	remainingCount := maxCopiesPerInterval
 	for offset, next := range missing {
@@ -320,7 +338,7 @@ func (m *batchMerger) handleDatagram(datagram []byte) error {
 	switch {
 	case received == nil || !m.isOpen:
 	case received.PartCount == 0:
-		m.channel.sendCopy(kindCopyAnswer, &shardv1.BatchCopy{Number: m.nextNumber})
+		m.channel.sendCopy(kindCopyAnswer, &shardv1.BatchCopy{Number: m.nextNumber, RequestTimeUs: received.RequestTimeUs})
 	case received.Number-m.nextNumber < maxCopiesPerInterval && received.PartCount <= maxCopiesPerInterval:
 		if m.parts[received.Number] == nil {
 			m.parts[received.Number] = make([][]byte, received.PartCount)

@@ -2,6 +2,7 @@ package raftnode
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -19,6 +20,7 @@ type copyLink struct {
 	sender          *copySender
 	merger          *batchMerger
 	datagrams       [][]byte
+	now             time.Duration
 	// sent and posted have all batches in order.
 	sent, posted []*shardv1.Batch
 }
@@ -45,9 +47,14 @@ func (l *copyLink) sendBatch(size int) {
 	l.sender.addBatch(batch, int64(size))
 }
 
+func (l *copyLink) advanceInterval() {
+	l.now += copyInterval
+	l.sender.sendCopies(l.now)
+}
+
 func (l *copyLink) deliverDatagram(t *testing.T, datagram []byte) {
 	if datagram[0] == kindCopyAnswer {
-		l.keepsConnection = l.sender.handleAnswer(datagram)
+		l.keepsConnection = l.sender.handleAnswer(datagram, l.now)
 	} else {
 		require.NoError(t, l.merger.handleDatagram(datagram))
 	}
@@ -56,7 +63,7 @@ func (l *copyLink) deliverDatagram(t *testing.T, datagram []byte) {
 // exchangeCopies runs a few intervals without loss.
 func (l *copyLink) exchangeCopies(t *testing.T) {
 	for range 4 {
-		for l.sender.sendCopies(); len(l.datagrams) > 0; l.datagrams = l.datagrams[1:] {
+		for l.advanceInterval(); len(l.datagrams) > 0; l.datagrams = l.datagrams[1:] {
 			l.deliverDatagram(t, l.datagrams[0])
 		}
 	}
@@ -81,7 +88,7 @@ func TestCopiesDeliverEachBatchOnceAndInOrder(t *testing.T) {
 			for ; interval%50 == 0 && originalCount < len(link.sent)/2; originalCount++ {
 				require.NoError(t, link.merger.addOriginal(uint64(originalCount), link.sent[originalCount]))
 			}
-			link.sender.sendCopies()
+			link.advanceInterval()
 			pending := link.datagrams
 			link.datagrams = nil
 			for _, datagram := range pending {
@@ -119,7 +126,7 @@ func TestForeignAndLateCopiesAreIgnored(t *testing.T) {
 	link, other := newCopyLink(), newCopyLink()
 	link.exchangeCopies(t)
 	link.sendBatch(1)
-	link.sender.sendCopies()
+	link.advanceInterval()
 	datagram := link.datagrams[0]
 	other.deliverDatagram(t, datagram)
 	other.requirePosted(t, 0)
@@ -137,13 +144,67 @@ func TestForeignAndLateCopiesAreIgnored(t *testing.T) {
 }
 
 func TestSilentPeerGetsOnlyRequestsForAnAnswer(t *testing.T) {
+	const batchSize = copyPartSize / 2
 	link := newCopyLink()
 	link.exchangeCopies(t)
-	link.sendBatch(1)
-	for range 10 * maxUnansweredIntervals {
-		link.sender.sendCopies()
+	link.sendBatch(batchSize)
+	for range time.Second / copyInterval {
+		link.advanceInterval()
 	}
-	require.Len(t, link.datagrams, 11*maxUnansweredIntervals)
+	require.Equal(t, maxUnansweredIntervals, link.countDatagrams(batchSize))
+	require.Less(t, len(link.datagrams), 4*maxUnansweredIntervals)
+
+	link.datagrams = nil
+	for range maxCopyInterval / copyInterval {
+		link.advanceInterval()
+	}
+	require.NotEmpty(t, link.datagrams)
+	require.Zero(t, link.countDatagrams(batchSize))
+}
+
+// countDatagrams counts the undelivered datagrams of over minSize bytes.
+func (l *copyLink) countDatagrams(minSize int) (count int) {
+	for _, datagram := range l.datagrams {
+		if len(datagram) > minSize {
+			count++
+		}
+	}
+	return count
+}
+
+// runDelayedLink returns the number of datagrams, in both directions, and of those with parts, from 30 to 100 s.
+// The sender has one batch at the start of that period, and the connection itself delivers nothing.
+func runDelayedLink(t *testing.T, roundTrip time.Duration) (datagramCount, copyCount int) {
+	const batchSize = copyPartSize / 2
+	link := newCopyLink()
+	inTransit := make([][][]byte, roundTrip/2/copyInterval)
+	for interval := range int(100 * time.Second / copyInterval) {
+		if link.now == 30*time.Second {
+			link.sendBatch(batchSize)
+			datagramCount = 0
+		}
+		link.advanceInterval()
+		slot := &inTransit[interval%len(inTransit)]
+		for _, datagram := range *slot {
+			link.deliverDatagram(t, datagram)
+		}
+		datagramCount, copyCount = datagramCount+len(link.datagrams), copyCount+link.countDatagrams(batchSize)
+		*slot, link.datagrams = link.datagrams, nil
+	}
+	link.requirePosted(t, len(link.sent))
+	return datagramCount, copyCount
+}
+
+// A congested link delays the copies without losing any, so each repetition within a round trip only adds to its queue.
+func TestCopiesDoNotGrowWithTheRoundTrip(t *testing.T) {
+	previousCount := math.MaxInt
+	for _, roundTrip := range []time.Duration{10, 50, 200, 1000, 4000, 10_000} {
+		roundTrip *= time.Millisecond
+		datagramCount, copyCount := runDelayedLink(t, roundTrip)
+		require.LessOrEqual(t, copyCount, 3, "copies of one batch at a round trip of %s", roundTrip)
+		require.LessOrEqual(t, datagramCount, previousCount, "datagrams at a round trip of %s", roundTrip)
+		previousCount = datagramCount
+	}
 }
 
 func TestCopiesReachAPeerOverUDP(t *testing.T) {

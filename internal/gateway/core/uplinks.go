@@ -61,6 +61,8 @@ type UplinkStatus struct {
 type uplinkPeer struct {
 	address    netip.AddrPort
 	answeredAt time.Time
+	// heardAt is answeredAt, but includes the answers that are too old to count.
+	heardAt    time.Time
 	statusBits uint64
 	// relayedCurrentAt is the time of the last answer through a host, if that had uplinkCanTakeOver.
 	relayedCurrentAt time.Time
@@ -76,14 +78,15 @@ func newUplinkPeer(address netip.AddrPort) uplinkPeer {
 	return uplinkPeer{address: address, statusBits: uplinkIsOpen, sentToken: token, directToken: token, relayedToken: token}
 }
 
-// acceptToken raises lastToken to that of answer, unless the answer is a replay or too old. A peer of release 5 repeats no token.
+// acceptToken raises lastToken to that of answer, and reports whether the answer is neither a replay nor too old. A peer of
+// release 5 repeats no token.
 func (p *uplinkPeer) acceptToken(answer *geneve.Header, lastToken *uint64) bool {
 	token := answer.Version >> probeTokenShift
-	if token <= *lastToken || p.sentToken-token >= maxProbeAgeCount {
+	if token <= *lastToken || token > p.sentToken {
 		return token == 0
 	}
 	*lastToken = token
-	return true
+	return p.sentToken-token < maxProbeAgeCount
 }
 
 // getProbe returns the header of the probes of the current round.
@@ -245,7 +248,12 @@ func (f *Forwarder) pollUplinks(now time.Time) time.Time {
 	for index := range t.peers {
 		t.peers[index].sentToken++
 	}
-	peers, hosts := slices.Clone(t.peers), t.isolation.selectHosts()
+	// Hosts add nothing to what a peer's own answers show, and their probes would load a link that is merely slow.
+	isSilent := func(peer uplinkPeer) bool { return now.Sub(peer.heardAt) >= uplinkSilence }
+	peers, hosts := slices.Clone(t.peers), []netip.AddrPort(nil)
+	if slices.ContainsFunc(peers, isSilent) {
+		hosts = t.isolation.selectHosts()
+	}
 	t.mutex.Unlock()
 	f.gateway.fragments.removeExpired(now, &f.drops)
 	if f.updateKeys(); f.ring != nil {
@@ -255,7 +263,7 @@ func (f *Forwarder) pollUplinks(now time.Time) time.Time {
 		for _, host := range hosts {
 			f.sendControl(&geneve.Header{Control: geneve.ControlDetour, Flags: geneve.FlagConfirm}, host, nil)
 			for _, peer := range peers {
-				if now.Sub(peer.answeredAt) >= uplinkSilence {
+				if isSilent(peer) {
 					f.sendControl(peer.getProbe(), host, geneve.AppendRelayAddress(nil, peer.address))
 				}
 			}
@@ -284,8 +292,16 @@ func (f *Forwarder) handleUplinkProbe(now time.Time, header *geneve.Header, sour
 				peer.relayedCurrentAt = now
 			}
 		}
-	} else if peer := t.findPeer(source); peer != nil && peer.acceptToken(header, &peer.directToken) {
-		t.isolation.recordAnswer(now)
+	} else if peer := t.findPeer(source); peer != nil {
+		previousToken := peer.directToken
+		isAccepted := peer.acceptToken(header, &peer.directToken)
+		if isAccepted || peer.directToken != previousToken {
+			t.isolation.recordAnswer(now)
+			peer.heardAt = now
+		}
+		if !isAccepted {
+			return
+		}
 		isChanged := peer.statusBits != statusBits || now.Sub(peer.answeredAt) >= uplinkSilence
 		peer.statusBits, peer.answeredAt = statusBits, now
 		if isChanged {

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -64,6 +65,27 @@ func TestUplinkLearnsOfACurrentPeerThroughAHost(t *testing.T) {
 	relayProbes(current)
 	f.advance(relayedAnswerLifetime)
 	require.False(t, f.gateway.HasCurrentUplinkPeer())
+}
+
+func TestUplinkWhosePeerAnswersLateProbesNoHost(t *testing.T) {
+	for _, roundTrip := range []time.Duration{0, time.Second, 4 * time.Second, 10 * time.Second} {
+		f, peerFixture := newOutsideFixture(t, 0), newOutsideFixture(t, 0)
+		hosts := []netip.AddrPort{clientHost.UnderlayAddress}
+		f.gateway.SetUplinkStatus(f.now, UplinkStatus{IsOpen: true, Address: ownGateway, Peers: peerGateways[:1], Hosts: hosts})
+		delayCount := int(roundTrip / uplinkProbeInterval)
+		var answers []message
+		for interval := range delayCount + 30 {
+			probes := f.advance(uplinkProbeInterval)
+			if interval > delayCount {
+				require.Len(t, probes, 1, "round trip %s", roundTrip)
+				require.False(t, f.gateway.IsUplinkIsolated(f.now))
+			}
+			answers = append(answers, peerFixture.requireOne(peerFixture.receive(probes[0])))
+			if interval >= delayCount {
+				f.receive(answers[interval-delayCount])
+			}
+		}
+	}
 }
 
 const (

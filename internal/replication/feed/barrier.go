@@ -77,5 +77,5 @@ func (s *Subscriber) sendBarriers(wait *barrierWait) {
 		})
 	}
 	wait.attemptCount++
-	wait.retryAt = s.clock + barrierRetryInterval
+	wait.retryAt = s.clock + s.ExtendTimeout(barrierRetryInterval)
 }

@@ -55,6 +55,11 @@ type testSource struct {
 	failsEncoding         bool
 	delay                 time.Duration
 	inFlight              []delivery
+	// With isCongested, the link delivers once per round trip, as TCP does with a full window. burstOffset shifts those times.
+	isCongested bool
+	burstOffset time.Duration
+	// sentRecordCount and sentBarrierCount include repetitions.
+	sentRecordCount, sentBarrierCount int
 }
 
 type delivery struct {
@@ -91,6 +96,7 @@ func (s *testSource) connect(address string) {
 	s.upstream = &Upstream{Address: address, IsController: true, Send: func(fill func(*feedv1.Request)) {
 		var request feedv1.Request
 		fill(&request)
+		s.sentBarrierCount += len(request.Barriers)
 		s.cluster.subscriber.SetSendTime(&request)
 		s.transmit(func() { s.stream.HandleRequest(context.Background(), &request) })
 	}}
@@ -104,7 +110,11 @@ func (s *testSource) reconnect() {
 }
 
 func (s *testSource) transmit(deliver func()) {
-	s.inFlight = append(s.inFlight, delivery{s.cluster.elapsed + s.delay, deliver})
+	arrivalTime := s.cluster.elapsed + s.delay
+	if s.isCongested {
+		arrivalTime += (2*s.delay - (arrivalTime+s.burstOffset)%(2*s.delay)) % (2 * s.delay)
+	}
+	s.inFlight = append(s.inFlight, delivery{arrivalTime, deliver})
 }
 
 func (s *testSource) checkServing(shard int) error {
@@ -160,6 +170,9 @@ func (s *testSource) exchangeMessages() {
 	var frame feedv1.Frame
 	batches := s.stream.FillFrame(&frame, nil)
 	require.NoError(s.cluster.t, frame.UnmarshalVT(batches))
+	for _, batch := range frame.Batches {
+		s.sentRecordCount += len(batch.Records)
+	}
 	if frame.SizeVT() > 0 {
 		s.transmit(func() { s.cluster.subscriber.HandleFrames(s.upstream, &frame) })
 	}

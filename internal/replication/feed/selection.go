@@ -53,6 +53,7 @@ type assignment struct {
 // replaced when it withholds what another upstream has, whether it is silent, slow or out of touch with its quorum.
 type selector struct {
 	applier *applier
+	meter   *roundTripMeter
 	// upstreams is in order of preference.
 	upstreams          []*Upstream
 	assignments        []assignment
@@ -237,9 +238,10 @@ func (s *selector) updateExpectedIndex(now time.Duration, shard int) {
 func (s *selector) hasSourceFailed(now time.Duration, shard int) bool {
 	assigned := &s.assignments[shard]
 	if !s.applier.shards[shard].canResume() {
-		return now-assigned.source.lastFrameAt > snapshotSilenceTimeout || now-assigned.expectedSince > snapshotChunkTimeout
+		return now-assigned.source.lastFrameAt > s.meter.ExtendTimeout(snapshotSilenceTimeout) ||
+			now-assigned.expectedSince > s.meter.ExtendTimeout(snapshotChunkTimeout)
 	}
-	return assigned.source.isSilent(now) || now-assigned.expectedSince >= deliveryTimeout
+	return assigned.source.isSilent(now) || now-assigned.expectedSince >= s.meter.ExtendTimeout(deliveryTimeout)
 }
 
 // replaceFailedSource may subscribe to the same upstream again, which repairs a gap.
@@ -258,7 +260,7 @@ func (s *selector) replaceFailedSource(now time.Duration, shard int) {
 	if best == nil {
 		return
 	}
-	isWorthSnapshot := !progress.canResume() || now-assigned.expectedSince >= snapshotSilenceTimeout
+	isWorthSnapshot := !progress.canResume() || now-assigned.expectedSince >= s.meter.ExtendTimeout(snapshotSilenceTimeout)
 	if isWorthSnapshot || s.canResume(best.getOffer(s.applier.epoch, shard)) {
 		s.subscribe(now, best, shard)
 	}
@@ -330,7 +332,7 @@ func (s *selector) subscribe(now time.Duration, upstream *Upstream, shard int) {
 	if upstream != assigned.source {
 		s.unsubscribe(assigned.previous, shard)
 		assigned.previous = assigned.source
-		assigned.previousUntil = now + overlapTime
+		assigned.previousUntil = now + s.meter.ExtendTimeout(overlapTime)
 	}
 	s.lastSubscriptionID++
 	assigned.source = upstream

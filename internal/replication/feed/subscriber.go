@@ -33,6 +33,7 @@ type SubscriberConfig struct {
 // CheckReadiness and the methods that return a staleness never wait for the sink.
 type Subscriber struct {
 	freshness
+	roundTripMeter
 	name string
 	// startTime is the origin of the send times in requests and frames.
 	startTime time.Time
@@ -62,7 +63,7 @@ func NewSubscriber(config SubscriberConfig) *Subscriber {
 		applier:        applier{sink: config.Sink, relay: config.Relay},
 		barrierResults: map[uint32]*feedv1.Barrier{},
 	}
-	s.selector.applier = &s.applier
+	s.selector.applier, s.selector.meter = &s.applier, &s.roundTripMeter
 	s.status.Store(&model.FeedStatus{})
 	return s
 }
@@ -87,6 +88,7 @@ func (s *Subscriber) tick(elapsed time.Duration) {
 	}
 	s.clock += max(elapsed-s.sinkTime, tickInterval/10)
 	s.sinkTime = 0
+	s.updateRoundTrip(s.clock, s.selector.upstreams)
 	s.selector.orderUpstreams(s.statusTracker.status.Membership, s.name)
 	s.selector.selectSources(s.clock)
 	s.statusTracker.selectSource(s.clock, s.selector.upstreams)
@@ -96,7 +98,7 @@ func (s *Subscriber) tick(elapsed time.Duration) {
 func (s *Subscriber) AddUpstream(upstream *Upstream) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	upstream.lastFrameAt = s.clock
+	upstream.lastFrameAt, upstream.meter = s.clock, &s.roundTripMeter
 	upstream.startAvoidance(s.clock)
 	s.selector.upstreams = append(s.selector.upstreams, upstream)
 }
@@ -145,6 +147,9 @@ func (s *Subscriber) HandleFrames(upstream *Upstream, frames ...*feedv1.Frame) {
 		}
 		if frame.Heartbeat != nil {
 			heartbeatSentAt = s.getSendTime(frame, receivedAt)
+		}
+		if frame.MinSendTimeUs != 0 {
+			upstream.roundTrip = max(receivedAt.Sub(heartbeatSentAt), time.Microsecond)
 		}
 	}
 	if len(frames) >= minBacklogFrameCount || byteCount >= maxShardBytesPerFrame {

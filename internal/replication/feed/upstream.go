@@ -32,9 +32,15 @@ type Upstream struct {
 	hasPortLabels         bool
 	lastFrameAt           time.Duration
 	avoidedUntil          time.Duration
+	// roundTrip is that of the last heartbeat, or 0 before the first.
+	roundTrip time.Duration
+	meter     *roundTripMeter
 }
 
-func (u *Upstream) isSilent(now time.Duration) bool  { return now-u.lastFrameAt > silenceTimeout }
+func (u *Upstream) isSilent(now time.Duration) bool {
+	return now-u.lastFrameAt > u.meter.ExtendTimeout(silenceTimeout)
+}
+
 func (u *Upstream) isAvoided(now time.Duration) bool { return now < u.avoidedUntil }
 
 func (u *Upstream) startAvoidance(now time.Duration) { u.avoidedUntil = now + avoidanceTime }

@@ -53,6 +53,7 @@ type Client struct {
 	witnessStore                     *witness.Store
 	progressStore                    *witness.ProgressStore
 	hostPositions                    hostPositions
+	relayGroups                      []*relayGroup
 	startTime                        time.Time
 	processID                        uint64
 	// acknowledged, info and listing are immutable, and replaced only when their content changes.
@@ -90,6 +91,7 @@ func NewClient(config ClientConfig) *Client {
 		processID:          rand.Uint64() | 1,
 		routes:             map[string]*route{},
 	}
+	c.relayGroups = c.newRelayGroups()
 	c.peerEndpoint.LocalAddress = config.LocalAddress
 	renewal.AddService(c.peerEndpoint, config.Credentials, c.RenewCertificate)
 	c.acknowledged.Store(&model.Positions{})
@@ -159,7 +161,7 @@ func (c *Client) sendHeartbeats(ctx context.Context) {
 		for _, current := range c.uplinks {
 			current.path.poll(current.conn.NetConn())
 			// A member that receives nothing would otherwise look healthy until its TCP window is full.
-			if !current.path.isDown() {
+			if !current.isPathDown() {
 				current.requests.wake()
 			}
 		}
@@ -173,7 +175,7 @@ func (c *Client) isCutOff() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return !slices.ContainsFunc(c.uplinks, func(current *uplink) bool {
-		return current.IsController && current.relayAddress == "" && !current.path.isDown()
+		return current.IsController && current.relayAddress == "" && !current.isPathDown()
 	})
 }
 
@@ -217,31 +219,4 @@ func (c *Client) runUplink(ctx context.Context, added *uplink) error {
 	defer c.mutex.Unlock()
 	c.uplinks = slices.DeleteFunc(c.uplinks, func(listed *uplink) bool { return listed == added })
 	return err
-}
-
-// drawPeers returns the feed addresses of a random frontend, a random gateway and a random configured peer.
-// A partition often follows the roles, so one of each finds a working path soonest.
-func (c *Client) drawPeers() (drawn []string) {
-	membership := c.config.Subscriber.GetStatus().Membership
-	groups := [][]string{
-		listFeedAddresses(membership.GetFrontends()),
-		listFeedAddresses(membership.GetGateways()),
-		slices.Clone(c.config.Peers),
-	}
-	for _, addresses := range groups {
-		addresses = slices.DeleteFunc(addresses, func(address string) bool {
-			return address == "" || address == c.info.Load().GetFeedAddress() || slices.Contains(drawn, address)
-		})
-		if len(addresses) > 0 {
-			drawn = append(drawn, addresses[rand.N(len(addresses))])
-		}
-	}
-	return drawn
-}
-
-func listFeedAddresses(members []*feedv1.Member) (addresses []string) {
-	for _, member := range members {
-		addresses = append(addresses, member.Info.GetFeedAddress())
-	}
-	return addresses
 }

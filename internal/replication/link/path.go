@@ -14,7 +14,7 @@ import (
 const pathTimeout = 3 * feed.HeartbeatInterval
 
 // pathMonitor tells a partition from a slow peer: the kernel of an overloaded
-// or paused process still acknowledges segments. Any goroutine may call isDown.
+// or paused process still acknowledges segments. Any goroutine may call getStallDuration.
 type pathMonitor struct {
 	acknowledgedByteCount uint64
 	// stalledPollCount counts the consecutive polls with unacknowledged segments and no progress.
@@ -48,6 +48,6 @@ func (m *pathMonitor) recordInfo(info *unix.TCPInfo) {
 	m.acknowledgedByteCount = info.Bytes_acked
 }
 
-func (m *pathMonitor) isDown() bool {
-	return time.Duration(m.stalledPollCount.Load())*feed.HeartbeatInterval >= pathTimeout
+func (m *pathMonitor) getStallDuration() time.Duration {
+	return time.Duration(m.stalledPollCount.Load()) * feed.HeartbeatInterval
 }

@@ -32,10 +32,11 @@ func (c *Client) maintainPeerLink(ctx context.Context) {
 		if !c.needsPeerFeed() {
 			continue
 		}
-		if addresses := c.drawPeers(); len(addresses) > 0 {
-			address := addresses[rand.N(len(addresses))]
-			err := c.runPeerLink(ctx, address)
-			slog.Debug("link ended", "member", address, "error", err)
+		for _, index := range rand.Perm(len(c.relayGroups)) {
+			if address := c.relayGroups[index].drawAddress(); address != "" {
+				slog.Debug("link ended", "member", address, "error", c.runPeerLink(ctx, address))
+				break
+			}
 		}
 	}
 }
@@ -43,7 +44,7 @@ func (c *Client) maintainPeerLink(ctx context.Context) {
 // needsPeerFeed reports whether a member may be ahead of this one. Controllers that are merely slow are so for all members.
 func (c *Client) needsPeerFeed() bool {
 	subscriber := c.config.Subscriber
-	isStale := c.isCutOff() || subscriber.CheckReadiness() != nil || subscriber.GetStaleness() > silenceTimeout
+	isStale := c.isCutOff() || subscriber.CheckReadiness() != nil || subscriber.GetStaleness() > subscriber.ExtendTimeout(silenceTimeout)
 	return isStale && !subscriber.IsBehindSources() && subscriber.NeedsMemberSources()
 }
 
@@ -116,7 +117,7 @@ func (c *Client) serveTunnel(ctx context.Context, conn *wire.Conn, hello *feedv1
 		current = known.current.Load()
 	}
 	c.mutex.Unlock()
-	if !current.isWorking(pathTimeout) || current.path.isDown() {
+	if !current.isWorking(pathTimeout) || current.isPathDown() {
 		return errors.New("this member has no working link to the controller")
 	}
 	if hello.HopCount >= maxTunnelHops {

@@ -45,7 +45,9 @@ func (c *Client) startRoute(ctx context.Context, address string) *route {
 	ctx, stop := context.WithCancel(ctx)
 	r := &route{client: c, address: address, stop: stop, warnings: rate.Sometimes{Interval: time.Minute}}
 	c.tasks.Go(func() { r.maintainDirectLink(ctx) })
-	c.tasks.Go(func() { r.maintainTunnel(ctx) })
+	for _, group := range c.relayGroups {
+		c.tasks.Go(func() { r.maintainTunnel(ctx, group) })
+	}
 	return r
 }
 
@@ -59,13 +61,13 @@ func (r *route) needsLink(isTunnel bool) bool {
 		return current.relayAddress != ""
 	}
 	// A member that is cut from all controllers has nothing to lose, so it does not wait for silenceTimeout.
-	return current.path.isDown() && r.client.isCutOff()
+	return current.isPathDown() && r.client.isCutOff()
 }
 
 func (r *route) maintainDirectLink(ctx context.Context) {
 	for {
 		if r.needsLink(false) {
-			r.connect(ctx, "")
+			r.connect(ctx, "", nil)
 		}
 		if notify.Sleep(ctx, redialDelay/2+rand.N(redialDelay/2)) != nil {
 			return
@@ -73,7 +75,8 @@ func (r *route) maintainDirectLink(ctx context.Context) {
 	}
 }
 
-func (r *route) maintainTunnel(ctx context.Context) {
+// maintainTunnel tries the members of group as relays. Its own delays separate the attempts that relays refuse.
+func (r *route) maintainTunnel(ctx context.Context, group *relayGroup) {
 	delays := &backoff.ExponentialBackOff{
 		InitialInterval:     2 * feed.HeartbeatInterval,
 		MaxInterval:         maxTunnelDelay,
@@ -91,17 +94,26 @@ func (r *route) maintainTunnel(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		for _, relayAddress := range r.client.drawPeers() {
-			r.client.tasks.Go(func() { r.connect(ctx, relayAddress) })
+		if relayAddress := group.drawAddress(); relayAddress != "" && group.waitForTurn(ctx, func() bool { return r.needsLink(true) }) {
+			r.client.tasks.Go(func() { r.connect(ctx, relayAddress, group) })
 		}
 	}
 }
 
-// connect opens a link through relayAddress, or a direct one for "", and adopts it if it is still needed.
-func (r *route) connect(ctx context.Context, relayAddress string) {
+// connect opens a link through relayAddress of group, or a direct one for "" and nil, and adopts it if it is still needed.
+func (r *route) connect(ctx context.Context, relayAddress string, group *relayGroup) {
+	startTime := time.Now()
 	dialContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	socket, err := r.client.dialController(dialContext, &feedv1.Hello{TunnelTarget: r.address}, relayAddress)
+	if group != nil {
+		group.recordDial(time.Since(startTime))
+	}
+	// A further handshake on a slow link would be closed unused.
+	if err == nil && !r.needsLink(relayAddress != "") {
+		socket.Close()
+		return
+	}
 	var conn *wire.Conn
 	if err == nil {
 		conn, err = r.client.controllerEndpoint.StartClient(dialContext, socket)

@@ -145,11 +145,13 @@ func (x *Hello) GetCopyKey() []byte {
 // reassembly of fragments. Without parts it is the dialer's request for, or the acceptor's answer with, the number
 // of the first batch that the acceptor lacks.
 type BatchCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	PartIndex     uint32                 `protobuf:"varint,2,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
-	PartCount     uint32                 `protobuf:"varint,3,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
-	Part          []byte                 `protobuf:"bytes,4,opt,name=part,proto3" json:"part,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Number    uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	PartIndex uint32                 `protobuf:"varint,2,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
+	PartCount uint32                 `protobuf:"varint,3,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	Part      []byte                 `protobuf:"bytes,4,opt,name=part,proto3" json:"part,omitempty"`
+	// The dialer's clock at a request, which the answer echoes. It is 0 in the messages of release 5.
+	RequestTimeUs int64 `protobuf:"varint,5,opt,name=request_time_us,json=requestTimeUs,proto3" json:"request_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,13 @@ func (x *BatchCopy) GetPart() []byte {
 		return x.Part
 	}
 	return nil
+}
+
+func (x *BatchCopy) GetRequestTimeUs() int64 {
+	if x != nil {
+		return x.RequestTimeUs
+	}
+	return 0
 }
 
 // PeerStatus is the heartbeat of a connection.
@@ -1366,14 +1375,15 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"\x13epoch_payloads_size\x18\a \x01(\x04R\x11epochPayloadsSize\x12#\n" +
 	"\repoch_refusal\x18\b \x01(\tR\fepochRefusal\x12\x19\n" +
 	"\bcopy_key\x18\t \x01(\fR\acopyKeyB\x15\n" +
-	"\x13_backup_shard_index\"u\n" +
+	"\x13_backup_shard_index\"\x9d\x01\n" +
 	"\tBatchCopy\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
 	"part_index\x18\x02 \x01(\rR\tpartIndex\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x12\x12\n" +
-	"\x04part\x18\x04 \x01(\fR\x04part\"'\n" +
+	"\x04part\x18\x04 \x01(\fR\x04part\x12&\n" +
+	"\x0frequest_time_us\x18\x05 \x01(\x03R\rrequestTimeUs\"'\n" +
 	"\n" +
 	"PeerStatus\x12\x19\n" +
 	"\bis_ready\x18\x01 \x01(\bR\aisReady\"#\n" +

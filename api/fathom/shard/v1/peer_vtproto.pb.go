@@ -61,6 +61,7 @@ func (m *BatchCopy) CloneVT() *BatchCopy {
 	r.Number = m.Number
 	r.PartIndex = m.PartIndex
 	r.PartCount = m.PartCount
+	r.RequestTimeUs = m.RequestTimeUs
 	if rhs := m.Part; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -550,6 +551,9 @@ func (this *BatchCopy) EqualVT(that *BatchCopy) bool {
 		return false
 	}
 	if string(this.Part) != string(that.Part) {
+		return false
+	}
+	if this.RequestTimeUs != that.RequestTimeUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1383,6 +1387,11 @@ func (m *BatchCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestTimeUs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Part) > 0 {
 		i -= len(m.Part)
@@ -2573,6 +2582,9 @@ func (m *BatchCopy) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RequestTimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestTimeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3475,6 +3487,25 @@ func (m *BatchCopy) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Part = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestTimeUs", wireType)
+			}
+			m.RequestTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestTimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
