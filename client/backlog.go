@@ -8,11 +8,13 @@ import (
 )
 
 const (
-	// minBacklogLimit is the number of unsent writes that a stream holds at any speed.
-	minBacklogLimit = 4096
+	// minBacklogLimit is the number of unsent writes that a stream holds at any speed. Without an overload, it holds
+	// minStallBacklogLimit, which covers a stall of the controller.
+	minBacklogLimit      = 4096
+	minStallBacklogLimit = 32 << 10
 	// Above the limit, a stream takes a write if its tenant's bucket has less than an equal part of the limit.
 	backlogBucketCount = 1024
-	// overloadDuration is the time after a refusal in which a backlog does not count as a burst.
+	// overloadDuration is the time after a refusal or a standing queue in which a backlog counts as neither a burst nor a stall.
 	overloadDuration = 2 * time.Second
 )
 
@@ -40,14 +42,18 @@ func (b *backlog) getBucket(tenant string) *atomic.Int32 {
 // addWrite returns false if the write must be refused. Otherwise removeWrite must follow.
 func (b *backlog) addWrite(tenant string, now time.Time) bool {
 	limit, bucket, elapsed := max(minBacklogLimit, b.limit.Load()), b.getBucket(tenant), int64(now.Sub(clockOrigin))
+	isOverloaded := b.isOverloaded(now)
+	if !isOverloaded {
+		limit = max(limit, minStallBacklogLimit)
+	}
 	switch burstStartTime := b.burstStartTime.Load(); {
 	case b.count.Load() < limit:
 		if burstStartTime != 0 {
 			b.burstStartTime.Store(0)
 		}
 	case int64(bucket.Load()) < limit/backlogBucketCount:
-	case b.isOverloaded(elapsed) || burstStartTime != 0 && elapsed-burstStartTime > int64(maxSendDelay):
-		b.extendOverload(elapsed)
+	case isOverloaded || burstStartTime != 0 && elapsed-burstStartTime > int64(maxSendDelay):
+		b.extendOverload(now)
 		return false
 	case burstStartTime == 0:
 		b.burstStartTime.Store(elapsed)
@@ -57,15 +63,15 @@ func (b *backlog) addWrite(tenant string, now time.Time) bool {
 	return true
 }
 
-func (b *backlog) isOverloaded(elapsed int64) bool {
+func (b *backlog) isOverloaded(now time.Time) bool {
 	endTime := b.overloadEndTime.Load()
-	return endTime != 0 && elapsed < endTime
+	return endTime != 0 && int64(now.Sub(clockOrigin)) < endTime
 }
 
 // extendOverload seldom writes, because all callers read the same cache line.
-func (b *backlog) extendOverload(elapsed int64) {
-	if !b.isOverloaded(elapsed + int64(overloadDuration-maxSendDelay)) {
-		b.overloadEndTime.Store(elapsed + int64(overloadDuration))
+func (b *backlog) extendOverload(now time.Time) {
+	if !b.isOverloaded(now.Add(overloadDuration - maxSendDelay)) {
+		b.overloadEndTime.Store(int64(now.Sub(clockOrigin) + overloadDuration))
 	}
 }
 

@@ -105,6 +105,22 @@ func TestRefusalIsNotRetriedWhileManyCallsAreRefused(t *testing.T) {
 	})
 }
 
+func TestRetriesOfAnOutageLeaveTheBudgetForRefusals(t *testing.T) {
+	c := &Client{throttle: newRetryThrottle()}
+	synctest.Test(t, func(t *testing.T) {
+		var calls sync.WaitGroup
+		for range 4 * maxRetryBurst {
+			calls.Go(func() {
+				assert.NotNil(t, c.runAttempts(t.Context(), time.Now().Add(time.Second), "acme", "id", func() *WriteError {
+					return newUnavailableError(fathomv1.Outcome_OUTCOME_NOT_SAVED, errClosed)
+				}))
+			})
+		}
+		calls.Wait()
+		require.True(t, c.throttle.getLimiter("acme").AllowN(time.Now(), maxRetryBurst))
+	})
+}
+
 func TestRefusalIsNotRetriedNearTheDeadline(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), minAttemptDuration)
 	defer cancel()
@@ -202,6 +218,7 @@ func TestCallsShareTheTimeoutOfASilentController(t *testing.T) {
 
 func TestBlockedStreamRefusesOnlyTheTenantWithABacklog(t *testing.T) {
 	stream := newWriteStream()
+	stream.backlog.extendOverload(time.Now().Add(time.Hour))
 	stream.queue.Push("", 1, &pendingWrite{queueTime: time.Now().Add(-2 * maxSendDelay)})
 	_, failure := stream.write(t.Context(), nil, &fathomv1.WriteRequest{}, 0)
 	requireSentinels(t, failure, ErrNotSaved)
@@ -284,6 +301,7 @@ func TestWriteThatTimedOutUnsentIsNeverSent(t *testing.T) {
 
 func TestWriteThatWaitedTooLongIsRefusedInsteadOfSent(t *testing.T) {
 	stream := newWriteStream()
+	stream.backlog.extendOverload(time.Now().Add(time.Hour))
 	write := &pendingWrite{queueTime: time.Now().Add(-2 * maxQueueDelay), done: make(chan struct{})}
 	require.Nil(t, stream.enqueueWrite(write))
 	require.Empty(t, stream.takeBatch())

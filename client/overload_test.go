@@ -15,6 +15,7 @@ import (
 type overloadedStream struct {
 	*writeStream
 	unanswered []*fathomv1.StreamedWrite
+	isStalled  bool
 }
 
 const (
@@ -58,6 +59,9 @@ func (s *overloadedStream) offerWrites(duration time.Duration, offeredPerStep in
 		}
 		counts.expired += pendingCount - len(s.pending)
 		time.Sleep(stepDuration)
+		if s.isStalled {
+			continue
+		}
 		for range min(savedPerStep, len(s.unanswered)) {
 			s.completeWrites([]*fathomv1.StreamedResult{{Sequence: s.unanswered[0].Sequence, Response: &fathomv1.WriteResponse{}}})
 			s.unanswered = s.unanswered[1:]
@@ -93,6 +97,26 @@ func TestOverloadOfManyTenantsIsRefusedWithoutQueueing(t *testing.T) {
 	})
 }
 
+func TestStallOfTheControllerRefusesNoWrite(t *testing.T) {
+	for _, stallDuration := range []time.Duration{600 * time.Millisecond, time.Second, 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			stream, writeCount := &overloadedStream{writeStream: newWriteStream()}, 0
+			getTenant := func() string {
+				writeCount++
+				return strconv.Itoa(writeCount % 10)
+			}
+			for range 3 {
+				counts := stream.offerWrites(2*time.Second, savedPerStep/4, getTenant)
+				require.Zero(t, counts.refusedAtOnce+counts.expired, "stall of %s", stallDuration)
+				stream.isStalled = true
+				counts = stream.offerWrites(stallDuration, savedPerStep/4, getTenant)
+				require.Zero(t, counts.refusedAtOnce+counts.expired, "stall of %s", stallDuration)
+				stream.isStalled = false
+			}
+		})
+	}
+}
+
 func TestOverloadOfFewTenantsRefusesNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stream, writeCount := &overloadedStream{writeStream: newWriteStream()}, 0
@@ -114,7 +138,7 @@ func TestRefusalOfAnOverloadDoesNotWaitForTheStream(t *testing.T) {
 		defer c.router.close()
 		c.router.startOnce.Do(func() {})
 		c.router.streams["leader"] = stream
-		for range minBacklogLimit + 1 {
+		for range minStallBacklogLimit + 1 {
 			require.True(t, stream.offerWrite("acme"))
 		}
 		time.Sleep(maxSendDelay + time.Millisecond)

@@ -89,7 +89,7 @@ func (c *Client) runAttempts(
 			remainingOverloadDelay -= delay
 		} else if errors.Is(failure.Cause, errFormerLeader) {
 			delay = 0 // The successor is known, and each leader change causes one such retry.
-		} else if !c.throttle.getLimiter(tenant).Allow() {
+		} else if !c.throttle.getFailoverLimiter(tenant).Allow() {
 			// The delay lengthens an outage by at most a quarter.
 			delay = max(delay, min(time.Since(startTime)/4, maxThrottledDelay))
 		}

@@ -7,8 +7,9 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// Every retry draws on its tenant's budget of maxRetryRate per second, with a burst of maxRetryBurst. Beyond it, a
-// refused call fails, and a call that found no controller or quorum waits longer, up to maxThrottledDelay.
+// Every retry draws on one of its tenant's two budgets of maxRetryRate per second, with a burst of maxRetryBurst. Beyond
+// the first, a refused call fails. Beyond the second, a call that found no controller or quorum waits longer, up to
+// maxThrottledDelay. They are separate, so that the retries of an election leave some for a refusal that follows it.
 const (
 	maxRetryRate      = 50
 	maxRetryBurst     = 250
@@ -17,16 +18,22 @@ const (
 
 // retryThrottle bounds the retries that would multiply an overload. Tenants
 // share a limiter only if their hashes collide, and its memory is constant.
-type retryThrottle [64]*rate.Limiter
+type retryThrottle [64]struct{ refusals, failovers *rate.Limiter }
 
 func newRetryThrottle() *retryThrottle {
 	throttle := &retryThrottle{}
 	for index := range throttle {
-		throttle[index] = rate.NewLimiter(maxRetryRate, maxRetryBurst)
+		throttle[index].refusals = rate.NewLimiter(maxRetryRate, maxRetryBurst)
+		throttle[index].failovers = rate.NewLimiter(maxRetryRate, maxRetryBurst)
 	}
 	return throttle
 }
 
+// getLimiter returns the budget for retries after a refusal.
 func (t *retryThrottle) getLimiter(tenant string) *rate.Limiter {
-	return t[xxhash.Sum64String(tenant)%uint64(len(t))]
+	return t[xxhash.Sum64String(tenant)%uint64(len(t))].refusals
+}
+
+func (t *retryThrottle) getFailoverLimiter(tenant string) *rate.Limiter {
+	return t[xxhash.Sum64String(tenant)%uint64(len(t))].failovers
 }

@@ -33,9 +33,12 @@ const (
 	pacingInterval = 300 * time.Microsecond
 	// sendQuantum is the number of bytes that one tenant adds to a message before the others have their turn.
 	sendQuantum = 256
-	// maxSendDelay is the age of a tenant's oldest unsent write at which a stream refuses its new ones.
+	// A stream is overloaded once it has received results for maxStandingDuration without draining its queue. Until then
+	// the queue may be that of a stall or an election, and its writes wait for up to their timeout.
+	maxStandingDuration = 2 * time.Second
+	// maxSendDelay is the age of a tenant's oldest unsent write at which an overloaded stream refuses its new ones.
 	maxSendDelay = 250 * time.Millisecond
-	// maxQueueDelay is the age at which an unsent write is refused. It bounds the queue if many tenants have one write each.
+	// maxQueueDelay is the age at which it refuses an unsent write. That bounds the queue if many tenants have one write each.
 	maxQueueDelay = 2 * maxSendDelay
 	// A stream has minSentCount writes without a result, plus those that were answered in about the last targetResultDelay.
 	// More would wait in buffers where nobody can refuse them, and a slow controller would save them after their timeouts.
@@ -91,6 +94,8 @@ type writeStream struct {
 	mutex        sync.Mutex
 	lastSequence uint64
 	queue        fairqueue.Queue[*pendingWrite]
+	// queueTimer runs while window keeps writes in queue.
+	queueTimer inflight.ServiceTimer
 	// pending has the queued and sent writes that have no result yet, by sequence.
 	pending map[uint64]*pendingWrite
 	// window counts those of pending that are sent.
@@ -172,14 +177,23 @@ func (s *writeStream) enqueueWrite(write *pendingWrite) *WriteError {
 		return write.newFailure(s.failure)
 	}
 	tenant := write.message.GetRequest().GetTenant()
-	if oldest, ok := s.queue.PeekOldest(tenant); ok && write.queueTime.Sub(oldest.queueTime) > maxSendDelay {
-		return newBacklogError()
+	if oldest, ok := s.queue.PeekOldest(tenant); ok && write.queueTime.Sub(oldest.queueTime) > maxSendDelay &&
+		s.backlog.isOverloaded(write.queueTime) {
+		return s.refuseDelayedWrite(write.queueTime)
 	}
 	s.lastSequence++
 	write.message.Sequence = s.lastSequence
 	s.pending[s.lastSequence] = write
 	s.queue.Push(tenant, write.size, write)
 	return nil
+}
+
+// refuseDelayedWrite extends the overload, unless a stall has caused the delay. The caller holds the mutex.
+func (s *writeStream) refuseDelayedWrite(now time.Time) *WriteError {
+	if s.backlog.isOverloaded(now) && s.queueTimer.GetServiceTime() > maxSendDelay {
+		s.backlog.extendOverload(now)
+	}
+	return newBacklogError()
 }
 
 func newBacklogError() *WriteError {
@@ -257,6 +271,8 @@ func (s *writeStream) takeBatch() []*fathomv1.StreamedWrite {
 	defer s.mutex.Unlock()
 	var batch []*fathomv1.StreamedWrite
 	now := time.Now()
+	defer s.updateQueueTimer(now)
+	isOverloaded := s.backlog.isOverloaded(now)
 	// A replaced stream ends as soon as nothing can be sent.
 	hasRoom := func() bool { return s.window.HasRoomBeyond(s.getFailoverCount(now), now) || s.failure != nil }
 	for size := 0; s.queue.Len() > 0 && hasRoom(); {
@@ -265,9 +281,9 @@ func (s *writeStream) takeBatch() []*fathomv1.StreamedWrite {
 			if s.pending[write.message.GetSequence()] == nil {
 				continue
 			}
-			if now.Sub(write.queueTime) > maxQueueDelay || !write.state.CompareAndSwap(stateUnsent, stateSent) {
+			if isOverloaded && now.Sub(write.queueTime) > maxQueueDelay || !write.state.CompareAndSwap(stateUnsent, stateSent) {
 				delete(s.pending, write.message.GetSequence())
-				write.failure = newBacklogError()
+				write.failure = s.refuseDelayedWrite(now)
 				close(write.done)
 				continue
 			}
@@ -280,6 +296,14 @@ func (s *writeStream) takeBatch() []*fathomv1.StreamedWrite {
 		}
 	}
 	return batch
+}
+
+// updateQueueTimer requires the mutex.
+func (s *writeStream) updateQueueTimer(now time.Time) {
+	s.queueTimer.RecordBacklog(float64(s.queue.Len()), now)
+	if s.queueTimer.GetServiceTime() > maxStandingDuration && !s.backlog.isOverloaded(now) {
+		s.backlog.extendOverload(now)
+	}
 }
 
 // stopAccepting ends the call once the queued writes have their results. It may be called once.
@@ -322,6 +346,7 @@ func (s *writeStream) removeAnsweredWrites(results []*fathomv1.StreamedResult) [
 	}
 	if len(results) > 0 {
 		s.answeredWindowSize, s.answerTime = s.window.GetSize(now), now
+		s.queueTimer.RecordProgress(now)
 	}
 	s.backlog.limit.Store(int64(s.window.GetSize(now) * maxSendDelay.Seconds() / targetResultDelay.Seconds()))
 	return writes
@@ -335,6 +360,7 @@ func (s *writeStream) inheritWindow(predecessor *writeStream) {
 	predecessor.mutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.backlog.overloadEndTime.Store(predecessor.backlog.overloadEndTime.Load())
 	s.window.StartWork(finishedCount)
 	s.window.FinishWork(finishedCount, now)
 }

@@ -114,6 +114,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Keeping leaders off a slow controller](decisions/slow-leaders.md)
 - [A leader that works stays](decisions/stable-leaders.md)
 - [Uplinks that are behind](decisions/stale-uplinks.md)
+- [Telling a stall from an overload](decisions/stalls-and-overload.md)
 - [Hints from the standby frontend, and rarer ticks](decisions/standby-hints.md)
 - [TCP windows](decisions/tcp-windows.md)
 - [Terraform updates ports in place, and validates no whole plan](decisions/terraform-updates-in-place.md)
@@ -224,6 +225,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [An undecodable call had no outcome, or a wrong one](bugs/api/undecodable-call-outcome.md)
 - [One undecodable write ended its stream](bugs/api/undecodable-write-ends-stream.md)
 - [Usage and latency lists needed a quorum](bugs/api/usage-without-quorum.md)
+- [The write limit renewed itself, and took stalls for overload](bugs/api/write-limit-renews-itself.md)
 - [A tenant above its write quota blocked the operator](bugs/api/write-quota-blocks-operator.md)
 
 ## bugs/audit

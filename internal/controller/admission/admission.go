@@ -3,9 +3,8 @@
 package admission
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"math"
 	"sync"
 	"time"
@@ -51,12 +50,6 @@ const (
 	maxDebtBursts = 4
 	// evictionSampleSize is the number of accounts that are checked for idleness when one is added.
 	evictionSampleSize = 2
-)
-
-// Errors of Admit, besides that for an exceeded write quota.
-var (
-	ErrShareExceeded = errors.New("the recent calls of this tenant or token have used its share of the controller; retry later")
-	ErrOverloaded    = errors.New("the cluster is overloaded, and the tenant exceeds an equal share; retry later")
 )
 
 // Priority selects one of a tenant's accounts for writes. A write also counts against those of lower priorities.
@@ -149,7 +142,7 @@ type Ticket struct {
 	startTime  time.Time
 }
 
-// Admit starts a call, or returns why the tenant must retry later. The decision ignores
+// Admit starts a call, or returns a *Refusal. The decision ignores
 // the cost of this call, so a tenant that has been quiet can make a call of any size.
 func (c *Controller) Admit(request Request, now time.Time) (Ticket, error) {
 	c.mutex.Lock()
@@ -162,11 +155,10 @@ func (c *Controller) Admit(request Request, now time.Time) (Ticket, error) {
 	}
 	if request.Class == Write {
 		if !account.writes.AllowN(now, 1) {
-			return Ticket{}, fmt.Errorf("tenant %q: exceeds its limit of %d writes per second",
-				request.Tenant, request.WritesPerSecond)
+			return Ticket{}, newQuotaRefusal(request)
 		}
 		if !c.limiter.admitWrite(request.Cost, recentCost, now) {
-			return Ticket{}, ErrOverloaded
+			return Ticket{}, c.limiter.refusal
 		}
 	}
 	account.pending += request.Cost
@@ -214,6 +206,9 @@ func (t Ticket) release(cost time.Duration, now time.Time, hasResult bool) {
 	t.account.addUsage(cost)
 	if t.request.Class == Write {
 		t.controller.limiter.finishWrite(t.request.Cost, now.Sub(t.startTime), hasResult)
+		if hasResult {
+			t.controller.limiter.recordSavedWrite(cost)
+		}
 	}
 }
 
@@ -226,6 +221,7 @@ func (c *Controller) Charge(requests []Request, now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, request := range requests {
+		c.limiter.recordSavedWrite(request.Cost)
 		for priority := range request.Priority + 1 {
 			request.Priority = priority
 			c.chargeAccount(request, now)
@@ -253,24 +249,22 @@ type Load struct {
 	NetworkDelay time.Duration
 	// SaveDelay is the part that the save of its acknowledgement in the credentials directory causes.
 	SaveDelay time.Duration
-	// ElectionDelay is the part that the backlog of a recent election may cause.
-	ElectionDelay time.Duration
-	// FailoverLag is the part of ReplicaLag that the hosts of a lost zone may cause by their arrival.
-	FailoverLag time.Duration
 }
 
 // UpdateLimit recomputes the limit on all tenants' writes. Call it about every 50 ms, with increasing times.
-func (c *Controller) UpdateLimit(load Load, now time.Time) {
+// It returns the Reason of the refusals of a stage that is overloaded, or "".
+func (c *Controller) UpdateLimit(load Load, now time.Time) (overloadReason string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.limiter.updateLimit(load, now)
+	return cmp.Or(c.limiter.controller.formatReason(controllerStage), c.limiter.replicas.formatReason(replicaStage))
 }
 
 // GetWriteShare returns the cost per second above which a tenant's writes are refused.
 func (c *Controller) GetWriteShare() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.limiter.isLimiting {
+	if c.limiter.refusal == nil {
 		return maxShare
 	}
 	return min(time.Duration(c.limiter.tokens*float64(time.Second)), maxShare)

@@ -34,8 +34,9 @@ func TestStallUnderSteadyLoadRefusesNothing(t *testing.T) {
 func TestReplicaLagSlowsOnlyHeavyTenants(t *testing.T) {
 	cluster := newSimulatedCluster(40, 40)
 	heavyLoad := offeredLoad{"heavy", 10_000, 10, bootCost}
-	cluster.runPhase(5*time.Second, heavyLoad, lightLoad)
+	cluster.runPhase(2*loadWindow, heavyLoad, lightLoad)
 	cluster.minReplicaLag = 2 * targetReplicaLag
+	require.Empty(t, cluster.runPhase(maxStandingDuration, heavyLoad, lightLoad).refusalCounts)
 	result := cluster.runPhase(3*time.Second, heavyLoad, lightLoad)
 	require.Zero(t, result.refusalCounts[lightLoad.name])
 	require.Greater(t, result.refusalCounts[heavyLoad.name], 5000)

@@ -2,64 +2,19 @@ package admission
 
 import (
 	"math"
-	"sort"
 	"time"
 )
 
 // See journal/decisions/write-limit.md.
 const (
-	// Writes are limited while their latency, or the lag of frontends and gateways, exceeds its target.
+	// An overloaded stage limits writes, so that their latency, or the lag of frontends and gateways, stays at its target.
 	targetLatency    = 250 * time.Millisecond
 	targetReplicaLag = 500 * time.Millisecond
 	// minLimit is a cost per second, about 500 small writes. It is admitted at any lag, which may have another cause than load.
 	minLimit = 10 * time.Millisecond
-	// minThroughputFraction is admitted while a backlog drains, so that light tenants need not wait for that.
-	minThroughputFraction = 0.25
-	// throughputDecay is the time constant of a stage's measured throughput.
-	throughputDecay = 500 * time.Millisecond
-	// For overloadDuration after a limit, the backlog alone restores it, because a lag shows a new backlog only late.
-	overloadDuration = time.Second
 	// maxCountedCost is the most that one write counts for in the total. A higher cost is mostly a penalty for its size.
 	maxCountedCost = 50 * time.Millisecond
-	// maxHistoryLength samples cover the longest lag that replicas report.
-	maxHistoryLength = 512
 )
-
-// stage is a queue that every write passes: this controller, or the slowest replicas that count. Costs are in seconds.
-type stage struct {
-	// completedCost is the sum over the writes that have left the stage, and throughput its average increase per second.
-	completedCost, throughput float64
-	// overloadedUntil is overloadDuration after the stage last had a limit.
-	overloadedUntil time.Time
-	// lastBacklogCost is that of the updateLimit at lastUpdateTime.
-	lastBacklogCost float64
-	lastUpdateTime  time.Time
-}
-
-func (s *stage) recordProgress(completedCost float64, elapsed time.Duration) {
-	rate := max(0, completedCost-s.completedCost) / elapsed.Seconds()
-	s.throughput += (1 - math.Exp(-float64(elapsed)/float64(throughputDecay))) * (rate - s.throughput)
-	s.completedCost = max(s.completedCost, completedCost)
-}
-
-// updateLimit returns the cost per second at which backlogCost converges to what the stage completes in targetLag.
-// There is no limit before lag exceeds targetLag, and none below half of that backlog, so a limited stage is never idle.
-func (s *stage) updateLimit(backlogCost float64, lag, targetLag time.Duration, now time.Time) float64 {
-	// The lag after a stall is no overload if the backlog shrinks fast enough to be gone within targetLag.
-	isDraining := (s.lastBacklogCost-backlogCost)*targetLag.Seconds() > backlogCost*now.Sub(s.lastUpdateTime).Seconds()
-	s.lastBacklogCost, s.lastUpdateTime = backlogCost, now
-	isOverloaded := lag > targetLag && !isDraining || now.Before(s.overloadedUntil)
-	if !isOverloaded || backlogCost <= s.throughput*targetLag.Seconds()/2 {
-		return math.Inf(1)
-	}
-	s.overloadedUntil = now.Add(overloadDuration)
-	return max(minLimit.Seconds(), minThroughputFraction*s.throughput, 2*s.throughput-backlogCost/targetLag.Seconds())
-}
-
-type savedSample struct {
-	time      time.Time
-	savedCost float64
-}
 
 // writeLimiter is a token bucket for the writes of all tenants. A tenant may take tokens only while more remain than it
 // has recently used. The level of the bucket thus settles at the max-min fair share, and the heaviest are refused first.
@@ -68,13 +23,17 @@ type writeLimiter struct {
 	// pendingCost covers the admitted writes without a result, and savedCost all that had one.
 	pendingCost time.Duration
 	savedCost   float64
-	history     []savedSample
+	history     loadHistory
+	// clusterSavedCost is the real cost of the saved writes of all controllers.
+	clusterSavedCost float64
+	// requestedCost and refusedCost are those of the next loadSample.
+	requestedCost, refusedCost float64
 	// latency is the mean of the latest interval in which writes had results. The next one's is being summed.
 	latency, latencySum time.Duration
 	latencyCount        int
 
-	// limit, a cost per second, and tokens are valid while isLimiting is true.
-	isLimiting    bool
+	// refusal names the stage that has the lower limit, or is nil. limit, a cost per second, and tokens are valid while it is set.
+	refusal       *Refusal
 	limit, tokens float64
 	refillTime    time.Time
 }
@@ -82,9 +41,11 @@ type writeLimiter struct {
 // admitWrite takes tokens for a write of a tenant whose writes of about the last second cost recentCost.
 func (l *writeLimiter) admitWrite(cost time.Duration, recentCost float64, now time.Time) bool {
 	cost = min(cost, maxCountedCost)
-	if l.isLimiting {
+	l.requestedCost += cost.Seconds()
+	if l.refusal != nil {
 		l.refillTokens(now)
 		if recentCost+cost.Seconds() > l.tokens {
+			l.refusedCost += cost.Seconds()
 			return false
 		}
 		l.tokens -= cost.Seconds()
@@ -112,6 +73,11 @@ func (l *writeLimiter) finishWrite(cost, latency time.Duration, hasResult bool) 
 	}
 }
 
+// recordSavedWrite takes the real cost of a write of any controller.
+func (l *writeLimiter) recordSavedWrite(cost time.Duration) {
+	l.clusterSavedCost += min(cost, maxCountedCost).Seconds()
+}
+
 func (l *writeLimiter) updateLimit(load Load, now time.Time) {
 	if l.latencyCount > 0 {
 		l.latency = l.latencySum / time.Duration(l.latencyCount)
@@ -121,29 +87,38 @@ func (l *writeLimiter) updateLimit(load Load, now time.Time) {
 	l.latencySum = 0
 	l.latencyCount = 0
 
-	l.history = append(l.history[max(0, len(l.history)+1-maxHistoryLength):], savedSample{now, l.savedCost})
+	l.history.addSample(loadSample{
+		time:          now,
+		savedCost:     l.savedCost,
+		clusterCost:   l.clusterSavedCost + l.pendingCost.Seconds(),
+		requestedCost: l.requestedCost,
+		refusedCost:   l.refusedCost,
+	})
 	if len(l.history) == 1 {
 		return
 	}
 	// The replicas have applied what was saved ReplicaLag ago.
-	appliedUntil := now.Add(-load.ReplicaLag)
-	index := sort.Search(len(l.history)-1, func(index int) bool { return !l.history[index].time.Before(appliedUntil) })
-	appliedCost := l.history[index].savedCost
-	elapsed := now.Sub(l.history[len(l.history)-2].time)
-	l.controller.recordProgress(l.savedCost, elapsed)
-	l.replicas.recordProgress(appliedCost, elapsed)
-	limit := min(
-		l.controller.updateLimit(l.pendingCost.Seconds(), l.latency, targetLatency+load.NetworkDelay+load.SaveDelay+load.ElectionDelay, now),
-		l.replicas.updateLimit(l.savedCost-appliedCost, load.ReplicaLag, targetReplicaLag+load.FailoverLag, now),
+	appliedCost := l.history.estimateSavedCost(now.Add(-load.ReplicaLag))
+	controllerLimit := l.controller.updateLimit(
+		&l.history, l.savedCost, l.pendingCost.Seconds(), l.latency, targetLatency+load.NetworkDelay+load.SaveDelay,
 	)
+	replicaLimit := l.replicas.updateLimit(&l.history, appliedCost, l.savedCost-appliedCost, load.ReplicaLag, targetReplicaLag)
+	limit := min(controllerLimit, replicaLimit)
 
-	if l.isLimiting {
+	if l.refusal != nil {
 		l.refillTokens(now)
 	} else {
 		// An empty bucket would refuse the lightest tenants too.
-		l.tokens = max(limit*elapsed.Seconds(), minLimit.Seconds())
+		l.tokens = max(limit*l.history.getLatest().elapsed.Seconds(), minLimit.Seconds())
 		l.refillTime = now
 	}
-	l.isLimiting = !math.IsInf(limit, 1)
 	l.limit = limit
+	switch {
+	case math.IsInf(limit, 1):
+		l.refusal = nil
+	case limit == controllerLimit:
+		l.refusal = newOverloadRefusal(l.controller.formatReason(controllerStage))
+	default:
+		l.refusal = newOverloadRefusal(l.replicas.formatReason(replicaStage))
+	}
 }

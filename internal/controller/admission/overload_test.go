@@ -23,6 +23,10 @@ type simulatedCluster struct {
 	pending, saved []Ticket
 	// controllerCredit and replicaCredit are the work that the stages have done on their first writes.
 	controllerCredit, replicaCredit time.Duration
+	// A stage does nothing in the steps for which its function, unless nil, returns true.
+	isControllerStalled, isReplicaStalled func(time.Time) bool
+	// isFollower is true while another controller receives the writes.
+	isFollower bool
 }
 
 // offeredLoad is ratePerSecond writes of cost, each of a random one of tenantCount tenants.
@@ -35,6 +39,7 @@ type offeredLoad struct {
 type phaseResult struct {
 	savedCost                 time.Duration
 	refusalCounts             map[string]int
+	lastRefusal               error
 	maxLatency, maxReplicaLag time.Duration
 }
 
@@ -71,14 +76,19 @@ func (c *simulatedCluster) runPhase(duration time.Duration, loads ...offeredLoad
 		for _, load := range loads {
 			for range (step+1)*load.ratePerSecond/1000 - step*load.ratePerSecond/1000 {
 				tenant := fmt.Sprint(load.name, c.random.IntN(load.tenantCount))
-				if ticket, err := c.controller.Admit(newWrite(tenant, load.cost), c.now); err == nil {
+				if c.isFollower {
+					c.controller.Charge([]Request{newWrite(tenant, load.cost)}, c.now)
+				} else if ticket, err := c.controller.Admit(newWrite(tenant, load.cost), c.now); err == nil {
 					c.pending = append(c.pending, ticket)
 				} else {
 					result.refusalCounts[load.name]++
+					result.lastRefusal = err
 				}
 			}
 		}
-		c.controllerCredit += time.Duration(c.controllerCapacity) * bootCost
+		if c.isControllerStalled == nil || !c.isControllerStalled(c.now) {
+			c.controllerCredit += time.Duration(c.controllerCapacity) * bootCost
+		}
 		for _, ticket := range c.dequeueWrites(&c.pending, &c.controllerCredit, c.minLatency) {
 			result.maxLatency = max(result.maxLatency, c.now.Sub(ticket.startTime))
 			result.savedCost += ticket.request.Cost
@@ -86,7 +96,9 @@ func (c *simulatedCluster) runPhase(duration time.Duration, loads ...offeredLoad
 			ticket.startTime = c.now
 			c.saved = append(c.saved, ticket)
 		}
-		c.replicaCredit += time.Duration(c.replicaCapacity) * bootCost
+		if c.isReplicaStalled == nil || !c.isReplicaStalled(c.now) {
+			c.replicaCredit += time.Duration(c.replicaCapacity) * bootCost
+		}
 		c.dequeueWrites(&c.saved, &c.replicaCredit, c.minReplicaLag)
 		if c.now.Sub(startTime)%updateInterval == 0 {
 			load := Load{NetworkDelay: c.networkDelay, SaveDelay: c.saveDelay}
@@ -185,7 +197,7 @@ func TestImmediateFailuresDoNotHideAnOverload(t *testing.T) {
 	var controller Controller
 	var pending []Ticket
 	now := startTime
-	for index := range 1000 {
+	for index := range 3000 {
 		now = now.Add(time.Millisecond)
 		if ticket, err := controller.Admit(newWrite(fmt.Sprint(index), bootCost), now); err == nil && index%4 == 0 {
 			pending = append(pending, ticket)
@@ -211,8 +223,10 @@ func TestNewLimitAdmitsALightTenant(t *testing.T) {
 		require.True(t, limiter.admitWrite(maxCountedCost, 0, now))
 	}
 	limiter.finishWrite(callCost, 2*targetLatency, true)
-	now = now.Add(50 * time.Millisecond)
-	limiter.updateLimit(Load{}, now)
+	for limiter.refusal == nil && now.Unix() < 60 {
+		now = now.Add(updateInterval)
+		limiter.updateLimit(Load{}, now)
+	}
 	require.False(t, limiter.admitWrite(callCost, maxCountedCost.Seconds(), now))
 	require.True(t, limiter.admitWrite(callCost, minLimit.Seconds()/2, now))
 }

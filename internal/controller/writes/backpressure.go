@@ -2,96 +2,42 @@ package writes
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
-	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/admission"
-	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/link"
 )
 
-const (
-	lagCheckInterval = 50 * time.Millisecond
-	// electionBacklogDuration is the time after an election in which the writes that it delayed are saved.
-	electionBacklogDuration = 2 * time.Second
-	// For failoverDuration after a quarter of the frontends have become unresponsive, the others may lag by a further
-	// maxFailoverLag. That is granted once per minFailoverInterval, because overloaded frontends are unresponsive at times too.
-	failoverDuration    = 8 * time.Second
-	maxFailoverLag      = 4 * time.Second
-	minFailoverInterval = 30 * time.Second
-)
-
-// electionWatcher notices elections by the shards' terms.
-type electionWatcher struct {
-	termSum      uint64
-	electionTime time.Time
-}
-
-// getElectionDelay returns the latency that a recent election explains. A new leader has measured no throughput yet, so
-// a limit for that latency would refuse most of the backlog.
-func (w *electionWatcher) getElectionDelay(termSum uint64, now time.Time) time.Duration {
-	if termSum != w.termSum {
-		w.termSum, w.electionTime = termSum, now
-	}
-	if now.Sub(w.electionTime) < electionBacklogDuration {
-		return shards.MaxStaleness
-	}
-	return 0
-}
-
-// outageWatcher notices when many frontends fail together.
-type outageWatcher struct {
-	isOutage  bool
-	startTime time.Time
-}
-
-// getFailoverLag returns the replica lag that a recent outage explains. Refused writes would not shorten the hosts' moves.
-func (w *outageWatcher) getFailoverLag(frontends []link.Member, now time.Time) time.Duration {
-	silentCount := 0
-	for _, frontend := range frontends {
-		if frontend.State == feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE {
-			silentCount++
-		}
-	}
-	wasOutage := w.isOutage
-	w.isOutage = silentCount > 0 && 4*silentCount >= len(frontends)
-	if w.isOutage && !wasOutage && now.Sub(w.startTime) >= minFailoverInterval {
-		w.startTime = now
-	}
-	if w.isOutage && now.Sub(w.startTime) < failoverDuration {
-		return maxFailoverLag
-	}
-	return 0
-}
-
-func (p *Pipeline) sumTerms() (sum uint64) {
-	for shardIndex := range p.shards.Tenants {
-		sum += p.shards.Node.ShardStatus(shardIndex).Term
-	}
-	return sum
-}
+const lagCheckInterval = 50 * time.Millisecond
 
 // watchLoad updates the limits on writes until ctx ends.
 func (p *Pipeline) watchLoad(ctx context.Context) {
-	var elections electionWatcher
-	var outages outageWatcher
+	var lastReason string
 	for notify.Sleep(ctx, lagCheckInterval) == nil {
 		// A gateway's replica has the same rule indexes as a frontend's.
 		if !p.replicaSize.recordSizes(p.hub.ListMembers(auth.RoleGateway)) && p.replicaSize.describeShortage() == "" {
 			p.replicaSize.recordSizes(p.hub.ListMembers(auth.RoleFrontend))
 		}
-		p.Admission.UpdateLimit(admission.Load{
-			ReplicaLag:    p.getReplicaLag(),
-			NetworkDelay:  p.shards.Node.ShardStatus(model.SystemShard).ConfirmationDelay,
-			SaveDelay:     p.shards.Node.GetSaveDelay(),
-			ElectionDelay: elections.getElectionDelay(p.sumTerms(), time.Now()),
-			FailoverLag:   outages.getFailoverLag(p.hub.ListMembers(auth.RoleFrontend), time.Now()),
-		}, time.Now())
+		load := admission.Load{
+			ReplicaLag:   p.getReplicaLag(),
+			NetworkDelay: p.shards.Node.ShardStatus(model.SystemShard).ConfirmationDelay,
+			SaveDelay:    p.shards.Node.GetSaveDelay(),
+		}
+		reason := p.Admission.UpdateLimit(load, time.Now())
+		switch reason {
+		case lastReason:
+		case "":
+			slog.Info("the overload has ended; writes are no longer limited")
+		default:
+			slog.Warn("the cluster is overloaded; limiting writes", "reason", reason, "replica_lag", load.ReplicaLag)
+		}
+		lastReason = reason
 	}
 }
 

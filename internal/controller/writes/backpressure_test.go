@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
-	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/replication/link"
 )
 
@@ -45,34 +44,4 @@ func TestComputePoolLag(t *testing.T) {
 	} {
 		require.Equal(t, test.expectedLag, computePoolLag(test.members, now), name)
 	}
-}
-
-func TestElectionExplainsLatencyOnlyWhileItsBacklogIsSaved(t *testing.T) {
-	now := time.Now()
-	watcher := electionWatcher{termSum: 7}
-	require.Zero(t, watcher.getElectionDelay(7, now))
-	require.Equal(t, shards.MaxStaleness, watcher.getElectionDelay(8, now))
-	require.Equal(t, shards.MaxStaleness, watcher.getElectionDelay(8, now.Add(electionBacklogDuration/2)))
-	require.Zero(t, watcher.getElectionDelay(8, now.Add(electionBacklogDuration)))
-}
-
-func TestOutageExplainsReplicaLagOnlyWhileItsHostsMove(t *testing.T) {
-	var watcher outageWatcher
-	start := time.Now()
-	getLag := func(silentCount int, elapsed time.Duration) time.Duration {
-		frontends := slices.Repeat([]link.Member{{State: feedv1.MemberState_MEMBER_STATE_SERVING}}, 21)
-		for index := range silentCount {
-			frontends[index].State = feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE
-		}
-		return watcher.getFailoverLag(frontends, start.Add(elapsed))
-	}
-	require.Zero(t, getLag(2, 0))
-	require.Equal(t, maxFailoverLag, getLag(7, 0))
-	require.Equal(t, maxFailoverLag, getLag(9, failoverDuration/2))
-	require.Zero(t, getLag(7, failoverDuration))
-	require.Zero(t, getLag(0, failoverDuration))
-	require.Zero(t, getLag(7, 2*failoverDuration), "frontends that fail again and again are overloaded")
-	require.Zero(t, getLag(7, 2*minFailoverInterval), "the outage is not new")
-	require.Zero(t, getLag(0, 2*minFailoverInterval))
-	require.Equal(t, maxFailoverLag, getLag(7, 2*minFailoverInterval))
 }

@@ -23,6 +23,7 @@ var outcomeLabels = map[fathomv1.Outcome]string{
 // writeMetrics has no label that a client can choose.
 type writeMetrics struct {
 	failedWrites  *prometheus.CounterVec
+	refusedWrites *prometheus.CounterVec
 	writeDuration prometheus.Histogram
 	operations    prometheus.Counter
 }
@@ -32,6 +33,10 @@ func newWriteMetrics(factory promauto.Factory) *writeMetrics {
 		failedWrites: factory.NewCounterVec(
 			prometheus.CounterOpts{Name: "failed_writes_total", Help: "Write attempts that returned an error."},
 			[]string{"outcome", "code"},
+		),
+		refusedWrites: factory.NewCounterVec(
+			prometheus.CounterOpts{Name: "refused_writes_total", Help: "Write attempts that a rate limit or an overload refused."},
+			[]string{"reason"},
 		),
 		writeDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "write_duration_seconds",

@@ -38,11 +38,15 @@ const (
 	maxQuantum   = 20 * time.Millisecond
 )
 
-// MaxQueueDelay is the wait after which a write is refused instead of proposed. It outlasts an election.
-const MaxQueueDelay = shards.MaxStaleness + shards.QuorumCheckInterval
+const (
+	// MaxQueueDelay is the wait after which a write is refused instead of proposed.
+	MaxQueueDelay = 4 * time.Second
+	// maxStandingQueueDelay replaces it once the shard has worked on the queue for that long without draining it.
+	maxStandingQueueDelay = 700 * time.Millisecond
+)
 
 var (
-	// ErrQueueFull refuses a write that has waited, or would wait, for longer than MaxQueueDelay.
+	// ErrQueueFull refuses a write that has waited, or would wait, for too long.
 	ErrQueueFull = connect.NewError(connect.CodeResourceExhausted, errors.New("too many writes are queued; retry later"))
 	errStopping  = apierror.New(connect.CodeUnavailable, "the controller is stopping")
 )
@@ -58,7 +62,9 @@ type pendingProposal struct {
 type writeQueue struct {
 	fairqueue.Queue[*pendingWrite]
 	// window holds the costs of the proposed writes.
-	window        inflight.Window
+	window inflight.Window
+	// timer runs while each batch leaves writes in the queue.
+	timer         inflight.ServiceTimer
 	lastBatchTime time.Time
 }
 
@@ -72,11 +78,17 @@ func (q *writeQueue) canPropose(now time.Time) bool { return q.Len() > 0 && q.wi
 func (q *writeQueue) popBatch(now time.Time) (writes []*pendingWrite) {
 	elapsed := now.Sub(q.lastBatchTime)
 	q.lastBatchTime = now
+	defer func() { q.timer.RecordBacklog(float64(q.Len()), now) }()
 	if !q.canPropose(now) {
 		return nil
 	}
+	maxDelay := MaxQueueDelay
+	if q.timer.GetServiceTime() > maxStandingQueueDelay {
+		maxDelay = maxStandingQueueDelay
+	}
 	for write := range q.PopRound(int(pacingFactor * min(elapsed, maxQuantum/pacingFactor))) {
-		if now.Sub(write.receiptTime)-write.preparationDuration > MaxQueueDelay {
+		if now.Sub(write.receiptTime)-write.preparationDuration > maxDelay {
+			write.pipeline.metrics.refusedWrites.WithLabelValues("shard_queue").Inc()
 			write.failAttempt(apierror.NewNotSaved(ErrQueueFull))
 			continue
 		}
@@ -290,6 +302,7 @@ func (p *shardProposer) finishProposal(finished *pendingProposal, now time.Time)
 	}
 	delete(p.proposals, finished)
 	finished.queue.window.FinishWork(int64(finished.cost), now)
+	finished.queue.timer.RecordProgress(now)
 	if finished.queue.canPropose(now) {
 		p.hasWork.Broadcast()
 	}
@@ -304,6 +317,7 @@ func (p *shardProposer) failAll(cause error) {
 		for write := range queue.PopRound(math.MaxInt) {
 			write.failAttempt(apierror.NewNotSaved(cause))
 		}
+		queue.timer = inflight.ServiceTimer{}
 	}
 	for abandoned := range p.proposals {
 		abandoned.queue.window.AbandonWork(int64(abandoned.cost))

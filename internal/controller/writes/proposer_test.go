@@ -2,6 +2,7 @@ package writes
 
 import (
 	"errors"
+	"strconv"
 	"testing"
 	"time"
 
@@ -110,6 +111,35 @@ func TestDelayedWriteIsRefusedInsteadOfProposed(t *testing.T) {
 	require.Len(t, *results, 1)
 	require.Equal(t, fathomv1.Outcome_OUTCOME_NOT_SAVED, (*results)[0].Error.Outcome)
 	require.EqualValues(t, connect.CodeResourceExhausted, (*results)[0].Error.Code)
+}
+
+func TestQueueExpiresEarlyOnlyIfItStandsWithoutAStall(t *testing.T) {
+	const commitInterval = 50 * time.Millisecond
+	// countRefusals queues writes that each fill the window, and commits the first after stallDuration.
+	countRefusals := func(writeCount int, stallDuration time.Duration) (refusalCount int) {
+		p, now := newTestProposer(t), time.Now()
+		var writes []*[]*commandv1.Result
+		for index := range writeCount {
+			writes = append(writes, p.submitWrite(strconv.Itoa(index), time.Second, now))
+		}
+		proposed := p.startProposals(now)
+		for now = now.Add(stallDuration); len(proposed) > 0; now = now.Add(commitInterval) {
+			require.True(t, p.finishProposal(proposed[0], now))
+			proposed = append(proposed[1:], p.startProposals(now)...)
+		}
+		for _, results := range writes {
+			refusalCount += len(*results)
+		}
+		return refusalCount
+	}
+	require.Zero(t, countRefusals(10, 2*time.Second))
+	require.Greater(t, countRefusals(200, commitInterval), 150)
+}
+
+func TestReplicaThatCatchesUpSendsTheClientToAnother(t *testing.T) {
+	failure := newStalenessFailure(connect.NewError(connect.CodeResourceExhausted, shards.ErrApplyBacklog))
+	require.EqualValues(t, connect.CodeUnavailable, failure.GetCode())
+	require.Equal(t, fathomv1.Outcome_OUTCOME_NOT_SAVED, failure.GetOutcome())
 }
 
 func TestQuorumLossAnswersEachWriteOnce(t *testing.T) {

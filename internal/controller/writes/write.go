@@ -8,6 +8,7 @@ package writes
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -203,7 +204,7 @@ func (p *Pipeline) submitAfterReadBarrier(
 		write.runDry = func() *commandv1.Result { return p.runDry(write, tenants, request, write.featureVersion) }
 	}
 	if err != nil {
-		write.failAttempt(apierror.NewNotSaved(err))
+		write.failAttempt(newStalenessFailure(err))
 		return
 	}
 	write.command.Header.Refusal = nil
@@ -237,8 +238,18 @@ func (p *Pipeline) submitWrite(ctx context.Context, write *pendingWrite, tenants
 	}
 	apicall.GetConnection(ctx).SetEarliestSendTime(write.command.Header, tenants.GetClockMs())
 	if err := p.proposers[tenants.Index].enqueueWrite(write); err != nil {
-		write.failAttempt(apierror.NewNotSaved(err))
+		write.failAttempt(newStalenessFailure(err))
 	}
+}
+
+// newStalenessFailure describes an attempt that failed with err because a replica is not current. A replica that catches
+// up after a stall says nothing about the cluster's capacity, so the client must try another controller instead of giving up.
+func newStalenessFailure(err error) *fathomv1.WriteError {
+	failure := apierror.NewNotSaved(err)
+	if errors.Is(err, shards.ErrApplyBacklog) {
+		failure.Code = uint32(connect.CodeUnavailable)
+	}
+	return failure
 }
 
 func (p *Pipeline) runDry(
@@ -348,10 +359,11 @@ func (p *Pipeline) admitWrite(
 	write.admitted = newAdmissionRequest(request.GetTenant(), summary, estimateWork(request, len(encoded)))
 	write.admitted.Priority = getWritePriority(caller.IsOperator(), request.GetOperations())
 	write.ticket, err = p.Admission.Admit(write.admitted, write.receiptTime)
-	if err != nil {
+	if refusal, ok := errors.AsType[*admission.Refusal](err); ok {
+		p.metrics.refusedWrites.WithLabelValues(refusal.Reason).Inc()
 		return connect.NewError(connect.CodeResourceExhausted, err)
 	}
-	return nil
+	return err
 }
 
 // estimateWork predicts the work of request, whose encoding has encodedSize bytes.

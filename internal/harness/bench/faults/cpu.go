@@ -10,12 +10,12 @@ import (
 	"fathom.example/fathom/internal/base/notify"
 )
 
-// throttlePeriod is the default period of a cgroup's CPU quota.
-const throttlePeriod = 100 * time.Millisecond
+// defaultThrottlePeriod is the default period of a cgroup's CPU quota.
+const defaultThrottlePeriod = 100 * time.Millisecond
 
-// throttleProcesses lets the processes run for only share of each throttlePeriod, until duration has
+// throttleProcesses lets the processes run for only share of each period, until duration has
 // passed. It uses signals, because a cgroup would need privileges.
-func throttleProcesses(ctx context.Context, processIDs []int, share float64, duration time.Duration) error {
+func throttleProcesses(ctx context.Context, processIDs []int, share float64, period, duration time.Duration) error {
 	var processes []*os.Process
 	for _, id := range processIDs {
 		process, err := os.FindProcess(id)
@@ -30,9 +30,9 @@ func throttleProcesses(ctx context.Context, processIDs []int, share float64, dur
 		}
 		return errors.Join(err, notify.Sleep(ctx, delay))
 	}
-	runningTime := time.Duration(share * float64(throttlePeriod))
+	runningTime := time.Duration(share * float64(period))
 	for end := time.Now().Add(duration); time.Now().Before(end); {
-		stopErr := signalAndSleep(syscall.SIGSTOP, throttlePeriod-runningTime)
+		stopErr := signalAndSleep(syscall.SIGSTOP, period-runningTime)
 		if err := errors.Join(stopErr, signalAndSleep(syscall.SIGCONT, runningTime)); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,7 +93,7 @@ func (i *Injector) sustainFault(ctx context.Context, fault plan.Fault, names []s
 				processIDs = append(processIDs, id)
 			}
 		}
-		return throttleProcesses(ctx, processIDs, fault.CPUShare, fault.Duration)
+		return throttleProcesses(ctx, processIDs, fault.CPUShare, cmp.Or(fault.Period, defaultThrottlePeriod), fault.Duration)
 	}
 	if err := i.injectFault(fault, names); err != nil {
 		return err

@@ -87,6 +87,8 @@ type FaultParameters struct {
 	Delay time.Duration `yaml:"delay"`
 	// CPUShare is the fraction of the time in which the target of a slow_cpu fault runs.
 	CPUShare float64 `yaml:"cpu_share"`
+	// Period is the time between the starts of two stalls of a slow_cpu fault; 0 selects 100 ms.
+	Period time.Duration `yaml:"period"`
 	// Peers restricts a fault of a process's packets to its traffic with these roles.
 	Peers []Keyword `yaml:"peers"`
 	// TCPOnly further restricts it to TCP, so gateways still exchange datagrams.
@@ -230,6 +232,8 @@ func (v *validator) checkFaultParameters(field string, parameters FaultParameter
 	}
 	if slices.Contains(kinds, FaultSlowCPU) {
 		checkRange(v, field+".cpu_share", parameters.CPUShare, 0.01, 0.99)
+		v.require(parameters.Period == 0 || parameters.Period >= 10*time.Millisecond && parameters.Period <= time.Minute,
+			field+".period", parameters.Period, "must be between 10ms and 1m")
 	}
 	v.require(!parameters.TCPOnly || len(parameters.Peers) > 0, field+".tcp_only", parameters.TCPOnly, "requires peers")
 	for _, peer := range parameters.Peers {
