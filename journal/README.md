@@ -397,6 +397,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A detour stayed on a peer that was cut from the feed](bugs/packets/detour-through-lagging-peer.md)
 - [A flow was offloaded to a path that dropped its packets](bugs/packets/direct-path-mtu.md)
 - [Direct server return reversed the opener of a UDP flow](bugs/packets/direct-server-return-reverses-opener.md)
+- [Entries outlasted the closes that their host had not seen](bugs/packets/entries-outlast-unseen-closes.md)
 - [With `--capacity`, a flood on one worker starved the other workers](bugs/packets/flood-starves-other-workers.md)
 - [A flooded port lost another tenant's packets](bugs/packets/flooded-port-shares-messages.md)
 - [A former next hop's replies arrived after its route was deleted](bugs/packets/former-next-hop-replies-without-a-route.md)
@@ -424,6 +425,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Hosts sent packets to a gateway that had drained](bugs/packets/packets-lost-to-a-drained-gateway.md)
 - [A resumed gateway delivered packets that were 20 s old](bugs/packets/paused-gateway-delivers-old-packets.md)
 - [Receive offload put a port's packets into another port's queue](bugs/packets/receive-offload-mixes-ports.md)
+- [A repeated SYN gave an established connection the timeout of a handshake](bugs/packets/repeated-syn-shortens-timeout.md)
 - [UDP flows failed after a restart or a move](bugs/packets/restart-changes-udp-flows.md)
 - [A gateway that restarted without a controller made no detour](bugs/packets/restarted-gateway-has-no-peers.md)
 - [A removed gateway dropped packets just after its return](bugs/packets/returning-gateway-drops-packets.md)

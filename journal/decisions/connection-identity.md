@@ -51,14 +51,14 @@ The first merge of two sets of numbers dropped that of a half-open connection. S
 `TestConnectionsSurviveChangesAndLeaveNoEntries` in test/connections runs gVisor's TCP and UDP stacks through the state machines of five hosts and an uplink. Kernel stacks would need real time for their
 retransmissions, and no seed would repeat. A run of 2 busy minutes takes under a second. On release 5, each of the four scenarios that isolate an invariant fails.
 
-Its first version demanded that no entry remains after packet loss too. About 5% of the runs kept one, and in each case that was traced the host could not have seen the end: a RST was lost while the agent was down,
-or gVisor accepted a RST after a gap, against RFC 5961. So only the runs without loss check the entries, apart from connections that a change has ended. All runs check that a block of 32 ports suffices.
+For a while only the runs without loss checked that no entry remains, because a host can miss a connection's end. A [keepalive](../bugs/packets/entries-outlast-unseen-closes.md) now finds those ends, and all runs check,
+apart from connections that a change has ended. All runs also check that a block of 32 ports suffices. `TestClosesEqualThoseOfLinux` compares the same workload's closes with Linux's conntrack.
 
 ## What remains
 
 | Case | Design |
 |---|---|
-| A guest's socket ends unseen, as after a reboot. Its entry stays for 5 days, and its NAT port for 2 hours. | The sweep sends the guest a keepalive for an idle entry that is half-closed, restored or has had an unchecked RST. The guest's RST then closes it. Its ACK must not renew the entry. |
+| A guest reboots. Its entries stay for 5 days, and their NAT ports for 2 hours, unless the peers send. | Send the keepalives after a new DHCP lease or a change of the carrier too. |
 | A load balancer changes from passthrough to rewriting. Its open connections break, because an entry without the bit may be of release 5. | Trust the bit once release 5 is no longer supported. |
 | The guest's first address changes. A translation still uses the current one. | Save the index of the address in the extension. |
-| The test has no IPv6, direct paths, health checks or lagging hosts, and does not compare closes with Linux's conntrack. | Replay its packets at the guest's edge through test/firewall's namespace, and compare which entries are closed. |
+| The test has no IPv6, direct paths, health checks or lagging hosts. | Add them to its network. |

@@ -157,12 +157,25 @@ func (r *run) isExempt(record *conntrack.Record) bool {
 	isEnded := func(addressOffset, portOffset int) bool {
 		return r.endedByChange[netip.AddrPortFrom(netip.AddrFrom4([4]byte(record[addressOffset:])), binary.BigEndian.Uint16(record[portOffset:]))]
 	}
-	return binary.BigEndian.Uint32(record[48:]) == math.MaxUint32 || isEnded(16, 38) || isEnded(32, 36)
+	return isExtension(record) || isEnded(16, 38) || isEnded(32, 36)
 }
 
-// runScenario loses packets if seed is even.
-func runScenario(t *testing.T, selected scenario, seed uint64) *run {
-	r := &run{network: newNetwork(t, seed), endedByChange: map[netip.AddrPort]bool{}}
+func isExtension(record *conntrack.Record) bool {
+	return binary.BigEndian.Uint32(record[48:]) == math.MaxUint32
+}
+
+func newRun(t *testing.T, seed uint64) *run {
+	return &run{network: newNetwork(t, seed), endedByChange: map[netip.AddrPort]bool{}}
+}
+
+// runSeed loses packets if seed is even.
+func runSeed(t *testing.T, selected scenario, seed uint64) *run {
+	r := newRun(t, seed)
+	r.runScenario(selected, seed%2 == 0)
+	return r
+}
+
+func (r *run) runScenario(selected scenario, hasLoss bool) {
 	closers := []func(){r.outside.startServers()}
 	for _, p := range r.backends {
 		closers = append(closers, p.guest.startServers())
@@ -181,19 +194,15 @@ func runScenario(t *testing.T, selected scenario, seed uint64) *run {
 	if len(selected.changes) > 0 {
 		r.repeatUntil(end, time.Second, func() { drawElement(r.network, selected.changes...)(r) })
 	}
-	hasLoss := seed%2 == 0
 	if hasLoss {
 		r.lossRate = 0.02
 	}
 	r.runFor(activeDuration)
 	r.lossRate = 0
 	r.runFor(3 * responseTimeout)
-	require.Empty(t, r.connections, "connections of the workload are still open")
+	require.Empty(r.t, r.connections, "connections of the workload are still open")
 	for _, closeConnections := range closers {
 		closeConnections()
-	}
-	if hasLoss {
-		return r // If both sockets end unseen, an entry stays until its idle timeout. Too many would fill the NAT block.
 	}
 	r.runFor(expiryDuration)
 	for _, h := range r.hosts {
@@ -203,14 +212,13 @@ func runScenario(t *testing.T, selected scenario, seed uint64) *run {
 			}
 		}
 	}
-	return r
 }
 
 func TestConnectionsSurviveChangesAndLeaveNoEntries(t *testing.T) {
 	for name, selected := range scenarios {
 		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 			t.Run(fmt.Sprintf("%s/seed %d", name, seed), func(t *testing.T) {
-				r := runScenario(t, selected, seed)
+				r := runSeed(t, selected, seed)
 				for _, violation := range r.violations {
 					t.Error(violation)
 				}
@@ -221,7 +229,7 @@ func TestConnectionsSurviveChangesAndLeaveNoEntries(t *testing.T) {
 }
 
 func TestSeedDeterminesARun(t *testing.T) {
-	first, second := runScenario(t, scenarios["everything"], 2), runScenario(t, scenarios["everything"], 2)
+	first, second := runSeed(t, scenarios["everything"], 2), runSeed(t, scenarios["everything"], 2)
 	require.Equal(t, first.responseCount, second.responseCount)
 	require.Equal(t, first.random.Uint64(), second.random.Uint64())
 }

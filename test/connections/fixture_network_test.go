@@ -72,6 +72,8 @@ type port struct {
 	isBackend, isDraining, hasNAT, hasPublicAddress bool
 	// removedAt is when the port last lost its backend tag or its public address.
 	removedAt time.Duration
+	// observePacket, if set, gets each packet that the port's host takes from the guest or delivers to it.
+	observePacket func(data []byte)
 }
 
 // network is one tenant, whose rules allow everything, on hosts and an uplink that apply each change at once.
@@ -145,6 +147,9 @@ func (n *network) createPort(index byte, p *port) *port {
 	p.Port = agenttest.Port{TenantID: tenantID, ID: tenantID + uint64(1+index)<<8, Address: netip.AddrFrom4([4]byte{10, 0, 0, 10 + index})}
 	p.guest = n.startEndpointHost(p.Address, func(data []byte) {
 		h := p.host
+		if p.observePacket != nil {
+			p.observePacket(data)
+		}
 		h.callMachine(func() { h.machine.SendPackets(n.now, p.ID, [][]byte{data}, h) })
 	})
 	n.movePort(p, n.hosts[index])
@@ -333,6 +338,9 @@ func (h *host) AllocateDatagram(destination netip.AddrPort, length int) []byte {
 func (h *host) DeliverPacket(portID uint64, delivery agentcore.Delivery) {
 	ports, data := h.network.listPorts(), slices.Clone(delivery.Packet)
 	receiver := ports[slices.IndexFunc(ports, func(p *port) bool { return p.ID == portID })]
+	if receiver.observePacket != nil {
+		receiver.observePacket(data)
+	}
 	h.network.AfterFunc(guestDelay, func() { receiver.guest.receivePacket(data) })
 }
 

@@ -83,6 +83,7 @@ type Table struct {
 	pins             pinIndex
 	evictionCount    uint64
 	evictedAt        time.Duration
+	keepaliveIndex   int
 	sweepIndex       int
 	queriedAt        time.Duration
 	queryBurstEndsAt time.Duration
@@ -185,6 +186,9 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 	}
 	claim := readClaim(info, header, t.owner.PortID)
 	tracked := t.findLive(now, connection)
+	if tracked != nil && info.TCPFlags&packet.TCPRst != 0 {
+		tracked.mayHaveEnded = true
+	}
 	if tracked == nil || tracked.hasNewPeer(header) {
 		if info.TCPFlags&packet.TCPRst != 0 || info.IsEchoReply() {
 			return

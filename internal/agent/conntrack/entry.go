@@ -59,6 +59,8 @@ type state struct {
 	// isYieldPending is true until the local port sends with flagYielded. Until then records omit the change of opener,
 	// because the guest may have been sending to another host.
 	isYieldPending bool
+	// mayBeRevoked is the result of that function for the peer's last packet. No record has it.
+	mayBeRevoked bool
 }
 
 type entry struct {
@@ -86,8 +88,8 @@ type entry struct {
 	isTransferred bool
 	// isBalanced is true if the local port is a backend of the connection. Only a record of format version 4 keeps it.
 	isBalanced bool
-	// mayBeRevoked is the result of that function for the peer's last packet.
-	mayBeRevoked bool
+	// mayHaveEnded is true from a restart, a move or any RST of the peer until the guest has had a keepalive.
+	mayHaveEnded bool
 	translation  Translation
 	// natPort is the source port that the connection has on the outside, or 0.
 	natPort uint16

@@ -49,9 +49,10 @@ func (t *Table) getPinIndex() pinIndex {
 }
 
 // MayLackTranslation reports whether an inbound packet is a segment from a port's own address, whose host has not seen the handshake.
+// Packet generators acknowledge 0 in all connections, so that number identifies none.
 func MayLackTranslation(info *packet.Info, header *geneve.Header) bool {
 	return header.Flags&(geneve.FlagGuess|geneve.FlagForwarded) == geneve.FlagGuess &&
-		info.TCPFlags&(packet.TCPSyn|packet.TCPRst|packet.TCPAck) == packet.TCPAck
+		info.TCPFlags&(packet.TCPSyn|packet.TCPRst|packet.TCPAck) == packet.TCPAck && info.TCPAcknowledgement != 0
 }
 
 // BuildTranslationRecord returns the entry that the host of peerPortID lacks, if its inbound segment belongs to a connection that the

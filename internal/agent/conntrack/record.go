@@ -82,7 +82,7 @@ func (record *Record) decode(encodedAt time.Duration) (connection key, decoded e
 		remotePort:    binary.BigEndian.Uint16(record[38:]),
 	}
 	decoded.peerPortID = binary.BigEndian.Uint64(record[40:])
-	decoded.activeAt = encodedAt
+	decoded.activeAt, decoded.mayHaveEnded = encodedAt, true
 	decoded.translation.Alias = PortAlias(record[0] >> 4)
 	if record.getVersion() == recordVersion3 {
 		decoded.natPort = binary.BigEndian.Uint16(record[4:])
@@ -184,7 +184,7 @@ func (t *Table) importEntry(now time.Duration, connection key, imported entry) {
 	if existing != nil {
 		merged.adoptFirstOpener(connection, existing, &imported)
 	}
-	merged.slots, merged.savedAt = entrySlots{}, 0
+	merged.slots, merged.savedAt, merged.mayHaveEnded = entrySlots{}, 0, true
 	t.commitChange(now, connection, t.insert(now, connection, merged), merged.state)
 }
 

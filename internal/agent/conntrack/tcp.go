@@ -183,7 +183,10 @@ func (e *entry) precedesReset(now time.Duration, info *packet.Info) bool {
 func (e *entry) recordSYN(info *packet.Info, sender side) {
 	s := &e.sequences
 	isPeerConnecting := e.getOpener() == sidePeer && !e.isClosed()
-	if !e.isEstablished() && (sender == sidePeer || !isPeerConnecting) {
+	// A guest need not answer a repeated SYN, so its earlier SYN-ACK must still count.
+	isRepeated := sender == sidePeer && isPeerConnecting && e.ends[sideLocal]&endAcknowledged != 0 && s.hasNext[sidePeer] &&
+		s.next[sidePeer] == info.TCPSequence+1
+	if !e.isEstablished() && !isRepeated && (sender == sidePeer || !isPeerConnecting) {
 		e.state = state{peerPortID: e.peerPortID}
 		e.setOpener(sender)
 		e.hasSeenSYN = true

@@ -84,6 +84,40 @@ var interruptions = map[string]func(c *natConnection){
 	},
 }
 
+func TestRepeatedSYNWithoutAnAnswerLeavesAConnectionEstablished(t *testing.T) {
+	c := &natConnection{testTable: newTable(t)}
+	c.receiveSegment(syn, -1, 0, 0)
+	c.sendSegment(syn|ack, -1, 0, 0)
+	c.receiveSegment(syn, -1, 0, 0)
+	c.receiveSegment(ack, 0, 0, 0)
+	c.now += time.Hour
+	require.True(t, c.hasEntry())
+}
+
+func TestIdleConnectionThatMayHaveEndedGetsOneKeepalive(t *testing.T) {
+	for name, interrupt := range map[string]func(c *natConnection){
+		"none": interruptions["none"], "restart": interruptions["restart"], "move": interruptions["move"],
+		"RST after a gap": func(c *natConnection) { c.receiveSegment(rst, 1000, 0, 0); c.sendSegment(ack, 0, 0, 0) },
+	} {
+		c := establishNATConnection(t)
+		interrupt(c)
+		var keepalives [][3]uint32
+		for _, idleTime := range []time.Duration{3 * time.Minute, 2 * time.Minute, time.Hour} {
+			c.now += idleTime
+			c.SendKeepalives(c.now, func(segment []byte, _ conntrack.Translation) {
+				if info := c.parse(segment); info.DestinationPort == 1 {
+					keepalives = append(keepalives, [3]uint32{uint32(idleTime / time.Minute), info.TCPSequence, info.TCPAcknowledgement})
+				}
+			})
+		}
+		if name == "none" {
+			require.Empty(t, keepalives)
+		} else {
+			require.Equal(t, [][3]uint32{{2, serverStart - 1, guestStart}}, keepalives, name)
+		}
+	}
+}
+
 func TestEveryCloseFreesTheEntryAndItsNATPort(t *testing.T) {
 	// The guest has sent 100 bytes, and the server 200.
 	for name, closeConnection := range map[string]func(c *natConnection){

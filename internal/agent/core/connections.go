@@ -99,6 +99,24 @@ func (c *connectionTracker) trackInbound(now Time, p *port, data []byte, info *p
 	return true
 }
 
+// sendKeepalives is for a port with a table. A router gets none for the connections that it only forwards.
+func (c *connectionTracker) sendKeepalives(now Time, p *port, output Output) {
+	if !p.isAttached {
+		return
+	}
+	p.connections.SendKeepalives(now, func(segment []byte, selected conntrack.Translation) {
+		var info packet.Info
+		_ = info.Parse(segment) // The table has built it.
+		if !selected.IsRewritten && p.Message.IpForwarding && !slices.Contains(p.Addresses, info.Destination) {
+			return
+		}
+		connection, _ := conntrack.IdentifyInbound(&info, segment, nil)
+		replacement := p.makeInboundTranslation(&info, connection, selected)
+		replacement.apply(segment, &info)
+		output.DeliverPacket(p.ID, Delivery{Packet: segment, Path: PathLocal})
+	})
+}
+
 func (c *connectionTracker) countEvictions(now Time, p *port) {
 	if count := p.connections.TakeEvictionCount(); count != 0 {
 		p.counters.events[counterConnectionEvictions] += count

@@ -106,6 +106,13 @@ func TestSegmentOfAnotherConnectionRestoresNoTranslation(t *testing.T) {
 	require.Equal(t, []netip.AddrPort{serverSocket, clientSocket}, b.sendReply(seen, packet.TCPAck, 2<<30, 2<<30))
 }
 
+func TestUnnumberedSegmentRestoresNoTranslation(t *testing.T) {
+	b := newBalancedPair(t)
+	seen := b.openConnection(balancerSocket, 0)
+	b.backendHost.loseEntries()
+	require.Equal(t, []netip.AddrPort{serverSocket, clientSocket}, b.sendReply(seen, packet.TCPAck, 0, 0))
+}
+
 func TestClientsHostRestoresThePortAliasOfAMovedFormerBackend(t *testing.T) {
 	b := newBalancedPair(t)
 	b.openConnection(balancerSocket, 1<<30)

@@ -151,7 +151,7 @@ func (m *Machine) HandleTimers(now Time, output Output) {
 		m.ticks.relay.flushReceipts(output)
 	}
 	if takeIfDue(&m.sweepAt, now) {
-		m.sweep(now)
+		m.sweep(now, output)
 	}
 }
 
@@ -172,7 +172,7 @@ func (m *Machine) handlePeerDeadlines(now Time, output Output) {
 }
 
 // sweep frees expired state, and schedules itself again while any state is left.
-func (m *Machine) sweep(now Time) {
+func (m *Machine) sweep(now Time, output Output) {
 	m.tombstones.DeleteFunc(func(_ geneve.Binding, record *tombstone) bool { return record.expiresAt <= now })
 	m.returns.removeExpired(now)
 	remainingCount := m.tombstones.Len()
@@ -180,6 +180,7 @@ func (m *Machine) sweep(now Time) {
 		p := entry.Value
 		if p.connections != nil {
 			p.connections.RemoveExpired(now)
+			m.tracker.sendKeepalives(now, p, output)
 			remainingCount += p.connections.Len()
 			if p.connections.IsUnused() {
 				p.connections = nil

@@ -55,10 +55,16 @@ func AppendTCP(buffer []byte, source, destination netip.AddrPort, flags uint8, p
 // AppendTCPReset appends the RST with which a host without the connection answers a segment that has the headers info and TCPAck.
 func AppendTCPReset(buffer []byte, info *Info) []byte {
 	source, destination := netip.AddrPortFrom(info.Destination, info.DestinationPort), netip.AddrPortFrom(info.Source, info.SourcePort)
-	buffer = AppendTCP(buffer, source, destination, TCPRst, nil)
+	return AppendNumberedTCP(buffer, source, destination, TCPRst, info.TCPAcknowledgement, 0)
+}
+
+// AppendNumberedTCP appends a segment without data.
+func AppendNumberedTCP(buffer []byte, source, destination netip.AddrPort, flags uint8, sequence, acknowledgement uint32) []byte {
+	buffer = AppendTCP(buffer, source, destination, flags, nil)
 	segment := buffer[len(buffer)-TCPHeaderLength:]
-	binary.BigEndian.PutUint32(segment[4:], info.TCPAcknowledgement)
-	SetTransportChecksum(segment, info.Destination, info.Source, ProtocolTCP)
+	binary.BigEndian.PutUint32(segment[4:], sequence)
+	binary.BigEndian.PutUint32(segment[8:], acknowledgement)
+	SetTransportChecksum(segment, source.Addr(), destination.Addr(), ProtocolTCP)
 	return buffer
 }
 
