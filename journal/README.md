@@ -262,6 +262,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Held packets reached other backends seconds late](bugs/balancers/held-packets-reach-other-backends.md)
 - [Gateways marked healthy hosts, or none](bugs/balancers/marks-under-overload.md)
 - [A reply was lost while a backend was added again](bugs/balancers/reply-lost-while-a-backend-is-added-again.md)
+- [A connection was reset when it opened around its backend's move](bugs/balancers/reset-around-a-move.md)
 - [A route followed the health check of another route](bugs/balancers/route-follows-another-routes-check.md)
 - [A segment missed its backend after a fourfold growth](bugs/balancers/segment-misses-its-backend-after-growth.md)
 

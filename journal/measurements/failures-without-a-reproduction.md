@@ -8,4 +8,3 @@ Each was seen up to three times, with release 5 unless its row says otherwise. N
 | A benchmark in which one host lost TCP segments without an injected fault | The checker reported a correct `in_force` as the late removal of a port. |
 | `load-balancers-public.yaml` | Twice, a UDP reply was lost within 0.1 s after a gateway's partition began. |
 | `faults.yaml` and `soak.yaml`, on a machine that lacked CPU time | Once, a packet was lost while its flow left the direct path. |
-| An independent tester's client opened a connection to a public load balancer while a backend moved, with release 5 and with the fixes of connection tracking. | The connection was reset, three times in all. |

@@ -71,8 +71,8 @@ func (t *Table) Contains(now time.Duration, connection Connection) bool {
 
 // GetBackendVersion returns a tenant version at which the local port was the backend of connection, or 0.
 func (t *Table) GetBackendVersion(now time.Duration, connection Connection) uint64 {
-	if tracked := t.findLive(now, connection.key); tracked != nil && tracked.isBalanced {
-		return tracked.version
+	if tracked := t.findLive(now, connection.key); tracked != nil {
+		return tracked.backendVersion
 	}
 	return 0
 }
@@ -130,6 +130,8 @@ type Pin struct {
 	PinnedPortID uint64
 	// PeerVersion is a version at which the backend of the connection was one, or 0.
 	PeerVersion uint64
+	// BackendVersion is the last version at which the local port has received the connection as a backend, or 0.
+	BackendVersion uint64
 }
 
 func (e *entry) getPin() (pin Pin) {
@@ -137,7 +139,7 @@ func (e *entry) getPin() (pin Pin) {
 		pin.PinnedPortID = e.peerPortID
 	}
 	if e.peerPortID != 0 {
-		pin.PeerVersion = e.version
+		pin.PeerVersion, pin.BackendVersion = e.version, e.backendVersion
 	}
 	return pin
 }

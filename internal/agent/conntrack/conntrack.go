@@ -221,9 +221,11 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 	if tracked.getOpener() == sideLocal || !claim.isReply || claim.isOpeningDenied {
 		tracked.peerPortID = header.Source.PortID
 	}
-	if tracked.peerPortID != previous.peerPortID || info.TCPFlags&packet.TCPSyn != 0 || tracked.version == 0 ||
-		header.Balancing != 0 && header.Flags&geneve.FlagRouted == 0 {
+	if tracked.peerPortID != previous.peerPortID || info.TCPFlags&packet.TCPSyn != 0 || tracked.version == 0 {
 		tracked.version = header.Version
+	}
+	if tracked.backendVersion = 0; header.Balancing != 0 && header.Flags&geneve.FlagRouted == 0 {
+		tracked.backendVersion = header.Version
 	}
 	tracked.otherRouterID, tracked.rivalPortID = 0, 0
 	if claim.isReply && header.Flags&geneve.FlagReply != 0 && header.OpenerPortID != t.owner.PortID {

@@ -72,9 +72,10 @@ type entry struct {
 	// peerSentAt is when the peer's last packet was delivered.
 	peerSentAt time.Duration
 	// version is the tenant version of the local port's last packet while peerPortID is 0. Afterwards it is that of the packet
-	// with which that peer joined the connection, or of the last one for a load balancer's address, because the local port may
-	// have left and rejoined that load balancer. It is 0 if that is unknown.
+	// with which that peer joined the connection. It is 0 if that is unknown.
 	version uint64
+	// backendVersion is that of the last inbound packet if that was for a load balancer's address, and otherwise 0.
+	backendVersion uint64
 	// otherRouterID is the opener that the peer's last reply named, if that is another forwarding port than the local one.
 	otherRouterID uint64
 	// rivalPortID is the sender of the last inbound packet, if that is another backend than the pinned one.

@@ -52,7 +52,8 @@ func TestReplyFollowsTheVersionOfItsRequestWhileABackendIsAddedAgain(t *testing.
 			sent := exchange(h)
 			require.Len(t, sent, 1)
 			require.Equal(t, buildSegment(balancerSocket, clientSocket, packet.TCPAck), sent[0].getPayload())
-			require.EqualValues(t, 13, sent[0].header.Version, "a gateway at version 12 would drop it")
+			require.EqualValues(t, 13, sent[0].header.GetPinVersion(), "a gateway at version 12 would drop it")
+			require.Less(t, sent[0].header.Version, uint64(13), "a gateway at version 11 need not wait")
 		}
 		requireReply()
 		h.removeBackend()

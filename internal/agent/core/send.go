@@ -173,8 +173,8 @@ func (s *sender) transmit(
 		}
 	}
 	header.NATPort = traffic.natPort
-	if traffic.PinnedPortID != 0 {
-		header.SetPin(traffic.PinnedPortID, traffic.PeerVersion)
+	if traffic.PinnedPortID != 0 || traffic.BackendVersion > header.Version && traffic.natPort == 0 {
+		header.SetPin(traffic.PinnedPortID, max(traffic.PeerVersion, traffic.BackendVersion))
 	}
 	s.tracker.markUnknownOpener(now, p, traffic.QueryPriority, len(run), &header)
 	if !s.selector.sendToGateway(now, &header, run, s.selector.gateways.bypassOverdueGateway(hashFlow(info)), output) {

@@ -32,6 +32,15 @@ func (j *job) sharesBalancedVerdict(previous *job) bool {
 		j.readSelector() == previous.readSelector()
 }
 
+// awaitPinVersion makes a denied packet wait for the version of the packet that it answers, because its sender may have left a
+// load balancer and joined it again. As the packet's own version, that would delay every reply at a lagging gateway.
+func (j *job) awaitPinVersion(state *model.State) {
+	isDenied := j.verdict.dropReason == packet.DropSpoofedSource || j.verdict.dropReason == packet.DropFirewall
+	if pinVersion := j.header.GetPinVersion(); isDenied && j.verdict.balancing == 0 && getTenantVersion(state, j.request.tenantID) < pinVersion {
+		j.request.version, j.verdict = pinVersion, verdict{isStateTooOld: true, balancing: geneve.Balanced}
+	}
+}
+
 // computeBalancedVerdict completes computeVerdict for a path that needs a backend.
 func (g *Gateway) computeBalancedVerdict(state *model.State, tenant *model.Tenant, current *job, path *policy.Path) verdict {
 	selector := current.readSelectorAt(tenant.Version())

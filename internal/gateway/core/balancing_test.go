@@ -3,6 +3,7 @@ package core
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,4 +27,21 @@ func TestNewVersionRestartsTheAttemptsOfASegmentWithinHalfOfItsHops(t *testing.T
 			netip.MustParseAddrPort("10.0.0.2:40000"), netip.MustParseAddrPort("10.0.0.100:80"), test.flags, nil)
 		require.Equal(t, test.expectedAttempt, refused.readSelectorAt(test.version).Attempt, "%+v", test)
 	}
+}
+
+func TestReplyWaitsForTheVersionOfItsRequestOnlyIfItIsDenied(t *testing.T) {
+	f := newPairFixture(t)
+	reply := newRequest(tenantID)
+	reply.address, reply.header.Source = serverHost.UnderlayAddress, getBinding(serverOffset)
+	reply.header.Flags, reply.header.OpenerPortID = geneve.FlagReply|geneve.FlagForwarded, tenantID+clientOffset
+	reply.header.OpenerService, reply.header.Service.Port = reply.header.Service, clientPort
+	reply.payload = packet.AppendUDP(nil, netip.AddrPortFrom(balancerAddress, servicePort), netip.AddrPortFrom(clientAddress, clientPort), nil)
+	withoutVersion := reply
+	reply.header.SetPin(0, f.State.GetTenant(tenantID).Version()+1)
+	require.Empty(t, f.exchange(0, reply, withoutVersion, reply))
+	f.addServer()
+	require.Len(t, f.exchange(time.Millisecond), 2)
+
+	reply.header.SetPin(0, f.State.GetTenant(tenantID).Version()+1)
+	require.Equal(t, clientHost.UnderlayAddress, f.requireOne(f.exchange(0, reply)).address)
 }

@@ -301,6 +301,9 @@ func (f *Forwarder) decideBatch(now time.Time) {
 			} else {
 				current.verdict = f.gateway.computeVerdict(config.State, current)
 			}
+			if current.verdict.dropReason != packet.DropNone {
+				current.awaitPinVersion(config.State)
+			}
 			if current.verdict.isStateTooOld {
 				current.verdict.nextHop, current.verdict.dropReason = f.gateway.hold.admit(now, config.State, current)
 			}

@@ -33,7 +33,8 @@ const pinMarker = 1 << 31
 const unknownPinOffset = pinMarker - 1
 
 // SetPin asks for the backend portID, which has answered at version, or 0. It keeps format 1 and the packet's Version, because a host
-// cannot tell a load balancer from a router. Other destinations ignore it.
+// cannot tell a load balancer from a router. Other destinations ignore it. With portID 0, a backend states the version of
+// the request that it answers.
 func (header *Header) SetPin(portID, version uint64) {
 	offset := min(max(version, header.Version)-header.Version, unknownPinOffset)
 	if version == 0 {
