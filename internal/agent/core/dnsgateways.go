@@ -144,6 +144,9 @@ func (r *dnsResolver) handleQueryDeadlines(now Time, output Output) {
 			r.queriesDueAt = getEarlier(r.queriesDueAt, query.retryAt)
 		case query.expiresAt <= now || !r.isBound(query.port):
 			r.failQuery(entry.Key, query, dnscodec.FailureGateways, output)
+		case r.selector.gateways.link.isSilent():
+			query.retryAt = min(now+minAnswerTimeout, query.expiresAt)
+			r.queriesDueAt = getEarlier(r.queriesDueAt, query.retryAt)
 		default:
 			r.askNextGateway(now, entry.Key, query, output)
 		}

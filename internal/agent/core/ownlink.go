@@ -149,7 +149,7 @@ func (m *Machine) getLinkDeadline() Time {
 // handleLinkDeadlines runs the timers that react to missing answers, or else probes the link.
 func (m *Machine) handleLinkDeadlines(now Time, output Output) {
 	s := &m.selector.gateways
-	if deadline := m.getPeerDeadline(); deadline != 0 && deadline <= now {
+	if deadline := getEarlier(m.getPeerDeadline(), m.queriesDueAt); deadline != 0 && deadline <= now {
 		if dueAt := s.link.dueAt; dueAt != 0 && dueAt <= now {
 			m.startLinkSilence(now, dueAt, dueAt+maxLinkDelay)
 		}
@@ -172,7 +172,13 @@ func (ps *pathSelector) probeLinkIfDue(now Time, output Output) {
 		return
 	}
 	silence.probeInterval = max(linkProbeBackoffFactor*silence.probeInterval, minLinkProbeInterval, s.link.roundTrip.getAnswerTimeout())
+	if s.link.confirmedAt < s.link.missedAt {
+		silence.probeInterval = max(silence.probeInterval, s.link.longestGap)
+	}
 	silence.nextProbeAt = now + silence.probeInterval
+	if s.checkAt != 0 { // The probe replaces one of the next routine check.
+		s.checkAt = max(s.checkAt, min(max(s.checkAt, now)+s.checkInterval/activeGatewayCount, now+2*s.checkInterval))
+	}
 	target := s.selectLinkProbeTarget()
 	ps.sendGatewayProbe(now, target, probe{subpathIndex: target.liveness.takeProbe(now).subpathIndex}, output)
 }
@@ -201,12 +207,9 @@ func (s *gatewaySelector) selectLinkProbeTarget() *gateway {
 	return &s.pool[best]
 }
 
-// IsLinkSilent reports whether neither the frontend nor a gateway has been heard since the frontend's message became overdue.
-// The host then has no reason to expect more of another frontend.
-func (m *Machine) IsLinkSilent() bool {
-	l := &m.selector.gateways.link
-	return l.isSilent() && l.heardAt < l.silence.since
-}
+// IsLinkSilent reports whether no gateway has answered a request since the frontend's message became overdue. The host then has
+// no reason to expect more of another frontend.
+func (m *Machine) IsLinkSilent() bool { return m.selector.gateways.link.isSilent() }
 
 // GetOwnRoundTrip returns the recent round trip to the fastest gateway, or 0 if none has answered. A delay that all of them
 // share lies in the host or its network, and so applies to every frontend too.

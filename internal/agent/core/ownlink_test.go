@@ -163,3 +163,32 @@ func TestPromptTickEndsTheLongRoundTripOfAnIdleHost(t *testing.T) {
 	l.run(linkTickInterval)
 	require.Less(t, l.GetOwnRoundTrip(), 50*time.Millisecond)
 }
+
+// The host's link delays every datagram and loses none, so each request after the first only lengthens its queue.
+func TestUnderlayCheckWaitsForTheRoundTrip(t *testing.T) {
+	const step, roundTrip = 50 * time.Millisecond, 2 * time.Second
+	host := newCheckedHost(t, core.Config{})
+	runCheck := func() (requestCount int) {
+		host.applyHeartbeat(&sessionv1.Update{CheckUnderlay: true})
+		var inTransit [roundTrip / step][]sentDatagram
+		for index := range 3 * len(inTransit) {
+			slot := &inTransit[index%len(inTransit)]
+			for _, sent := range *slot {
+				if sent.header.Control == geneve.ControlGatewayProbe || sent.header.Flags&geneve.FlagConfirm != 0 {
+					host.receiveGatewayReply(sent)
+				}
+				if sent.header.Control == geneve.ControlRelay {
+					requestCount++
+					sent.header.Flags = 0
+					host.receive(sent.header, sent.getPayload())
+				}
+			}
+			*slot = host.takeDatagrams()
+			host.advance(step)
+		}
+		require.Empty(t, host.GetUnderlayFault())
+		return requestCount
+	}
+	runCheck() // The host can know its round trip after this one.
+	require.Equal(t, 1, runCheck())
+}

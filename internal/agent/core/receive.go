@@ -124,7 +124,7 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 		return
 	}
 	if isCheckAnswer(&header) {
-		r.checker.receiveCheckAnswer(&header, len(payload))
+		r.checker.receiveCheckAnswer(now, &header, len(payload))
 		return
 	}
 	switch header.Control {

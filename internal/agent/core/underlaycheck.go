@@ -32,7 +32,8 @@ type underlayChecker struct {
 	tenantMTU int
 	// nextAttemptAt is the time of the next attempt, or 0.
 	nextAttemptAt Time
-	// startedAt is the start of the latest check. Its requests carry it as their version, with no tenant.
+	// startedAt is the start of the latest check. Its requests have no tenant. Their version is startedAt in the first attempt,
+	// whose answer therefore shows the round trip, and one more in the others.
 	startedAt Time
 	// attemptCount is 0 between checks. suspectedFault is the result of the check if nothing else arrives.
 	attemptCount   int
@@ -118,7 +119,7 @@ func (c *underlayChecker) fitsPath(gateway netip.AddrPort, bodyLength int) bool 
 // sendRequest uses another subpath for each attempt, so that one that has failed does not look like a fault of the host.
 func (c *underlayChecker) sendRequest(gateway netip.AddrPort, bodyLength int, flags geneve.Flags, output Output) {
 	header := geneve.Header{
-		Control: geneve.ControlRelay, Flags: flags, Version: uint64(c.startedAt),
+		Control: geneve.ControlRelay, Flags: flags, Version: uint64(c.startedAt) + uint64(min(c.attemptCount, 1)),
 		SubpathIndex: uint8(c.attemptCount % c.selector.newLiveness().subpathCount),
 	}
 	body := geneve.AppendRelayAddress(make([]byte, 0, bodyLength), c.address)
@@ -131,9 +132,12 @@ func isCheckAnswer(header *geneve.Header) bool {
 	return isAnswer && header.TenantID == 0 && header.Version != 0
 }
 
-func (c *underlayChecker) receiveCheckAnswer(header *geneve.Header, bodyLength int) {
+func (c *underlayChecker) receiveCheckAnswer(now Time, header *geneve.Header, bodyLength int) {
+	if header.Version == uint64(c.startedAt) && now-c.startedAt <= maxLinkDelay {
+		c.selector.gateways.recordLinkAnswer(now, c.startedAt)
+	}
 	switch {
-	case header.Version != uint64(c.startedAt):
+	case header.Version-uint64(c.startedAt) > 1:
 	case header.Control == geneve.ControlRelay && bodyLength == c.tenantMTU:
 		c.finishCheck("")
 	case header.Control == geneve.ControlRelay:

@@ -87,10 +87,10 @@ func (s *session) awaitChange() {
 	}
 	s.isAwaitingChange = true
 	awaited, conn := s.health.missedChange, s.current
-	time.AfterFunc(missedChangeTimeout, func() { s.withLock(func() { s.checkAwaitedChange(conn, awaited) }) })
+	time.AfterFunc(s.extendTimeout(missedChangeTimeout, 1), func() { s.withLock(func() { s.checkAwaitedChange(conn, awaited) }) })
 }
 
-// checkAwaitedChange takes the connection and the hint, which may be nil, that were current missedChangeTimeout ago.
+// checkAwaitedChange takes the connection and the hint, which may be nil, that were current when awaitChange was called.
 func (s *session) checkAwaitedChange(conn *connection, awaited *sessionv1.Hint) {
 	s.isAwaitingChange = false
 	if s.ctx.Err() != nil || s.current == nil {

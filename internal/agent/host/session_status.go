@@ -29,7 +29,8 @@ func (h *Host) GetSessionStatus() SessionStatus {
 	if s.current == nil {
 		return SessionStatus{Err: cmp.Or(s.lastError, fmt.Errorf("connecting to one of the frontends %v", s.orderFrontends()))}
 	}
-	isSilent := (s.isSilent() || s.health.awaitsLink) && s.getLastResortDelay() <= 0
+	lacksUpdates := h.runtime.getTime()-s.health.lastUpdateAt >= s.getHeartbeatTimeout()
+	isSilent := (s.isProbeOverdue() || s.health.awaitsLink && lacksUpdates) && s.getLastResortDelay() <= 0
 	status := SessionStatus{IsUnresponsive: isSilent || s.health.staleness > s.getMaxStaleness()}
 	switch {
 	case isSilent:

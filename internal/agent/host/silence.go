@@ -35,6 +35,8 @@ const (
 // timeout. It probes sooner on the evidence in hints.go. The frontend is silent if the probe is not answered.
 type connectionHealth struct {
 	lastFrameAt core.Time
+	// lastUpdateAt is the time of the last update, even if that does not count as a frame.
+	lastUpdateAt core.Time
 	// lastSilenceAt is the time at which the silence timeout last passed after a frame.
 	lastSilenceAt core.Time
 	// tickInterval is 0 unless a tick has arrived since the last answer to a probe.
@@ -49,7 +51,7 @@ type connectionHealth struct {
 	outageDelay time.Duration
 	// isCorroborated is true if a hint has said, since that probe, that the controllers do not hear the frontend.
 	isCorroborated bool
-	// awaitsLink is true while the probe is postponed, because the gateways are silent too.
+	// awaitsLink is true while the probe or the search is postponed, because the gateways are silent too.
 	awaitsLink bool
 	// isAwaited is true if a hint has said, since that probe, that a wait needs the host. The probe then has no timeout.
 	isAwaited bool
@@ -66,6 +68,7 @@ type connectionHealth struct {
 // recordFrame takes an update from the connection. That does not show that the host's own messages arrive, so it answers
 // no probe that missing ticks have caused. This and the following methods require host.mutex.
 func (s *session) recordFrame(now core.Time, update *sessionv1.Update) {
+	s.health.lastUpdateAt = now
 	if s.health.tickInterval == 0 {
 		s.health.lastFrameAt = now
 		s.health.probedAt = 0
@@ -103,7 +106,9 @@ func (s *session) recordStaleness(stalenessMs uint32) {
 	}
 }
 
-func (s *session) isSilent() bool {
+func (s *session) isSilent() bool { return s.isProbeOverdue() && !s.instance.machine.IsLinkSilent() }
+
+func (s *session) isProbeOverdue() bool {
 	return s.health.probedAt != 0 && s.instance.host.runtime.getTime() >= s.getMoveTime()
 }
 
@@ -205,19 +210,20 @@ func (s *session) checkSilence() {
 		s.reportDiskState()
 		now := s.instance.host.runtime.getTime()
 		remaining := s.health.lastFrameAt + s.getSilenceTimeout() - now
-		if remaining <= 0 || s.isSilent() {
+		isOverdue := remaining <= 0 || s.isProbeOverdue()
+		if isOverdue {
 			s.recordSilence(now)
 		}
-		s.health.awaitsLink = remaining <= 0 && s.instance.machine.IsLinkSilent()
+		s.health.awaitsLink = isOverdue && s.instance.machine.IsLinkSilent()
 		switch {
+		case s.health.awaitsLink:
+			remaining = s.getSilenceTimeout()
 		case s.isSilent():
 			s.startSearch()
 			remaining = s.getSilenceTimeout()
 		case s.health.probedAt != 0:
 			remaining = min(s.getMoveTime()-now, s.getSilenceTimeout())
 		case remaining > 0:
-		case s.health.awaitsLink:
-			remaining = s.getSilenceTimeout()
 		case now-s.health.lastFrameAt < s.getHeartbeatTimeout() &&
 			(s.standby.conn == nil && !s.mayDialEarly() || now < s.health.nextEarlyProbeAt):
 			remaining = min(s.getSilenceTimeout(), s.health.lastFrameAt+s.getHeartbeatTimeout()-now)

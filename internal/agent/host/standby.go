@@ -17,6 +17,8 @@ import (
 const (
 	// standbyCheckInterval is the longest time between two probes of an unused standby connection.
 	standbyCheckInterval = time.Minute
+	// standbyCheckTimeout outlasts any queue of the host's link, because a new connection would cost more than the wait.
+	standbyCheckTimeout = 20 * time.Second
 	// standbyTimeout is how long a host that needs its standby connection waits for it, before it dials instead.
 	standbyTimeout = time.Second
 	// outageStandbyTimeout replaces it if that standby has just sent a hint.
@@ -113,6 +115,10 @@ func (s *session) startStandbyMaintenance() {
 			return
 		}
 		candidates := s.orderFrontends()
+		if s.instance.machine.IsLinkSilent() {
+			s.standby.timer.Reset(standbyCheckTimeout/4 + rand.N(standbyCheckTimeout))
+			return
+		}
 		if len(candidates) < 2 {
 			s.standby.timer.Reset(standbyCheckInterval)
 			return
@@ -152,7 +158,7 @@ func (s *session) maintainStandby(conn *connection, address, primaryAddress stri
 	}
 	if err == nil {
 		conn.primaryAddress = primaryAddress
-		err = probeStandby(s.ctx, conn, handshakeTimeouts.Max)
+		err = probeStandby(s.ctx, conn, standbyCheckTimeout)
 	}
 	s.stopForwardingIfFenced(err)
 	s.withLock(func() {

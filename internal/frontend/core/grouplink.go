@@ -27,7 +27,10 @@ type groupLink struct {
 	nextWitnessCount uint32
 }
 
-func (l *groupLink) isSlow() bool { return l.silentCount > 1 || l.roundTrip > minSlowRoundTrip }
+// isSilent is false for a single lost bundle.
+func (l *groupLink) isSilent() bool { return l.silentCount > 1 }
+
+func (l *groupLink) isSlow() bool { return l.isSilent() || l.roundTrip > minSlowRoundTrip }
 
 // withholdsTicks is true if the group gets only the retries of ticks, so that hosts whose answers are lost find the frontend silent.
 func (l *groupLink) withholdsTicks() bool { return l.silentCount >= maxMissedTickCount }
@@ -82,19 +85,19 @@ func (t *tickSender) reviewLink(due *group) {
 	link.silentCount++
 	if witness != nil && link.silentCount >= link.nextWitnessCount {
 		link.nextWitnessCount = witnessBackoffFactor * link.silentCount
-		tickedAt := link.tickedAt
-		witness.startRoundTrip(t.loop.scheduler, func() { t.recordWitnessAnswer(due, tickedAt) })
+		asked := *link
+		witness.startRoundTrip(t.loop.scheduler, func() { t.recordWitnessAnswer(due, asked) })
 	}
 }
 
-// recordWitnessAnswer takes the answer to an update that followed the ticks of tickedAt. The members that still
-// lack those receipts have lost them, and get their versions on their connections.
-func (t *tickSender) recordWitnessAnswer(answered *group, tickedAt time.Duration) {
+// recordWitnessAnswer takes the answer to an update that was sent in the state asked. Unless a receipt has arrived meanwhile, the
+// members have lost the earlier ticks, and get their versions on their connections.
+func (t *tickSender) recordWitnessAnswer(answered *group, asked groupLink) {
 	link, now := &answered.link, t.loop.scheduler.now
-	if tickedAt <= link.confirmedAt {
+	if link.confirmedAt != asked.confirmedAt {
 		return
 	}
-	*link = groupLink{confirmedAt: tickedAt, tickedAt: link.tickedAt}
+	*link = groupLink{confirmedAt: max(asked.tickedAt, link.confirmedAt), tickedAt: link.tickedAt}
 	for _, listed := range answered.members {
 		member := &listed.member
 		if member.missedCount == 0 && member.unansweredSince != 0 && !member.isExcused(now) && t.countMiss(member) {

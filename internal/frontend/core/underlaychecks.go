@@ -50,8 +50,7 @@ type underlayScheduler struct {
 // startRoundIfDue requests the checks that follow from the last round, and returns true, if a round starts with this tick.
 func (u *underlayScheduler) startRoundIfDue(due *group) bool {
 	now := u.loop.scheduler.now
-	// A queue makes every member a suspect, and the checks of those that have not measured it would lengthen it.
-	if now < due.underlay.nextRoundAt || due.link.isSlow() {
+	if now < due.underlay.nextRoundAt || due.link.isSilent() {
 		return false
 	}
 	if due.underlay.nextRoundAt == 0 {
@@ -93,8 +92,9 @@ func (u *underlayScheduler) requestRoutineChecks(due *group) {
 // reviewMember requests a check if the host is a suspect.
 func (u *underlayScheduler) reviewMember(session *Session, hasGroupFault bool) {
 	state := &session.member.underlay
+	isReceiptInTransit := session.member.group.link.roundTrip > underlayRoundInterval/2
 	switch {
-	case !session.canTick() || !state.lacksPaddedReceipt && !hasGroupFault && session.underlayFault == "":
+	case !session.canTick() || isReceiptInTransit && session.underlayFault == "" || !state.lacksPaddedReceipt && !hasGroupFault && session.underlayFault == "":
 		state.wasChecked = false
 	case session.underlayFault != "":
 		state.hasRepairCheck = u.requestBudgetedCheck(session, repairCheckBurst) || state.hasRepairCheck

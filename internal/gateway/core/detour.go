@@ -18,6 +18,10 @@ const (
 	detourProbeInterval = 200 * time.Millisecond
 	// searchProbeCount peers are probed at once in search of a better one than the selected peer.
 	searchProbeCount = 3
+	// A host that has answered through no peer, after minSearchProbeCount probes that have tried all, is dead or behind a queue.
+	// The search then continues at idleSearchInterval.
+	minSearchProbeCount = 2 * searchProbeCount
+	idleSearchInterval  = time.Second
 	// maxDetourProbes limits the probes for all hosts in one detourProbeInterval, because congestion causes them too.
 	maxDetourProbes = 4096
 	// minHostSilence is the time after any answer of a host in which it gets no detour.
@@ -120,13 +124,17 @@ func (g *Gateway) selectPeer(
 	defer mutex.Unlock()
 	d := paths.detour
 	pool := g.peerPool.Load()
-	if d == nil || now.Sub(d.answeredAt) < minHostSilence || pool == nil {
+	if d == nil || now.Sub(d.answeredAt) < paths.getTimeout(minHostSilence) || pool == nil {
 		return confirmed, false, nil
 	}
 	if peer := d.findPeer(sender); peer != nil {
 		peer.returnedAt = now
 	}
-	isProbeDue := now.Sub(d.probedAt) >= detourProbeInterval
+	interval := detourProbeInterval
+	if len(d.peers) == 0 && d.searchIndex >= max(pool.countPeers(), minSearchProbeCount) {
+		interval = idleSearchInterval
+	}
+	isProbeDue := now.Sub(d.probedAt) >= paths.getTimeout(interval)
 	if isProbeDue {
 		d.peers = slices.DeleteFunc(d.peers, func(peer detourPeer) bool {
 			return peer.isSilentFor(now, detourConfirmationLifetime) || !pool.hasPeer(peer.address)

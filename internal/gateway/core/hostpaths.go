@@ -12,6 +12,10 @@ import (
 
 const (
 	hostShardCount = 256
+	// maxHostRoundTrip is the longest delay that a queue can explain.
+	maxHostRoundTrip = 15 * time.Second
+	// lateAnswerFactor is that by which each late answer raises the next sample.
+	lateAnswerFactor = 4
 	// hostRetention is the least time for which the paths of a host without packets are remembered.
 	hostRetention = 24 * time.Hour
 )
@@ -26,6 +30,30 @@ type hostPaths struct {
 	usedAt int64
 	// detour is nil until a check has timed out.
 	detour *detour
+	// roundTrip is the shorter of the last two samples, so that one stall does not delay the detection of a cut.
+	roundTrip, lastSample time.Duration
+	// raisedAt is the time of the last late answer that counted, in Unix milliseconds, which wraps around.
+	raisedAt uint32
+}
+
+// getTimeout returns how long the host may take to answer a check or a probe, which is at least minTimeout. A host whose link
+// is slow would otherwise get more of them. See journal/decisions/link-delay.md.
+func (p *hostPaths) getTimeout(minTimeout time.Duration) time.Duration {
+	return max(minTimeout, p.roundTrip*3/2)
+}
+
+func (p *hostPaths) addSample(sample time.Duration) {
+	sample = min(sample, maxHostRoundTrip)
+	p.roundTrip, p.lastSample = min(sample, p.lastSample), sample
+}
+
+// recordLateAnswer takes the answer to a check that has been replaced, whose time the token is too short to show. The answers
+// that one stall releases together count once.
+func (p *hostPaths) recordLateAnswer(milliseconds uint32) {
+	if time.Duration(milliseconds-p.raisedAt)*time.Millisecond >= p.getTimeout(subpathTimeout) {
+		p.raisedAt = milliseconds
+		p.addSample(lateAnswerFactor * max(p.lastSample, subpathTimeout))
+	}
 }
 
 type hostShard struct {

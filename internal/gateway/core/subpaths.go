@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	// subpathTimeoutMilliseconds is how long a host may take to confirm a subpath.
-	subpathTimeoutMilliseconds = 100
-	// subpathCheckMilliseconds is the age of the last check at which a packet carries a new one in any case. Each packet
+	// subpathTimeout is how long a host with a short round trip may take to confirm a subpath.
+	subpathTimeout = 100 * time.Millisecond
+	// subpathCheckInterval is the age of the last check at which a packet carries a new one in any case. Each packet
 	// of a sparser flow is therefore checked, and a denser flow leaves a dead path within 1.5 s.
-	subpathCheckMilliseconds = 600
+	subpathCheckInterval = 600 * time.Millisecond
 	// maxShortLength is the longest payload that fits the minimum MTU of IPv6. A longer one has a check of its own.
 	maxShortLength = 1120
 	// unansweredTimeoutCount consecutive timeouts suggest that no subpath reaches the host.
@@ -21,7 +21,7 @@ const (
 
 // subpath selects the outer source port of some of the packets to a host. A packet keeps the subpath index that its
 // source host chose for its flow. The gateway checks its hop whenever the source host checks the first one, and at
-// least every subpathCheckMilliseconds. After a timeout it uses the next index, so a false one costs only that change.
+// least every subpathCheckInterval. After a timeout it uses the next index, so a false one costs only that change.
 type subpath struct {
 	// checkedAt is the time of the last check in Unix milliseconds, which wraps around.
 	checkedAt uint32
@@ -39,6 +39,11 @@ type subpath struct {
 // getToken returns the token of the last check. It holds the time above the requested index.
 func (s *subpath) getToken(requestedIndex uint8) uint16 {
 	return uint16(s.checkedAt)*geneve.SubpathCount + uint16(requestedIndex)
+}
+
+// getCheckAge allows for the slightly different clocks of Forwarders.
+func (s *subpath) getCheckAge(milliseconds uint32) time.Duration {
+	return time.Duration(min(milliseconds-s.checkedAt, s.checkedAt-milliseconds)) * time.Millisecond
 }
 
 // selectSubpath replaces the sender's subpath and request for confirmation in header with those for the hop to host.
@@ -61,8 +66,8 @@ func (t *hostTable) selectSubpath(
 	requestedIndex := header.SubpathIndex % geneve.SubpathCount
 	s := &paths.subpaths[requestedIndex]
 	milliseconds := uint32(now.UnixMilli())
-	age := min(milliseconds-s.checkedAt, s.checkedAt-milliseconds) // The clocks of Forwarders differ slightly.
-	isTimedOut := s.isUnanswered && age >= subpathTimeoutMilliseconds
+	age := s.getCheckAge(milliseconds)
+	isTimedOut := s.isUnanswered && age >= paths.getTimeout(subpathTimeout)
 	if isTimedOut {
 		s.indexOffset++
 		s.timeoutCount = min(s.timeoutCount+1, unansweredTimeoutCount)
@@ -71,7 +76,7 @@ func (t *hostTable) selectSubpath(
 	// The receiver of a relayed message can be a gateway, which answers no check.
 	if header.Control == geneve.ControlNone {
 		isLonger := length > max(int(s.checkedLength), maxShortLength)
-		isCheckDue = isCheckDue || isLonger || age >= subpathCheckMilliseconds
+		isCheckDue = isCheckDue || isLonger || age >= subpathCheckInterval
 		if isLonger {
 			s.skippedLength = max(s.skippedLength, uint16(length))
 		}
@@ -97,7 +102,13 @@ func (t *hostTable) recordAnswer(now time.Time, host netip.AddrPort, token uint1
 	paths, mutex := t.lockPaths(now, host)
 	defer mutex.Unlock()
 	requestedIndex := uint8(token % geneve.SubpathCount)
-	if s := &paths.subpaths[requestedIndex]; s.getToken(requestedIndex) == token {
+	milliseconds := uint32(now.UnixMilli())
+	if s := &paths.subpaths[requestedIndex]; s.getToken(requestedIndex) != token {
+		paths.recordLateAnswer(milliseconds)
+	} else {
+		if s.isUnanswered {
+			paths.addSample(s.getCheckAge(milliseconds))
+		}
 		s.isUnanswered = false
 		s.timeoutCount = 0
 		if d := paths.detour; d != nil && d.lostLength > max(s.checkedLength, maxShortLength) {

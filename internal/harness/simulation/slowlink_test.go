@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/harness/slowlink"
-	"fathom.example/fathom/test/knownissues"
 )
 
 const (
@@ -77,14 +76,8 @@ func assertNoGrowth(t assert.TestingT, points []slowlink.Point) {
 	}
 }
 
-func TestKnownIssueLinkTrafficGrowsWithTheDelay(t *testing.T) {
-	var curves [][]slowlink.Point
+func TestLinkTrafficDoesNotGrowWithTheDelay(t *testing.T) {
 	for _, users := range []LinkUsers{AllHosts, OneHost, OneGateway, OneFrontend} {
-		curves = append(curves, measureCurve(t, users))
+		t.Run(string(users), func(t *testing.T) { assertNoGrowth(t, measureCurve(t, users)) })
 	}
-	knownissues.ExpectFailure(t, func(t require.TestingT) {
-		for _, points := range curves {
-			assertNoGrowth(t, points)
-		}
-	})
 }
