@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,8 +24,12 @@ func (m *Machine) HandleFrontendSilence(now Time) {
 	s := &m.selector.gateways
 	s.currentUntil = now
 	s.isFrontendSilent, s.isZoneSuspicionDue = true, true
-	since := getEarlier(s.link.dueAt, now)
-	m.startLinkSilence(now, since, since+maxLinkDelay)
+	if now < s.link.dueAt { // The frontend's messages show no delay beyond the known round trip.
+		m.startLinkSilence(now, now, now+min(gapFactor*max(s.link.getLatestRoundTrip(), minAnswerTimeout), maxLinkDelay))
+	} else {
+		since := cmp.Or(s.link.dueAt, now)
+		m.startLinkSilence(now, since, since+maxLinkDelay)
+	}
 	s.suspectFrontendZone(now)
 }
 

@@ -14,9 +14,10 @@ import (
 const (
 	// maxLinkDelay is the longest silence that a queue can explain. A frontend then ends the session anyway.
 	maxLinkDelay = 15 * time.Second
-	// The probes of a silent link follow at intervals that grow by linkProbeBackoffFactor from minLinkProbeInterval.
-	minLinkProbeInterval   = 250 * time.Millisecond
-	linkProbeBackoffFactor = 4
+	// The second probe of a silent link follows when the first is overdue, because its gateway may have failed with the frontend.
+	// The interval then grows by linkProbeBackoffFactor, up to maxLinkProbeInterval.
+	linkProbeBackoffFactor = 16
+	maxLinkProbeInterval   = 4 * time.Second
 	// A queue that has delayed the frontend's messages delays a round trip by at most gapFactor times their gap.
 	gapFactor = 3
 	// maxPromptRoundTrip lengthens no timeout.
@@ -171,7 +172,7 @@ func (ps *pathSelector) probeLinkIfDue(now Time, output Output) {
 	if now < silence.nextProbeAt {
 		return
 	}
-	silence.probeInterval = max(linkProbeBackoffFactor*silence.probeInterval, minLinkProbeInterval, s.link.roundTrip.getAnswerTimeout())
+	silence.probeInterval = max(min(linkProbeBackoffFactor*silence.probeInterval, maxLinkProbeInterval), s.link.roundTrip.getAnswerTimeout())
 	if s.link.confirmedAt < s.link.missedAt {
 		silence.probeInterval = max(silence.probeInterval, s.link.longestGap)
 	}

@@ -106,7 +106,13 @@ func (s *session) recordStaleness(stalenessMs uint32) {
 	}
 }
 
-func (s *session) isSilent() bool { return s.isProbeOverdue() && !s.instance.machine.IsLinkSilent() }
+func (s *session) isSilent() bool { return s.isProbeOverdue() && !s.mayBlameLink() }
+
+// mayBlameLink reports whether the host's own link can explain the silence. It cannot if others miss the frontend too.
+func (s *session) mayBlameLink() bool {
+	isCorroborated := s.health.probedAt != 0 && (s.health.isCorroborated || s.health.isAwaited)
+	return !isCorroborated && s.instance.machine.IsLinkSilent()
+}
 
 func (s *session) isProbeOverdue() bool {
 	return s.health.probedAt != 0 && s.instance.host.runtime.getTime() >= s.getMoveTime()
@@ -194,7 +200,7 @@ func (s *session) reportDiskState() {
 
 // resumeSilenceCheck is called after each step of the state machine, which may have ended the silence of the link.
 func (s *session) resumeSilenceCheck() {
-	if s.health.awaitsLink && !s.instance.machine.IsLinkSilent() {
+	if s.health.awaitsLink && !s.mayBlameLink() {
 		s.health.awaitsLink = false
 		s.watchdog.Reset(0)
 	}
@@ -214,7 +220,7 @@ func (s *session) checkSilence() {
 		if isOverdue {
 			s.recordSilence(now)
 		}
-		s.health.awaitsLink = isOverdue && s.instance.machine.IsLinkSilent()
+		s.health.awaitsLink = isOverdue && s.mayBlameLink()
 		switch {
 		case s.health.awaitsLink:
 			remaining = s.getSilenceTimeout()
