@@ -36,7 +36,7 @@ func (s *synchronizer) ReceiveHint(now Time, datagram packet.Datagram, output Ou
 		hint = openHint(s.ticks.key, &s.ticks.lastHintNumber, datagram, output)
 	}
 	if hint.GetUnresponsiveAddress() != "" || hint.GetAwaitedAddress() != "" {
-		s.selector.gateways.confirmLink(now, now) // Others miss the frontend too, so the link is not the cause.
+		s.selector.gateways.recordFrontendFailure(now)
 	}
 	s.applySuspicions(now, hint.GetSuspectedGateways())
 	return hint

@@ -86,6 +86,13 @@ func (s *gatewaySelector) confirmLink(now, confirmedAt Time) {
 	}
 }
 
+// recordFrontendFailure takes a hint that others miss the frontend too. Its silence then says nothing about the link, until it
+// is heard again.
+func (s *gatewaySelector) recordFrontendFailure(now Time) {
+	s.link.dueAt = 0
+	s.confirmLink(now, now)
+}
+
 // recordLinkAnswer takes a gateway's answer to the request that was sent at requestedAt.
 func (s *gatewaySelector) recordLinkAnswer(now, requestedAt Time) {
 	l := &s.link
@@ -123,11 +130,11 @@ func (s *gatewaySelector) shareLinkRoundTrip() {
 }
 
 // startLinkSilence starts or renews a silence until expiresAt, unless a gateway has answered a request of the time since or later. Gateways
-// that did not answer while the frontend was heard say nothing about the link.
+// that have never answered, or not while the frontend was heard, say nothing about the link.
 func (m *Machine) startLinkSilence(now, since, expiresAt Time) {
 	s := &m.selector.gateways
 	since = since.Truncate(time.Microsecond) // That is the resolution of tokens.
-	canProbe := len(s.pool) > 0 && m.keyRing != nil && !m.lacksGateway()
+	canProbe := len(s.pool) > 0 && s.link.roundTrip.latestSince != 0 && !m.lacksGateway()
 	if silence := &s.link.silence; canProbe && max(s.link.confirmedAt, silence.since) < since && now < expiresAt {
 		silence.since, silence.expiresAt, silence.nextProbeAt = since, expiresAt, now
 	}
