@@ -122,6 +122,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Naming underlay faults](decisions/underlay-faults.md)
 - [A write that no voter records has an unknown outcome](decisions/unrecorded-writes.md)
 - [The version interval](decisions/version-interval.md)
+- [Waits in a silent zone](decisions/waits-in-a-silent-zone.md)
 - [Many waits of one large tenant](decisions/waits-of-large-tenants.md)
 - [Waits past stalled servers](decisions/waits-past-stalled-servers.md)
 - [Keeping former configurations from serving](decisions/witnesses.md)
@@ -622,5 +623,6 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A snapshot forgot which addresses a host had released](bugs/waits/snapshot-forgets-address-releases.md)
 - [A gateway with a stalled feed blocked every wait](bugs/waits/stalled-gateway-blocks-waits.md)
 - [Suspensions stopped forwarding beside healthy gateways](bugs/waits/suspension-stops-forwarding.md)
+- [One host's port change delayed waits by a second tick](bugs/waits/tick-before-an-update-costs-an-interval.md)
 - [Waits gave up while healthy hosts were leaving a silent zone](bugs/waits/wait-gives-up-during-a-failover.md)
 - [A wait confirmed a version of a tenant that a restore had discarded](bugs/waits/wait-in-force-for-discarded-tenant.md)

@@ -71,7 +71,7 @@ type groupMember struct {
 	// isPrompt is true if its last receipt arrived within maxPromptRoundTrip.
 	isPrompt bool
 	isRelay  bool
-	// areVersionsInTick is true if the group's last tick had room for all the host's versions, and is expected to arrive.
+	// areVersionsInTick is true if the group's last tick had all the host's stable versions, and is expected to arrive.
 	areVersionsInTick bool
 	underlay          memberUnderlay
 	lateness          memberLateness

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/session/sessionorder"
 )
@@ -66,6 +67,19 @@ func TestLateHostGetsFewerMessages(t *testing.T) {
 		require.Equal(t, intervalCount, late.tickCount)
 		require.Zero(t, late.lateReceipts.reportedDelay)
 	}
+}
+
+func TestLateHostGetsASmallTenantsVersionAtOnceOnlyForAWait(t *testing.T) {
+	c := newTickedCluster(t, 16)
+	late, prompt := c.hosts[5], c.hosts[6]
+	late.lateReceipts = &receiptQueue{delay: 200 * time.Millisecond}
+	c.runWithLateReceipts(20 * c.loop.groups.interval)
+	c.advanceTime(c.loop.groups.getNextTickTime() + 100*time.Millisecond - c.now)
+	result := c.writeUnrelatedChange()
+	require.Equal(t, result.Version, prompt.appliedVersions[result.TenantID])
+	require.Less(t, late.appliedVersions[result.TenantID], result.Version)
+	c.startWait(&queryv1.WaitRequest{TenantId: result.TenantID, Version: result.Version, HostIds: []uint64{late.id}, TimeoutMs: 500})
+	require.Equal(t, result.Version, late.appliedVersions[result.TenantID])
 }
 
 func TestRelayThatDelaysItsBundleIsReplacedAndMakesNoMemberLate(t *testing.T) {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -51,6 +52,17 @@ func TestLateHostLeavesTheSharedClaimBeforeThatPassesIt(t *testing.T) {
 	require.Len(t, complete.CoveredHostIds, len(c.hosts)-1)
 	shard := model.ShardOfID(result.TenantID)
 	require.Less(t, listOtherHosts(complete)[late.id].Claim.Indexes[shard], complete.Shared.Indexes[shard])
+}
+
+func TestUpdateSettlesAHostWhoseTickPrecededItsPortChange(t *testing.T) {
+	c := newTickedCluster(t, tickedHostCount)
+	c.now = c.loop.groups.getNextTickTime()
+	changed := (*Session)(c.loop.groups.schedule.getMin().members[0])
+	hostIndex := slices.IndexFunc(c.hosts, func(host *testHost) bool { return host.session == changed })
+	counters := c.measureCounters(func() { c.createPort("added", hostIndex, "10.0.200.1") })
+	require.Equal(t, c.state.Positions.Indexes, changed.settlement.settled.snapshot.Indexes)
+	require.Empty(t, changed.settlement.settled.exceptions)
+	require.EqualValues(t, 1, counters.SliceUpdateCount+counters.VersionUpdateCount+counters.HeartbeatCount)
 }
 
 func TestSettlementDoesNotExceedTheStablePosition(t *testing.T) {

@@ -114,7 +114,9 @@ func (t *tickSender) tickMember(session *Session, isIncluded bool) (lacksVersion
 	}
 	member := &session.member
 	isTooLong := len(t.versions) > sessiontick.MaxVersionCount
-	member.areVersionsInTick = session.canTick() && member.missedCount == 0 && !isTooLong
+	isTickExpected := session.canTick() && member.missedCount == 0 && !isTooLong
+	// A tick that precedes a change of the host's ports or rules cannot settle it, so the update with that change does.
+	member.areVersionsInTick = isTickExpected && sent.isSettling && len(sent.heldBack) == 0
 	if isIncluded && session.canTick() {
 		t.addMember(sent)
 		member.isAwaitingReceipt = true
@@ -125,7 +127,7 @@ func (t *tickSender) tickMember(session *Session, isIncluded bool) (lacksVersion
 	if session.usesTicks() && isTooLong {
 		session.times.versionAt = 0
 	}
-	return lacksVersion && !member.areVersionsInTick
+	return lacksVersion && !isTickExpected
 }
 
 func (t *tickSender) countMissedTick(member *groupMember) {
@@ -164,9 +166,10 @@ func (t *tickSender) tickHost(entry *hostTenant) []Datagram {
 		entry.getEnforcedVersion() <= max(entry.sentAppliedVersion, entry.reportedVersion) {
 		return nil
 	}
-	// A tick of its own gains little on a slow link, and only a wait is worth it.
+	// A tick of its own gains little on a slow link or a late host, and only a wait is worth it.
 	isAwaited := entry.awaitedVersion > max(entry.sentAppliedVersion, entry.reportedVersion)
-	if link := &entry.session.member.group.link; link.withholdsTicks() || link.isSlow() && !isAwaited {
+	member := &entry.session.member
+	if link := &member.group.link; link.withholdsTicks() || (link.isSlow() || member.lateness.isLate()) && !isAwaited {
 		return nil
 	}
 	t.startStep()
