@@ -548,6 +548,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [One tenant's DNS settings cut a host off](bugs/sessions/many-ports-disconnect-host.md)
 - [A change of frontend stopped a crowded host's packets](bugs/sessions/many-ports-resynchronization-stops-forwarding.md)
 - [Sparse flows lost packets when a gateway failed together with frontends](bugs/sessions/sparse-loss-beside-silent-frontend.md)
+- [A stall of 1 s left a link congested for good](bugs/sessions/stall-leaves-link-congested.md)
 - [A host whose disk hung stopped applying changes](bugs/sessions/stalled-host-disk-stops-updates.md)
 - [A stopped idle frontend stayed "unresponsive"](bugs/sessions/stopped-idle-frontend-stays-a-problem.md)
 - [A tenant with wide rules got its versions 30 s late](bugs/sessions/wide-rules-delay-versions.md)
