@@ -9,7 +9,7 @@ import (
 
 // balancerMutations are caught by TestBalancerHistories.
 var balancerMutations = []mutation{
-	{"client_sets_no_pin", "agent/core/send.go", "header.SetPin(traffic.PinnedPortID, traffic.PeerVersion)", skip, "connection"},
+	{"client_sets_no_pin", "agent/core/send.go", "header.SetPin(traffic.PinnedPortID, max(traffic.PeerVersion, traffic.BackendVersion))", skip, "connection"},
 	{"pin_omits_version", "gateway/core/balancing.go", "tenant.Version() < pinVersion", makeFalse, "connection"},
 	{"rival_answer_moves_pin", "agent/conntrack/conntrack.go", "tracked.mayBeRivalAnswer(info, header)", makeFalse, "connection"},
 	{"pin_outlives_backend", "model/policy/balancer.go", "pinned.CanServe(p.Balancer)", makeTrue, "enforcement|connection|delivery"},
