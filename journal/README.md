@@ -212,6 +212,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A write's result could lack its host's name](bugs/api/result-lacks-host-name.md)
 - [One tenant stalled its shard with writes that were charged as small ones](bugs/api/scans-escape-the-rate-limit.md)
 - [One token's requests used another's share](bugs/api/shared-decoding-account.md)
+- [Concurrent slow writes were admitted by their estimate](bugs/api/slow-writes-admitted-by-estimate.md)
 - [`staleness_ms` ignored remote shards](bugs/api/staleness-ignores-remote-shards.md)
 - [Writes were refused after a short stall](bugs/api/stall-refuses-writes.md)
 - [Stalled TLS handshakes blocked a listener](bugs/api/stalled-handshakes.md)

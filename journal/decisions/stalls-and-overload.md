@@ -27,4 +27,5 @@ This deleted the allowances for elections and failovers, the exception for a dra
 | The offered rate against the highest recent throughput | Not built. A new leader has no throughput, and the backlog of its election arrives at once. |
 | The usual load as a moving average, frozen when the queue starts | A tenfold step raised the average before the lag showed it. With an average of 1 s earlier, the backlog of a lost quorum counted as a rise: 1,420 refused attempts in `stalls-lost-quorum.yaml`. |
 | The replicas' progress without interpolation | At a tenfold overload it changed every 500 ms, which looked like stalls, and doubled the backlog. |
+| Only the lag of responsive frontends, as before | Starved frontends are all silent for moments, which looked like a drained queue. One of two runs of `starved-frontends.yaml` was never limited. A silent member's last lag now counts for 3 s. |
 | In the client, a queue that is not empty for 1 s of service | 3,517 failed writes in one of two runs of that workload. It now needs 2 s without halving. |

@@ -90,6 +90,7 @@ type account struct {
 	// usage is the decaying sum of finished calls.
 	usage          float64
 	longWriteUsage float64
+	estimateError  estimateError
 	class          Class
 	// pending is the estimated cost of the calls in progress.
 	pending time.Duration
@@ -104,9 +105,9 @@ func (a *account) decay(now time.Time) {
 		if a.class == Read || a.class == Decoding {
 			factor = math.Exp(-elapsed.Seconds() / readDecaySeconds)
 		}
-		if a.longWriteUsage > 0 {
-			a.longWriteUsage *= math.Exp(-elapsed.Seconds() / longWriteDecaySeconds)
-		}
+		longFactor := math.Exp(-elapsed.Seconds() / longWriteDecaySeconds)
+		a.longWriteUsage *= longFactor
+		a.estimateError.decay(longFactor)
 		a.usage *= factor
 		a.updateTime = now
 	}
@@ -124,7 +125,7 @@ func (a *account) isIdle(now time.Time) bool {
 	a.decay(now)
 	hasFullBucket := a.writes == nil || a.writes.TokensAt(now) >= float64(a.writes.Burst())
 	return a.pending == 0 && a.usage < callCost.Seconds() && hasFullBucket &&
-		a.longWriteUsage < minLongWriteCost.Seconds()
+		a.longWriteUsage < minLongWriteCost.Seconds() && a.estimateError.excessCost < minSlowWriteExcess.Seconds()
 }
 
 // Controller holds state only for recently active tenants. The zero value is ready for concurrent use.
@@ -140,6 +141,8 @@ type Ticket struct {
 	account    *account
 	request    Request
 	startTime  time.Time
+	// costFactor is that of the tenant's estimateError at startTime.
+	costFactor float64
 }
 
 // Admit starts a call, or returns a *Refusal. The decision ignores
@@ -148,7 +151,8 @@ func (c *Controller) Admit(request Request, now time.Time) (Ticket, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	account := c.getAccount(request, now)
-	recentCost := (account.usage + account.pending.Seconds()) / request.GetWeight()
+	costFactor := account.estimateError.getFactor()
+	recentCost := (account.usage + costFactor*account.pending.Seconds()) / request.GetWeight()
 	if recentCost > maxShare.Seconds() ||
 		request.Cost > minLongWriteCost && account.longWriteUsage > maxLongWriteUsage.Seconds()*request.GetWeight() {
 		return Ticket{}, ErrShareExceeded
@@ -166,7 +170,12 @@ func (c *Controller) Admit(request Request, now time.Time) (Ticket, error) {
 		lower.Priority--
 		c.chargeAccount(lower, now)
 	}
-	return Ticket{c, account, request, now}, nil
+	return Ticket{c, account, request, now, costFactor}, nil
+}
+
+// GetExpectedCost returns the estimate of a write, corrected by the real costs of its tenant's recent writes.
+func (t Ticket) GetExpectedCost() time.Duration {
+	return time.Duration(t.costFactor * float64(t.request.Cost))
 }
 
 // AcquireListSlot waits for the tenant's earlier lists. It fails if their real
@@ -203,13 +212,17 @@ func (t Ticket) release(cost time.Duration, now time.Time, hasResult bool) {
 	defer t.controller.mutex.Unlock()
 	t.account.decay(now)
 	t.account.pending -= t.request.Cost
-	t.account.addUsage(cost)
 	if t.request.Class == Write {
 		t.controller.limiter.finishWrite(t.request.Cost, now.Sub(t.startTime), hasResult)
 		if hasResult {
+			cost = t.account.estimateError.recordWrite(t.request.Cost, cost, now)
 			t.controller.limiter.recordSavedWrite(cost)
+		} else {
+			// The quota counts saved writes. Otherwise the retries of an outage would leave none of it for them.
+			t.account.writes.AllowN(now, -1)
 		}
 	}
+	t.account.addUsage(cost)
 }
 
 // Charge counts writes that another controller admitted, so that the limits hold across controllers.

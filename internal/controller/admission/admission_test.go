@@ -82,6 +82,17 @@ func TestQuotaIncludesTheWritesOfOtherControllers(t *testing.T) {
 	require.InDelta(t, 50, countAdmitted(&controller, request, time.Millisecond), 1)
 }
 
+func TestAttemptsDuringAnOutageDoNotUseTheQuota(t *testing.T) {
+	var controller Controller
+	request := Request{Tenant: "acme", Class: Write, Cost: bootCost, WritesPerSecond: 5}
+	for range 100 {
+		ticket, err := controller.Admit(request, startTime)
+		require.NoError(t, err)
+		ticket.Abort(callCost, startTime)
+	}
+	require.InDelta(t, 5*(10+burstSeconds), countAdmitted(&controller, request, time.Millisecond), 1)
+}
+
 func TestIdleAccountsAreForgotten(t *testing.T) {
 	var controller Controller
 	for index := range 10_000 {

@@ -14,7 +14,12 @@ import (
 	"fathom.example/fathom/internal/replication/link"
 )
 
-const lagCheckInterval = 50 * time.Millisecond
+const (
+	lagCheckInterval = 50 * time.Millisecond
+	// An overloaded member is often unresponsive for moments. Its lag counts for maxCountedSilence after its last report,
+	// or its queue would seem to drain each time.
+	maxCountedSilence = 3 * time.Second
+)
 
 // watchLoad updates the limits on writes until ctx ends.
 func (p *Pipeline) watchLoad(ctx context.Context) {
@@ -51,12 +56,12 @@ func (p *Pipeline) getReplicaLag() time.Duration {
 }
 
 // computePoolLag returns the highest lag outside the worst zone or, without zones, outside the worst third. It uses
-// each responsive member's lag at its last report, because refusing writes does not help a member that is silent.
+// each member's lag at its last report, because refusing writes does not help a member that is silent.
 func computePoolLag(members []link.Member, now time.Time) time.Duration {
 	var lags []time.Duration
 	lagByZone := map[string]time.Duration{}
 	for _, listed := range members {
-		if listed.IsResponsive() {
+		if listed.IsResponsive() || listed.Info.GetIsReady() && now.Sub(listed.LastContact) < maxCountedSilence {
 			lag := max(0, listed.Lag-now.Sub(listed.LastContact))
 			lags = append(lags, lag)
 			lagByZone[listed.Info.GetZone()] = max(lagByZone[listed.Info.GetZone()], lag)

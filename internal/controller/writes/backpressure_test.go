@@ -21,6 +21,12 @@ func TestComputePoolLag(t *testing.T) {
 		LastContact: now.Add(-time.Second),
 	}
 	starting := link.Member{State: feedv1.MemberState_MEMBER_STATE_STARTING, Lag: time.Minute, LastContact: now}
+	createSilentMember := func(silence time.Duration) link.Member {
+		return link.Member{
+			State: feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE, Info: &feedv1.MemberInfo{IsReady: true},
+			Lag: time.Second + silence, LastContact: now.Add(-silence),
+		}
+	}
 	setZone := func(member link.Member, zone string) link.Member {
 		member.Info = &feedv1.MemberInfo{Zone: zone}
 		return member
@@ -38,6 +44,8 @@ func TestComputePoolLag(t *testing.T) {
 		"a third lags":      {createPool(15, 30), 0},
 		"over a third lags": {createPool(16, 29), time.Second},
 		"most paused":       {[]link.Member{paused, current, paused}, 0},
+		"briefly silent":    {[]link.Member{createSilentMember(time.Second)}, time.Second},
+		"long silent":       {[]link.Member{createSilentMember(maxCountedSilence)}, 0},
 		"most starting":     {[]link.Member{starting, current, starting}, 0},
 		"one zone lags":     {[]link.Member{setZone(lagging, "a"), setZone(lagging, "a"), setZone(current, "b")}, 0},
 		"two zones lag":     {[]link.Member{setZone(lagging, "a"), setZone(lagging, "b"), setZone(current, "c")}, time.Second},

@@ -131,7 +131,7 @@ func newShardProposer(
 }
 
 func getScheduledCost(write *pendingWrite) time.Duration {
-	return min(write.admitted.Cost, maxScheduledCost)
+	return min(write.ticket.GetExpectedCost(), maxScheduledCost)
 }
 
 // enqueueWrite queues write without blocking. After an error, the caller must answer it.

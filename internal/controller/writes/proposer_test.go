@@ -88,6 +88,22 @@ func TestLargeWriteSharesNoEntryAndDelaysOnlyItsTenant(t *testing.T) {
 	require.Equal(t, []int{2, 1, 1}, p.writeCounts)
 }
 
+func TestWritesAreScheduledByTheirTenantsMeasuredCost(t *testing.T) {
+	p, pipeline := newTestProposer(t), &Pipeline{}
+	request := admission.Request{Tenant: "acme", Cost: 20 * time.Microsecond, WritesPerSecond: 100}
+	ticket, err := pipeline.Admission.Admit(request, futureTime)
+	require.NoError(t, err)
+	ticket.Finish(maxScheduledCost, futureTime)
+	for range 10 {
+		write := &pendingWrite{pipeline: pipeline, receiptTime: futureTime, admitted: request, command: &commandv1.Write{}}
+		write.ticket, err = pipeline.Admission.Admit(request, futureTime)
+		require.NoError(t, err)
+		require.NoError(t, p.enqueueWrite(write))
+	}
+	p.sendProposals()
+	require.Equal(t, []int{1}, p.writeCounts)
+}
+
 func TestOperatorsWriteOvertakesItsTenantsBacklog(t *testing.T) {
 	p := newTestProposer(t)
 	for range 3 {
