@@ -194,7 +194,9 @@ func (g *group) poll(now time.Time) {
 	g.startSnapshotIfDue()
 	if g.isLeader() {
 		g.reconcileConfiguration()
-		g.leaveStallingLeader(now)
+		if !g.keepBareQuorum(now) {
+			g.leaveStallingLeader(now)
+		}
 		g.balanceLeadership(now)
 	}
 }

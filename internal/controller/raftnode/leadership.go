@@ -199,13 +199,13 @@ func (g *group) balanceLeadership(now time.Time) {
 	}
 	view := g.engine.node.view.Load()
 	memberID := getMemberID(id)
+	// view is one poll old, and may be from before that member's restart or handover.
+	report := g.engine.peers[memberID].health.report
 	isDue := view.members[memberID].canReceiveLoad()
 	if !view.isSpread {
-		// view is one poll old, and may be from before that member's restart.
-		isDue = len(g.engine.peers[memberID].health.report.GetLedShards()) > 0 &&
-			!view.members[memberID].isImpaired && view.compareLeaders(memberID, g.engine.selfID) > 0
+		isDue = len(report.GetLedShards()) > 0 && !view.members[memberID].isImpaired && view.compareLeaders(memberID, g.engine.selfID) > 0
 	}
-	if isDue {
+	if isDue && view.members[memberID].isConfirmedBy(report) {
 		g.transferLeadership(id, now)
 	}
 }

@@ -179,11 +179,12 @@ func (e *engine) updateLoad(now time.Time) {
 	}
 }
 
-// computePeerMedian returns the lower median of the responsive peers' measured delays, or 0 if there are none.
+// computePeerMedian returns the lower median of the settled peers' measured delays, or 0 if there are none. A peer that has
+// just returned reports those from before its outage. They would make this node slow, and pass its shards to another as slow.
 func (e *engine) computePeerMedian(now time.Time, getDelay func(*peer) time.Duration) time.Duration {
 	var delays []time.Duration
 	for _, p := range e.peers {
-		if delay := getDelay(p); delay > 0 && e.isResponsive(p, now) {
+		if delay := getDelay(p); delay > 0 && e.isResponsive(p, now) && p.health.isSettled(now) {
 			delays = append(delays, delay)
 		}
 	}
@@ -209,7 +210,7 @@ func (g *group) leaveStallingLeader(now time.Time) {
 	}
 	view := g.engine.node.view.Load()
 	candidateIDs := slices.DeleteFunc(g.rankVoters(), func(id uint64) bool {
-		return !g.canLead(id) || !view.members[getMemberID(id)].isFitToLead()
+		return !g.canLead(id) || !view.members[getMemberID(id)].canReceiveLoad()
 	})
 	getDelay := func(id uint64) time.Duration { return getPeerDelay(g.engine.peers[getMemberID(id)]) }
 	if successorID := signal.chooseSuccessor(candidateIDs, getDelay); successorID != 0 {

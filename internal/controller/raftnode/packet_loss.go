@@ -15,11 +15,13 @@ import (
 
 const (
 	// A connection is lossy for lossHoldTime after minLostCount of its recent segments, and minLossShare of them, were
-	// lost. lossDecay is the time constant of those counts.
-	minLostCount = 1.5
-	minLossShare = 0.1
-	lossDecay    = time.Second
-	lossHoldTime = 3 * time.Second
+	// lost. lossDecay is the time constant of those counts. Earlier polls weigh at most maxHistoryCount segments, because a
+	// leader's many clean ones would hide the few that a lossy connection still sends.
+	maxHistoryCount = 64
+	minLostCount    = 1.5
+	minLossShare    = 0.1
+	lossDecay       = time.Second
+	lossHoldTime    = 3 * time.Second
 	// Copies are also sent for timeoutHoldTime after any retransmission timeout, which precedes that evidence.
 	timeoutHoldTime = 500 * time.Millisecond
 	// maxBridgedStall bounds the time for which copies keep a connection that delivers nothing. A new one recovers sooner.
@@ -43,7 +45,7 @@ func (m *lossMeter) addSample(totals segmentCounts, now time.Time) {
 	if totals.delivered == m.totals.delivered {
 		return
 	}
-	factor := math.Exp(-float64(now.Sub(m.updateTime)) / float64(lossDecay))
+	factor := min(math.Exp(-float64(now.Sub(m.updateTime))/float64(lossDecay)), maxHistoryCount/max(1, m.sentCount))
 	m.sentCount = m.sentCount*factor + float64(totals.sent-m.totals.sent)
 	// All retransmissions during one outage count once.
 	addedCount := min(int32(totals.repeated-m.totals.repeated), int32(totals.delivered-m.totals.delivered))
@@ -79,7 +81,6 @@ func controlSocket(conn *wire.Conn, control func(descriptor int)) {
 
 // measureLoss updates each peer's lossMeter, and starts or stops the copies to it.
 func (e *engine) measureLoss(now time.Time) {
-	lossyCount, cleanCount := 0, 0
 	for _, p := range e.peers {
 		if p.stream == nil {
 			continue
@@ -94,11 +95,22 @@ func (e *engine) measureLoss(now time.Time) {
 			}
 		})
 		copies.setEnabled(loss.needsCopies(now))
-		if loss.isLossy(now) {
+	}
+	e.health.isLossy = e.losesPacketsToAllPeers(now)
+}
+
+func (e *engine) losesPacketsToAllPeers(now time.Time) bool {
+	lossyCount, cleanCount := 0, 0
+	for _, p := range e.peers {
+		if p.stream == nil {
+			continue
+		}
+		if loss := &p.health.loss; loss.isLossy(now) {
 			lossyCount++
-		} else if now.Sub(p.health.echoTime) < e.node.config.ElectionTimeout/2 {
+		} else if !loss.needsCopies(now) && now.Sub(p.health.echoTime) < e.node.config.ElectionTimeout/2 {
+			// Copies keep the echoes of a stalled connection recent, and its losses count only once it delivers again.
 			cleanCount++
 		}
 	}
-	e.health.isLossy = lossyCount > 1 && cleanCount == 0
+	return lossyCount > 1 && cleanCount == 0
 }

@@ -3,6 +3,8 @@ package raftnode
 import (
 	"io"
 	"log/slog"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,4 +29,38 @@ func TestReportFromBeforeAReconnectionCountsNoLedShard(t *testing.T) {
 	e.setStream(p, nil, io.EOF)
 	e.setStream(p, &outboundStream{}, nil)
 	require.Zero(t, countLedShards())
+}
+
+func TestShardDoesNotReturnToAMemberThatHasJustHandedItOver(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{shardCount: 1})
+	// startsTransfer returns nil unless the leader could transfer. The view says that the preferred leader is healthy.
+	startsTransfer := func(e *engine, report *shardv1.NodeReport) *bool {
+		g := e.findGroup(systemShard)
+		index := slices.IndexFunc(g.placement.ReplicaIds, func(id uint64) bool { return g.isLeader() && g.canLead(id) })
+		if index < 0 || g.raft.BasicStatus().LeadTransferee != 0 {
+			return nil
+		}
+		id, placement, view := g.placement.ReplicaIds[index], g.placement, e.node.view.Load()
+		defer func() {
+			g.placement = placement
+			e.node.view.Store(view)
+		}()
+		g.placement, g.leadership.nextBalanceTime = placement.CloneVT(), time.Time{}
+		g.placement.LeaderId, e.peers[getMemberID(id)].health.report = id, report
+		stale := *view
+		stale.isSpread, stale.members = true, maps.Clone(view.members)
+		stale.members[getMemberID(id)] = memberView{isAvailable: true, isSettled: true}
+		e.node.view.Store(&stale)
+		g.balanceLeadership(time.Now())
+		return new(g.raft.BasicStatus().LeadTransferee != 0)
+	}
+	for _, report := range []*shardv1.NodeReport{{IsImpaired: true}, {IsSlow: true}, {}} {
+		var isStarted *bool
+		require.Eventually(t, func() bool {
+			isStarted = readEngine(c.waitForLeader(systemShard, c.nodes...), func(e *engine) *bool { return startsTransfer(e, report) })
+			return isStarted != nil
+		}, testTimeout, testPollInterval)
+		require.Equal(t, report.SizeVT() == 0, *isStarted, "report %v", report)
+	}
 }

@@ -272,6 +272,29 @@ func TestOnlyRepeatedLossMakesAConnectionLossy(t *testing.T) {
 	}
 }
 
+func TestBusyConnectionIsLossyAsSoonAsAnIdleOne(t *testing.T) {
+	var meter lossMeter
+	var totals segmentCounts
+	now := time.Now()
+	for _, added := range slices.Concat(slices.Repeat([]segmentCounts{{100, 0, 100}}, 50), slices.Repeat([]segmentCounts{{10, 3, 7}}, 4)) {
+		now = now.Add(60 * time.Millisecond)
+		totals = segmentCounts{totals.sent + added.sent, totals.repeated + added.repeated, totals.delivered + added.delivered}
+		meter.addSample(totals, now)
+	}
+	require.True(t, meter.isLossy(now))
+}
+
+func TestConnectionThatTimesOutIsNoEvidenceOfAHealthyNetwork(t *testing.T) {
+	now := time.Now()
+	e := &engine{node: &Node{config: Config{ElectionTimeout: DefaultElectionTimeout}}, peers: map[uint64]*peer{}}
+	for id, loss := range []lossMeter{{updateTime: now, lossTime: now}, {updateTime: now, lossTime: now}, {updateTime: now}} {
+		e.peers[uint64(id)] = &peer{stream: &outboundStream{}, health: peerHealth{loss: loss, echoTime: now}}
+	}
+	require.False(t, e.losesPacketsToAllPeers(now))
+	e.peers[2].health.loss.noteTimeout(true, now)
+	require.True(t, e.losesPacketsToAllPeers(now))
+}
+
 func TestAnswersKeepAConnectionOnlyWhileCopiesDeliverItsBatches(t *testing.T) {
 	link := newCopyLink()
 	link.sendBatch(100)

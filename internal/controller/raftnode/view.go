@@ -9,7 +9,7 @@ import (
 const (
 	// minReadyDuration is how long a peer must be ready before it receives replicas.
 	minReadyDuration = time.Second
-	// minSettledDuration is how long it must be ready before load moves leaders to it. A zone that returns is busy at first.
+	// minSettledDuration is how long it must be ready before load or stalls move leaders to it. A zone that returns is busy at first.
 	minSettledDuration = 5 * time.Second
 	// lossTimeout is the silence after which moves to a member are canceled.
 	lossTimeout = 5 * time.Second
@@ -52,9 +52,14 @@ type memberView struct {
 
 func (m memberView) isRunning() bool { return m.isResponsive && !m.isDiskStalled }
 
-func (m memberView) isFitToLead() bool { return m.isAvailable && !m.isImpaired && !m.isSlow }
+func (m memberView) canReceiveLoad() bool {
+	return m.isAvailable && !m.isImpaired && !m.isSlow && m.isSettled
+}
 
-func (m memberView) canReceiveLoad() bool { return m.isFitToLead() && m.isSettled }
+// isConfirmedBy is false if the member's later report has a reason to hand over its shards that m lacks.
+func (m memberView) isConfirmedBy(report *shardv1.NodeReport) bool {
+	return (m.isImpaired || !report.GetIsImpaired()) && (m.isSlow || !report.GetIsSlow())
+}
 
 type shardView struct {
 	// leaderID is a member ID, or 0 if no responsive member leads the shard. report is then the last known one, or nil.
@@ -127,7 +132,7 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 			commitDelay:   time.Duration(p.health.report.GetCommitDelayUs()) * time.Microsecond,
 			isResponsive:  isResponsive,
 			isAvailable:   isResponsive && p.hasBeenReady(now),
-			isSettled:     now.Sub(p.health.unavailableTime) >= minSettledDuration,
+			isSettled:     p.health.isSettled(now),
 			isSlow:        p.health.report.GetIsSlow(),
 			isImpaired:    now.Sub(p.health.impairedTime) < impairmentHoldTime,
 			loadingShards: p.health.report.GetLoadingShards(),
@@ -172,6 +177,10 @@ func (v *clusterView) addLedShards(memberID uint64, report *shardv1.NodeReport, 
 			v.shards[led.Index] = shardView{leaderID: memberID, report: led, reportTime: now}
 		}
 	}
+}
+
+func (h *peerHealth) isSettled(now time.Time) bool {
+	return now.Sub(h.unavailableTime) >= minSettledDuration
 }
 
 func (p *peer) hasBeenReady(now time.Time) bool {
