@@ -72,3 +72,10 @@ func (h *Host) ListDialsAfterSilence(refusalCount int) (addresses []string) {
 	}
 	return addresses
 }
+
+// GetOwnRoundTrip returns the host's round trip to its fastest gateway, or 0.
+func (h *Host) GetOwnRoundTrip() time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.running.Load().machine.GetOwnRoundTrip()
+}
