@@ -361,6 +361,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A link flap during `port attach` can be missed](bugs/guests/flap-during-attach.md)
 - [A new VM got its subnet's former broadcast address](bugs/guests/former-broadcast-address.md)
 - [A guest's routing rule delayed other tenants' attachments](bugs/guests/guest-blocks-attachments.md)
+- [An interrupted dump could hide the underlay interface](bugs/guests/interrupted-dump-hides-underlay-interface.md)
 - [A namespace stayed unconfigured after its link was down](bugs/guests/link-down-deletes-configuration.md)
 - [A link flap replaced a guest's default routes by other ones](bugs/guests/link-flap-replaces-default-routes.md)
 - [The agent's main thread stayed in a guest's namespace](bugs/guests/main-thread-in-guest-namespace.md)

@@ -19,20 +19,33 @@ type neighborTable struct {
 
 // openNeighborTable returns the table of the interface that has localAddress. It is empty if none has it.
 func openNeighborTable(localAddress netip.Addr) (*neighborTable, error) {
-	addresses, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
-	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+	interfaceIndex, err := findInterfaceIndex(localAddress, func() ([]netlink.Addr, error) { return netlink.AddrList(nil, netlink.FAMILY_ALL) })
+	if err != nil {
 		return nil, fmt.Errorf("list interface addresses: %w", err)
 	}
-	table := &neighborTable{}
-	for _, address := range addresses {
-		if address.IP.Equal(localAddress.AsSlice()) {
-			table.interfaceIndex = address.LinkIndex
-		}
-	}
+	table := &neighborTable{interfaceIndex: interfaceIndex}
 	if table.socket, err = openNetlinkSocket(); err != nil {
 		return nil, err
 	}
 	return table, nil
+}
+
+// findInterfaceIndex returns 0 if no interface has localAddress. A dump that a change of another device has interrupted can omit
+// the address, so it is repeated up to maxDumpCount times.
+func findInterfaceIndex(localAddress netip.Addr, listAddresses func() ([]netlink.Addr, error)) (int, error) {
+	const maxDumpCount = 10
+	for range maxDumpCount {
+		addresses, err := listAddresses()
+		for _, address := range addresses {
+			if address.IP.Equal(localAddress.AsSlice()) {
+				return address.LinkIndex, nil
+			}
+		}
+		if !errors.Is(err, netlink.ErrDumpInterrupted) {
+			return 0, err
+		}
+	}
+	return 0, nil
 }
 
 // readState returns the NUD_ state of address, or NUD_NONE if it has no entry or the kernel gives no answer.

@@ -1,6 +1,6 @@
 # Entries outlasted the closes that their host had not seen
 
-**Found by** the seeded test of test/connections, once it checked the entries of its runs with loss too. Of 300 such runs, 36 kept an entry for 5 days, and with it any NAT port.
+**Found by** the seeded test of test/connections, once it checked the entries of its runs with loss too. Of 300 such runs, 37 kept an entry for 5 days, and with it any NAT port.
 
 **Cause.** The guest's RST was lost while the agent was down. Or the guest accepted a RST after a gap, which the host may not trust, and its acknowledgements in flight made the connection look alive.
 
