@@ -413,6 +413,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A gateway with AF_XDP on a bridge dropped most packets of a burst](bugs/packets/generic-xdp-drops-packets.md)
 - [A guest never takes over a UDP flow that the outside has opened](bugs/packets/guest-never-replaces-outside-opener.md)
 - [Moves shortened the idle timeout of TCP connections](bugs/packets/handoff-merges-connections.md)
+- [A host with a hanging disk kept sending to a dead gateway](bugs/packets/hanging-disk-delays-gateway-failover.md)
 - [A panic in the index of port names repeated with every query](bugs/packets/label-index-panics-repeatedly.md)
 - [A gateway kept using a last hop that dropped long packets](bugs/packets/last-hop-mtu.md)
 - [A reordered acknowledgement reset a public connection](bugs/packets/late-acknowledgement-resets-connection.md)

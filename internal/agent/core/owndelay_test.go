@@ -60,6 +60,20 @@ func TestSlowDiskIsNoRoundTrip(t *testing.T) {
 	require.Zero(t, host.GetOwnRoundTrip())
 }
 
+func TestHangingDiskIsNoRoundTrip(t *testing.T) {
+	const interval = 380 * time.Millisecond
+	host := newHost(t, clientHostAddress, client)
+	sendTick := startTicks(t, host)
+	sendTick(0)
+	for _, presumedDelay := range []time.Duration{interval, 3 * interval, 5 * interval, 7 * interval} {
+		host.advance(interval)
+		sendTick(presumedDelay)
+		require.Zero(t, host.GetOwnRoundTrip())
+	}
+	runFlows(host, interval, gateways...)
+	require.NotZero(t, host.getCounter("gateway_failures"))
+}
+
 func TestAnswerThatIsTooLateForAConfirmationShowsTheRoundTrip(t *testing.T) {
 	const roundTrip = 3 * time.Second
 	host := newHost(t, clientHostAddress, client)

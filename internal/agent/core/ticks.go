@@ -90,6 +90,7 @@ func (s *synchronizer) ApplyEarlyTick(now Time, output Output) *sessiontick.Tick
 func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, route receiptRoute, output Output) (isNew bool) {
 	if tick.Number > s.ticks.lastNumber {
 		s.applySuspicions(now, tick.SuspectedGateways)
+		s.recordPendingSave(now)
 		s.selector.gateways.recordReceiptDelay(&tick.Part)
 	}
 	if tick.Sequence > s.sequence.applied || !s.isSynchronized {
@@ -135,6 +136,14 @@ func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, route receipt
 		}
 	}
 	return isNew
+}
+
+// recordPendingSave keeps a hanging disk from counting as a slow link, which would delay the detection of a failed gateway.
+// The frontend's estimate for a missing receipt is up to twice its age.
+func (s *synchronizer) recordPendingSave(now Time) {
+	if link := &s.selector.gateways.link; len(s.ticks.pending) > 0 && !s.hasDueReceipt() {
+		link.saveDelay = max(link.saveDelay, 2*(now-s.ticks.pending[0].appliedAt))
+	}
 }
 
 // applySuspicions skips a gateway that an earlier message of the same suspicion has failed. It also skips one that the pool
