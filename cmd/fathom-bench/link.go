@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -56,6 +57,12 @@ func (f *linkFlags) buildSteps() ([]slowlink.Step, error) {
 	if f.stepDuration < minStepDuration {
 		return nil, fmt.Errorf("--step-duration: %s must be at least %s", f.stepDuration, minStepDuration)
 	}
+	if shortest := slices.Min(append([]time.Duration{f.stall, f.conditions.MaxQueueDelay}, f.roundTrips...)); shortest < 0 {
+		return nil, fmt.Errorf("--round-trips, --stall or --max-queue-delay: %s must not be negative", shortest)
+	}
+	if f.conditions.PacketRate < 0 {
+		return nil, fmt.Errorf("--packet-rate: %d must not be negative", f.conditions.PacketRate)
+	}
 	steps := []slowlink.Step{{Conditions: f.conditions, Duration: f.stepDuration}}
 	for _, roundTrip := range f.roundTrips {
 		step := steps[0]
@@ -67,8 +74,11 @@ func (f *linkFlags) buildSteps() ([]slowlink.Step, error) {
 
 func (f *linkFlags) run(command *cobra.Command, arguments []string) error {
 	steps, err := f.buildSteps()
+	if err != nil {
+		return err
+	}
 	f.overrides.Duration = time.Duration(len(steps)) * f.stepDuration
-	if err := errors.Join(err, requirePositiveFlags(command), f.completeOptions(arguments[0])); err != nil {
+	if err := errors.Join(requirePositiveFlags(command), f.completeOptions(arguments[0])); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(command.Context())

@@ -86,12 +86,16 @@ func writeFile(t *testing.T, content string) string {
 	return path
 }
 
-func TestRandomFaultsBreakNoPromise(t *testing.T) {
+func skipWithoutTUNDevice(t *testing.T) {
 	device, err := os.OpenFile("/dev/net/tun", os.O_RDWR, 0)
 	if err != nil {
 		t.Skipf("needs a TUN device: %v", err)
 	}
 	require.NoError(t, device.Close())
+}
+
+func TestRandomFaultsBreakNoPromise(t *testing.T) {
+	skipWithoutTUNDevice(t)
 	directory := t.TempDir()
 	decoded, _ := runAndCheck(t, "run", "../../workloads/faults.yaml", "--scale", "0.002", "--duration", "12s",
 		"--output-dir", directory)

@@ -78,6 +78,9 @@ func (r *runner) startLocalCluster(ctx context.Context) (err error) {
 		return err
 	}
 	r.target, err = target.Open(r.cluster.Directory, r.Workload.Changes.Timeout)
+	if err == nil && r.Link != nil {
+		_, err = r.findLinkProcess(ctx) // An unknown name must not cost a whole run.
+	}
 	return err
 }
 

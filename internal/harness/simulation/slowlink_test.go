@@ -46,12 +46,20 @@ func countByGroup(samples []slowlink.Sample) map[string]int {
 	return groupCounts
 }
 
+func countSentData(point slowlink.Point) int {
+	return slowlink.SumSamples(point.Samples)[slowlink.KindData][slowlink.Outbound]
+}
+
 func measureCurve(t *testing.T, users LinkUsers) (points []slowlink.Point) {
 	for _, milliseconds := range []time.Duration{0, 100, 300, 1000, 2000, 4000, 10_000} {
 		conditions := slowlink.Conditions{RoundTrip: milliseconds * time.Millisecond}
 		point, err := MeasureLink(1, users, slowlink.Step{Conditions: conditions, Duration: linkStepDuration})
 		require.NoError(t, err)
 		points = append(points, point)
+		if users == AllHosts {
+			// Hosts that stopped forwarding would add no traffic either.
+			require.Equal(t, countSentData(points[0]), countSentData(point), "round trip %s", point.RoundTrip)
+		}
 	}
 	var table strings.Builder
 	require.NoError(t, slowlink.WriteTable(&table, points))

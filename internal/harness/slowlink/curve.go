@@ -14,15 +14,15 @@ import (
 type Step struct {
 	Conditions
 	// Stall stops the link at the start of the step.
-	Stall time.Duration
+	Stall time.Duration `json:"stall_ns"`
 	// Duration is rounded down to whole seconds, of which there must be at least two.
-	Duration time.Duration
+	Duration time.Duration `json:"duration_ns"`
 }
 
 // Point is the result of a Step. It has one sample for each second.
 type Point struct {
 	Step
-	Samples []Sample
+	Samples []Sample `json:"samples"`
 }
 
 // MeasureCurve applies steps in turn, and then removes the link's conditions.

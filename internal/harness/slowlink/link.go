@@ -30,19 +30,19 @@ type Counts map[string][2]int
 // Conditions apply to each direction separately.
 type Conditions struct {
 	// RoundTrip is twice the delay that each packet has after the queue.
-	RoundTrip time.Duration
+	RoundTrip time.Duration `json:"round_trip_ns"`
 	// PacketRate is the number of packets that leave the queue per second, or 0 for no limit.
-	PacketRate int
+	PacketRate int `json:"packet_rate"`
 	// MaxQueueDelay, unless it is 0, drops a packet that would stay in the queue for longer.
-	MaxQueueDelay time.Duration
+	MaxQueueDelay time.Duration `json:"max_queue_delay_ns"`
 }
 
 // Sample describes the packets that were offered to a link since the previous sample.
 type Sample struct {
-	Counts    Counts
-	DropCount int
+	Counts    Counts `json:"counts"`
+	DropCount int    `json:"drop_count"`
 	// QueueDelay is the current one of the slower direction.
-	QueueDelay time.Duration
+	QueueDelay time.Duration `json:"queue_delay_ns"`
 }
 
 type queuedPacket struct {
