@@ -36,6 +36,9 @@ With all five controllers delayed and idle, Raft's datagrams reached 8,668 a sec
 There is one rule: **nothing is repeated or replaced within the measured round trip.** A sender with answers of its own uses `backoff.Pacer`, whose interval is the latest round trip and grows with the silence.
 A subscriber extends each timeout to twice the round trip of its *quickest* source, which the heartbeats already measured for the staleness.
 
+The first version had no limits to that, and an independent tester broke it. A gateway that was paused for 6 s read its last heartbeats, kept their age as the round trip, and opened a tunnel
+after 10 s instead of 0.3. A heartbeat from before the subscriber's own stall is now no sample (`TestOwnStallExtendsNoTimeout`). A timeout that starts dials grows only to 0.9 s, beyond which no dial succeeds.
+
 | Option, not built | Why not |
 |---|---|
 | Each link's own round trip | A controller that stalls and then dies would keep its subscribers for twice that stall. |

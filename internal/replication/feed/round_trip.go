@@ -13,8 +13,28 @@ import (
 // timeoutRoundTripCount allows for a congested TCP connection, which delivers once per round trip.
 const timeoutRoundTripCount = 2
 
-// roundTripMeter has the latest round trip to the quickest source. It is safe for concurrent use.
-type roundTripMeter struct{ nanoseconds atomic.Int64 }
+// roundTripMeter has the latest round trip to the quickest source. All methods but ExtendTimeout require Subscriber.mutex.
+type roundTripMeter struct {
+	nanoseconds atomic.Int64
+	// stallEndTime is the end of this process's last long stall.
+	stallEndTime time.Time
+}
+
+// recordStall discards the round trips of the heartbeats that have waited for this process. No later one would replace them
+// if the sources failed meanwhile.
+func (m *roundTripMeter) recordStall(now time.Time, upstreams []*Upstream) {
+	m.stallEndTime = now
+	for _, upstream := range upstreams {
+		upstream.roundTrip = 0
+	}
+}
+
+// recordHeartbeat takes a heartbeat that answers the subscriber's clock at sentAt.
+func (m *roundTripMeter) recordHeartbeat(upstream *Upstream, sentAt, receivedAt time.Time) {
+	if sentAt.After(m.stallEndTime) {
+		upstream.roundTrip = max(receivedAt.Sub(sentAt), time.Microsecond)
+	}
+}
 
 // ExtendTimeout returns timeout, or a longer one if all sources are slow. It never waits for the sink.
 func (m *roundTripMeter) ExtendTimeout(timeout time.Duration) time.Duration {

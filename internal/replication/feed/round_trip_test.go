@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 )
 
 var testRoundTrips = []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, time.Second, 4 * time.Second, 10 * time.Second}
@@ -63,4 +65,33 @@ func TestOnlyADelayOfAllSourcesExtendsTimeouts(t *testing.T) {
 		c.advanceTime(time.Second)
 		require.Equal(c.t, deliveryTimeout, c.subscriber.ExtendTimeout(deliveryTimeout))
 	})
+}
+
+func TestOwnStallExtendsNoTimeout(t *testing.T) {
+	const stallDuration = 6 * time.Second
+	for _, isTickFirst := range []bool{true, false} {
+		runWithCluster(t, 3, func(c *testCluster) {
+			c.advanceTime(time.Second)
+			// The last heartbeats wait in the sockets, and the sources fail.
+			var frames []*feedv1.Frame
+			for _, source := range c.sources {
+				source.updateHeartbeat()
+				frames = append(frames, new(feedv1.Frame))
+				source.stream.FillFrame(frames[len(frames)-1], nil)
+				source.isCut = true
+			}
+			time.Sleep(stallDuration)
+			if isTickFirst {
+				c.subscriber.tick(stallDuration)
+			}
+			for index, source := range c.sources {
+				c.subscriber.HandleFrames(source.upstream, frames[index])
+			}
+			if !isTickFirst {
+				c.subscriber.tick(stallDuration)
+			}
+			c.advanceTime(2 * silenceTimeout)
+			require.True(c.t, c.subscriber.NeedsMemberSources())
+		})
+	}
 }

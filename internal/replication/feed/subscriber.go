@@ -82,6 +82,9 @@ func (s *Subscriber) tick(elapsed time.Duration) {
 	defer s.changed.Broadcast()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if elapsed > silenceTimeout {
+		s.recordStall(time.Now(), s.selector.upstreams)
+	}
 	if elapsed > 2*tickInterval {
 		// The readers of the links have been delayed like this tick.
 		elapsed = 0
@@ -149,7 +152,7 @@ func (s *Subscriber) HandleFrames(upstream *Upstream, frames ...*feedv1.Frame) {
 			heartbeatSentAt = s.getSendTime(frame, receivedAt)
 		}
 		if frame.MinSendTimeUs != 0 {
-			upstream.roundTrip = max(receivedAt.Sub(heartbeatSentAt), time.Microsecond)
+			s.recordHeartbeat(upstream, heartbeatSentAt, receivedAt)
 		}
 	}
 	if len(frames) >= minBacklogFrameCount || byteCount >= maxShardBytesPerFrame {

@@ -161,13 +161,19 @@ func (c *Client) sendHeartbeats(ctx context.Context) {
 		for _, current := range c.uplinks {
 			current.path.poll(current.conn.NetConn())
 			// A member that receives nothing would otherwise look healthy until its TCP window is full.
-			if !current.isPathDown() {
+			if current.path.getStallDuration() < c.config.Subscriber.ExtendTimeout(pathTimeout) {
 				current.requests.wake()
 			}
 		}
 		c.mutex.Unlock()
 		c.ticked.Broadcast()
 	}
+}
+
+// extendLinkTimeout extends a timeout that starts dials only up to dialTimeout. On a slower link no dial succeeds, so the
+// working links stay, and the round trip may be out of date.
+func (c *Client) extendLinkTimeout(timeout time.Duration) time.Duration {
+	return max(timeout, min(c.config.Subscriber.ExtendTimeout(timeout), dialTimeout))
 }
 
 // isCutOff reports whether the path of every direct link to a controller is down.

@@ -44,7 +44,7 @@ func (c *Client) maintainPeerLink(ctx context.Context) {
 // needsPeerFeed reports whether a member may be ahead of this one. Controllers that are merely slow are so for all members.
 func (c *Client) needsPeerFeed() bool {
 	subscriber := c.config.Subscriber
-	isStale := c.isCutOff() || subscriber.CheckReadiness() != nil || subscriber.GetStaleness() > subscriber.ExtendTimeout(silenceTimeout)
+	isStale := c.isCutOff() || subscriber.CheckReadiness() != nil || subscriber.GetStaleness() > silenceTimeout
 	return isStale && !subscriber.IsBehindSources() && subscriber.NeedsMemberSources()
 }
 

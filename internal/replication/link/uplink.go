@@ -60,11 +60,11 @@ func (u *uplink) isWorking(maxSilence time.Duration) bool {
 		return false
 	}
 	now := u.client.readClock()
-	return max(u.frameTimer.getElapsed(now), u.requestTimer.getElapsed(now)) <= u.client.config.Subscriber.ExtendTimeout(maxSilence)
+	return max(u.frameTimer.getElapsed(now), u.requestTimer.getElapsed(now)) <= u.client.extendLinkTimeout(maxSilence)
 }
 
 func (u *uplink) isPathDown() bool {
-	return u.path.getStallDuration() >= u.client.config.Subscriber.ExtendTimeout(pathTimeout)
+	return u.path.getStallDuration() >= u.client.extendLinkTimeout(pathTimeout)
 }
 
 // run serves the link until it fails or ctx ends.
