@@ -147,6 +147,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [An independent check of waits, the write path and the upgrade](measurements/check-of-waits-and-writes.md)
 - [An independent check of waits with real guests, of overload, and of the upgrade](measurements/check-of-waits-with-real-guests.md)
 - [Checks that could not see a bug](measurements/checks-that-missed-bugs.md)
+- [What connection tracking costs since release 5](measurements/connection-tracking-cost.md)
 - [What the restructuring and the fixes of feature version 5 cost](measurements/cost-of-version-5.md)
 - [Measurements that were not repeated](measurements/earlier-measurements.md)
 - [Failures without a reproduction](measurements/failures-without-a-reproduction.md)

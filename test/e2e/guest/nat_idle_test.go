@@ -31,7 +31,7 @@ func (h *host) ageConnections(age time.Duration) {
 }
 
 // The idle timeout of TCP is 5 days.
-func TestIdleNATConnectionIsResetWhileABusyOneContinues(t *testing.T) {
+func TestIdleNATConnectionLosesItsEntryWhileABusyOneKeepsIt(t *testing.T) {
 	const threeDays = 72 * time.Hour
 	o := startOutside(t, 1)
 	worker := o.cluster.hosts[0].startGuest(10)
@@ -40,13 +40,17 @@ func TestIdleNATConnectionIsResetWhileABusyOneContinues(t *testing.T) {
 	busy, idle := worker.connect("tcp", outsideIPv4), worker.connect("tcp", outsideIPv4)
 	idle.requireEcho(100)
 	require.NoError(t, idle.Conn.(*net.TCPConn).SetKeepAlive(false))
-	// A keepalive of the server would refresh the entry too.
-	o.run("nft 'add table ip t; add chain ip t c { type filter hook output priority 0; }; add rule ip t c tcp dport %d drop'", idle.seenAs.Port())
-	for range 2 {
+	// A keepalive of the server, or the guest's answer to one of the agent, would refresh the entry too.
+	const dropScript = "nft 'add table ip t; add chain ip t c { type filter hook output priority 0; }; add rule ip t c tcp %s %d drop'"
+	o.run(dropScript, "dport", idle.seenAs.Port())
+	worker.run(dropScript, "sport", idle.LocalAddr().(*net.TCPAddr).Port)
+	for _, expectedCount := range []uint32{2, 1} {
 		worker.host.ageConnections(threeDays)
+		require.Equal(t, expectedCount, worker.host.getStatus().Ports[0].ConnectionCount)
 		busy.requireEcho(1 << 20)
 	}
 	o.run("nft delete table ip t")
-	require.ErrorContains(t, idle.tryEcho(100), "connection reset")
+	worker.run("nft delete table ip t")
+	idle.requireEcho(100) // It gets its former port number, which is still free.
 	busy.requireEcho(100)
 }
