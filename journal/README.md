@@ -631,5 +631,6 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A gateway with a stalled feed blocked every wait](bugs/waits/stalled-gateway-blocks-waits.md)
 - [Suspensions stopped forwarding beside healthy gateways](bugs/waits/suspension-stops-forwarding.md)
 - [One host's port change delayed waits by a second tick](bugs/waits/tick-before-an-update-costs-an-interval.md)
+- [The metric of tracked hosts lagged behind a baseline](bugs/waits/tracked-hosts-metric-misses-a-baseline.md)
 - [Waits gave up while healthy hosts were leaving a silent zone](bugs/waits/wait-gives-up-during-a-failover.md)
 - [A wait confirmed a version of a tenant that a restore had discarded](bugs/waits/wait-in-force-for-discarded-tenant.md)

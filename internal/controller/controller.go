@@ -124,7 +124,6 @@ func Run(ctx context.Context, config Config) error {
 	defer auditStore.Close()
 	shardSet.Audit.SetLocalStore(auditStore)
 	claims := waits.NewClaimTable()
-	claims.RegisterMetrics(config.Monitor.Registry)
 	hub = link.NewHub(link.HubConfig{
 		HandleSettlement: claims.ApplySettlement,
 		HandleClearance:  claims.ApplyClearance,

@@ -100,6 +100,7 @@ func New(config Config) *Server {
 		MaxReplicaMiB: config.MaxReplicaMiB,
 	})
 	waiter := waits.NewWaiter(set, members, config.Claims)
+	waiter.RegisterMetrics(config.Registerer)
 	forwarder := newCallForwarder(config, reader, waiter)
 	certificates := pki.NewManager(config.Issuer, members, pipeline, config.InitialUnderlayMTU)
 	administration := admin.Config{
