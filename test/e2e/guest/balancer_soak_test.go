@@ -20,6 +20,8 @@ const (
 	backendFailoverTime = 3 * time.Second
 	// synRetransmissionTime is the latency from which an opening has lost a packet.
 	synRetransmissionTime = time.Second
+	// A request that is sent within transitTime before a step's end can be decided in the next step.
+	transitTime = 100 * time.Millisecond
 )
 
 // serviceStep is a change or a fault, and the time until the next one.
@@ -56,7 +58,7 @@ func (s *serviceSchedule) runStep(name string, recoveryTime time.Duration, actio
 	s.current.lacksUplinkDuringAction = s.current.lacksUplinkAfterAction
 	action(&s.current)
 	s.current.effectTime = time.Now()
-	time.Sleep(recoveryTime + 2*time.Second)
+	time.Sleep(recoveryTime + 2*time.Second + transitTime)
 	s.current.endTime = time.Now()
 	s.steps = append(s.steps, s.current)
 }
@@ -72,11 +74,14 @@ func (s *serviceSchedule) hasStep(startTime, endTime time.Time, match func(*serv
 func (s *serviceSchedule) findViolation(step *serviceStep, e, previous *exchange) string {
 	isSettled := e.sendTime.After(step.effectTime.Add(step.recoveryTime))
 	isLost := e.answerTime.IsZero() || e.answerTime.Sub(e.sendTime) >= synRetransmissionTime
-	mayBeLost := s.hasStep(e.sendTime, e.sendTime.Add(100*time.Millisecond), func(other *serviceStep) bool {
+	mayBeLost := s.hasStep(e.sendTime, e.sendTime.Add(transitTime), func(other *serviceStep) bool {
 		return other.recoveryTime > 0 && e.sendTime.Before(other.effectTime.Add(other.recoveryTime))
 	}) || e.path == "public" && s.hasStep(e.sendTime.Add(-time.Second), e.sendTime, func(other *serviceStep) bool { return other.isUplinkPaused })
+	reachedRestoredBackend := e.answerTime.After(step.endTime) && s.hasStep(e.sendTime, e.sendTime.Add(transitTime), func(other *serviceStep) bool {
+		return other.startTime.After(e.sendTime) && slices.Contains(other.joined, e.backendName)
+	})
 	usesUplink := e.path != "internal" && e.path != "dns"
-	lacksUplink := usesUplink && s.hasStep(e.sendTime, e.sendTime.Add(100*time.Millisecond), func(other *serviceStep) bool {
+	lacksUplink := usesUplink && s.hasStep(e.sendTime, e.sendTime.Add(transitTime), func(other *serviceStep) bool {
 		return other.lacksUplinkDuringAction && (other.lacksUplinkAfterAction || e.sendTime.Before(other.effectTime))
 	})
 	switch {
@@ -96,7 +101,7 @@ func (s *serviceSchedule) findViolation(step *serviceStep, e, previous *exchange
 	case isLost && lacksUplink:
 	case isLost && !mayBeLost:
 		return "was lost"
-	case isSettled && slices.Contains(step.failed, e.backendName):
+	case isSettled && slices.Contains(step.failed, e.backendName) && !reachedRestoredBackend:
 		return "reached a failed backend"
 	case isSettled && e.kind == kindOpening && slices.Contains(step.draining, e.backendName):
 		return "reached a draining backend"
