@@ -266,6 +266,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [Gateways marked healthy hosts, or none](bugs/balancers/marks-under-overload.md)
 - [A reply was lost while a backend was added again](bugs/balancers/reply-lost-while-a-backend-is-added-again.md)
 - [A connection was reset when it opened around its backend's move](bugs/balancers/reset-around-a-move.md)
+- [A public connection was reset before its backend's late handoff](bugs/balancers/reset-before-a-late-handoff.md)
 - [A route followed the health check of another route](bugs/balancers/route-follows-another-routes-check.md)
 - [A segment missed its backend after a fourfold growth](bugs/balancers/segment-misses-its-backend-after-growth.md)
 

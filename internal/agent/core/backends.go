@@ -191,7 +191,9 @@ func (r *receiver) receiveBalanced(
 			r.dropOnPort(now, p, packet.DropReturnLimit)
 			break
 		}
-		if p.mayBeInTransit(now) && info.TCPFlags&packet.TCPSyn == 0 {
+		if info.TCPFlags&packet.TCPSyn == 0 && (p.mayBeInTransit(now) ||
+			// A former host without a session learns of the move only when it has one again.
+			header.Service.Protocol == packet.ProtocolTCP && p.hasArrivedAsBackend && r.tracker.getConnections(now, p).AwaitsFirstChunk) {
 			header.Flags |= geneve.FlagHeld // The other backends still get the segment, but the final attempt does not reset it.
 		}
 		header.Refuse()
