@@ -40,6 +40,27 @@ Each row was measured by itself. The first two are one pair of runs each.
 A late host also gets no separate tick for a small tenant's version any more, unless a wait names it. At 200,000 hosts, those ticks and their receipts were about 6% of the packets of the slowest machine.
 `TestLateHostGetsASmallTenantsVersionAtOnceOnlyForAWait` shows that they are omitted; the gain on such a machine was not measured. Those versions take as long as a large tenant's there.
 
+## Results
+
+Two runs of `zone-loss-reference.yaml` at 200,000 hosts passed, and no wait failed. The first had only the first two changes. The second also had other work, and the machines' noise differed, so the gain is not this page's alone.
+
+| While the zone is silent | p50 | p99 | Max |
+|---|---:|---:|---:|
+| First run | 958 | 1,784 | 2,480 |
+| Second run | 645 | 1,674 | 2,398 |
+
+The last reports are those of late hosts, which get every second tick. That stays, because those ticks would load the machines that are closest to saturation.
+
+One run each on 5 shared cores, with all changes. The first two had their data on a tmpfs, because the shared disk stalled for seconds.
+
+| Workload | In force, p99 | In its worst 10 s | Goal |
+|---|---:|---:|---:|
+| `silent-zone.yaml --scale 0.1` | 771 | 1,325 | 600 |
+| `gray-only-gateway.yaml --scale 0.015` | 449 | 451 | |
+| `gray-machines.yaml --scale 0.015` | 483 | 543 | 400 |
+
+`silent-zone.yaml` pauses two random frontends, so a host can lose its standby too. Such a host gets no hint, and probably makes the last moves, at 1.3 s.
+
 ## What failed or was not built
 
 | Option | Result |

@@ -18,7 +18,7 @@
 | **Let a later version stand for earlier ones** | Chosen, for tenants of 10,000 ports or more |
 
 - At most two evaluations of a tenant run at a time. One that passes also passes the waits with an earlier version that had read shard 0 before it started, so it knows their fences.
-- Two watches of a tenant are exact. Further waits share one per 400 ms, of their highest version. At its timeout each wait removes the hosts that have its own version, if at most 2,048 are pending. Above that, its count and names are an upper bound.
+- Two watches of a tenant are exact. Further waits share one per 400 ms ([now less](../bugs/waits/batch-delays-waits-of-large-tenants.md) below 400,000 ports), of their highest version. At its timeout each wait removes the hosts that have its own version, if at most 2,048 are pending. Above that, its count and names are an upper bound.
 - The charge is a constant 350 µs.
 
 ## Results
