@@ -12,6 +12,7 @@ const (
 	minSlowRoundTrip = 250 * time.Millisecond
 	// witnessBackoffFactor spaces the intervals of a silence in which a further member is asked on its connection.
 	witnessBackoffFactor = 3
+	slowCheckDivisor     = 4
 )
 
 // groupLink is what the answers of a group's members say about their link. Its queues are FIFO, so an answer shows that the link
@@ -38,6 +39,14 @@ func (l *groupLink) withholdsTicks() bool { return l.silentCount >= maxMissedTic
 // isExcused reports whether the link may be delaying the receipt that the member lacks.
 func (m *groupMember) isExcused(now time.Duration) bool {
 	return m.missedCount == 0 && m.group.link.confirmedAt < m.unansweredSince && now-m.unansweredSince < tickRetention
+}
+
+// slowConnectionCheck is called once per interval. On a slow link the routine check of the connection is slowCheckDivisor times
+// as rare, because the kernel repeats its segment and the answer until it has learned the round trip.
+func (s *Session) slowConnectionCheck(now time.Duration) {
+	if group := s.member.group; group.link.isSlow() && s.times.connectionCheckAt > now {
+		s.times.connectionCheckAt += group.interval - group.interval/slowCheckDivisor
+	}
 }
 
 // recordTickAnswer takes the member's receipt for the tick of sentAt.

@@ -93,3 +93,19 @@ func TestHintsAreNotRepeatedUntilTheirLinkAnswersPromptly(t *testing.T) {
 	createPort(portCount + 1)
 	require.Len(t, host.hints, maxHintAttemptCount)
 }
+
+func TestSlowLinkGetsRarerChecksOfItsConnections(t *testing.T) {
+	c := newTickedCluster(t, tickedHostCount)
+	for _, host := range c.hosts {
+		host.lateReceipts = &receiptQueue{delay: 300 * time.Millisecond}
+		host.updates = nil
+	}
+	c.runWithLateReceipts(connectionCheckInterval)
+	for _, host := range c.hosts {
+		require.Empty(t, host.updates)
+	}
+	c.runWithLateReceipts((slowCheckDivisor - 1) * connectionCheckInterval)
+	for _, host := range c.hosts {
+		require.NotEmpty(t, host.updates)
+	}
+}

@@ -88,6 +88,7 @@ func (t *tickSender) tickGroup(due *group) []Datagram {
 		}
 		l.rules.checkExpiry(session)
 		t.countMissedTick(&session.member)
+		session.slowConnectionCheck(l.scheduler.now)
 		// An earlier retry would end the silence before the host has noticed it.
 		isRetried := due.tickCount%tickRetryPeriod == 0 && session.member.omittedCount >= minOmittedTickCount
 		isOmitted := !t.isPadded && session.member.takeTickOmission()
