@@ -35,7 +35,10 @@ func (m *Machine) HandleFrontendSilence(now Time) {
 
 // suspectFrontendZone also suspects a gateway that owes an answer from before that of another.
 func (s *gatewaySelector) suspectFrontendZone(now Time) {
-	if !s.isZoneSuspicionDue || s.link.isSilent() {
+	// A starved host misses ticks although its gateways answer. Its flows only avoid the zone, which costs no probe, until a hint
+	// names the frontend.
+	isStarved := s.link.dueAt != 0 && s.link.getLatestRoundTrip() > maxTickJitter
+	if !s.isZoneSuspicionDue || s.link.isSilent() || isStarved {
 		return
 	}
 	s.isZoneSuspicionDue = false

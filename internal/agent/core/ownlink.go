@@ -179,7 +179,8 @@ func (ps *pathSelector) probeLinkIfDue(now Time, output Output) {
 	if now < silence.nextProbeAt {
 		return
 	}
-	silence.probeInterval = max(min(linkProbeBackoffFactor*silence.probeInterval, maxLinkProbeInterval), s.link.roundTrip.getAnswerTimeout())
+	silence.probeInterval = max(min(linkProbeBackoffFactor*silence.probeInterval, maxLinkProbeInterval),
+		s.link.getLatestRoundTrip()*3/2, minAnswerTimeout)
 	if s.link.confirmedAt < s.link.missedAt {
 		silence.probeInterval = max(silence.probeInterval, s.link.longestGap)
 	}

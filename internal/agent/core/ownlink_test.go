@@ -192,3 +192,16 @@ func TestUnderlayCheckWaitsForTheRoundTrip(t *testing.T) {
 	runCheck() // The host can know its round trip after this one.
 	require.Equal(t, 1, runCheck())
 }
+
+func TestSlowHostThatMissesTicksFailsNoGateway(t *testing.T) {
+	l := newDelayedLink(t)
+	l.roundTrip = 300 * time.Millisecond
+	l.run(20 * time.Second)
+	l.isFrontendDead = true
+	for range 300 {
+		l.run(linkStep)
+		require.True(t, l.Status().Gateways[0].InUse)
+	}
+	require.True(t, l.isSilenceHandled)
+	require.False(t, l.IsLinkSilent())
+}

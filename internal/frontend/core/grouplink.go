@@ -41,6 +41,17 @@ func (m *groupMember) isExcused(now time.Duration) bool {
 	return m.missedCount == 0 && m.group.link.confirmedAt < m.unansweredSince && now-m.unansweredSince < tickRetention
 }
 
+// isPrompt reports whether the member has answered all its ticks, the recent ones without a queue.
+func (m *groupMember) isPrompt() bool {
+	return m.answeredAt != 0 && m.unansweredSince == 0 && m.roundTrip <= maxPromptRoundTrip
+}
+
+// isReceiptInTransit reports whether the receipt that the member lacks is no later than its recent ones allow. The hosts of a
+// starved machine answer in any order, so the answers of the others say nothing about it.
+func (m *groupMember) isReceiptInTransit(now time.Duration) bool {
+	return now-m.unansweredSince <= min(2*max(m.roundTrip, m.group.link.roundTrip), tickRetention)
+}
+
 // slowConnectionCheck is called once per interval. On a slow link the routine check of the connection is slowCheckDivisor times
 // as rare, because the kernel repeats its segment and the answer until it has learned the round trip.
 func (s *Session) slowConnectionCheck(now time.Duration) {
@@ -55,7 +66,9 @@ func (m *groupMember) recordTickAnswer(now, sentAt time.Duration) {
 	if sentAt > link.confirmedAt {
 		*link = groupLink{confirmedAt: sentAt, roundTrip: now - sentAt, tickedAt: link.tickedAt}
 	}
-	m.isPrompt = now-sentAt <= maxPromptRoundTrip
+	if sentAt > m.answeredAt {
+		m.roundTrip, m.answeredAt = max(now-sentAt, m.roundTrip-m.roundTrip/4), sentAt
+	}
 	if sentAt >= m.unansweredSince {
 		m.unansweredSince = 0
 		if sentAt < link.tickedAt {
@@ -73,7 +86,7 @@ func (t *tickSender) reviewLink(due *group) {
 	for offset := range due.members {
 		session := (*Session)(due.members[(int(due.tickCount)+offset)%len(due.members)])
 		member := &session.member
-		if !session.canTick() || !member.isExcused(now) || now-member.unansweredSince <= link.roundTrip*3/2 {
+		if !session.canTick() || !member.isExcused(now) || member.isReceiptInTransit(now) {
 			continue
 		}
 		isSilent = true

@@ -109,3 +109,14 @@ func TestSlowLinkGetsRarerChecksOfItsConnections(t *testing.T) {
 		require.NotEmpty(t, host.updates)
 	}
 }
+
+func TestHostThatAnswersSecondsAfterItsNeighborsKeepsItsTicks(t *testing.T) {
+	const delay = 6 * time.Second
+	c := newTickedCluster(t, tickedHostCount)
+	late := c.hosts[5]
+	late.lateReceipts = &receiptQueue{delay: delay}
+	c.runWithLateReceipts(delay + time.Second)
+	late.updates = nil
+	c.runWithLateReceipts(2 * delay)
+	require.Empty(t, late.updates)
+}

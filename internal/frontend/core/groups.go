@@ -68,8 +68,9 @@ type groupMember struct {
 	isAwaitingReceipt bool
 	// unansweredSince is the time of the first of the group's ticks after the last one that the host has answered, or 0.
 	unansweredSince time.Duration
-	// isPrompt is true if its last receipt arrived within maxPromptRoundTrip.
-	isPrompt bool
+	// roundTrip is the longest that a recent receipt took; each later one reduces it by a quarter. answeredAt is the time of
+	// the last answered tick, or 0.
+	roundTrip, answeredAt time.Duration
 	isRelay  bool
 	// areVersionsInTick is true if the group's last tick had all the host's stable versions, and is expected to arrive.
 	areVersionsInTick bool

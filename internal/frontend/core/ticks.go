@@ -152,7 +152,7 @@ func (t *tickSender) countMissedTick(member *groupMember) {
 // countMiss is called for a receipt that the group's link does not delay. It returns false if that is presumed late all the same.
 func (t *tickSender) countMiss(member *groupMember) bool {
 	now := t.loop.scheduler.now
-	if member.presumeLateReceipt(now, t.loop.frontend.membership.hasFailureWithin(now, failoverDuration)) {
+	if member.isReceiptInTransit(now) || member.presumeLateReceipt(now, t.loop.frontend.membership.hasFailureWithin(now, failoverDuration)) {
 		return false
 	}
 	member.missedCount = min(member.missedCount+1, maxMissedTickCount)
@@ -228,7 +228,7 @@ func (t *tickSender) addMember(sent sentMember) {
 	}
 	session := sent.session
 	part := sessiontick.Part{Sequence: session.sentSequence, Versions: t.pairs, ReceiptDelay: session.member.announceDelay()}
-	part.IsPrompt = t.isPadded && session.member.isPrompt && session.member.unansweredSince == 0 && session.member.group.acceptsHints
+	part.IsPrompt = t.isPadded && session.member.isPrompt() && session.member.group.acceptsHints
 	if session.dirtyParts&partUnderlayCheck != 0 && session.usesTicks() && !t.isPadded {
 		session.dirtyParts &^= partUnderlayCheck
 		part.CheckUnderlay = true
