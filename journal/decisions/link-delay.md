@@ -54,6 +54,45 @@ Queues are FIFO. If a later request has been answered, the link is not delaying 
 | A witness counts only if no receipt came meanwhile; probes replace routine checks; the search waits too | 2,790 | 3,230 | 4,180 |
 | Standby checks wait | 2,780 | 2,920 | 2,700 |
 
+At 4 s the kernel's repetitions were the largest part. Rarer checks of a slow link's connections lowered the mean from 3,500 and 3,460 to 3,040 and 3,170. The rest repeats the updates of ports, once per connection.
+Stalls of 1, 2 and 3 s on a link of 6,000 packets a second all drained, and the link dropped nothing. The few lost packets were those of ports that were deleted while the packet was queued.
+
+## Servers that have really failed
+
+The two builds ran beside each other on six cores of a busy machine, so most verdicts failed for both. No run had a violation. The times are from the fault until the median and the last host of a frontend had left, in seconds.
+
+| Workload and scale | Release 5 | Now |
+|---|---|---|
+| `failover.yaml`, 0.005 | 0.06, 0.10; gateway's gap 17 ms | 0.03, 0.05; 22 ms |
+| `frontend-failover.yaml`, 0.005; run separately | 0.55, 0.59 | 0.46, 0.50 |
+| `silent-zone.yaml`, 0.1, seed 1 | 0.51, 2.05 | 0.55, 1.52 |
+| The same, seed 2 | 0.51, 0.58 | 0.49, 0.50 |
+| The same, seed 7; run separately | 0.56, 0.61 | 0.51, 1.38 |
+| `sparse-zone-loss.yaml`, 0.4 | 0.49, 1.52; 99 excused losses | 0.62, 1.54; 122 |
+
+The last hosts are probably those whose standby has failed too, which depends on the run's addresses.
+
+## A starved machine
+
+Its hosts answer in any order, and its relays hold ticks for seconds, so the rule's premise fails. With 2% of the CPU time, 1,500 hosts added 7,790 and 7,390 packets a second, against 2,800.
+
+| Change; rows add to those above them | Added packets a second |
+|---|---:|
+| A receipt is missed only after twice the host's own last round trip | 6,210 |
+| The longest recent round trip instead; a slow host suspects its frontend's zone only after a hint | 3,320; 5,570 |
+
+What remains is a few probes and three fence queries for each gap in the ticks. A hard limit on those probes was not built: it would keep a starved host from resending a packet in a zone's failure.
+
+## The traffic without a delay
+
+Nothing was removed, because each large kind buys a published figure.
+
+| Kind, of 2,800 packets a second | Option | Finding |
+|---|---|---|
+| Small tenants' single ticks and their receipts: 1,550 | Send them only for waits (`maxSmallTenantPortCount` of -1) | Three pairs: 2,740, 2,680 and 2,780 fell to 1,220, 1,360 and 1,180. Waits and the version p99 were unchanged, and the version median rose from 80 to 115 ms to 200 to 245. They are a third of a frontend's packets in the full fleet, but only 4% of a simulator's. |
+| Routine checks of gateways: 430 | Skip one after a recent answer to data | Not built: about 0.4% of a simulator's packets in the full fleet, by calculation |
+| Bundles and their receipts: 300 | Fewer, later datagrams of receipts | Not built: waits in a zone's failure have no margin for it |
+
 ## Wrong guesses
 
 - I suspected the frontend's zone at once, as before. That reset the gateway's state, so its late answers confirmed nothing, and its packets were sent twice. Flows now only avoid it until the link has answered.
@@ -64,6 +103,6 @@ Queues are FIFO. If a later request has been answered, the link is not delaying 
 
 ## What remains
 
-- The second after a sudden delay has about 6,100 packets, against 4,100 in the worst second without it. A host cannot tell a stall from a failure without asking, so this is a constant of two or three probes.
+- The worst second after a sudden delay has 5,000 to 7,500 packets, and up to 9,800 while a stalled queue drains, against 4,100 without it. The mean of the first 30 s is up to 10% higher at a round trip of 4 s. A host cannot tell a stall from a failure without asking, so this is a constant of two or three probes.
 - One busy direct flow sends about 150 probes and requests in the first second of a delay that is too short to make a tick late.
 - A host that loses its frontend and all gateways together, and gets no hint, moves after 15 s instead of about 2.

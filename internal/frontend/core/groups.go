@@ -71,7 +71,7 @@ type groupMember struct {
 	// roundTrip is the longest that a recent receipt took; each later one reduces it by a quarter. answeredAt is the time of
 	// the last answered tick, or 0.
 	roundTrip, answeredAt time.Duration
-	isRelay  bool
+	isRelay               bool
 	// areVersionsInTick is true if the group's last tick had all the host's stable versions, and is expected to arrive.
 	areVersionsInTick bool
 	underlay          memberUnderlay
