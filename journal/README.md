@@ -217,6 +217,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [`staleness_ms` ignored remote shards](bugs/api/staleness-ignores-remote-shards.md)
 - [Writes were refused after a short stall](bugs/api/stall-refuses-writes.md)
 - [Stalled TLS handshakes blocked a listener](bugs/api/stalled-handshakes.md)
+- [Controllers refused calls that no other could have served](bugs/api/stalled-quorum-refuses-calls.md)
 - [A steady reader of a large page was disconnected](bugs/api/steady-reader.md)
 - [One write held its shard for half a second](bugs/api/subnet-write-scans-routes.md)
 - [Tags could not be replaced at their limit](bugs/api/tags-at-their-limit.md)

@@ -27,7 +27,7 @@ Each cell is one run, so the counts alone prove little. The evidence for a cause
 | 2 | `TestRemovedControllerLeavesStatusToTheOthers` | Both | After its own pause, a controller gave frontends 20 ms to report before it called them unresponsive. This is the likely trigger of 1. The test also forbade a true report of a paused frontend. | The controller's own stall is not a frontend's silence. A version of the test that allowed transient problems of other roles was undone, as it was looser. The "after" run had it. |
 | 3 | `TestUnwritableCredentialsDirectoryFailsReadinessAndWrites` | Product | If the deadline falls into a call's last attempt, the error was "no response", without the cause that earlier attempts had got. This is by reading: 12 repetitions did not fail. | The error also has the last answer. |
 | 4 | `TestRestoreRefusesALaterEpochAndExceedsItWhenRepeated` | Test | It stopped the cluster before a member had published its metadata. 25 repetitions did not fail, but a delay of 700 ms in the publication failed it and two other tests. | The fixture waits for the metadata. All 148 tests pass with that delay. |
-| 5 | `TestEveryControllerAnswersForEveryShard`, at 30% | Test | A controller that has not heard from its quorum for 600 ms must refuse calls. | None. Asking again after that refusal was tried and undone, as it is a retry. |
+| 5 | `TestEveryControllerAnswersForEveryShard`, at 30% | Product | A controller that had not heard from its quorum for 600 ms refused calls. | Asking again after that refusal was tried and undone, as it is a retry. [It now waits for a reachable quorum](../bugs/api/stalled-quorum-refuses-calls.md). |
 | 6 | `TestReplicasRestartFromPeersWithoutControllers`, at 30% | Product | 72 packets were lost when a gateway ended its drain after 2.8 of 5 s, without controllers. The gateway counts its own pause towards the idle second that ends a drain, but it is not shown that this happened. | A stall no longer counts as idle time. Nine repetitions at 30% passed both with and without that, so the loss remains a known issue. |
 
 A full CI run on an idle machine found a seventh, in the product. A member that had joined an unstarted restore named the remedy only in the error of the prepared member.
@@ -63,4 +63,4 @@ Four loops created and stopped new clusters of three controllers, beside eight r
 | A new cluster is ready within 45 s | 0 of 221. The one hang in CI did not recur, so leftover packet filters remain its probable cause. |
 | `TestReplicasRestartFromPeersWithoutControllers` | 0 of 8 |
 | `TestPacketFloodDropsOnlyTheFloodingTenantsPackets`, after [its fix](../bugs/packets/flood-starves-other-workers.md) | 0 of 8 |
-| `TestEveryControllerAnswersForEveryShard` | 2 of 8, both by cause 5, which still has no remedy but a retry |
+| `TestEveryControllerAnswersForEveryShard` | 2 of 8, both by cause 5 before its fix |

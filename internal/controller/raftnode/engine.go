@@ -234,6 +234,7 @@ func (e *engine) tick() {
 	// A starved loop skips ticks, but its followers' timeouts do not.
 	isPollTick := e.tickCount%pollTicks == 0 || now.Sub(e.pollTime) > e.node.config.ElectionTimeout/4
 	if isPollTick {
+		e.excuseSilence(now)
 		e.pollTime = now
 	}
 	e.tickCount++

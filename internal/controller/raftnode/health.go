@@ -77,6 +77,18 @@ func (e *engine) isResponsive(p *peer, now time.Time) bool {
 	return p != nil && p.stream != nil && now.Sub(p.health.echoTime) < e.node.config.ElectionTimeout
 }
 
+// excuseSilence keeps this node's own stall since the last poll from counting as the silence of its peers, whose reports
+// may not have been read yet. A stall of peerTimeout has ended the connections.
+func (e *engine) excuseSilence(now time.Time) {
+	stall := now.Sub(e.pollTime) - e.node.config.ElectionTimeout/4
+	if stall <= 0 || stall >= peerTimeout {
+		return
+	}
+	for _, p := range e.peers {
+		p.health.echoTime = p.health.echoTime.Add(min(stall, now.Sub(p.health.echoTime)))
+	}
+}
+
 func (e *engine) handleReport(senderID uint64, report *shardv1.NodeReport, arrivalTime, now time.Time) {
 	p := e.peers[senderID]
 	if p == nil {

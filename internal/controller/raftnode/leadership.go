@@ -30,8 +30,6 @@ type leadershipState struct {
 	hasYielded bool
 	// Until precedenceEndTick, this replica's early campaign excludes those of later-ranked replicas.
 	precedenceEndTick uint64
-	// changeTime is when group.leaderID last changed.
-	changeTime time.Time
 	// leaderContactTick is the tick of the last message from the leader.
 	leaderContactTick uint64
 	// termTick is the tick at which this replica entered its term.
@@ -48,7 +46,6 @@ func (g *group) setLeader(leaderID uint64) {
 		return
 	}
 	g.leaderID = leaderID
-	g.leadership.changeTime = time.Now()
 	g.proposals.isBlocked = false
 	g.reads.isRequestDue = true
 	g.reads.isRequestInFlight = false

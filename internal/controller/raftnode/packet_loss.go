@@ -38,6 +38,8 @@ type lossMeter struct {
 	totals                            segmentCounts
 	sentCount, lostCount              float64
 	updateTime, lossTime, timeoutTime time.Time
+	// unacknowledgedPollCount counts the consecutive polls at which segments were in flight, and none had been delivered.
+	unacknowledgedPollCount int
 }
 
 // addSample counts retransmissions only once the peer has acknowledged something, so a dead peer is not lossy.
@@ -88,6 +90,9 @@ func (e *engine) measureLoss(now time.Time) {
 		loss, copies := &p.health.loss, p.stream.copies
 		controlSocket(copies.conn, func(descriptor int) {
 			if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				if loss.unacknowledgedPollCount++; info.Unacked == 0 || info.Delivered != loss.totals.delivered {
+					loss.unacknowledgedPollCount = 0
+				}
 				loss.addSample(segmentCounts{info.Data_segs_out, info.Total_retrans - info.Dsack_dups, info.Delivered}, now)
 				if info.Retransmits > 0 {
 					loss.noteTimeout(copies.takeAnswered(), now)

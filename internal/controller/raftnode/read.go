@@ -53,6 +53,9 @@ type readState struct {
 	lastQuorumContact time.Time
 	// lastQuorumConfirmation is the startTime of the latest batch with an index.
 	lastQuorumConfirmation time.Time
+	// See ReplicaStatus. isQuorumReachable is updated at each poll.
+	quorumReturnTime  time.Time
+	isQuorumReachable bool
 }
 
 // ReadBarrier returns once the local state machine has applied every entry that
@@ -116,6 +119,7 @@ func (g *group) pollReads(now time.Time) {
 	g.reads.isRequestDue = true
 	g.reads.isRequestInFlight = false
 	g.reads.heldProbes = nil
+	g.reads.isQuorumReachable = g.isQuorumReachable()
 	if !g.canRequestReadIndex() {
 		g.takeWaitingReads()
 	}
@@ -175,6 +179,9 @@ func (g *group) confirmReads(response raft.ReadState) {
 		return
 	}
 	sequence := binary.BigEndian.Uint64(response.RequestCtx[8:])
+	if now := time.Now(); now.Sub(g.reads.lastQuorumConfirmation) > g.engine.node.config.ElectionTimeout {
+		g.reads.quorumReturnTime = now
+	}
 	for _, batch := range g.reads.batches {
 		if batch.index == 0 && batch.sequence <= sequence {
 			batch.index = response.Index

@@ -64,3 +64,17 @@ func TestShardDoesNotReturnToAMemberThatHasJustHandedItOver(t *testing.T) {
 		require.Equal(t, report.SizeVT() == 0, *isStarted, "report %v", report)
 	}
 }
+
+func TestOwnStallIsNoSilenceOfAPeer(t *testing.T) {
+	for stall, expected := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
+		pollTime := time.Now()
+		running := &peer{stream: &outboundStream{}, health: peerHealth{echoTime: pollTime}}
+		silent := &peer{stream: &outboundStream{}, health: peerHealth{echoTime: pollTime.Add(-DefaultElectionTimeout)}}
+		e := &engine{node: &Node{config: Config{ElectionTimeout: DefaultElectionTimeout}}, pollTime: pollTime}
+		e.peers = map[uint64]*peer{2: running, 3: silent}
+		now := pollTime.Add(stall)
+		e.excuseSilence(now)
+		require.Equal(t, expected, e.isResponsive(running, now), "stall %s", stall)
+		require.False(t, e.isResponsive(silent, now), "stall %s", stall)
+	}
+}

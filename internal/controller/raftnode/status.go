@@ -25,13 +25,11 @@ type ReplicaStatus struct {
 	// IsStopped is set while the replica cannot pass an internal error.
 	IsStopped bool
 	// LeaderName is empty if no leader is known.
-	LeaderName string
-	IsLeader   bool
-	// LeaderChangeTime is when this replica last learned or lost a leader.
-	LeaderChangeTime time.Time
-	Term             uint64
-	CommitIndex      uint64
-	Applied          Position
+	LeaderName  string
+	IsLeader    bool
+	Term        uint64
+	CommitIndex uint64
+	Applied     Position
 	// LastQuorumContact is a local time at which the state machine was
 	// current: it has applied every entry that was committed before then. It
 	// advances about every 60 ms while a quorum is reachable, and is zero
@@ -42,6 +40,11 @@ type ReplicaStatus struct {
 	// ConfirmationDelay is what the network adds to a read barrier, and so to the age of LastQuorumContact: a round trip
 	// to the leader, and one to its quorum. It is 0 on an impaired node, whose callers should try another.
 	ConfirmationDelay time.Duration
+	// IsQuorumReachable is true while the machines of a quorum acknowledge this node's packets, even if their processes
+	// are stalled or have no leader. It is false on an impaired node too.
+	IsQuorumReachable bool
+	// QuorumReturnTime is the last arrival of a confirmation after an interruption.
+	QuorumReturnTime time.Time
 }
 
 // ShardPlacement names the members that have a replica of one shard.
@@ -232,9 +235,10 @@ func (g *group) publishStatus() {
 		Applied:           g.applied,
 		LastQuorumContact: g.reads.lastQuorumContact,
 	}
-	status.LastQuorumConfirmation, status.LeaderChangeTime = g.reads.lastQuorumConfirmation, g.leadership.changeTime
+	status.LastQuorumConfirmation, status.QuorumReturnTime = g.reads.lastQuorumConfirmation, g.reads.quorumReturnTime
 	if !g.engine.health.isImpaired {
 		status.ConfirmationDelay = 2 * g.leadership.quorumRoundTrip
+		status.IsQuorumReachable = g.reads.isQuorumReachable
 	}
 	if g.index != systemShard {
 		status.Placement = g.placementState

@@ -158,23 +158,37 @@ func (f *callForwarder) getTenant(ctx context.Context, name string) (*fathomv1.T
 	return tenant, tenant.UnmarshalVT(encoded)
 }
 
-// forwardToReplicas tries the shard's replicas in turn, as long as the call has certainly had no effect.
+// forwardToReplicas passes a call to one replica after another until one answers.
 func (f *callForwarder) forwardToReplicas(
 	ctx context.Context, shardIndex int, spec connect.Spec, encodeRequest func() []byte,
 ) ([]byte, *fathomv1.WriteError) {
-	failure := apierror.NewNotSaved(
-		apierror.New(connect.CodeUnavailable, "%s reaches no replica of shard %d", f.shards.ControllerName, shardIndex),
-	)
-	isRead := spec.IdempotencyLevel == connect.IdempotencyNoSideEffects
-	for _, replica := range f.shards.Node.ListRemoteReplicas(shardIndex) {
-		response, err := f.callReplica(ctx, shardIndex, replica, spec.Procedure, encodeRequest())
+	listReplicas := func() []raftnode.Member { return f.shards.Node.ListRemoteReplicas(shardIndex) }
+	unreachable := apierror.New(connect.CodeUnavailable, "%s reaches no replica of shard %d", f.shards.ControllerName, shardIndex)
+	return tryReplicas(apierror.NewNotSaved(unreachable), listReplicas, func(replica raftnode.Member) ([]byte, error) {
+		return f.callReplica(ctx, shardIndex, replica, spec.Procedure, encodeRequest())
+	})
+}
+
+// tryReplicas calls each replica once, while the failures are connect.CodeUnavailable. It lists them again for each attempt,
+// because a stall that ends one may also change the leader. A write's request ID makes it safe to repeat after an unknown
+// outcome, which then stands unless a replica's refusal covers all attempts. failure is the result if there is no replica.
+func tryReplicas(
+	failure *fathomv1.WriteError, listReplicas func() []raftnode.Member, callReplica func(raftnode.Member) ([]byte, error),
+) ([]byte, *fathomv1.WriteError) {
+	var triedIDs []uint64
+	for connect.Code(failure.GetCode()) == connect.CodeUnavailable {
+		replicas := slices.DeleteFunc(listReplicas(), func(replica raftnode.Member) bool { return slices.Contains(triedIDs, replica.ID) })
+		if len(replicas) == 0 {
+			break
+		}
+		triedIDs = append(triedIDs, replicas[0].ID)
+		response, err := callReplica(replicas[0])
 		if err == nil {
 			return response, nil
 		}
-		failure = extractWriteError(err)
-		hadNoEffect := isRead || failure.GetOutcome() == fathomv1.Outcome_OUTCOME_NOT_SAVED
-		if !hadNoEffect || connect.Code(failure.GetCode()) != connect.CodeUnavailable {
-			break
+		wasUnknown := failure.GetOutcome() == fathomv1.Outcome_OUTCOME_UNKNOWN
+		if failure = extractWriteError(err); wasUnknown && failure.GetOutcome() == fathomv1.Outcome_OUTCOME_NOT_SAVED {
+			failure.Outcome = fathomv1.Outcome_OUTCOME_UNKNOWN
 		}
 	}
 	return nil, failure

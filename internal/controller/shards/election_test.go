@@ -9,16 +9,19 @@ import (
 	"fathom.example/fathom/internal/controller/raftnode"
 )
 
-func TestOnlyARecentElectionExcusesStaleness(t *testing.T) {
+func TestOnlyAStallOrElectionOfAReachableQuorumExcusesStaleness(t *testing.T) {
 	now := time.Now()
-	isExcused := func(leaderName string, leaderAge, staleness time.Duration) bool {
-		return isRecoveringFromElection(raftnode.ReplicaStatus{
-			LeaderName: leaderName, LeaderChangeTime: now.Add(-leaderAge), LastQuorumContact: now.Add(-staleness),
+	isExcused := func(isReachable bool, staleness, confirmationAge, returnAge time.Duration) bool {
+		return isAwaitingQuorum(raftnode.ReplicaStatus{
+			IsQuorumReachable: isReachable, LastQuorumContact: now.Add(-staleness),
+			LastQuorumConfirmation: now.Add(-confirmationAge), QuorumReturnTime: now.Add(-returnAge),
 		}, now)
 	}
 	const staleness = MaxStaleness + time.Millisecond
-	require.True(t, isExcused("successor", newLeaderTimeout/2, staleness))
-	require.False(t, isExcused("", newLeaderTimeout/2, staleness), "the election has not ended")
-	require.False(t, isExcused("successor", newLeaderTimeout, staleness), "the successor makes no progress")
-	require.False(t, isExcused("successor", 0, 2*MaxStaleness), "a replica that returns has a backlog")
+	require.True(t, isExcused(true, staleness, staleness, time.Hour))
+	require.True(t, isExcused(true, staleness, 0, catchUpTimeout/2), "the replica applies the successor's first entries")
+	require.False(t, isExcused(false, staleness, staleness, time.Hour), "the controller is cut off")
+	require.False(t, isExcused(true, staleness, 0, catchUpTimeout), "the replica has a backlog")
+	require.False(t, isExcused(true, maxAwaitedStaleness, 0, 0), "a replica that returns has a backlog")
+	require.False(t, isExcused(true, maxAwaitedStaleness, maxAwaitedStaleness, time.Hour), "the stall lasts")
 }

@@ -9,7 +9,7 @@ import (
 
 // Propose saves one command. Its error has an outcome.
 func (s *Set) Propose(ctx context.Context, shardIndex int, command []byte) (raftnode.Result, error) {
-	if err := s.CheckQuorumContact(shardIndex); err != nil {
+	if err := s.checkProgress(shardIndex); err != nil {
 		return raftnode.Result{}, apierror.ConvertWriteError(apierror.NewNotSaved(err))
 	}
 	var result raftnode.Result

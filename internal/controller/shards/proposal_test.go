@@ -14,6 +14,7 @@ import (
 	"fathom.example/fathom/internal/controller/apicall"
 	"fathom.example/fathom/internal/controller/apitest"
 	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/controller/shards"
 	"fathom.example/fathom/internal/model/feature"
 )
 
@@ -61,6 +62,8 @@ func TestProposalEndsWhenItsControllerLosesTheQuorum(t *testing.T) {
 				_, err := set.Propose(t.Context(), shardIndex, apicall.MustMarshal(command))
 				assert.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 				assert.ErrorContains(t, err, "has no contact with a quorum")
+				// The peers' kernels acknowledge the delayed bytes, as during a stall.
+				assert.Greater(t, set.GetStaleness(shardIndex), 2*shards.MaxStaleness)
 			})
 		}
 	}

@@ -18,8 +18,12 @@ import (
 // quorum before it fails that shard's calls, so that clients try another.
 const MaxStaleness = 600 * time.Millisecond
 
-// newLeaderTimeout is the time that a new leader has to commit its first entry and confirm the replicas.
-const newLeaderTimeout = 400 * time.Millisecond
+const (
+	// maxAwaitedStaleness replaces MaxStaleness while isAwaitingQuorum is true.
+	maxAwaitedStaleness = 2 * time.Second
+	// catchUpTimeout is the time in which a replica must apply what it has missed, once its quorum confirms it again.
+	catchUpTimeout = 400 * time.Millisecond
+)
 
 // QuorumCheckInterval is the period at which a call in progress checks whether its shard still has a quorum.
 const QuorumCheckInterval = 100 * time.Millisecond
@@ -71,17 +75,17 @@ func (s *Set) CheckQuorumContact(shardIndex int) error {
 	return nil
 }
 
-// isRecoveringFromElection reports whether the replica is about to be current again. An election takes most of
-// MaxStaleness, and no other controller would serve a retry sooner.
-func isRecoveringFromElection(status raftnode.ReplicaStatus, now time.Time) bool {
-	return status.LeaderName != "" && now.Sub(status.LeaderChangeTime) < newLeaderTimeout &&
-		now.Sub(status.LastQuorumContact) < 2*MaxStaleness
+// isAwaitingQuorum reports whether the replica is stale because of a stall or an election, and not because this controller
+// is cut off or has an apply backlog. Every replica waits for that, so no other controller would serve a retry sooner.
+func isAwaitingQuorum(status raftnode.ReplicaStatus, now time.Time) bool {
+	isInterrupted := now.Sub(status.LastQuorumConfirmation) > raftnode.DefaultElectionTimeout || now.Sub(status.QuorumReturnTime) < catchUpTimeout
+	return isInterrupted && status.IsQuorumReachable && now.Sub(status.LastQuorumContact) < maxAwaitedStaleness
 }
 
 // checkProgress is CheckQuorumContact for a call that waits for the quorum anyway, and so exposes no stale state.
 func (s *Set) checkProgress(shardIndex int) error {
 	err := s.CheckQuorumContact(shardIndex)
-	if err != nil && isRecoveringFromElection(s.Node.ShardStatus(shardIndex), time.Now()) {
+	if err != nil && isAwaitingQuorum(s.Node.ShardStatus(shardIndex), time.Now()) {
 		return s.CheckServing(shardIndex)
 	}
 	return err
@@ -116,10 +120,13 @@ func (s *Set) newStalenessError(shardIndex int) error {
 // The node would wait for seconds, during which another controller could serve the client's retry. The result wraps
 // the error of run, and so keeps its outcome.
 func (s *Set) RunWithQuorum(ctx context.Context, shardIndex int, run func(context.Context) error) error {
-	runContext, stopPolling := apicall.CancelOnCondition(ctx, QuorumCheckInterval, func() bool { return s.hasLostQuorum(shardIndex) })
+	runContext, stopPolling := apicall.CancelOnCondition(ctx, QuorumCheckInterval, func() bool {
+		return s.hasLostQuorum(shardIndex) && !isAwaitingQuorum(s.Node.ShardStatus(shardIndex), time.Now())
+	})
 	defer stopPolling()
 	err := run(runContext)
-	if err != nil && runContext.Err() != nil && ctx.Err() == nil {
+	hasTimedOut := runContext.Err() != nil || errors.Is(err, raftnode.ErrUnavailable) && s.hasLostQuorum(shardIndex)
+	if err != nil && hasTimedOut && ctx.Err() == nil {
 		return apierror.New(connect.CodeUnavailable, lostQuorumFormat+": %w", s.ControllerName, shardIndex, err)
 	}
 	return err
@@ -140,8 +147,8 @@ func (s *Set) WaitForShard(ctx context.Context, shardIndex int) error {
 
 // ReadBarrier is WaitForShard without the early failure of a replica that has had no recent contact with a quorum.
 func (s *Set) ReadBarrier(ctx context.Context, shardIndex int) error {
-	readContext, cancel := context.WithTimeout(ctx, s.getStalenessLimit(shardIndex))
-	defer cancel()
+	readContext, stopPolling := s.limitRead(ctx, shardIndex)
+	defer stopPolling()
 	_, err := s.Node.ReadBarrier(readContext, shardIndex)
 	switch {
 	case err == nil:
@@ -152,13 +159,26 @@ func (s *Set) ReadBarrier(ctx context.Context, shardIndex int) error {
 	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("read shard %d: %w", shardIndex, err))
 }
 
+// limitRead returns a context that ends after the shard's staleness limit, or later for as long as isAwaitingQuorum is true.
+func (s *Set) limitRead(ctx context.Context, shardIndex int) (readContext context.Context, stopPolling func()) {
+	deadline := time.Now().Add(s.getStalenessLimit(shardIndex))
+	return apicall.CancelOnCondition(ctx, QuorumCheckInterval, func() bool {
+		now := time.Now()
+		return !now.Before(deadline) && !isAwaitingQuorum(s.Node.ShardStatus(shardIndex), now)
+	})
+}
+
 // Consistency is a function that makes a shard's local state fit to be read.
 type Consistency func(ctx context.Context, shardIndex int) error
 
 // AcceptStale is the consistency of diagnostics, which need no quorum. WaitForShard is that of all other reads.
 // While there is a quorum, it includes every acknowledged write.
 func (s *Set) AcceptStale(ctx context.Context, shardIndex int) error {
-	// Without a quorum this fails at once, and the response states its staleness.
-	_ = s.WaitForShard(ctx, shardIndex)
+	// Without a quorum the read is omitted or fails, and the response states its staleness.
+	if s.CheckQuorumContact(shardIndex) == nil {
+		ctx, cancel := context.WithTimeout(ctx, s.getStalenessLimit(shardIndex))
+		defer cancel()
+		_ = s.ReadBarrier(ctx, shardIndex)
+	}
 	return s.CheckServing(shardIndex)
 }

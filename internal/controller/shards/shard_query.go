@@ -104,10 +104,11 @@ func (q Querier) answerQuery(
 			LastDeparture: q.findLastDeparture(shardIndex, query.HostBarrier),
 		}, nil
 	}
-	if err := q.shards.CheckServing(shardIndex); err != nil {
-		return nil, err
+	prepareRead := q.shards.AcceptStale
+	if query.RequiresQuorum {
+		prepareRead = q.shards.WaitForShard
 	}
-	if err := q.shards.WaitForShard(ctx, shardIndex); err != nil && query.RequiresQuorum {
+	if err := prepareRead(ctx, shardIndex); err != nil {
 		return nil, err
 	}
 	var answer *commandv1.ShardAnswer
