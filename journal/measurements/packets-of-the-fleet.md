@@ -16,7 +16,7 @@ Commit 21253a3e: 5 controllers and 55 simulator machines of 8 cores, 45 frontend
 
 | Packets per second, in + out | Median simulator (7% stolen) | The slowest (61% stolen), mean of the run | The same, in its worst 0.5 s of each kind |
 |---|---:|---:|---:|
-| Tenants' packets | 8,800 | 8,100 | |
+| Tenants' packets | 8,500 | 7,600 | |
 | Ticks, bundles and receipts | 36,600 | 13,900 | |
 | TCP of sessions | 960 | 5,200 | 30,000 |
 | Probes of gateways, and answers | 940 | 2,800 | 15,000 |

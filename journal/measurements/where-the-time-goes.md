@@ -328,4 +328,4 @@ Commit 21253a3e, seed 556556125, `reference.yaml` with 45 frontends and 15 gatew
 | simhost | 0.57 / 0.72 | 0.47 / 0.70 | 0.24 / 0.74 | 8.70 / 11.61 | 23.78 / 28.07 | 1.49 / 2.02 | 7.22 / 60.53 | 57.06 / 71.11 |
 
 - **Up to the 90%, machines wait for the network.** All roles are over half idle, and the feed reaches 90% of the servers in 5 ms.
-- **The last ones were the hosts of one simulator,** whose machine lost 61% of its time. They were named 245,530 times as pending in waits, and no other host once. 881 waits never succeeded.
+- **The last ones were the hosts of one simulator,** whose machine lost 61% of its time. They were named 245,530 times as pending in waits; those of one other machine 19,637 times, and no others. 881 waits never succeeded.
