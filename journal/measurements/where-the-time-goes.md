@@ -329,3 +329,17 @@ Commit 21253a3e, seed 556556125, `reference.yaml` with 45 frontends and 15 gatew
 
 - **Up to the 90%, machines wait for the network.** All roles are over half idle, and the feed reaches 90% of the servers in 5 ms.
 - **The last ones were the hosts of one simulator,** whose machine lost 61% of its time. They were named 245,530 times as pending in waits; those of one other machine 19,637 times, and no others. 881 waits never succeeded.
+
+## While the rule on delay and the new write limit were built
+
+The same layout, on new machines for each commit. All three runs were **valid, and passed.** The zone was the leader's, with two of five controllers, 15 frontends and 5 gateways, paused for 30 s. No write was refused.
+
+| p50 / p99 | Commit, seed | Write | Boot | Revocation | In force | Plain UDP | Worst simulator, stolen | Host moves |
+|---|---|---|---|---|---|---|---:|---:|
+| Zone's loss | 84644b47, 966139786 | 17 / 94 | 44 / 198 | 20 / 98 | 123 / 1,673 | 4.2 / 53 | 48% | 98,916 |
+| Reference | eea8006c, 658470165 | 19 / 46 | 36 / 85 | 21 / 47 | 44 / 130 | 4.4 / 33 | 40% | 1,911 |
+| Zone's loss | eea8006c, 487286082 | 17 / 80 | 38 / 154 | 20 / 142 | 158 / 1,496 | 4.5 / 35 | 34% | 80,575 |
+
+- **These machines were quieter than the baseline's,** whose worst simulator lost 61%. So the runs do not show that such a machine now keeps up.
+- **The first had the old write limit, and refused nothing either,** although one of its three remaining controllers lost 37% of its time. Only the workloads on one machine show the new limit's gain.
+- While the zone was silent, the median wait took 958 ms in the first and 645 in the second. In their worst 10 s, waits had a p99 of 2,007 and 2,004 ms. They pass because the verdict ignores a wait that succeeds late within 5 s of a server's fault, as it did before; there were 3 and 8.
