@@ -41,3 +41,19 @@ stolen time, which comes in bursts. Stolen time alone does not say whether anoth
 
 This is an estimate from that run's totals, and nothing was changed for it. The median includes the episode. The leader's round trip was 4.3 ms, and the log's fsync had a median below 1 ms but a mean of 1.2 to 2.5, including the bulk load.
 A write waits for a follower's fsync, and then for the save of its acknowledgement. With the round trip, that makes 6 to 7 ms. Most of the rest is deliberate: a write waits for the next [round](shared-rounds.md), which lasts 5 ms, so 2.5 ms on average. Those rounds were measured at 4 ms for two cores saved.
+
+## Deleting the signal, tried and rejected
+
+It is about 200 lines, and the stall covers a CPU quota and pauses. So a model measured a build without it: 5 ms of delay on the leader, 200 changes/s, three alternating runs on four cores of a busy machine.
+
+| From 8 to 14 s, ms | Write p50 | Boot p50 | Write p99 |
+|---|---|---|---|
+| With the signal: one handover, after 4.9 s | 5.2, 4.8, 5.5 | 9.7, 8.8, 9.7 | 53, 13, 117 |
+| Without | 18.1, 17.2 | 28.2, 27.1 | 34, 40 |
+
+One run without it met a stall of the shared disk of 17 s, and is left out. The p99s are that machine's noise, and show no gain.
+
+In two runs of 200,000 hosts (21253a3e), the signal made all three handovers. Those leaders lost 22 to 26% of their time, with a transit time of 7 to 8 ms against 3 to 4, and a stall below 0.8 ms, which the other signal ignores.
+Each second's write p99 was about 80 ms before the first two and 60 after both, and fell from about 85 to 55 with the third. Those have no control, and the stolen time may have ended by itself. One successor was slow itself 5 s later.
+
+The signal stays: it takes two thirds off the median where it applies, and nothing else noticed those leaders.

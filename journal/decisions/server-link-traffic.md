@@ -37,7 +37,8 @@ There is one rule: **nothing is repeated or replaced within the measured round t
 A subscriber extends each timeout to twice the round trip of its *quickest* source, which the heartbeats already measured for the staleness.
 
 The first version had no limits to that, and an independent tester broke it. A gateway that was paused for 6 s read its last heartbeats, kept their age as the round trip, and opened a tunnel
-after 10 s instead of 0.3. A heartbeat from before the subscriber's own stall is now no sample (`TestOwnStallExtendsNoTimeout`). A timeout that starts dials grows only to 0.9 s, beyond which no dial succeeds.
+after 10 s instead of 0.3. A heartbeat from before the subscriber's own stall is now no sample (`TestOwnStallExtendsNoTimeout`). A timeout that starts dials to relays grows only to 0.9 s, beyond which no dial succeeds.
+The price is about three unanswered dials a second from a round trip of 2 s on.
 
 | Option, not built | Why not |
 |---|---|

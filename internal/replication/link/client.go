@@ -170,8 +170,8 @@ func (c *Client) sendHeartbeats(ctx context.Context) {
 	}
 }
 
-// extendLinkTimeout extends a timeout that starts dials only up to dialTimeout. On a slower link no dial succeeds, so the
-// working links stay, and the round trip may be out of date.
+// extendLinkTimeout extends a timeout that starts dials to peers only up to dialTimeout. The round trip may be out of date,
+// and if it is not, no such dial succeeds.
 func (c *Client) extendLinkTimeout(timeout time.Duration) time.Duration {
 	return max(timeout, min(c.config.Subscriber.ExtendTimeout(timeout), dialTimeout))
 }

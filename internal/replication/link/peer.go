@@ -117,7 +117,7 @@ func (c *Client) serveTunnel(ctx context.Context, conn *wire.Conn, hello *feedv1
 		current = known.current.Load()
 	}
 	c.mutex.Unlock()
-	if !current.isWorking(pathTimeout) || current.isPathDown() {
+	if !current.isWorking(c.extendLinkTimeout(pathTimeout)) || current.isPathDown() {
 		return errors.New("this member has no working link to the controller")
 	}
 	if hello.HopCount >= maxTunnelHops {

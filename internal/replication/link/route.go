@@ -54,11 +54,12 @@ func (c *Client) startRoute(ctx context.Context, address string) *route {
 // needsLink reports whether a tunnel, or else a direct link, would improve on the current one.
 func (r *route) needsLink(isTunnel bool) bool {
 	current := r.current.Load()
+	// A new direct link would be as slow as the current one. A tunnel may not be, and its dials are paced.
+	if !isTunnel {
+		return !current.isWorking(r.client.config.Subscriber.ExtendTimeout(silenceTimeout)) || current.relayAddress != ""
+	}
 	if !current.isWorking(silenceTimeout) {
 		return true
-	}
-	if !isTunnel {
-		return current.relayAddress != ""
 	}
 	// A member that is cut from all controllers has nothing to lose, so it does not wait for silenceTimeout.
 	return current.isPathDown() && r.client.isCutOff()

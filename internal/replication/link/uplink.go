@@ -60,7 +60,7 @@ func (u *uplink) isWorking(maxSilence time.Duration) bool {
 		return false
 	}
 	now := u.client.readClock()
-	return max(u.frameTimer.getElapsed(now), u.requestTimer.getElapsed(now)) <= u.client.extendLinkTimeout(maxSilence)
+	return max(u.frameTimer.getElapsed(now), u.requestTimer.getElapsed(now)) <= maxSilence
 }
 
 func (u *uplink) isPathDown() bool {
