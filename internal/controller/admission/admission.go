@@ -161,7 +161,7 @@ func (c *Controller) Admit(request Request, now time.Time) (Ticket, error) {
 		if !account.writes.AllowN(now, 1) {
 			return Ticket{}, newQuotaRefusal(request)
 		}
-		if !c.limiter.admitWrite(request.Cost, recentCost, now) {
+		if !c.limiter.admitWrite(request.Cost, recentCost, request.GetWeight(), now) {
 			return Ticket{}, c.limiter.refusal
 		}
 	}

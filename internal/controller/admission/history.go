@@ -25,6 +25,8 @@ type loadSample struct {
 	clusterCost float64
 	// requestedCost covers the writes that have reached this controller's limit, and refusedCost those that it has refused.
 	requestedCost, refusedCost float64
+	// hasHeavyTenant is true if such a tenant has made a write since the previous sample.
+	hasHeavyTenant bool
 }
 
 // loadHistory holds the latest samples, in the order of their times.

@@ -32,14 +32,15 @@ func TestStallUnderSteadyLoadRefusesNothing(t *testing.T) {
 }
 
 func TestReplicaLagSlowsOnlyHeavyTenants(t *testing.T) {
-	cluster := newSimulatedCluster(40, 40)
-	heavyLoad := offeredLoad{"heavy", 10_000, 10, bootCost}
-	cluster.runPhase(2*loadWindow, heavyLoad, lightLoad)
-	cluster.minReplicaLag = 2 * targetReplicaLag
-	require.Empty(t, cluster.runPhase(maxStandingDuration, heavyLoad, lightLoad).refusalCounts)
-	result := cluster.runPhase(3*time.Second, heavyLoad, lightLoad)
-	require.Zero(t, result.refusalCounts[lightLoad.name])
-	require.Greater(t, result.refusalCounts[heavyLoad.name], 5000)
+	for tenantCount, maxDelay := range map[int]time.Duration{1: 0, 2: 0, 10: maxStandingDuration} {
+		cluster := newSimulatedCluster(40, 40)
+		heavyLoad := offeredLoad{"heavy", 10_000, tenantCount, bootCost}
+		cluster.runPhase(5*time.Second, heavyLoad, lightLoad)
+		cluster.minReplicaLag = 2 * targetReplicaLag
+		result := cluster.runPhase(maxDelay+3*time.Second, heavyLoad, lightLoad)
+		require.Zero(t, result.refusalCounts[lightLoad.name])
+		require.Greater(t, result.refusalCounts[heavyLoad.name], 5000, "%d heavy tenants", tenantCount)
+	}
 }
 
 func TestStalledReplicasRefuseNoLightTenantBelowTheFloor(t *testing.T) {

@@ -12,6 +12,8 @@ const (
 	targetReplicaLag = 500 * time.Millisecond
 	// minLimit is a cost per second, about 500 small writes. It is admitted at any lag, which may have another cause than load.
 	minLimit = 10 * time.Millisecond
+	// A tenant is heavy if it causes more than heavyTenantFraction of the load.
+	heavyTenantFraction = 0.3
 	// maxCountedCost is the most that one write counts for in the total. A higher cost is mostly a penalty for its size.
 	maxCountedCost = 50 * time.Millisecond
 )
@@ -26,8 +28,11 @@ type writeLimiter struct {
 	history     loadHistory
 	// clusterSavedCost is the real cost of the saved writes of all controllers.
 	clusterSavedCost float64
-	// requestedCost and refusedCost are those of the next loadSample.
+	// requestedCost, refusedCost and hasHeavyTenant are those of the next loadSample.
 	requestedCost, refusedCost float64
+	hasHeavyTenant             bool
+	// recentRate is the cluster's saved cost per second. It decays as the usage of an account does.
+	recentRate float64
 	// latency is the mean of the latest interval in which writes had results. The next one's is being summed.
 	latency, latencySum time.Duration
 	latencyCount        int
@@ -36,19 +41,23 @@ type writeLimiter struct {
 	refusal       *Refusal
 	limit, tokens float64
 	refillTime    time.Time
+	// isOnlyForHeavyTenants exempts the other tenants from the limit.
+	isOnlyForHeavyTenants bool
 }
 
-// admitWrite takes tokens for a write of a tenant whose writes of about the last second cost recentCost.
-func (l *writeLimiter) admitWrite(cost time.Duration, recentCost float64, now time.Time) bool {
+// admitWrite takes tokens for a write of a tenant whose writes of about the last second cost recentCost for each of its weight shares.
+func (l *writeLimiter) admitWrite(cost time.Duration, recentCost, weight float64, now time.Time) bool {
 	cost = min(cost, maxCountedCost)
 	l.requestedCost += cost.Seconds()
+	isHeavy := recentCost*weight > heavyTenantFraction*(l.recentRate+l.pendingCost.Seconds())
+	l.hasHeavyTenant = l.hasHeavyTenant || isHeavy
 	if l.refusal != nil {
 		l.refillTokens(now)
-		if recentCost+cost.Seconds() > l.tokens {
+		if recentCost+cost.Seconds() > l.tokens && (isHeavy || !l.isOnlyForHeavyTenants) {
 			l.refusedCost += cost.Seconds()
 			return false
 		}
-		l.tokens -= cost.Seconds()
+		l.tokens = max(0, l.tokens-cost.Seconds())
 	}
 	l.pendingCost += cost
 	return true
@@ -76,6 +85,7 @@ func (l *writeLimiter) finishWrite(cost, latency time.Duration, hasResult bool) 
 // recordSavedWrite takes the real cost of a write of any controller.
 func (l *writeLimiter) recordSavedWrite(cost time.Duration) {
 	l.clusterSavedCost += min(cost, maxCountedCost).Seconds()
+	l.recentRate += cost.Seconds()
 }
 
 func (l *writeLimiter) updateLimit(load Load, now time.Time) {
@@ -88,21 +98,26 @@ func (l *writeLimiter) updateLimit(load Load, now time.Time) {
 	l.latencyCount = 0
 
 	l.history.addSample(loadSample{
-		time:          now,
-		savedCost:     l.savedCost,
-		clusterCost:   l.clusterSavedCost + l.pendingCost.Seconds(),
-		requestedCost: l.requestedCost,
-		refusedCost:   l.refusedCost,
+		time:           now,
+		savedCost:      l.savedCost,
+		clusterCost:    l.clusterSavedCost + l.pendingCost.Seconds(),
+		requestedCost:  l.requestedCost,
+		refusedCost:    l.refusedCost,
+		hasHeavyTenant: l.hasHeavyTenant,
 	})
+	l.recentRate *= math.Exp(-l.history.getLatest().elapsed.Seconds())
+	l.hasHeavyTenant = false
 	if len(l.history) == 1 {
 		return
 	}
 	// The replicas have applied what was saved ReplicaLag ago.
 	appliedCost := l.history.estimateSavedCost(now.Add(-load.ReplicaLag))
 	controllerLimit := l.controller.updateLimit(
-		&l.history, l.savedCost, l.pendingCost.Seconds(), l.latency, targetLatency+load.NetworkDelay+load.SaveDelay,
+		&l.history, controllerStage, l.savedCost, l.pendingCost.Seconds(), l.latency, targetLatency+load.NetworkDelay+load.SaveDelay,
 	)
-	replicaLimit := l.replicas.updateLimit(&l.history, appliedCost, l.savedCost-appliedCost, load.ReplicaLag, targetReplicaLag)
+	replicaLimit := l.replicas.updateLimit(
+		&l.history, replicaStage, appliedCost, l.savedCost-appliedCost, load.ReplicaLag, targetReplicaLag,
+	)
 	limit := min(controllerLimit, replicaLimit)
 
 	if l.refusal != nil {
@@ -113,12 +128,12 @@ func (l *writeLimiter) updateLimit(load Load, now time.Time) {
 		l.refillTime = now
 	}
 	l.limit = limit
-	switch {
-	case math.IsInf(limit, 1):
-		l.refusal = nil
-	case limit == controllerLimit:
-		l.refusal = newOverloadRefusal(l.controller.formatReason(controllerStage))
-	default:
-		l.refusal = newOverloadRefusal(l.replicas.formatReason(replicaStage))
+	limiting, stageName := &l.controller, controllerStage
+	if replicaLimit < controllerLimit {
+		limiting, stageName = &l.replicas, replicaStage
+	}
+	l.refusal, l.isOnlyForHeavyTenants = nil, limiting.cause == heavyTenant
+	if !math.IsInf(limit, 1) {
+		l.refusal = newOverloadRefusal(limiting.formatReason(stageName))
 	}
 }

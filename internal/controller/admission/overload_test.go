@@ -27,6 +27,8 @@ type simulatedCluster struct {
 	isControllerStalled, isReplicaStalled func(time.Time) bool
 	// isFollower is true while another controller receives the writes.
 	isFollower bool
+	// quotaFactor is the number of default quotas that each tenant has.
+	quotaFactor int
 }
 
 // offeredLoad is ratePerSecond writes of cost, each of a random one of tenantCount tenants.
@@ -49,6 +51,7 @@ func newSimulatedCluster(controllerCapacity, replicaCapacity int) *simulatedClus
 	return &simulatedCluster{
 		now:                startTime,
 		random:             rand.New(rand.NewPCG(1, 2)),
+		quotaFactor:        1,
 		minLatency:         3 * time.Millisecond,
 		controllerCapacity: controllerCapacity,
 		replicaCapacity:    replicaCapacity,
@@ -75,10 +78,11 @@ func (c *simulatedCluster) runPhase(duration time.Duration, loads ...offeredLoad
 		c.now = c.now.Add(time.Millisecond)
 		for _, load := range loads {
 			for range (step+1)*load.ratePerSecond/1000 - step*load.ratePerSecond/1000 {
-				tenant := fmt.Sprint(load.name, c.random.IntN(load.tenantCount))
+				request := newWrite(fmt.Sprint(load.name, c.random.IntN(load.tenantCount)), load.cost)
+				request.WritesPerSecond *= c.quotaFactor
 				if c.isFollower {
-					c.controller.Charge([]Request{newWrite(tenant, load.cost)}, c.now)
-				} else if ticket, err := c.controller.Admit(newWrite(tenant, load.cost), c.now); err == nil {
+					c.controller.Charge([]Request{request}, c.now)
+				} else if ticket, err := c.controller.Admit(request, c.now); err == nil {
 					c.pending = append(c.pending, ticket)
 				} else {
 					result.refusalCounts[load.name]++
@@ -220,13 +224,13 @@ func TestNewLimitAdmitsALightTenant(t *testing.T) {
 	now := time.Unix(0, 0)
 	limiter.updateLimit(Load{}, now)
 	for range 2 {
-		require.True(t, limiter.admitWrite(maxCountedCost, 0, now))
+		require.True(t, limiter.admitWrite(maxCountedCost, 0, 1, now))
 	}
 	limiter.finishWrite(callCost, 2*targetLatency, true)
 	for limiter.refusal == nil && now.Unix() < 60 {
 		now = now.Add(updateInterval)
 		limiter.updateLimit(Load{}, now)
 	}
-	require.False(t, limiter.admitWrite(callCost, maxCountedCost.Seconds(), now))
-	require.True(t, limiter.admitWrite(callCost, minLimit.Seconds()/2, now))
+	require.False(t, limiter.admitWrite(callCost, maxCountedCost.Seconds(), 1, now))
+	require.True(t, limiter.admitWrite(callCost, minLimit.Seconds()/2, 1, now))
 }

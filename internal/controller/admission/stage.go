@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -12,7 +13,7 @@ const (
 	// maxStandingDuration is the time for which a queue may stand at the usual load. Such a queue has another cause than
 	// the writes, such as a stall or the hosts of a lost zone, so refusals would hardly shorten it.
 	maxStandingDuration = 8 * time.Second
-	// A queue that follows a risen load may need maxServiceTime, past and future. minServiceTime measures the rate at which it is served.
+	// A queue with a risen load or a heavy tenant may need maxServiceTime, past and future. minServiceTime measures the rate at which it is served.
 	maxServiceTime = 2 * time.Second
 	minServiceTime = 150 * time.Millisecond
 	// recoveryCheckInterval is the period over which an overloaded stage compares its spare time with the refused writes.
@@ -29,6 +30,8 @@ type overloadCause string
 const (
 	risenLoad     overloadCause = "risen_load"
 	standingQueue overloadCause = "standing_queue"
+	// heavyTenant limits only the tenants above heavyTenantFraction. Their backlog delays all others, whatever has slowed the stage.
+	heavyTenant overloadCause = "heavy_tenant"
 )
 
 // The names of the stages.
@@ -74,28 +77,37 @@ func (s *stage) recordProgress(load loadSample, completedCost, backlogCost float
 }
 
 // findOverloadCause tells a lack of capacity from a stall, which neither raises the load nor leaves a standing queue.
-func (s *stage) findOverloadCause(history *loadHistory, backlogCost float64) overloadCause {
-	switch serviceTime := s.queueTimer.GetServiceTime(); {
-	case serviceTime >= minServiceTime && serviceTime.Seconds()*(1+backlogCost/s.servedCost) > maxServiceTime.Seconds() &&
-		history.hasLoadRisen():
+func (s *stage) findOverloadCause(history *loadHistory, backlogCost float64, isDelayingAllTenants bool) overloadCause {
+	load, serviceTime := history.getLatest(), s.queueTimer.GetServiceTime()
+	isLong := serviceTime >= minServiceTime && serviceTime.Seconds()*(1+backlogCost/s.servedCost) > maxServiceTime.Seconds()
+	switch {
+	case isLong && history.hasLoadRisen():
 		return risenLoad
-	case s.queueTimer.GetElapsedTime(history.getLatest().time) > maxStandingDuration:
+	case s.queueTimer.GetElapsedTime(load.time) > maxStandingDuration:
 		return standingQueue
+	case (isLong || isDelayingAllTenants) && load.hasHeavyTenant:
+		return heavyTenant
 	}
 	return ""
 }
 
 // updateLimit returns the cost per second at which backlogCost converges to what the stage completes in targetLag.
 // There is no limit without an overload, and none below half of that backlog, so a limited stage is never idle.
-func (s *stage) updateLimit(history *loadHistory, completedCost, backlogCost float64, lag, targetLag time.Duration) float64 {
+func (s *stage) updateLimit(
+	history *loadHistory, stageName string, completedCost, backlogCost float64, lag, targetLag time.Duration,
+) float64 {
 	load := history.getLatest()
 	s.recordProgress(load, completedCost, backlogCost, lag > targetLag)
+	// The replicas apply writes in order, so only a refusal protects the other tenants from a heavy one. The controller's queue is fair.
+	cause := s.findOverloadCause(history, backlogCost, stageName == replicaStage && lag > targetLag)
 	isBacklogShort := backlogCost <= s.throughput*targetLag.Seconds()/2
 	if s.cause == "" {
-		s.cause = s.findOverloadCause(history, backlogCost)
+		s.cause = cause
 		s.checkStart, s.unlimitedDuration = load, 0
 	} else if s.checkRecovery(load, isBacklogShort) {
-		s.cause = ""
+		s.cause = cause
+	} else if s.cause == heavyTenant {
+		s.cause = cmp.Or(cause, heavyTenant)
 	}
 	if s.cause == "" || isBacklogShort {
 		return math.Inf(1)

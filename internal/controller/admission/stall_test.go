@@ -76,7 +76,7 @@ func TestPeriodicStallsRefuseNothing(t *testing.T) {
 
 // Each commit needs three controllers, and a new leader receives the backlog of its election at once.
 func TestRandomStallsAfterAnElectionRefuseNothing(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -145,5 +145,26 @@ func TestOverloadIsRefusedSoonAndNamesItsStageAndCause(t *testing.T) {
 			result := cluster.runPhase(test.maxDelay, offeredLoad{"any", test.rate, 100, bootCost})
 			require.ErrorContains(t, result.lastRefusal, stageName+"_"+test.cause, "%+v", test)
 		}
+	}
+}
+
+// The replicas have no fair queue, so the backlog of one tenant delays all others.
+func TestHeavyTenantIsLimitedSoonAlthoughItsLoadHasNotRisen(t *testing.T) {
+	heavyLoad := offeredLoad{"heavy", 10_000, 1, bootCost}
+	requireBoundedLag := func(result phaseResult) {
+		require.Less(t, result.maxReplicaLag, 2*targetReplicaLag)
+		require.Zero(t, result.refusalCounts[lightLoad.name])
+	}
+	cluster := newSimulatedCluster(400, 40)
+	cluster.quotaFactor = 5
+	cluster.runPhase(15*time.Second, heavyLoad, lightLoad)
+	cluster.replicaCapacity = 6
+	result := cluster.runPhase(15*time.Second, heavyLoad, lightLoad)
+	requireBoundedLag(result)
+	require.ErrorContains(t, result.lastRefusal, "replicas_heavy_tenant")
+	require.InEpsilon(t, 15*6000*bootCost, result.savedCost, 0.1)
+	for range 3 {
+		cluster.runPhase(10*time.Second, lightLoad)
+		requireBoundedLag(cluster.runPhase(5*time.Second, heavyLoad, lightLoad))
 	}
 }

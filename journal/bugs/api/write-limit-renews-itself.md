@@ -10,4 +10,4 @@ An attempt without a result returns its token of the quota.
 
 **Tests.** `admission/stall_test.go`, `TestQueueExpiresEarlyOnlyIfItStandsWithoutAStall`, `TestStallOfTheControllerRefusesNoWrite`, `TestAttemptsDuringAnOutageDoNotUseTheQuota`, `TestRetriesOfAnOutageLeaveTheBudgetForRefusals`, and `workloads/stalls-*.yaml`.
 
-**Cost.** An overload is refused up to 2 s later, or 8 s if capacity falls at an unchanged load. A stalled client holds up to 32,768 unsent writes for each controller, instead of 4,096.
+**Cost.** An overload is refused up to 2 s later, or 8 s if capacity falls at an unchanged load of many tenants. The first fix also left one heavy tenant unlimited for that long, which an independent tester found (`TestHeavyTenantIsLimitedSoonAlthoughItsLoadHasNotRisen`). A stalled client holds up to 32,768 unsent writes for each controller, instead of 4,096.
