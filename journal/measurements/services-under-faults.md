@@ -68,3 +68,22 @@ Both seeds passed when they were repeated on the shared machine, so neither fail
 | Only routed UDP, 300 flows of 15 packets/s | 8 such partitions, with and without hosts that lack a session | 2 |
 | Only routed UDP, 800 flows | The workload's first five | 2 |
 | The workload's | 16 such partitions | 1 |
+
+## After the fixes of connection tracking
+
+These are all runs, in their order, on 3 cores of a shared machine. The workloads had fresh seeds.
+
+| Commit | Run | Result |
+|---|---|---|
+| b7d11ab5 | The soak | Passed |
+| | `load-balancers-faults` 459953242; `load-balancers-public` 952628320, 878864107, 509158320 | Passed |
+| 14d59f64 | The soak, three times | Two passed. In the third, a SYN from the last milliseconds of a host's pause reached its backend after the next step had resumed it. The check was wrong, and now allows 100 ms of transit, in a step that is longer by as much. |
+| | `load-balancers-faults` 634374178; `load-balancers-public` 302897057 | Passed |
+| | `load-balancers-faults` 978626149 | No violation, but it missed the latency promises. The controllers took 8 s to restart, and 62 of one's 168 syncs took over 128 ms on the shared disk. |
+| | `load-balancers-public` 583564733 | [A reset before a late handoff](../bugs/balancers/reset-before-a-late-handoff.md) |
+| | `load-balancers-faults` 540369217; `load-balancers-public` 312139121 | Invalid and late, without a violation. Tests and the compiler ran on the same cores. |
+| edfb6c6f | The soak, three times | Passed |
+| | `load-balancers-faults` 515401290, 171521440, 993736236; `load-balancers-public` 812268649, 151269756, 216570295 | Passed, with the clusters' directories in memory. The worst 10 s of the round trip had a p99 of 21 to 78 ms. |
+
+The lost routed reply did not return, and stays unexplained. One guess was a packet that a lagging gateway passes to a peer just as their link is cut. It did not show in 72 partitions of a gateway, of which 24 were installed with 8 ms
+between their rules. Nor did it in two runs with 212 routed UDP flows, in which four partitions each followed the loss of hosts' sessions by 1 s.

@@ -14,6 +14,7 @@ import (
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/test/knownissues"
 )
 
 var (
@@ -259,6 +260,12 @@ func TestMovedBackendAllowsNoResetWhileItsFormerHostOwesTheHandoff(t *testing.T)
 	startNextHost(false)
 
 	h := startNextHost(true)
+	final := buildBalancedHeader(moved, 11, geneve.Final)
+	final.Flags |= geneve.FlagHeld
+	h.receive(final, buildSegment(clientSocket, balancerSocket, packet.TCPAck))
+	require.Len(t, h.takeDeliveries(), 1, "the former host may be dead, and the guest may still have its socket")
+
+	h = startNextHost(true)
 	h.advance(9 * time.Minute)
 	require.False(t, isHeld(h), "after the former host has discarded the entries")
 
@@ -269,6 +276,21 @@ func TestMovedBackendAllowsNoResetWhileItsFormerHostOwesTheHandoff(t *testing.T)
 	}}})
 	exchange(formerHost, h)
 	require.False(t, isHeld(h), "after the handoff")
+}
+
+func TestKnownIssueRestartedHostAllowsAResetBeforeALateHandoff(t *testing.T) {
+	moved, h := server, newHost(t, serverHostAddress)
+	moved.Generation++
+	h.advance(time.Second)
+	h.setBackend(moved, false)
+	h.save()
+	h.restart()
+	h.SetAttached(h.now, moved.ID, true, h)
+	h.advance(time.Minute)
+	h.takeDatagrams()
+	h.receive(buildBalancedHeader(moved, 11, 0), buildSegment(clientSocket, balancerSocket, packet.TCPAck))
+	refusal := h.takeDatagram()
+	knownissues.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, refusal.header.Flags&geneve.FlagHeld) })
 }
 
 func TestDuplicateSYNAndCrashLeaveAHalfOpenConnectionWithItsBackend(t *testing.T) {
