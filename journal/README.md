@@ -271,6 +271,7 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [A public connection was reset before its backend's late handoff](bugs/balancers/reset-before-a-late-handoff.md)
 - [A route followed the health check of another route](bugs/balancers/route-follows-another-routes-check.md)
 - [A segment missed its backend after a fourfold growth](bugs/balancers/segment-misses-its-backend-after-growth.md)
+- [A backend lost a connection whose SYN-ACK preceded a late handoff](bugs/balancers/syn-ack-before-a-late-handoff.md)
 
 ## bugs/clients
 
@@ -433,11 +434,13 @@ today's product. `go test ./test/manual -update` writes this index from the page
 - [An ICMP error from the outside ended an internal connection](bugs/packets/outside-error-quotes-internal-flow.md)
 - [Hosts sent packets to a gateway that had drained](bugs/packets/packets-lost-to-a-drained-gateway.md)
 - [A resumed gateway delivered packets that were 20 s old](bugs/packets/paused-gateway-delivers-old-packets.md)
+- [A permitted flow got no replies for 10 minutes after a move from a dead host](bugs/packets/permitted-flow-waits-for-a-dead-host.md)
 - [Receive offload put a port's packets into another port's queue](bugs/packets/receive-offload-mixes-ports.md)
 - [A repeated SYN gave an established connection the timeout of a handshake](bugs/packets/repeated-syn-shortens-timeout.md)
 - [UDP flows failed after a restart or a move](bugs/packets/restart-changes-udp-flows.md)
 - [A gateway that restarted without a controller made no detour](bugs/packets/restarted-gateway-has-no-peers.md)
 - [A removed gateway dropped packets just after its return](bugs/packets/returning-gateway-drops-packets.md)
+- [A revoked flow with the outside resumed after a second fault, or after its opener's silence](bugs/packets/revoked-flow-after-a-second-fault.md)
 - [A revoked flow with the outside continued until a late handoff](bugs/packets/revoked-flow-before-late-handoff.md)
 - [A revoked UDP flow resumed after a pause of its agent](bugs/packets/revoked-flow-resumes-after-pause.md)
 - [A saturated machine loses packets while its controllers restart](bugs/packets/saturated-machine-loses-packets.md)

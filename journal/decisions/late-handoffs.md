@@ -20,5 +20,7 @@ No timeout is right, because a stalled former host and a dead one look the same.
 | The former host reports such flows in advance | A message per flow, and a place for it that survives a frontend. Not built. |
 | **An uplink remembers the directions that a flow has had** | Chosen. A router sends a flow to one uplink, wherever the port is. A new flow, and one that no change has touched, never waits. |
 
+The directions alone also marked permitted flows, so the uplink now [asks for the opener of a long flow](../bugs/packets/permitted-flow-waits-for-a-dead-host.md). That is the third option, but without a message for short flows, and with the uplink as its storage.
+
 This is the first state of a flow in a gateway. It grants nothing, so its loss only restores the earlier behavior. A record has 8 bytes, and the least recently used of 8 in a cache line is replaced. A flow that sends every 25 s
 therefore keeps its record below about 40,000 new flows per second at its uplink. SYNs and the packets for a NAT or a load balancer make none.

@@ -75,6 +75,7 @@ type Table struct {
 	limit   int
 	storage Storage
 	entries densemap.Map[key, entry]
+	owed    owedHandoff
 	// evictor is nil until the table has been full.
 	evictor *evictor
 	// nat is nil until an entry has had a NAT port.
@@ -145,7 +146,7 @@ func (t *Table) TrackOutbound(now time.Duration, version uint64, info *packet.In
 	}
 	t.commitChange(now, connection, tracked, previous)
 	marks := tracked.getMarks(info)
-	if tracked.mayBeRevoked && t.awaitsOpener(now, tracked) {
+	if tracked.mayBeRevoked && t.awaitsOpener(now, tracked, info.Protocol) {
 		marks.ClearReply()
 	}
 	marks.QueryPriority = tracked.getQueryPriority(now, previouslySentAt, info)
@@ -253,7 +254,7 @@ func (t *Table) MeetsConditions(now time.Duration, info *packet.Info, data []byt
 		return tracked.getOpener() == sideLocal && tracked.isPeer(header)
 	}
 	if tracked.getOpener() == sideLocal {
-		return header.Flags&geneve.FlagIfDestinationOpened != 0 && (!mayBeRevoked(header) || !t.awaitsOpener(now, tracked))
+		return header.Flags&geneve.FlagIfDestinationOpened != 0 && (!mayBeRevoked(header) || !t.awaitsOpener(now, tracked, header.Service.Protocol))
 	}
 	return header.Flags&geneve.FlagIfPeerOpened != 0
 }
@@ -343,6 +344,9 @@ func (t *Table) removeMatching(matches func(key, *entry) bool) {
 // entries, and continues with the next ones in the next call.
 func (t *Table) RemoveExpired(now time.Duration) {
 	t.pins = nil
+	if !t.IsOwedHandoff(now) {
+		t.discardOwedHandoff()
+	}
 	if t.entries.Len() <= maxSweptEntries {
 		t.removeMatching(func(connection key, tracked *entry) bool { return tracked.hasExpired(now, connection) })
 		return
@@ -359,6 +363,7 @@ func (t *Table) RemoveExpired(now time.Duration) {
 
 // Clear removes every entry, from the storage too.
 func (t *Table) Clear() {
+	t.discardOwedHandoff()
 	for connection, tracked := range t.entries.All() {
 		t.release(connection, tracked)
 	}

@@ -11,6 +11,7 @@ func (t *Table) IsUnused() bool { return t.Len() == 0 && !t.hasImported }
 // run of the agent sends them again.
 func (t *Table) MarkTransferred() {
 	t.hasTransferred = true
+	t.discardOwedHandoff()
 	for _, tracked := range t.entries.All() {
 		t.deleteSaved(tracked.slots)
 		tracked.slots, tracked.savedAt, tracked.isTransferred = entrySlots{}, 0, true

@@ -59,7 +59,7 @@ type state struct {
 	// isYieldPending is true until the local port sends with flagYielded. Until then records omit the change of opener,
 	// because the guest may have been sending to another host.
 	isYieldPending bool
-	// mayBeRevoked is the result of that function for the peer's last packet. No record has it.
+	// mayBeRevoked is the result of that function for the peer's last packet.
 	mayBeRevoked bool
 }
 

@@ -45,15 +45,20 @@ func (k key) computeDigest() uint64 {
 
 // needsSavedExtension reports whether the extension is worth a second slot in the storage.
 func (e *entry) needsSavedExtension(connection key) bool {
+	if e.mayBeRevoked {
+		return true
+	}
 	if connection.isTCP() {
 		return e.isEstablished()
 	}
 	return e.isWithOutside() && !connection.isEcho() && e.haveBothEnds(endSent)
 }
 
-func (s *sequences) listSavedFlags() [6]*bool {
+func (e *entry) listSavedFlags() [7]*bool {
+	s := &e.sequences
 	return [...]*bool{
 		&s.hasNext[sideLocal], &s.hasNext[sidePeer], &s.hasAcknowledged[sideLocal], &s.hasAcknowledged[sidePeer], &s.hasFIN, &s.mayLackSegments,
+		&e.mayBeRevoked,
 	}
 }
 
@@ -61,12 +66,18 @@ func (s *sequences) listSavedNumbers() [6]*uint32 {
 	return [...]*uint32{&s.next[sideLocal], &s.next[sidePeer], &s.acknowledged[sideLocal], &s.acknowledged[sidePeer], &s.afterFIN, &s.afterSYN}
 }
 
-func encodeExtension(now time.Duration, base *Record, tracked *entry) (record Record) {
+func makeEmptyExtension(digest uint64) (record Record) {
 	record[0] = recordVersion2
-	binary.BigEndian.PutUint64(record[4:], base.getDigest())
+	binary.BigEndian.PutUint64(record[4:], digest)
+	binary.BigEndian.PutUint32(record[48:], extensionIdleTime)
+	return record
+}
+
+func encodeExtension(now time.Duration, base *Record, tracked *entry) Record {
+	record := makeEmptyExtension(base.getDigest())
 	binary.BigEndian.PutUint32(record[12:], uint32(min(max((now-tracked.openedAt).Milliseconds(), 0), math.MaxUint32)))
 	binary.BigEndian.PutUint16(record[2:], tracked.sequences.synLength)
-	for index, isSet := range tracked.sequences.listSavedFlags() {
+	for index, isSet := range tracked.listSavedFlags() {
 		if *isSet {
 			record[1] |= 1 << index
 		}
@@ -75,7 +86,6 @@ func encodeExtension(now time.Duration, base *Record, tracked *entry) (record Re
 		binary.BigEndian.PutUint32(record[16+4*index:], *number)
 	}
 	record[40] = tracked.pendingQueryCount
-	binary.BigEndian.PutUint32(record[48:], extensionIdleTime)
 	return record
 }
 
@@ -85,7 +95,7 @@ func (e *entry) applyExtension(encodedAt time.Duration, record *Record) {
 	e.pendingQueryCount = record[40]
 	s := &e.sequences
 	s.synLength, s.isStale = binary.BigEndian.Uint16(record[2:]), true
-	for index, isSet := range s.listSavedFlags() {
+	for index, isSet := range e.listSavedFlags() {
 		*isSet = record[1]&(1<<index) != 0
 	}
 	for index, number := range s.listSavedNumbers() {

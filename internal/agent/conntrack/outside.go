@@ -63,9 +63,30 @@ func mayBeRevoked(header *geneve.Header) bool {
 	return header.OpenerPortID == geneve.UnknownOpener && header.Source.PortID == geneve.ExternalPortID
 }
 
-// awaitsOpener reports whether this host has made the entry without a handshake, and a handoff may still correct its opener.
-func (t *Table) awaitsOpener(now time.Duration, tracked *entry) bool {
-	return t.mayGetEntries(now) && tracked.openedAt >= t.ObservedSince && !tracked.hasSeenSYN
+// awaitsOpener reports whether the entry was made after a move and without a handshake, and a handoff may still correct its opener.
+func (t *Table) awaitsOpener(now time.Duration, tracked *entry, protocol uint8) bool {
+	if protocol == packet.ProtocolTCP && tracked.flags&flagGuess == 0 {
+		return false
+	}
+	return t.mayGetEntries(now) && tracked.openedAt >= t.ObservedSince || t.IsOwedHandoff(now) && tracked.openedAt >= t.owed.since
+}
+
+// BuildOpenerReport returns the geneve.ControlOpenerReport that answers a delivered packet. It returns false if header asks for
+// none, or if the opener is uncertain or denied.
+func (t *Table) BuildOpenerReport(now time.Duration, info *packet.Info, header *geneve.Header) (report geneve.Header, isDue bool) {
+	if header.Source.PortID != geneve.ExternalPortID || header.Flags&(geneve.FlagReturned|geneve.FlagRouted) != 0 {
+		return report, false
+	}
+	tracked := t.findByPacket(now, info, sidePeer)
+	if tracked == nil || tracked.isYieldPending || t.awaitsOpener(now, tracked, info.Protocol) {
+		return report, false
+	}
+	report = geneve.Header{Control: geneve.ControlOpenerReport, TenantID: header.TenantID, Token: header.Token}
+	if tracked.getOpener() == sideLocal {
+		return report, header.Flags&geneve.FlagOpeningDenied == 0
+	}
+	report.Flags = geneve.FlagReply
+	return report, header.Flags&geneve.FlagDecided != 0
 }
 
 // evictedOpening remembers, in 8 bytes, that the outside has opened a connection whose entry was evicted.

@@ -191,7 +191,7 @@ func (t *Table) importEntry(now time.Duration, connection key, imported entry) {
 // mergeEntry returns the entry that results from imported and the one that the table has.
 func (t *Table) mergeEntry(now time.Duration, connection key, imported entry) entry {
 	if imported.ends[sidePeer]&endSynchronizing != 0 {
-		// The local port may have accepted the SYN on this host already, and a SYN-ACK makes no entry.
+		// The local port may have accepted the SYN on this host already, and a SYN-ACK need not make an entry.
 		imported.ends[sideLocal] |= endAcknowledged
 	}
 	existing := t.findLive(now, connection)

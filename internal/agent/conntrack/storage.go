@@ -65,6 +65,10 @@ func (t *Table) Restore(now time.Duration, records ...Saved) {
 			extensions.Set(saved.Record.getDigest(), saved)
 		}
 	}
+	if marker := extensions.Get(owedHandoffDigest); marker.Slot != 0 {
+		extensions.Delete(owedHandoffDigest)
+		t.owed.since, t.owed.slot = min(marker.SavedAt, now), marker.Slot
+	}
 	for _, saved := range records {
 		if !saved.Record.isExtension() {
 			extension := extensions.Get(saved.Record.getDigest())

@@ -35,3 +35,16 @@ func (t *Table) LacksEntry(now time.Duration, info *packet.Info) bool {
 	connection, isTracked := makeKey(info, sideLocal)
 	return isTracked && t.findLive(now, connection) == nil
 }
+
+// RecordEarlySYNACK follows TrackOutbound for a packet of a backend. If that is a SYN-ACK whose entry may be in transit, it keeps its
+// sequence number, by which OwnsPacket recognizes the client's acknowledgement. The new entry is a guess, like that of any later segment.
+func (t *Table) RecordEarlySYNACK(now time.Duration, version uint64, info *packet.Info) {
+	if !isSYNACK(info) || !t.mayGetEntries(now) || !t.LacksEntry(now, info) {
+		return
+	}
+	connection, _ := makeKey(info, sideLocal)
+	created := newEntry(now, connection)
+	created.version, created.isBalanced = version, true
+	created.recordPacket(now, info, sideLocal)
+	t.commitChange(now, connection, t.insert(now, connection, created), created.state)
+}

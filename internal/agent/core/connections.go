@@ -56,6 +56,13 @@ func (c *connectionTracker) getConnections(now Time, p *port) *conntrack.Table {
 	return p.connections
 }
 
+// expectHandoff is for a binding that the host has just learned.
+func (c *connectionTracker) expectHandoff(now Time, p *port) {
+	if p.Generation > 1 && now > c.restoredAt && p.Message.ExternalAccess != nil {
+		c.getConnections(now, p).ExpectHandoff(now, now)
+	}
+}
+
 // recordUntracked is for a packet of p that is dropped, possibly before trackOutbound.
 func (c *connectionTracker) recordUntracked(now Time, p *port, info *packet.Info) {
 	c.getConnections(now, p).RecordUntracked(now, info)
@@ -76,6 +83,9 @@ func (c *connectionTracker) trackOutbound(now Time, p *port, data []byte, info *
 	c.countEvictions(now, p)
 	if !slices.Contains(p.Addresses, info.Source) {
 		marks.MarkForwarded(info)
+		if len(p.Balancers) > 0 {
+			p.connections.RecordEarlySYNACK(now, c.getSendVersion(p), info)
+		}
 	}
 	traffic.service = geneve.Service{Protocol: info.Protocol, Port: info.DestinationPort}
 	if p.Message.ExternalAccess != nil {
@@ -135,7 +145,7 @@ func (c *connectionTracker) receiveConnections(
 	}
 	connections := c.getConnections(now, p)
 	if header.Version != recoveryChunkIndex {
-		connections.LastChunkAt = now
+		connections.RecordChunk(now, header.OpenerPortID)
 		connections.RemoveTransferred()
 	}
 	if connections.ImportRecords(now, records) != nil {
@@ -150,7 +160,6 @@ func (c *connectionTracker) receiveConnections(
 
 // restoreConnections loads the storage's connections. Those of a port that is not in the saved slice await a handoff.
 func (c *connectionTracker) restoreConnections(now Time) {
-	c.restoredAt = now
 	var byOwner densemap.Map[conntrack.Owner, []conntrack.Saved]
 	for _, saved := range c.config.ConnectionStorage.List() {
 		byOwner.Set(saved.Owner, append(byOwner.Get(saved.Owner), saved))
@@ -162,6 +171,8 @@ func (c *connectionTracker) restoreConnections(now Time) {
 			departed.Restore(now, *records...)
 			if !departed.IsUnused() {
 				c.handoffs.retain(now, departed, 0, true)
+			} else {
+				departed.Clear()
 			}
 		case p.getOwner() == owner:
 			c.getConnections(now, p).Restore(now, *records...)
@@ -178,5 +189,7 @@ func (c *connectionTracker) restoreConnections(now Time) {
 func (c *connectionTracker) retainConnections(now Time, p *port) {
 	if p.connections != nil && !p.connections.IsUnused() || p.needsHandoff() && !p.mayBeInTransit(now) {
 		c.handoffs.retain(now, c.getConnections(now, p), p.BoundVersion+1, p.needsHandoff())
+	} else if p.connections != nil {
+		p.connections.Clear()
 	}
 }

@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	// handoffRetention is how long a host keeps the connections of a port that has left it.
-	handoffRetention = 10 * time.Minute
+	handoffRetention = conntrack.HandoffRetention
 	// An incomplete handoff is repeated after a quarter of its age, within these bounds.
 	minHandoffInterval = 20 * time.Millisecond
 	maxHandoffInterval = time.Second
@@ -183,7 +182,9 @@ func (h *handoff) sendChunks(now Time, count int, link controlLink) {
 	if !h.targetAddress.IsValid() {
 		return
 	}
-	header := geneve.Header{Control: controlConnections, TenantID: h.table.Owner().TenantID, Destination: h.target}
+	header := geneve.Header{
+		Control: controlConnections, TenantID: h.table.Owner().TenantID, Destination: h.target, OpenerPortID: h.table.GetOwedMilliseconds(now),
+	}
 	for ; count > 0 && h.nextChunkIndex < len(h.isAcknowledged); h.nextChunkIndex++ {
 		if h.isAcknowledged[h.nextChunkIndex] {
 			continue

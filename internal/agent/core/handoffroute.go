@@ -34,7 +34,7 @@ func (c *connectionTracker) receiveRelayedHandoff(
 	if len(content) < 2 || pathFlags(content[0]) != pathHandoff {
 		return false
 	}
-	inner := geneve.Header{TenantID: header.TenantID, Destination: header.Destination, Version: header.Version}
+	inner := geneve.Header{TenantID: header.TenantID, Destination: header.Destination, Version: header.Version, OpenerPortID: header.OpenerPortID}
 	switch geneve.ControlType(content[1]) {
 	case controlConnections:
 		c.receiveConnections(now, handoffRoute{host, gateway}, &inner, content[2:], output)

@@ -182,7 +182,9 @@ func (m *Machine) sweep(now Time, output Output) {
 			p.connections.RemoveExpired(now)
 			m.tracker.sendKeepalives(now, p, output)
 			remainingCount += p.connections.Len()
-			if p.connections.IsUnused() {
+			if p.connections.IsOwedHandoff(now) {
+				remainingCount++
+			} else if p.connections.IsUnused() {
 				p.connections = nil
 			}
 		}

@@ -1,6 +1,8 @@
 package core_test
 
 import (
+	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -109,6 +111,121 @@ func TestGuestSendsNoReplyOnAnOlderFlowUntilALateHandoffShowsItsOpener(t *testin
 		require.Zero(t, sendPacket())
 		move.completeHandoff()
 		require.Equal(t, expectedFlags, sendPacket())
+	}
+}
+
+// secondFaults precede the handoff.
+var secondFaults = map[string]func(t *testing.T, m *outsideMove){
+	"restart": func(_ *testing.T, m *outsideMove) { m.newHost.save(); m.newHost.restart() },
+	"second move": func(t *testing.T, m *outsideMove) {
+		second := m.newHost
+		m.moved.Generation++
+		m.newHost = newHost(t, netip.MustParseAddrPort("192.0.2.77:6081"))
+		m.newHost.advance(time.Hour)
+		port := m.moved.BuildMessage()
+		port.ExternalAccess = addressAccess
+		m.newHost.apply(&sessionv1.Update{Ports: []*sessionv1.Port{port}, Versions: []uint64{tenantID, 13, 0}})
+		m.newHost.SetAttached(m.newHost.now, m.moved.ID, true, m.newHost)
+		m.handOverFrom(second)
+	},
+}
+
+func (m *outsideMove) handOverFrom(former *testHost) {
+	former.startSession(agenttest.BuildSlice(14, gateways))
+	location := geneve.EncodeLocation(m.newHost.address)
+	former.receive(geneve.Header{
+		Control: geneve.ControlPortAnswer, TenantID: tenantID, Version: 14, Source: geneve.Binding{PortID: client.ID}, Destination: m.moved.Binding(),
+	}, location[:])
+	exchange(former, m.newHost)
+}
+
+func TestSecondFaultBeforeALateHandoffDoesNotConfirmTheGuestAsOpener(t *testing.T) {
+	for name, injectFault := range secondFaults {
+		for _, sendsBeforeFault := range []bool{false, true} {
+			for expectedCount, open := range []func(*testHost){openFromOutside, openFromGuest} {
+				t.Run(fmt.Sprint(name, sendsBeforeFault, expectedCount), func(t *testing.T) {
+					move := startOutsideMove(t, open)
+					move.newHost.advance(20 * time.Second)
+					if sendsBeforeFault {
+						move.newHost.sendToOutside(move.moved)
+					}
+					injectFault(t, move)
+					for range 2 {
+						move.newHost.advance(20 * time.Second)
+						move.newHost.sendToOutside(move.moved)
+						move.receiveOlderFlow(geneve.FlagIfDestinationOpened)
+						require.Empty(t, move.newHost.takeDeliveries())
+					}
+					move.handOverFrom(move.oldHost)
+					move.receiveOlderFlow(geneve.FlagIfDestinationOpened)
+					require.Len(t, move.newHost.takeDeliveries(), expectedCount)
+				})
+			}
+		}
+	}
+}
+
+func TestSecondFaultBeforeALateHandoffDoesNotConfirmTheOutsideAsOpener(t *testing.T) {
+	for name, injectFault := range secondFaults {
+		t.Run(name, func(t *testing.T) {
+			move := startOutsideMove(t, openFromGuest)
+			move.newHost.advance(20 * time.Second)
+			move.receiveOlderFlow(geneve.FlagDecided | geneve.FlagOpeningDenied)
+			injectFault(t, move)
+			move.newHost.advance(20 * time.Second)
+			move.newHost.takeDatagrams()
+			move.newHost.sendToOutside(move.moved)
+			require.Zero(t, exchange(move.newHost)[0].header.Flags&geneve.FlagReply)
+		})
+	}
+}
+
+func TestSecondFaultDoesNotExtendTheWaitForAHandoff(t *testing.T) {
+	for name, injectFault := range secondFaults {
+		t.Run(name, func(t *testing.T) {
+			move := startOutsideMove(t, openFromGuest)
+			move.newHost.advance(9 * time.Minute)
+			injectFault(t, move)
+			move.newHost.advance(61 * time.Second)
+			move.newHost.sendToOutside(move.moved)
+			move.receiveOlderFlow(geneve.FlagIfDestinationOpened)
+			require.Len(t, move.newHost.takeDeliveries(), 1)
+			move.newHost.advance(3 * time.Minute)
+			require.Empty(t, move.newHost.connections.List())
+		})
+	}
+}
+
+// queryOpener returns the reports that answer a packet from the outside with a query.
+func (h *testHost) queryOpener(port agenttest.Port, verdict geneve.Flags) (reports []geneve.Header) {
+	header := buildInboundHeader(13, 4000)
+	header.Destination, header.Token = port.Binding(), 0x800
+	header.Flags = header.Flags&^geneve.FlagDecided | verdict
+	h.receive(header, outsidePeer.BuildUDP(53, publicClient, 4000, 0))
+	for _, sent := range h.takeDatagrams() {
+		if sent.header.Control == geneve.ControlOpenerReport && sent.destination == gateways[0] {
+			reports = append(reports, sent.header)
+		}
+	}
+	return reports
+}
+
+func TestHostReportsOnlyAPermittedOpenerThatNoHandoffCanCorrect(t *testing.T) {
+	const onlyOutsideOpens, onlyGuestOpens = geneve.FlagDecided | geneve.FlagOpeningDenied, geneve.FlagIfDestinationOpened
+	for name, test := range map[string]struct {
+		open                  func(*testHost)
+		denial, expectedFlags geneve.Flags
+	}{"outside": {openFromOutside, onlyGuestOpens, geneve.FlagReply}, "guest": {openFromGuest, onlyOutsideOpens, 0}} {
+		move := startOutsideMove(t, test.open)
+		move.newHost.advance(time.Second)
+		move.newHost.sendToOutside(move.moved)
+		require.Empty(t, move.newHost.queryOpener(move.moved, geneve.FlagDecided), name)
+		move.completeHandoff()
+		require.Empty(t, move.newHost.queryOpener(move.moved, test.denial), name)
+		reports := move.newHost.queryOpener(move.moved, geneve.FlagDecided)
+		require.Len(t, reports, 1, name)
+		require.Equal(t, test.expectedFlags, reports[0].Flags, name)
+		require.EqualValues(t, 0x800, reports[0].Token, name)
 	}
 }
 

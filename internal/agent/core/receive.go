@@ -13,7 +13,8 @@ import (
 const (
 	// controlDirectPath probes, confirms or rejects a direct path; the body is a pathMessage.
 	controlDirectPath = geneve.ControlFirstHostType + iota
-	// controlConnections hands conntrack records to a moved port's new host. Version is the index of the chunk.
+	// controlConnections hands conntrack records to a moved port's new host. Version is the index of the chunk, and
+	// OpenerPortID is the result of conntrack.Table.GetOwedMilliseconds.
 	controlConnections
 	// controlConnectionsReceived acknowledges a controlConnections message, whose header it repeats.
 	controlConnectionsReceived
@@ -227,6 +228,11 @@ func (r *receiver) receiveFromGateway(now Time, gateway netip.AddrPort, header *
 		r.lastDelivered.rule = rule
 	}
 	r.deliverPacket(now, p, header, &info, Delivery{Packet: payload, Path: PathGateway}, output)
+	if header.Token != 0 && r.lastDelivered.port != nil {
+		if report, isDue := r.tracker.getConnections(now, p).BuildOpenerReport(now, &info, header); isDue {
+			r.sendDatagram(gateway, &report, nil, output)
+		}
+	}
 	return true
 }
 

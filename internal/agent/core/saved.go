@@ -210,6 +210,7 @@ func (s *synchronizer) Restore(now Time, state SavedState) error {
 	for _, departure := range update.Departures {
 		s.applyDeparture(now, departure, netip.AddrPort{}, nil) // Without ports it has no output.
 	}
+	s.tracker.restoredAt = now
 	for _, description := range decoded.ports {
 		s.applyPort(now, description, nil) // Only the removal of a rule has output.
 	}

@@ -344,6 +344,7 @@ func (s *synchronizer) applyPort(now Time, description *Port, output Output) {
 	if p.connections != nil {
 		s.scheduleSweep(now)
 	}
+	s.tracker.expectHandoff(now, p)
 	s.ports.Set(p.ID, p)
 	s.updateHealthMonitors(now, p)
 	s.tombstones.Delete(p.getBinding())

@@ -32,6 +32,8 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 		f.handleUplinkProbe(now, header, datagram.Source, datagram.Data[geneve.HeaderLength:])
 	case geneve.ControlOutsideFragment:
 		f.receivePassedFragment(now, datagram)
+	case geneve.ControlOpenerReport:
+		f.gateway.history.recordOpener(now, header)
 	case geneve.ControlHealthQuery:
 		f.handleHealthQuery(now, header, datagram)
 	case geneve.ControlRelay:

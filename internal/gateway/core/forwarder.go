@@ -386,7 +386,7 @@ func (f *Forwarder) sendBatch(now time.Time) {
 					continue
 				}
 			case current.verdict.outbound != notOutbound:
-				if reason = f.sendOutbound(current); reason == packet.DropNone {
+				if reason = f.sendOutbound(now, current); reason == packet.DropNone {
 					continue
 				}
 			case !current.verdict.nextHop.IsValid():
@@ -409,10 +409,15 @@ func (f *Forwarder) sendBatch(now time.Time) {
 				}
 				reason = current.verdict.apply(header, payload)
 				if reason == packet.DropNone {
+					var openerToken uint32
 					if current.verdict.isForPublicAddress && !current.sender.IsValid() {
-						f.gateway.history.markUnknownOpener(now, header, &current.request)
+						openerToken = f.gateway.history.markUnknownOpener(now, header, &current.request)
 					}
+					host := current.verdict.nextHop
 					current.verdict.nextHop = f.selectLastHop(now, current)
+					if openerToken != 0 && current.verdict.nextHop == host {
+						header.Token = openerToken
+					}
 					forwardedCount++
 					forwardedBytes += uint64(len(payload))
 				}

@@ -2,6 +2,7 @@ package core
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,16 +15,22 @@ import (
 	"fathom.example/fathom/test/knownissues"
 )
 
+var outsideSocket = netip.MustParseAddrPort("10.1.0.1:5000")
+
 func (f *outsideFixture) moveServer() {
 	f.Commit(tenantID, gatewaytest.PutPort(&statev1.Port{Id: tenantID + serverOffset, HostId: clientHost.ID, Generation: 2, BoundVersion: 1}, serverAddress))
 }
 
 func (f *outsideFixture) denyIngress() { f.Commit(tenantID, putServiceRule(tenantID, true)) }
 
-// isFlowMarked sends a datagram from the outside to the server.
 func (f *outsideFixture) isFlowMarked() bool {
-	sent := f.receiveInbound(packet.AppendUDP(nil, netip.MustParseAddrPort("10.1.0.1:5000"), netip.AddrPortFrom(publicAddress, servicePort), nil))
-	return f.requireOne(sent).header.OpenerPortID == geneve.UnknownOpener
+	return f.sendOnFlow().OpenerPortID == geneve.UnknownOpener
+}
+
+// sendOnFlow sends a datagram from the outside to the server.
+func (f *outsideFixture) sendOnFlow() geneve.Header {
+	sent := f.receiveInbound(packet.AppendUDP(nil, outsideSocket, netip.AddrPortFrom(publicAddress, servicePort), nil))
+	return f.requireOne(slices.DeleteFunc(sent, func(m message) bool { return m.header.Control == geneve.ControlUplinkProbe })).header
 }
 
 func TestUplinkMarksAFlowThatHasMovedAndLostADirection(t *testing.T) {
@@ -55,6 +62,76 @@ func TestUplinkMarksAFlowThatHasMovedAndLostADirection(t *testing.T) {
 			step(f)
 		}
 		require.Equal(t, test.isMarked, f.isFlowMarked(), name)
+	}
+}
+
+func TestUplinkMarksAFlowWithAReportedOpenerOnlyIfThatIsDenied(t *testing.T) {
+	denyEgress := func(f *outsideFixture) { f.Commit(tenantID, putEgressDenial()) }
+	for name, test := range map[string]struct {
+		reportFlags geneve.Flags
+		deny        func(*outsideFixture)
+		isMarked    bool
+	}{
+		"guest opened, ingress denied":   {0, (*outsideFixture).denyIngress, false},
+		"guest opened, egress denied":    {0, denyEgress, true},
+		"outside opened, ingress denied": {geneve.FlagReply, (*outsideFixture).denyIngress, true},
+		"outside opened, egress denied":  {geneve.FlagReply, denyEgress, false},
+	} {
+		f := newOutsideFixture(t, 0)
+		sendAfterPause := func() geneve.Header { f.now = f.now.Add(openerQuerySeconds * time.Second); return f.sendOnFlow() }
+		require.Zero(t, f.sendOnFlow().Token, name)
+		report := geneve.Header{Control: geneve.ControlOpenerReport, TenantID: tenantID, Flags: test.reportFlags, Token: sendAfterPause().Token}
+		require.Zero(t, f.sendOnFlow().Token, "%s: a query is repeated at once", name)
+		f.receive(message{address: peerGateways[0], header: geneve.Header{Control: report.Control, Token: report.Token ^ 1}})
+		require.Equal(t, report.Token, sendAfterPause().Token, "%s: the report of another flow ends the queries", name)
+		f.receive(message{address: peerGateways[0], header: report})
+		require.Zero(t, sendAfterPause().Token, name)
+		f.moveServer()
+		test.deny(f)
+		require.Equal(t, test.isMarked, f.isFlowMarked(), name)
+	}
+}
+
+func TestUplinkAsksForTheOpenerSoonerOnceADirectionIsDenied(t *testing.T) {
+	f := newOutsideFixture(t, 0)
+	f.now = f.now.Truncate(time.Hour).Add(time.Hour)
+	f.sendOnFlow()
+	f.now = f.now.Add(time.Second)
+	require.Zero(t, f.sendOnFlow().Token)
+	f.denyIngress()
+	f.now = f.now.Add(time.Second)
+	f.receive(message{address: peerGateways[0], header: geneve.Header{Control: geneve.ControlOpenerReport, Token: f.sendOnFlow().Token}})
+	f.moveServer()
+	require.False(t, f.isFlowMarked())
+}
+
+func TestEachUplinkRemembersAnOutsideOpenerThatOnlyListens(t *testing.T) {
+	sending, other := newOutsideFixture(t, 0), newOutsideFixture(t, 0)
+	sending.gateway.SetUplinkStatus(sending.now, UplinkStatus{IsOpen: true, IsCurrent: true, Address: ownGateway, Peers: peerGateways[:1]})
+	reply := newOutbound(serverOffset, outsideSocket.Addr(), 0)
+	reply.payload = packet.AppendUDP(nil, netip.AddrPortFrom(serverAddress, servicePort), outsideSocket, nil)
+	reply.header.Flags, reply.header.OpenerPortID = geneve.FlagReply, geneve.ExternalPortID
+	reply.header.Service = geneve.Service{Protocol: packet.ProtocolUDP, Port: outsideSocket.Port()}
+	reply.header.OpenerService = geneve.Service{Protocol: packet.ProtocolUDP, Port: servicePort}
+	sending.sendOnFlow()
+	other.sendOnFlow()
+	var reportCount int
+	for range 10 * openerQuerySeconds {
+		sending.now, other.now = sending.now.Add(time.Second), other.now.Add(time.Second)
+		for _, sent := range sending.receive(reply) {
+			if sent.header.Control == geneve.ControlOpenerReport {
+				reportCount++
+				other.receive(sent)
+			}
+		}
+	}
+	require.Len(t, sending.uplink.packets, 10*openerQuerySeconds, "drops: %v", sending.getDropCounts())
+	require.Equal(t, 10, reportCount)
+	for _, f := range []*outsideFixture{sending, other} {
+		f.denyIngress()
+		f.now = f.now.Add(time.Hour) // The guest's denied packets keep its entry alive.
+		f.moveServer()
+		require.True(t, f.isFlowMarked())
 	}
 }
 

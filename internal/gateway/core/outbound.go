@@ -2,6 +2,7 @@ package core
 
 import (
 	"net/netip"
+	"time"
 
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/external"
@@ -60,7 +61,7 @@ func (g *Gateway) checkOutsidePeer(state *model.State, tenantID uint64, mapping 
 }
 
 // sendOutbound writes a permitted packet to the uplink, or passes it on unchanged.
-func (f *Forwarder) sendOutbound(current *job) packet.DropReason {
+func (f *Forwarder) sendOutbound(now time.Time, current *job) packet.DropReason {
 	header := &current.header
 	payload := current.datagram[geneve.HeaderLength:]
 	var info packet.Info
@@ -77,6 +78,9 @@ func (f *Forwarder) sendOutbound(current *job) packet.DropReason {
 	case f.uplink != nil && f.gateway.uplinks.canSend(header, family):
 		if nextHop != netip.AddrPortFrom(info.Source, 0) {
 			packet.TranslateSource(payload, &info, nextHop.Addr(), nextHop.Port())
+		}
+		if isReplyToSilentOpener(header) {
+			f.reportSilentOpener(now, header, nextHop.Addr(), info.Destination)
 		}
 		f.uplink.Send(payload[:info.Length], header.Flags&geneve.FlagChecksummed != 0)
 		f.outboundCount++

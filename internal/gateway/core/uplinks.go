@@ -129,6 +129,13 @@ type uplinkSelection struct {
 	fragmentOwners []netip.AddrPort
 }
 
+// listPeers returns the other enrolled uplinks, whether or not they answer. The result is immutable.
+func (t *uplinkTable) listPeers() []netip.AddrPort {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.status.Peers
+}
+
 // SetUplinkStatus retains status. If it returns true, the caller should call Poll on some Forwarder.
 func (g *Gateway) SetUplinkStatus(now time.Time, status UplinkStatus) (needsPoll bool) {
 	t := &g.uplinks

@@ -34,7 +34,7 @@ var controlKinds = map[geneve.ControlType]string{
 	geneve.ControlOutsideFragment: "outside fragment", geneve.ControlNameQuery: "name query",
 	geneve.ControlFirstHostType: "direct probe", geneve.ControlFirstHostType + 1: "handoff",
 	geneve.ControlFirstHostType + 2: "handoff answer", geneve.ControlHealthQuery: "health query",
-	geneve.ControlPinRelease: "pin release",
+	geneve.ControlPinRelease: "pin release", geneve.ControlOpenerReport: "opener report",
 }
 
 type tcpFlow struct{ source, destination netip.AddrPort }

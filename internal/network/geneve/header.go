@@ -154,6 +154,10 @@ const (
 	ControlNameQuery ControlType = 15
 	// ControlFirstHostType is the first of the types that hosts define for messages between hosts.
 	ControlFirstHostType ControlType = 16
+	// ControlOpenerReport answers a packet from the outside that has a Token, but neither FlagReturned nor FlagRouted. It repeats
+	// that Token, and has FlagReply if the outside has opened the flow. Between uplinks it has no Token, the flow's hash in Version,
+	// and the port's binding in Source.
+	ControlOpenerReport ControlType = 21
 )
 
 // Binding identifies one placement of a port on a host.

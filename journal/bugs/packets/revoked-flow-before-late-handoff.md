@@ -10,7 +10,7 @@ counted as an opening, and the outside's packets as its replies. The reverse hap
 **Tests.** `TestRevokedOutsideFlowStaysRevokedWhileItsFormerAgentIsPaused` with real guests, `TestUplinkMarksAFlowThatHasMovedAndLostADirection`,
 `TestOutsideSendsNoReplyOnAnOlderFlowUntilALateHandoffShowsItsOpener` and `TestGuestSendsNoReplyOnAnOlderFlowUntilALateHandoffShowsItsOpener`.
 
-**Cost.** 8 MiB per uplink, and one cache line per inbound packet of a public address. If the denied direction was not the opener's, the flow pauses until the handoff, or for 10 minutes after a move from a dead host.
+**Cost.** 8 MiB per uplink, and one cache line per inbound packet of a public address. At first [a permitted flow paused too](permitted-flow-waits-for-a-dead-host.md).
 Release 5 ignores the mark, and its uplinks set none.
 
-**Open.** The flow must keep its uplink (`TestKnownIssueRestartedUplinkForgetsARevokedFlow`). A second move or a restart of the new agent before the handoff makes the assumed opener look confirmed.
+**Open.** The flow must keep its uplink (`TestKnownIssueRestartedUplinkForgetsARevokedFlow`). [Three further cases](revoked-flow-after-a-second-fault.md) were fixed later.

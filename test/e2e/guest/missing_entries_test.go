@@ -78,6 +78,24 @@ func TestRevokedOutsideFlowStaysRevokedWhileItsFormerAgentIsPaused(t *testing.T)
 	g.connect("udp", outsideIPv4).requireEcho(100)
 }
 
+func TestPermittedOutsideFlowContinuesWithoutItsFormerAgent(t *testing.T) {
+	o := startOutside(t, 1)
+	c := o.cluster
+	g := c.hosts[0].startGuest(10)
+	g.givePublicAddresses()
+	c.allowFromOutside("acme")
+	o.startEchoServer(outsideIPv4)
+	flow := g.connect("udp", outsideIPv4)
+	flow.requireEcho(100)
+	c.runFathom("rule delete open --tenant acme --wait")
+	for range 2 {
+		time.Sleep(time.Second) // The uplink asks for the opener with the first packet of a second.
+		flow.requireEcho(100)
+	}
+	g.moveFromPausedAgent(c.hosts[1])
+	flow.requireEcho(100)
+}
+
 func TestNATConnectionsSurviveTheLossOfTheirEntries(t *testing.T) {
 	o := startOutside(t, 1)
 	g := o.cluster.hosts[0].startGuest(10)
