@@ -40,11 +40,11 @@ All runs had five cores of a shared machine, whose disk stalled at times. Most w
 
 | Workload | Release 5: refused attempts; failed writes | Now |
 |---|---|---|
-| `stalls-short` | 400; 0 | Not run |
+| `stalls-short` | 400; 0 | 0; 0 |
 | `stalls-long-then-short` | 951; 0 | 0; 0 |
 | `stalls-long` | 4,181; 1,931 | 0; 0 |
 | `stalls-frontends` | 1,950; 0 | 0; 0 |
-| `stalls-lost-quorum` | 1,645; 3,803 | No failed write in five runs. Two had refused attempts; the one with a log had them during the bulk load. |
+| `stalls-lost-quorum` | 1,645; 3,803 | No failed write in six runs. Two had refused attempts; the one with a log had them during the bulk load. |
 
 Real overloads, with the builds alternating. These precede the rule for heavy tenants.
 
@@ -70,6 +70,7 @@ With the rule for heavy tenants, beside release 5, one run each. The frontends a
 | Bursts every 14 s | 192, 2,928 | 152, 2,914 |
 | Constant, while capacity falls | 295, 3,082 | 242, 2,197 |
 | Rises by 15% every 5 s | 339, 2,820 | 300, 1,976 |
+| Constant, while the controllers' capacity falls instead | 193, 804 | 218, 904 |
 
 An earlier run of the second row failed a fifth of the light tenants' writes in both builds, with the controllers' commits stalled.
 
